@@ -53,7 +53,7 @@ else
     compare migrations --count 100
     compare dumps --count 5 --pg-dump "$postgres_bin/pg_dump"
     compare races --count 400
-    compare subqueries --count 3000
+    compare subqueries --count 6000
     compare fuzz --statements 10000 "$root"/crates/sql/tests/scripts/*.sql
     compare greed --sessions 8 --timeout 500
     compare scale --one-in 20

@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 
 use crate::client::{Servers, nodes};
 use crate::schedule::{Pace, Schedule, Score, Stage, Step, Verdict, judge};
-use nest::{Nest, Scope};
+use nest::{Core, Nest, Scope};
 
 /// Statements that share one set of tables.
 const BATCH: u64 = 100;
@@ -112,12 +112,13 @@ fn waiting(nest: &mut Nest, depth: usize) -> String {
 /// They leave the tables as they found them.
 fn steps(seed: u64) -> Vec<Step> {
     let mut random = Rng::with_seed(seed);
-    let (kind, depth, locks) = (random.u32(..3), random.usize(..4), random.bool());
+    let (kind, depth) = (random.u32(..3), random.usize(..4));
+    let core = [Core::Locks, Core::Draws, Core::Reads][random.usize(..3)];
     let change = random.choice(["val = 40", "val = 160", "team = 1", "team = 0, val = 20"]);
     let (statement, change) = match kind {
-        0 => (drawing(&mut Nest::new(random, true, false), depth), None),
-        1 => (claiming(&mut Nest::new(random, true, true), depth), None),
-        _ => (waiting(&mut Nest::new(random, false, locks), depth), change),
+        0 => (drawing(&mut Nest::new(random, true, Core::Draws), depth), None),
+        1 => (claiming(&mut Nest::new(random, true, Core::Locks), depth), None),
+        _ => (waiting(&mut Nest::new(random, false, core), depth), change),
     };
     let run = match statement.contains("$1") {
         true => format!("DEALLOCATE ALL; PREPARE it (int) AS {statement}; EXECUTE it (1)"),

@@ -1,4 +1,4 @@
-//! Generates a nest of queries around one that locks rows or draws from a sequence.
+//! Generates a nest of queries around one that locks rows, draws from a sequence, or is pure.
 //!
 //! Every table and query has the columns of [`COLUMNS`]. `id` is unique, so that it gives an order
 //! without ties, and `d` carries a draw outward without ever being compared.
@@ -9,7 +9,7 @@
 //! - A volatile subquery names all of the tables that it is joined to, or none. Otherwise it depends
 //!   on the order of the joins.
 //! - Within a query that runs many times, it names them all. Otherwise PostgreSQL may keep its hash.
-//! - So it does if a select list beneath an outer join names the outer row, since PostgreSQL may
+//! - So it does if a select list beneath an outer join or a `NOT EXISTS` names the outer row, since PostgreSQL may
 //!   then compute that list where it scans the subquery.
 
 use fastrand::Rng;
@@ -67,11 +67,21 @@ enum Shape {
     Locking,
 }
 
+/// What the innermost query does.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Core {
+    Locks,
+    Draws,
+    Reads,
+}
+
 struct Source {
     with: String,
     from: String,
     columns: [String; 5],
     conditions: Vec<String>,
+    /// What is added to `val` after it has been aggregated.
+    beside_aggregate: String,
 }
 
 impl Source {
@@ -82,6 +92,7 @@ impl Source {
             from: format!("{item} {alias}"),
             columns,
             conditions: Vec::new(),
+            beside_aggregate: String::new(),
         }
     }
 }
@@ -90,10 +101,10 @@ pub struct Nest {
     pub random: Rng,
     /// Whether the answer shows how often the innermost query ran.
     shows_runs: bool,
-    /// Whether the innermost query should lock rows rather than draw.
-    locks: bool,
+    core: Core,
     /// Whether the rest of the nest is within an expression.
     is_in_expression: bool,
+    naming_percent: u32,
     aliases: usize,
 }
 
@@ -103,8 +114,9 @@ pub fn reading(alias: &str) -> String {
 }
 
 impl Nest {
-    pub fn new(random: Rng, shows_runs: bool, locks: bool) -> Self {
-        Self { random, shows_runs, locks, is_in_expression: false, aliases: 0 }
+    pub fn new(mut random: Rng, shows_runs: bool, core: Core) -> Self {
+        let naming_percent = if random.bool() { 70 } else { 10 };
+        Self { random, shows_runs, core, is_in_expression: false, naming_percent, aliases: 0 }
     }
 
     pub fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
@@ -120,9 +132,9 @@ impl Nest {
         format!("x{}", self.aliases)
     }
 
-    /// One of the aliases, two times in three.
-    fn some_of(&mut self, aliases: &[String]) -> Option<String> {
-        (!aliases.is_empty() && !self.one_in(3)).then(|| self.pick(aliases))
+    /// One of the outer rows, or none. Some nests name few, since one name can hide another's effect.
+    fn some_of<T: Clone>(&mut self, rows: &[T]) -> Option<T> {
+        (!rows.is_empty() && self.random.u32(..100) < self.naming_percent).then(|| self.pick(rows))
     }
 
     /// The scope within a subquery that is kept apart, and the tables that it must name.
@@ -150,7 +162,8 @@ impl Nest {
     pub fn query(&mut self, depth: usize, scope: &Scope) -> String {
         use Shape::*;
         let shape = match depth {
-            0 if self.locks => Locking,
+            0 if self.core == Core::Locks => Locking,
+            0 if self.core == Core::Reads => self.pick(&[Plain, Plain, Grouped, Distinct]),
             0 => self.pick(&[Drawing, Drawing, Offset, Limited]),
             _ if self.random.bool() => Plain,
             _ => self.pick(&[
@@ -159,7 +172,7 @@ impl Nest {
         };
         let (mut scope, named) =
             if shape == Plain { (scope.clone(), Vec::new()) } else { self.apart(scope) };
-        let may_list = !(scope.is_optional && scope.must_run_once);
+        let may_list = !scope.must_run_once || !scope.is_optional && !self.is_in_expression;
         let (listed, linked) =
             (self.some_of(&scope.linkable).filter(|_| may_list), self.some_of(&scope.linkable));
         scope.must_name |= scope.is_optional && listed.is_some();
@@ -179,10 +192,14 @@ impl Nest {
                 format!("{outer}.val > 50"),
             ]));
         }
-        for outer in listed.into_iter().chain(named.iter().cloned()) {
-            match named.contains(&outer) && self.random.bool() {
-                true => source.conditions.push(reading(&outer)),
-                false => *val = format!("({outer}.val - {val})"),
+        for (at, outer) in listed.into_iter().chain(named.iter().cloned()).enumerate() {
+            match self.random.u32(..3) {
+                0 if named.contains(&outer) => source.conditions.push(reading(&outer)),
+                1 if matches!(shape, Grouped | Aggregated) => {
+                    source.beside_aggregate += &format!(" + {outer}.val")
+                }
+                1 if shape == Drawing && at == 0 => *val = format!("{outer}.val"),
+                _ => *val = format!("({outer}.val - {val})"),
             }
         }
         if self.one_in(8) {
@@ -194,11 +211,10 @@ impl Nest {
     fn innermost(&mut self, shape: Shape, scope: &Scope) -> Source {
         let alias = self.alias();
         let mut source = Source::of("job", &alias);
-        let named =
-            scope.by_query.get(self.random.usize(..=scope.by_query.len())).into_iter().flatten();
-        let draw = named.fold("nextval('draw')".to_owned(), |draw, it| {
-            format!("{draw} + 0 * coalesce({it}.val, 0)")
-        });
+        let named = self.some_of(&scope.by_query).into_iter().flatten();
+        let first = if self.core == Core::Draws { "nextval('draw')" } else { "0::bigint" };
+        let draw =
+            named.fold(first.to_owned(), |draw, it| format!("{draw} + 0 * coalesce({it}.val, 0)"));
         match (shape, self.random.u32(..5)) {
             (Shape::Locking, _) => {}
             (Shape::Drawing, _) | (_, 0) => source.columns[4] = draw,
@@ -240,7 +256,7 @@ impl Nest {
             5 => self.search(depth, scope, &table, &alias),
             6 => {
                 let (mut source, inner) = (Source::of("team", &table), self.beneath(scope, &table));
-                let (column, value) = if self.locks {
+                let (column, value) = if self.core == Core::Locks {
                     (3, "sum(job)::int")
                 } else {
                     (4, "(array_agg(d ORDER BY id))[1]")
@@ -253,8 +269,14 @@ impl Nest {
                 source
             }
             _ => {
+                // It is read only as far as it is needed, so writes may come between its rows.
+                let mut inner = self.outside_joins(scope);
+                if self.shows_runs && self.core == Core::Locks {
+                    (inner.must_name, inner.must_run_once) = (false, true);
+                    (inner.visible, inner.linkable) = (Vec::new(), Vec::new());
+                }
                 let (materialized, query) =
-                    (self.pick(&["", "MATERIALIZED "]), self.query(depth, scope));
+                    (self.pick(&["", "MATERIALIZED "]), self.query(depth, &inner));
                 Source {
                     with: format!("WITH {table} AS {materialized}({query}) "),
                     ..Source::of(&table, &alias)
@@ -263,13 +285,24 @@ impl Nest {
         }
     }
 
+    /// The scope of what runs again only for the rows that it names. If those are one side of a
+    /// join, that depends on which side is the outer one.
+    fn outside_joins(&self, scope: &Scope) -> Scope {
+        let mut inner = scope.clone();
+        let is_alone =
+            |alias: &String| scope.by_query.iter().any(|rows| rows == std::slice::from_ref(alias));
+        inner.visible.retain(|alias| !self.shows_runs || is_alone(alias));
+        inner.linkable.retain(|alias| inner.visible.contains(alias));
+        inner
+    }
+
     /// The scope of a subquery in an expression over `table`.
     fn beneath(&mut self, scope: &Scope, table: &str) -> Scope {
         self.is_in_expression = true;
         if scope.must_run_once {
             return Scope { must_run_once: true, ..Scope::default() };
         }
-        let visible = [&scope.visible[..], &[table.to_owned()]].concat();
+        let visible = [&self.outside_joins(scope).visible[..], &[table.to_owned()]].concat();
         let by_query = [&scope.by_query[..], &[vec![table.to_owned()]]].concat();
         Scope { linkable: visible.clone(), visible, by_query, must_name: true, ..Scope::default() }
     }
@@ -309,6 +342,7 @@ impl Nest {
         table: &str,
         alias: &str,
     ) -> String {
+        let is_outermost = self.aliases == 0;
         self.is_in_expression = true;
         let scope = match runs_once {
             true => Scope { must_run_once: self.shows_runs, ..Scope::default() },
@@ -324,8 +358,8 @@ impl Nest {
             format!("EXISTS ({search} LIMIT $1)"),
             format!("{table}.{key} IN (SELECT {key} FROM {rows})"),
         ];
-        // PostgreSQL hashes these, unless many joins make it expect more rows than it has memory for.
-        if depth < 3 || !self.shows_runs {
+        // PostgreSQL hashes these, unless it expects few calls, or more rows than it has memory for.
+        if is_outermost && depth < 3 || !self.shows_runs {
             once.push(format!("EXISTS (WITH other AS (TABLE team) {search})"));
             once.push(format!("({table}.job = 99 OR EXISTS ({search}))"));
         }
@@ -339,7 +373,7 @@ impl Nest {
     }
 
     fn select(&mut self, shape: Shape, source: Source) -> String {
-        let Source { mut with, from, mut columns, conditions } = source;
+        let Source { mut with, from, mut columns, conditions, beside_aggregate } = source;
         let count = self.random.u32(1..5);
         let [id, job, team, val, d] = columns.clone();
         let tail = match shape {
@@ -360,7 +394,7 @@ impl Nest {
                     format!("min({id})"),
                     format!("min({job})"),
                     team,
-                    format!("max({val})"),
+                    format!("max({val}){beside_aggregate}"),
                     first,
                 ];
                 if shape == Shape::Grouped { " GROUP BY 3".into() } else { String::new() }
