@@ -45,6 +45,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [What held storage back](storage-pace.md)
 - [How views and expressions are stored](stored-sql.md)
 - [Connections that have not proved themselves](strangers.md)
+- [How often a subquery runs, and what a re-check computes](subquery-rules.md)
 - [Throughput with many connections](throughput.md)
 - [A cache smaller than its working set](tiny-caches.md)
 - [Decisions in the transaction layer](transactions.md)

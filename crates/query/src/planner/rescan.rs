@@ -9,7 +9,7 @@
 //!    the value that it names.
 //! 2. Any other subquery in `FROM` runs once for each run of its query.
 //! 3. Any other function in `FROM`, `WITH` query or subquery in an expression runs once for each
-//!    outer row that it names, and so once for the statement if it names none.
+//!    row of the outer query that it names, and once for the statement if it names none.
 //!
 //! Baton doesn't merge those subqueries, and runs them in a loop instead. So wherever a loop would
 //! run something more often than the rules say, this pass puts a [`Materialize`] above it. It runs
