@@ -29,8 +29,8 @@ record of the new format.
 and one key says that the pass has run. Everything from 0.6 and before counts as unrecorded, and is checked once more. Trusting the mark of 0.6.0 would have saved that read, but
 [its upgrade could give up on a generated column without a trace](bugs/upgrade-gives-up-on-generated-values.md).
 
-**What stays outside `legacy`.** The grammar still has its branches for the SQL of release 0.1, and the binder has three for text that earlier releases bound. They are not readers of records:
-they give old text its old meaning, in the middle of parsing or binding it. Taking them out means a second, frozen copy of the expression grammar.
+**Old SQL.** The parser's and the binder's rules for old text are in `legacy` modules too. The binder asks its module at four places. The grammar still has ten branches for the SQL of release 0.1,
+which rank operators and take names as that release did, in the middle of parsing. Taking those out would mean a second, frozen copy of the expression grammar.
 
 **Tests.** `tests/cli/definitions` is a backup by 0.6.0 with each kind of definition, and the answers that 0.6.0 gave about them. They are asked of the old records, and again after the records have been rewritten.
 The control record has a sample with every field set, in format 6 and in today's.

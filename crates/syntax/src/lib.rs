@@ -8,8 +8,8 @@
 //! [`code`] and [`plpgsql`] read users' routines and triggers, which [`parse`] still refuses.
 
 pub mod ast;
-pub mod format1;
 mod grammar;
+pub mod legacy;
 mod lexer;
 mod limits;
 mod name;

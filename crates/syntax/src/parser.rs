@@ -9,7 +9,7 @@ use baton_values::{KeywordClass, Result, SqlError, Text};
 
 use crate::Name;
 use crate::ast::Span;
-use crate::format1::Repair;
+use crate::legacy::Repair;
 use crate::lexer::{self, Kind, Token};
 use crate::limits::{MAX_DEPTH, too_deep};
 
@@ -18,7 +18,7 @@ pub(crate) struct Parser<'s> {
     tokens: Vec<Token>,
     /// The place of the next token. It never passes the last, which is [`Kind::End`].
     at: usize,
-    /// Present only while text of catalog format 1 is read. See [`crate::format1`].
+    /// Present only while text of catalog format 1 is read. See [`crate::legacy`].
     pub repairs: Option<Vec<Repair>>,
     /// The level in the tree of what is being read, and the lowest level that it has reached.
     depth: usize,

@@ -188,8 +188,7 @@ impl Binder<'_, '_> {
             }
         }
         let function = Function::scalar(name, &types)?;
-        // An earlier release stored such calls, and their tables must stay readable.
-        if !self.is_replaying() && !self.env.is_upgrading() {
+        if !self.was_accepted_before() {
             function.require_supported()?;
         }
         let (args, result) = (self.coerce_each(args, &function.arg_types)?, function.result);

@@ -4,6 +4,7 @@
 //! session, under its place in the text. When the definition is used, it *replays* that record in
 //! place of asking again. See [`StoredSql`].
 
+mod legacy;
 mod noting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +23,7 @@ use super::from::rename;
 use super::scope::{Item, column_among};
 use super::{Binder, Output};
 use crate::plan::{Expr, Kind, Op, Shape};
-use crate::speller::notes::{Notes, Rewrite, StarColumn};
+use crate::speller::notes::{Notes, StarColumn};
 
 /// The stored text that is being bound.
 pub(super) struct StoredText {
@@ -487,41 +488,6 @@ impl Binder<'_, '_> {
         let is_cast = context == CastContext::Explicit;
         recording.mark(bytes, Meaning::Constant { readings, is_cast });
         Ok(value)
-    }
-
-    /// Whether a `NULLIF` keeps the type of its date or time, where earlier releases gave a `wider`.
-    pub(super) fn keeps_type(&mut self, call: Span, wider: Type) -> bool {
-        let (start, is_new) = (call.bytes().start, !self.env.is_upgrading());
-        if let Some(recording) = self.recorder().filter(|_| is_new) {
-            recording.mark(start..start + "NULLIF".len(), Meaning::KeepsType);
-        }
-        let keeps = match &self.stored {
-            Some(StoredText { mode: Mode::Recording(_), .. }) => is_new,
-            Some(replayed) => replayed.recorded(start).is_some(),
-            None => true,
-        };
-        if let Some(notes) = self.notes().filter(|_| !keeps) {
-            notes.rewrite(call.bytes(), Rewrite::Cast(wider));
-        }
-        keeps
-    }
-
-    /// Whether `(SELECT * FROM t)` is named after its column. Earlier releases gave it another name,
-    /// which the rest of their stored text may use.
-    pub(super) fn names_after_stars(&mut self) -> bool {
-        let is_new = !self.env.is_upgrading();
-        if let Some(recording) = self.recorder() {
-            recording.names_after_stars = is_new;
-            return is_new;
-        }
-        let says_so = |mark: &Mark| mark.meaning == Meaning::NamesAfterStars;
-        self.replayed().is_none_or(|binding| binding.marks.iter().rev().any(says_so))
-    }
-
-    /// Whether it is text in which an earlier release let `schema.table` stand for any alias.
-    pub(super) fn has_loose_schemas(&self) -> bool {
-        let mut marks = self.replayed().into_iter().flat_map(|binding| &binding.marks);
-        marks.any(|mark| matches!(mark.meaning, Meaning::SchemaOf(_)))
     }
 
     /// In stored text, a literal that names a sequence means the one that has the name at first.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use baton_catalog::{ColumnDefault, Key, Relation, StoredSql, Table, Unchecked, View, Viewpoint};
 use baton_query::{Purpose, TableExpressions};
-use baton_syntax::format1;
+use baton_syntax::legacy;
 use baton_transactions::{TableLock, Wait};
 use baton_values::{NO_TYPMOD, Result, SqlError, SqlState, Type, Typmod, sql_error};
 
@@ -180,7 +180,7 @@ async fn upgrade_view(env: &Env, view: &View) -> Result<()> {
 async fn bind_view(env: &Env, view: &View, search_path: Vec<String>) -> Result<View> {
     let viewpoint = env.access.viewpoint();
     env.access.set_viewpoint(Arc::new(Viewpoint { search_path, ..Viewpoint::clone(&viewpoint) }));
-    let query = async { stored::query(env, &format1::query(&view.query.text)?).await }.await;
+    let query = async { stored::query(env, &legacy::query(&view.query.text)?).await }.await;
     env.access.set_viewpoint(viewpoint);
     let view = View { query: query?, ..view.clone() };
     let is_system = |oid| env.access.catalog().virtual_tables().iter().any(|it| it.oid == oid);
@@ -289,7 +289,7 @@ impl Draft<'_> {
         if sql.binding.is_some() {
             return Ok(());
         }
-        match async { self.store(&format1::expression(&sql.text)?, purpose, target).await }.await {
+        match async { self.store(&legacy::expression(&sql.text)?, purpose, target).await }.await {
             Ok((bound, _)) => *sql = bound,
             Err(error) => warn(&self.table.name, sql, &require_fault_of_text(error)?),
         }

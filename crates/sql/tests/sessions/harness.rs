@@ -94,8 +94,12 @@ impl Node {
         life
     }
 
+    pub fn life(&self) -> Arc<Life> {
+        self.life.lock().clone().expect("the node has a life").0
+    }
+
     pub async fn end_life(&self) {
-        let (life, _) = self.life.lock().clone().expect("the node has a life");
+        let life = self.life();
         self.machine.call(async move { life.end("a test ended it") }).await;
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use baton_host::sleep;
+use baton_membership::Channel;
 use baton_sql::Request::{self, Flush, Sync};
 
 use crate::harness::*;
@@ -405,4 +406,18 @@ fn a_pid_from_before_a_restart_names_no_session_after_it() {
         assert!(answer.ends_with("f, SELECT 1"), "{answer}");
         assert_eq!(new.ask("SELECT 1").await, "1, SELECT 1");
     });
+}
+
+#[test]
+fn a_message_that_a_node_cannot_read_costs_it_a_life_and_no_more() {
+    for channel in [Channel::Locks, Channel::Recovery, Channel::Transactions, Channel::Sql] {
+        with_nodes(async move |_, nodes| {
+            let (sender, receiver) = (nodes[0].life(), nodes[1].life());
+            let (to, unknown_variants) = (receiver.id(), [127u8; 16]);
+            nodes[0].machine.call(async move { sender.send(to, channel, &unknown_variants) }).await;
+            sleep(Duration::from_secs(5)).await;
+            assert!(receiver.is_ended(), "{channel:?}");
+            assert_eq!(nodes[1].connect().await.ask("SELECT v FROM t").await, "0, SELECT 1");
+        });
+    }
 }

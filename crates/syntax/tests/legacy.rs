@@ -1,6 +1,6 @@
 //! The SQL that version 0.1 stored, rewritten to mean the same by PostgreSQL's rules.
 
-use baton_syntax::format1;
+use baton_syntax::legacy;
 
 #[test]
 fn expressions_get_the_quotes_and_parentheses_that_they_need() {
@@ -23,7 +23,7 @@ fn expressions_get_the_quotes_and_parentheses_that_they_need() {
         ),
         ("ROW(t.*, 1)", Some("ROW(COALESCE(t.*), 1)")),
     ] {
-        let found = format1::expression(stored).unwrap();
+        let found = legacy::expression(stored).unwrap();
         assert_eq!(found, rewritten.unwrap_or(stored));
         baton_syntax::expression(&found).unwrap();
     }
@@ -46,7 +46,7 @@ fn and_so_do_queries() {
             "WITH a AS (SELECT) SELECT * FROM (WITH b AS (SELECT) TABLE a) AS query",
         ),
     ] {
-        assert_eq!(format1::query(stored).unwrap(), rewritten);
+        assert_eq!(legacy::query(stored).unwrap(), rewritten);
         baton_syntax::query(rewritten).unwrap();
     }
 }

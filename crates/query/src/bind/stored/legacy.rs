@@ -1,0 +1,52 @@
+//! Where text that an earlier release stored keeps the meaning that that release gave it.
+
+use baton_catalog::{Mark, Meaning};
+use baton_syntax::ast::Span;
+use baton_values::Type;
+
+use super::{Mode, StoredText};
+use crate::bind::Binder;
+use crate::speller::notes::Rewrite;
+
+impl Binder<'_, '_> {
+    /// Whether a `NULLIF` keeps the type of its date or time, where earlier releases gave a `wider`.
+    pub(in crate::bind) fn keeps_type(&mut self, call: Span, wider: Type) -> bool {
+        let (start, is_new) = (call.bytes().start, !self.env.is_upgrading());
+        if let Some(recording) = self.recorder().filter(|_| is_new) {
+            recording.mark(start..start + "NULLIF".len(), Meaning::KeepsType);
+        }
+        let keeps = match &self.stored {
+            Some(StoredText { mode: Mode::Recording(_), .. }) => is_new,
+            Some(replayed) => replayed.recorded(start).is_some(),
+            None => true,
+        };
+        if let Some(notes) = self.notes().filter(|_| !keeps) {
+            notes.rewrite(call.bytes(), Rewrite::Cast(wider));
+        }
+        keeps
+    }
+
+    /// Whether `(SELECT * FROM t)` is named after its column. Earlier releases gave it another name,
+    /// which the rest of their stored text may use.
+    pub(in crate::bind) fn names_after_stars(&mut self) -> bool {
+        let is_new = !self.env.is_upgrading();
+        if let Some(recording) = self.recorder() {
+            recording.names_after_stars = is_new;
+            return is_new;
+        }
+        let says_so = |mark: &Mark| mark.meaning == Meaning::NamesAfterStars;
+        self.replayed().is_none_or(|binding| binding.marks.iter().rev().any(says_so))
+    }
+
+    /// Whether it is text in which an earlier release let `schema.table` stand for any alias.
+    pub(in crate::bind) fn has_loose_schemas(&self) -> bool {
+        let mut marks = self.replayed().into_iter().flat_map(|binding| &binding.marks);
+        marks.any(|mark| matches!(mark.meaning, Meaning::SchemaOf(_)))
+    }
+
+    /// Whether the text is stored already. Earlier releases took some calls that are now refused, and their
+    /// tables must stay readable.
+    pub(in crate::bind) fn was_accepted_before(&self) -> bool {
+        self.is_replaying() || self.env.is_upgrading()
+    }
+}
