@@ -1,12 +1,13 @@
-//! `baton check`. Storage verifies its checksums, and one node checks what the blocks mean.
+//! `baton check`. Storage verifies its checksums, and the nodes check what the blocks mean.
 
 use anyhow::{Result, ensure};
-use baton_node::Findings;
+use baton_node::{Findings, Progress};
 use baton_storage::Storage;
 use baton_wire::Secret;
 
 use super::{ask_any_node, say};
 use crate::options::Target;
+use crate::progress::Bar;
 
 pub fn run(target: &Target) -> Result<()> {
     let check = async |storage: &Storage| check(storage, &target.source.secret()?).await;
@@ -14,7 +15,10 @@ pub fn run(target: &Target) -> Result<()> {
 }
 
 async fn check(storage: &Storage, secret: &Secret) -> Result<()> {
-    let stored = storage.verify().await?;
+    let bar = Bar::in_percent();
+    let stored = storage.verify_telling(|percent| bar.show_percent("reading storage", percent));
+    let stored = stored.await?;
+    drop(bar);
     say(format_args!("checksums: {} stored blocks, and the logs", stored.blocks))?;
     for address in &stored.unreachable {
         say(format_args!("the mirror at {address} is unreachable, and was not checked"))?;
@@ -33,7 +37,12 @@ async fn check(storage: &Storage, secret: &Secret) -> Result<()> {
         }
     }
 
-    let check = async |peer: &str| baton_node::check(storage, peer, secret).await;
+    let check = async |peer: &str| {
+        let bar = Bar::in_percent();
+        let show =
+            |news: Progress| bar.show_percent(&format!("checking {}", news.subject), news.percent);
+        baton_node::check(storage, peer, secret, show).await
+    };
     let findings = ask_any_node(storage, "run the check", check).await?;
     let Findings { tree_blocks, free_blocks, entries, problems } = findings;
     say(format_args!("trees: {entries} entries in {tree_blocks} blocks, {free_blocks} free"))?;

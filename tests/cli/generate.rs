@@ -74,3 +74,16 @@ fn a_generated_database_takes_the_load_on_three_mirrors_through_a_kill() {
     assert!(said.ends_with("books: correct\n") && !said.contains("reconnects: 0"), "{said}");
     assert!(cluster.operate("check").ends_with("sound\n"));
 }
+
+#[test]
+fn a_check_takes_back_the_pieces_of_a_node_that_has_frozen() {
+    let mut cluster = Cluster::plan(3);
+    output(&mut generate(&cluster, SIZE));
+    cluster.start_all();
+    // The first member leads the check, and hands this one pieces before it is evicted.
+    cluster.signal_node(cluster.members()[2] as usize, Signal::STOP);
+    let said = cluster.operate("check");
+    let entries = said.split_once("trees: ").and_then(|(_, rest)| rest.split(' ').next());
+    let beyond_the_tables = entries.unwrap().parse::<i64>().unwrap() - 9001 * (2 + 2 * 8);
+    assert!((0..100).contains(&beyond_the_tables) && said.ends_with("sound\n"), "{said}");
+}

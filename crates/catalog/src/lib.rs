@@ -28,5 +28,5 @@ pub use postponed::RoleChange;
 pub use schema::*;
 pub use table::{
     Conflict, Edit, EntryEncoder, IndexExpressions, KeyRange, LockedRow, Modified, Refused, RowKey,
-    Rows, Scan, TreeBuilder, Wanted, key_prefix,
+    Rows, Scan, Tally, TreeBuilder, Wanted, key_prefix,
 };

@@ -4,6 +4,7 @@
 //! The SQL engine and the ports last as long as the process. Everything below them belongs to one
 //! life, and is built anew after an eviction, which ends the clients' sessions (rule 5).
 
+mod check;
 mod cluster;
 mod http;
 mod metrics;
@@ -11,6 +12,7 @@ mod node;
 mod operator;
 mod ports;
 
+pub use check::{Findings, Progress};
 pub use http::page_key;
 pub use node::{Config, DRAIN_SECONDS, Node, Parts, StartError};
-pub use operator::{Findings, OperatorError, Unfinished, check, mend, reset_password};
+pub use operator::{OperatorError, Unfinished, check, mend, reset_password};

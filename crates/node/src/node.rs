@@ -16,7 +16,9 @@ use baton_wire::Secret;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 
+use crate::check::Turns;
 use crate::cluster::Changes;
+use crate::operator::Unfinished;
 use crate::{http, operator, ports};
 
 /// The default of [`Config::drain_time`].
@@ -86,12 +88,17 @@ pub(crate) struct State {
     pub membership: OnceLock<Membership>,
     pub changes: Mutex<Changes>,
     pub started: baton_host::Instant,
+    pub check_turns: Turns,
     parts: Mutex<Option<Parts>>,
 }
 
 impl State {
     pub fn current(&self) -> Option<Parts> {
         self.parts.lock().clone()
+    }
+
+    pub fn serving(&self) -> Result<Parts, Unfinished> {
+        self.current().filter(|_| self.is_serving()).ok_or(Unfinished::NotServing)
     }
 
     /// The newest view that this process has seen, member or not.
@@ -147,10 +154,17 @@ impl Node {
         let engine = Engine::new(baton_sql::Config { node, first_password });
         let secret = config.membership.secret.clone();
         config.clients.decoy_key = secret.token("unknown users");
-        let (membership, changes, parts) = Default::default();
+        let (membership, changes, check_turns, parts) = Default::default();
         let started = baton_host::now();
-        let state =
-            Arc::new(State { engine: engine.clone(), started, secret, membership, changes, parts });
+        let state = Arc::new(State {
+            engine: engine.clone(),
+            started,
+            secret,
+            membership,
+            changes,
+            check_turns,
+            parts,
+        });
 
         let listener = ports::listen("--sql", &mut config.membership.sql).await?;
         let tls = config.clients.tls.clone();

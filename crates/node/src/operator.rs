@@ -2,27 +2,30 @@
 //! cluster page. A connection carries one question and its answer.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use baton_membership::connect_operator;
 use baton_model::BlockId;
+use baton_sql::TablePiece;
 use baton_storage::Storage;
 use baton_wire::{HANDSHAKE_TIME, Receiver, Secret, Sender, WireError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::check::{Findings, Progress, lead, run_here};
 use crate::cluster::Report;
 use crate::node::State;
 
-/// An answer lists at most this many problems.
-const MOST_PROBLEMS: usize = 1000;
-
 #[derive(Serialize, Deserialize)]
-enum Question {
+pub(crate) enum Question {
     Check,
     Report,
     ResetPassword(String),
     Mend(BTreeSet<BlockId>),
+    /// The pieces of a check that another node leads. The answer is `None` after any failure.
+    CheckBlocks(Range<BlockId>),
+    TallyRows(TablePiece),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -52,23 +55,27 @@ pub enum Unfinished {
     Blocks(String),
 }
 
-/// The result of a check of the trees, the free space and the indexes.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Findings {
-    pub tree_blocks: u64,
-    pub free_blocks: u64,
-    pub entries: u64,
-    /// Empty if all is sound.
-    pub problems: Vec<String>,
+/// What the leader of a check sends, until it has ended.
+#[derive(Serialize, Deserialize)]
+enum CheckNews {
+    Progress(Progress),
+    Ended(Result<Findings, Unfinished>),
 }
 
-/// Has the node whose peer port is `peer` check the whole database.
+/// Has the node whose peer port is `peer` lead a check of the whole database.
 pub async fn check(
     storage: &Storage,
     peer: &str,
     secret: &Secret,
+    progress: impl Fn(Progress),
 ) -> Result<Findings, OperatorError> {
-    Ok(ask::<Result<_, Unfinished>>(storage, peer, secret, Question::Check).await??)
+    let (_sender, mut receiver) = put(storage, peer, secret, Question::Check).await?;
+    loop {
+        match receiver.recv().await? {
+            CheckNews::Progress(news) => progress(news),
+            CheckNews::Ended(findings) => return Ok(findings?),
+        }
+    }
 }
 
 /// Has the node at `peer` write again those `damaged` blocks that it can without loss. Returns them.
@@ -106,16 +113,26 @@ pub(crate) async fn report(
     ask(storage, peer, secret, Question::Report).await
 }
 
-async fn ask<T: DeserializeOwned>(
+pub(crate) async fn ask<T: DeserializeOwned>(
     storage: &Storage,
     peer: &str,
     secret: &Secret,
     question: Question,
 ) -> Result<T, OperatorError> {
-    let connection = connect_operator(storage, peer, secret).await?;
-    let (sender, mut receiver) = connection.ok_or(OperatorError::OtherStorage)?;
-    sender.send(&question);
+    let (_sender, mut receiver) = put(storage, peer, secret, question).await?;
     Ok(receiver.recv().await?)
+}
+
+async fn put(
+    storage: &Storage,
+    peer: &str,
+    secret: &Secret,
+    question: Question,
+) -> Result<(Sender, Receiver), OperatorError> {
+    let connection = connect_operator(storage, peer, secret).await?;
+    let (sender, receiver) = connection.ok_or(OperatorError::OtherStorage)?;
+    sender.send(&question);
+    Ok((sender, receiver))
 }
 
 pub(crate) async fn serve(state: Arc<State>) {
@@ -128,7 +145,12 @@ pub(crate) async fn serve(state: Arc<State>) {
 
 async fn answer(state: Arc<State>, sender: Sender, mut receiver: Receiver) {
     match baton_host::timeout(HANDSHAKE_TIME, receiver.recv()).await {
-        Ok(Ok(Question::Check)) => sender.send(&check_here(&state).await),
+        Ok(Ok(Question::Check)) => {
+            let tell = |progress| sender.send(&CheckNews::Progress(progress));
+            sender.send(&CheckNews::Ended(lead(&state, &tell).await));
+        }
+        Ok(Ok(Question::CheckBlocks(range))) => sender.send(&run_here(&state, range).await.ok()),
+        Ok(Ok(Question::TallyRows(piece))) => sender.send(&run_here(&state, piece).await.ok()),
         Ok(Ok(Question::Report)) => sender.send(&Report::of(&state)),
         Ok(Ok(Question::ResetPassword(password))) => {
             let reset = state.engine.reset_password(&password).await;
@@ -144,21 +166,10 @@ async fn answer(state: Arc<State>, sender: Sender, mut receiver: Receiver) {
 }
 
 async fn mend_here(state: &State, damaged: BTreeSet<BlockId>) -> Result<Vec<BlockId>, Unfinished> {
-    let parts = state.current().filter(|_| state.is_serving()).ok_or(Unfinished::NotServing)?;
-    parts.database.mend(damaged).await.map_err(|error| Unfinished::Blocks(error.to_string()))
-}
-
-async fn check_here(state: &State) -> Result<Findings, Unfinished> {
-    let parts = state.current().filter(|_| state.is_serving()).ok_or(Unfinished::NotServing)?;
-    let trees = parts.database.forest().check().await;
-    let trees = trees.map_err(|error| Unfinished::Trees(error.to_string()))?;
-    let mut problems: Vec<_> = trees.problems.iter().map(ToString::to_string).collect();
-    let of_indexes = baton_sql::check_indexes(&state.engine).await;
-    problems.extend(of_indexes.map_err(|error| Unfinished::Indexes(error.to_string()))?);
-    if parts.life.is_ended() {
-        return Err(Unfinished::Evicted);
-    }
-    problems.truncate(MOST_PROBLEMS);
-    let (tree_blocks, free_blocks) = (trees.leaves + trees.inner_blocks, trees.free_blocks);
-    Ok(Findings { tree_blocks, free_blocks, entries: trees.entries, problems })
+    state
+        .serving()?
+        .database
+        .mend(damaged)
+        .await
+        .map_err(|error| Unfinished::Blocks(error.to_string()))
 }

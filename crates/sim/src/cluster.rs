@@ -297,9 +297,13 @@ impl Cluster {
         let stored = self.observer().verify().await;
         let mut problems = stored.map_or_else(|error| vec![error.to_string()], |all| all.problems);
         if self.scenario.stack == Stack::Sql {
-            let found =
-                baton_node::check(&self.observer(), &self.peer_address(0), &process::secret())
-                    .await;
+            let found = baton_node::check(
+                &self.observer(),
+                &self.peer_address(0),
+                &process::secret(),
+                drop,
+            )
+            .await;
             problems.extend(found.map_or_else(|error| vec![error.to_string()], |all| all.problems));
         }
         problems

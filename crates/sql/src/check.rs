@@ -1,15 +1,54 @@
 //! The part of `baton check` that compares indexes with their tables.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use baton_catalog::{Index, IndexState, Relation, Rows};
+use baton_catalog::{Index, IndexState, OrSqlError, Relation, Rows, Table, Tally};
+use baton_model::Timestamp;
 use baton_query::TableExpressions;
-use baton_transactions::{Sight, TableLock, Wait};
+use baton_transactions::{KeySpan, Sight, TableLock, Timeouts, Wait};
 use baton_values::{Oid, Result, SqlState};
+use serde::{Deserialize, Serialize};
 
 use crate::ddl::upgrade::generated;
 use crate::environment::Environment;
 use crate::{Engine, Session};
+
+/// How long a piece waits for a lock that its expressions need. It may be queued behind a change
+/// that waits for the leader's lock, in a cycle that the search for deadlocks can't see.
+const PIECE_LOCK_WAIT: Duration = Duration::from_secs(2);
+
+/// A range of one of a table's trees, which any node can read while the check's leader holds the
+/// table's lock and the snapshot.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TablePiece {
+    /// The leader's definition, since a concurrent build or drop of an index may change it meanwhile.
+    table: Arc<[u8]>,
+    index: Option<usize>,
+    keys: KeySpan,
+    snapshot: Timestamp,
+}
+
+impl TablePiece {
+    pub async fn tally(self, engine: &Arc<Engine>) -> Result<Tally> {
+        let Relation::Table(table) = Relation::from_bytes(&self.table)? else {
+            unreachable!("a piece is of a table")
+        };
+        let env = Session::internal(engine).await?;
+        env.begin();
+        let tally = async {
+            env.start_statement().await?;
+            let timeouts = Timeouts { lock: Some(PIECE_LOCK_WAIT), ..Timeouts::default() };
+            env.connection.set_timeouts(timeouts);
+            let expressions = TableExpressions::bind(&*env, &table).await?;
+            let statement = env.transaction().statement_as_of(self.snapshot).await.or_sql()?;
+            Rows::new(&table, &statement).tally(self.index, self.keys, &expressions).await
+        };
+        let tally = tally.await;
+        env.end();
+        tally
+    }
+}
 
 /// The database's tables, views and sequences, as last committed.
 pub async fn relations(engine: &Arc<Engine>) -> Result<Arc<[Relation]>> {
@@ -23,17 +62,33 @@ pub async fn relations(engine: &Arc<Engine>) -> Result<Arc<[Relation]>> {
 
 /// Describes each table whose keys or indexes disagree with its rows. Writers go on meanwhile.
 pub async fn check_indexes(engine: &Arc<Engine>) -> Result<Vec<String>> {
+    let tally = async |_: &str, pieces: Vec<TablePiece>| {
+        let mut sum = Tally::default();
+        for piece in pieces {
+            sum.add(&piece.tally(engine).await?);
+        }
+        Ok(sum)
+    };
+    check_indexes_by(engine, tally).await
+}
+
+/// The same, where `tally` is given the name and the pieces of each large table, and adds them up.
+pub async fn check_indexes_by(
+    engine: &Arc<Engine>,
+    tally: impl AsyncFn(&str, Vec<TablePiece>) -> Result<Tally>,
+) -> Result<Vec<String>> {
+    const PASSING: [SqlState; 2] = [SqlState::SERIALIZATION_FAILURE, SqlState::LOCK_NOT_AVAILABLE];
     let env = Session::internal(engine).await?;
     let mut problems = Vec::new();
     for relation in relations(engine).await?.iter() {
         let mut attempts = 0;
         problems.extend(loop {
             env.begin();
-            let checked = check_table(&env, relation.oid).await;
+            let checked = check_table(&env, relation.oid, &tally).await;
             env.end();
             attempts += 1;
             match checked {
-                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && attempts < 3 => {}
+                Err(error) if PASSING.contains(&error.state) && attempts < 3 => {}
                 Err(error) if error.state == SqlState::DATA_CORRUPTED => {
                     break vec![format!("table {}: {}", relation.name, error.message)];
                 }
@@ -44,12 +99,37 @@ pub async fn check_indexes(engine: &Arc<Engine>) -> Result<Vec<String>> {
     Ok(problems)
 }
 
-async fn check_table(env: &Environment, oid: Oid) -> Result<Vec<String>> {
+async fn compare_trees(
+    env: &Environment,
+    table: &Arc<Table>,
+    tally: &impl AsyncFn(&str, Vec<TablePiece>) -> Result<Tally>,
+) -> Result<Vec<String>> {
+    let statement = env.statement();
+    let (snapshot, mut pieces) = (statement.snapshot().await.or_sql()?, Vec::new());
+    let stored: Arc<[u8]> = Relation::Table(table.clone()).to_bytes().into();
+    for (index, tree) in Tally::trees(table) {
+        let piece = |keys| TablePiece { table: stored.clone(), index, keys, snapshot };
+        pieces.extend(env.transaction().divide(tree).await.or_sql()?.into_iter().map(piece));
+    }
+    if pieces.len() == Tally::trees(table).count() {
+        return Rows::new(table, &statement)
+            .verify(&TableExpressions::bind(env, table).await?)
+            .await;
+    }
+    // Invariant: `statement` keeps the snapshot's versions from being pruned until all pieces are in.
+    let problems = tally(&table.name, pieces).await?.problems(table);
+    env.connection.check().or_sql().map(|()| problems)
+}
+
+async fn check_table(
+    env: &Environment,
+    oid: Oid,
+    tally: &impl AsyncFn(&str, Vec<TablePiece>) -> Result<Tally>,
+) -> Result<Vec<String>> {
     env.start_statement().await?;
     match env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await? {
         Some(Relation::Table(table)) => {
-            let expressions = TableExpressions::bind(env, &table).await?;
-            let mut problems = Rows::new(&table, &env.statement()).verify(&expressions).await?;
+            let mut problems = compare_trees(env, &table, tally).await?;
             let set_aside = table.indexes.iter().filter(|index| index.state == IndexState::Doubted);
             problems.extend(set_aside.map(|Index { name, .. }| {
                 format!("unique index {name} was set aside by an upgrade, and needs REINDEX")

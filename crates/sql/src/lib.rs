@@ -18,10 +18,10 @@ mod session;
 mod settings;
 mod system;
 
-pub use baton_catalog::ScramVerifier;
+pub use baton_catalog::{ScramVerifier, Tally};
 use baton_syntax::DATABASE;
 pub use baton_values::SqlError;
-pub use check::{check_indexes, relations};
+pub use check::{TablePiece, check_indexes, check_indexes_by, relations};
 pub use client::{
     Bind, CancelKey, Client, Disconnected, Field, Format, Formats, Reply, Request,
     TransactionStatus,

@@ -42,7 +42,7 @@ mod vacuum;
 mod watched;
 mod xid;
 
-pub use baton_tree::{Direction, Tree, TreeId};
+pub use baton_tree::{Direction, KeySpan, Tree, TreeId};
 pub use commit::status::Status;
 pub use connection::{Connection, Timeouts};
 pub use database::{Config, Database};

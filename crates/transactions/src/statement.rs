@@ -59,6 +59,17 @@ impl Transaction {
         Ok(self.open_statement(snapshot.into(), true))
     }
 
+    /// Starts a statement that only reads, at a snapshot that a statement on any node has taken and
+    /// still holds. If that one has let go of it, reads may get [`Error::SnapshotTooOld`].
+    pub async fn statement_as_of(&self, at: Timestamp) -> Result<Statement> {
+        // After a later snapshot of its own, this node knows the times of all its commits up to `at`.
+        let own = self.fresh_statement().await?;
+        if baton_host::planted!("shared-snapshot-ignored") {
+            return Ok(own);
+        }
+        Ok(self.open_statement(Arc::new(Snapshot(at)).into(), true))
+    }
+
     fn open_statement(&self, snapshot: OnceCell<Arc<Snapshot>>, is_fresh: bool) -> Statement {
         let step = self.0.boundaries.borrow_mut().open();
         let (transaction, has_met_newer) = (self.clone(), Cell::new(false));

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use baton_model::{HashMap, Timestamp};
-use baton_tree::{Run, Tree};
+use baton_tree::{KeySpan, Run, Tree};
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
@@ -86,6 +86,11 @@ impl Transaction {
     pub async fn drop_tree(&self, tree: Tree) -> Result<()> {
         self.0.trees.borrow_mut().push(tree);
         self.delete(OWNED_TREES, &tree.id.0.to_be_bytes()).await.map(drop)
+    }
+
+    /// Ranges of about equal size that hold each of a tree's keys once.
+    pub async fn divide(&self, tree: Tree) -> Result<Vec<KeySpan>> {
+        Ok(self.connection().interruptible(self.node().forest().divide(tree)).await??)
     }
 
     /// Keeps the snapshots from before this transaction's commit out of a tree that it has created.

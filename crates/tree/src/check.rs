@@ -7,19 +7,24 @@
 //!
 //! A finding that involves two blocks may come from a change between the two reads. Every such
 //! change gives the block under test a new version, so a finding counts only if it has none.
+//!
+//! No block's check depends on another's, so ranges of them can be shared among nodes.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use baton_cache::{Block, CacheError, Mode};
 use baton_model::{BlockId, Damage, HashMap};
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{FIRST_ALLOCATED, Kind, POOL, get_u16, reserve_of, slots};
-use crate::node::{CELL_HEADER, FENCES, Node, Target, slot_at};
-use crate::space::{List, Pool, list_capacity};
+use crate::divide::PIECES;
+use crate::free_lists::FreeLists;
+use crate::layout::{FIRST_ALLOCATED, Kind, POOL, get_u16};
+use crate::node::{CELL_HEADER, FENCES, LOW_SLOT, Node, Target, slot_at};
 use crate::{Forest, Result, Tree, TreeError, TreeId};
 
-const READ_AHEAD: u64 = 64;
+const READ_AHEAD: usize = 64;
+/// The fewest and the most blocks in a range that one task checks.
+const RANGE_BLOCKS: (u64, u64) = (32, 4096);
 /// The check stops once it has found this many problems.
 const MAX_PROBLEMS: usize = 100;
 
@@ -42,16 +47,45 @@ pub struct Problem {
     pub cause: String,
 }
 
-/// The free lists at one moment.
-pub(crate) struct FreeLists {
-    pub high_water: u64,
-    /// Each free block, trunks included, and how many times it is listed.
-    listed: HashMap<BlockId, u32>,
-    trunks: Vec<BlockId>,
+/// What a block's own bytes say about its place on the free lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Usage {
+    Taken,
+    Free,
+    Trunk,
+}
+
+impl Usage {
+    fn of(block: &[u8]) -> Self {
+        match (Kind::Free.is(block), Kind::Trunk.is(block)) {
+            (true, _) => Self::Free,
+            (_, true) => Self::Trunk,
+            _ => Self::Taken,
+        }
+    }
+}
+
+/// What the check of a range of blocks has found.
+#[derive(Serialize, Deserialize)]
+pub struct CheckedBlocks {
+    first: BlockId,
+    /// `None` for a block that has a problem already.
+    usages: Vec<Option<Usage>>,
+    report: Report,
+}
+
+/// A check of every block. Any node may check each of its ranges, and in any order.
+pub struct Check {
+    forest: Forest,
+    /// `None` if they are unsound, which ends the check.
+    lists: Option<FreeLists>,
+    /// The blocks that disagree with `lists`, perhaps because they have moved since.
+    suspects: Vec<BlockId>,
+    report: Report,
 }
 
 /// Why the check of one block ended early.
-enum Stop {
+pub enum Stop {
     Unsound(String),
     Failed(TreeError),
 }
@@ -65,11 +99,15 @@ impl<E: Into<TreeError>> From<E> for Stop {
     }
 }
 
-fn require(sound: bool, cause: impl FnOnce() -> String) -> Result<(), Stop> {
+pub fn require(sound: bool, cause: impl FnOnce() -> String) -> Result<(), Stop> {
     if sound { Ok(()) } else { Err(Stop::Unsound(cause())) }
 }
 
 impl Report {
+    fn is_full(&self) -> bool {
+        self.problems.len() >= MAX_PROBLEMS
+    }
+
     fn note<T>(&mut self, block: BlockId, outcome: Result<T, Stop>) -> Result<Option<T>> {
         match outcome {
             Ok(found) => return Ok(Some(found)),
@@ -80,32 +118,94 @@ impl Report {
     }
 }
 
+impl Check {
+    /// Each must be given to [`Forest::check_blocks`], and its result to [`Self::add`].
+    pub fn ranges(&self) -> Vec<Range<BlockId>> {
+        let Some(FreeLists { high_water, .. }) = self.lists else { return Vec::new() };
+        let size = (high_water / PIECES as u64).clamp(RANGE_BLOCKS.0, RANGE_BLOCKS.1);
+        let starts = (FIRST_ALLOCATED..high_water).step_by(size as usize);
+        let allocated = starts.map(|start| BlockId(start)..BlockId(high_water.min(start + size)));
+        [Tree::fixed_blocks()].into_iter().chain(allocated).collect()
+    }
+
+    /// Breaks once there are enough problems.
+    pub fn add(
+        &mut self,
+        CheckedBlocks { first, usages, report }: CheckedBlocks,
+    ) -> ControlFlow<()> {
+        let (all, lists) = (&mut self.report, self.lists.as_ref().expect("there were ranges"));
+        for (id, usage) in (first.0..).map(BlockId).zip(usages) {
+            if usage.is_some_and(|usage| lists.judge(id, usage).is_err()) {
+                self.suspects.push(id);
+            }
+        }
+        let Report { leaves, inner_blocks, free_blocks, entries, leaf_bytes, problems } = report;
+        all.leaves += leaves;
+        all.inner_blocks += inner_blocks;
+        all.free_blocks += free_blocks;
+        all.entries += entries;
+        all.leaf_bytes += leaf_bytes;
+        all.problems.extend(problems);
+        if all.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    pub async fn finish(self) -> Result<Report> {
+        let Self { forest, lists, suspects, mut report } = self;
+        report.problems.sort_by_key(|problem| problem.block);
+        report.problems.truncate(MAX_PROBLEMS);
+        if lists.is_some() && !report.is_full() {
+            let outcome = forest.check_suspects(&suspects, &mut report).await;
+            report.note(POOL, outcome)?;
+            let outcome = forest.check_directory().await;
+            report.note(Tree::DIRECTORY.root, outcome)?;
+        }
+        Ok(report)
+    }
+}
+
 impl Forest {
     /// Reads every block, and verifies checksums, structure, order and free space.
     pub async fn check(&self) -> Result<Report> {
+        let mut check = self.begin_check().await?;
+        for range in check.ranges() {
+            if check.add(self.check_blocks(range).await?).is_break() {
+                break;
+            }
+        }
+        check.finish().await
+    }
+
+    pub async fn begin_check(&self) -> Result<Check> {
         let mut report = Report::default();
-        let Some(lists) = report.note(POOL, self.free_lists().await)? else { return Ok(report) };
-        let fixed = Tree::all_fixed().flat_map(|tree| [tree.root, tree.root.next()]);
+        let lists = report.note(POOL, self.free_lists().await)?;
+        Ok(Check { forest: self.clone(), lists, suspects: Vec::new(), report })
+    }
+
+    /// Checks all that concerns these blocks but their places on the free lists.
+    pub async fn check_blocks(&self, range: Range<BlockId>) -> Result<CheckedBlocks> {
+        let (mut usages, mut report) = (Vec::new(), Report::default());
         let mut roots = Tree::all_fixed().map(|tree| (tree.id, tree.root)).collect();
-        let mut suspects = Vec::new();
-        for id in fixed.chain((FIRST_ALLOCATED..lists.high_water).map(BlockId)) {
-            if (FIRST_ALLOCATED..lists.high_water).contains(&(id.0 + READ_AHEAD)) {
-                self.cache().prefetch(BlockId(id.0 + READ_AHEAD), Mode::Shared);
-            }
+        for id in self.reading_ahead((range.start.0..range.end.0).map(BlockId)) {
             let outcome = self.check_block(id, &mut roots, &mut report).await;
-            if report.note(id, outcome)?.is_some_and(|block| lists.judge(&block).is_err()) {
-                suspects.push(id);
-            }
-            if report.problems.len() >= MAX_PROBLEMS {
-                return Ok(report);
+            usages.push(report.note(id, outcome)?.map(|block| Usage::of(&block)));
+            if report.is_full() {
+                break;
             }
             baton_host::yield_now().await;
         }
-        let outcome = self.check_suspects(&suspects, &mut report).await;
-        report.note(POOL, outcome)?;
-        let outcome = self.check_directory().await;
-        report.note(Tree::DIRECTORY.root, outcome)?;
-        Ok(report)
+        Ok(CheckedBlocks { first: range.start, usages, report })
+    }
+
+    /// Goes through `ids`, and starts to fetch each block some time before its turn.
+    pub(crate) fn reading_ahead(
+        &self,
+        ids: impl Iterator<Item = BlockId> + Clone,
+    ) -> impl Iterator<Item = BlockId> {
+        let (mut coming, mut count) = (ids.clone(), READ_AHEAD);
+        ids.inspect(move |_| {
+            let next = coming.by_ref().take(std::mem::replace(&mut count, 1));
+            next.for_each(|id| self.cache().prefetch(id, Mode::Shared));
+        })
     }
 
     async fn check_block(
@@ -115,7 +215,7 @@ impl Forest {
         report: &mut Report,
     ) -> Result<Block, Stop> {
         let node = Node(self.cache().read(id).await?);
-        if Kind::Free.is(&node.0) || Kind::Trunk.is(&node.0) {
+        if Usage::of(&node.0) != Usage::Taken {
             report.free_blocks += 1;
             return Ok(node.0);
         }
@@ -167,12 +267,14 @@ impl Forest {
         let too_high = root.is_in(id) && root.0.id() != node.0.id() && root.level() <= level;
         require(!too_high, || "it is not below its root".into())?;
 
-        let children = (0..if level > 0 { node.len() } else { 0 })
-            .map(|index| (node.child(index), level - 1, node.full_key(index)));
+        let children =
+            self.reading_ahead((0..node.len()).filter(|_| level > 0).map(|at| node.child(at)));
+        let children =
+            children.enumerate().map(|(at, child)| (child, level - 1, node.full_key(at)));
         let sibling = node.right().zip(node.high()).map(|(right, high)| (right, level, high));
         for (linked, level, low) in children.chain(sibling) {
             let linked_node = Node(self.cache().read(linked).await?);
-            let agrees = check_layout(&linked_node).is_ok() && linked_node.begins(id, level, low);
+            let agrees = has_low_fence(&linked_node) && linked_node.begins(id, level, low);
             require(agrees, || format!("block {linked} is not the node that it names"))?;
         }
         let read = async |id| self.cache().read(id).await;
@@ -180,7 +282,7 @@ impl Forest {
         require(found == node.0.id(), || format!("block {found} has its place in the tree"))
     }
 
-    async fn has_changed(&self, block: &Block) -> Result<bool> {
+    pub(crate) async fn has_changed(&self, block: &Block) -> Result<bool> {
         Ok(self.cache().read(block.id()).await?.version() != block.version())
     }
 
@@ -193,14 +295,14 @@ impl Forest {
     /// while the block kept one version.
     async fn check_suspects(&self, suspects: &[BlockId], report: &mut Report) -> Result<(), Stop> {
         let mut versions = Vec::new();
-        for &id in suspects {
+        for id in self.reading_ahead(suspects.iter().copied()) {
             versions.push(self.cache().read(id).await?.version());
         }
         let lists = self.free_lists().await?;
-        for (&id, version) in suspects.iter().zip(versions) {
+        for (id, version) in self.reading_ahead(suspects.iter().copied()).zip(versions) {
             let block = self.cache().read(id).await?;
-            if block.version() == version && report.problems.len() < MAX_PROBLEMS {
-                report.note(id, lists.judge(&block))?;
+            if block.version() == version && !report.is_full() {
+                report.note(id, lists.judge(id, Usage::of(&block)))?;
             }
         }
         Ok(())
@@ -226,64 +328,12 @@ impl Forest {
             Stop::Failed(error) => error,
         })
     }
-
-    async fn free_lists(&self) -> Result<FreeLists, Stop> {
-        loop {
-            slots().for_each(|slot| self.cache().prefetch(reserve_of(slot), Mode::Shared));
-            let pool = Pool(self.cache().read(POOL).await?);
-            let lists = self.read_lists(&pool).await;
-            if !self.has_changed(&pool.0).await? {
-                return lists;
-            }
-        }
-    }
-
-    async fn read_lists(&self, pool: &Pool<Block>) -> Result<FreeLists, Stop> {
-        let high_water = pool.high_water();
-        let mut lists = FreeLists { high_water, listed: HashMap::default(), trunks: Vec::new() };
-        for slot in slots() {
-            lists.add(&List(self.cache().read(reserve_of(slot)).await?))?;
-        }
-        let mut next = pool.first_trunk();
-        while let Some(id) = next {
-            let trunk = List(self.cache().read(id).await?);
-            let is_new = lists.listed.insert(id, 1).is_none();
-            require(is_new && Kind::Trunk.is(&trunk.0), || format!("block {id} is no trunk"))?;
-            lists.trunks.push(id);
-            lists.add(&trunk)?;
-            next = trunk.next_trunk();
-        }
-        lists.trunks.sort_unstable();
-        Ok(lists)
-    }
 }
 
-impl FreeLists {
-    pub fn has(&self, id: BlockId) -> bool {
-        self.listed.contains_key(&id)
-    }
-
-    fn add(&mut self, list: &List<Block>) -> Result<(), Stop> {
-        let allocated = FIRST_ALLOCATED..self.high_water;
-        let fits = list.len() <= list_capacity(list.0.len());
-        let sound = fits && list.ids().all(|id| allocated.contains(&id.0));
-        require(sound, || format!("the free list in block {} is malformed", list.0.id()))?;
-        list.ids().for_each(|id| *self.listed.entry(id).or_default() += 1);
-        Ok(())
-    }
-
-    fn judge(&self, block: &Block) -> Result<(), Stop> {
-        let is_trunk = Kind::Trunk.is(block);
-        let is_free = is_trunk || Kind::Free.is(block);
-        let cause = match self.listed.get(&block.id()) {
-            None if is_free => "it is in no tree and on no free list",
-            Some(_) if !is_free => "it is in a tree and on a free list",
-            Some(2..) => "it is on the free lists more than once",
-            _ if is_trunk != self.trunks.binary_search(&block.id()).is_ok() => "it is a lost trunk",
-            _ => return Ok(()),
-        };
-        Err(Stop::Unsound(cause.into()))
-    }
+/// Whether a block's low fence can be read. The rest of it is left to its own check.
+fn has_low_fence(node: &Node<Block>) -> bool {
+    let (size, cell) = (node.0.len(), get_u16(&node.0, slot_at(LOW_SLOT)));
+    cell + CELL_HEADER <= size && node.cell(LOW_SLOT).end <= size
 }
 
 /// Verifies a node by itself, trusting none of its bytes.

@@ -43,6 +43,11 @@ impl Tree {
         self.root.0 < FIRST_ALLOCATED
     }
 
+    /// The roots and first leaves of all fixed trees.
+    pub(crate) fn fixed_blocks() -> std::ops::Range<BlockId> {
+        Self::DIRECTORY.root..Self::fixed(SYSTEM_TREES + 1).root
+    }
+
     pub(crate) fn all_fixed() -> impl Iterator<Item = Self> {
         (0..=SYSTEM_TREES).map(Self::fixed)
     }

@@ -74,7 +74,7 @@ impl Forest {
     async fn unlisted_blocks(&self, lost: &Lost) -> Result<Vec<(BlockId, Version)>> {
         let (lists, mut found) = (self.sound_free_lists().await?, Vec::new());
         let allocated = FIRST_ALLOCATED..lists.high_water;
-        for id in allocated.clone().map(BlockId).filter(|&id| !lists.has(id)) {
+        for id in self.reading_ahead(allocated.clone().map(BlockId).filter(|&id| !lists.has(id))) {
             match self.cache().read(id).await {
                 Ok(block) if Kind::Free.is(&block) || Kind::Trunk.is(&block) => {
                     found.push((id, block.version()));

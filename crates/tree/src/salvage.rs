@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_cache::{BlockMut, Cache, CacheError, Mode};
+use baton_cache::{BlockMut, Cache, CacheError};
 use baton_model::BlockId;
 
 use crate::directory::{position, set_position};
@@ -14,8 +14,6 @@ use crate::layout::{FIRST_ALLOCATED, Kind, POOL, retire};
 use crate::node::{Node, TREE};
 use crate::space::Pool;
 use crate::{Forest, Result, Tree};
-
-const READ_AHEAD: u64 = 64;
 
 impl Forest {
     /// Overwrites `id`, which is the tree's root or was next to be freed, if it is lost. It fails
@@ -74,10 +72,7 @@ impl Forest {
         let cache = self.cache();
         let allocated = FIRST_ALLOCATED..Pool(cache.read(POOL).await?).high_water();
         let mut levels = BTreeMap::<u8, (Vec<u8>, BlockId)>::new();
-        for id in allocated.clone().map(BlockId) {
-            if allocated.contains(&(id.0 + READ_AHEAD)) {
-                cache.prefetch(BlockId(id.0 + READ_AHEAD), Mode::Shared);
-            }
+        for id in self.reading_ahead(allocated.map(BlockId)) {
             match cache.read(id).await.map(Node) {
                 Ok(node) if node.is_in(tree.id) => {
                     if levels.get(&node.level()).is_none_or(|(low, _)| node.low() < &low[..]) {

@@ -5,15 +5,12 @@
 
 use std::ops::{Deref, Range};
 
-use baton_cache::Mode;
 use baton_model::BlockId;
 
 use crate::layout::{FIRST_ALLOCATED, Kind, POOL};
 use crate::node::{Node, slot_at};
 use crate::space::{List, Pool};
 use crate::{Direction, Forest, Lost, Result, Tree, TreeId};
-
-const READ_AHEAD: u64 = 64;
 
 impl Forest {
     /// Whether the tree exists and has not been dropped.
@@ -45,12 +42,9 @@ impl Forest {
     /// Zeroes the unused bytes of every block, free ones included.
     pub async fn scrub_all(&self) -> Result<()> {
         let allocated = FIRST_ALLOCATED..Pool(self.cache().read(POOL).await?).high_water();
-        let fixed = Tree::all_fixed().flat_map(|tree| [tree.root, tree.root.next()]);
+        let fixed = Tree::fixed_blocks();
         let mut lost = Lost::new();
-        for id in fixed.chain(allocated.clone().map(BlockId)) {
-            if allocated.contains(&(id.0 + READ_AHEAD)) {
-                self.cache().prefetch(BlockId(id.0 + READ_AHEAD), Mode::Shared);
-            }
+        for id in self.reading_ahead((fixed.start.0..fixed.end.0).chain(allocated).map(BlockId)) {
             if let Err(error) = self.scrub(id).await {
                 lost.insert(id, self.cache().lost_version(id).await.ok_or(error)?);
             }

@@ -25,6 +25,7 @@ pub use bulk::Refused;
 pub use layout::key_prefix;
 pub use offline::EntryEncoder;
 pub use scan::{KeyRange, Scan};
+pub use verify::Tally;
 pub use write::{Conflict, Edit, Modified};
 
 use crate::{Index, OrSqlError, Table};

@@ -8,7 +8,7 @@ use futures::future::join;
 use crate::harness::*;
 
 thread_local! {
-    static PLANTED: Cell<Option<&'static str>> = const { Cell::new(None) };
+    pub static PLANTED: Cell<Option<&'static str>> = const { Cell::new(None) };
 }
 
 /// Runs a test with three nodes, and a session on each of the first two.

@@ -31,6 +31,7 @@ mod query_limits;
 mod rechecks;
 mod roles;
 mod scripts;
+mod shared_check;
 mod shown_definitions;
 mod stored_queries;
 mod timeouts;

@@ -1,5 +1,6 @@
 //! What an operator asks of each mirror by itself: its state, and a check of its disk.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -40,17 +41,29 @@ impl Storage {
 
     /// Has each mirror read every stored block and log back from its disk, and check it.
     pub async fn verify(&self) -> Result<Verification, Error> {
+        self.verify_telling(|_| {}).await
+    }
+
+    /// The same, and tells `progress` what percentage of its blocks the slowest mirror has read.
+    pub async fn verify_telling(&self, progress: impl Fn(u8)) -> Result<Verification, Error> {
+        let percents = vec![Cell::new(None); self.link.mirrors()];
+        let tell = |seat: usize, percent| {
+            percents[seat].set(Some(percent));
+            progress(percents.iter().filter_map(Cell::get).min().unwrap_or(percent));
+        };
         let is_alone = self.link.mirrors() == 1;
-        let verify =
-            async |seat| match select(pin!(self.verify_mirror(seat)), pin!(self.until_lost(seat)))
-                .await
-            {
-                Either::Left((found, _)) => Some(found),
-                Either::Right((_, verifying)) if is_alone => Some(verifying.await),
-                Either::Right(_) => None,
-            };
+        let verify = async |seat| match select(
+            pin!(self.verify_mirror(seat, &tell)),
+            pin!(self.until_lost(seat)),
+        )
+        .await
+        {
+            Either::Left((found, _)) => Some(found),
+            Either::Right((_, verifying)) if is_alone => Some(verifying.await),
+            Either::Right(_) => None,
+        };
         let mut all = Verification::default();
-        let results = join_all((0..self.link.mirrors()).map(verify)).await;
+        let results = join_all((0..percents.len()).map(verify)).await;
         for (seat, result) in results.into_iter().enumerate() {
             let address = self.address(seat);
             let Some(found) = result.transpose()? else {
@@ -86,7 +99,11 @@ impl Storage {
         self.link.addresses(seat).into_iter().next().unwrap_or_default()
     }
 
-    async fn verify_mirror(&self, seat: usize) -> Result<Verification, Error> {
+    async fn verify_mirror(
+        &self,
+        seat: usize,
+        tell: &impl Fn(usize, u8),
+    ) -> Result<Verification, Error> {
         let (mut found, mut request) = (Verification::default(), Request::VerifyLogs);
         loop {
             request = match self.fan.ask(seat, request).await? {
@@ -95,6 +112,7 @@ impl Storage {
                     Request::ScanBlocks(BlockId(0))
                 }
                 Answer::Scanned(Some(scan)) => {
+                    tell(seat, scan.percent);
                     found.blocks += scan.found.len() as u64;
                     for (block, version) in scan.found {
                         if let Err(error) = version {

@@ -140,3 +140,34 @@ fn no_durable_change_and_no_block_is_lost() {
         baton_simhost::run(seed, limited).expect("progress");
     }
 }
+
+#[test]
+fn a_check_reads_a_long_chain_of_trunks_while_another_node_keeps_changing_the_pool() {
+    baton_simhost::run(1, async {
+        let record = Rc::new(Record { stop: Cell::new(true), ..Record::default() });
+        let cluster = Cluster::new(512, Config::tiny(512, 96));
+        let nodes = join_all((0..2).map(|me| start(&cluster, me, &record))).await;
+        on(&nodes[0], async |forest| {
+            let tree = forest.create_tree(b"").await.unwrap();
+            forest.put_overflow(tree, b"", &vec![7; 4 << 20]).await.unwrap();
+            forest.drop_tree(tree).await.unwrap();
+            forest.finish_drops().await.unwrap();
+        })
+        .await;
+        // The pool's spare byte counts its changes, so this is what any draw or spill does to it.
+        let (life, cache) = (nodes[0].0.life.clone(), nodes[0].0.cache.clone());
+        let touch = async move {
+            for count in (0..=u8::MAX).cycle() {
+                cache.write(baton_model::BlockId(0)).await.unwrap().put(1, &[count]);
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        nodes[0].0.machine.call(async move { life.spawn(touch) }).await.unwrap();
+        on(&nodes[1], async |forest| {
+            let report = timeout(Duration::from_secs(60), forest.check()).await;
+            let report = report.expect("the check ends").unwrap();
+            assert!(report.problems.is_empty() && report.free_blocks > 9000, "{report:?}");
+        })
+        .await;
+    });
+}

@@ -1,0 +1,207 @@
+//! The check of the trees and the indexes, which one node leads and all members share.
+//!
+//! The leader divides the work into pieces: ranges of blocks first, and then ranges of each table's
+//! keys. It hands them out over the members' peer ports. A piece that another node fails to finish,
+//! for whatever reason, goes back on the queue, so only the leader's own failure ends the check.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::ops::{ControlFlow, Range};
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use baton_model::{BlockId, Member};
+use baton_sql::{SqlError, TablePiece, Tally};
+use baton_tree::CheckedBlocks;
+use futures::future::{Either, join_all, select};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use crate::node::State;
+use crate::operator::{Question, Unfinished, ask};
+
+/// An answer lists at most this many problems.
+const MOST_PROBLEMS: usize = 1000;
+/// How many pieces each node works on at a time. Four are enough to fill its link to storage.
+const PIECES_PER_NODE: usize = 4;
+/// How often the leader looks whether a node that owes it a piece has been evicted.
+const EVICTION_POLL: Duration = Duration::from_millis(100);
+
+/// The result of a check of the trees, the free space and the indexes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Findings {
+    pub tree_blocks: u64,
+    pub free_blocks: u64,
+    pub entries: u64,
+    /// Empty if all is sound.
+    pub problems: Vec<String>,
+}
+
+/// How far a check has got with one of its tasks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Progress {
+    /// Such as "the trees" or "table ledger".
+    pub subject: String,
+    pub percent: u8,
+}
+
+/// A part of the check that any node can do.
+pub(crate) trait Piece: Clone + Send + 'static {
+    type Done: Serialize + DeserializeOwned + Send;
+    type Error: Send;
+
+    fn question(self) -> Question;
+    async fn run(self, state: Arc<State>) -> Result<Self::Done, Self::Error>;
+}
+
+impl Piece for Range<BlockId> {
+    type Done = CheckedBlocks;
+    type Error = Unfinished;
+
+    fn question(self) -> Question {
+        Question::CheckBlocks(self)
+    }
+
+    async fn run(self, state: Arc<State>) -> Result<CheckedBlocks, Unfinished> {
+        state.serving()?.database.forest().check_blocks(self).await.map_err(in_trees)
+    }
+}
+
+impl Piece for TablePiece {
+    type Done = Tally;
+    type Error = SqlError;
+
+    fn question(self) -> Question {
+        Question::TallyRows(self)
+    }
+
+    async fn run(self, state: Arc<State>) -> Result<Tally, SqlError> {
+        self.tally(&state.engine).await
+    }
+}
+
+fn in_trees(error: impl ToString) -> Unfinished {
+    Unfinished::Trees(error.to_string())
+}
+
+/// Does a piece on this node, on each of its clients' workers in turn.
+pub(crate) async fn run_here<P: Piece>(state: &Arc<State>, piece: P) -> Result<P::Done, P::Error> {
+    let (workers, turn) = (baton_host::workers_for_clients(), state.check_turns.next());
+    let ((sender, done), state) = (oneshot::channel(), state.clone());
+    baton_host::spawn_on(workers.start + turn % workers.len(), move || async move {
+        let _abandoned = sender.send(piece.run(state).await);
+    });
+    match done.await {
+        Ok(done) => done,
+        // The process is ending.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Counts the pieces that a node has begun.
+#[derive(Default)]
+pub(crate) struct Turns(AtomicUsize);
+
+impl Turns {
+    fn next(&self) -> usize {
+        self.0.fetch_add(1, Ordering::Relaxed)
+    }
+}
+
+/// `None` if the node fails, or is evicted first.
+async fn run_there<P: Piece>(state: &State, member: &Member, piece: P) -> Option<P::Done> {
+    let storage = state.membership().storage();
+    let asked = ask::<Option<P::Done>>(storage, &member.peer, &state.secret, piece.question());
+    let evicted = async {
+        while state.view().has(member.life) {
+            baton_host::sleep(EVICTION_POLL).await;
+        }
+    };
+    match select(pin!(asked), pin!(evicted)).await {
+        Either::Left((answer, _)) => answer.ok().flatten(),
+        Either::Right(_) => None,
+    }
+}
+
+struct Leader<'a> {
+    state: &'a Arc<State>,
+    tell: &'a dyn Fn(Progress),
+}
+
+impl Leader<'_> {
+    /// Has the members do the pieces, and gives `each` their results in any order, until it breaks.
+    async fn share<P: Piece>(
+        &self,
+        subject: &str,
+        pieces: Vec<P>,
+        each: impl FnMut(P::Done) -> ControlFlow<()>,
+    ) -> Result<(), P::Error> {
+        let (all, finished, each) = (pieces.len(), Cell::new(0), RefCell::new(each));
+        let (queue, outcome) = (RefCell::new(VecDeque::from(pieces)), RefCell::new(None));
+        let next = || queue.borrow_mut().pop_front().filter(|_| outcome.borrow().is_none());
+        let stop = |result| _ = outcome.borrow_mut().get_or_insert(result);
+        let work = async |member: Option<&Member>| {
+            while let Some(piece) = next() {
+                let done = match member {
+                    None => match run_here(self.state, piece).await {
+                        Ok(done) => done,
+                        Err(error) => return stop(Err(error)),
+                    },
+                    Some(member) => match run_there(self.state, member, piece.clone()).await {
+                        Some(done) => done,
+                        None => return queue.borrow_mut().push_front(piece),
+                    },
+                };
+                if each.borrow_mut()(done).is_break() {
+                    return stop(Ok(()));
+                }
+                let before = finished.replace(finished.get() + 1);
+                let percent = finished.get() * 100 / all;
+                if percent > before * 100 / all {
+                    (self.tell)(Progress { subject: subject.into(), percent: percent as u8 });
+                }
+            }
+        };
+        // The leader takes the first pieces of each round, and so those that have come back.
+        while !queue.borrow().is_empty() && outcome.borrow().is_none() {
+            let (view, own) = (self.state.view(), self.state.current().map(|it| it.life.id()));
+            let others = view.members.iter().filter(|member| Some(member.life) != own);
+            let nodes = [None].into_iter().chain(others.map(Some));
+            join_all(nodes.flat_map(|node| [node; PIECES_PER_NODE]).map(&work)).await;
+        }
+        outcome.take().unwrap_or(Ok(()))
+    }
+}
+
+/// Checks the whole database, with the help of the other members.
+pub(crate) async fn lead(
+    state: &Arc<State>,
+    tell: &dyn Fn(Progress),
+) -> Result<Findings, Unfinished> {
+    let (parts, leader) = (state.serving()?, Leader { state, tell });
+    let mut check = parts.database.forest().begin_check().await.map_err(in_trees)?;
+    leader.share("the trees", check.ranges(), |blocks| check.add(blocks)).await?;
+    let trees = check.finish().await.map_err(in_trees)?;
+    let mut problems: Vec<_> = trees.problems.iter().map(ToString::to_string).collect();
+
+    let tally = async |table: &str, pieces: Vec<TablePiece>| {
+        let mut sum = Tally::default();
+        let add = |tally| {
+            sum.add(&tally);
+            ControlFlow::Continue(())
+        };
+        leader.share(&format!("table {table}"), pieces, add).await?;
+        Ok(sum)
+    };
+    let of_indexes = baton_sql::check_indexes_by(&state.engine, tally).await;
+    problems.extend(of_indexes.map_err(|error| Unfinished::Indexes(error.to_string()))?);
+    if parts.life.is_ended() {
+        return Err(Unfinished::Evicted);
+    }
+    problems.truncate(MOST_PROBLEMS);
+    let (tree_blocks, free_blocks) = (trees.leaves + trees.inner_blocks, trees.free_blocks);
+    Ok(Findings { tree_blocks, free_blocks, entries: trees.entries, problems })
+}
