@@ -49,6 +49,8 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Throughput with many connections](throughput.md)
 - [A cache smaller than its working set](tiny-caches.md)
 - [Decisions in the transaction layer](transactions.md)
+- [A benchmark of billions of rows](large-benchmark.md)
+- [A check that all nodes share](shared-check.md)
 - [Trees that trust no parent](trees.md)
 - [What a dead node leaves behind](vacuum.md)
 - [Values that describe themselves](values.md)

@@ -9,7 +9,6 @@ use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use baton_model::{BlockId, Member};
@@ -27,6 +26,10 @@ use crate::operator::{Question, Unfinished, ask};
 const MOST_PROBLEMS: usize = 1000;
 /// How many pieces each node works on at a time. Four are enough to fill its link to storage.
 const PIECES_PER_NODE: usize = 4;
+/// A busy node gives the check one part in this many of its clients' workers.
+const BUSY_SHARE: usize = 4;
+/// How long a node counts as busy after a commit has been noticed.
+const STAYS_BUSY: Duration = Duration::from_millis(250);
 /// How often the leader looks whether a node that owes it a piece has been evicted.
 const EVICTION_POLL: Duration = Duration::from_millis(100);
 
@@ -87,28 +90,48 @@ fn in_trees(error: impl ToString) -> Unfinished {
     Unfinished::Trees(error.to_string())
 }
 
-/// Does a piece on this node, on each of its clients' workers in turn.
+/// Does a piece on this node, on each of its clients' workers in turn. While clients are committing
+/// here, pieces go one at a time and take at most a quarter of those workers' time.
 pub(crate) async fn run_here<P: Piece>(state: &Arc<State>, piece: P) -> Result<P::Done, P::Error> {
-    let (workers, turn) = (baton_host::workers_for_clients(), state.check_turns.next());
-    let ((sender, done), state) = (oneshot::channel(), state.clone());
-    baton_host::spawn_on(workers.start + turn % workers.len(), move || async move {
-        let _abandoned = sender.send(piece.run(state).await);
-    });
-    match done.await {
-        Ok(done) => done,
-        // The process is ending.
-        Err(_) => std::future::pending().await,
+    let (workers, pacing) = (baton_host::workers_for_clients(), &state.check_pacing);
+    let mut alone = Some(pacing.alone.lock().await);
+    let turns = alone.as_deref_mut().expect("it was just locked");
+    let (commits, started) = (state.engine.statistics().commits, baton_host::now());
+    if std::mem::replace(&mut turns.commits, commits) != commits {
+        turns.busy_until = Some(started + STAYS_BUSY);
     }
+    turns.pieces += 1;
+    let worker = workers.start + turns.pieces % workers.len();
+    if turns.busy_until.is_none_or(|until| until <= started) {
+        alone = None;
+    }
+
+    let ((sender, done), own) = (oneshot::channel(), state.clone());
+    baton_host::spawn_on(worker, move || async move {
+        let _abandoned = sender.send(piece.run(own).await);
+    });
+    // The sender is dropped only when the process is ending.
+    let Ok(done) = done.await else { return std::future::pending().await };
+    if alone.is_some() && workers.len() < BUSY_SHARE {
+        let rest = (BUSY_SHARE - workers.len()) as f64 / workers.len() as f64;
+        baton_host::sleep(started.elapsed().mul_f64(rest)).await;
+    }
+    done
 }
 
-/// Counts the pieces that a node has begun.
+/// Keeps a check from crowding out a node's clients.
 #[derive(Default)]
-pub(crate) struct Turns(AtomicUsize);
+pub(crate) struct Pacing {
+    /// A piece on a busy node holds it until it has ended and rested.
+    alone: tokio::sync::Mutex<Turns>,
+}
 
-impl Turns {
-    fn next(&self) -> usize {
-        self.0.fetch_add(1, Ordering::Relaxed)
-    }
+#[derive(Default)]
+struct Turns {
+    pieces: usize,
+    /// The node's count of commits when the last piece began.
+    commits: u64,
+    busy_until: Option<baton_host::Instant>,
 }
 
 /// `None` if the node fails, or is evicted first.

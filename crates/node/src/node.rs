@@ -16,7 +16,7 @@ use baton_wire::Secret;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 
-use crate::check::Turns;
+use crate::check::Pacing;
 use crate::cluster::Changes;
 use crate::operator::Unfinished;
 use crate::{http, operator, ports};
@@ -88,7 +88,7 @@ pub(crate) struct State {
     pub membership: OnceLock<Membership>,
     pub changes: Mutex<Changes>,
     pub started: baton_host::Instant,
-    pub check_turns: Turns,
+    pub check_pacing: Pacing,
     parts: Mutex<Option<Parts>>,
 }
 
@@ -154,7 +154,7 @@ impl Node {
         let engine = Engine::new(baton_sql::Config { node, first_password });
         let secret = config.membership.secret.clone();
         config.clients.decoy_key = secret.token("unknown users");
-        let (membership, changes, check_turns, parts) = Default::default();
+        let (membership, changes, check_pacing, parts) = Default::default();
         let started = baton_host::now();
         let state = Arc::new(State {
             engine: engine.clone(),
@@ -162,7 +162,7 @@ impl Node {
             secret,
             membership,
             changes,
-            check_turns,
+            check_pacing,
             parts,
         });
 
