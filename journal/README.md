@@ -21,6 +21,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Showing the hottest rows and blocks](hot-spots.md)
 - [Huge pages, faulted in ahead](huge-pages.md)
 - [Levels, so that an upgrade needs no stop](levels.md)
+- [An idle cluster rests](idle-cost.md)
 - [The lock protocol, and how it is rebuilt](lock-protocol.md)
 - [Long keys](long-keys.md)
 - [Bounding a log, and its recovery](long-logs.md)
@@ -40,6 +41,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Signing TLS handshakes on other threads](tls-handshakes.md)
 - [Scaling out over a slow network](scale-out.md)
 - [Sequences in time order](sequences.md)
+- [Short holds](short-holds.md)
 - [How the cluster is simulated](simulator.md)
 - [How storage lays out logs and blocks](storage-layout.md)
 - [What held storage back](storage-pace.md)

@@ -18,6 +18,7 @@ fn metrics_count_commits_and_the_page_opens_only_to_its_key() {
     let before = metric("baton_commits_total");
     (0..5).for_each(|_| client.batch_execute("INSERT INTO t VALUES (1)").unwrap());
     assert_eq!(metric("baton_commits_total"), before + 5.0);
+    assert!(metric("baton_worker_seconds_total{worker=\"0\",state=\"working\"}") > 0.0);
     assert_eq!((metric("baton_members"), metric("baton_sessions")), (2.0, 1.0));
 
     assert!(get(http, "/", "").unwrap().1.contains("<title>Baton"));

@@ -26,6 +26,10 @@ pub trait Platform {
     fn workers(&self) -> usize;
     fn worker(&self) -> usize;
     fn worker_turns(&self, worker: usize) -> u64;
+    /// A simulated worker takes no time worth telling.
+    fn worker_times(&self, _worker: usize) -> crate::WorkerTimes {
+        crate::WorkerTimes::default()
+    }
     fn is_worker_runnable(&self, worker: usize) -> bool;
     fn spawn(&self, future: LocalBoxFuture<'static, ()>);
     fn spawn_on(&self, worker: usize, job: Job);

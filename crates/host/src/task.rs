@@ -69,6 +69,19 @@ pub fn worker_turns(worker: usize) -> u64 {
     with(|platform| platform.worker_turns(worker))
 }
 
+/// How a worker has spent its time so far. For the rest of it, the worker has slept.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WorkerTimes {
+    /// Running tasks, or waiting for a core in the midst of that.
+    pub working: std::time::Duration,
+    /// Looking for work and finding none. The kernel counts this as processor time too.
+    pub polling: std::time::Duration,
+}
+
+pub fn worker_times(worker: usize) -> WorkerTimes {
+    with(|platform| platform.worker_times(worker))
+}
+
 /// Whether a worker has a core or is waiting for one, as opposed to being blocked or asleep.
 /// Asking takes a few system calls.
 pub fn is_worker_runnable(worker: usize) -> bool {

@@ -107,6 +107,23 @@ fn a_worker_that_stays_in_one_task_is_seen_to_compute_or_to_be_blocked() {
 }
 
 #[test]
+fn a_worker_counts_its_work_and_not_its_sleep() {
+    host::run(2, async {
+        let (spin, nap) = (Duration::from_millis(20), Duration::from_millis(50));
+        let (report, reported) = oneshot::channel();
+        host::spawn_on(1, async move || {
+            let began = host::now();
+            while began.elapsed() < spin {}
+            host::sleep(nap).await;
+            report.send((host::worker_times(1), began.elapsed())).unwrap();
+        });
+        let (host::WorkerTimes { working, polling }, elapsed) = reported.await.unwrap();
+        assert!(working >= spin, "{working:?}");
+        assert!(polling < elapsed - spin, "{polling:?} of {elapsed:?}");
+    });
+}
+
+#[test]
 fn a_task_that_yields_after_a_long_turn_lets_timers_in() {
     host::run(1, async {
         let turns = std::rc::Rc::new(std::cell::Cell::new(0));

@@ -114,6 +114,11 @@ impl Driver {
         *shared.sickness.lock() = machine.sickness();
         shared.healthy.store(machine.is_healthy(), Ordering::Relaxed);
         shared.cut_off.send_if_modified(|was| std::mem::replace(was, is_cut_off) != is_cut_off);
+        if shared.is_resting.swap(machine.is_resting(), Ordering::Relaxed) && !machine.is_resting()
+        {
+            shared.peers.lock().end_rest(shared.config.timing.doubt());
+            shared.rest_ended.notify_waiters();
+        }
     }
 
     /// A test append is small. It would pass a path that loses large packets for all nodes, and show

@@ -170,6 +170,7 @@ impl Life {
     /// gets the message later.
     pub fn send(&self, to: LifeId, channel: Channel, message: &impl Serialize) {
         assert_ne!(to, self.id(), "a life does not send to itself");
+        self.shared().note_message();
         let circle = self.circle.read();
         let result = match circle.links.get(&to) {
             _ if self.is_ended() => return,

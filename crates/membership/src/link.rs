@@ -309,6 +309,22 @@ impl Keeper {
             if self.mute_periods.get().is_some_and(|n| timing.silence * n > timing.mute_link()) {
                 return WireError::Timeout;
             }
+            if !self.awaits_echo.get() {
+                self.rest().await;
+            }
+        }
+    }
+
+    /// While the cluster rests, spaces the probes so that a node sends as many as if it had links
+    /// only to its watchers.
+    async fn rest(&self) {
+        let shared = self.life.shared();
+        let is_alert = || !shared.is_resting.load(Ordering::Relaxed);
+        if !is_alert() {
+            let links = self.life.view().members.len() - 1;
+            let skipped = links.div_ceil(shared.config.watchers).saturating_sub(1) as u32;
+            let alert = baton_host::until_true(&shared.rest_ended, is_alert);
+            let _ = baton_host::timeout(shared.config.timing.silence * skipped, alert).await;
         }
     }
 

@@ -10,7 +10,7 @@ use baton_host::{TcpListener, UdpSocket};
 use baton_model::{Levels, Member, NodeId, View};
 use baton_storage::{ConnectError, Storage};
 use baton_wire::{Receiver, Secret, Sender};
-use tokio::sync::{Mutex, mpsc, oneshot, watch};
+use tokio::sync::{Mutex, Notify, mpsc, oneshot, watch};
 
 use crate::peers::Peers;
 use crate::protocol::Event;
@@ -36,6 +36,8 @@ pub struct Config {
     pub buckets: usize,
     /// About how many locks one view may move to a newcomer.
     pub handover_locks: usize,
+    /// How many members each one beats to while the cluster rests.
+    pub watchers: usize,
 }
 
 impl Config {
@@ -52,6 +54,7 @@ impl Config {
             timing,
             buckets: 4096,
             handover_locks: 128 << 10,
+            watchers: 7,
         }
     }
 }
@@ -79,6 +82,10 @@ pub(crate) struct Shared {
     pub peers: parking_lot::Mutex<Peers>,
     /// What the links have brought since the watchdog last looked.
     pub bytes_received: AtomicUsize,
+    /// Whether a message has been sent to a member since the watchdog last looked.
+    pub has_sent: AtomicBool,
+    pub is_resting: AtomicBool,
+    pub rest_ended: Notify,
     pub operators: mpsc::Sender<(Sender, Receiver)>,
 }
 
@@ -86,6 +93,14 @@ impl Shared {
     pub fn tell(&self, event: Event) {
         // The heartbeat thread ends only with the process.
         let _ = self.events.send(event);
+    }
+
+    /// Keeps the cluster from resting, so that a cut link is noticed while messages wait on it.
+    pub fn note_message(&self) {
+        // Every worker passes here, and a load leaves the cache line shared.
+        if !self.has_sent.load(Ordering::Relaxed) {
+            self.has_sent.store(true, Ordering::Relaxed);
+        }
     }
 }
 
@@ -103,6 +118,7 @@ impl Membership {
         let (events, inbox) = mpsc::unbounded_channel();
         let (operators, waiting) = mpsc::channel(WAITING_OPERATORS);
         let (view, life, healthy, cut_off, sickness, peers, bytes_received) = Default::default();
+        let (has_sent, is_resting, rest_ended) = Default::default();
         let shared = Arc::new(Shared {
             config,
             events,
@@ -113,6 +129,9 @@ impl Membership {
             sickness,
             peers,
             bytes_received,
+            has_sent,
+            is_resting,
+            rest_ended,
             operators,
         });
 

@@ -16,6 +16,8 @@ const REMEMBERED: Duration = Duration::from_secs(600);
 pub(crate) struct Peers {
     /// When each was last heard, by its token.
     heard: HashMap<u64, Instant>,
+    /// Every member was heard at this time or later, if only by its watchers.
+    vouched_at: Instant,
     sick: BTreeMap<NodeId, SickPeer>,
 }
 
@@ -41,8 +43,13 @@ impl Peers {
         }
     }
 
+    /// `doubt` is how long a watcher waits before it ends a rest.
+    pub fn end_rest(&mut self, doubt: Duration) {
+        self.vouched_at = baton_host::now() - doubt;
+    }
+
     pub fn silence_of(&self, member: &Member) -> Option<Duration> {
-        Some(self.heard.get(&member.token)?.elapsed())
+        Some(self.vouched_at.max(*self.heard.get(&member.token)?).elapsed())
     }
 
     /// The nodes that have called themselves sick within the last `period`.

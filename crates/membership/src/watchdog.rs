@@ -76,6 +76,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         let bytes = watchdog.shared.bytes_received.swap(0, Ordering::Relaxed) as f64;
         let rate = bytes / started.elapsed().as_secs_f64();
         average(&mut watchdog.vitals.traffic, rate, period, timing);
+        watchdog.vitals.has_sent = watchdog.shared.has_sent.swap(false, Ordering::Relaxed);
         watchdog.shared.tell(Event::Vitals(watchdog.vitals));
     }
 }

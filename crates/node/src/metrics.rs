@@ -3,6 +3,7 @@
 use std::fmt::Write;
 use std::time::Duration;
 
+use baton_host::WorkerTimes;
 use baton_model::waits::Cause;
 use baton_sql::Waits;
 use baton_storage::{Mirror, MirrorState};
@@ -54,6 +55,16 @@ pub(crate) fn render(report: &Report, waits: &Waits, mirrors: &[Mirror]) -> Stri
     text.family(name, "counter", "Blocks sent to each of the present members");
     for (node, blocks) in &cache.blocks_sent_to {
         text.sample(name, &format!("{{node=\"{node}\"}}"), *blocks as f64);
+    }
+
+    let name = "worker_seconds_total";
+    text.family(name, "counter", "Each worker's time at work, and polling for work in vain");
+    for worker in 0..baton_host::workers() {
+        let WorkerTimes { working, polling } = baton_host::worker_times(worker);
+        for (state, time) in [("working", working), ("polling", polling)] {
+            let labels = format!("{{worker=\"{worker}\",state=\"{state}\"}}");
+            text.sample(name, &labels, time.as_secs_f64());
+        }
     }
 
     let label = |mirror: &Mirror| format!("{{address={:?}}}", mirror.address);

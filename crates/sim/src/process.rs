@@ -111,6 +111,7 @@ async fn run_node(
     config.timing = Timing { silence: cluster.scenario.silence };
     config.buckets = cluster.scenario.buckets;
     config.handover_locks = 16;
+    config.watchers = 2;
     match cluster.scenario.stack {
         Stack::Sql => whole_node(&cluster.scenario, slot, config).await,
         Stack::Blocks => cache_only(&cluster.scenario, slot, config).await,

@@ -73,6 +73,10 @@ impl Platform for Os {
         threads::progress(worker).turns()
     }
 
+    fn worker_times(&self, worker: usize) -> crate::WorkerTimes {
+        threads::progress(worker).times()
+    }
+
     fn is_worker_runnable(&self, worker: usize) -> bool {
         threads::progress(worker).is_runnable()
     }

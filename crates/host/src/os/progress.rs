@@ -4,12 +4,17 @@ use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use crate::WorkerTimes;
 
 /// It has cache lines to itself, because its worker writes to it at every turn.
 #[derive(Default)]
 #[repr(align(128))]
 pub struct Progress {
     turns: AtomicU64,
+    working_nanos: AtomicU64,
+    polling_nanos: AtomicU64,
     /// The file in which the kernel gives the thread's state.
     stat: OnceLock<PathBuf>,
 }
@@ -29,6 +34,11 @@ impl Progress {
         self.turns.load(Ordering::Relaxed)
     }
 
+    pub fn times(&self) -> WorkerTimes {
+        let read = |nanos: &AtomicU64| Duration::from_nanos(nanos.load(Ordering::Relaxed));
+        WorkerTimes { working: read(&self.working_nanos), polling: read(&self.polling_nanos) }
+    }
+
     /// A thread whose state can't be read gets the benefit of the doubt.
     pub fn is_runnable(&self) -> bool {
         let stat = self.stat.get().and_then(|path| std::fs::read_to_string(path).ok());
@@ -43,5 +53,14 @@ pub fn count_turn() {
     OWN.with_borrow(|own| {
         // Only this thread writes the count, so it needs no locked addition.
         own.iter().for_each(|own| own.turns.store(own.turns() + 1, Ordering::Relaxed));
+    });
+}
+
+/// Publishes the calling thread's totals.
+pub fn set_times(times: WorkerTimes) {
+    OWN.with_borrow(|own| {
+        let Some(own) = own else { return };
+        own.working_nanos.store(times.working.as_nanos() as u64, Ordering::Relaxed);
+        own.polling_nanos.store(times.polling.as_nanos() as u64, Ordering::Relaxed);
     });
 }

@@ -15,6 +15,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::LocalBoxFuture;
 
+use crate::WorkerTimes;
+
 /// A little more than a round trip to another process.
 const VIGIL: Duration = Duration::from_micros(200);
 const MOST_HOPE: u8 = 32;
@@ -60,7 +62,8 @@ fn wake_after_a_look(cx: &mut Context<'_>) {
 /// Runs `tasks`, which is the whole of a loop.
 pub async fn keep<T>(tasks: impl Future<Output = T>) -> T {
     let (mut tasks, now) = (pin!(tasks), Instant::now());
-    let mut vigil = Vigil { last_work: now, hope: 0, crowded_until: now };
+    let (awake_since, times) = Default::default();
+    let mut vigil = Vigil { last_work: now, hope: 0, crowded_until: now, awake_since, times };
     poll_fn(|cx| {
         let ended = tasks.as_mut().poll(cx);
         if vigil.goes_on() {
@@ -76,6 +79,9 @@ struct Vigil {
     /// Rises when work comes within a vigil's time, and falls when it doesn't.
     hope: u8,
     crowded_until: Instant,
+    /// The end of its last pass, unless it may have slept since.
+    awake_since: Option<Instant>,
+    times: WorkerTimes,
 }
 
 impl Vigil {
@@ -91,6 +97,8 @@ impl Vigil {
         }
         let is_worthwhile = self.hope > MOST_HOPE / 2 && now >= self.crowded_until;
         let goes_on = is_worthwhile && now - self.last_work < VIGIL;
+        self.count_time(work_began, now);
+        self.awake_since = goes_on.then_some(now);
         if goes_on && work_began.is_none() {
             std::thread::yield_now();
             let lost = now.elapsed();
@@ -99,5 +107,13 @@ impl Vigil {
             }
         }
         goes_on
+    }
+
+    /// A pass that finds work is work from its start, since it had to look at the sockets anyway.
+    fn count_time(&mut self, work_began: Option<Instant>, now: Instant) {
+        let Some(start) = self.awake_since.or(work_began) else { return };
+        let WorkerTimes { working, polling } = &mut self.times;
+        *if work_began.is_some() { working } else { polling } += now - start;
+        super::progress::set_times(self.times);
     }
 }

@@ -101,6 +101,18 @@ impl Detector {
         news
     }
 
+    /// Counts the member as heard at `at`, on the strength of its watchers' silence.
+    pub fn vouch_for(&mut self, member: &Member, at: Duration) {
+        if let Some(peer) = self.peers.get_mut(&member.token) {
+            peer.pulse.last = peer.pulse.last.max(at);
+        }
+    }
+
+    pub fn last_heard(&self, member: &Member) -> Duration {
+        let heard = self.peers.get(&member.token).map(|peer| peer.pulse.last);
+        heard.unwrap_or(self.members[&member.life].since)
+    }
+
     pub fn watch(&mut self, now: Duration, view: &View) {
         self.members.retain(|&life, _| view.has(life));
         for life in view.lives() {
@@ -197,8 +209,7 @@ impl Detector {
     }
 
     fn is_silent(&self, now: Duration, member: &Member) -> bool {
-        let heard = self.peers.get(&member.token).map(|peer| peer.pulse.last);
-        now - heard.unwrap_or(self.members[&member.life].since) >= self.timing.silence
+        now - self.last_heard(member) >= self.timing.silence
     }
 
     /// A member with a stuck worker leaves by itself if the cluster can spare it, and must not be

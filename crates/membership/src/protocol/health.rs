@@ -39,6 +39,8 @@ pub(crate) struct Vitals {
     pub starved_share: f64,
     /// The recent bytes a second that other members have sent.
     pub traffic: f64,
+    /// Whether this process has sent a member a message since the last measurement.
+    pub has_sent: bool,
 }
 
 /// The worker that has been longest in one turn.
@@ -115,6 +117,13 @@ impl Health {
 
     pub fn storage_is_back(&mut self, now: Duration) {
         self.storage_excused_until = now + self.timing.storage_reconnection();
+    }
+
+    /// Whether the others should be listening. That is not so for a first symptom of starvation,
+    /// which all the nodes of a crowded machine may have for good, and which heartbeats make worse.
+    pub fn needs_witnesses(&self) -> bool {
+        let Condition { symptom, sickness, .. } = self.condition;
+        sickness.is_some() || symptom.is_some_and(|it| it != Sickness::Starved)
     }
 
     /// Whether the paths need testing even though no link is late.

@@ -11,8 +11,11 @@ use super::sickness::Sickness;
 pub(crate) struct Heartbeat {
     /// Rises with each heartbeat of a process, so that a late one can't undo a newer one.
     pub sequence: u64,
-    /// Counts the heartbeats that are sent on the timer, so that a receiver can tell what it missed.
+    /// Counts the heartbeats that are sent to all on the timer, so that a receiver can tell what it
+    /// missed.
     pub beat: u64,
+    /// For how much longer the sender beats to all, and expects the same.
+    pub alert_for: Duration,
     /// For how long storage has been answering without a hiccup, if it is now.
     pub storage_for: Option<Duration>,
     /// The locks in an average bucket that the sender masters.

@@ -17,6 +17,7 @@ use super::events::{Effect, EndReason, Event};
 use super::health::{self, Health};
 use super::heartbeat::{Heartbeat, Opinion};
 use super::next_view::{Change, is_even};
+use super::rest::Rest;
 use super::sickness::Sickness;
 use super::timing::Timing;
 use super::unheard::Unheard;
@@ -61,6 +62,10 @@ pub(crate) struct Machine {
     roster: Roster,
     detector: Detector,
     health: Health,
+    rest: Rest,
+    /// Whether it was resting when it last acted, and so has been listening to a few members only.
+    was_resting: bool,
+    woke_at: Duration,
     storage: Pulse,
     asking_contacts: bool,
     /// By token.
@@ -104,6 +109,9 @@ impl Machine {
             roster,
             detector,
             health: Health::new(timing),
+            rest: Rest::new(timing, config.watchers),
+            was_resting: false,
+            woke_at: now,
             storage: Pulse::new(now),
             asking_contacts: false,
             probes: BTreeMap::new(),
@@ -123,7 +131,8 @@ impl Machine {
 
     pub fn wake_at(&self) -> Duration {
         let offer = self.offer_at.filter(|&at| at > self.now);
-        let deadlines = [offer, self.detector.next_silence(self.now)].into_iter().flatten();
+        let doubt = self.doubt_at().filter(|_| self.is_resting());
+        let deadlines = [offer, doubt, self.detector.next_silence(self.now)].into_iter().flatten();
         self.host_time + deadlines.fold(self.next_beat, Duration::min).saturating_sub(self.now)
     }
 
@@ -141,6 +150,32 @@ impl Machine {
 
     pub fn sickness(&self) -> Option<Sickness> {
         self.health.condition().sickness
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.rest.is_resting(self.now, &self.roster.view)
+    }
+
+    /// For a sign of trouble that may be nothing, and that will be seen again if it lasts.
+    fn raise_doubt(&mut self) {
+        match self.was_resting {
+            true => self.rest.disturb(self.now),
+            false => self.rest.put_off(self.now),
+        }
+    }
+
+    /// When a member that this one watches will have missed a beat.
+    fn doubt_at(&self) -> Option<Duration> {
+        let watched = self.rest.watched(&self.roster.view, self.me.token);
+        Some(watched.map(|member| self.detector.last_heard(member)).min()? + self.timing.doubt())
+    }
+
+    fn expects_new_view(&self) -> bool {
+        self.life().is_none()
+            || !self.own.opinion.evict.is_empty()
+            || !self.roster.joiners.is_empty()
+            || !self.retire.is_empty()
+            || self.hand_over_at.is_some()
     }
 
     fn poll(&self) -> Poll<'_> {
@@ -163,6 +198,7 @@ impl Machine {
                     return;
                 }
                 self.health.loss().hear(&heartbeat);
+                self.rest.hear(now, heartbeat.alert_for);
                 if !self.detector.hear(now, heartbeat) {
                     return;
                 }
@@ -175,6 +211,10 @@ impl Machine {
                 }
                 self.storage.beat(now, self.timing);
                 self.detector.storage_reported(&contacts);
+                // The next beat is soon enough for what storage says while all is well.
+                if self.is_resting() {
+                    return;
+                }
             }
             Event::SwapFinished => self.swapping = false,
             Event::Probed { token, path } => {
@@ -189,8 +229,16 @@ impl Machine {
                 }
             }
             Event::JoinerProbed { token, works } => self.unheard.tested(now, token, works),
-            Event::Vitals(vitals) => return self.health.measure(vitals),
-            Event::LinkIsLate(to) => return self.test_paths(Some(to), out),
+            Event::Vitals(vitals) => {
+                if vitals.has_sent && !baton_host::planted!("membership-rests-while-in-use") {
+                    self.rest.disturb(now);
+                }
+                return self.health.measure(vitals);
+            }
+            Event::LinkIsLate(to) => {
+                self.raise_doubt();
+                return self.test_paths(Some(to), out);
+            }
             Event::PathsTested(tests) => return self.health.paths_tested(now, &tests),
             Event::LogTested => return self.health.count_test_append(),
             Event::Link { own, to, state } if self.life() == Some(own) => {
@@ -212,6 +260,10 @@ impl Machine {
     /// Appends to `out` what the events so far cause. Returns false if they changed nothing.
     pub fn act(&mut self, out: &mut Vec<Effect>) -> bool {
         let beat_is_due = self.now >= self.next_beat;
+        if self.doubt_at().is_some_and(|at| at <= self.now) {
+            self.raise_doubt();
+        }
+        self.is_stirred |= self.was_resting && !self.is_resting();
         if beat_is_due {
             self.beat(out);
             self.look_after_health(out);
@@ -235,11 +287,20 @@ impl Machine {
 
     fn advance(&mut self, host_time: Duration) {
         let gap = host_time - std::mem::replace(&mut self.host_time, host_time);
+        self.now += gap.min(self.timing.own_pause());
+        if self.was_resting {
+            let heard_at = match baton_host::planted!("membership-rest-delays-a-silence") {
+                true => self.now,
+                false => self.now.saturating_sub(self.timing.doubt()),
+            };
+            for member in self.rest.unwatched(&self.roster.view, self.me.token) {
+                self.detector.vouch_for(member, heard_at);
+            }
+        }
         if gap > self.timing.own_pause() {
             rare!("membership-own-pause");
             self.detector.forget_opinions();
         }
-        self.now += gap.min(self.timing.own_pause());
     }
 
     fn beat(&mut self, out: &mut Vec<Effect>) {
@@ -291,7 +352,11 @@ impl Machine {
         if self.life().is_some() {
             let is_blocked =
                 |peer: &Heartbeat| peer.condition.symptom == Some(Sickness::BlockedLog);
-            if let Some(sickness) = self.health.verdict(node, view, &heard) {
+            // After a rest, it must first hear how the others are.
+            let has_heard_all = !self.was_resting && now - self.woke_at >= self.timing.hiccup();
+            if let Some(sickness) =
+                self.health.verdict(node, view, &heard).filter(|_| has_heard_all)
+            {
                 rare!("membership-sick-member-leaves");
                 self.end_life(EndReason::Sick(sickness), out);
             } else if health::members(view, &heard).any(is_blocked) {
@@ -323,6 +388,7 @@ impl Machine {
         }
         let view = roster.view.clone();
         self.roster = roster;
+        self.rest.disturb(self.now);
         self.offer_at = None;
         let admits = view.members.iter().any(|member| member.admitted == view.number);
         let wait = if admits { self.timing.start_up() } else { self.timing.handover() };
@@ -409,7 +475,24 @@ impl Machine {
 
     /// Sends a heartbeat if one is due, or if there is news and the allowance covers it.
     fn speak(&mut self, beat_is_due: bool, out: &mut Vec<Effect>) {
-        let Roster { view, joiners } = &self.roster;
+        self.form_opinion();
+        if self.expects_new_view() {
+            self.rest.disturb(self.now);
+        } else if self.has_news || self.own.storage_for.is_none() || self.health.needs_witnesses() {
+            self.raise_doubt();
+        }
+        let is_resting = self.is_resting();
+        if std::mem::replace(&mut self.was_resting, is_resting) && !is_resting {
+            rare!("membership-rest-ends");
+            (self.has_news, self.woke_at) = (true, self.now);
+        }
+        if beat_is_due || self.has_news {
+            self.send_heartbeat(beat_is_due, out);
+        }
+    }
+
+    fn form_opinion(&mut self) {
+        let view = &self.roster.view;
         // Heartbeats go by UDP and blocks by TCP, so a joiner tries a connection to each member too.
         let can_work_with = |token: &u64| {
             self.life().is_some()
@@ -437,17 +520,23 @@ impl Machine {
         self.has_news |=
             opinion != self.own.opinion || storage_for.is_some() != self.own.storage_for.is_some();
         (self.own.opinion, self.own.storage_for) = (opinion, storage_for);
-        if !beat_is_due && !self.has_news {
-            return;
-        }
-        let members = view.members.iter().map(|member| &member.peer);
-        let listed = members.chain(joiners.iter().map(|joiner| &joiner.peer));
-        let all = listed.chain(heard().map(|other| &other.peer));
-        let to: BTreeSet<_> = all.filter(|&peer| *peer != self.me.peer).collect();
+    }
+
+    fn send_heartbeat(&mut self, beat_is_due: bool, out: &mut Vec<Effect>) {
+        let (Roster { view, joiners }, is_resting) = (&self.roster, self.was_resting);
+        let to: BTreeSet<_> = if is_resting {
+            self.rest.watchers(view, self.me.token).map(|member| &member.peer).collect()
+        } else {
+            let members = view.members.iter().map(|member| &member.peer);
+            let listed = members.chain(joiners.iter().map(|joiner| &joiner.peer));
+            let all = listed.chain(self.detector.heard(self.now).map(|other| &other.opinion.peer));
+            all.filter(|&peer| *peer != self.me.peer).collect()
+        };
         if beat_is_due {
-            let most = NEWS_IN_A_BURST * to.len().max(NEWS_PER_BEAT);
+            let most = NEWS_IN_A_BURST
+                * to.len().max(view.members.len().saturating_sub(1)).max(NEWS_PER_BEAT);
             self.news_allowance = most.min(self.news_allowance.saturating_add(NEWS_PER_BEAT));
-            self.own.beat += 1;
+            self.own.beat += u64::from(!is_resting);
         } else if let Some(left) = self.news_allowance.checked_sub(to.len()) {
             self.news_allowance = left;
         } else {
@@ -455,6 +544,7 @@ impl Machine {
         }
         self.has_news = false;
         self.own.sequence += 1;
+        self.own.alert_for = self.rest.alert_for(self.now);
         self.own.condition = self.health.condition().clone();
         let to = to.into_iter().cloned().collect();
         out.push(Effect::Send { heartbeat: self.own.clone(), to });

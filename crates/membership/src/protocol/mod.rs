@@ -13,6 +13,7 @@ mod heartbeat;
 mod loss;
 mod machine;
 mod next_view;
+mod rest;
 mod sickness;
 mod timing;
 mod unheard;

@@ -26,6 +26,17 @@ impl Timing {
         self.silence / 3
     }
 
+    /// A watcher that has heard nothing for this long has missed a beat, and alerts the cluster.
+    pub(crate) fn doubt(self) -> Duration {
+        self.beat() * 2
+    }
+
+    /// How long a cluster stays alert after its last message or trouble. It is longer than a
+    /// silence, so that no opinion from a time of trouble is still believed once it rests.
+    pub(crate) fn alert(self) -> Duration {
+        self.silence * 2
+    }
+
     /// A gap this long in what a process hears interrupts steady contact.
     pub(crate) fn hiccup(self) -> Duration {
         self.silence / 2

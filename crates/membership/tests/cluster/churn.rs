@@ -8,7 +8,12 @@ use crate::harness::{Cluster, for_seeds, start_storage};
 
 async fn churn() {
     let cluster = Cluster::new(2 + random::below(6)).await;
-    for _ in 0..30 {
+    strike(&cluster, 30).await;
+    cluster.repair().await;
+}
+
+pub async fn strike(cluster: &Cluster, faults: usize) {
+    for _ in 0..faults {
         let node = random::below(cluster.nodes.len());
         let machine = cluster.nodes[node];
         let other = random::pick(&[&cluster.nodes[..], &[cluster.storage]].concat());
@@ -30,7 +35,6 @@ async fn churn() {
         }
         sleep(random::millis(0..random::pick(&[2, 50, 600]))).await;
     }
-    cluster.repair().await;
 }
 
 #[test]

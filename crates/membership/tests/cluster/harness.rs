@@ -1,7 +1,7 @@
 //! Nodes that do nothing but stay members and send each other numbered messages, which every
 //! receiver checks against rule 6.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -39,11 +39,18 @@ pub struct Cluster {
     /// Node `i` runs on `nodes[i]`.
     pub nodes: Vec<Machine>,
     pub observer: Storage,
+    /// Set while the nodes are to send no messages.
+    pub is_idle: Rc<Cell<bool>>,
+    watchers: usize,
     lives: Lives,
 }
 
 impl Cluster {
     pub async fn new(size: usize) -> Self {
+        Self::watched_by(size, size).await
+    }
+
+    pub async fn watched_by(watchers: usize, size: usize) -> Self {
         let storage = Machine::new("storage");
         start_storage(storage);
         let observer = loop {
@@ -53,7 +60,8 @@ impl Cluster {
             }
         };
         let nodes = (0..size).map(|node| Machine::new(&format!("node{node}"))).collect();
-        let cluster = Self { storage, nodes, observer, lives: Lives::default() };
+        let (is_idle, lives) = Default::default();
+        let cluster = Self { storage, nodes, observer, is_idle, watchers, lives };
         cluster.repair().await;
         cluster
     }
@@ -65,7 +73,8 @@ impl Cluster {
     pub fn start_on(&self, machine: Machine, node: usize) {
         let (storage, peer) = (self.storage.address(1).to_string(), machine.address(2).to_string());
         let config = Config::new(NodeId(node as u16), &storage, &peer, secret());
-        let lives = self.lives.clone();
+        let config = Config { watchers: self.watchers, ..config };
+        let (lives, is_idle) = (self.lives.clone(), self.is_idle.clone());
         lives.borrow_mut().remove(&machine);
         machine.start(2, async move {
             // The stories' limits are in terms of this silence.
@@ -74,7 +83,7 @@ impl Cluster {
             loop {
                 let life = membership.join().await;
                 lives.borrow_mut().insert(machine, life.clone());
-                chatter(&life);
+                chatter(&life, is_idle.clone());
                 life.ended().await;
             }
         });
@@ -161,7 +170,7 @@ struct Heard {
     counts: BTreeMap<LifeId, u64>,
 }
 
-fn chatter(life: &Arc<Life>) {
+fn chatter(life: &Arc<Life>, is_idle: Rc<Cell<bool>>) {
     let heard = Arc::new(Mutex::new(Heard::default()));
     let for_views = heard.clone();
     life.on_view(move |view| {
@@ -182,7 +191,7 @@ fn chatter(life: &Arc<Life>) {
         let mut counts = BTreeMap::<LifeId, u64>::new();
         loop {
             let view = sender.view();
-            for to in view.lives().filter(|&to| to != sender.id()) {
+            for to in view.lives().filter(|&to| to != sender.id() && !is_idle.get()) {
                 let count = counts.entry(to).or_default();
                 *count += 1;
                 sender.send(to, Channel::Locks, &(view.number, *count));

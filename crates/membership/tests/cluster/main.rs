@@ -6,3 +6,4 @@ mod cuts;
 mod harness;
 mod joins;
 mod levels;
+mod rest;
