@@ -166,6 +166,10 @@ impl Author<'_> {
                     self.write(key),
                     Statement::new(Query::new("ROLLBACK TO s"), Meaning::RollbackToSavepoint),
                 ]),
+                4..8 if delivery == Delivery::OneByOne => {
+                    statements.extend([Statement::touch(key, &self.filler()), self.write(key)]);
+                    continue;
+                }
                 _ => {}
             }
             statements.push(if one_in(12) {

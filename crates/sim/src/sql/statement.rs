@@ -82,6 +82,13 @@ impl Statement {
         Self::writing(&format!("UPDATE registers {RAISE} WHERE key = $3"), id, key..key + 1, filler)
     }
 
+    /// Changes nothing that the history follows, and in a block has a bare tag. A write of the same
+    /// register must come next, so that the history has the lock that this takes.
+    pub(super) fn touch(key: u64, filler: &str) -> Self {
+        let query = Query::new("UPDATE registers SET filler = $1 WHERE key = $2");
+        Self::new(query.bind(filler).bind(key), Meaning::Nothing)
+    }
+
     pub(super) fn write_range(id: AttemptId, keys: Range<u64>, filler: &str) -> Self {
         let sql = format!(
             "UPDATE registers {RAISE} WHERE key >= $3 AND key < $3 + {}",
