@@ -34,9 +34,11 @@ of pure items that no re-check reads. The re-check fixes each item and redoes al
 
 - A volatile subquery that names one side of a join, or none within a query that repeats, runs as often as the join order or a kept hash decides.
 - A sorted, locked subquery beside an empty join may never be read, and so never waits.
+- A batch is taken when it is first needed. Under a `NOT EXISTS` with a deep nest, Baton wrote three rows before that, and so took another batch than PostgreSQL's hash join, though only
+  once. That was 2 of 100,000 statements. It was first put down to a second run in PostgreSQL, which its plans disproved.
 - In a re-check, PostgreSQL 15 lost rows whose subquery had a correlated `WITH` query, although the changed columns played no part in it.
 
-One difference was Baton's: a semi-join keeps a `LATERAL` apart, as an outer join does.
+Two differences were Baton's. A semi-join keeps a `LATERAL` apart, as an outer join does. And a reference counts where the column that has it is used, which showed once in 100,000 statements.
 
 Two wrong guesses about its power. At first every nest had a volatile core, which hid the bug that needs a pure one. And most queries named the outer row, which hid the shared
 draw: 6,000 statements found none at 234857e. Now half of the nests name few rows. Of seeds 1 to 6,000, which CI runs, 371 differ at 234857e:
@@ -48,6 +50,8 @@ draw: 6,000 statements found none at 234857e. Now half of the nests name few row
 | A volatile `LATERAL` in an inner join is re-checked otherwise | 34 | 4901 |
 | So is a pure one in an outer join | 4 | 2686 |
 | Other re-checks, draws and batches | 193 | 3708 |
+
+With the last fix, `subqueries --seed 4000000 --count 100000` found no difference, on one node against PostgreSQL 15. The table above was made just before the rule about `NOT EXISTS`, which moves some seeds.
 
 ## What it cost
 

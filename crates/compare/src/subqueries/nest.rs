@@ -9,7 +9,7 @@
 //! - A volatile subquery names all of the tables that it is joined to, or none. Otherwise it depends
 //!   on the order of the joins.
 //! - Within a query that runs many times, it names them all. Otherwise PostgreSQL may keep its hash.
-//! - So it does if a select list beneath an outer join or a `NOT EXISTS` names the outer row, since PostgreSQL may
+//! - So it does if a select list beneath an outer join names the outer row, since PostgreSQL may
 //!   then compute that list where it scans the subquery.
 
 use fastrand::Rng;
@@ -172,7 +172,7 @@ impl Nest {
         };
         let (mut scope, named) =
             if shape == Plain { (scope.clone(), Vec::new()) } else { self.apart(scope) };
-        let may_list = !scope.must_run_once || !scope.is_optional && !self.is_in_expression;
+        let may_list = !(scope.is_optional && scope.must_run_once);
         let (listed, linked) =
             (self.some_of(&scope.linkable).filter(|_| may_list), self.some_of(&scope.linkable));
         scope.must_name |= scope.is_optional && listed.is_some();
@@ -353,11 +353,14 @@ impl Nest {
         let search = format!("SELECT FROM {rows} AND {alias}.{key} = {table}.{key}");
         let mut once = vec![
             format!("EXISTS ({search})"),
-            format!("NOT EXISTS ({search})"),
             format!("EXISTS ({search} ORDER BY {alias}.id LIMIT 1)"),
             format!("EXISTS ({search} LIMIT $1)"),
             format!("{table}.{key} IN (SELECT {key} FROM {rows})"),
         ];
+        // Rows that fail a deeper nest before it needs its batch are written before that is taken, in some plans.
+        if !(is_outermost && self.shows_runs && depth > 1) {
+            once.push(format!("NOT EXISTS ({search})"));
+        }
         // PostgreSQL hashes these, unless it expects few calls, or more rows than it has memory for.
         if is_outermost && depth < 3 || !self.shows_runs {
             once.push(format!("EXISTS (WITH other AS (TABLE team) {search})"));

@@ -173,7 +173,7 @@ impl Binder<'_, '_> {
     /// subquery fills, so that an outer join can set it to NULL.
     fn expose(&mut self, mut bound: Bound, first: usize) -> Result<(Node, Item)> {
         self.resolve_unknowns(&mut bound)?;
-        let is_merged = self.is_merged(&mut bound, first);
+        let is_merged = self.is_merged(&bound, first);
         let (mut values, depth) = (Vec::new(), self.levels.len());
         for Output { expr, .. } in &mut bound.columns {
             let own =

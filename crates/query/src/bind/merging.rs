@@ -1,14 +1,16 @@
 //! Tells the subqueries in `FROM` that PostgreSQL merges into the query around them from those
 //! that it keeps apart. That shows in how often a volatile one runs, and in what a re-check computes.
 
+use std::collections::BTreeMap;
+
 use super::{Binder, Bound};
 use crate::plan::{Expr, JoinKind, Kind, Node, Op, Operator, Slot, Subquery};
 
 impl Binder<'_, '_> {
     /// For a subquery that has just been bound, whose slots start at `first`.
-    pub(super) fn is_merged(&mut self, Bound { node, columns }: &mut Bound, first: usize) -> bool {
+    pub(super) fn is_merged(&mut self, Bound { node, columns }: &Bound, first: usize) -> bool {
         let calls_volatile = |expr: &Expr| expr.calls_volatile(&self.subqueries);
-        let mut source = &*node;
+        let mut source = node;
         while let Operator::Filter(_) = source.operator {
             source = &source.inputs[0];
         }
@@ -30,9 +32,10 @@ impl Binder<'_, '_> {
         }
         // A lateral reference that crosses an outer join keeps it apart too.
         let join_start = self.level().outer_join_start;
-        let references = References { binder: self, first, join_start };
-        !(columns.iter().any(|column| column.expr.reads(|slot| references.leaves_join(slot)))
-            || references.cross_outer_join(node, false))
+        let mut references =
+            References { binder: self, first, join_start, computed: BTreeMap::new() };
+        !(references.cross_outer_join(node, false)
+            || columns.iter().any(|column| references.leaves_join(&column.expr)))
     }
 }
 
@@ -42,35 +45,57 @@ struct References<'b, 'a, 'e> {
     /// The first slot of the subquery, and that of the outer join around it.
     first: usize,
     join_start: usize,
+    /// The [earliest reference](Self::earliest) of each column of the subqueries that are merged into
+    /// this one. PostgreSQL writes those columns out where they are used.
+    computed: BTreeMap<Slot, Slot>,
 }
 
 impl References<'_, '_, '_> {
-    fn is_lateral(&self, slot: Slot) -> bool {
-        let info = self.binder.slots[slot.0];
-        slot.0 < self.first && info.depth == self.binder.levels.len() && info.is_of_row()
+    /// The first slot of the items before the subquery that `expr` depends on.
+    fn earliest(&self, expr: &Expr) -> Option<Slot> {
+        let mut earliest = None;
+        expr.each_slot(|slot| {
+            let info = self.binder.slots[slot.0];
+            let is_lateral =
+                slot.0 < self.first && info.depth == self.binder.levels.len() && info.is_of_row();
+            let reference = if is_lateral { Some(slot) } else { self.computed.get(&slot).copied() };
+            earliest = earliest.into_iter().chain(reference).min();
+        });
+        earliest
     }
 
-    fn leaves_join(&self, slot: Slot) -> bool {
-        slot.0 < self.join_start && self.is_lateral(slot)
+    fn leaves_join(&self, expr: &Expr) -> bool {
+        self.earliest(expr).is_some_and(|slot| slot.0 < self.join_start)
     }
 
-    /// Whether one leaves the outer join around the subquery, or is tested within one of its own.
-    fn cross_outer_join(&self, node: &mut Node, mut is_within: bool) -> bool {
-        let conditions = match &node.operator {
+    /// Whether a condition has one that leaves the outer join around the subquery, or has any within
+    /// an outer join of the subquery's own.
+    fn cross_outer_join(&mut self, node: &Node, mut is_within: bool) -> bool {
+        let (conditions, values): (&[Expr], Vec<_>) = match &node.operator {
             Operator::Derived(_) => return false,
             Operator::Join(join) => {
                 is_within |= join.kind != JoinKind::Inner;
-                &join.conditions[..]
+                (&join.conditions, Vec::new())
             }
-            Operator::Filter(conditions) => conditions,
-            _ => &[],
+            Operator::Filter(conditions) => (conditions, Vec::new()),
+            Operator::Extend(values) => {
+                (&[], values.iter().map(|(slot, value)| (slot, value)).collect())
+            }
+            Operator::Values { slots, rows } => (&[], slots.iter().zip(&rows[0]).collect()),
+            _ => return false,
         };
         is_within |= conditions.iter().any(|condition| self.is_semi_join(condition));
-        let mut crosses =
-            is_within && conditions.iter().any(|it| it.reads(|slot| self.is_lateral(slot)));
-        node.operator.each_expr(&mut |expr| crosses |= expr.reads(|slot| self.leaves_join(slot)));
-        let mut inputs = node.inputs.iter_mut();
-        crosses || inputs.any(|input| crate::with_stack(|| self.cross_outer_join(input, is_within)))
+        if node
+            .inputs
+            .iter()
+            .any(|input| crate::with_stack(|| self.cross_outer_join(input, is_within)))
+        {
+            return true;
+        }
+        for (slot, value) in values {
+            self.computed.extend(self.earliest(value).map(|reference| (*slot, reference)));
+        }
+        conditions.iter().any(|it| self.leaves_join(it) || is_within && self.earliest(it).is_some())
     }
 
     /// Whether PostgreSQL makes a join of an `EXISTS` or an `IN`. That counts as an outer join here.

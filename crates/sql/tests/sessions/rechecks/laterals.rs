@@ -40,6 +40,11 @@ fn an_item_that_had_no_row_gets_none() {
 #[test]
 fn a_subquery_that_is_kept_apart_keeps_its_row() {
     check_lateral("JOIN", "SELECT t.v FROM u LIMIT 1", "10");
+    check_lateral(
+        "JOIN",
+        "SELECT t.v FROM (SELECT) o LEFT JOIN (SELECT t.v AS w) s ON w > 0",
+        "10",
+    );
     check_lateral("JOIN", "SELECT t.v + count(*) FROM u", "13");
     check_lateral("JOIN", "SELECT t.v FROM u WHERE u.v <= t.v AND u.v IN (SELECT 10)", "10");
     check_lateral(
