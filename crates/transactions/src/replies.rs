@@ -25,6 +25,8 @@ pub struct Debts {
     dependency: Cell<Dependency>,
     /// Commits that the transaction has built on, and that its bare tags don't show.
     postponed: Cell<Dependency>,
+    /// What the last bare tags to be sent went without.
+    skipped: Cell<(Round, Dependency)>,
 }
 
 impl Debts {
@@ -50,11 +52,13 @@ impl Connection {
 
     /// Call this in place of [`Self::confirm`] before replies that are all bare tags.
     pub async fn confirm_bare_tags(&self) -> Result<()> {
-        let Debts { owed, opening, .. } = &self.0.debts;
+        let Debts { owed, opening, postponed, skipped, .. } = &self.0.debts;
         if baton_host::planted!("rule-17-bare-tag-without-round-trip") {
             return self.confirm_with(Round::default()).await;
         }
-        self.confirm_with(owed.get().min(opening.get())).await
+        self.confirm_with(owed.get().min(opening.get())).await?;
+        skipped.set((owed.get(), postponed.get()));
+        Ok(())
     }
 
     async fn confirm_with(&self, round: Round) -> Result<()> {
@@ -77,11 +81,10 @@ impl Connection {
         Ok(())
     }
 
-    /// Whether bare tags have left something for [`Self::confirm`] to wait for.
+    /// Whether bare tags that were sent have left something for [`Self::confirm`] to wait for.
     pub fn has_postponed(&self) -> bool {
-        let Debts { owed, postponed, .. } = &self.0.debts;
-        postponed.get() != Dependency::default()
-            || !self.node().pipeline.rounds.is_answered(owed.get())
+        let (pipeline, (round, commits)) = (&self.node().pipeline, self.0.debts.skipped.get());
+        !pipeline.rounds.is_answered(round) || !pipeline.is_settled(commits)
     }
 
     /// Call this at `BEGIN`. Any later call to storage vouches for the block's bare tags.

@@ -257,6 +257,7 @@ impl Block {
             if self.env.connection.has_postponed()
                 && !baton_host::planted!("rule-17-rollback-unconfirmed")
             {
+                self.env.start_clock();
                 caller.expect_data();
             }
             self.roll_back();

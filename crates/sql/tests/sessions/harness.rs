@@ -88,8 +88,10 @@ impl Node {
         let attached = self.engine.attach(&life, &cache, &database);
         life.start();
         *self.life.lock() = Some((life.clone(), database.clone()));
-        if database.open().await.is_ok() {
-            attached.serve().await.expect("the catalog opens");
+        if database.open().await.is_ok()
+            && let Err(error) = attached.serve().await
+        {
+            assert!(life.is_ended(), "the catalog did not open: {error:?}");
         }
         life
     }

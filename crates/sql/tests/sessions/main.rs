@@ -1,6 +1,7 @@
 //! Sessions on a simulated cluster, driven through the interface that the protocol uses.
 
 mod across_nodes;
+mod beliefs;
 mod catalogs;
 mod concurrent_ddl;
 mod copy;
@@ -32,6 +33,7 @@ mod rechecks;
 mod roles;
 mod scripts;
 mod shared_check;
+mod short_holds;
 mod shown_definitions;
 mod stored_queries;
 mod timeouts;
