@@ -47,6 +47,13 @@ Real processes with one worker each, on four cores of a busy machine, counted in
 
 Nothing changed for eight nodes, so that difference in cores is the machine's noise. With the machine at its busiest, a fourth run of 64 took 6 s to come to rest.
 
+Failures are noticed as before. These are the milliseconds from a signal until another node logged the new view, among 16 nodes that had been idle for 3 s:
+
+| | Before | After |
+| --- | --- | --- |
+| Frozen | 267, 228, 232, 251 | 231, 275, 241, 228 |
+| Killed | 44, 54, 22 | 22, 24, 34 |
+
 ## What remains
 
 - An idle node still takes 2 to 5% of a core, mostly in wake-ups: seven heartbeats and a question to storage for each beat, and several tasks that look for work every 50 ms.

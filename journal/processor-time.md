@@ -129,6 +129,11 @@ We had refused the allocator's cache and LTO before. The home's limit changed th
 
 CI and the simulator build without LTO.
 
+## After the split of the session
+
+One node of one thread, with 256 pipelines on a busy machine and without LTO, had the same flat profile at `cebbda5`. The kernel took 26%. Copies took 5%, of which 1.9 points were the session's loop building its futures.
+That loop itself took 2.1%, and latching and pinning blocks 5%. Nothing else had much over 1%. No change was tried, since none of those could have been told from that machine's noise.
+
 ## What remains
 
 No single function is worth a twentieth, so twice the floor needs fewer steps, and not faster ones. None of these has been built:

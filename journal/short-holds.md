@@ -54,6 +54,15 @@ The new program's lines ran eight at a time and the others five at a time. The h
 - **Part 4 gains nothing statement by statement,** because the reply needs a tick anyway. It is for pipelines, and later for functions. In the simulator, a pipeline that locks two rows and reads one takes 0.27 round trips a turn.
 - The last two lines are within the noise, and were not kept.
 
+### Elsewhere
+
+With no delay, the same alternating runs made 4,045 to 4,404 turns at one row, against 704 to 1,300 before, and 7,325 to 11,077 on Ferrowing, against 8,363 to 9,929.
+But the locking ledger fell, from 3,635 to 4,514 to 2,994 to 3,159. That may be the host's wait for cores, since it did not repeat when the two programs took turns on four cores of a busy machine:
+1,715, 1,273 and 1,809 before, and 1,670, 2,064 and 2,162 after. It deserves a run on a quiet machine with nothing beside it.
+
+With the delay and clients spread over three nodes, one run each made 1,088 against 584 on Ferrowing, 298 against 204 on the ledger, and 187 against 150 on tpcb-like.
+The newer program of those last two comparisons also had other changes, such as posted inserts.
+
 ## What remains
 
 - **With 64 clients, Ferrowing makes 0.7 of PostgreSQL's rate.** It now waits for locks for 0.3 ms of its 26, so the limit is latency and not the hold: a commit takes two more round trips than in PostgreSQL, and a read one.
