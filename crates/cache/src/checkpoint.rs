@@ -170,10 +170,15 @@ impl Cache {
     }
 
     /// Trims the log, and meanwhile starts to store as many of `oldest` as there is room for.
+    ///
+    /// A pressing log waits for no room, since its window bounds its writes. Other nodes ask this one to
+    /// store the blocks that it holds, and can keep its queue full for as long as the disk is the limit.
     async fn round(&self, needed: Lsn, oldest: Vec<(Lsn, BlockId)>) -> Result<(), Evicted> {
         let store = async {
             for (_, block) in oldest {
-                self.room_to_write().await;
+                if self.pressing_log().is_none() {
+                    self.room_to_write().await;
+                }
                 self.latch_block(block, |shard| shard.bucket.store(block, self.0.log.end()));
             }
             pending::<()>().await

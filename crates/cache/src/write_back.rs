@@ -1,8 +1,7 @@
 //! Writing pages to storage, in batches, each after the log that it depends on (rule 8).
 //!
 //! A full batch leaves at once, without waiting for earlier ones, so a node's rate of writes doesn't
-//! depend on how long each takes. Storage serves batches in their order of arrival. So when it is the
-//! limit, a node that needs more of its writes than the others do, as the hub does, also gets more.
+//! depend on how long each takes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,9 +14,10 @@ use tokio::sync::Notify;
 
 use crate::Cache;
 
-/// How many pages may be unconfirmed before background work waits. It is far below what may be in flight,
-/// since a page that eviction waits for queues at the server behind every node's background work.
-const BACKGROUND: usize = 768;
+/// How many pages all members together may have unconfirmed before their sweeps wait, and the least and the
+/// most for one. It keeps the server's queue short for the writes that eviction or a long log waits for.
+const BACKGROUND: usize = 1536;
+const BACKGROUND_SHARE: (usize, usize) = (MAX_WRITE, 768);
 const RETRY: Duration = Duration::from_millis(200);
 
 /// The pages on their way to one set of servers. It does no I/O: each *writer* is a task of the
@@ -78,7 +78,9 @@ impl Cache {
     /// and the log would never be trimmed.
     pub(crate) async fn room_to_write(&self) {
         let WriteBack { queue, shorter } = &self.0.writes;
-        let limit = || BACKGROUND + 2 * self.0.occupancy.doomed();
+        let (least, most) = BACKGROUND_SHARE;
+        let share = (BACKGROUND / self.0.life.view().members.len().max(1)).clamp(least, most);
+        let limit = || share + 2 * self.0.occupancy.doomed();
         baton_host::until_true(shorter, || queue.lock().unconfirmed() < limit()).await;
     }
 
