@@ -4,6 +4,7 @@
 //! is all in place. So whatever a crash tears in the block files is found here at the next start.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use baton_host::disk::{ALIGNMENT, AlignedBuffer};
@@ -21,6 +22,8 @@ use crate::server::frame::{self, Flaw, Stamp};
 pub const MAX_BATCH: usize = 2 * MAX_WRITE;
 /// How many batches may be staged and not yet in place.
 pub const SLOTS: u64 = 4;
+/// A frame that is no longer than this is written in one part.
+const LEAST_PART: usize = 64 << 10;
 /// The list of writes has a place for each this many bytes of a journal segment.
 const SEGMENT_BYTES_PER_CHANGE: u64 = 512;
 
@@ -101,8 +104,16 @@ impl Staging {
         frame::seal(Stamp { run, place: batch.number }, &payload.expect("pages can be encoded"))
     }
 
-    pub fn write(&self, number: u64, frame: &[u8]) -> Result<(), ServerError> {
-        self.file.write_in_pieces(frame, number % SLOTS * self.slot_size as u64)
+    /// The parts of a frame that may be written side by side. More would put more ahead of a log's sync.
+    pub fn parts(frame: &[u8]) -> impl Iterator<Item = Range<usize>> + use<> {
+        let length = frame.len();
+        let half = length.div_ceil(2).max(LEAST_PART).next_multiple_of(ALIGNMENT);
+        (0..length).step_by(half).map(move |start| start..length.min(start + half))
+    }
+
+    pub fn write(&self, number: u64, frame: &[u8], part: Range<usize>) -> Result<(), ServerError> {
+        let offset = number % SLOTS * self.slot_size as u64 + part.start as u64;
+        self.file.write_in_pieces(&frame[part], offset)
     }
 
     pub fn sync(&self) -> Result<(), ServerError> {

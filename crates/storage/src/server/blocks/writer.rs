@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use baton_host::{observe, planted, rare, until_true};
 use baton_model::{BlockId, Page};
+use futures::future::join_all;
 
 use super::staging::{Batch, MAX_BATCH, SLOTS, Staging};
 use super::{Author, Blocks, Write};
@@ -120,11 +121,15 @@ impl Blocks {
         let change = Arc::new(batch.change().expect("it has a digest"));
         let frame = Arc::new(Staging::seal(&batch, run, self.block_size()));
         let write = async || {
-            let (staging, change, frame) = (self.staging.clone(), change.clone(), frame.clone());
-            baton_host::blocking(move || {
-                staging.changes.record(run, &change).and_then(|()| staging.write(number, &frame))
-            })
-            .await?;
+            // Nothing is durable before the sync, so these writes have no order to keep.
+            let parts = Staging::parts(&frame).map(|part| {
+                let (staging, frame) = (self.staging.clone(), frame.clone());
+                baton_host::blocking(move || staging.write(number, &frame, part))
+            });
+            let parts = join_all(parts);
+            let (changes, change) = (self.staging.changes.clone(), change.clone());
+            let listed = baton_host::blocking(move || changes.record(run, &change)).await;
+            parts.await.into_iter().chain([listed]).collect::<Result<(), _>>()?;
             self.staging.sync()
         };
         self.health.persist(write, || self.refuse_all(repliers)).await;
