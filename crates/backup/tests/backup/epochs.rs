@@ -81,7 +81,7 @@ fn a_backup_that_waits_for_an_epoch_holds_only_what_its_cut_leaves() {
         true
     };
     // The rollback is often found out, and then there is no epoch. Each kind of lag must get three.
-    for seeds in [0..6, 1..80] {
+    for seeds in [0..80, 1..80] {
         let is_taken = |&seed: &u64| run_with(config(seed), story(seed)).output;
         let taken = seeds.step_by(2).filter(is_taken).take(3).count();
         assert_eq!(taken, 3, "only {taken} backups were taken");
