@@ -49,6 +49,10 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [How views and expressions are stored](stored-sql.md)
 - [Connections that have not proved themselves](strangers.md)
 - [How often a subquery runs, and what a re-check computes](subquery-rules.md)
+- [A row's write in three parts](row-write-split.md)
+- [Lock groups](lock-groups.md)
+- [A worker that never reached the head of its queue](skip-locked.md)
+- [Pipelines that queue behind each other for good](convoys.md)
 - [Throughput with many connections](throughput.md)
 - [A cache smaller than its working set](tiny-caches.md)
 - [Decisions in the transaction layer](transactions.md)

@@ -1,4 +1,4 @@
-# Partly fixed: the 393rd sharer of an advisory lock waited for the first
+# The 393rd sharer of an advisory lock waited for the first
 
 **Found by:** the tester of histories.
 
@@ -15,3 +15,5 @@ sharer had let go.
 
 **Still open:** The limit itself, so the case still fails. Further cells would need every exclusive locker to read them, and a sharer to back out of one. One locker
 for all of a node's sharers would hide who holds the lock from the search for deadlocks. Neither was built. `any_number_of_sessions_share_an_advisory_lock` is expected to fail.
+
+**Later:** [lock groups](../lock-groups.md) removed the limit.

@@ -1,0 +1,38 @@
+# Pipelines that queue behind each other for good
+
+**The problem.** On 16 machines, 9,000 clients fell from 38,000 transactions a second to under 10,000, and stayed there. The hub had 5,000 errands waiting for row locks, and asked 29,000 questions a second.
+
+A second of slow storage brought a like state about in the simulator, but only in some runs. A client that holds one hot account does it every time. Each pipeline gives way to it for 50 ms, and then takes its other row and queues.
+Those rows get queues too, whose pipelines give up after a second and do the same. The queues then feed each other. A cell with a claim also hid its writer from the pipelines that were gathering.
+That this is what happened on the 16 machines fits their counters, but has not been shown there.
+
+## Trials
+
+2,000 clients on 8 simulated nodes, with 20,000 accounts, packets that take 2.5 ms and syncs of 4 ms. Undisturbed, they reach 6,000 to 6,500 payments a second.
+The hold begins in the second or third second and lasts 2.5 s. The figures are the payments of the eighth second, one for each seed tried.
+
+| Design | Payments |
+| --- | --- |
+| As it was | 2,056 |
+| Gathering sees the writer behind a claim | 348 |
+| That, and 5 s of patience with other pipelines | 4,614 |
+| Wait outside any queue of four, for 2 s at a time | 3,291 |
+| Wait outside for 1 s at a time, and join after four such waits | 227 |
+| Even a pipeline that has given up stays out of a queue of four | 1,971, 2,747 |
+| **The same, and an errand stays at its home meanwhile** | 4,120, 5,155, 6,601 |
+| The same with queues of 1 | 2,471, 6,370, 6,742 |
+| 2 | 2,895, 6,192, 6,365 |
+| 16 | 3,228, 5,006 |
+| 48 | 2,383, 2,561 |
+
+Any design that lets the crowd in after a short while refills the convoy. Errands that went back to their origins after 1.5 s mattered as much: each left a claim, and the row then went round all nodes with four payments in each turn.
+Queues of two and four measured alike. The first guess was that errands give up their seats at the home too soon, but keeping those for 5 s made the one run that was tried collapse.
+
+`overload::a_long_hold_of_a_hot_row_leaves_no_convoy_behind` counts the second that begins one second after the holder's commit. Over six seeds, that had 204 to 481 payments with no limit on the queues, and 4,522 to 6,698 with it.
+
+## Costs, and what is left
+
+- The payments that need the held row still took up to 7 s in all, since those outside a convoy have no order.
+- A pipeline waits for a convoy at a row that it has named but will not lock, for at most 10 s. If that row's holder waits for it meanwhile, one of them gets a needless `40P01`.
+- An errand outside a convoy shows in `baton_lock_waits` only once it has gone back to its origin, after 10 s. A hold that long sends them all back, and was not measured.
+- Statement-by-statement clients are not limited. Their two known slow cases in `hot_rows.rs` remain.
