@@ -53,6 +53,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Lock groups](lock-groups.md)
 - [A worker that never reached the head of its queue](skip-locked.md)
 - [Pipelines that queue behind each other for good](convoys.md)
+- [An attack on those rules](attack-on-subqueries.md)
 - [Throughput with many connections](throughput.md)
 - [A cache smaller than its working set](tiny-caches.md)
 - [Decisions in the transaction layer](transactions.md)

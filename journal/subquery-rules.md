@@ -24,7 +24,7 @@ of pure items that no re-check reads. The re-check fixes each item and redoes al
 
 - Its re-check keeps the row of a `LATERAL` with a `LIMIT`, of a `LATERAL` function, and of one whose `WHERE` has both an outer reference and an `EXISTS` that becomes a join.
   Baton had computed some of those again. The fresher value is arguably better, but one rule with one oracle can be tested, and applications were written against that oracle.
-- Its re-check of a `LATERAL` `UNION ALL` starts the union afresh: `SELECT v UNION ALL SELECT -v` gave `11, 11` after `v` became 11. Keeping the old row would lose the update, so Baton refuses it.
+- Its re-check of a `LATERAL` `UNION ALL` starts the union afresh: `SELECT v UNION ALL SELECT -v` gave `11, 11` after `v` became 11. Keeping the old row would lose the update, so Baton refuses it. At first it refused the shape, and [later](attack-on-subqueries.md) only a re-check in which the value has changed.
 - An `EXISTS` that is no join runs once in PostgreSQL only if hashing it seems cheaper. Baton hashes whenever PostgreSQL could.
 - A volatile subquery that names a table within a merged `LATERAL` is not kept. Keeping it would lock or draw for that whole table. Within an `EXISTS` it is, since a second batch there can empty a table.
 

@@ -98,6 +98,7 @@ impl Binder<'_, '_> {
                     row: scan.row.clone(),
                     lock,
                     wait: wait.unwrap_or_default(),
+                    frozen: Vec::new(),
                 });
             }
             (Operator::Join(join), [left, right]) => {

@@ -6,11 +6,11 @@
 
 use baton_catalog::{Edit, LockedRow, Modified, Rows, Wanted};
 use baton_transactions::{Approach, Isolation, RowLock, Sight, Wait};
-use baton_values::{Result, Value};
+use baton_values::{Result, SqlError, Value};
 
 use super::Cx;
 use super::writer::Writer;
-use crate::plan::{Change, Expr, LockTarget, Node, Slot, TableSlots};
+use crate::plan::{Change, Expr, LockTarget, Node, Slot, TableSlots, identical};
 
 /// `old` with the assigned columns set to `values`.
 pub(super) fn updated(old: &[Value], assignments: &[(usize, Expr)], values: &[Value]) -> Edit {
@@ -48,7 +48,7 @@ impl<'a> Cx<'a> {
         let mut rows = self.open(&inputs[0]);
         while rows.next().await? {
             let (mut displaced, mut is_locked) = (None, true);
-            for LockTarget { row, lock, wait } in targets {
+            for LockTarget { row, lock, wait, frozen } in targets {
                 let approach = Approach { sight: Sight::Snapshot, lock: *lock, wait: *wait };
                 let (table, key) = (Rows::new(&row.table, self.statement()), self.get(row.key()));
                 let Some(locked) = table.lock(key.as_bytes(), approach).await? else {
@@ -58,7 +58,14 @@ impl<'a> Cx<'a> {
                 if locked.changed {
                     self.learn_labels(&row.table, &locked.row).await?;
                     displaced.get_or_insert_with(|| self.displace(&inputs[0]));
+                    let before = Vec::from_iter(frozen.iter().map(|slot| self.get(*slot)));
                     self.load_locked(row, locked);
+                    let mut pairs = frozen.iter().zip(&before);
+                    if !pairs.all(|(slot, old)| identical(old, &self.get(*slot))) {
+                        return Err(SqlError::unsupported(
+                            "a lateral UNION ALL or FULL JOIN over a concurrently updated value",
+                        ));
+                    }
                 }
             }
             if is_locked && (displaced.is_none() || self.recheck(&inputs[1]).await?) {
@@ -75,7 +82,7 @@ impl<'a> Cx<'a> {
     pub(super) async fn lock_by_key(self, target: &'a LockTarget, input: &'a Node) -> Result<()> {
         let (scan, _) = input.as_lookup().expect("the plan is for one row");
         let Some(key) = self.named_key(scan).await? else { return Ok(()) };
-        let LockTarget { row, lock, wait } = target;
+        let LockTarget { row, lock, wait, .. } = target;
         let approach = Approach { sight: Sight::ByKey, lock: *lock, wait: *wait };
         let rows = Rows::new(&row.table, self.statement());
         let Some(locked) = rows.lock(&key, approach).await? else { return Ok(()) };

@@ -2,13 +2,16 @@
 
 use baton_transactions::{RowLock, Wait};
 
-use super::{Expr, IndexExprs, TableSlots};
+use super::{Expr, IndexExprs, Slot, TableSlots};
 
 #[derive(Clone, Debug)]
 pub struct LockTarget {
     pub row: TableSlots,
     pub lock: RowLock,
     pub wait: Wait,
+    /// The columns that a lateral `UNION ALL` or `FULL JOIN` reads. A re-check keeps the row of
+    /// those, which PostgreSQL computes again, and so is refused if one of these has changed.
+    pub frozen: Vec<Slot>,
 }
 
 /// What the schema asks of each row that is written. The expressions take the row as their frame.

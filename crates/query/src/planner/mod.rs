@@ -57,7 +57,7 @@ struct Planner<'a> {
 
 /// Fails if a constant can't be computed.
 pub(crate) fn plan(context: &dyn Context, plan: &mut Plan) -> Result<()> {
-    rescan::decide_rescans(plan)?;
+    rescan::decide_rescans(plan);
     prune::prune(context, plan)?;
     batch::allow_batches(plan);
     let Plan { root, subqueries, joined, earlier, slots, .. } = plan;

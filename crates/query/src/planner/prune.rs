@@ -80,7 +80,10 @@ impl Pruner<'_> {
                 }
             }
             Operator::Lock(targets) => {
-                targets.iter().for_each(|target| self.is_read[target.row.key().0] = true);
+                for target in targets {
+                    self.is_read[target.row.key().0] = true;
+                    target.frozen.iter().for_each(|slot| self.is_read[slot.0] = true);
+                }
             }
             Operator::Change(change) => self.is_read[change.old.key().0] = true,
             Operator::Extend(values) => {

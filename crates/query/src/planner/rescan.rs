@@ -16,10 +16,10 @@
 //! on the tree as it was written, and removes the [`Derived`] marks that neither these rules nor a
 //! re-check need, which leaves the later passes free to rewrite the pure subqueries.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use baton_values::{Comparison, Result, SqlError, Type};
+use baton_values::{Comparison, Type};
 
 use super::equality::{implied_equalities, operands_of_equality};
 use crate::plan::*;
@@ -65,12 +65,15 @@ struct Rescans<'a> {
     generations: BTreeSet<Slot>,
     /// The equalities between columns and fixed values that the query asks of the current node's rows.
     equalities: Vec<Expr>,
-    /// The slots of the query's locked rows, and of the values that are computed from them.
-    locked: BTreeSet<Slot>,
+    /// The slots of the query's locked rows, and of the values that are computed from them, each
+    /// with the locked columns that it comes from.
+    locked: BTreeMap<Slot, BTreeSet<Slot>>,
+    /// See [`LockTarget::frozen`].
+    frozen: BTreeSet<Slot>,
     materialized: usize,
 }
 
-pub(super) fn decide_rescans(plan: &mut Plan) -> Result<()> {
+pub(super) fn decide_rescans(plan: &mut Plan) {
     let mut rescans = Rescans {
         decided: vec![None; plan.subqueries.len()],
         subqueries: &mut plan.subqueries,
@@ -79,17 +82,35 @@ pub(super) fn decide_rescans(plan: &mut Plan) -> Result<()> {
         queries: vec![Query { first: Slot(0), repeats: false, run: None }],
         generations: BTreeSet::new(),
         equalities: Vec::new(),
-        locked: BTreeSet::new(),
+        locked: BTreeMap::new(),
+        frozen: BTreeSet::new(),
         materialized: 0,
     };
-    rescans.node(&mut plan.root, Position::default())?;
-    plan.outputs.iter_mut().try_for_each(|output| rescans.expr(output, false))
+    rescans.node(&mut plan.root, Position::default());
+    plan.outputs.iter_mut().for_each(|output| rescans.expr(output, false))
 }
 
 impl Rescans<'_> {
     fn new_slot(&mut self) -> Slot {
         *self.slots += 1;
         Slot(*self.slots - 1)
+    }
+
+    /// The locked columns that `slots` come from.
+    fn locked_sources(&self, slots: &[Slot]) -> BTreeSet<Slot> {
+        slots.iter().filter_map(|slot| self.locked.get(slot)).flatten().copied().collect()
+    }
+
+    /// Freezes the locked columns that PostgreSQL's re-check would read again within `node`.
+    fn freeze_merged(&mut self, node: &mut Node) {
+        let mut read = Vec::new();
+        if !matches!(node.operator, Operator::Derived(_)) {
+            node.operator.each_expr(&mut |expr| expr.each_slot(|slot| read.push(slot)));
+            node.inputs.iter_mut().for_each(|it| crate::with_stack(|| self.freeze_merged(it)));
+        } else if is_union_all(&node.inputs[0]) {
+            read = node.outer_slots();
+        }
+        self.frozen.extend(self.locked_sources(&read));
     }
 
     fn innermost(&self) -> usize {
@@ -121,29 +142,19 @@ impl Rescans<'_> {
     }
 
     /// Visits a query of its own, and gives the slot that must number its runs, if there is one.
-    fn enter(
-        &mut self,
-        node: &mut Node,
-        outputs: &mut [Expr],
-        repeats: bool,
-    ) -> Result<Option<Slot>> {
+    fn enter(&mut self, node: &mut Node, outputs: &mut [Expr], repeats: bool) -> Option<Slot> {
         let first = node.written_slots().first().copied().unwrap_or(self.first_added);
         self.queries.push(Query { first, repeats, run: None });
         let outer = (take(&mut self.equalities), take(&mut self.locked));
-        self.node(node, Position::default())?;
-        outputs.iter_mut().try_for_each(|output| self.expr(output, false))?;
+        self.node(node, Position::default());
+        outputs.iter_mut().for_each(|output| self.expr(output, false));
         (self.equalities, self.locked) = outer;
-        Ok(self.queries.pop().and_then(|query| query.run))
+        self.queries.pop().and_then(|query| query.run)
     }
 
     /// The same for a query that is not in a `FROM`, and so has no mark yet.
-    fn enter_unmarked(
-        &mut self,
-        node: &mut Node,
-        outputs: &mut [Expr],
-        repeats: bool,
-    ) -> Result<()> {
-        if let run @ Some(_) = self.enter(node, outputs, repeats)? {
+    fn enter_unmarked(&mut self, node: &mut Node, outputs: &mut [Expr], repeats: bool) {
+        if let run @ Some(_) = self.enter(node, outputs, repeats) {
             let first = self.first_added;
             *node = node.take().derived(Derived {
                 run,
@@ -151,24 +162,23 @@ impl Rescans<'_> {
                 ..Derived::default()
             });
         }
-        Ok(())
     }
 
     /// True if the node has something volatile that a node above should materialize.
-    fn node(&mut self, node: &mut Node, position: Position) -> Result<bool> {
+    fn node(&mut self, node: &mut Node, position: Position) -> bool {
         let known = self.equalities.len();
-        let is_pending = crate::with_stack(|| self.operator(node, position))?;
+        let is_pending = crate::with_stack(|| self.operator(node, position));
         self.equalities.truncate(known);
         if !is_pending || node.outer_slots().into_iter().any(|slot| self.is_own_row(slot)) {
             // PostgreSQL joins to the whole `FROM` of an `EXISTS`, so there a volatile subquery is
             // materialized together with the tables that it names.
-            return Ok(is_pending && position.is_searched);
+            return is_pending && position.is_searched;
         }
         self.materialize(node, self.innermost());
-        Ok(false)
+        false
     }
 
-    fn operator(&mut self, node: &mut Node, mut position: Position) -> Result<bool> {
+    fn operator(&mut self, node: &mut Node, mut position: Position) -> bool {
         let Node { operator, inputs } = node;
         match &mut *operator {
             Operator::Derived(_) => return self.derived(node, position),
@@ -177,52 +187,54 @@ impl Rescans<'_> {
             | Operator::Join(Join { kind: JoinKind::Full, .. })
                 if position.is_rechecked =>
             {
+                self.freeze_merged(node);
                 *node = node.take().derived(Derived::default());
                 return self.derived(node, position);
             }
             Operator::Combine(Combine { kind, sources, .. }) => {
                 let repeats = matches!(kind, CombineKind::Recursive(_));
                 for (input, outputs) in inputs.iter_mut().zip(sources) {
-                    self.enter_unmarked(input, outputs, repeats)?;
+                    self.enter_unmarked(input, outputs, repeats);
                 }
-                return Ok(false);
+                return false;
             }
             Operator::With { generation, ctes } => {
                 self.generations.insert(*generation);
                 for (cte, query) in ctes.iter_mut().zip(&mut *inputs) {
-                    self.cte(cte, query)?;
+                    self.cte(cte, query);
                 }
                 return self.node(&mut inputs[ctes.len()], position);
             }
             Operator::Join(join) => return self.join(join, inputs, position),
-            Operator::Filter(conditions) => self.conditions(conditions)?,
+            Operator::Filter(conditions) => self.conditions(conditions),
             other => {
                 if let Operator::Lock(targets) = other {
-                    self.locked.extend(targets.iter().flat_map(|target| target.row.all()));
+                    let columns = targets.iter().flat_map(|target| target.row.all());
+                    self.locked.extend(columns.map(|slot| (slot, BTreeSet::from([slot]))));
                 }
                 position.is_rechecked |= matches!(other, Operator::Lock(_) | Operator::Change(_));
-                let mut visited = Ok(());
-                other.each_expr(&mut |expr| {
-                    if visited.is_ok() {
-                        visited = self.expr(expr, false);
-                    }
-                });
-                visited?;
+                other.each_expr(&mut |expr| self.expr(expr, false));
             }
         }
-        let is_pending =
-            inputs.first_mut().map_or(Ok(false), |input| self.node(input, position))?;
+        let is_pending = inputs.first_mut().is_some_and(|input| self.node(input, position));
         if let Operator::Extend(values) = operator {
             for (slot, value) in values {
-                if value.reads(|read| self.locked.contains(&read)) {
-                    self.locked.insert(*slot);
+                let mut read = Vec::new();
+                value.each_slot(|slot| read.push(slot));
+                let columns = self.locked_sources(&read);
+                if !columns.is_empty() {
+                    self.locked.insert(*slot, columns);
                 }
             }
+        } else if let Operator::Lock(targets) = operator {
+            for LockTarget { row, frozen, .. } in targets {
+                frozen.extend(row.all().filter(|slot| self.frozen.contains(slot)));
+            }
         }
-        Ok(is_pending)
+        is_pending
     }
 
-    fn join(&mut self, join: &mut Join, inputs: &mut [Node], position: Position) -> Result<bool> {
+    fn join(&mut self, join: &mut Join, inputs: &mut [Node], position: Position) -> bool {
         let [left, right] = inputs else {
             unreachable!("a join has two inputs until it is planned")
         };
@@ -235,23 +247,33 @@ impl Rescans<'_> {
         };
         // An outer join's conditions say nothing of the rows that it keeps without a match.
         let known = self.equalities.len();
-        self.conditions(&mut join.conditions)?;
+        self.conditions(&mut join.conditions);
         let own = self.equalities.split_off(known);
         self.equalities.extend(own.iter().filter(|_| join.kind == JoinKind::Inner).cloned());
-        let is_left_pending = self.node(left, position)?;
+        let is_left_pending = self.node(left, position);
         self.equalities.extend(own.into_iter().filter(|_| join.kind == JoinKind::Left));
-        Ok(self.node(right, on_right)? || is_left_pending)
+        let is_right_pending = self.node(right, on_right);
+        // Whether the optional side has a row depends on all that the join reads.
+        if join.kind != JoinKind::Inner && !self.locked.is_empty() {
+            let mut read = right.outer_slots();
+            join.conditions.iter().for_each(|it| it.each_slot(|slot| read.push(slot)));
+            let columns = self.locked_sources(&read);
+            for slot in right.written_slots() {
+                self.locked.entry(slot).or_default().extend(&columns);
+            }
+        }
+        is_right_pending || is_left_pending
     }
 
-    fn conditions(&mut self, conditions: &mut [Expr]) -> Result<()> {
+    fn conditions(&mut self, conditions: &mut [Expr]) {
         let is_plain = |operand: &Expr| operand.as_slot().is_some() || operand.is_fixed();
         let is_known =
             |it: &&Expr| operands_of_equality(it).is_some_and(|it| it.iter().all(is_plain));
         self.equalities.extend(conditions.iter().filter(is_known).cloned());
-        conditions.iter_mut().try_for_each(|condition| self.expr(condition, true))
+        conditions.iter_mut().for_each(|condition| self.expr(condition, true))
     }
 
-    fn derived(&mut self, node: &mut Node, position: Position) -> Result<bool> {
+    fn derived(&mut self, node: &mut Node, position: Position) -> bool {
         let named = node.outer_slots();
         let is_lateral = named.iter().any(|slot| self.is_own_row(*slot));
         let (Operator::Derived(derived), [input]) = (&mut node.operator, &mut node.inputs[..])
@@ -259,12 +281,10 @@ impl Rescans<'_> {
             unreachable!("it is a mark");
         };
         // PostgreSQL's re-check starts a `UNION ALL` afresh, and so may take another branch's row.
-        if is_union_all(input) && named.iter().any(|slot| self.locked.contains(slot)) {
-            return Err(SqlError::unsupported(
-                "a LATERAL UNION ALL that reads a row which is locked",
-            ));
+        if is_union_all(input) {
+            self.frozen.extend(self.locked_sources(&named));
         }
-        derived.run = self.enter(input, &mut [], is_lateral)?;
+        derived.run = self.enter(input, &mut [], is_lateral);
         let is_volatile = derived.run.is_some() || input.is_volatile();
         if position.is_rechecked && position.is_optional && derived.run.is_none() {
             derived.run = Some(self.new_slot());
@@ -273,25 +293,25 @@ impl Rescans<'_> {
             if !position.is_rechecked {
                 *node = input.take();
             }
-            return Ok(false);
+            return false;
         }
         derived.named = named.iter().map(|slot| Expr::slot(*slot, Type::Any)).collect();
         derived.pushdown_below = Some(self.queries[self.innermost()].first);
         let widest = self.widest_query(&named);
         if derived.is_function && !is_lateral && self.repeats_within(widest) {
             self.materialize(node, widest);
-            return Ok(false);
+            return false;
         }
-        Ok(position.is_repeated)
+        position.is_repeated
     }
 
     /// The binder has moved those that name no outer row to the statement's own `WITH`.
-    fn cte(&mut self, cte: &mut Cte, query: &mut Node) -> Result<()> {
+    fn cte(&mut self, cte: &mut Cte, query: &mut Node) {
         let mut named = query.outer_slots();
         for output in &cte.outputs {
             output.each_slot(|slot| named.extend((!query.defines(slot)).then_some(slot)));
         }
-        self.enter_unmarked(query, &mut cte.outputs, false)?;
+        self.enter_unmarked(query, &mut cte.outputs, false);
         let widest = self.widest_query(&named);
         // Another `WITH` query that it reads may give other rows each time.
         if self.repeats_within(widest)
@@ -306,7 +326,6 @@ impl Rescans<'_> {
             *query = query.take().extend(values);
             self.materialize(query, widest);
         }
-        Ok(())
     }
 
     /// Makes `node` run once for each run of a query.
@@ -327,16 +346,16 @@ impl Rescans<'_> {
     }
 
     /// With `is_condition`, it is a whole condition of a `WHERE` or an `ON`.
-    fn expr(&mut self, expr: &mut Expr, is_condition: bool) -> Result<()> {
+    fn expr(&mut self, expr: &mut Expr, is_condition: bool) {
         if self.subqueries.is_empty() {
-            return Ok(());
+            return;
         }
         let (op, args) = match &mut expr.kind {
             Kind::Subquery(used) => return self.subquery(used, is_condition),
             Kind::Apply(op, args) => (op, args),
-            _ => return Ok(()),
+            _ => return,
         };
-        args.iter_mut().enumerate().try_for_each(|(at, arg)| {
+        args.iter_mut().enumerate().for_each(|(at, arg)| {
             let is_whole = match op {
                 Op::And => true,
                 Op::Not => matches!(arg.kind, Kind::Subquery(_)),
@@ -347,17 +366,16 @@ impl Rescans<'_> {
         })
     }
 
-    fn subquery(&mut self, used: &mut SubqueryUse, is_condition: bool) -> Result<()> {
+    fn subquery(&mut self, used: &mut SubqueryUse, is_condition: bool) {
         let Reuse { is_volatile, runs } = match self.decided[used.id.0].clone() {
             Some(reuse) => reuse,
-            None => self.decide(used, is_condition)?,
+            None => self.decide(used, is_condition),
         };
         used.volatile = is_volatile;
         used.outer.extend(runs);
-        Ok(())
     }
 
-    fn decide(&mut self, used: &SubqueryUse, is_condition: bool) -> Result<Reuse> {
+    fn decide(&mut self, used: &SubqueryUse, is_condition: bool) -> Reuse {
         let Subquery { kind, node, output, may_join, .. } = &mut self.subqueries[used.id.0];
         let (mut node, mut output) = (node.take(), output.take());
         let is_search = *kind == SubqueryKind::Exists && *may_join;
@@ -370,9 +388,9 @@ impl Rescans<'_> {
             self.node(
                 &mut node,
                 Position { is_repeated: true, is_searched: true, ..Position::default() },
-            )?;
+            );
         } else {
-            self.enter_unmarked(&mut node, std::slice::from_mut(&mut output), names_row)?;
+            self.enter_unmarked(&mut node, std::slice::from_mut(&mut output), names_row);
         }
         let mut is_volatile = used.volatile && (node.is_volatile() || output.is_volatile());
         let mut runs = Vec::new();
@@ -387,7 +405,7 @@ impl Rescans<'_> {
         }
         let subquery = &mut self.subqueries[used.id.0];
         (subquery.node, subquery.output) = (node, output);
-        Ok(self.decided[used.id.0].insert(Reuse { is_volatile, runs }).clone())
+        self.decided[used.id.0].insert(Reuse { is_volatile, runs }).clone()
     }
 
     /// Whether only equalities tie a search to the query's row. PostgreSQL then hashes its rows

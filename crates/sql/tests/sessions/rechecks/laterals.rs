@@ -62,12 +62,39 @@ fn a_locked_subquery_can_read_its_with_query_again() {
 
 /// PostgreSQL's re-check gives the first branch's row again in place of the second's.
 #[test]
-fn a_union_that_reads_the_locked_row_is_refused() {
+fn a_union_is_refused_only_if_a_value_that_it_reads_has_changed() {
+    for join in ["JOIN", "LEFT JOIN"] {
+        let query = |column: &str| -> &str {
+            format!(
+                "SELECT v, x FROM t CROSS JOIN LATERAL (SELECT {column} + 1 AS n) s {join} LATERAL
+                 (SELECT n UNION ALL SELECT -n) l (x) ON true WHERE id = 1 ORDER BY x FOR UPDATE OF t"
+            )
+            .leak()
+        };
+        check(RAISE, query("id"), "11|-2, 11|2, SELECT 2");
+        check(RAISE, query("v"), "ERROR:  0A000");
+    }
+    let through_a_join = "SELECT x FROM t LEFT JOIN u ON u.v = t.v,
+                          LATERAL (SELECT name UNION ALL SELECT '') l (x) FOR UPDATE OF t";
+    check(RAISE, through_a_join, "ERROR:  0A000");
     baton_simhost::run(1, async {
         let [mut a, ..] = sessions().await;
-        let query = "SELECT x FROM t, LATERAL (SELECT v UNION ALL SELECT -v) l (x) FOR UPDATE OF t";
-        assert_eq!(a.ask(query).await, "ERROR:  0A000");
+        let query = "SELECT x FROM t, LATERAL (SELECT v UNION ALL SELECT -v) l (x) ORDER BY x FOR UPDATE OF t";
+        assert_eq!(a.ask(query).await, "-20, -10, 10, 20, SELECT 4");
     });
+}
+
+/// PostgreSQL computes `t.v + u.v` again, and gives 21.
+#[test]
+fn a_full_join_is_refused_only_if_a_value_that_it_computes_from_has_changed() {
+    let full = |side: &str| format!("SELECT n FROM ({side}) s FULL JOIN u USING (v) WHERE v = 10");
+    let query = format!(
+        "SELECT n FROM t, LATERAL ({}) l WHERE id = 1 FOR UPDATE OF t",
+        full("SELECT u.v, t.v + u.v AS n FROM u")
+    );
+    check(RAISE, query.leak(), "ERROR:  0A000");
+    check_lateral("JOIN", &full("SELECT u.v, t.id + u.v AS n FROM u"), "11");
+    check_lateral("JOIN", &full("SELECT u.v, t.v + u.v AS n FROM u OFFSET 0"), "20");
 }
 
 #[test]
