@@ -4,6 +4,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 [`bugs/`](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test.
 
 - [An attack on short holds and the session](attack-on-replies.md)
+- [An attack on storage, the formats and the shared check](attack-on-storage-and-formats.md)
 - [Backup](backup.md)
 - [The baseline](baseline.md)
 - [Updating a row beside a big value](big-values.md)

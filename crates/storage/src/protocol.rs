@@ -139,6 +139,8 @@ pub struct Report {
     pub departed: u32,
     /// It holds all that the other two had confirmed together before these incarnations of them.
     pub covered: Seats,
+    /// What it says in `covered` holds for the third mirror too, which has come to vote since.
+    pub is_cover_shared: bool,
     pub witness: Witness,
     pub history: History,
     /// What it has seen of each of the others.

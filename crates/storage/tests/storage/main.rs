@@ -23,3 +23,4 @@ mod rollbacks;
 mod siblings;
 mod stuck_mirrors;
 mod views;
+mod vouched_folders;

@@ -235,7 +235,7 @@ impl Service {
         let accepted = self.fence.read().newest().number;
         let (witnesses, rebuilt_in) = (self.link.witnesses(), self.record.lock().rebuilt_in);
         let seats = self.clients.lock().seats().clone();
-        let covered = self.mirroring.vouchers.lock().covered.clone();
+        let (covered, is_cover_shared) = self.covers();
         let is_muted = self.link.known().is_muted;
         let may_be_forked = is_muted || self.record.lock().lineage.is_forked;
         Report {
@@ -257,6 +257,7 @@ impl Service {
             holdings: self.holdings(),
             departed,
             covered,
+            is_cover_shared,
             witness: self.witness(),
             history: self.history.clone(),
             witnesses,

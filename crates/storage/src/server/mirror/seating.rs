@@ -242,7 +242,7 @@ impl Service {
                 let due = (!self.awaits_cut()).then(|| self.due_to_be_copied());
                 self.copy_from(&helpers).await;
                 if helpers.len() > 1 && survey.iter().any(|(_, report)| !report.votes) {
-                    self.cover(&helpers).await;
+                    self.cover(&helpers, &survey).await;
                 }
                 if !survey.iter().any(|(_, report)| report.votes) {
                     if due.is_some() {
@@ -320,10 +320,12 @@ impl Service {
             survey.iter().map(|(_, report)| self.departed_for(report)).max().unwrap_or_default()
         };
         let (departed, is_needed) = (Cell::new(departed_in(first)), Cell::new(!has_all));
+        let everywhere = Cell::new(self.departed_for_all(others, first));
         let (helpers, began) = (helpers_among(others, first), now());
         let watch = async {
             while let Some(survey) = self.survey_again(others, &helpers).await {
                 departed.set(departed.get().max(departed_in(&survey)));
+                everywhere.set(everywhere.get().max(self.departed_for_all(others, &survey)));
                 let voters = survey.iter().filter(|(_, it)| it.votes && !it.is_stuck);
                 is_needed.set(voters.count() < others.len());
                 self.changed.notify_waiters();
@@ -337,8 +339,19 @@ impl Service {
                 }
             }
         };
-        let vouched =
-            until_true(&self.changed, || is_needed.get() && self.is_vouched_for(departed.get()));
+        let vouched = async {
+            loop {
+                let is_vouched_for = || is_needed.get() && self.is_vouched_for(departed.get());
+                until_true(&self.changed, is_vouched_for).await;
+                if self.is_vouched_for(everywhere.get()) || planted!("mirrors-lean-on-one-helper") {
+                    return;
+                }
+                rare!("storage-mirror-copies-before-it-is-vouched-for");
+                let held = departed.get();
+                self.copy_from(&helpers).await;
+                everywhere.set(everywhere.get().max(held));
+            }
+        };
         match select(pin!(vouched), pin!(watch)).await {
             Either::Left(_) => {
                 rare!("storage-mirror-is-vouched-for");
