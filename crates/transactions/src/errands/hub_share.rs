@@ -56,11 +56,6 @@ impl Default for HubShare {
 }
 
 impl HubShare {
-    /// How many times as large the hub could be.
-    pub fn shrinkage(self) -> f32 {
-        LARGEST / self.0
-    }
-
     /// Takes one period's loads. A member that was idle has none.
     pub fn adjust(&mut self, hub: Option<LifeId>, loads: &[(LifeId, Load)], period: Duration) {
         let own = loads.iter().find(|it| Some(it.0) == hub).map(|it| it.1).unwrap_or_default();

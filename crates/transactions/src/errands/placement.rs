@@ -22,7 +22,6 @@ pub const MAX_PLACED: usize = 1024;
 /// rate, so that a cluster that slows down keeps the plan that will speed it up again.
 const SOCIABLE: f32 = 0.05;
 /// Even once it is full, it takes a leaf that is in company this many times as often as makes a leaf contended.
-/// A hub that has had to shrink asks for more in proportion.
 const INSEPARABLE: f32 = 20.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -227,7 +226,7 @@ impl Planner {
             let has_room = hub_room > if was_at_hub { 0.0 } else { hub_size / 8.0 };
             let needed = match has_room {
                 true => margin(was_at_hub) * SOCIABLE * heat.writes,
-                false => threshold(was_at_hub) * INSEPARABLE * self.hub_share.shrinkage(),
+                false => threshold(was_at_hub) * INSEPARABLE,
             };
             let is_at_hub = heat.in_company >= needed && heat.leader_by(0.5).is_none();
             hub_room -= if is_at_hub { heat.uses() } else { 0.0 };
