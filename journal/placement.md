@@ -69,3 +69,59 @@ A debit that is conditional on the balance collapses too: it reads its row once 
 
 Pipelines can also starve on rows that statement-by-statement clients hold. The audit had 88 waits of over 5 s in 196,000 transactions. Ending a pipeline's gathering after four such holders, in place of 64,
 left 51 in 239,000. That is no cure, and one run on 16 machines fell behind with it, so it was not kept.
+
+## A hub that fits its node
+
+The hub was tuned on nodes of six threads. Sixteen nodes of one thread had made about 40,000 a second before it, and made 12,000 with it. A profile of all nodes together showed only polling.
+Each node's own waits showed the cause at once. On six such nodes, with 1,024 clients, 835 to 869 were waiting for admission at the hub, and fewer than 20 at any other node were doing anything but wait for an errand.
+
+The roofline is the hub's one thread. Its leaves had 15% of all uses, so it ran about a quarter of all transactions, beside those of its own clients.
+
+### Fixed shares
+
+One run of each, on eight cores of a busy machine, with 2 million accounts. Thousands a second, and the longest wait.
+
+| The hub's share | Six nodes, 1,024 clients | Five nodes, 3,000 clients, 6 ms added to each round trip |
+| --- | --- | --- |
+| 15% | 19 (0.5 s) | 14 (1.2 s) |
+| 7 or 8% | 43 (0.2 s) | 18 (1.0 s) |
+| 3 or 4% | 33 (0.2 s) | 12 (4.3 s) |
+| None, but every contended leaf has a home | 33 (0.2 s) | 17 (2.1 s) |
+| No homes at all | 33 (0.4 s) | |
+
+The machine's speed drifted by a half between these runs, so only the first row stands apart. The long waits on the slow network were convoys at rows, as on the 16 machines. So no fixed share suits both.
+
+### What the planner goes by
+
+| Signal | Verdict |
+| --- | --- |
+| The hub's processor use | Polling fills an idle core, and a hub can also be short of its link. Not built. |
+| The hub's queue alone | A hub that waits for pairs of leaves has a long queue too. Shrinking it then is how the rate collapsed before. Not built. |
+| Whether its errands' seats are all taken | On a slow network they are taken in both cases. Not built. |
+| **Its queue against the whole cluster's waits for blocks, unless its own waits for leaves and rows are over twice those for storage** | Chosen (`02e9e83`). A fetch and a commit cross the same network and the same busy loop, so their ratio needs no tuning. |
+
+A first version shrank by 15% in each period. With 6 ms added, on the busy machine, it made 17,000, 10,000 and 2,700 a second, where the fixed hub made 11,000 and 14,000. The worst run was a convoy at the hub's rows from its first second on, and its cause
+is not known. The second slumped just as the hub shrank. Errands that are already queued still run at the old home, and take back the leaves that it has given up, so the step is now 8%.
+On an overloaded machine, the final version then made 5,100 to 11,000 in three such runs, with waits of up to 4.1 s. The fixed hub made 5,500 in two, of which one was a convoy with a wait of 13 s. So the convoy is older than the sizing.
+
+### Result
+
+32 quiet cores, 3 million accounts, flat out, no LTO. The range of three runs that alternated with `bd7888f`, in thousands a second.
+
+| | Fixed hub | Sized hub |
+| --- | --- | --- |
+| 16 nodes of one thread, 9,000 clients | 11.1 to 14.5 | **35.8 to 40.1** |
+| 8 nodes of two, 4,000 clients, 3 ms added | 20.2 to 21.5, with a p99 of 1.6 to 1.7 s | **41.9 to 47.3**, with a p99 of 0.37 s |
+| 3 nodes of six, 512 clients | 60.2 to 63.2 | 60.2 to 62.2 |
+
+That build had posts too, and made none in these runs. It has not been run on separate machines.
+
+Raising the threshold for inseparable leaves as the hub shrinks (also in `02e9e83`) then gave 36.5 to 40.5 and 41.0 to 41.6 in the first two rows, on another such machine. That is no gain, so it was taken out.
+
+### What limits it now
+
+The 16 small nodes make 47,800 to 49,600 with uniform keys, so skew still costs over a fifth. About 8,000 of the 9,000 clients still queue at one node, and the p99 flat out is 3.4 to 4.1 s.
+By arithmetic that node is the home of the hottest leaf alone. That leaf is in 4.5% of all transactions, which is 1,700 a second, and a worker gives errands half of its turns when its own clients have a backlog too. A node makes about 3,100.
+No placement can divide one leaf. Serving both queues in order of arrival would even out the waits, and only [additions](posts.md#additions) remove the limit.
+
+Updates that are sent statement by statement are still not sampled. Nothing could act on their homes until a session can move to one.
