@@ -92,7 +92,11 @@ impl Requester<'_> {
     ) -> Result<Option<Vec<Xid>>> {
         let (skipping, mode) = (self.transaction.0.skipping.borrow(), self.request.mode);
         let mut is_in_doubt = false;
-        for (xid, held) in cell.locks() {
+        // One that has been written over has committed, though its lock may still be listed. The
+        // visit asks how, as it does about any writer.
+        let newest = cell.writers().next();
+        let is_written_over = |xid| Some(xid) != newest && cell.writers().any(|it| it == xid);
+        for (xid, held) in cell.locks().filter(|&(xid, _)| !is_written_over(xid)) {
             if mode.conflicts_with(held)
                 && !Modes::BACKFILL.has(held)
                 && self.look(xid) == Standing::Unknown
