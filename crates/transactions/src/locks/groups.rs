@@ -13,7 +13,8 @@
 //!    and the views of waits thus see ordinary transactions.
 //!
 //! An open group outlasts its members, so that a quiet moment costs no write to the leaf. It ends
-//! once it is asked about while it is empty, or has gained no member for a while.
+//! once it is asked about while it is empty, or has gained no member for a while. A closed one ends
+//! as soon as a write finds it empty, or those that follow each other would fill the cell.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -192,6 +193,17 @@ impl NodeState {
         Some(group)
     }
 
+    /// Ends a group if it is closed and empty, and says whether it was.
+    pub fn end_group_if_spent(&self, group: &Group) -> bool {
+        let mut members = group.members.lock();
+        let is_spent = members.is_closed && members.first(|_| true).is_none();
+        drop(members);
+        if is_spent {
+            self.end_group(group);
+        }
+        is_spent
+    }
+
     /// The group must be closed and empty.
     fn end_group(&self, group: &Group) {
         self.writers.abort(&group.writer);
@@ -233,9 +245,8 @@ impl NodeState {
             for group in self.groups.all() {
                 let mut members = group.members.lock();
                 members.is_closed |= !std::mem::take(&mut members.is_used);
-                if members.is_closed && members.first(|_| true).is_none() {
-                    drop(members);
-                    self.end_group(&group);
+                drop(members);
+                if self.end_group_if_spent(&group) {
                     self.sweeper.sweep_soon([group.row.clone()]);
                 }
             }

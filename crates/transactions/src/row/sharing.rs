@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use crate::commit::knowledge::Standing;
+use crate::commit::knowledge::{LATEST, Standing};
 use crate::commit::writers::Writer;
 use crate::locks::groups::Group;
 use crate::locks::mode::Mode;
@@ -60,11 +60,18 @@ impl Requester<'_> {
         let Request { mode, wait, .. } = self.request;
         holders.retain_mut(|(xid, held)| {
             let Some(group) = self.group_behind((*xid, *held)) else {
-                return self.request.is_for_row()
-                    || !self.node.writers.get(*xid).is_some_and(|it| self.is_friend(&it));
+                // Another worker may have ended its group since the look above.
+                let is_void = || self.node.standing(*xid, LATEST) == Standing::Aborted;
+                let is_friend =
+                    || self.node.writers.get(*xid).is_some_and(|it| self.is_friend(&it));
+                return !(can_be_grouped(*held) && is_void())
+                    && (self.request.is_for_row() || !is_friend());
             };
             let (conflicts, waits) = (mode.conflicts_with(*held), wait == Wait::Block);
             let member = group.holder_against(|it| self.is_friend(it), conflicts, waits);
+            if member.is_none() && self.node.end_group_if_spent(&group) {
+                self.knowledge.note(*xid, Standing::Aborted);
+            }
             member.inspect(|&member| *xid = member).is_some()
         });
         holders
