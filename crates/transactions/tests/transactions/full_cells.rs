@@ -53,6 +53,25 @@ fn a_deadlock_with_the_sharers_that_fill_a_cell_is_found() {
 }
 
 #[test]
+fn a_deadlock_with_a_crowd_of_members_is_found() {
+    near_and_far(async |cluster| {
+        let [closer, sharers @ ..] = &cluster.clients::<40>(ReadCommitted).await;
+        assert_eq!(fill(sharers).await, sharers.len());
+        assert_eq!(closer.add(2, 1).await, WRITTEN);
+        let _rivals = Vec::from_iter(sharers.iter().map(|client| client.add(2, 1)));
+        // They have all looked for a cycle by now, so the next to look is the one that closes it.
+        baton_host::sleep(millis(1200)).await;
+        let closing = closer.call(async |connection| {
+            connection
+                .advisory_lock(AdvisoryKey::One(5), AdvisoryMode::Exclusive, Wait::Block)
+                .await
+        });
+        let closed = baton_host::timeout(millis(5000), closing).await;
+        assert_eq!(closed.ok(), Some(Err(Error::Deadlock)));
+    });
+}
+
+#[test]
 fn any_number_of_sessions_share_an_advisory_lock() {
     near_and_far(async |cluster| {
         let clients: [_; 40] = cluster.clients(ReadCommitted).await;
@@ -73,10 +92,18 @@ fn any_number_of_sessions_share_an_advisory_lock() {
 
 #[test]
 fn sharers_that_fill_a_cell_can_each_change_a_part_of_its_big_row() {
-    baton_simhost::run(1, async {
+    change_parts_of_a_shared_big_row(0);
+}
+
+#[test]
+fn members_of_groups_can_each_change_a_part_of_their_big_row() {
+    change_parts_of_a_shared_big_row(Config::tiny().max_lock_groups);
+}
+
+fn change_parts_of_a_shared_big_row(max_lock_groups: usize) {
+    baton_simhost::run(1, async move {
         let bed = baton_testbed::Cluster::new(2048, baton_cache::Config::default());
-        let cluster =
-            Cluster::start_on(bed, 2, Config { max_lock_groups: 0, ..Config::tiny() }).await;
+        let cluster = Cluster::start_on(bed, 2, Config { max_lock_groups, ..Config::tiny() }).await;
         let clients: [_; 120] = cluster.clients(ReadCommitted).await;
         let mut value = Vec::from_iter((0..1000u32).flat_map(u32::to_le_bytes));
         let put = async |client: &Client, value: &[u8]| {
@@ -87,12 +114,15 @@ fn sharers_that_fill_a_cell_can_each_change_a_part_of_its_big_row() {
         put(&clients[0], &value).await;
         clients[0].commit().await.unwrap();
         let mut count = 0;
-        while clients[count].lock(1, KeyShare, Wait::NoWait).await.is_ok() {
+        while count < clients.len() && clients[count].lock(1, KeyShare, Wait::NoWait).await.is_ok()
+        {
             count += 1;
         }
+        assert_eq!(count == clients.len(), max_lock_groups > 0, "only groups make room for all");
         for (number, client) in clients[..count].iter().enumerate().rev() {
             for _ in 0..3 {
-                value.splice(number * 40..number * 40, [number as u8; 35]);
+                let at = number % 100 * 40;
+                value.splice(at..at, [number as u8; 35]);
                 put(client, &value).await;
             }
             client.commit().await.unwrap();

@@ -133,6 +133,32 @@ fn a_rollback_to_a_savepoint_leaves_only_the_groups_joined_since() {
 }
 
 #[test]
+fn a_crowd_of_members_can_each_update_their_row() {
+    near_and_far(async |cluster| {
+        let clients: [_; 40] = cluster.clients(ReadCommitted).await;
+        share(&clients, KeyShare).await;
+        let pay = async |client: &Client| {
+            assert_eq!((client.add(1, 1).await, client.add(1, 1).await), (WRITTEN, WRITTEN));
+            client.commit().await.unwrap();
+        };
+        join_all(clients.iter().map(pay)).await;
+        assert_eq!(clients[0].get(1).await, Ok(Some(90)));
+    });
+}
+
+#[test]
+fn a_dead_nodes_group_is_in_nobodys_way() {
+    catches(&[], async |cluster| {
+        let doomed = join_all((0..40).map(|_| cluster.client(1))).await;
+        share(&doomed, Share).await;
+        let late = cluster.client(2).await;
+        assert_eq!(late.lock(1, Update, Wait::NoWait).await, Err(Error::LockNotAvailable));
+        doomed[0].machine.kill();
+        assert_eq!(timeout(millis(4000), late.delete(1)).await.ok(), Some(WRITTEN));
+    });
+}
+
+#[test]
 fn a_deadlock_through_a_member_is_found() {
     near_and_far(async |cluster| {
         let clients: [_; 3] = cluster.clients(ReadCommitted).await;
