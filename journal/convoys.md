@@ -30,6 +30,9 @@ Queues of two and four measured alike. The first guess was that errands give up 
 
 `overload::a_long_hold_of_a_hot_row_leaves_no_convoy_behind` counts the second that begins one second after the holder's commit. Over six seeds, that had 204 to 481 payments with no limit on the queues, and 4,522 to 6,698 with it.
 
+On real processes with no long hold, the limit changed nothing that could be told from noise. With 3,000 clients on four nodes and eight cores, three runs in turn made 27,533, 26,207 and 15,983 a second without it,
+and 26,467, 27,979 and 17,617 with it. The host took processor time from the third pair.
+
 ## Costs, and what is left
 
 - The payments that need the held row still took up to 7 s in all, since those outside a convoy have no order.

@@ -21,8 +21,23 @@ nothing more to do, and an abort by `baton_outcome` frees the lock at once.
 
 A sharer that finds its node's group open only reads the leaf, if the row has no intent. On a row that is being updated it still fetches the leaf for writing, though it changes nothing there.
 
+## Measured
+
+Three nodes of one worker, storage and the clients shared five cores of a quiet machine. One build had groups and one had `max_lock_groups: 0`, and both had the fewer questions. They ran in turn.
+The host took processor time from the third pair. The books were correct in every run that finished.
+
+| | Ceiling, a second | Served of offered, 20 to 30 s after the pause | p99 then | A node's MiB |
+| --- | --- | --- | --- | --- |
+| No groups | 6,434, 6,515, 3,290 | 470 of 2,144, 428 of 2,172, 1,111 of 1,096 | 22 s, 31 s, 42 ms | 2,342, 1,443, 330 |
+| Groups | 8,602, 9,706, 5,500 | 2,858 of 2,867, 3,239 of 3,235, 1,820 of 1,833 | 21, 21, 37 ms | 311, 297, 236 |
+
+So fewer questions alone end the collapse only at low rates.
+
 ## Still open
 
+- **With foreign keys to the accounts themselves, at Zipf 0.9, the backlog still doesn't clear.** Without groups, p99 was 29 s in two runs of three. With them it was 29 s in one, and two
+  outlasted their 70 s. A further run, on a busy machine, served 411 of 1,590 a second and drained 35 s later, with 918 clients queueing for one account and hundreds for each of four more.
+  That looks like a [convoy](convoys.md) of clients that hold one row and wait for another. Groups raise the ceiling, and with it the rate that this trial offers. Whether they also make the queues worse is not known.
 - A transaction that has just updated a row fetches its leaf again for a foreign key's check.
 - While another node's group is in a cell, the row never looks free, so new updaters pass the gate until a waiter becomes urgent. It was the same beside any sharer.
 - Holders of a table's `SHARE` lock are not grouped, and waiters for room in a full cell still pass no gate.

@@ -17,4 +17,13 @@
 
 The third gained nothing here, where a worker gets its ID with its lock, so it was dropped. Skipping an unknown lock with no question at all was never an option: it passes over a job whose worker has rolled back.
 
+On real processes, 8 nodes, storage and 64 `pgbench` clients shared seven cores for 25 s. Builds with and without the change ran in turn, and the host took processor time from the third pair.
+
+| Round trip | | Jobs a second | Longest, ms |
+| --- | --- | --- | --- |
+| 2.5 ms added | Before | 101, 107, 79 | 12,056, 12,304, 11,001 |
+| | After | 232, 234, 143 | 853, 841, 1,315 |
+| Loopback | Before | Not recorded. The queue ended 6 to 11 jobs longer, as it does when clients find no job and stop. | |
+| | After | 1,372, 1,376, 588 | 499, 302, 724 |
+
 **What is left.** The head's leaf still goes round the nodes, about four times for each job. Only bringing the workers to one node would reach PostgreSQL's rate.
