@@ -1,6 +1,6 @@
 # In some joins, batches and draws differ from those of PostgreSQL's usual plan
 
-**Found by.** [The attack on subqueries](../attack-on-subqueries.md), among the shapes that the generator leaves out. All three are open.
+**Found by.** [The attack on subqueries](../attack-on-subqueries.md), among the shapes that the generator leaves out. The first two are open, and the third is now refused with `0A000`.
 
 **How it showed.**
 
@@ -16,4 +16,4 @@ which makes `s` depend on `u`, and Baton has no placeholders (3).
 **Why they are open.** Taking every batch first would differ from PostgreSQL in `id = 1 OR id IN (batch)`, where it too is late, and would wait for rows that nothing needs. Joining a `LATERAL` as early as possible would differ where
 PostgreSQL joins it late, but would never take more rows, and so is the fix to try for 2. A fix for 3 must know whether the column is used, and whether it is a strict function of a column of `s`.
 
-**Test.** Three in `crates/sql/tests/sessions/open_differences.rs`, which are expected to fail.
+**Test.** Two in `crates/sql/tests/sessions/open_differences.rs`, which are expected to fail. The refusal is in `query_rescans.sql`. It covers a list right above one subquery, and not one above a join.

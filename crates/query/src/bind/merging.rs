@@ -3,8 +3,10 @@
 
 use std::collections::BTreeMap;
 
+use baton_values::{Result, SqlError};
+
 use super::{Binder, Bound};
-use crate::plan::{Expr, JoinKind, Kind, Node, Op, Operator, Slot, Subquery};
+use crate::plan::{Expr, JoinKind, Kind, Node, Op, Operator, Plan, Slot, Subquery};
 
 impl Binder<'_, '_> {
     /// For a subquery that has just been bound, whose slots start at `first`.
@@ -37,6 +39,39 @@ impl Binder<'_, '_> {
         !(references.cross_outer_join(node, false)
             || columns.iter().any(|column| references.leaves_join(&column.expr)))
     }
+}
+
+/// The values of the `outer` row that the `optional` side of a left join lists right above a volatile
+/// subquery which doesn't name that row. If one is used, PostgreSQL computes it where it scans that
+/// subquery, and so runs the subquery again for each outer row. Baton has no such operator.
+pub(super) fn rerunning_values(outer: &Node, mut optional: &mut Node) -> Vec<Slot> {
+    let mut listed = Vec::new();
+    while let Operator::Extend(_) | Operator::Filter(_) = optional.operator {
+        if let Operator::Extend(values) = &optional.operator {
+            let is_outer = |value: &Expr| outer.feeds(value) && !optional.feeds(value);
+            listed.extend(values.iter().filter(|(_, it)| is_outer(it)).map(|(slot, _)| *slot));
+        }
+        optional = &mut optional.inputs[0];
+    }
+    let would_run_once = !listed.is_empty()
+        && matches!(&optional.operator, Operator::Derived(derived) if !derived.is_function)
+        && optional.is_volatile()
+        && !optional.outer_slots().into_iter().any(|slot| outer.defines(slot));
+    if would_run_once { listed } else { Vec::new() }
+}
+
+/// Refuses a plan that uses one of the [`rerunning_values`].
+pub(super) fn refuse_reruns(plan: &mut Plan, values: &[Slot]) -> Result<()> {
+    let mut is_used = false;
+    if !values.is_empty() {
+        plan.each_expr(&mut |expr| is_used |= expr.reads(|slot| values.contains(&slot)));
+    }
+    if is_used {
+        return Err(SqlError::unsupported(
+            "a LEFT JOIN LATERAL that lists the outer row above a volatile subquery which doesn't name it",
+        ));
+    }
+    Ok(())
 }
 
 /// The references of a lateral subquery to the items before it.

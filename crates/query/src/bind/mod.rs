@@ -66,6 +66,8 @@ pub(crate) struct Binder<'a, 'e> {
     relations: Vec<Relation>,
     /// The views that have been bound, each after those within it.
     views: Vec<lock::ViewUse>,
+    /// See [`merging::rerunning_values`].
+    rerunning: Vec<crate::plan::Slot>,
     ctes: usize,
     /// The CTEs of subqueries that are to join the statement's own.
     moved_ctes: Vec<with::Definition>,
@@ -116,6 +118,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             shapes: Vec::new(),
             relations: Vec::new(),
             views: Vec::new(),
+            rerunning: Vec::new(),
             ctes: 0,
             moved_ctes: Vec::new(),
             depth: 0,
@@ -161,6 +164,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             slots: self.slots.len(),
             sets: 0,
         };
+        merging::refuse_reruns(&mut plan, &self.rerunning)?;
         if !parameters.is_empty() {
             check_all_typed(&mut plan)?;
         }

@@ -123,3 +123,10 @@ SELECT id FROM queues WHERE EXISTS (SELECT FROM (SELECT repeat('x', 1000000) || 
 SELECT count(*), count(DISTINCT d) FROM queues o, LATERAL (SELECT d FROM users u,
   LATERAL (SELECT u.id + s.id, d FROM (SELECT id + 0 * o.id AS id, nextval('invoice') d FROM users) s WHERE s.id = u.id) l OFFSET 0) x;
 -- => 600|600
+-- PostgreSQL draws for each user here, but once if the listed outer column goes unused.
+SELECT count(DISTINCT l.id), count(DISTINCT n) FROM users u
+  LEFT JOIN LATERAL (SELECT u.id, n FROM (SELECT nextval('invoice') AS n) s) l ON true;
+-- => ERROR:  0A000
+SELECT count(DISTINCT l.id) = count(DISTINCT n) FROM users u
+  LEFT JOIN LATERAL (SELECT u.id, n FROM (SELECT nextval('invoice') AS n, u.id AS own) s) l ON true;
+-- => t

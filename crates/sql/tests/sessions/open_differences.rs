@@ -56,14 +56,6 @@ fn a_lateral_batch_is_taken_once_for_each_row_of_the_table_that_it_names() {
 
 #[test]
 #[should_panic(expected = "it still differs")]
-fn a_draw_beneath_an_outer_join_is_repeated_for_a_listed_outer_column() {
-    let sql = "SELECT count(DISTINCT l.id), count(DISTINCT n) FROM generate_series(1, 3) u (id)
-               LEFT JOIN LATERAL (SELECT u.id, n FROM (SELECT nextval('draw') AS n) s) l ON true";
-    check("CREATE SEQUENCE draw", sql, "3|3, SELECT 1");
-}
-
-#[test]
-#[should_panic(expected = "it still differs")]
 fn a_check_minds_trailing_spaces_once_a_char_has_become_text() {
     let setup =
         "CREATE TABLE t (a char(6), b varchar(8), CHECK (a = b)); ALTER TABLE t ALTER a TYPE text";
