@@ -219,7 +219,7 @@ fn a_small_storage_server_stays_within_the_container_that_it_asks_for() {
 fn many_loading_nodes_leave_storage_within_the_ulimit_that_it_asks_for() {
     // How far the loads overlap is a matter of luck.
     for _ in 0..5 {
-        let peak = peak_of_storage("VmData:", 12, 40_000);
+        let peak = peak_of_storage("VmData:", 32, 15_000);
         assert!(peak < 341, "storage took more than it asks for: {peak} MiB");
     }
 }
