@@ -2,6 +2,7 @@
 
 mod across_nodes;
 mod beliefs;
+mod bystanders;
 mod catalogs;
 mod concurrent_ddl;
 mod copy;
