@@ -1,5 +1,7 @@
 # Pipelines that queue behind each other for good
 
+**The limit below was reverted, and the problem is open.** Commit f573410 has its code and its tests (`overload.rs`). [An attack](#the-attack-that-reverted-it) found new waits and errors.
+
 **The problem.** On 16 machines, 9,000 clients fell from 38,000 transactions a second to under 10,000, and stayed there. The hub had 5,000 errands waiting for row locks, and asked 29,000 questions a second.
 
 A second of slow storage brought a like state about in the simulator, but only in some runs. A client that holds one hot account does it every time. Each pipeline gives way to it for 50 ms, and then takes its other row and queues.
@@ -39,3 +41,26 @@ and 26,467, 27,979 and 17,617 with it. The host took processor time from the thi
 - A pipeline waits for a convoy at a row that it has named but will not lock, for at most 10 s. If that row's holder waits for it meanwhile, one of them gets a needless `40P01`.
 - An errand outside a convoy shows in `baton_lock_waits` only once it has gone back to its origin, after 10 s. A hold that long sends them all back, and was not measured.
 - Statement-by-statement clients are not limited. Their two known slow cases in `hot_rows.rs` remain.
+
+## The attack that reverted it
+
+`sessions/bystanders.rs` has the stories. On one simulated node, a client holds row 1 and eight pipelines queue for it. Another pipeline names that row. The expected answers follow from PostgreSQL's rules, and were not run against it.
+
+| That pipeline | With f573410 | Without |
+| --- | --- | --- |
+| Updates row 2, then row 1 `AND balance >= 500`, which is false | Waits 10 s | Answers within 1 s |
+| The same, with a `lock_timeout` of 500 ms | `55P03` | Answers within 1 s |
+| Locks row 1 `NOWAIT`, then updates it | `55P03` after 10 s | `55P03` within 1 s |
+| Updates row 2, then locks row 1 `FOR KEY SHARE` | Waits 10 s | Answers within 1 s |
+| Breaks a `CHECK` at row 2 before it comes to row 1 | `23514` after 10 s | `23514` within 1 s |
+| Inserts a key and then runs the first story, and the holder inserts that key too | The holder gets `40P01` | Both succeed |
+| Updates rows 2 and 1, with a `lock_timeout` | `55P03` from the statement of row 2, which is free | `55P03` from the statement of row 1 |
+| Updates row 2, then reads row 1 or locks it `SKIP LOCKED` | Answers within 1 s | Answers within 1 s |
+
+The cause is one: the rows that a pipeline gathers are a guess from its plans, and the limit made a long wait, a timeout and an edge of the search for deadlocks out of that guess. A debit that checks for funds is the commonest statement of a ledger.
+No small fix was seen. A shorter wait refills the convoy, as the trials show. To leave out rows with conditions or weak locks would leave those debits unlimited, and would not help `NOWAIT` or the earlier failure.
+
+A design that could pass, and has not been tried: let a pipeline run until it really has to queue at a convoy, and only then undo its earlier statements, wait outside and run again. An errand already runs again at its origin. The wait is then one that PostgreSQL has too.
+
+Not tried: a cancel, `statement_timeout` (its story stopped at the `lock_timeout` before it), an eviction, and errands in `baton_lock_waits`. From reading alone, a waiter outside has no place that could leak.
+The revert also takes back `exclusive_holder`, so a claim hides a row's writer from gathering again. By itself that change did not help in the trials.

@@ -7,15 +7,11 @@
 //!
 //! It keeps each leaf while the rest come, and loses one only to an older transaction. So however
 //! much is contended, the oldest pipeline gathers at its first try.
-//!
-//! One that gives up on a row's holder takes its other rows and queues, and so starts a queue at each
-//! of those. If all did that, the queues would feed each other long after the holder had gone. So
-//! only a few pipelines queue at a row, and the rest let that *convoy* pass before they lock anything.
 
 use std::time::Duration;
 
 use baton_cache::Seniority;
-use baton_host::{Instant, rare};
+use baton_host::rare;
 use baton_model::BlockId;
 use baton_model::waits::Cause;
 use baton_tree::{LeafMut, Tree};
@@ -25,10 +21,9 @@ use smallvec::SmallVec;
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
-use crate::locks::deadlock::Party;
 use crate::row::cell;
 use crate::spans::Key;
-use crate::{Connection, Result, RowLock, Statement, Xid};
+use crate::{Connection, Result, Statement, Xid};
 
 /// A longer pipeline is prefetched but not gathered.
 const MAX_GATHERED: usize = 8;
@@ -39,8 +34,6 @@ const MAX_OBSTACLES: u8 = 64;
 const GIVE_WAY: Duration = Duration::from_millis(50);
 /// The same for a holder that is dashing too, which at worst is waiting for a leaf.
 const GIVE_WAY_TO_DASH: Duration = Duration::from_secs(1);
-/// How long in all it stays out of convoys. It may turn out not to need their rows.
-const GIVE_WAY_TO_CONVOYS: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Gathering {
@@ -61,16 +54,12 @@ struct Wanted {
     leaf: BlockId,
     tree: Tree,
     key: Key,
-    /// The transaction has no lock on the row, so the row's queue can't be waiting for it.
-    is_unheld: bool,
 }
 
 enum Obstacle {
     MissingLeaf,
     /// Another transaction has written the row, and may not have let go.
     Rival(Xid),
-    /// Pipelines that have stopped gathering are queueing for this row.
-    Convoy(Tree, Key),
 }
 
 impl Wanted {
@@ -81,7 +70,7 @@ impl Wanted {
 
 impl Gathering {
     fn goes_on(&self) -> bool {
-        !self.has_locked && self.obstacles < MAX_OBSTACLES
+        !self.has_locked && !self.has_given_up && self.obstacles < MAX_OBSTACLES
     }
 
     pub fn has_locked(&self) -> bool {
@@ -90,11 +79,6 @@ impl Gathering {
 
     pub fn leaf_of(&self, tree: Tree, key: &[u8]) -> Option<BlockId> {
         self.wanted.iter().find(|wanted| wanted.is(tree, key)).map(|wanted| wanted.leaf)
-    }
-
-    /// Call it as the transaction joins a lock group of a row's.
-    pub fn note_shared(&mut self, tree: Tree, key: &[u8]) {
-        self.wanted.iter_mut().for_each(|wanted| wanted.is_unheld &= !wanted.is(tree, key));
     }
 
     pub fn note_write(&mut self, tree: Tree, key: &[u8], is_insert: bool) {
@@ -155,13 +139,7 @@ impl Connection {
 
     /// A leaf that has been gathered is taken as the write would take it. To ask for it anew would
     /// be to give it up to whoever wants it, and wait for its return with rows locked.
-    async fn fetch_for_write(
-        &self,
-        tree: Tree,
-        key: &[u8],
-        blocks_others: bool,
-        is_unheld: bool,
-    ) -> Result<()> {
+    async fn fetch_for_write(&self, tree: Tree, key: &[u8], blocks_others: bool) -> Result<()> {
         let leaf_of = |gathering: &Gathering| {
             let wanted = gathering.wanted.iter().find(|it| it.tree == tree && *it.key == *key);
             wanted.map(|wanted| wanted.leaf)
@@ -174,7 +152,7 @@ impl Connection {
         let gathering = &mut self.0.leaves.borrow_mut().gathering;
         gathering.take_if(|gathering| gathering.wanted.len() == MAX_GATHERED);
         if let Some(gathering) = gathering {
-            gathering.wanted.push(Wanted { leaf, tree, key: key.into(), is_unheld });
+            gathering.wanted.push(Wanted { leaf, tree, key: key.into() });
             gathering.is_among_pipelines = true;
         }
         Ok(())
@@ -188,16 +166,9 @@ impl Connection {
     fn find_obstacle(&self, pinned: Option<&LeafMut<'_>>) -> Option<Obstacle> {
         let leaves = self.0.leaves.borrow();
         let gathering = leaves.gathering.as_ref().filter(|gathering| gathering.goes_on())?;
-        let has_convoy =
-            |it: &&Wanted| it.is_unheld && self.node().gates.has_convoy(it.tree, &it.key);
-        if let Some(row) = gathering.wanted.iter().find(has_convoy) {
-            return Some(Obstacle::Convoy(row.tree, row.key.clone()));
-        } else if gathering.has_given_up {
-            return None;
-        }
         let mut rival = None;
-        for Wanted { leaf, tree, key, .. } in &gathering.wanted {
-            let writer = |leaf: &LeafMut<'_>| leaf.get(key).and_then(cell::exclusive_holder);
+        for Wanted { leaf, tree, key } in &gathering.wanted {
+            let writer = |leaf: &LeafMut<'_>| leaf.get(key).and_then(cell::newest_writer);
             let writer = match pinned.filter(|pinned| pinned.block().id() == *leaf) {
                 Some(pinned) => writer(pinned),
                 None => match self.node().forest().try_write(*tree, *leaf, key) {
@@ -220,20 +191,14 @@ impl Connection {
     /// `before_long_wait` before it waits for a transaction that is not dashing.
     pub(crate) async fn clear_obstacles(
         &self,
-        since: Instant,
         mut before_long_wait: impl AsyncFnMut() -> Result<()>,
     ) -> Result<()> {
         // The wait that led here may have let the leaves go.
         let mut obstacle = Some(Obstacle::MissingLeaf);
         while let Some(found) = obstacle {
             self.gathering(|gathering| gathering.obstacles += 1);
-            match found {
-                Obstacle::MissingLeaf => {}
-                Obstacle::Rival(xid) => self.give_way_to(xid, &mut before_long_wait).await?,
-                Obstacle::Convoy(tree, key) => {
-                    before_long_wait().await?;
-                    self.let_convoy_pass(tree, &key, since).await?;
-                }
+            if let Obstacle::Rival(xid) = found {
+                self.give_way_to(xid, &mut before_long_wait).await?;
             }
             self.fetch_again().await?;
             obstacle = self.find_obstacle(None);
@@ -248,25 +213,6 @@ impl Connection {
         self.gathering(|gathering| {
             gathering.wanted.iter_mut().zip(found).for_each(|(wanted, leaf)| wanted.leaf = leaf);
         });
-        Ok(())
-    }
-
-    /// Waits, with no lock taken, until those who are queueing for a row now have left its gate.
-    async fn let_convoy_pass(&self, tree: Tree, key: &[u8], since: Instant) -> Result<()> {
-        rare!("pipeline-lets-a-convoy-pass");
-        self.0.leaves.borrow_mut().loosen();
-        // An errand stays at its home meanwhile. If they all went back, the row would go round the nodes.
-        self.gathering(|gathering| gathering.is_among_pipelines = true);
-        let (gate, passing) = self.node().gates.outwait(tree, key);
-        self.announce_wait(tree, key, RowLock::NoKeyUpdate.into(), since);
-        let waiting = self.wait_for(Party::Gate(self.node().id, gate), since, passing.map(Ok));
-        let Ok(passed) = baton_host::timeout_at(since + GIVE_WAY_TO_CONVOYS, waiting).await else {
-            self.gathering(|gathering| gathering.obstacles = MAX_OBSTACLES);
-            return Ok(());
-        };
-        passed?;
-        self.0.leaves.borrow_mut().queue_moved = baton_host::now();
-        self.gathering(|gathering| gathering.has_given_up = false);
         Ok(())
     }
 
@@ -337,8 +283,7 @@ impl Statement {
         // Whatever goes wrong will go wrong again for the real read or write.
         if for_write {
             let blocks_others = self.transaction().0.has_locked.get();
-            let is_unheld = self.transaction().xid_if_assigned().is_none();
-            drop(connection.fetch_for_write(tree, key, blocks_others, is_unheld).await);
+            drop(connection.fetch_for_write(tree, key, blocks_others).await);
         } else {
             drop(connection.interruptible(connection.node().forest().read(tree, key)).await);
         }

@@ -332,9 +332,6 @@ impl Transaction {
     }
 
     pub(crate) fn note_joined(&self, group: Arc<Group>) {
-        if let Some(gathering) = &mut self.connection().0.leaves.borrow_mut().gathering {
-            gathering.note_shared(group.row.tree, &group.row.start);
-        }
         self.0.groups.borrow_mut().push((self.0.boundaries.borrow().current(), group));
     }
 

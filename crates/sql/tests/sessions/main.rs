@@ -25,7 +25,6 @@ mod migrations;
 mod observing;
 mod old_snapshots;
 mod open_differences;
-mod overload;
 mod own_changes;
 mod parameters;
 mod plans;

@@ -20,9 +20,6 @@ const SHARDS: usize = 64;
 /// How many waiters may follow the first before other nodes get their turn.
 const MAX_PASSES: usize = 128;
 
-/// A queue is a convoy if this many of its last few waiters are pipelines.
-const CONVOY: usize = 4;
-
 type Shard = HashMap<u64, VecDeque<Arc<Waiter>>>;
 
 /// A gate is named by a hash of its row, and exists only while someone waits at it.
@@ -32,7 +29,6 @@ struct Waiter {
     session: SessionId,
     since: Instant,
     mode: Mode,
-    is_pipeline: bool,
     is_dashing: bool,
     turn: Watched<Turn>,
     /// Shared by all at the gate: how often one of them has seen a rival let go.
@@ -50,7 +46,6 @@ struct Turn {
     is_trying: bool,
     /// It has been overtaken enough, and even dashing transactions must wait for it.
     is_urgent: bool,
-    has_left: bool,
 }
 
 impl Waiter {
@@ -107,27 +102,6 @@ impl Gates {
             && ahead.any(|(_, waiter)| waiter.mode.conflicts_with(request.mode))
     }
 
-    pub fn has_convoy(&self, tree: Tree, key: &[u8]) -> bool {
-        if baton_host::planted!("pipelines-join-a-convoy") {
-            return false;
-        }
-        let gate = name(tree, key);
-        self.shard(gate).get(&gate).is_some_and(|queue| {
-            queue.iter().rev().take(4 * CONVOY).filter(|it| it.is_pipeline).count() >= CONVOY
-        })
-    }
-
-    /// A row's gate, and a wait that takes no place there and lasts until its last waiter has left.
-    pub fn outwait(&self, tree: Tree, key: &[u8]) -> (u64, impl Future<Output = ()> + use<>) {
-        let gate = name(tree, key);
-        let last = self.shard(gate).get(&gate).and_then(|queue| queue.back().cloned());
-        (gate, async move {
-            if let Some(last) = last {
-                last.turn.until(|turn| turn.has_left.then_some(())).await;
-            }
-        })
-    }
-
     pub fn first(&self, gate: u64) -> Option<SessionId> {
         Some(self.shard(gate).get(&gate)?.front()?.session)
     }
@@ -139,7 +113,6 @@ impl Gates {
         request: &Request<'_>,
         session: SessionId,
         since: Instant,
-        is_pipeline: bool,
         is_dashing: bool,
     ) -> Place<'_> {
         let (gate, mode, turn) =
@@ -147,8 +120,7 @@ impl Gates {
         let mut shard = self.shard(gate);
         let queue = shard.entry(gate).or_default();
         let moves = queue.front().map(|first| first.moves.clone()).unwrap_or_default();
-        let waiter =
-            Arc::new(Waiter { session, since, mode, is_pipeline, is_dashing, turn, moves });
+        let waiter = Arc::new(Waiter { session, since, mode, is_dashing, turn, moves });
         waiter.turn.lock().is_first = queue.is_empty();
         let later = queue.iter().skip(1).rev().take_while(|other| other.since > since).count();
         let at = queue.len() - later;
@@ -234,7 +206,6 @@ impl Place<'_> {
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut shard = self.gates.shard(self.gate);
-        self.waiter.turn.update(|turn| turn.has_left = true);
         let queue = shard.get_mut(&self.gate).expect("it has a waiter");
         let index = queue.iter().position(|waiter| Arc::ptr_eq(waiter, &self.waiter));
         queue.remove(index.expect("it is in the queue"));

@@ -194,16 +194,10 @@ impl Settled {
     }
 }
 
-/// The transaction whose intent or lock in a cell would keep out any other writer, if it is open.
-pub fn exclusive_holder(cell: &[u8]) -> Option<Xid> {
+/// The author of a cell's newest version, if that is an intent and the cell has no lockers.
+pub fn newest_writer(cell: &[u8]) -> Option<Xid> {
     let mut input = Input(cell);
-    let tag = input.byte()?;
-    if tag & LOCKER == 0 {
-        return input.fixed().filter(|_| tag & STAMPED == 0).map(Xid);
-    }
-    let cell = Cell::parse(cell).ok()?;
-    let is_exclusive = |it: &&Locker| !it.waiting && it.mode.conflicts_with(it.mode);
-    cell.lockers.iter().rfind(is_exclusive).map(|it| it.xid).or(cell.writers().next())
+    input.byte().filter(|tag| tag & (LOCKER | STAMPED) == 0).and(input.fixed()).map(Xid)
 }
 
 impl<'a> Cell<'a> {

@@ -147,11 +147,9 @@ impl Waiter<'_> {
                 Ok(())
             }
             Obstacle::Gather => {
-                match connection.clear_obstacles(since, async || who.hold_to_row().await).await {
-                    Err(Error::LockTimeout) => return Err(Error::LockTimeout),
-                    // It is only a guess, and may be for an index that has been dropped.
-                    Err(_) => who.leaves().gathering = None,
-                    Ok(()) => {}
+                // It is only a guess, and may be for an index that has been dropped.
+                if connection.clear_obstacles(async || who.hold_to_row().await).await.is_err() {
+                    who.leaves().gathering = None;
                 }
                 Ok(())
             }

@@ -103,9 +103,7 @@ impl<'a> Waiter<'a> {
     fn reach_gate(&mut self, who: &Requester<'a>) -> bool {
         let session = who.session();
         let (since, is_dashing) = (self.arrival(who), self.is_dashing(who));
-        let join = || {
-            who.node.gates.join(&who.request, session, since, who.leaves().is_dashing(), is_dashing)
-        };
+        let join = || who.node.gates.join(&who.request, session, since, is_dashing);
         let place = self.place.get_or_insert_with(join);
         if self.is_urgent {
             baton_host::rare!("row-waiter-becomes-urgent");
