@@ -161,3 +161,15 @@ Read, and not run, by a model that wrote none of the changes. The tests in `quer
 
 The two weaker ones were then mended as asked, which nobody has checked. The first goes on from its seed until one has three faults. The test of a replaced disk that
 does pass now also requires that the block is not served.
+
+## From 234857e to 70a81c5
+
+Read by a model that wrote none of these changes. [Another page](attack-on-storage-and-formats.md) judges the tests of storage, backups and the command line.
+
+| Test | What changed | Verdict |
+|-|-|-|
+| `a_load_that_one_node_serves_does_not_crawl_on_eight` | Eight runs in place of one, after its collapse was fixed. | Stricter. |
+| `a_load_of_slow_holders_…` and `nobody_waits_five_seconds_for_such_rows_while_messages_are_slow`, both expected to fail | Eight and four runs, since the first now escapes the bug. | Stricter: a fix must pass all of them. |
+| The stories of full cells | They run without lock groups, where a cell can still fill. | Weaker at first, since the default went untested. Four have since gained a counterpart with groups. |
+| `any_number_of_sessions_share_an_advisory_lock` | It is no longer expected to fail, and checks an upgrade too. | Stricter. |
+| The sessions' harness | A life may end while its catalog opens. | As strict: any other failure still panics. |

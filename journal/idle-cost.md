@@ -59,3 +59,16 @@ Failures are noticed as before. These are the milliseconds from a signal until a
 - An idle node still takes 2 to 5% of a core, mostly in wake-ups: seven heartbeats and a question to storage for each beat, and several tasks that look for work every 50 ms.
   A heartbeat also lists every member, so a little of that still grows with the cluster.
 - One query wakes the whole cluster, because each node tells every other of its horizon.
+
+## An attack
+
+By a model that wrote none of it, once, on a busy machine. Twenty real nodes rested for 5 s before each fault, and a commit was made on a victim beforehand. Each time that commit was then read on a survivor, no other node was evicted,
+and all came back within a third of a second.
+
+| Fault | Out of the view after |
+| --- | --- |
+| One frozen, or the oldest | 0.23 and 0.30 s |
+| One frozen with all seven of its watchers | 0.30 s |
+| Eight in a row killed, around the end of the ring | 0.09 s |
+
+With twelve frozen, a survivor committed nothing. Cut links were not tried.

@@ -106,7 +106,11 @@ fn a_check_that_misses_a_mirror_fails() {
 
 #[test]
 fn the_program_calls_itself_by_the_changelogs_newest_release() {
-    let mut lines = include_str!("../../CHANGELOG.md").lines().filter(|it| *it != "## Unreleased");
+    let mut lines = include_str!("../../CHANGELOG.md").lines();
     let release = lines.find_map(|line| line.strip_prefix("## ")).unwrap();
-    assert_eq!(output(&mut baton("--version")), format!("baton {release}\n"));
+    let version = output(&mut baton("--version"));
+    match release {
+        "Unreleased" => assert!(version.ends_with("-dev\n"), "{version}"),
+        _ => assert_eq!(version, format!("baton {release}\n")),
+    }
 }
