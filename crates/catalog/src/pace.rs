@@ -8,7 +8,8 @@ use baton_values::Result;
 
 use crate::OrSqlError;
 
-const TURN: Duration = Duration::from_millis(5);
+/// A short transaction on the same worker waits out one turn for each of its three or four wake-ups.
+const TURN: Duration = Duration::from_millis(1);
 
 /// It goes by the clock, since a row may be of any size and an expression of any cost.
 pub struct Pace(Instant);
