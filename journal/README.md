@@ -13,6 +13,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [The catalog and its cache](catalog.md)
 - [Tests that were changed, and their check](changed-tests.md)
 - [The promises, listed again](promises-compared.md)
+- [What the splits and the first hot-row changes cost](cost-of-the-splits.md)
 - [What the repairs cost](cost-of-the-repairs.md)
 - [Copies, older folders and the sole survivor](copies-and-older-folders.md)
 - [Where the pause goes](failover-pause.md)

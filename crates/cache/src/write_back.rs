@@ -20,6 +20,12 @@ const BACKGROUND: usize = 1536;
 const BACKGROUND_SHARE: (usize, usize) = (MAX_WRITE, 768);
 const RETRY: Duration = Duration::from_millis(200);
 
+/// How many batches a cache of so many blocks may have in flight. Each is copied into a connection's
+/// buffer, which no budget counts, so together they get a 64th of the cache's size.
+fn most_writers(capacity: usize) -> usize {
+    (capacity / 64 / MAX_WRITE).clamp(3, WRITES_IN_FLIGHT)
+}
+
 /// The pages on their way to one set of servers. It does no I/O: each *writer* is a task of the
 /// caller's, which has one batch in flight at a time.
 #[derive(Default)]
@@ -37,10 +43,10 @@ type Batch = (Vec<Page>, Lsn);
 impl WriteQueue {
     /// Returns whether the caller must start a writer. Less than a full batch waits for a writer that is
     /// under way, and grows meanwhile.
-    fn push(&mut self, page: Page, lsn: Lsn) -> bool {
+    fn push(&mut self, page: Page, lsn: Lsn, most_writers: usize) -> bool {
         self.waiting.push_back((page, lsn));
         let has_full_batch = self.waiting.len() >= (self.starting + 1) * MAX_WRITE;
-        let starts = self.writers == 0 || has_full_batch && self.writers < WRITES_IN_FLIGHT;
+        let starts = self.writers == 0 || has_full_batch && self.writers < most_writers;
         self.writers += usize::from(starts);
         self.starting += usize::from(starts);
         starts
@@ -85,7 +91,8 @@ impl Cache {
     }
 
     pub(crate) fn write_back(&self, page: Page, lsn: Lsn) {
-        if self.0.writes.queue.lock().push(page, lsn) {
+        let most_writers = most_writers(self.0.occupancy.capacity());
+        if self.0.writes.queue.lock().push(page, lsn, most_writers) {
             self.spawn(Self::write_batches);
         }
     }
@@ -125,7 +132,7 @@ mod tests {
     /// Queues pages while storage confirms none, and returns the sizes of the batches that leave.
     fn push(queue: &mut WriteQueue, count: u64) -> Vec<usize> {
         let leaving = |id| {
-            let starts = queue.push(Page::blank(BlockId(id), 512), Lsn(id));
+            let starts = queue.push(Page::blank(BlockId(id), 512), Lsn(id), WRITES_IN_FLIGHT);
             starts.then(|| queue.next_batch(None).unwrap().0.len())
         };
         (0..count).filter_map(leaving).collect()
@@ -137,6 +144,15 @@ mod tests {
         assert_eq!(push(queue, 150), [1, 64, 64]);
         assert_eq!(push(queue, 20_000), [64; 125]);
         assert_eq!(queue.unconfirmed(), 20_150);
+    }
+
+    #[test]
+    fn a_small_cache_keeps_few_batches_in_flight() {
+        let queue = &mut WriteQueue::default();
+        let starts =
+            |&id: &u64| queue.push(Page::blank(BlockId(id), 512), Lsn(id), most_writers(11_000));
+        assert_eq!((0..5000).filter(starts).count(), 3);
+        assert_eq!(most_writers(1 << 20), WRITES_IN_FLIGHT);
     }
 
     #[test]

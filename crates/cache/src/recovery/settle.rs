@@ -13,13 +13,16 @@ use futures::stream::FuturesUnordered;
 use crate::Cache;
 
 /// About how many blocks all masters together work on at a time. Each block takes several round trips,
-/// so it needs this many to keep a disk busy.
+/// so it needs this many to keep a disk busy. Their pages and changes take memory, so a node whose cache
+/// is under 1 GiB goes by a smaller window.
 const WINDOW: usize = 1024;
+const LEAST_WINDOW: usize = 192;
 
 impl Cache {
     /// The window slides, so a bucket with a slow block holds up no other.
     pub(super) async fn settle(&self, view: &Arc<View>) {
-        let share = WINDOW.div_ceil(view.members.len());
+        let window = (self.0.occupancy.capacity() / 128).clamp(LEAST_WINDOW, WINDOW);
+        let share = window.div_ceil(view.members.len());
         let (mut under_way, mut blocks_under_way) = (FuturesUnordered::new(), 0);
         for id in self.mastered(view) {
             while blocks_under_way >= share {
