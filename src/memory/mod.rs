@@ -248,9 +248,10 @@ pub fn prepare_storage(cache_bytes: usize) {
 }
 
 /// For a node, whose clients decide how large its blocks are. A large one has room for the holes
-/// that they leave, and is spared the first touch of each.
+/// that they leave, and is spared the first touch of each. A buffer that doubles leaves holes as large
+/// as itself, so that takes several times what work may use.
 pub fn expect_huge_values() {
-    if available() < 2 << 30 {
+    if available() < 4 * WORK_BYTES as u64 {
         mapped::enable();
     }
 }
