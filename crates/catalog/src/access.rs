@@ -8,9 +8,9 @@
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
-use baton_model::Timestamp;
+use baton_model::{HashMap, Timestamp};
 use baton_transactions::{SchemaVersion, Sight, TableLock, Transaction, Wait};
-use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, SqlError, Type, sql_error};
+use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, RowType, SqlError, Type, sql_error};
 
 use crate::cache::{Cached, Definitions, Listed};
 use crate::plans::Recording;
@@ -55,38 +55,31 @@ pub struct Access {
     transaction: RefCell<Option<Transaction>>,
     pub(crate) viewpoint: RefCell<Arc<Viewpoint>>,
     /// The role whose rights count for the moment, in place of the viewpoint's.
-    acting: Cell<Option<Oid>>,
+    pub(crate) acting: Cell<Option<Oid>>,
     pub(crate) directory: RefCell<(Option<SchemaVersion>, Arc<Directory>)>,
     /// Set once the transaction has changed a definition.
     pub(crate) generation: Cell<Option<u64>>,
     private: RefCell<Definitions>,
     /// What has been looked up since [`Access::start_recording`].
     pub(crate) recording: RefCell<Option<Recording>>,
+    /// Each as the session's statements last found it under its relation's lock.
+    pub(crate) row_types: RefCell<HashMap<Oid, Arc<RowType>>>,
     pub(crate) is_upgrading: Cell<bool>,
 }
 
 impl Access {
     pub fn new(catalog: Arc<Catalog>) -> Self {
-        let (
-            transaction,
-            viewpoint,
-            acting,
-            directory,
-            generation,
-            private,
-            recording,
-            is_upgrading,
-        ) = Default::default();
         Self {
             catalog,
-            transaction,
-            viewpoint,
-            acting,
-            directory,
-            generation,
-            private,
-            recording,
-            is_upgrading,
+            transaction: RefCell::default(),
+            viewpoint: RefCell::default(),
+            acting: Cell::default(),
+            directory: RefCell::default(),
+            generation: Cell::default(),
+            private: RefCell::default(),
+            recording: RefCell::default(),
+            row_types: RefCell::default(),
+            is_upgrading: Cell::default(),
         }
     }
 
@@ -175,7 +168,7 @@ impl Access {
     /// `pg_catalog`.
     pub fn search_path(&self) -> Vec<Oid> {
         let (directory, viewpoint) = (self.directory(), self.viewpoint());
-        let user = directory.role(viewpoint.role).map_or("", |role| &role.name);
+        let user = directory.role(self.role()).map_or("", |role| &role.name);
         let mut path = Vec::new();
         for name in &viewpoint.search_path {
             baton_values::meter::spend(directory.schemas.len());
@@ -219,6 +212,9 @@ impl Access {
         mode: TableLock,
     ) -> Result<Relation> {
         match (self.find(schema, name, mode, Wait::Block).await?, schema) {
+            (Some(Named::Relation(Relation::Composite(_))), _) => {
+                Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is a composite type"))
+            }
             (Some(Named::Relation(relation)), _) => Ok(relation),
             (Some(Named::Index(..)), _) => {
                 Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"))
@@ -276,7 +272,7 @@ impl Access {
         Ok(true)
     }
 
-    async fn find_in(
+    pub(crate) async fn find_in(
         &self,
         schema: Oid,
         name: &str,
@@ -337,12 +333,7 @@ impl Access {
             let table = self.catalog.virtual_tables().iter().find(|table| table.oid == oid);
             return Ok(table.cloned().map(Relation::Virtual));
         }
-        let version = self.lock(oid, mode, wait).await?;
-        if let Some(Recording { locks, .. }) = &mut *self.recording.borrow_mut()
-            && !locks.contains(&(oid, mode, version))
-        {
-            locks.push((oid, mode, version));
-        }
+        let version = self.lock_for_plan(oid.into(), mode, wait).await?;
         let relation = match self.cached(|cache| cache.relations.get(&oid).cloned()) {
             Some(cached) if cached.version == version => Some(cached.relation),
             _ => Box::pin(self.load(oid, version)).await?,
@@ -352,6 +343,10 @@ impl Access {
             && table.has_enums()
         {
             Box::pin(self.refresh()).await?;
+        }
+        let columns = relation.as_ref().and_then(Relation::row_columns).unwrap_or_default();
+        for inner in columns.iter().filter(|it| !it.dropped).filter_map(|it| it.ty.relation()) {
+            Box::pin(self.find_row_type(inner)).await?;
         }
         Ok(relation)
     }
@@ -405,9 +400,12 @@ impl Access {
         }
     }
 
-    /// Every stored relation in order of creation, unlocked. While none changes, all sessions get
-    /// the same list.
     pub async fn all_relations(&self, sight: Sight) -> Result<Arc<[Relation]>> {
+        Ok(self.list(sight).await?.relations)
+    }
+
+    /// It takes no lock. While nothing in them changes, all sessions get the same lists.
+    pub async fn list(&self, sight: Sight) -> Result<Listed> {
         let stamps = async |store: &Store, sight| store.list(store::STAMP_PREFIX, sight).await;
         let known = self.catalog.listed.read().clone().filter(|_| !self.has_changes());
         let mut store = self.store();
@@ -416,18 +414,20 @@ impl Access {
             && stamps(&store, sight).await? == known.stamps
             && stamps(&store, sight).await? == known.stamps
         {
-            return Ok(known.relations);
+            return Ok(known);
         }
         if sight == Sight::Latest {
             store = Store::read_by(self.transaction().fresh_statement().await.or_sql()?);
         }
-        let relations = Arc::from(store.list(store::RELATION_PREFIX, Sight::Snapshot).await?);
+        let listed = Listed {
+            relations: store.list(store::RELATION_PREFIX, Sight::Snapshot).await?.into(),
+            routines: store.list(store::ROUTINE_PREFIX, Sight::Snapshot).await?.into(),
+            stamps: stamps(&store, Sight::Snapshot).await?,
+        };
         if !self.has_changes() {
-            let stamps = stamps(&store, Sight::Snapshot).await?;
-            *self.catalog.listed.write() =
-                Some(Listed { stamps, relations: Arc::clone(&relations) });
+            *self.catalog.listed.write() = Some(listed.clone());
         }
-        Ok(relations)
+        Ok(listed)
     }
 
     /// Fails with `42501` unless `role` has all of `wanted`. That is [`Access::role`], or the
@@ -489,11 +489,11 @@ impl Access {
 
     pub(crate) async fn lock(
         &self,
-        oid: Oid,
+        object: impl Into<u64>,
         mode: TableLock,
         wait: Wait,
     ) -> Result<SchemaVersion> {
-        self.transaction().lock_table(oid.into(), mode, wait).await.or_sql()
+        self.transaction().lock_table(object.into(), mode, wait).await.or_sql()
     }
 
     pub(crate) fn store(&self) -> Store {
@@ -507,7 +507,7 @@ impl Access {
         }
     }
 
-    fn remember<T>(&self, write: impl FnOnce(&mut Definitions) -> T) {
+    pub(crate) fn remember<T>(&self, write: impl FnOnce(&mut Definitions) -> T) {
         if self.generation.get().is_some() {
             write(&mut self.private.borrow_mut());
         } else {

@@ -12,14 +12,14 @@ use baton_transactions::SchemaVersion;
 use baton_values::Oid;
 use parking_lot::RwLock;
 
-use crate::{Directory, Relation, VirtualTable};
+use crate::{Directory, Relation, Routine, VirtualTable};
 
 /// Entries of dropped relations are never asked for again, so a full cache starts afresh.
 const MAX_ENTRIES: usize = 100_000;
 
 pub struct Catalog {
     pub(crate) committed: RwLock<Definitions>,
-    /// Every relation as last read, with the stamps that stood then.
+    /// Every relation and routine as last read, with the stamps that stood then.
     pub(crate) listed: RwLock<Option<Listed>>,
     virtual_tables: Vec<Arc<VirtualTable>>,
     generations: AtomicU64,
@@ -28,10 +28,12 @@ pub struct Catalog {
     pub(crate) met_unchecked: AtomicBool,
 }
 
+/// The stored relations and routines of one moment, each in order of creation.
 #[derive(Clone)]
-pub(crate) struct Listed {
-    pub stamps: Vec<u64>,
+pub struct Listed {
+    pub(crate) stamps: Vec<u64>,
     pub relations: Arc<[Relation]>,
+    pub routines: Arc<[Routine]>,
 }
 
 #[derive(Clone)]
@@ -48,11 +50,16 @@ pub(crate) struct Definitions {
     pub relations: HashMap<Oid, Cached>,
     /// Only hints: the relation itself says what its name is now.
     pub names: HashMap<Vec<u8>, Oid>,
+    pub routines: HashMap<Oid, (SchemaVersion, Arc<Routine>)>,
+    /// By the key of their name.
+    pub overloads: HashMap<Vec<u8>, (SchemaVersion, Vec<Arc<Routine>>)>,
 }
 
 impl Definitions {
     pub fn make_room(&mut self) {
-        if self.relations.len().max(self.names.len()) >= MAX_ENTRIES {
+        let Self { directory: _, relations, names, routines, overloads } = self;
+        let sizes = [relations.len(), names.len(), routines.len(), overloads.len()];
+        if sizes.iter().any(|size| *size >= MAX_ENTRIES) {
             *self = Self::default();
         }
     }

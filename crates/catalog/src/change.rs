@@ -6,7 +6,7 @@
 use std::fmt::Display;
 
 use baton_transactions::{Sequence, TableLock, Wait};
-use baton_values::{FIRST_USER_OID, Oid, Result, sql_error};
+use baton_values::{FIRST_USER_OID, Oid, ROW_TYPE_OFFSET, Result, sql_error};
 
 use crate::access::DIRECTORY_LOCK;
 use crate::store::{self, Record, Store};
@@ -21,7 +21,7 @@ const OIDS: Sequence = Sequence {
     start: FIRST_USER_OID as i64,
     increment: 2,
     min: FIRST_USER_OID as i64,
-    max: i32::MAX as i64 - 1,
+    max: ROW_TYPE_OFFSET as i64 - 2,
     cycle: false,
     ordered: true,
 };
@@ -130,7 +130,7 @@ impl Access {
             Relation::Sequence(sequence) => {
                 transaction.drop_sequence(sequence.counter).await.or_sql()?;
             }
-            Relation::View(_) | Relation::Virtual(_) => {}
+            Relation::View(_) | Relation::Virtual(_) | Relation::Composite(_) => {}
         }
         Ok(())
     }

@@ -13,13 +13,15 @@ mod error;
 mod pace;
 mod plans;
 mod postponed;
+mod routines;
 mod schema;
 mod snapshot;
 mod store;
 mod table;
+mod types;
 
 pub use access::{Access, DIRECTORY_LOCK, Named, Viewpoint};
-pub use cache::Catalog;
+pub use cache::{Catalog, Listed};
 pub use checked::Unchecked;
 pub use error::{OrSqlError, to_sql_error};
 pub use pace::Pace;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_model::Timestamp;
 use baton_transactions::{SchemaVersion, TableLock, Wait};
-use baton_values::{Oid, Result};
+use baton_values::{Oid, Result, RowType};
 
 use crate::access::NEVER;
 use crate::{Access, Directory, IndexState, Relation, Table, Viewpoint};
@@ -14,13 +14,15 @@ use crate::{Access, Directory, IndexState, Relation, Table, Viewpoint};
 pub struct Dependencies {
     recording: Recording,
     viewpoint: Arc<Viewpoint>,
+    /// The role whose rights were checked, if that was not the viewpoint's.
+    acting: Option<Oid>,
     generation: Option<u64>,
 }
 
 impl Dependencies {
-    /// Those beneath its views included.
+    /// Those beneath its views included, and the routines that it knows by OID.
     pub fn relations(&self) -> impl Iterator<Item = Oid> {
-        self.recording.locks.iter().map(|(oid, ..)| *oid)
+        self.recording.locks.iter().filter_map(|(object, ..)| Oid::try_from(*object).ok())
     }
 }
 
@@ -28,7 +30,8 @@ impl Dependencies {
 pub(crate) struct Recording {
     /// As it was when the plan resolved its first name.
     directory: Arc<Directory>,
-    pub locks: Vec<(Oid, TableLock, SchemaVersion)>,
+    locks: Vec<(u64, TableLock, SchemaVersion)>,
+    pub row_types: Vec<Arc<RowType>>,
     /// The keys of names that were looked for in vain. No lock keeps a relation from taking one,
     /// and so hiding the relation that was found further along the search path.
     pub absent: Vec<Vec<u8>>,
@@ -82,26 +85,51 @@ impl Access {
 
     /// Notes each relation that is locked from now until [`Access::finish_recording`].
     pub fn start_recording(&self) {
-        let (locks, absent, since, only_for) = Default::default();
+        let (locks, row_types, absent, since, only_for) = Default::default();
         let directory = self.directory();
-        self.recording.replace(Some(Recording { directory, locks, absent, since, only_for }));
+        self.recording.replace(Some(Recording {
+            directory,
+            locks,
+            row_types,
+            absent,
+            since,
+            only_for,
+        }));
+    }
+
+    /// Takes a lock, whose version the plan that is being made then depends on.
+    pub(crate) async fn lock_for_plan(
+        &self,
+        object: u64,
+        mode: TableLock,
+        wait: Wait,
+    ) -> Result<SchemaVersion> {
+        let version = self.lock(object, mode, wait).await?;
+        if let Some(Recording { locks, .. }) = &mut *self.recording.borrow_mut()
+            && !locks.contains(&(object, mode, version))
+        {
+            locks.push((object, mode, version));
+        }
+        Ok(version)
     }
 
     pub fn finish_recording(&self) -> Dependencies {
         Dependencies {
             recording: self.recording.take().expect("a recording was started"),
             viewpoint: self.viewpoint(),
+            acting: self.acting.get(),
             generation: self.generation.get(),
         }
     }
 
     /// Takes a plan's locks again, and says whether it may be run as it is.
     pub async fn still_hold(&self, plan: &Dependencies) -> Result<bool> {
-        let Recording { directory, locks, absent, since, only_for } = &plan.recording;
+        let Recording { directory, locks, row_types, absent, since, only_for } = &plan.recording;
         let has_same_directory = || Arc::ptr_eq(directory, &self.directory.borrow().1);
         if plan.generation.is_some_and(|planned| self.generation.get() != Some(planned))
             || !has_same_directory()
             || plan.viewpoint != *self.viewpoint.borrow()
+            || plan.acting != self.acting.get()
         {
             return Ok(false);
         }
@@ -113,13 +141,14 @@ impl Access {
                 return Ok(false);
             }
         }
-        for &(oid, mode, version) in locks {
-            if self.lock(oid, mode, Wait::Block).await? != version
+        for &(object, mode, version) in locks {
+            if self.lock(object, mode, Wait::Block).await? != version
                 && !baton_host::planted!("rule-23-stale-plan")
             {
                 return Ok(false);
             }
         }
+        row_types.iter().for_each(|row| self.keep_row_type(row));
         // A schema may have been renamed during a wait for one of those locks.
         self.refresh_once().await?;
         Ok(has_same_directory() && self.are_absent(absent).await?)

@@ -1,5 +1,5 @@
 //! The changes of the directory that an ordinary role may make: to its own password, default
-//! settings and default privileges, and to the enums and schemas that it owns.
+//! settings and default privileges, and to the types and schemas that it owns.
 //!
 //! These are parts of records that all roles share, so whoever stores one holds the directory's lock
 //! until its transaction ends. An unprivileged client could thus keep a superuser from locking out
@@ -7,14 +7,14 @@
 //! take back like any other, and are laid over what the transaction reads. They are stored when it
 //! next takes the directory's lock, which is at its commit at the latest. That record never commits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use baton_values::{Oid, Result, sql_error};
 
 use crate::store::{self, Store};
 use crate::{
-    Access, DefaultPrivileges, DefaultScope, Directory, Enum, OrSqlError, Privileges, Schema,
-    ScramVerifier,
+    Access, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, OrSqlError, Privileges,
+    Schema, ScramVerifier,
 };
 
 /// Any role may set its own, and every node keeps them all in memory.
@@ -27,17 +27,26 @@ pub(crate) struct Postponed {
     /// locked it. `None` drops it.
     pub enums: BTreeMap<Oid, Option<Enum>>,
     pub schemas: BTreeMap<Oid, Option<Schema>>,
+    pub domains: BTreeMap<Oid, Option<Domain>>,
+    /// More names for [`Directory::overloaded`].
+    pub overloaded: BTreeSet<String>,
 }
 
 impl Postponed {
     fn is_empty(&self) -> bool {
-        self.roles.is_empty() && self.enums.is_empty() && self.schemas.is_empty()
+        self.roles.is_empty()
+            && self.enums.is_empty()
+            && self.schemas.is_empty()
+            && self.domains.is_empty()
+            && self.overloaded.is_empty()
     }
 
     pub fn apply_to_directory(self, directory: &mut Directory) {
         self.roles.iter().for_each(|change| change.apply_to_directory(directory));
         replace(&mut directory.enums, self.enums, |it| it.oid);
         replace(&mut directory.schemas, self.schemas, |it| it.oid);
+        replace(&mut directory.domains, self.domains, |it| it.oid);
+        directory.overloaded.extend(self.overloaded);
     }
 
     pub fn apply_to_privileges(&self, defaults: &mut Vec<DefaultPrivileges>) {
@@ -129,10 +138,20 @@ impl Access {
         self.postpone(Postponed { enums: [(oid, new)].into(), ..Postponed::default() }).await
     }
 
+    /// Likewise for a domain.
+    pub async fn set_domain(&self, oid: Oid, new: Option<Domain>) -> Result<()> {
+        self.postpone(Postponed { domains: [(oid, new)].into(), ..Postponed::default() }).await
+    }
+
     /// Likewise for a schema, whose default privileges are dropped with it. A new name takes the
     /// directory's lock as well.
     pub async fn set_schema(&self, oid: Oid, new: Option<Schema>) -> Result<()> {
         self.postpone(Postponed { schemas: [(oid, new)].into(), ..Postponed::default() }).await
+    }
+
+    pub(crate) async fn note_overloaded(&self, name: &str) -> Result<()> {
+        let overloaded = [name.to_owned()].into();
+        self.postpone(Postponed { overloaded, ..Postponed::default() }).await
     }
 
     async fn postpone(&self, more: Postponed) -> Result<()> {
@@ -144,6 +163,8 @@ impl Access {
         changes.roles.extend(more.roles);
         changes.enums.extend(more.enums);
         changes.schemas.extend(more.schemas);
+        changes.domains.extend(more.domains);
+        changes.overloaded.extend(more.overloaded);
         self.require_room("roles, schemas and enums", Some(&*self.directory()), &directory)?;
         self.require_room("this transaction's changes of roles", None, &changes.roles)?;
         self.transaction().xid().or_sql()?;

@@ -40,7 +40,7 @@ macro_rules! scalars {
     )+};
 }
 
-scalars!((), bool, u8, u32, u64, i32, i64, String);
+scalars!((), bool, u8, u32, u64, i32, i64, f32, String);
 
 impl<T: Positional> Positional for Option<T> {
     fn read(old: &mut Reader<'_>) -> Result<Self> {

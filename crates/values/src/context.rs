@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use baton_model::HashSet;
 
-use crate::{IntervalStyle, Oid, Result, Text, TimeZone, Type, Value, sql_error};
+use crate::{IntervalStyle, Oid, Result, RowType, Text, TimeZone, Type, Value, sql_error};
 
 /// The session, as functions and codecs see it. Times are [`crate::Value::Timestamp`] numbers.
 pub trait Context {
@@ -23,6 +23,11 @@ pub trait Context {
     }
 
     fn enum_type(&self, _oid: Oid) -> Option<Arc<EnumType>> {
+        None
+    }
+
+    /// The row type of a relation that the running statement has looked up.
+    fn row_type(&self, _relation: Oid) -> Option<Arc<RowType>> {
         None
     }
 

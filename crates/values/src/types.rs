@@ -9,12 +9,17 @@ pub type Oid = u32;
 /// The catalog numbers its own objects from here. An enum takes two: itself, then its array.
 pub const FIRST_USER_OID: Oid = 16384;
 
+/// The catalog's own numbers stay below this. A relation's row type has the relation's OID plus
+/// this, so that an OID alone tells what kind of type it is, to a stored row as to a client's `Parse`.
+pub const ROW_TYPE_OFFSET: Oid = 1 << 30;
+
 /// The group within which types convert without being asked (`pg_type.typcategory`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Category {
     Array = b'A',
     Boolean = b'B',
+    Composite = b'C',
     DateTime = b'D',
     Enum = b'E',
     Numeric = b'N',
@@ -42,6 +47,8 @@ macro_rules! types {
             $($(#[$doc])* $ty,)+
             /// A user's enum, by its OID, which must be even: its array type has the next OID.
             Enum(Oid),
+            /// The row type of a table, a view or a `CREATE TYPE ... AS`, by that relation's OID.
+            Composite(Oid),
             /// A one-dimensional array, by its element type's OID. See [`Type::array`].
             Array(Oid),
         }
@@ -54,14 +61,17 @@ macro_rules! types {
                 match self {
                     $(Type::$ty => $oid,)+
                     Type::Enum(oid) => oid,
+                    Type::Composite(relation) => relation + ROW_TYPE_OFFSET,
                     Type::Array(element) => array_oid(element),
                 }
             }
 
-            /// OIDs from [`FIRST_USER_OID`] up are taken for enums and their arrays, unchecked.
+            /// OIDs from [`FIRST_USER_OID`] up are taken for enums, row types and their arrays,
+            /// unchecked. Only the catalog can tell a domain's OID from an enum's.
             pub fn from_oid(oid: Oid) -> Option<Type> {
                 match oid {
                     $($oid => Some(Type::$ty),)+
+                    ROW_TYPE_OFFSET.. if oid % 2 == 0 => Some(Type::Composite(oid - ROW_TYPE_OFFSET)),
                     FIRST_USER_OID.. if oid % 2 == 0 => Some(Type::Enum(oid)),
                     FIRST_USER_OID.. => Some(Type::Array(oid - 1)),
                     _ => Type::BUILT_IN.iter().filter_map(|ty| ty.array()).find(|ty| ty.oid() == oid),
@@ -72,6 +82,7 @@ macro_rules! types {
                 let (name, sql_name, length, category) = match self {
                     $(Type::$ty => ($name, $sql, $length, Category::$category),)+
                     Type::Enum(_) => ("enum", "enum", 4, Category::Enum),
+                    Type::Composite(_) => ("record", "record", -1, Category::Composite),
                     Type::Array(_) => ("array", "array", -1, Category::Array),
                 };
                 Facts { name, sql_name, length, category }
@@ -121,6 +132,8 @@ types! {
     Timestamptz: 1184, 1185, "timestamptz", "timestamp with time zone", 8, DateTime;
     Interval: 1186, 1187, "interval", "interval", 16, Timespan;
     Numeric: 1700, 1231, "numeric", "numeric", -1, Numeric;
+    /// The name of a cursor.
+    RefCursor: 1790, 2201, "refcursor", "refcursor", -1, User;
     RegProcedure: 2202, 2207, "regprocedure", "regprocedure", 4, Numeric;
     RegClass: 2205, 2210, "regclass", "regclass", 4, Numeric;
     RegType: 2206, 2211, "regtype", "regtype", 4, Numeric;
@@ -129,6 +142,8 @@ types! {
     Any: 2276, 0, "any", "\"any\"", 4, Pseudo;
     AnyArray: 2277, 0, "anyarray", "anyarray", -1, Pseudo;
     Void: 2278, 0, "void", "void", 4, Pseudo;
+    /// The result of a function that only a trigger can call.
+    Trigger: 2279, 0, "trigger", "trigger", 4, Pseudo;
     AnyElement: 2283, 0, "anyelement", "anyelement", 4, Pseudo;
     AnyNonArray: 2776, 0, "anynonarray", "anynonarray", 4, Pseudo;
     Uuid: 2950, 2951, "uuid", "uuid", 16, User;
@@ -185,6 +200,20 @@ impl Type {
     pub const fn is_preferred(self) -> bool {
         use Type::*;
         matches!(self, Bool | Text | Float8 | Oid | Timestamptz | Interval)
+    }
+
+    /// Whether its values are records, of a named type or not.
+    pub const fn is_row(self) -> bool {
+        matches!(self, Type::Record | Type::Composite(_))
+    }
+
+    /// The relation whose rows this type holds, alone or in an array.
+    pub fn relation(self) -> Option<Oid> {
+        match self {
+            Type::Composite(relation) => Some(relation),
+            Type::Array(element) => element.checked_sub(ROW_TYPE_OFFSET),
+            _ => None,
+        }
     }
 
     pub const fn is_integer(self) -> bool {

@@ -17,7 +17,7 @@ const FULL_PRECISION: i32 = 0xFFFF;
 /// PostgreSQL's types that Baton lacks.
 const MISSING: &str = "bit,bit varying,varbit,box,cid,cidr,circle,cstring,daterange,\
     datemultirange,inet,int4range,int4multirange,int8range,int8multirange,jsonpath,line,lseg,\
-    macaddr,macaddr8,money,numrange,nummultirange,path,pg_lsn,pg_snapshot,point,polygon,refcursor,\
+    macaddr,macaddr8,money,numrange,nummultirange,path,pg_lsn,pg_snapshot,point,polygon,event_trigger,\
     regcollation,regconfig,regdictionary,regoper,regoperator,tid,timetz,\
     time with time zone,tsquery,tsrange,tsmultirange,tstzrange,tstzmultirange,tsvector,\
     txid_snapshot,xml";
@@ -154,6 +154,10 @@ pub fn format_type(cx: &dyn Context, ty: Type, typmod: Typmod) -> String {
         Type::Enum(oid) => cx
             .object_name(Type::RegType, oid)
             .or_else(|| Some(quote_ident(&cx.enum_type(oid)?.name)))
+            .unwrap_or_else(|| "???".into()),
+        Type::Composite(relation) => cx
+            .object_name(Type::RegType, ty.oid())
+            .or_else(|| Some(quote_ident(&cx.row_type(relation)?.name)))
             .unwrap_or_else(|| "???".into()),
         _ if typmod < 0 => ty.to_string(),
         Type::Bpchar | Type::Varchar if typmod > HEADER => format!("{ty}({})", typmod - HEADER),

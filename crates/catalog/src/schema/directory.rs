@@ -1,11 +1,11 @@
-//! Schemas, enums and roles: the few objects that any statement may need without naming them.
+//! Schemas, enums, domains and roles: the few objects that any statement may need without naming them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use baton_values::{EnumType, Oid};
 
-use super::{Acl, Header, PUBLIC_ROLE, Privileges};
+use super::{Acl, Domain, Header, PUBLIC_ROLE, Privileges};
 
 pub const SUPERUSER: Oid = 10;
 pub const PG_CATALOG: Oid = 11;
@@ -18,6 +18,10 @@ pub struct Directory {
     pub schemas: Vec<Schema>,
     pub enums: Vec<Enum>,
     pub roles: Vec<Role>,
+    pub domains: Vec<Domain>,
+    /// The names of PostgreSQL's own functions that a user's routine has had. A call of any other
+    /// such name needs no look-up, and its plan no lock.
+    pub overloaded: BTreeSet<String>,
     /// The names and values with which sessions start. They have a record of their own.
     pub settings: BTreeMap<DefaultScope, Vec<(String, String)>>,
 }
@@ -95,7 +99,10 @@ impl Directory {
     }
 
     pub fn has(&self, oid: Oid) -> bool {
-        self.schema(oid).is_some() || self.enum_type(oid).is_some() || self.role(oid).is_some()
+        self.schema(oid).is_some()
+            || self.enum_type(oid).is_some()
+            || self.domain(oid).is_some()
+            || self.role(oid).is_some()
     }
 
     pub fn schema(&self, oid: Oid) -> Option<&Schema> {
@@ -117,6 +124,14 @@ impl Directory {
 
     pub fn enum_named(&self, schema: Oid, name: &str) -> Option<&Enum> {
         self.enums.iter().find(|item| item.schema == schema && item.definition.name == name)
+    }
+
+    pub fn domain(&self, oid: Oid) -> Option<&Domain> {
+        self.domains.iter().find(|domain| domain.oid == oid)
+    }
+
+    pub fn domain_named(&self, schema: Oid, name: &str) -> Option<&Domain> {
+        self.domains.iter().find(|domain| domain.schema == schema && domain.name == name)
     }
 
     pub fn role(&self, oid: Oid) -> Option<&Role> {

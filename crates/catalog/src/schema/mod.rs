@@ -4,10 +4,13 @@ mod collation;
 mod directory;
 mod part;
 mod privileges;
+mod routine;
 mod semantics;
 mod spelling;
 mod stored;
 mod table;
+mod trigger;
+mod types;
 
 use std::sync::Arc;
 
@@ -20,6 +23,7 @@ pub use directory::{
 };
 pub use part::{IndexPart, Key, PatternClass};
 pub use privileges::{Acl, DefaultPrivileges, PUBLIC_ROLE, Privileges};
+pub use routine::{Hints, Language, Parallel, Parameter, ParameterMode, Routine};
 pub use semantics::Semantics;
 pub use spelling::{Spelling, spell_constant, spell_star};
 pub use stored::{Binding, Implied, Mark, Meaning, Source, SourceColumn, StoredSql};
@@ -27,8 +31,10 @@ pub use table::{
     Check, Column, ColumnDefault, Deferral, ForeignKey, Identity, Index, IndexKind, IndexState,
     ReferentialAction, Table,
 };
+pub use trigger::{Enabled, Events, Timing, Trigger};
+pub use types::{Composite, Declared, Domain};
 
-/// What tables, views and sequences have in common. Each of them derefs to it.
+/// What relations, routines and domains have in common. Each of them derefs to it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Header {
     pub oid: Oid,
@@ -52,6 +58,7 @@ pub enum Relation {
     Sequence(Arc<Sequence>),
     /// A table of `pg_catalog` or `information_schema`, whose rows the session computes.
     Virtual(Arc<VirtualTable>),
+    Composite(Arc<Composite>),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -64,6 +71,8 @@ pub struct View {
     pub sources: Vec<Oid>,
     /// Whether the query, or that of a view under it, reads or spells `regclass` values.
     pub mentions_regclass: bool,
+    /// As a table's.
+    pub triggers: Vec<Trigger>,
 }
 
 impl View {
@@ -123,6 +132,7 @@ impl Relation {
             Relation::Table(_) | Relation::Virtual(_) => "table",
             Relation::View(_) => "view",
             Relation::Sequence(_) => "sequence",
+            Relation::Composite(_) => "type",
         }
     }
 
@@ -132,6 +142,15 @@ impl Relation {
             Relation::View(view) => &mut Arc::make_mut(view).header,
             Relation::Sequence(sequence) => &mut Arc::make_mut(sequence).header,
             Relation::Virtual(table) => &mut Arc::make_mut(table).header,
+            Relation::Composite(composite) => &mut Arc::make_mut(composite).header,
+        }
+    }
+
+    pub fn triggers(&self) -> &[Trigger] {
+        match self {
+            Relation::Table(table) => &table.triggers,
+            Relation::View(view) => &view.triggers,
+            _ => &[],
         }
     }
 
@@ -153,6 +172,7 @@ impl std::ops::Deref for Relation {
             Relation::View(view) => view,
             Relation::Sequence(sequence) => sequence,
             Relation::Virtual(table) => table,
+            Relation::Composite(composite) => composite,
         }
     }
 }
@@ -175,4 +195,10 @@ macro_rules! relation_kinds {
     )+};
 }
 
-relation_kinds!(Table(Table), View(View), Sequence(Sequence), Virtual(VirtualTable));
+relation_kinds!(
+    Table(Table),
+    View(View),
+    Sequence(Sequence),
+    Virtual(VirtualTable),
+    Composite(Composite)
+);

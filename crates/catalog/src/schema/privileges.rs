@@ -18,6 +18,7 @@ bitflags::bitflags! {
         const TRIGGER = 1 << 6;
         const USAGE = 1 << 7;
         const CREATE = 1 << 8;
+        const EXECUTE = 1 << 9;
     }
 }
 
@@ -28,7 +29,7 @@ impl Privileges {
 
     /// As in an `aclitem`, such as `arw`.
     pub fn letters(self) -> String {
-        let letters = Self::all().iter().zip("arwdDxtUC".chars());
+        let letters = Self::all().iter().zip("arwdDxtUCX".chars());
         letters.filter(|(one, _)| self.contains(*one)).map(|(_, letter)| letter).collect()
     }
 }

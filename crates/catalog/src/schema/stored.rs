@@ -50,8 +50,10 @@ pub enum Meaning {
     OwnTable,
     /// A position in the columns of [`Binding::own_table`].
     OwnColumn(usize),
-    /// The name of an enum, or that of its array type.
+    /// The name of a user's type, or that of its array type, by the type's own OID.
     Enum(Oid),
+    /// The name of a user's function. A function's name that has no mark is a built-in one's.
+    Routine(Oid),
     /// A quoted literal. It has several readings in `'2030-01-01' BETWEEN day AND moment`.
     Constant { readings: Vec<(Type, Value)>, is_cast: bool },
     /// It follows the text, and says what a new column would do to the text's meaning.
@@ -146,6 +148,7 @@ impl StoredSql {
         for mark in self.marks() {
             match &mark.meaning {
                 Meaning::Enum(oid) => objects.extend(enum_of(*oid)),
+                Meaning::Routine(oid) => objects.push(*oid),
                 Meaning::Constant { readings, .. } => {
                     for (ty, value) in readings {
                         let values = match value {

@@ -7,7 +7,7 @@ use baton_model::Timestamp;
 use baton_transactions::Tree;
 use baton_values::{NO_TYPMOD, Oid, Type, Typmod, Value};
 
-use super::{Collation, Header, IndexPart, Key, Semantics, StoredSql};
+use super::{Collation, Header, IndexPart, Key, Semantics, StoredSql, Trigger};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Table {
@@ -27,6 +27,8 @@ pub struct Table {
     pub disabled_as_child: Vec<Oid>,
     /// Likewise, the foreign keys that take no notice when one of its rows loses its key.
     pub disabled_as_parent: Vec<Oid>,
+    /// In the order of their names, in which they fire.
+    pub triggers: Vec<Trigger>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -34,6 +36,8 @@ pub struct Column {
     pub name: String,
     pub ty: Type,
     pub typmod: Typmod,
+    /// See [`super::Declared::domain`].
+    pub domain: Option<Oid>,
     pub not_null: bool,
     pub default: Option<ColumnDefault>,
     /// The value in rows that were written before the column was added.
@@ -239,6 +243,7 @@ impl Column {
             name: name.to_owned(),
             ty,
             typmod: NO_TYPMOD,
+            domain: None,
             not_null: false,
             default: None,
             missing: Value::Null,

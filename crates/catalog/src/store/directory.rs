@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 use baton_format::{Malformed, Stores, message, oneof};
 use baton_values::{EnumType, Oid, Text};
 
+use super::relations::{StoredCheck, StoredDeclared, StoredHeader, StoredText};
 use crate::checked::Checked;
 use crate::postponed::Postponed;
 use crate::{
-    Acl, DefaultPrivileges, DefaultScope, Directory, Enum, Privileges, Role, RoleChange, Schema,
-    ScramVerifier,
+    Acl, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, Privileges, Role, RoleChange,
+    Schema, ScramVerifier,
 };
 
 pub type Settings = BTreeMap<DefaultScope, Vec<(String, String)>>;
@@ -24,18 +25,33 @@ pub struct StoredDirectory {
     pub enums: Vec<StoredEnum>,
     #[prost(message, repeated, tag = 3)]
     pub roles: Vec<StoredRole>,
+    #[prost(message, repeated, tag = 4)]
+    pub domains: Vec<StoredDomain>,
+    #[prost(string, repeated, tag = 5)]
+    pub overloaded: Vec<String>,
 }
 
 impl Stores<Directory> for StoredDirectory {
-    fn store(Directory { schemas, enums, roles, settings: _ }: &Directory) -> Self {
-        let (schemas, enums) = (Stores::store(schemas), Stores::store(enums));
-        Self { schemas, enums, roles: Stores::store(roles) }
+    fn store(directory: &Directory) -> Self {
+        let Directory { schemas, enums, roles, domains, overloaded, settings: _ } = directory;
+        Self {
+            schemas: Stores::store(schemas),
+            enums: Stores::store(enums),
+            roles: Stores::store(roles),
+            domains: Stores::store(domains),
+            overloaded: Stores::store(overloaded),
+        }
     }
 
     fn load(self) -> Result<Directory, Malformed> {
-        let (schemas, enums, roles) =
-            (self.schemas.load()?, self.enums.load()?, self.roles.load()?);
-        Ok(Directory { schemas, enums, roles, settings: Settings::new() })
+        Ok(Directory {
+            schemas: self.schemas.load()?,
+            enums: self.enums.load()?,
+            roles: self.roles.load()?,
+            domains: self.domains.load()?,
+            overloaded: self.overloaded.load()?,
+            settings: Settings::new(),
+        })
     }
 }
 
@@ -86,6 +102,14 @@ message! {
     StoredEnumType for EnumType {
         #[prost(string, tag = 1)] name: String,
         #[prost(message, repeated, tag = 2)] labels: Vec<StoredLabel>,
+    }
+    StoredDomain for Domain {
+        #[prost(message, required, tag = 1)] header: StoredHeader,
+        #[prost(message, required, tag = 2)] base: StoredDeclared,
+        #[prost(uint32, optional, tag = 3)] collation: Option<u32>,
+        #[prost(bool, tag = 4)] not_null: bool,
+        #[prost(message, optional, tag = 5)] default: Option<StoredText>,
+        #[prost(message, repeated, tag = 6)] checks: Vec<StoredCheck>,
     }
     StoredRole for Role {
         #[prost(uint32, tag = 1)] oid: u32,
@@ -146,6 +170,8 @@ message! {
         #[prost(message, required, tag = 1)] roles: StoredRoleChanges,
         #[prost(message, repeated, tag = 2)] enums: Vec<StoredEnumChange>,
         #[prost(message, repeated, tag = 3)] schemas: Vec<StoredSchemaChange>,
+        #[prost(message, repeated, tag = 4)] domains: Vec<StoredDomainChange>,
+        #[prost(string, repeated, tag = 5)] overloaded: Vec<String>,
     }
     StoredRoleChanges for Vec<RoleChange> [changes] {
         #[prost(message, repeated, tag = 1)] changes: Vec<StoredRoleChange>,
@@ -153,6 +179,10 @@ message! {
     StoredEnumChange for (Oid, Option<Enum>) [(oid, new)] {
         #[prost(uint32, tag = 1)] oid: u32,
         #[prost(message, optional, tag = 2)] new: Option<StoredEnum>,
+    }
+    StoredDomainChange for (Oid, Option<Domain>) [(oid, new)] {
+        #[prost(uint32, tag = 1)] oid: u32,
+        #[prost(message, optional, tag = 2)] new: Option<StoredDomain>,
     }
     StoredSchemaChange for (Oid, Option<Schema>) [(oid, new)] {
         #[prost(uint32, tag = 1)] oid: u32,

@@ -6,6 +6,7 @@ use baton_format::{Malformed, positions};
 
 use super::directory::*;
 use super::relations::*;
+use super::routines::{StoredOverloads, StoredRoutine};
 
 /// The directory's record keeps this format until every stored text has been given its binding.
 pub const FIRST_FORMAT: u8 = 1;
@@ -135,14 +136,14 @@ impl Positional for StoredText {
     }
 }
 
-impl Positional for StoredPostponed {
-    fn read(_: &mut Reader<'_>) -> Result<Self> {
-        Err(Malformed::new("postponed changes have outlived their transaction"))
-    }
+macro_rules! never_by_position {
+    ($($stored:ty),+) => {$(
+        impl Positional for $stored {
+            fn read(_: &mut Reader<'_>) -> Result<Self> {
+                Err(Malformed::new("no release has committed such a record in this format"))
+            }
+        }
+    )+};
 }
 
-impl Positional for StoredRoleChanges {
-    fn read(old: &mut Reader<'_>) -> Result<Self> {
-        Ok(StoredPostponed::read(old)?.roles)
-    }
-}
+never_by_position!(StoredPostponed, StoredRoleChanges, StoredRoutine, StoredOverloads);

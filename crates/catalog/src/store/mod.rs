@@ -4,9 +4,11 @@
 //! | --- | --- |
 //! | `c`, transaction ID | that ID, as a *stamp*: see [`Store::stamp`] |
 //! | `d` | the [`Directory`] |
+//! | `f`, OID | a [`Routine`] |
 //! | `g`, OID | that OID, while an upgrade has yet to succeed with the table's generated values |
 //! | `i` to `l` | nothing: earlier releases left them, see `legacy` |
 //! | `m` | the [`Semantics`] for which the tables have been checked |
+//! | `o`, schema's OID, name | the OIDs of the routines with that name |
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
 //! | `u` | nothing: it is there if those checks had to pass over definitions that couldn't be read |
@@ -22,6 +24,7 @@
 mod directory;
 mod legacy;
 mod relations;
+mod routines;
 
 use std::ops::Bound;
 
@@ -38,7 +41,7 @@ use prost::Message;
 
 use crate::checked::Checked;
 use crate::postponed::Postponed;
-use crate::{DefaultPrivileges, Directory, OrSqlError, Relation, RoleChange, Semantics};
+use crate::{DefaultPrivileges, Directory, OrSqlError, Relation, RoleChange, Routine, Semantics};
 
 pub(crate) use legacy::CHECKED_BY_0_5_KEY;
 
@@ -54,6 +57,8 @@ pub(crate) const PASSED_OVER_KEY: &[u8] = b"u";
 pub(crate) const CHECKED_KEY: &[u8] = b"v";
 pub(crate) const NAME_PREFIX: u8 = b'n';
 pub(crate) const RELATION_PREFIX: u8 = b'r';
+pub(crate) const ROUTINE_PREFIX: u8 = b'f';
+const OVERLOADS_PREFIX: u8 = b'o';
 
 /// What the root tree can hold.
 pub(crate) trait Record: Sized {
@@ -80,6 +85,8 @@ records! {
     Postponed => directory::StoredPostponed,
     Vec<RoleChange> => directory::StoredRoleChanges,
     Relation => relations::StoredRelation,
+    Routine => routines::StoredRoutine,
+    Vec<Oid> => routines::StoredOverloads,
 }
 
 pub(crate) fn retry_key(table: Oid) -> Vec<u8> {
@@ -88,6 +95,14 @@ pub(crate) fn retry_key(table: Oid) -> Vec<u8> {
 
 pub(crate) fn relation_key(oid: Oid) -> Vec<u8> {
     [&[RELATION_PREFIX], &oid.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn routine_key(oid: Oid) -> Vec<u8> {
+    [&[ROUTINE_PREFIX], &oid.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn overloads_key(schema: Oid, name: &str) -> Vec<u8> {
+    [&[OVERLOADS_PREFIX], &schema.to_be_bytes()[..], name.as_bytes()].concat()
 }
 
 pub(crate) fn name_key(schema: Oid, name: &str) -> Vec<u8> {
@@ -169,7 +184,7 @@ impl Store {
         Ok(())
     }
 
-    /// Notes that this transaction changes some relation. It adds a stamp that no other has had,
+    /// Notes that this transaction changes some relation or routine. It adds a stamp that no other has had,
     /// and removes the earlier ones, so two states of the relations never have the same stamps.
     /// One counter would do as well, but would make all DDL run in turn.
     pub async fn stamp(&self) -> Result<()> {

@@ -7,14 +7,14 @@ use baton_transactions::{Tree, TreeId};
 use baton_values::{Oid, SortOrder, Type, Value, decode_whole_row, encode_row};
 
 use super::directory::StoredAcl;
+use super::routines::StoredTrigger;
 use crate::{
-    Binding, Check, Collation, Column, ColumnDefault, Deferral, ForeignKey, Header, Identity,
-    Implied, Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning, PatternClass,
-    ReferentialAction, Relation, Semantics, Sequence, Source, SourceColumn, StoredSql, Table, View,
-    VirtualTable,
+    Binding, Check, Collation, Column, ColumnDefault, Composite, Declared, Deferral, ForeignKey,
+    Header, Identity, Implied, Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning,
+    PatternClass, ReferentialAction, Relation, Semantics, Sequence, Source, SourceColumn,
+    StoredSql, Table, View, VirtualTable,
 };
 
-/// An OID of a user's type is an enum's, or its array's. Other kinds of type will need a second field.
 #[derive(Clone, prost::Message)]
 pub struct StoredType {
     #[prost(uint32, tag = 1)]
@@ -91,6 +91,7 @@ message! {
         #[prost(message, repeated, tag = 8)] constraint_comments: Vec<StoredComment>,
         #[prost(uint32, repeated, tag = 9)] disabled_as_child: Vec<u32>,
         #[prost(uint32, repeated, tag = 10)] disabled_as_parent: Vec<u32>,
+        #[prost(message, repeated, tag = 11)] triggers: Vec<StoredTrigger>,
     }
     StoredView for View {
         #[prost(message, required, tag = 1)] header: StoredHeader,
@@ -98,6 +99,7 @@ message! {
         #[prost(message, repeated, tag = 3)] columns: Vec<StoredColumn>,
         #[prost(uint32, repeated, tag = 4)] sources: Vec<u32>,
         #[prost(bool, tag = 5)] mentions_regclass: bool,
+        #[prost(message, repeated, tag = 6)] triggers: Vec<StoredTrigger>,
     }
     StoredSequence for Sequence {
         #[prost(message, required, tag = 1)] header: StoredHeader,
@@ -116,6 +118,10 @@ message! {
         #[prost(uint32, tag = 1)] table: u32,
         #[prost(uint64, tag = 2)] column: u64,
     }
+    StoredComposite for Composite {
+        #[prost(message, required, tag = 1)] header: StoredHeader,
+        #[prost(message, repeated, tag = 2)] columns: Vec<StoredColumn>,
+    }
     StoredVirtualTable for VirtualTable {
         #[prost(message, required, tag = 1)] header: StoredHeader,
         #[prost(message, repeated, tag = 2)] columns: Vec<StoredColumn>,
@@ -125,6 +131,11 @@ message! {
     StoredTree for Tree [Tree { id: TreeId(id), root }] {
         #[prost(uint64, tag = 1)] id: u64,
         #[prost(uint64, tag = 2)] root: u64,
+    }
+    StoredDeclared for Declared {
+        #[prost(message, required, tag = 1)] ty: StoredType,
+        #[prost(sint32, tag = 2)] typmod: i32,
+        #[prost(uint32, optional, tag = 3)] domain: Option<u32>,
     }
     StoredColumn for Column {
         #[prost(string, tag = 1)] name: String,
@@ -137,6 +148,7 @@ message! {
         #[prost(uint32, optional, tag = 8)] collation: Option<u32>,
         #[prost(string, optional, tag = 9)] comment: Option<String>,
         #[prost(uint32, tag = 10)] computed_by: u32,
+        #[prost(uint32, optional, tag = 11)] domain: Option<u32>,
     }
     StoredIndex for Index {
         #[prost(uint32, tag = 1)] oid: u32,
@@ -233,6 +245,9 @@ oneof! {
         4 => Virtual [Relation::Virtual(table)] {
             #[prost(message, required, tag = 1)] table: StoredVirtualTable,
         }
+        5 => Composite [Relation::Composite(composite)] {
+            #[prost(message, required, tag = 1)] composite: StoredComposite,
+        }
     }
     StoredColumnDefault in column_default for ColumnDefault {
         1 => Expression [ColumnDefault::Expression(sql)] {
@@ -296,5 +311,8 @@ oneof! {
         }
         9 => KeepsType [Meaning::KeepsType] {}
         10 => NamesAfterStars [Meaning::NamesAfterStars] {}
+        11 => Routine [Meaning::Routine(oid)] {
+            #[prost(uint32, tag = 1)] oid: u32,
+        }
     }
 }

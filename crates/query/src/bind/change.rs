@@ -53,8 +53,8 @@ impl Binder<'_, '_> {
     ) -> Result<Arc<Table>> {
         match self.relation(name, None, TableLock::RowExclusive, privileges)? {
             Relation::Table(table) => Ok(table),
-            Relation::Sequence(_) => {
-                Err(sql_error!(WRONG_OBJECT_TYPE, "cannot change sequence \"{name}\""))
+            other @ (Relation::Sequence(_) | Relation::Composite(_)) => {
+                Err(sql_error!(WRONG_OBJECT_TYPE, "cannot change {} \"{name}\"", other.kind()))
             }
             Relation::View(_) => Err(SqlError::unsupported("changing rows through a view")),
             Relation::Virtual(_) => Err(SqlError::unsupported("changing a system catalog")),

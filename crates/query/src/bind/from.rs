@@ -140,6 +140,7 @@ impl Binder<'_, '_> {
         let (node, item) = match &relation {
             Relation::Virtual(table) => computed(&table.columns),
             Relation::Sequence(_) => computed(&Sequence::columns()),
+            Relation::Composite(_) => unreachable!("the name of a type is refused"),
             // Notes need nothing from within a view but the shapes of its records.
             Relation::View(view) if is_noting && !view.has_records() => computed(&view.columns),
             Relation::View(view) => self.view(view)?,

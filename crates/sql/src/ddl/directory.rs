@@ -163,11 +163,7 @@ pub(super) async fn comment_on_enum(env: &Env, name: &Name, text: Option<String>
 }
 
 pub(super) fn has_column_of(relation: &Relation, enum_type: Oid) -> bool {
-    let columns = match relation {
-        Relation::Table(table) => &table.columns[..],
-        Relation::View(view) => &view.columns,
-        Relation::Sequence(_) | Relation::Virtual(_) => &[],
-    };
+    let columns = relation.row_columns().unwrap_or_default();
     columns.iter().any(|column| column.enum_type() == Some(enum_type))
 }
 

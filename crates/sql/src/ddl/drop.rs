@@ -283,7 +283,10 @@ impl Dropping {
                 draft.saved_around(self.foreign_keys_to(env, oid, None)).await?;
                 Box::pin(self.owned_sequences(env, oid, None)).await?;
             }
-            Relation::Sequence(_) | Relation::View(_) | Relation::Virtual(_) => {}
+            Relation::Sequence(_)
+            | Relation::View(_)
+            | Relation::Virtual(_)
+            | Relation::Composite(_) => {}
         }
         self.users_of(env, oid).await?;
         env.access.remove(&relation).await

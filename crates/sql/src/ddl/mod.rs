@@ -271,6 +271,7 @@ fn require_kind(named: &Named, kind: Kind, name: &Name) -> Result<()> {
         Named::Index(..) => Kind::Index,
         Named::Relation(Relation::View(_)) => Kind::View,
         Named::Relation(Relation::Sequence(_)) => Kind::Sequence,
+        Named::Relation(Relation::Composite(_)) => Kind::Type,
         Named::Relation(Relation::Table(_) | Relation::Virtual(_)) => Kind::Table,
     };
     if actual == kind { Ok(()) } else { Err(wrong_kind(name, kind)) }

@@ -121,7 +121,7 @@ pub(crate) fn stored_sql(relation: &Relation) -> Vec<&StoredSql> {
             defaults.chain(keys).chain(table.checks.iter().map(|check| &check.expression)).collect()
         }
         Relation::View(view) => vec![&view.query],
-        Relation::Sequence(_) | Relation::Virtual(_) => Vec::new(),
+        Relation::Sequence(_) | Relation::Virtual(_) | Relation::Composite(_) => Vec::new(),
     }
 }
 

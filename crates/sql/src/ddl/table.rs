@@ -45,6 +45,7 @@ pub(super) async fn create(
         constraint_comments,
         disabled_as_child,
         disabled_as_parent,
+        triggers: Vec::new(),
     };
     env.access.create(table.clone()).await?;
     super::require_own_type_name(env, &table).await?;

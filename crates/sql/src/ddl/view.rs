@@ -26,6 +26,7 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
         columns,
         sources: plan.prepared.relations().iter().map(|source| source.oid).collect(),
         mentions_regclass: plan.names_relations,
+        triggers: Vec::new(),
     };
     if !binds(env, &view).await? {
         return Err(SqlError::unsupported("storing this query as a view"));

@@ -314,6 +314,10 @@ impl Context for Environment {
         Some(self.access.directory().enum_type(oid)?.definition.clone())
     }
 
+    fn row_type(&self, relation: Oid) -> Option<Arc<baton_values::RowType>> {
+        self.access.known_row_type(relation)
+    }
+
     fn note_missing_label(&self, oid: Oid) {
         self.missing_label.set(Some(oid));
     }

@@ -81,12 +81,7 @@ impl<'a> Constraint<'a> {
 }
 
 pub(super) fn columns_of(relation: &Relation) -> Cow<'_, [Column]> {
-    match relation {
-        Relation::Table(table) => Cow::Borrowed(&table.columns),
-        Relation::View(view) => Cow::Borrowed(&view.columns),
-        Relation::Virtual(table) => Cow::Borrowed(&table.columns),
-        Relation::Sequence(_) => Cow::Owned(Sequence::columns()),
-    }
+    relation.row_columns().map_or_else(|| Cow::Owned(Sequence::columns()), Cow::Borrowed)
 }
 
 impl Listing {

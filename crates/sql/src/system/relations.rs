@@ -78,6 +78,7 @@ impl Source<'_> {
                 Relation::View(_) => set!(out, relkind = "v", relhasrules = true),
                 Relation::Sequence(_) => set!(out, relkind = "S", relfilenode = *oid),
                 Relation::Virtual(_) => set!(out, relkind = "r"),
+                Relation::Composite(_) => set!(out, relkind = "c"),
             }
             for index in relation.indexes() {
                 row!(out, oid = index.oid, relname = &index.name, relnamespace = *schema);
@@ -362,7 +363,7 @@ impl Source<'_> {
             let has_triggers = match relation {
                 Relation::Table(table) => has_foreign_keys(table),
                 Relation::Virtual(_) => false,
-                Relation::View(_) | Relation::Sequence(_) => continue,
+                Relation::View(_) | Relation::Sequence(_) | Relation::Composite(_) => continue,
             };
             row!(out, schemaname = self.names.schema(relation.schema), tablename = &relation.name);
             set!(out, tableowner = self.names.role(relation.owner), hastriggers = has_triggers);

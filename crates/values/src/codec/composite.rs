@@ -7,8 +7,8 @@ use crate::array::multidimensional;
 use crate::limits::check_items;
 use crate::meter::spend;
 use crate::{
-    Array, Context, Record, Result, SqlError, Type, Value, is_space, parse_text, sql_error,
-    to_text, trim_space,
+    Array, CastContext, Context, Oid, Record, Result, RowType, SqlError, Type, Value, is_space,
+    parse_literal, parse_text, sql_error, to_text, trim_space,
 };
 
 /// Reads one item, up to the comma or brace after it. The inner `None` is NULL.
@@ -96,6 +96,47 @@ pub fn parse_array(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
     let parse =
         |item: Option<String>| item.map_or(Ok(Value::Null), |item| parse_text(cx, element, &item));
     Array::collect(texts.into_iter().map(parse), lower)
+}
+
+/// Reads one field, up to the comma or parenthesis after it. The inner `None` is NULL.
+fn read_field(chars: &mut Peekable<Chars<'_>>) -> Option<Option<String>> {
+    let (mut field, mut is_quoted) = (None::<String>, false);
+    while is_quoted || !matches!(chars.peek()?, ',' | ')') {
+        let field = field.get_or_insert_default();
+        match chars.next()? {
+            '\\' => field.push(chars.next()?),
+            '"' if is_quoted && chars.next_if_eq(&'"').is_some() => field.push('"'),
+            '"' => is_quoted = !is_quoted,
+            c => field.push(c),
+        }
+    }
+    Some(field)
+}
+
+pub fn parse_record(cx: &dyn Context, relation: Oid, text: &str) -> Result<Value> {
+    let malformed = |detail: &str| {
+        sql_error!(INVALID_TEXT_REPRESENTATION, "malformed record literal: \"{text}\"")
+            .with_detail(detail)
+    };
+    let (row, mut fields) = (RowType::of(cx, relation)?, Vec::new());
+    let body = trim_space(text).strip_prefix('(');
+    let mut chars = body.ok_or_else(|| malformed("Missing left parenthesis."))?.chars().peekable();
+    for ((_, ty), field) in row.shape.iter().zip(&row.fields) {
+        if !fields.is_empty() && chars.next_if_eq(&',').is_none() {
+            return Err(malformed("Too few columns."));
+        }
+        fields.push(
+            match read_field(&mut chars).ok_or_else(|| malformed("Unexpected end of input."))? {
+                Some(text) => parse_literal(cx, *ty, field.typmod, &text, CastContext::Assignment)?,
+                None => Value::Null,
+            },
+        );
+    }
+    match (chars.next(), chars.next()) {
+        (Some(')'), None) => Value::record(row.shape.clone(), fields).checked(),
+        (Some(')'), Some(_)) => Err(malformed("Junk after right parenthesis.")),
+        _ => Err(malformed("Too many columns.")),
+    }
 }
 
 /// Writes `text` in double quotes, putting `escape(byte)` before each quote and backslash.

@@ -99,7 +99,7 @@ pub fn parse_text(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
     let invalid = || invalid_input(ty, text);
     Ok(match ty {
         Int2 | Int4 | Int8 => number::parse_integer(ty, text)?.into(),
-        Text | Varchar | Unknown | NodeTree | AclItem => text.into(),
+        Text | Varchar | Unknown | NodeTree | AclItem | RefCursor => text.into(),
         Bpchar => Value::Bpchar(text.into()),
         Name => text[..text.floor_char_boundary(NAME_LENGTH)].into(),
         Char => char_from_byte(char_to_byte(text)),
@@ -125,7 +125,8 @@ pub fn parse_text(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
         Array(_) | Int2Vector | OidVector => composite::parse_array(cx, ty, text)?,
         Void => Value::VOID,
         Record => return Err(SqlError::unsupported("input of anonymous composite types")),
-        Any | AnyArray | AnyElement | AnyNonArray | AnyEnum | AnyCompatible
+        Composite(relation) => composite::parse_record(cx, relation, text)?,
+        Trigger | Any | AnyArray | AnyElement | AnyNonArray | AnyEnum | AnyCompatible
         | AnyCompatibleArray => {
             return Err(sql_error!(FEATURE_NOT_SUPPORTED, "cannot accept a value of type {ty}"));
         }

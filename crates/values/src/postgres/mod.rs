@@ -1,6 +1,10 @@
 //! The names of PostgreSQL 15's built-in objects. Asking for one that Baton lacks is no mistake of the
 //! client's, so it gets `0A000`. Each list starts with the query that made it.
 
+use std::sync::LazyLock;
+
+use baton_model::HashSet;
+
 #[derive(Clone, Copy)]
 pub enum Postgres {
     /// Or an operator.
@@ -11,11 +15,14 @@ pub enum Postgres {
 
 impl Postgres {
     pub fn has(self, name: &str) -> bool {
-        let list = match self {
-            Postgres::Function => include_str!("functions.txt"),
-            Postgres::Relation => include_str!("relations.txt"),
-            Postgres::Setting => include_str!("settings.txt"),
-        };
-        list.lines().skip(1).flat_map(str::split_whitespace).any(|listed| listed == name)
+        static LISTS: LazyLock<[HashSet<&str>; 3]> = LazyLock::new(|| {
+            [
+                include_str!("functions.txt"),
+                include_str!("relations.txt"),
+                include_str!("settings.txt"),
+            ]
+            .map(|list| list.lines().skip(1).flat_map(str::split_whitespace).collect())
+        });
+        LISTS[self as usize].contains(name)
     }
 }

@@ -10,11 +10,12 @@ mod types;
 
 use baton_values::Result;
 
+pub use baton_catalog::Timing;
+pub use baton_values::Volatility;
 pub use routine::{
     Argument, ArgumentMode, Body, CreateRoutine, Returns, RoutineKind, RoutineOption, Signature,
-    Volatility,
 };
-pub use trigger::{CreateTrigger, Event, Timing};
+pub use trigger::{CreateTrigger, Event};
 pub use types::{CreateDomain, DeclaredType, DomainChange, DomainCheck, Field};
 
 use super::Alteration;

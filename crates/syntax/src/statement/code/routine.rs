@@ -2,7 +2,7 @@
 
 use std::mem::discriminant;
 
-use baton_values::Result;
+use baton_values::{Result, Volatility};
 
 use super::{Code, DeclaredType};
 use crate::parser::Parser;
@@ -80,13 +80,6 @@ pub enum Body {
     Return(String),
     /// The text of each statement in `BEGIN ATOMIC`. One of them may be a `RETURN`.
     Atomic(Vec<String>),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Volatility {
-    Immutable,
-    Stable,
-    Volatile,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use std::mem::discriminant;
 
-use baton_catalog::Deferral;
+use baton_catalog::{Deferral, Timing};
 use baton_values::Result;
 
 use crate::Name;
@@ -24,13 +24,6 @@ pub struct CreateTrigger {
     pub function: Name,
     /// The function reads these as text, however they were written.
     pub arguments: Vec<String>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Timing {
-    Before,
-    After,
-    InsteadOf,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,0 +1,124 @@
+//! Functions and procedures.
+
+use baton_values::{Oid, Type, Volatility};
+
+use super::{Declared, Header, StoredSql};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Routine {
+    pub header: Header,
+    /// Differs each time that the definition is stored.
+    pub revision: u64,
+    pub is_procedure: bool,
+    /// As they were declared, followed by the columns of `RETURNS TABLE`.
+    pub parameters: Vec<Parameter>,
+    /// `record` if a function has several outputs or a procedure has any, and `void` for another
+    /// procedure.
+    pub result: Declared,
+    pub returns_set: bool,
+    pub language: Language,
+    /// Its names are looked up when it runs, so it depends on nothing.
+    pub body: String,
+    pub volatility: Volatility,
+    /// Whether a NULL argument makes the result NULL, without a call.
+    pub strict: bool,
+    pub security_definer: bool,
+    /// The names and values of its `SET` clauses.
+    pub settings: Vec<(String, String)>,
+    pub hints: Hints,
+}
+
+/// What a routine tells PostgreSQL's planner. Baton keeps it for dumps.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Hints {
+    pub leakproof: bool,
+    pub parallel: Parallel,
+    pub cost: f32,
+    pub rows: f32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Parallel {
+    Unsafe,
+    Restricted,
+    Safe,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Language {
+    Sql,
+    PlPgSql,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Parameter {
+    pub name: Option<String>,
+    pub mode: ParameterMode,
+    /// It has no modifier, unless that is its domain's.
+    pub ty: Declared,
+    pub default: Option<StoredSql>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ParameterMode {
+    In,
+    Out,
+    InOut,
+    /// The last input. Its type is the array's.
+    Variadic,
+    /// A column of `RETURNS TABLE`.
+    Table,
+}
+
+impl ParameterMode {
+    pub fn is_input(self) -> bool {
+        matches!(self, Self::In | Self::InOut | Self::Variadic)
+    }
+
+    pub fn is_output(self) -> bool {
+        matches!(self, Self::Out | Self::InOut | Self::Table)
+    }
+}
+
+impl Language {
+    pub const ALL: [Self; 2] = [Self::Sql, Self::PlPgSql];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Sql => "sql",
+            Self::PlPgSql => "plpgsql",
+        }
+    }
+}
+
+impl Routine {
+    /// As error messages say it.
+    pub fn kind(&self) -> &'static str {
+        if self.is_procedure { "procedure" } else { "function" }
+    }
+
+    pub fn inputs(&self) -> impl Iterator<Item = &Parameter> + Clone {
+        self.parameters.iter().filter(|parameter| parameter.mode.is_input())
+    }
+
+    pub fn outputs(&self) -> impl Iterator<Item = &Parameter> + Clone {
+        self.parameters.iter().filter(|parameter| parameter.mode.is_output())
+    }
+
+    /// The OIDs of its inputs' types, which tell it from its overloads.
+    pub fn input_types(&self) -> impl Iterator<Item = Oid> {
+        self.inputs().map(|parameter| parameter.ty.oid())
+    }
+
+    pub fn is_for_triggers(&self) -> bool {
+        self.result.ty == Type::Trigger
+    }
+}
+
+impl std::ops::Deref for Routine {
+    type Target = Header;
+
+    fn deref(&self) -> &Header {
+        &self.header
+    }
+}

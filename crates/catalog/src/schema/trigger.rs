@@ -1,0 +1,69 @@
+//! The triggers of a table.
+
+use baton_values::Oid;
+
+use super::{Deferral, StoredSql};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Trigger {
+    /// A constraint trigger's constraint has its name, and the next OID.
+    pub oid: Oid,
+    pub name: String,
+    pub timing: Timing,
+    pub events: Events,
+    /// Those of `UPDATE OF`. With none, any update fires it.
+    pub columns: Vec<usize>,
+    pub for_each_row: bool,
+    /// `WHEN`, over `OLD` and `NEW`.
+    pub condition: Option<StoredSql>,
+    pub function: Oid,
+    pub arguments: Vec<String>,
+    /// Present for a constraint trigger.
+    pub deferral: Option<Deferral>,
+    pub enabled: Enabled,
+    pub comment: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Timing {
+    Before,
+    After,
+    InsteadOf,
+}
+
+bitflags::bitflags! {
+    /// With their bits in `pg_trigger.tgtype`.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Events: u8 {
+        const INSERT = 1 << 2;
+        const DELETE = 1 << 3;
+        const UPDATE = 1 << 4;
+        const TRUNCATE = 1 << 5;
+    }
+}
+
+/// Under which `session_replication_role` a trigger fires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Enabled {
+    OnOrigin,
+    OnReplica,
+    Always,
+    Never,
+}
+
+impl Trigger {
+    /// Whether it fires. No session is a replica's.
+    pub fn is_enabled(&self) -> bool {
+        matches!(self.enabled, Enabled::OnOrigin | Enabled::Always)
+    }
+}
+
+impl Timing {
+    pub fn words(self) -> &'static str {
+        match self {
+            Self::Before => "BEFORE",
+            Self::After => "AFTER",
+            Self::InsteadOf => "INSTEAD OF",
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Users' domains and composite types, and types as declarations name them.
+
+use baton_values::{NO_TYPMOD, Oid, RowField, RowType, Type, Typmod};
+
+use super::{Check, Collation, Column, Header, Relation, StoredSql};
+
+/// A type as a column, a parameter or a variable has it. A domain's values are those of the type at
+/// its bottom, which `ty` and `typmod` give.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Declared {
+    pub ty: Type,
+    pub typmod: Typmod,
+    /// The OID of a domain, which is even, or the next one for its array.
+    pub domain: Option<Oid>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Domain {
+    pub header: Header,
+    /// It may be another domain, whose rules then hold as well.
+    pub base: Declared,
+    pub collation: Option<Collation>,
+    pub not_null: bool,
+    pub default: Option<StoredSql>,
+    /// Conditions on `VALUE`, in the order of their names.
+    pub checks: Vec<Check>,
+}
+
+/// What `CREATE TYPE ... AS (...)` makes. As in PostgreSQL, it is a relation without rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Composite {
+    pub header: Header,
+    pub columns: Vec<Column>,
+}
+
+impl Declared {
+    /// As the system tables have it.
+    pub fn oid(self) -> Oid {
+        self.domain.unwrap_or(self.ty.oid())
+    }
+
+    /// The domain, enum or relation that defines it, if it is a user's type or the array of one.
+    pub fn object(self) -> Option<Oid> {
+        match (self.domain, self.ty.element().unwrap_or(self.ty)) {
+            (Some(domain), _) => Some(domain & !1),
+            (None, Type::Enum(oid) | Type::Composite(oid)) => Some(oid),
+            (None, _) => None,
+        }
+    }
+
+    /// That of one field of a row type.
+    pub fn of_field(row: &RowType, field: usize) -> Self {
+        let RowField { typmod, domain, .. } = row.fields[field];
+        Self { ty: row.shape[field].1, typmod, domain }
+    }
+}
+
+impl From<Type> for Declared {
+    fn from(ty: Type) -> Self {
+        Self::from((ty, NO_TYPMOD))
+    }
+}
+
+impl From<(Type, Typmod)> for Declared {
+    fn from((ty, typmod): (Type, Typmod)) -> Self {
+        Self { ty, typmod, domain: None }
+    }
+}
+
+impl Column {
+    pub fn declared(&self) -> Declared {
+        Declared { ty: self.ty, typmod: self.typmod, domain: self.domain }
+    }
+}
+
+impl std::ops::Deref for Domain {
+    type Target = Header;
+
+    fn deref(&self) -> &Header {
+        &self.header
+    }
+}
+
+impl Relation {
+    /// The columns that make its row type, dropped ones included. A sequence has no row type.
+    pub fn row_columns(&self) -> Option<&[Column]> {
+        match self {
+            Relation::Table(table) => Some(&table.columns),
+            Relation::View(view) => Some(&view.columns),
+            Relation::Composite(composite) => Some(&composite.columns),
+            Relation::Virtual(table) => Some(&table.columns),
+            Relation::Sequence(_) => None,
+        }
+    }
+
+    pub fn row_type(&self) -> Option<RowType> {
+        let live = self.row_columns()?.iter().enumerate().filter(|(_, column)| !column.dropped);
+        let shape = live.clone().map(|(_, it)| (it.name.as_str().into(), it.ty)).collect();
+        let fields = live
+            .map(|(position, it)| RowField { position, typmod: it.typmod, domain: it.domain })
+            .collect();
+        Some(RowType { oid: self.oid, schema: self.schema, name: self.name.clone(), shape, fields })
+    }
+}
