@@ -5,7 +5,7 @@ use baton_values::{Context, Oid, Result, Type, Value, Volatility};
 use futures::future::LocalBoxFuture;
 use futures::stream::LocalBoxStream;
 
-use crate::{DeferredChecks, MemoryPool};
+use crate::{DeferredChecks, Firing, Invocation, MemoryPool, Set};
 
 pub trait Environment: Context {
     /// The catalog, as the current transaction sees it.
@@ -22,6 +22,19 @@ pub trait Environment: Context {
         function: &'static SessionFunction,
         args: Vec<Value>,
     ) -> LocalBoxFuture<'_, Result<Value>>;
+
+    /// Runs a user's function or procedure. A row comes as a record with the call's columns, or
+    /// those of its composite type, or as NULL.
+    fn call_routine<'a>(&'a self, call: Invocation<'a>) -> LocalBoxFuture<'a, Result<Value>>;
+
+    /// The same for a function that returns a set.
+    fn call_for_set<'a>(&'a self, call: Invocation<'a>) -> LocalBoxFuture<'a, Result<Set>>;
+
+    /// Gives the row that the function returned, which only a row's `BEFORE` or `INSTEAD OF` trigger can.
+    fn call_trigger<'a>(
+        &'a self,
+        firing: Firing<'a>,
+    ) -> LocalBoxFuture<'a, Result<Option<Vec<Value>>>>;
 
     /// A column's default from its sequence: `nextval`, without the check of privileges.
     /// Only an identity column draws without a privilege on its sequence.

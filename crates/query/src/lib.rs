@@ -5,6 +5,7 @@
 //! //! [`Execution`] the last. The session supplies what they need through [`Environment`].
 
 mod bind;
+mod code;
 mod column_name;
 mod environment;
 mod exec;
@@ -17,6 +18,7 @@ mod prepared;
 mod speller;
 
 pub use bind::resolve_type;
+pub use code::{CallTypes, Firing, Invocation, Set};
 pub use column_name::derived_name;
 pub use environment::{Environment, SessionFunction};
 pub use exec::{
@@ -26,6 +28,7 @@ pub use exec::{
 pub use expression::{
     Expression, Purpose, QueryResults, TableExpressions, define_query, query_results,
 };
+pub use plan::Shape;
 pub use prepared::{Column, Command, Prepared, prepare};
 pub use speller::{Shown, Speller};
 

@@ -24,7 +24,7 @@ impl MemoryPool {
 
 /// One operator's share, which is given back when this is dropped.
 #[derive(Default)]
-pub(super) struct Reservation {
+pub(crate) struct Reservation {
     used: usize,
     drawn: usize,
     pool: Option<MemoryPool>,

@@ -59,7 +59,7 @@ pub use turn::{end_long_turn, taking_turns};
 use crate::Environment;
 use crate::explain::Measurements;
 use crate::plan::{Node, Operator, Plan, Slot, Subquery};
-use memory::Reservation;
+pub(crate) use memory::Reservation;
 use relay::{Relay, Stream};
 
 /// Steps of work between two chances for the worker's other tasks, and for a cancel.

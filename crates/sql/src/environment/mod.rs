@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use baton_catalog::{Access, Directory, Identity, OrSqlError, Relation};
-use baton_query::{DeferredChecks, MemoryPool, SessionFunction};
+use baton_query::{DeferredChecks, Firing, Invocation, MemoryPool, SessionFunction, Set};
 use baton_syntax::SettingScope;
 use baton_transactions::{Connection, Isolation, Sight, Statement, Transaction};
 use baton_values::{
@@ -373,6 +373,18 @@ impl baton_query::Environment for Environment {
         } else {
             async move { system::call(self, function.name, &args).await }.boxed_local()
         }
+    }
+
+    fn call_routine<'a>(&'a self, _: Invocation<'a>) -> LocalBoxFuture<'a, Result<Value>> {
+        ready(Err(SqlError::unsupported("calling a user's routine"))).boxed_local()
+    }
+
+    fn call_for_set<'a>(&'a self, _: Invocation<'a>) -> LocalBoxFuture<'a, Result<Set>> {
+        ready(Err(SqlError::unsupported("calling a user's routine"))).boxed_local()
+    }
+
+    fn call_trigger<'a>(&'a self, _: Firing<'a>) -> LocalBoxFuture<'a, Result<Option<Vec<Value>>>> {
+        ready(Err(SqlError::unsupported("a trigger"))).boxed_local()
     }
 
     fn next_value(
