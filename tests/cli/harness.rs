@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use postgres::{Client, NoTls};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -106,8 +106,15 @@ impl Process {
         Self(command.spawn().unwrap())
     }
 
+    /// A `STOP` is awaited: one thread takes it, and the others run on until that one gets a core.
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        let pid = Pid::from_child(&self.0);
+        kill_process(pid, signal).unwrap();
+        if signal == Signal::STOP {
+            let states = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            let status = rustix::io::retry_on_intr(|| waitid(WaitId::Pid(pid), states));
+            assert!(status.unwrap().is_some_and(|status| status.stopped()), "it had ended");
+        }
     }
 
     pub fn stop(self, signal: Signal) -> ExitStatus {
@@ -232,8 +239,15 @@ impl Cluster {
     }
 
     pub fn await_health(&self, id: usize, code: u16) {
-        let answer = || get(&self.nodes[id].http, "/health", "").filter(|got| got.0 == code);
-        eventually(&format!("node {id}'s health to be {code}"), answer);
+        let mut last = None;
+        eventually(&format!("node {id}'s health to be {code}"), || {
+            let answer = get(&self.nodes[id].http, "/health", "");
+            if answer != last {
+                println!("node {id}'s health: {answer:?}");
+                last.clone_from(&answer);
+            }
+            answer.filter(|got| got.0 == code)
+        });
     }
 
     pub fn login(&self, id: usize) -> tokio_postgres::Config {
