@@ -173,3 +173,11 @@ Read by a model that wrote none of these changes. [Another page](attack-on-stora
 | The stories of full cells | They run without lock groups, where a cell can still fill. | Weaker at first, since the default went untested. Four have since gained a counterpart with groups. |
 | `any_number_of_sessions_share_an_advisory_lock` | It is no longer expected to fail, and checks an upgrade too. | Stricter. |
 | The sessions' harness | A life may end while its catalog opens. | As strict: any other failure still panics. |
+
+## A freeze is awaited
+
+`a_lone_survivor_serves_once_an_operator_evicts_the_rest` failed once: the survivor's health never became 503. The test freezes two of three nodes and then kills them, so that neither can consent to the other's eviction.
+But Linux gives a `SIGSTOP` to one thread, and the rest run on until that one has a core. The second node can so consent after all, and the survivor is then half of two members, and rightly serves.
+
+That run's views were not kept, and over 900 plain runs didn't repeat it. With the second node's main thread kept off its core, and 100 ms between the kills, the survivor was the only member in 5 of 10 runs.
+With the stop awaited, it was in none of 10. The harnesses now await each stop, and no assertion has changed.

@@ -2,12 +2,13 @@
 
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from http.client import HTTPConnection
 from pathlib import Path
@@ -143,6 +144,19 @@ def eventually(is_so: Callable[[], bool]) -> None:
     while not is_so():
         assert time.monotonic() < deadline
         time.sleep(0.02)
+
+
+def freeze(pid: int) -> None:
+    """One thread takes a SIGSTOP, and the others run on until that one gets a core."""
+
+    def is_frozen() -> bool:
+        threads = Path(f"/proc/{pid}/task").iterdir()
+        with suppress(FileNotFoundError, ProcessLookupError):
+            return all("(stopped)" in (thread / "status").read_text() for thread in threads)
+        return False
+
+    os.kill(pid, signal.SIGSTOP)
+    eventually(is_frozen)
 
 
 def wait_for(log: Path, text: str) -> None:

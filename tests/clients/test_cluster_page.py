@@ -17,7 +17,7 @@ import pytest
 from playwright.sync_api import Page, Route, expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
-from cluster import SECRET, Node, baton_up, eventually, own_processes
+from cluster import SECRET, Node, baton_up, eventually, freeze, own_processes
 
 pytestmark = own_processes
 expect.set_options(timeout=60_000)
@@ -79,7 +79,7 @@ def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
         expect(page.locator("#traffic td").filter(has_text=POSITIVE)).to_have_count(6)
 
         victim = nodes[2].pid()
-        os.kill(victim, signal.SIGSTOP)
+        freeze(victim)
         expect(page.locator("#summary")).to_contain_text("2 of 2 members serving")
         expect(page.locator("#nodes b")).to_have_text(["serving", "serving", "out"])
         expect(page.locator("#summary.bad")).to_contain_text("node 3 out")
@@ -96,7 +96,7 @@ def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
         photograph(page, "dark-narrow")
 
         victim = nodes[0].storage_pid(0)
-        os.kill(victim, signal.SIGSTOP)
+        freeze(victim)
         expect(page.locator("#storage b")).to_have_text(["unreachable", "in sync", "in sync"])
         expect(page.locator("#summary")).to_contain_text("1 of 3 storage servers not in sync")
         os.kill(victim, signal.SIGCONT)
@@ -122,7 +122,7 @@ def test_the_page_shows_hot_rows_an_outage_and_a_restarted_mirror(page: Page) ->
         expect(page.locator("#commits output")).to_have_text(POSITIVE)
         frozen = [nodes[0].storage_pid(index) for index in [1, 2]]
         for pid in frozen:
-            os.kill(pid, signal.SIGSTOP)
+            freeze(pid)
         try:
             expect(page.locator("#summary.bad")).to_contain_text("0 of 3 members serving")
             expect(page.locator("#commits output")).to_have_text("0")

@@ -34,6 +34,7 @@ from cluster import (
     baton_up,
     eventually,
     free_ports,
+    freeze,
     own_processes,
     wait_for,
 )
@@ -44,6 +45,13 @@ EXAMPLES = ROOT / "examples"
 ATTACH_FILTER, DETACH_FILTER = 26, 27
 TLS_MODES = pytest.mark.parametrize("mode", ["disable", "require"])
 FAULTS = pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "freeze"])
+
+
+def strike(pid: int, fault: signal.Signals) -> None:
+    if fault == signal.SIGSTOP:
+        freeze(pid)
+    else:
+        os.kill(pid, fault)
 
 
 @dataclass
@@ -70,10 +78,9 @@ class Trap:
         if self.outcome == "committed":
             server.sendall(commit)
             assert any(b"COMMIT" in reply for reply in iter(lambda: server.recv(65536), b""))
-        os.kill(victim, self.fault)
+        strike(victim, self.fault)
         self.victim = victim
         if self.outcome == "aborted" and self.fault == signal.SIGSTOP:
-            eventually(lambda: "stopped" in Path(f"/proc/{victim}/status").read_text())
             # It will find the commit waiting when it wakes.
             server.sendall(commit)
 
@@ -199,7 +206,7 @@ def test_haproxy_keeps_the_clients_of_a_node_that_answers_but_cannot_commit(
         psycopg.connect(front.url(), autocommit=True) as db,
     ):
         storage = nodes[0].storage_pid(0)
-        os.kill(storage, signal.SIGSTOP)
+        freeze(storage)
         try:
             eventually(lambda: all(node.http_status("/ready") == 404 for node in nodes))
             time.sleep(3)
@@ -218,7 +225,7 @@ def test_haproxy_passes_a_cancel_on_while_no_node_is_ready(tmp_path: Path) -> No
         psycopg.connect(front.url(), autocommit=True) as db,
     ):
         storage = nodes[0].storage_pid(0)
-        os.kill(storage, signal.SIGSTOP)
+        freeze(storage)
         try:
             eventually(lambda: all(node.http_status("/ready") == 404 for node in nodes))
             threading.Timer(3, db.cancel).start()
@@ -335,7 +342,7 @@ def test_haproxy_resets_the_clients_of_a_failed_node(fault: str, tmp_path: Path)
         assert db.execute("SELECT repeat('x', 1000) FROM generate_series(1, 5000)").rowcount == 5000
         [(own,)] = db.execute("SELECT baton_node_id()").fetchall()
         victim = int((tmp_path / "pid").read_text()) if "proxy" in fault else nodes[own - 1].pid()
-        os.kill(victim, signal.SIGSTOP if fault == "freeze" else signal.SIGKILL)
+        strike(victim, signal.SIGSTOP if fault == "freeze" else signal.SIGKILL)
         try:
             with pytest.raises(ConnectionResetError):
                 # The proxy may first probe the client with one byte.
@@ -519,7 +526,7 @@ def test_a_client_hears_of_a_node_that_failed_its_checks_while_the_path_was_down
         victim = nodes[0].pid()
         time.sleep(1)
         deafen(line)
-        os.kill(victim, signal.SIGSTOP)
+        freeze(victim)
         try:
             await_failed_checks(tmp_path)
             line.setsockopt(socket.SOL_SOCKET, DETACH_FILTER, 0)
@@ -577,8 +584,7 @@ def test_the_python_example_leaves_a_node_that_freezes_after_an_error(bank: list
     try:
         with patch.dict(os.environ, environment), suppress(TimeoutError), session() as db:
             db.execute("BEGIN")
-            os.kill(victim, signal.SIGSTOP)
-            eventually(lambda: "stopped" in Path(f"/proc/{victim}/status").read_text())
+            freeze(victim)
             raise TimeoutError
         assert waker.is_alive()
     finally:
@@ -596,7 +602,7 @@ def test_haproxy_cuts_loose_a_frozen_nodes_clients_and_sends_it_no_more(
     with haproxy(bank, bank, tmp_path) as front, psycopg.connect(front.url()) as db:
         [(frozen,)] = db.execute("SELECT baton_node_id()").fetchall()
         victim = bank[frozen - 1].pid()
-        os.kill(victim, signal.SIGSTOP)
+        freeze(victim)
         try:
             with pytest.raises(psycopg.OperationalError):
                 db.execute("SELECT 1")
