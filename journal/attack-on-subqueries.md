@@ -9,7 +9,7 @@ The answer, the tables afterwards and the rows left unlocked were compared.
 | --- | --- |
 | [A `FULL JOIN` kept the old balance](bugs/full-join-keeps-old-balance.md) | Refused, if the value has changed |
 | [A `LATERAL` `UNION ALL` was always refused](bugs/lateral-union-is-refused.md) | Fixed |
-| [Three shapes of batch and draw](bugs/batches-and-draws-follow-the-plan.md) | Open |
+| [Three shapes of batch and draw](bugs/batches-and-draws-follow-the-plan.md) | Two fixed, one refused |
 | [Trailing spaces after a change of type](bugs/retype-changes-padding.md) | Open: a check and a partial unique index each took a row that PostgreSQL refused |
 
 ## What held

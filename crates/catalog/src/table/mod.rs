@@ -96,6 +96,15 @@ pub struct LockedRow {
     pub changed: bool,
 }
 
+/// Why a row was not locked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Missed {
+    /// It is gone, or was skipped.
+    Absent,
+    /// This transaction has written it since the statement began.
+    AlreadyWritten,
+}
+
 /// One table's rows as one statement reads and writes them. Making one costs nothing.
 #[derive(Clone, Copy)]
 pub struct Rows<'a> {
@@ -164,7 +173,16 @@ impl<'a> Rows<'a> {
 
     /// Locks a row's newest version, following it if its key has changed. `None` if it is gone,
     /// skipped, or already written by this statement.
-    pub async fn lock(&self, key: &[u8], mut approach: Approach) -> Result<Option<LockedRow>> {
+    pub async fn lock(&self, key: &[u8], approach: Approach) -> Result<Option<LockedRow>> {
+        self.try_lock(key, approach).await.map(Result::ok)
+    }
+
+    /// Like [`Rows::lock`], and says why if it locks nothing.
+    pub async fn try_lock(
+        &self,
+        key: &[u8],
+        mut approach: Approach,
+    ) -> Result<Result<LockedRow, Missed>> {
         let (mut key, mut moved) = (RowKey::from_slice(key), false);
         loop {
             let found = match self.statement.lock(self.table.tree, &key, approach).await {
@@ -180,10 +198,11 @@ impl<'a> Rows<'a> {
             match found {
                 Found::Row(locked) => {
                     let row = layout::decode(self.table, &locked.value, Wanted::ALL)?;
-                    return Ok(Some(LockedRow { key, row, changed: locked.changed || moved }));
+                    return Ok(Ok(LockedRow { key, row, changed: locked.changed || moved }));
                 }
                 Found::Moved(to, sight) => (key, moved, approach.sight) = (to.into(), true, sight),
-                Found::Absent | Found::AlreadyWritten | Found::Skipped => return Ok(None),
+                Found::Absent | Found::Skipped => return Ok(Err(Missed::Absent)),
+                Found::AlreadyWritten => return Ok(Err(Missed::AlreadyWritten)),
             }
         }
     }

@@ -95,6 +95,7 @@ impl Binder<'_, '_> {
                 let mut waits = [Wait::NoWait, Wait::SkipLocked].into_iter();
                 let wait = waits.find(|wait| own().any(|clause| clause.wait == *wait));
                 targets.push(LockTarget {
+                    precedes_writes: false,
                     row: scan.row.clone(),
                     lock,
                     wait: wait.unwrap_or_default(),

@@ -41,23 +41,35 @@ impl Binder<'_, '_> {
     }
 }
 
-/// The values of the `outer` row that the `optional` side of a left join lists right above a volatile
-/// subquery which doesn't name that row. If one is used, PostgreSQL computes it where it scans that
-/// subquery, and so runs the subquery again for each outer row. Baton has no such operator.
-pub(super) fn rerunning_values(outer: &Node, mut optional: &mut Node) -> Vec<Slot> {
+/// The values of the `outer` row that the `optional` side of a left join lists above a volatile
+/// subquery which doesn't name that row. If one is used, PostgreSQL computes it where it scans or joins
+/// that subquery, and so runs the subquery again for each outer row. Baton has no such operator.
+pub(super) fn rerunning_values(outer: &Node, optional: &mut Node) -> Vec<Slot> {
     let mut listed = Vec::new();
-    while let Operator::Extend(_) | Operator::Filter(_) = optional.operator {
-        if let Operator::Extend(values) = &optional.operator {
-            let is_outer = |value: &Expr| outer.feeds(value) && !optional.feeds(value);
-            listed.extend(values.iter().filter(|(_, it)| is_outer(it)).map(|(slot, _)| *slot));
+    would_run_once(outer, optional, &mut listed);
+    listed
+}
+
+/// Whether `node` has such a subquery. The values that are above one go to `listed`.
+fn would_run_once(outer: &Node, node: &mut Node, listed: &mut Vec<Slot>) -> bool {
+    match &node.operator {
+        Operator::Derived(derived) => {
+            return !derived.is_function
+                && node.is_volatile()
+                && !node.outer_slots().into_iter().any(|slot| outer.defines(slot));
         }
-        optional = &mut optional.inputs[0];
+        Operator::Extend(_) | Operator::Filter(_) | Operator::Join(_) => {}
+        _ => return false,
     }
-    let would_run_once = !listed.is_empty()
-        && matches!(&optional.operator, Operator::Derived(derived) if !derived.is_function)
-        && optional.is_volatile()
-        && !optional.outer_slots().into_iter().any(|slot| outer.defines(slot));
-    if would_run_once { listed } else { Vec::new() }
+    let mut is_found = false;
+    for input in &mut node.inputs {
+        is_found |= crate::with_stack(|| would_run_once(outer, input, listed));
+    }
+    if let (Operator::Extend(values), true) = (&node.operator, is_found) {
+        let is_outer = |value: &Expr| outer.feeds(value) && !node.feeds(value);
+        listed.extend(values.iter().filter(|(_, it)| is_outer(it)).map(|(slot, _)| *slot));
+    }
+    is_found
 }
 
 /// Refuses a plan that uses one of the [`rerunning_values`].

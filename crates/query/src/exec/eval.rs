@@ -221,7 +221,7 @@ impl<'v> Inputs<'v> {
                 }
                 value
             }
-            Op::Session(_) | Op::NextValue(..) => {
+            Op::Session(_) | Op::NextValue(..) | Op::Serial => {
                 let args: Vec<_> = self.each(args, progress)?;
                 if matches!(op, Op::Session(function) if function.strict)
                     && args.iter().any(Value::is_null)

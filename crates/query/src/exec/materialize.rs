@@ -13,19 +13,25 @@ use crate::plan::{Materialize, Node, Slot};
 
 #[derive(Default)]
 pub(super) struct Materialized {
-    /// How many numbered runs have started.
-    runs: Cell<i64>,
+    /// How many runs and rows have been numbered.
+    numbered: Cell<i64>,
     /// By [`Materialize::id`].
-    kept: RefCell<BTreeMap<usize, Rc<KeptRows>>>,
+    kept: RefCell<BTreeMap<Slot, KeptRun>>,
+}
+
+#[derive(Default)]
+struct KeptRun {
+    /// The value of [`Materialize::run`] for which the rows hold.
+    run: Value,
+    /// By the values of [`Materialize::keys`].
+    rows: BTreeMap<Vec<Value>, Rc<KeptRows>>,
+    memory: Reservation,
 }
 
 #[derive(Default)]
 struct KeptRows {
-    /// The value of [`Materialize::run`] for which they hold.
-    run: Value,
     slots: Vec<Slot>,
     rows: RowList,
-    memory: Reservation,
 }
 
 impl<'a> Cx<'a> {
@@ -35,24 +41,33 @@ impl<'a> Cx<'a> {
         run: Slot,
         wanted: Option<usize>,
     ) -> Result<()> {
-        self.run.materialized.runs.update(|runs| runs + 1);
-        self.set(run, Value::Int(self.run.materialized.runs.get()));
+        self.set(run, self.serial());
         self.extend(input, &[], wanted).await
+    }
+
+    pub(super) fn serial(self) -> Value {
+        self.run.materialized.numbered.update(|count| count + 1);
+        Value::Int(self.run.materialized.numbered.get())
     }
 
     pub(super) async fn materialize(
         self,
         input: &'a Node,
-        materialize: &Materialize,
+        materialize: &'a Materialize,
     ) -> Result<()> {
-        let (all, id) = (&self.run.materialized.kept, materialize.id);
+        let (id, mut key) = (materialize.id, Vec::new());
         let run = materialize.run.as_ref().map_or(Ok(Value::Null), |run| self.eval_now(run))?;
-        let earlier = all.borrow_mut().remove(&id).filter(|kept| kept.run == run);
+        self.eval_all(&materialize.keys, &mut key).await?;
+        let earlier = self.with_kept(id, |kept| {
+            if kept.run != run {
+                *kept = KeptRun { run, ..KeptRun::default() };
+            }
+            kept.rows.get(&key).cloned()
+        });
         let kept = match earlier {
             Some(kept) => kept,
-            None => Rc::new(Box::pin(self.keep_rows(input, run)).await?),
+            None => Box::pin(self.keep_rows(input, id, key)).await?,
         };
-        all.borrow_mut().insert(id, kept.clone());
         for at in 0..kept.rows.len() {
             self.restore(&kept.slots, kept.rows.get(at));
             self.emit().await?;
@@ -60,14 +75,22 @@ impl<'a> Cx<'a> {
         Ok(())
     }
 
-    async fn keep_rows(self, input: &'a Node, run: Value) -> Result<KeptRows> {
-        let mut kept = KeptRows { run, slots: input.row_slots(), ..KeptRows::default() };
+    fn with_kept<T>(self, id: Slot, visit: impl FnOnce(&mut KeptRun) -> T) -> T {
+        visit(self.run.materialized.kept.borrow_mut().entry(id).or_default())
+    }
+
+    async fn keep_rows(self, input: &'a Node, id: Slot, key: Vec<Value>) -> Result<Rc<KeptRows>> {
+        let reserve = |bytes| self.with_kept(id, |kept| self.reserve(&mut kept.memory, bytes));
+        let mut kept = KeptRows { slots: input.row_slots(), ..KeptRows::default() };
+        reserve(row_size(&key) + size_of::<KeptRows>() + size_of_val(&kept.slots[..]))?;
         let (mut rows, mut row) = (self.open(input), Vec::new());
         while rows.next().await? {
             self.save(&kept.slots, &mut row);
-            self.reserve(&mut kept.memory, row_size(&row))?;
+            reserve(row_size(&row))?;
             kept.rows.push(row.drain(..));
         }
+        let kept = Rc::new(kept);
+        self.with_kept(id, |run| run.rows.insert(key, kept.clone()));
         Ok(kept)
     }
 }

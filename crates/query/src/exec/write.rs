@@ -4,7 +4,7 @@
 //! PostgreSQL, the newest version then takes its place if it still passes the statement's
 //! conditions, with the rows that it was joined to left as they are.
 
-use baton_catalog::{Edit, LockedRow, Modified, Rows, Wanted};
+use baton_catalog::{Edit, LockedRow, Missed, Modified, Rows, Wanted};
 use baton_transactions::{Approach, Isolation, RowLock, Sight, Wait};
 use baton_values::{Result, SqlError, Value};
 
@@ -48,12 +48,16 @@ impl<'a> Cx<'a> {
         let mut rows = self.open(&inputs[0]);
         while rows.next().await? {
             let (mut displaced, mut is_locked) = (None, true);
-            for LockTarget { row, lock, wait, frozen } in targets {
+            for LockTarget { row, lock, wait, frozen, precedes_writes } in targets {
                 let approach = Approach { sight: Sight::Snapshot, lock: *lock, wait: *wait };
                 let (table, key) = (Rows::new(&row.table, self.statement()), self.get(row.key()));
-                let Some(locked) = table.lock(key.as_bytes(), approach).await? else {
-                    is_locked = false;
-                    break;
+                let locked = match table.try_lock(key.as_bytes(), approach).await? {
+                    Ok(locked) => locked,
+                    Err(Missed::AlreadyWritten) if *precedes_writes => continue,
+                    Err(_) => {
+                        is_locked = false;
+                        break;
+                    }
                 };
                 if locked.changed {
                     self.learn_labels(&row.table, &locked.row).await?;

@@ -155,6 +155,7 @@ impl<'a> Names<'a> {
             Op::Slice { .. } => call("SLICE"),
             Op::FixedSet(_) => self.expr(&args[0]),
             Op::Row(_) | Op::WholeRow(_) => call("ROW"),
+            Op::Serial => call("row_number"),
             Op::Case => call("CASE"),
             Op::Coalesce => call("COALESCE"),
             Op::Greatest => call("GREATEST"),

@@ -68,6 +68,8 @@ pub enum Op {
     Session(&'static SessionFunction),
     /// A column's default from this sequence.
     NextValue(Oid, Option<baton_catalog::Identity>),
+    /// A number that the statement has not used yet.
+    Serial,
     And,
     Or,
     Not,
@@ -303,7 +305,7 @@ impl Expr {
             Kind::Apply(Op::Call(function), _) => function.volatility,
             Kind::Apply(Op::Session(function), _) => function.volatility,
             Kind::Apply(Op::Cast(cast), _) => cast.volatility(),
-            Kind::Apply(Op::NextValue(..), _) => Volatility::Volatile,
+            Kind::Apply(Op::NextValue(..) | Op::Serial, _) => Volatility::Volatile,
             Kind::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
             Kind::Subquery(_) => Volatility::Stable,
             _ => Volatility::Immutable,
@@ -332,7 +334,7 @@ impl Expr {
         self.any(&mut |part| {
             matches!(
                 part.kind,
-                Kind::Subquery(_) | Kind::Apply(Op::Session(_) | Op::NextValue(..), _)
+                Kind::Subquery(_) | Kind::Apply(Op::Session(_) | Op::NextValue(..) | Op::Serial, _)
             )
         })
     }

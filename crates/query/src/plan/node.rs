@@ -348,7 +348,9 @@ impl Operator {
             }
             Operator::CteScan(scan) => visit(&mut scan.generation),
             Operator::Derived(derived) => derived.named.iter_mut().for_each(visit),
-            Operator::Materialize(materialize) => materialize.run.iter_mut().for_each(visit),
+            Operator::Materialize(materialize) => {
+                materialize.run.iter_mut().chain(&mut materialize.keys).for_each(visit);
+            }
             Operator::Insert(insert) => insert.each_expr(visit),
             Operator::Change(change) => {
                 change.assignments.iter_mut().flatten().for_each(|(_, expr)| visit(expr));

@@ -247,10 +247,12 @@ pub struct Derived {
 /// Reads its whole input once, and gives the same rows each time from then on.
 #[derive(Clone, Debug)]
 pub struct Materialize {
-    /// The copies that the planner makes of a tree share their rows by this.
-    pub id: usize,
+    /// The copies that the planner makes of a tree share their rows by this slot, which holds nothing.
+    pub id: Slot,
     /// It reads the input again when this [`Derived::run`] has changed.
     pub run: Option<Expr>,
+    /// Within that run, it reads the input once for each value of these.
+    pub keys: Vec<Expr>,
     /// See [`Derived::pushdown_below`].
     pub pushdown_below: Slot,
 }

@@ -12,6 +12,8 @@ pub struct LockTarget {
     /// The columns that a lateral `UNION ALL` or `FULL JOIN` reads. A re-check keeps the row of
     /// those, which PostgreSQL computes again, and so is refused if one of these has changed.
     pub frozen: Vec<Slot>,
+    /// It gives the rows that the statement has written too, as if it had run before the first write.
+    pub precedes_writes: bool,
 }
 
 /// What the schema asks of each row that is written. The expressions take the row as their frame.

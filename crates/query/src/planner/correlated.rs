@@ -40,7 +40,7 @@ fn own_side(condition: &Expr, node: &Node) -> Option<usize> {
 /// Whether it gives the same rows each time, as long as the CTEs and the materialized rows that it scans do.
 fn is_constant(node: &mut Node) -> bool {
     fn note_reads(node: &mut Node, read: &mut Vec<Slot>) {
-        if !matches!(node.operator, Operator::Materialize(_)) {
+        if !matches!(&node.operator, Operator::Materialize(it) if it.keys.is_empty()) {
             node.operator.each_expr(&mut |expr| expr.each_slot(|slot| read.push(slot)));
             node.inputs.iter_mut().for_each(|input| note_reads(input, read));
         }

@@ -264,22 +264,47 @@ impl Planner<'_> {
         let above: Vec<_> = conditions.extract_if(.., stays).collect();
         let Planned { node, is_ordered } = match nodes.len() {
             1 => self.plan_outer_join(nodes.swap_remove(0), conditions, goal),
-            _ => self.plan_inner_join(InnerJoin::new(nodes, conditions), goal),
+            _ => self.plan_inner_join(nodes, conditions, goal),
         };
         Planned { node: filter(node, above), is_ordered }
     }
 
-    fn plan_inner_join(&mut self, mut join: InnerJoin, goal: &Goal) -> Planned {
+    fn plan_inner_join(
+        &mut self,
+        mut nodes: Vec<Node>,
+        conditions: Vec<Expr>,
+        goal: &Goal,
+    ) -> Planned {
+        let mut named = self.identify_named_rows(&mut nodes);
+        let mut join = InnerJoin::new(nodes, conditions);
         let steps = join.order(goal);
         let keeps_order = steps.iter().all(|step| step.method != Method::Hash);
         let first = &mut join.inputs[steps[0].input];
         let first_goal = if keeps_order { goal.clone() } else { Goal::default() };
         let mut planned =
             self.plan(first.node.take(), std::mem::take(&mut first.conditions), &first_goal);
+        let mut start = Node::single();
         for (at, step) in steps.iter().enumerate().skip(1) {
-            let links = join.links_to(step.input, &steps[..at]);
+            let mut links = join.links_to(step.input, &steps[..at]);
+            let Some(named) = named[step.input].take().filter(|it| it.inputs.len() < at) else {
+                let input = &mut join.inputs[step.input];
+                planned.node =
+                    self.attach(planned.node, JoinKind::Inner, input, links, step.method);
+                continue;
+            };
+            let is_named = |step: &Step| named.inputs.contains(&step.input);
+            let mut own =
+                join.links_to(step.input, &Vec::from_iter(steps.iter().copied().filter(is_named)));
+            links.retain(|link| !own.contains(link));
             let input = &mut join.inputs[step.input];
-            planned.node = self.attach(planned.node, JoinKind::Inner, input, links, step.method);
+            own.append(&mut input.conditions);
+            let lateral = self.plan(input.node.take(), own, &Goal::default()).node;
+            let run = self.number_rows(&mut start);
+            let kept = self.keep_by_identity(lateral, named, run);
+            planned.node = planned.node.join(JoinKind::Inner, kept, links);
+        }
+        if !start.is_single() {
+            planned.node = start.join(JoinKind::Inner, planned.node, Vec::new());
         }
         planned
     }

@@ -17,6 +17,7 @@ mod fold;
 mod group;
 mod implication;
 mod join;
+mod lateral;
 mod matched;
 mod path;
 mod prune;

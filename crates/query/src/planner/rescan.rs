@@ -10,6 +10,8 @@
 //! 2. Any other subquery in `FROM` runs once for each run of its query.
 //! 3. Any other function in `FROM`, `WITH` query or subquery in an expression runs once for each
 //!    row of the outer query that it names, and once for the statement if it names none.
+//! 4. What an `EXISTS` that is joined to a write's rows computes without them, it computes as if
+//!    before the first write, since that is when PostgreSQL hashes it.
 //!
 //! Baton doesn't merge those subqueries, and runs them in a loop instead. So wherever a loop would
 //! run something more often than the rules say, this pass puts a [`Materialize`] above it. It runs
@@ -32,6 +34,8 @@ struct Query {
     repeats: bool,
     /// See [`Derived::run`]. It is made once something needs it.
     run: Option<Slot>,
+    /// It is an `UPDATE` or a `DELETE`.
+    changes_rows: bool,
 }
 
 /// Where a node stands within its query.
@@ -70,7 +74,6 @@ struct Rescans<'a> {
     locked: BTreeMap<Slot, BTreeSet<Slot>>,
     /// See [`LockTarget::frozen`].
     frozen: BTreeSet<Slot>,
-    materialized: usize,
 }
 
 pub(super) fn decide_rescans(plan: &mut Plan) {
@@ -79,12 +82,11 @@ pub(super) fn decide_rescans(plan: &mut Plan) {
         subqueries: &mut plan.subqueries,
         first_added: Slot(plan.slots),
         slots: &mut plan.slots,
-        queries: vec![Query { first: Slot(0), repeats: false, run: None }],
+        queries: vec![Query { first: Slot(0), repeats: false, run: None, changes_rows: false }],
         generations: BTreeSet::new(),
         equalities: Vec::new(),
         locked: BTreeMap::new(),
         frozen: BTreeSet::new(),
-        materialized: 0,
     };
     rescans.node(&mut plan.root, Position::default());
     plan.outputs.iter_mut().for_each(|output| rescans.expr(output, false))
@@ -144,7 +146,7 @@ impl Rescans<'_> {
     /// Visits a query of its own, and gives the slot that must number its runs, if there is one.
     fn enter(&mut self, node: &mut Node, outputs: &mut [Expr], repeats: bool) -> Option<Slot> {
         let first = node.written_slots().first().copied().unwrap_or(self.first_added);
-        self.queries.push(Query { first, repeats, run: None });
+        self.queries.push(Query { first, repeats, run: None, changes_rows: false });
         let outer = (take(&mut self.equalities), take(&mut self.locked));
         self.node(node, Position::default());
         outputs.iter_mut().for_each(|output| self.expr(output, false));
@@ -211,6 +213,9 @@ impl Rescans<'_> {
                 if let Operator::Lock(targets) = other {
                     let columns = targets.iter().flat_map(|target| target.row.all());
                     self.locked.extend(columns.map(|slot| (slot, BTreeSet::from([slot]))));
+                }
+                if let (Operator::Change(_), Some(query)) = (&other, self.queries.last_mut()) {
+                    query.changes_rows = true;
                 }
                 position.is_rechecked |= matches!(other, Operator::Lock(_) | Operator::Change(_));
                 other.each_expr(&mut |expr| self.expr(expr, false));
@@ -337,11 +342,11 @@ impl Rescans<'_> {
             narrowing = implied_equalities(self.equalities.iter(), is_fixed, |it| node.feeds(it));
         }
         let materialize = Materialize {
-            id: self.materialized,
+            id: self.new_slot(),
+            keys: Vec::new(),
             run: self.run_of(query).map(|slot| Expr::slot(slot, Type::Int8)),
             pushdown_below: self.queries[query].first,
         };
-        self.materialized += 1;
         *node = node.take().filter(narrowing).then(Operator::Materialize(Box::new(materialize)));
     }
 
@@ -389,6 +394,9 @@ impl Rescans<'_> {
                 &mut node,
                 Position { is_repeated: true, is_searched: true, ..Position::default() },
             );
+            if may_join && self.queries[self.innermost()].changes_rows {
+                self.precede_writes(&mut node, &used.outer);
+            }
         } else {
             self.enter_unmarked(&mut node, std::slice::from_mut(&mut output), names_row);
         }
@@ -406,6 +414,33 @@ impl Rescans<'_> {
         let subquery = &mut self.subqueries[used.id.0];
         (subquery.node, subquery.output) = (node, output);
         self.decided[used.id.0].insert(Reuse { is_volatile, runs }).clone()
+    }
+
+    /// Applies rule 4 to the locks in `node` whose runs don't depend on the `outer` slots.
+    fn precede_writes(&mut self, node: &mut Node, outer: &[Slot]) {
+        if let Operator::Lock(targets) = &mut node.operator {
+            targets.iter_mut().for_each(|target| target.precedes_writes = true);
+        }
+        node.operator.each_expr(&mut |expr| self.precede_writes_in(expr, outer));
+        for input in &mut node.inputs {
+            crate::with_stack(|| self.precede_writes(input, outer));
+        }
+    }
+
+    fn precede_writes_in(&mut self, expr: &Expr, outer: &[Slot]) {
+        if expr.reads(|slot| outer.contains(&slot) && self.is_own_row(slot)) {
+            return;
+        }
+        expr.any(&mut |part| {
+            if let Kind::Subquery(used) = &part.kind {
+                let Subquery { node, output, .. } = &mut self.subqueries[used.id.0];
+                let (mut node, output) = (node.take(), output.clone());
+                self.precede_writes(&mut node, outer);
+                self.precede_writes_in(&output, outer);
+                self.subqueries[used.id.0].node = node;
+            }
+            false
+        });
     }
 
     /// Whether only equalities tie a search to the query's row. PostgreSQL then hashes its rows

@@ -130,3 +130,36 @@ SELECT count(DISTINCT l.id), count(DISTINCT n) FROM users u
 SELECT count(DISTINCT l.id) = count(DISTINCT n) FROM users u
   LEFT JOIN LATERAL (SELECT u.id, n FROM (SELECT nextval('invoice') AS n, u.id AS own) s) l ON true;
 -- => t
+SELECT count(DISTINCT l.id), count(DISTINCT n) FROM users u
+  LEFT JOIN LATERAL (SELECT u.id, n FROM queues, (SELECT nextval('invoice') AS n) s) l ON true;
+-- => ERROR:  0A000
+-- A batch within a joined EXISTS is taken as if before the first write, unless the outer row decides whether it is needed.
+CREATE TABLE team (id int PRIMARY KEY);
+INSERT INTO team VALUES (1), (2), (3);
+-- => INSERT 0 3
+CREATE TABLE job (id int PRIMARY KEY, team int);
+INSERT INTO job SELECT n, n % 3 + 1 FROM generate_series(1, 9) n;
+-- => INSERT 0 9
+BEGIN;
+DELETE FROM job WHERE EXISTS (SELECT FROM job k WHERE k.id = job.id
+  AND (k.id = 1 OR k.id IN (SELECT id FROM job ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED)));
+-- => DELETE 3
+ROLLBACK;
+BEGIN;
+DELETE FROM job WHERE NOT EXISTS (SELECT FROM job k WHERE k.id = job.id
+  AND k.id > 1 AND k.id NOT IN (SELECT id FROM job ORDER BY id LIMIT 3 FOR UPDATE));
+-- => DELETE 3
+ROLLBACK;
+BEGIN;
+DELETE FROM job WHERE id = 1 OR id IN (SELECT id FROM job ORDER BY id LIMIT 3 FOR UPDATE);
+-- => DELETE 4
+ROLLBACK;
+-- A volatile LATERAL runs once for each row that it names, however many rows that one is joined to.
+BEGIN;
+DELETE FROM job USING team a JOIN team b ON a.id <= b.id,
+  LATERAL (SELECT id FROM job WHERE team = a.id ORDER BY id LIMIT 1 FOR UPDATE) k WHERE k.id = job.id;
+-- => DELETE 3
+ROLLBACK;
+SELECT count(*), count(DISTINCT n) FROM team b, unnest(ARRAY[1, 1, 2]) a,
+  LATERAL (SELECT nextval('invoice') AS n FROM job WHERE team = a LIMIT 1) k;
+-- => 9|3

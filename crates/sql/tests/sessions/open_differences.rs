@@ -34,28 +34,6 @@ fn a_generated_column_may_have_a_cast_that_depends_on_the_zone() {
 
 #[test]
 #[should_panic(expected = "it still differs")]
-fn a_batch_beneath_a_join_is_taken_before_the_first_write() {
-    let setup =
-        "CREATE TABLE job (id int PRIMARY KEY); INSERT INTO job SELECT generate_series(1, 8)";
-    let sql = "DELETE FROM job WHERE EXISTS (SELECT FROM job k WHERE k.id = job.id AND (k.id = 1
-               OR k.id IN (SELECT id FROM job ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED)))";
-    check(setup, sql, "DELETE 3");
-}
-
-#[test]
-#[should_panic(expected = "it still differs")]
-fn a_lateral_batch_is_taken_once_for_each_row_of_the_table_that_it_names() {
-    let setup = "CREATE TABLE team (id int PRIMARY KEY); INSERT INTO team VALUES (1), (2), (3);
-                 CREATE TABLE job (id int PRIMARY KEY, team int);
-                 INSERT INTO job SELECT n, n % 3 + 1 FROM generate_series(1, 9) n";
-    let sql = "DELETE FROM job USING team a JOIN team b ON a.id <= b.id,
-               LATERAL (SELECT id FROM job WHERE team = a.id ORDER BY id LIMIT 1 FOR UPDATE) k
-               WHERE k.id = job.id";
-    check(setup, sql, "DELETE 3");
-}
-
-#[test]
-#[should_panic(expected = "it still differs")]
 fn a_check_minds_trailing_spaces_once_a_char_has_become_text() {
     let setup =
         "CREATE TABLE t (a char(6), b varchar(8), CHECK (a = b)); ALTER TABLE t ALTER a TYPE text";
