@@ -22,6 +22,7 @@ mod gather;
 mod leaves;
 mod locks;
 mod mend;
+mod nested;
 mod observe;
 mod peers;
 mod posts;

@@ -10,6 +10,7 @@ use baton_tree::Tree;
 
 use crate::commit::pipeline::Snapshot;
 use crate::database::system;
+use crate::nested::NestedSteps;
 use crate::row::cell::{Kind, Step};
 use crate::row::identity::Hold;
 use crate::row::read::{Reader, Viewpoint};
@@ -35,6 +36,7 @@ struct State {
     is_fresh: bool,
     /// It has gone for a key at which there was a commit that its snapshot may not show.
     has_met_newer: Cell<bool>,
+    nested: NestedSteps,
 }
 
 impl Drop for State {
@@ -73,8 +75,16 @@ impl Transaction {
     fn open_statement(&self, snapshot: OnceCell<Arc<Snapshot>>, is_fresh: bool) -> Statement {
         let step = self.0.boundaries.borrow_mut().open();
         let (transaction, has_met_newer) = (self.clone(), Cell::new(false));
-        let horizon = OnceCell::new();
-        Statement(Rc::new(State { transaction, step, snapshot, horizon, is_fresh, has_met_newer }))
+        let (horizon, nested) = (OnceCell::new(), NestedSteps::after(step));
+        Statement(Rc::new(State {
+            transaction,
+            step,
+            snapshot,
+            horizon,
+            is_fresh,
+            has_met_newer,
+            nested,
+        }))
     }
 
     pub(crate) async fn put(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<()> {
@@ -106,6 +116,24 @@ impl Statement {
             true => self.transaction().fresh_statement().await,
             false => Ok(self.transaction().open_statement(self.0.snapshot.clone(), true)),
         }
+    }
+
+    /// Runs a function or a trigger that this statement calls, and notes which writes are its.
+    pub async fn nesting<T>(&self, code: impl Future<Output = T>) -> T {
+        let boundaries = &self.transaction().0.boundaries;
+        let before = boundaries.borrow().current();
+        let outcome = code.await;
+        let mut boundaries = boundaries.borrow_mut();
+        if boundaries.current() > before {
+            self.0.nested.add(before, boundaries.current());
+            boundaries.advance();
+        }
+        outcome
+    }
+
+    /// Whether a write at this step was made by code that the statement has called.
+    pub fn is_nested(&self, step: Step) -> bool {
+        self.0.nested.contains(step)
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -365,7 +393,7 @@ impl Statement {
             }
             Found::Absent => Found::Absent,
             Found::Moved(key, sight) => Found::Moved(key, sight),
-            Found::AlreadyWritten => Found::AlreadyWritten,
+            Found::AlreadyWritten(step) => Found::AlreadyWritten(step),
             Found::Skipped => Found::Skipped,
         })
     }

@@ -99,7 +99,7 @@ pub enum Found<T> {
     /// the condition again. Only with [`Sight::Snapshot`] and [`Sight::MovedAt`].
     Moved(Vec<u8>, Sight),
     /// This statement, or a later one, has already written the row. Never with [`Sight::Latest`].
-    AlreadyWritten,
+    AlreadyWritten(crate::row::cell::Step),
     /// It is locked, and the caller asked for [`Wait::SkipLocked`].
     Skipped,
 }

@@ -101,8 +101,10 @@ pub struct LockedRow {
 pub enum Missed {
     /// It is gone, or was skipped.
     Absent,
-    /// This transaction has written it since the statement began.
+    /// This statement has written it already.
     AlreadyWritten,
+    /// A function or a trigger that the statement called has.
+    WrittenByCode,
 }
 
 /// One table's rows as one statement reads and writes them. Making one costs nothing.
@@ -202,7 +204,10 @@ impl<'a> Rows<'a> {
                 }
                 Found::Moved(to, sight) => (key, moved, approach.sight) = (to.into(), true, sight),
                 Found::Absent | Found::Skipped => return Ok(Err(Missed::Absent)),
-                Found::AlreadyWritten => return Ok(Err(Missed::AlreadyWritten)),
+                Found::AlreadyWritten(step) if self.statement.is_nested(step) => {
+                    return Ok(Err(Missed::WrittenByCode));
+                }
+                Found::AlreadyWritten(_) => return Ok(Err(Missed::AlreadyWritten)),
             }
         }
     }

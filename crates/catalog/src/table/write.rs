@@ -49,6 +49,8 @@ pub enum Modified {
     Absent,
     /// This statement has written the row already.
     AlreadyWritten,
+    /// A function or a trigger that the statement called has.
+    WrittenByCode,
 }
 
 impl Rows<'_> {
@@ -210,7 +212,10 @@ impl Rows<'_> {
             match found.await.map_err(|failure| failure.0)? {
                 Found::Row(()) => break,
                 Found::Moved(to, sight) => (key, moved, approach.sight) = (to.into(), true, sight),
-                Found::AlreadyWritten => return Ok(Modified::AlreadyWritten),
+                Found::AlreadyWritten(step) if self.statement.is_nested(step) => {
+                    return Ok(Modified::WrittenByCode);
+                }
+                Found::AlreadyWritten(_) => return Ok(Modified::AlreadyWritten),
                 Found::Absent | Found::Skipped => return Ok(Modified::Absent),
             }
         }

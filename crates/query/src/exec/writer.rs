@@ -193,7 +193,7 @@ impl<'a> Writer<'a> {
                 }
                 Modified::Updated { old, new } => self.follow_up(key, Some(old), Some(new)).await?,
                 Modified::Deleted { old } => self.follow_up(key, Some(old), None).await?,
-                Modified::Kept | Modified::Absent | Modified::AlreadyWritten => {}
+                _ => {}
             }
             return Ok(modified);
         }
@@ -229,7 +229,7 @@ impl<'a> Writer<'a> {
                 self.cx.load(self.rules.row.all(), row);
                 self.cx.emit().await
             }
-            Modified::Kept | Modified::Absent | Modified::AlreadyWritten => Ok(()),
+            _ => Ok(()),
         }
     }
 }

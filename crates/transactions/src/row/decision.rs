@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::commit::pipeline::Dependency;
 use crate::locks::mode::Mode;
-use crate::row::cell::{Author, Body, Cell, Kind, Locker, Spill, Version};
+use crate::row::cell::{Author, Body, Cell, Kind, Locker, Spill, Step, Version};
 use crate::row::own::{Boundaries, Shelved};
 use crate::row::request::{Expects, Origin, Request};
 use crate::row::tidy::Litter;
@@ -30,7 +30,7 @@ pub enum Finding {
     /// The request may go on, once it has the lock, on top of this live version or of none.
     Proceed(Option<Live>),
     Absent,
-    AlreadyWritten,
+    AlreadyWritten(Step),
     /// The row of the snapshot is gone, and this encoded cell of stamped versions tells how.
     Gone(Vec<u8>),
     /// The same, but a row is followed by the timestamp of the commit that first broke it, and
@@ -84,7 +84,7 @@ impl<'r, S: FnMut(Xid) -> Standing> Decision<'r, S> {
             (self.origin(&cell.versions[index]), cell.versions[index].kind.is_live());
         let changed = match origin {
             Origin::Own(step) if fresh_from.is_some_and(|from| step >= from) => {
-                return Ok(self.find_under_own_write(cell));
+                return Ok(self.find_under_own_write(cell, step));
             }
             _ if expects == Expects::NoRow && !is_live && origin.is_after(snapshot) => {
                 return Ok(self.committed_versions(cell, index));
@@ -103,15 +103,15 @@ impl<'r, S: FnMut(Xid) -> Standing> Decision<'r, S> {
     }
 
     /// What the statement wrote may be another row, which came here after the snapshot's had left.
-    fn find_under_own_write(&mut self, cell: &Cell<'_>) -> Finding {
+    fn find_under_own_write(&mut self, cell: &Cell<'_>, step: Step) -> Finding {
         if baton_host::planted!("shifted-row-taken-for-written") {
-            return Finding::AlreadyWritten;
+            return Finding::AlreadyWritten(step);
         }
         let below = cell.writers().take_while(|&xid| (self.standing)(xid) == Standing::Own).count();
         if below < cell.versions.len() && self.since_snapshot(cell, below) == Since::Broken {
             return self.committed_versions(cell, below);
         }
-        Finding::AlreadyWritten
+        Finding::AlreadyWritten(step)
     }
 
     fn standing_of(&mut self, version: &Version<'_>) -> Standing {

@@ -29,8 +29,13 @@ impl Boundaries {
         self.current
     }
 
-    pub fn open(&mut self) -> Step {
+    /// Sets the writes that follow apart from those made so far.
+    pub fn advance(&mut self) {
         self.current.0 += 1;
+    }
+
+    pub fn open(&mut self) -> Step {
+        self.advance();
         self.live.push(self.current);
         self.current
     }

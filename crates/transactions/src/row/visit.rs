@@ -64,7 +64,7 @@ impl Attempt<'_> {
                 self.lock_and_edit(leaf, (cell, litter), live, &mut recalled, decide)?
             }
             Finding::Absent => Next::Done(Found::Absent),
-            Finding::AlreadyWritten => Next::Done(Found::AlreadyWritten),
+            Finding::AlreadyWritten(step) => Next::Done(Found::AlreadyWritten(step)),
             Finding::Gone(versions) => Next::Trace(versions),
             Finding::Untimed(xid) => Next::AwaitRecord(xid),
         })

@@ -184,7 +184,7 @@ fn a_statement_does_not_see_or_rewrite_its_own_writes() {
             assert_eq!(statement.get(tree, &key(1), Sight::Latest).await?.unwrap().value, row(11));
             add(statement, tree, 1, Sight::Snapshot, 1).await
         });
-        assert_eq!(twice.await, Ok(Found::AlreadyWritten));
+        assert!(matches!(twice.await, Ok(Found::AlreadyWritten(_))));
         assert_eq!(a.get(1).await, Ok(Some(11)));
     });
 }

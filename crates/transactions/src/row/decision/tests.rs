@@ -104,7 +104,7 @@ fn a_row_that_has_gone_is_traced_once_its_end_has_a_timestamp() {
 fn a_statement_leaves_its_own_write_unless_that_is_another_row() {
     let update = Request { fresh_from: Some(Step(5)), ..request(Expects::Row, RowLock::Update) };
     let same = [intent(Kind::Update, OWN), stamped(Kind::Insert, 3)];
-    assert_eq!(find(update, &same), Finding::AlreadyWritten);
+    assert!(matches!(find(update, &same), Finding::AlreadyWritten(_)));
     let other = [intent(Kind::Insert, OWN), stamped(Kind::Move, 12), stamped(Kind::Insert, 3)];
     assert!(matches!(find(update, &other), Finding::Gone(_)));
 }
