@@ -1,0 +1,48 @@
+//! The startup option, by which a proxy says what a connection is for.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use serde::{Deserialize, Serialize};
+
+use crate::PublicKey;
+
+/// The option's name. A proxy must drop it from its clients' startup packets.
+pub const OPTION: &str = "_pq_.baton";
+
+/// The option's value, as `Display` spells it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hello {
+    /// The other parameters are a client's, whose log-in the proxy relays as it is.
+    LogIn {
+        /// Only its holder can resume the session.
+        key: PublicKey,
+        /// It is only shown, as `application_name` is.
+        client: Option<SocketAddr>,
+        /// The `tls-server-end-point` of the certificate that the client was shown. The node offers
+        /// channel binding only if that is its own certificate, or one that its operator has listed.
+        end_point: Option<Vec<u8>>,
+    },
+    /// It needs no other parameter. The node sends a challenge, and waits as long as it does for a
+    /// log-in. The proxy sends a claim, a resume and the requests that it has kept, without waiting.
+    Resume,
+    /// It needs no other parameter. The node sends its view at once and at each change, for as long
+    /// as it would wait for a log-in.
+    Watch,
+}
+
+impl Hello {
+    pub fn parse(value: &str) -> Option<Self> {
+        crate::decode(&BASE64.decode(value).ok()?)
+    }
+}
+
+impl fmt::Display for Hello {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut encoded = Vec::new();
+        baton_wire::encode(self, &mut encoded);
+        f.write_str(&BASE64.encode(encoded))
+    }
+}

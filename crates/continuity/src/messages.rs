@@ -1,0 +1,159 @@
+//! The messages. Positions among the requests count the bytes that the client has sent since it
+//! logged in, on whichever nodes, and none of the proxy's own.
+
+use std::time::Duration;
+
+use baton_host::Keepalive;
+use baton_model::{LifeId, NodeId, ViewNumber};
+use serde::{Deserialize, Serialize};
+
+use crate::Challenge;
+
+/// Bytes that mean nothing to the proxy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blob<'a>(#[serde(with = "serde_bytes")] pub &'a [u8]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromNode<'a> {
+    Note(#[serde(borrow)] Note<'a>),
+    /// An ID for the proxy to echo at once. It may stand between any two replies, and releases none.
+    Promise(u64),
+    /// The session is over. The proxy passes on the replies that it holds, and closes the client's
+    /// connection, or resets it because a commit may be stored and unanswered.
+    End { reset: bool },
+    /// This node is leaving and takes no more sessions. This one should be resumed on another.
+    Leaving,
+    /// When to give the client up for gone, from now on.
+    Keepalive(#[serde(with = "KeepaliveFields")] Keepalive),
+    /// It only tests the connection.
+    Probe,
+    Challenge(Challenge),
+    View(View),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromProxy<'a> {
+    /// Repeats a promise that differs from the last echo, between two requests. It may wait for the
+    /// next request only if the note is not busy and has answered all that were sent. The node reads
+    /// ahead for it.
+    Echo(u64),
+    Claim(#[serde(borrow)] Claim<'a>),
+    Resume(#[serde(borrow)] Resume<'a>),
+    Gap(Gap),
+}
+
+/// Where the session stands, once its client has the replies before this.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note<'a> {
+    /// The requests up to this position will never be needed again.
+    pub answered: u64,
+    /// The client is still owed replies to those, or is in the midst of an exchange.
+    pub is_busy: bool,
+    /// The ID of the next commit.
+    pub promise: u64,
+    pub mobility: Mobility,
+    /// It replaces the last one.
+    #[serde(borrow)]
+    pub mark: Blob<'a>,
+    /// To be made in order, to a map that the proxy keeps. An empty value removes its key.
+    #[serde(borrow)]
+    pub changes: Vec<Entry<'a>>,
+    /// A connection's first note has it.
+    #[serde(borrow)]
+    pub seat: Option<Seat<'a>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry<'a> {
+    #[serde(borrow)]
+    pub key: Blob<'a>,
+    #[serde(borrow)]
+    pub value: Blob<'a>,
+}
+
+/// Whether the session could move without its client's noticing, if it has no unanswered request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mobility {
+    /// No: it has a transaction, a lock, a cursor or an ID on this node.
+    Pinned,
+    Free,
+    /// Yes, and it belongs on this life, which may be its own, since it keeps meeting hot rows there.
+    Near(LifeId),
+}
+
+/// The session's place on its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat<'a> {
+    pub life: LifeId,
+    /// With the next, it is the key for a cancel request.
+    pub pid: i32,
+    pub secret: i32,
+    /// It replaces the last one, and stands in for the password.
+    #[serde(borrow)]
+    pub ticket: Blob<'a>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim<'a> {
+    #[serde(borrow)]
+    pub ticket: Blob<'a>,
+    /// From [`ProxyKey::prove`](crate::ProxyKey::prove).
+    #[serde(borrow)]
+    pub proof: Blob<'a>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resume<'a> {
+    /// From the last note. The requests that follow begin here.
+    pub answered: u64,
+    /// From the last note.
+    #[serde(borrow)]
+    pub mark: Blob<'a>,
+    #[serde(borrow)]
+    pub state: Vec<Entry<'a>>,
+    /// The last ID that any node may have seen echoed.
+    pub echoed: Option<u64>,
+    /// Whether any node may have seen a request past `answered`.
+    pub has_sent: bool,
+    /// The client has sent a cancel request, and has been waiting for replies ever since.
+    pub is_cancelled: bool,
+    /// How long ago the last note came, or the first unanswered request, if that was later.
+    pub waited: Duration,
+}
+
+/// Stands for whole requests that the proxy could not keep, or must not send again. Unless they have
+/// committed, the client gets `40001` in their place. It must not take in a `Sync`, and a `Query`
+/// needs a gap to itself. One that begins with `CopyData` has nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// The type byte of the first.
+    pub kind: u8,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// Tells a database from its copies, whose views and lives have the same numbers.
+    pub database: u128,
+    pub number: ViewNumber,
+    /// A life up to this one is fenced, unless it is among the nodes.
+    pub last_life: LifeId,
+    pub nodes: Vec<Node>,
+}
+
+/// A member. It may not be serving yet, or any more.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub life: LifeId,
+    pub id: NodeId,
+    pub sql: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Keepalive")]
+struct KeepaliveFields {
+    idle: Duration,
+    interval: Duration,
+    count: u32,
+    user_timeout: Option<Duration>,
+}
