@@ -93,6 +93,11 @@ impl Connection {
         }
     }
 
+    /// The stream, and what has been read from it and not decoded.
+    pub fn into_stream(self) -> (Box<dyn Stream>, BytesMut) {
+        (self.stream, self.input)
+    }
+
     pub fn has_unread_input(&self) -> bool {
         !self.input.is_empty()
     }

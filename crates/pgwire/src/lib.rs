@@ -9,10 +9,11 @@
 
 mod admission;
 mod connection;
-mod decode;
-mod encode;
+pub mod decode;
+pub mod encode;
 mod handshake;
 mod login;
+mod opening;
 mod scram;
 mod tls;
 mod watch;
@@ -24,8 +25,11 @@ use baton_host::{TcpListener, TcpStream};
 use baton_sql::Engine;
 pub use baton_sql::SESSION_CRATES;
 
-use crate::admission::{Door, Pass};
+use crate::admission::Door;
+pub use crate::admission::Pass;
+pub use crate::connection::{Connection, Stream};
 use crate::login::Login;
+pub use crate::opening::{Arrival, NoSession, Reception, Startup};
 pub use crate::tls::{Certificate, Tls, TlsError, end_point_of};
 
 /// How many connections are accepted before the sessions that are running get a turn.
@@ -71,12 +75,21 @@ impl Config {
 
 /// Accepts clients until the future is dropped. Their sessions outlive it.
 pub async fn serve(listener: TcpListener, engine: Arc<Engine>, config: Config) {
-    let door = Arc::new(Door::new(&config));
-    let login = Arc::new(Login::new(engine, config));
+    let login = Arc::new(Login::new(engine, config.clone()));
+    admit_all(listener, &config, move |socket, pass| converse(socket, pass, login)).await;
+}
+
+/// Accepts connections until the future is dropped, and has each served on a worker.
+pub async fn admit_all<F: Future<Output = ()> + 'static>(
+    listener: TcpListener,
+    config: &Config,
+    serve: impl FnOnce(TcpStream, Pass) -> F + Clone + Send + 'static,
+) {
+    let door = Arc::new(Door::new(config));
     loop {
         for _ in 0..ACCEPTS_PER_TURN {
-            let ((socket, pass), login) = (door.admit(&listener).await, login.clone());
-            baton_host::spawn_on(pass.worker(), move || converse(socket, pass, login));
+            let ((socket, pass), serve) = (door.admit(&listener).await, serve.clone());
+            baton_host::spawn_on(pass.worker(), move || serve(socket, pass));
         }
         baton_host::yield_now().await;
     }

@@ -1,128 +1,66 @@
-//! From an accepted socket to a session: TLS, the startup packet, and the password.
+//! From a startup packet to a session: the user and the password.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use baton_host::TcpStream;
-use baton_sql::{Disconnected, Engine, ScramVerifier, Session};
+use baton_sql::{Engine, ScramVerifier, Session};
 use baton_values::{SqlError, SqlState, sql_error};
 use ring::hmac;
 
-use crate::Config;
 use crate::admission::Pass;
 use crate::connection::Connection;
-use crate::decode::{self, Body, Opening, violation};
+use crate::decode::{self, Body, violation};
 use crate::encode::{self, Authentication};
-use crate::handshake::Handshakes;
-use crate::scram;
+use crate::opening::{Arrival, NoSession, Reception, Startup};
+use crate::{Config, scram};
 
-/// The prefix of startup parameters that ask for extensions of the protocol.
-const PROTOCOL_OPTION: &str = "_pq_.";
 const LONGEST_NAME: usize = 63;
 
 pub struct Login {
     pub engine: Arc<Engine>,
-    config: Config,
+    reception: Reception,
     /// Makes up verifiers for users who don't exist.
     decoy_key: hmac::Key,
-    handshakes: Handshakes,
-}
-
-/// Why a connection gets no session.
-enum NoSession {
-    /// Nothing more is to be said.
-    Over,
-    Refused(SqlError),
-}
-
-impl From<Disconnected> for NoSession {
-    fn from(_: Disconnected) -> Self {
-        Self::Over
-    }
-}
-
-impl From<SqlError> for NoSession {
-    /// Trouble in the cluster may not affect another node.
-    fn from(mut error: SqlError) -> Self {
-        if error.state.is_trouble_of_cluster() {
-            error.state = SqlState::CANNOT_CONNECT_NOW;
-        }
-        Self::Refused(error)
-    }
 }
 
 impl Login {
     pub fn new(engine: Arc<Engine>, config: Config) -> Self {
         let decoy_key = hmac::Key::new(hmac::HMAC_SHA256, config.decoy_key.as_bytes());
-        Self { engine, config, decoy_key, handshakes: Handshakes::new() }
+        Self { engine, reception: Reception::new(config), decoy_key }
     }
 
     pub async fn run(&self, socket: TcpStream, pass: &mut Pass) -> Option<(Connection, Session)> {
-        let mut connection = Connection::new(socket.clone());
-        let attempt = self.greet(&mut connection, socket, pass);
-        match baton_host::timeout(self.config.login_timeout, attempt).await.ok()? {
-            Ok(session) => return Some((connection, session)),
-            Err(NoSession::Over) => connection.close().await,
-            Err(NoSession::Refused(error)) => {
-                pass.log_refusal(&error);
-                connection.refuse(error).await;
+        let serve = async |connection: &mut Connection, arrival, pass: &mut Pass| match arrival {
+            Arrival::Startup(startup) => {
+                self.log_in(connection, startup, socket.peer_addr(), pass).await
             }
-        }
-        None
-    }
-
-    async fn greet(
-        &self,
-        connection: &mut Connection,
-        socket: TcpStream,
-        pass: &mut Pass,
-    ) -> Result<Session, NoSession> {
-        let (mut asked_for_gss, mut asked_for_tls, mut tls) = (false, false, None);
-        let (minor_version, mut parameters) = loop {
-            match connection.receive(decode::opening).await?? {
-                Opening::Startup { minor_version, parameters } => {
-                    break (minor_version, parameters);
-                }
-                Opening::Cancel(key) => {
-                    self.engine.cancel(key).await;
-                    return Err(NoSession::Over);
-                }
-                Opening::Gss if !asked_for_gss && tls.is_none() => {
-                    asked_for_gss = true;
-                    answer(connection, b'N').await?;
-                }
-                Opening::Tls if !asked_for_tls => {
-                    (asked_for_tls, tls) =
-                        (true, self.config.tls.as_ref().map(|tls| tls.current()));
-                    answer(connection, if tls.is_some() { b'S' } else { b'N' }).await?;
-                    if let Some(tls) = &tls {
-                        let stream = self.handshakes.accept(tls.config.clone(), socket.clone());
-                        *connection = Connection::new(stream.await.map_err(|_| Disconnected)?);
-                    }
-                }
-                Opening::Gss | Opening::Tls => Err(violation("encryption was asked for twice"))?,
+            Arrival::Cancel(key) => {
+                self.engine.cancel(key).await;
+                Err(NoSession::Over)
             }
         };
-        if self.config.tls.is_some() && tls.is_none() && !self.config.allow_plain {
-            let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this node requires TLS");
-            Err(error.with_hint("Connect with sslmode=require."))?;
-        }
+        self.reception.run(&socket, pass, serve).await
+    }
 
-        let is_option = |(name, _): &mut (String, String)| name.starts_with(PROTOCOL_OPTION);
-        let options: Vec<_> = parameters.extract_if(.., is_option).map(|(name, _)| name).collect();
-        if minor_version > 0 || !options.is_empty() {
-            encode::negotiate_version(&mut connection.output, &options);
-        }
+    async fn log_in(
+        &self,
+        connection: &mut Connection,
+        mut startup: Startup,
+        client: SocketAddr,
+        pass: &mut Pass,
+    ) -> Result<Session, NoSession> {
+        startup.negotiate(connection);
         // The session is for this very user, whom no other parameter can replace.
-        let user = parameters.extract_if(.., |(name, _)| name == "user").last();
+        let user = startup.parameters.extract_if(.., |(name, _)| name == "user").last();
         let Some((_, user)) = user.filter(|(_, user)| !user.is_empty()) else {
             let message = "no PostgreSQL user name specified in startup packet";
             return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}").into());
         };
-        let end_point = tls.as_ref().and_then(|tls| tls.end_point());
-        let proved = self.authenticate(connection, &user, end_point).await?;
+        let proved = self.authenticate(connection, &user, startup.end_point()).await?;
         pass.take_seat()?;
-        let client = Some(socket.peer_addr());
-        let session = self.engine.connect(&user, Some(&proved), client, &parameters).await?;
+        let session =
+            self.engine.connect(&user, Some(&proved), Some(client), &startup.parameters).await?;
         encode::authentication(&mut connection.output, Authentication::Ok, &[]);
         Ok(session)
     }
@@ -159,16 +97,6 @@ impl Login {
         let salt = hmac::sign(&self.decoy_key, user.as_bytes()).as_ref()[..16].to_vec();
         ScramVerifier { iterations: 4096, salt, stored_key: [0; 32], server_key: [0; 32] }
     }
-}
-
-/// Answers a request for encryption.
-async fn answer(connection: &mut Connection, answer: u8) -> Result<(), NoSession> {
-    // Whatever was sent behind the request would otherwise pass for part of the encrypted stream.
-    if answer == b'S' && connection.has_unread_input() {
-        Err(violation("received unencrypted data after SSL request"))?;
-    }
-    connection.output.push(answer);
-    Ok(connection.flush().await?)
 }
 
 /// Sends one step of the SASL exchange, and waits for the client's response.

@@ -1,0 +1,147 @@
+//! What precedes a log-in, on a node and on a proxy alike: TLS, and the first packet behind it.
+
+use baton_host::TcpStream;
+use baton_sql::{CancelKey, Disconnected};
+use baton_values::{SqlError, SqlState, sql_error};
+
+use crate::admission::Pass;
+use crate::connection::Connection;
+use crate::decode::{self, Opening, violation};
+use crate::handshake::Handshakes;
+use crate::{Certificate, Config, encode};
+
+/// The prefix of startup parameters that ask for extensions of the protocol.
+const PROTOCOL_OPTION: &str = "_pq_.";
+
+pub struct Reception {
+    config: Config,
+    handshakes: Handshakes,
+}
+
+/// What a caller has come for.
+pub enum Arrival {
+    Startup(Startup),
+    Cancel(CancelKey),
+}
+
+pub struct Startup {
+    minor_version: u16,
+    pub parameters: Vec<(String, String)>,
+    /// The one that the caller was shown, if it uses TLS.
+    pub certificate: Option<Certificate>,
+}
+
+/// Why a connection gets no session.
+pub enum NoSession {
+    /// Nothing more is to be said.
+    Over,
+    Refused(SqlError),
+}
+
+impl From<Disconnected> for NoSession {
+    fn from(_: Disconnected) -> Self {
+        Self::Over
+    }
+}
+
+impl From<SqlError> for NoSession {
+    /// Trouble in the cluster may not affect another node.
+    fn from(mut error: SqlError) -> Self {
+        if error.state.is_trouble_of_cluster() {
+            error.state = SqlState::CANNOT_CONNECT_NOW;
+        }
+        Self::Refused(error)
+    }
+}
+
+impl Reception {
+    pub fn new(config: Config) -> Self {
+        Self { config, handshakes: Handshakes::new() }
+    }
+
+    /// Finds what the caller has come for, and has `log_in` see to it, all within the time for a
+    /// log-in. If that makes no session, the caller is told why, and its connection is closed.
+    pub async fn run<T>(
+        &self,
+        socket: &TcpStream,
+        pass: &mut Pass,
+        log_in: impl AsyncFnOnce(&mut Connection, Arrival, &mut Pass) -> Result<T, NoSession>,
+    ) -> Option<(Connection, T)> {
+        let mut connection = Connection::new(socket.clone());
+        let attempt = async {
+            let arrival = self.greet(&mut connection, socket).await?;
+            log_in(&mut connection, arrival, pass).await
+        };
+        match baton_host::timeout(self.config.login_timeout, attempt).await.ok()? {
+            Ok(session) => return Some((connection, session)),
+            Err(NoSession::Over) => connection.close().await,
+            Err(NoSession::Refused(error)) => {
+                pass.log_refusal(&error);
+                connection.refuse(error).await;
+            }
+        }
+        None
+    }
+
+    async fn greet(
+        &self,
+        connection: &mut Connection,
+        socket: &TcpStream,
+    ) -> Result<Arrival, NoSession> {
+        let (mut asked_for_gss, mut asked_for_tls, mut tls) = (false, false, None);
+        let (minor_version, parameters) = loop {
+            match connection.receive(decode::opening).await?? {
+                Opening::Startup { minor_version, parameters } => {
+                    break (minor_version, parameters);
+                }
+                Opening::Cancel(key) => return Ok(Arrival::Cancel(key)),
+                Opening::Gss if !asked_for_gss && tls.is_none() => {
+                    asked_for_gss = true;
+                    answer(connection, b'N').await?;
+                }
+                Opening::Tls if !asked_for_tls => {
+                    (asked_for_tls, tls) =
+                        (true, self.config.tls.as_ref().map(|tls| tls.current()));
+                    answer(connection, if tls.is_some() { b'S' } else { b'N' }).await?;
+                    if let Some(tls) = &tls {
+                        let stream = self.handshakes.accept(tls.config.clone(), socket.clone());
+                        *connection = Connection::new(stream.await.map_err(|_| Disconnected)?);
+                    }
+                }
+                Opening::Gss | Opening::Tls => Err(violation("encryption was asked for twice"))?,
+            }
+        };
+        if self.config.tls.is_some() && tls.is_none() && !self.config.allow_plain {
+            let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this node requires TLS");
+            Err(error.with_hint("Connect with sslmode=require."))?;
+        }
+        Ok(Arrival::Startup(Startup { minor_version, parameters, certificate: tls }))
+    }
+}
+
+impl Startup {
+    /// Takes out the extensions of the protocol that are left among the parameters, and tells the
+    /// caller if it can't have all that it asked for.
+    pub fn negotiate(&mut self, connection: &mut Connection) {
+        let is_option = |(name, _): &mut (String, String)| name.starts_with(PROTOCOL_OPTION);
+        let options: Vec<_> = self.parameters.extract_if(.., is_option).map(|it| it.0).collect();
+        if self.minor_version > 0 || !options.is_empty() {
+            encode::negotiate_version(&mut connection.output, &options);
+        }
+    }
+
+    /// What the caller may bind its password to.
+    pub fn end_point(&self) -> Option<&[u8]> {
+        self.certificate.as_ref()?.end_point()
+    }
+}
+
+/// Answers a request for encryption.
+async fn answer(connection: &mut Connection, answer: u8) -> Result<(), NoSession> {
+    // Whatever was sent behind the request would otherwise pass for part of the encrypted stream.
+    if answer == b'S' && connection.has_unread_input() {
+        Err(violation("received unencrypted data after SSL request"))?;
+    }
+    connection.output.push(answer);
+    Ok(connection.flush().await?)
+}
