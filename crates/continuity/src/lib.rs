@@ -36,6 +36,9 @@ use serde::{Deserialize, Serialize};
 pub const KIND: u8 = b'!';
 /// How many bytes of replies a proxy holds back for their note. Only a huge row makes a longer flush.
 pub const HELD_BYTES: usize = 256 << 10;
+/// A proxy begins to send no request that lies further than this beyond the last position that the
+/// node has answered or [taken](FromNode::Taken). That bounds what a node must read to find an echo.
+pub const WINDOW_BYTES: u64 = 2 << 20;
 /// The most that the keys and values of a session's state add up to. A session with more can't move.
 pub const MAX_STATE_BYTES: usize = 4 << 20;
 /// The longest body of a [`Note`] or a [`Resume`]. All other messages are far shorter.

@@ -16,8 +16,10 @@ pub struct Blob<'a>(#[serde(with = "serde_bytes")] pub &'a [u8]);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromNode<'a> {
     Note(#[serde(borrow)] Note<'a>),
-    /// An ID for the proxy to echo at once. It may stand between any two replies, and releases none.
+    /// For the proxy to echo at once. It may stand between any two replies, and releases none.
     Promise(u64),
+    /// The node has read the requests up to this position, which moves the proxy's window on.
+    Taken(u64),
     /// The session is over. The proxy passes on the replies that it holds, and closes the client's
     /// connection, or resets it because a commit may be stored and unanswered.
     End { reset: bool },
@@ -49,7 +51,7 @@ pub struct Note<'a> {
     pub answered: u64,
     /// The client is still owed replies to those, or is in the midst of an exchange.
     pub is_busy: bool,
-    /// The ID of the next commit.
+    /// It stands for this note, and for the ID that the mark gives to the next commit.
     pub promise: u64,
     pub mobility: Mobility,
     /// It replaces the last one.
@@ -111,7 +113,7 @@ pub struct Resume<'a> {
     pub mark: Blob<'a>,
     #[serde(borrow)]
     pub state: Vec<Entry<'a>>,
-    /// The last ID that any node may have seen echoed.
+    /// The last echo that any node may have seen.
     pub echoed: Option<u64>,
     /// Whether any node may have seen a request past `answered`.
     pub has_sent: bool,
@@ -134,7 +136,7 @@ pub struct Gap {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
     /// Tells a database from its copies, whose views and lives have the same numbers.
-    pub database: u128,
+    pub database: u64,
     pub number: ViewNumber,
     /// A life up to this one is fenced, unless it is among the nodes.
     pub last_life: LifeId,
