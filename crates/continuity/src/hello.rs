@@ -19,6 +19,9 @@ pub enum Hello {
     LogIn {
         /// Only its holder can resume the session.
         key: PublicKey,
+        /// Random. The node's nonce is its hash, so that the proxy can take a half-done log-in to
+        /// another node, and nobody else can.
+        seed: [u8; 32],
         /// It is only shown, as `application_name` is.
         client: Option<SocketAddr>,
         /// The `tls-server-end-point` of the certificate that the client was shown. The node offers
@@ -28,8 +31,8 @@ pub enum Hello {
     /// It needs no other parameter. The node sends a challenge, and waits as long as it does for a
     /// log-in. The proxy sends a claim, a resume and the requests that it has kept, without waiting.
     Resume,
-    /// It needs no other parameter. The node sends its view at once and at each change, for as long
-    /// as it would wait for a log-in.
+    /// It needs no other parameter. The node sends its view at once and at each change, and
+    /// otherwise a probe every 100 ms, for as long as it would wait for a log-in.
     Watch,
 }
 

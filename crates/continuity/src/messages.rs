@@ -60,7 +60,7 @@ pub struct Note<'a> {
     /// To be made in order, to a map that the proxy keeps. An empty value removes its key.
     #[serde(borrow)]
     pub changes: Vec<Entry<'a>>,
-    /// A connection's first note has it.
+    /// A connection's first note has it, and comes before any request is run.
     #[serde(borrow)]
     pub seat: Option<Seat<'a>>,
 }
@@ -141,6 +141,8 @@ pub struct View {
     /// A life up to this one is fenced, unless it is among the nodes.
     pub last_life: LifeId,
     pub nodes: Vec<Node>,
+    /// The sender's life, while it takes sessions.
+    pub serving: Option<LifeId>,
 }
 
 /// A member. It may not be serving yet, or any more.
