@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use baton_model::NodeId;
 use baton_node::{Config, Node};
-use baton_pgwire::Tls;
+use baton_pgwire::{ProxyCertificates, Tls};
 
 use crate::{machine, memory, options};
 
@@ -55,6 +55,9 @@ pub struct Options {
     /// The certificate's private key, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// The certificates of proxies, in PEM, to which their clients may bind their passwords
+    #[arg(long, value_name = "FILE")]
+    proxy_certs: Option<PathBuf>,
 }
 
 pub fn run(options: Options) -> Result<()> {
@@ -62,7 +65,10 @@ pub fn run(options: Options) -> Result<()> {
     let threads =
         options.threads.unwrap_or_else(|| memory::workers_for(baton_host::cores(), cache));
     let certificate_files = options.tls_cert.clone().zip(options.tls_key.clone());
+    let proxy_file = options.proxy_certs.clone();
     let mut config = configure(options)?;
+    let proxies = config.clients.proxies.clone();
+    proxy_file.as_ref().map(|file| list_proxies(&proxies, file)).transpose()?;
     machine::become_server()?;
     let cache = memory::fit_cache(cache, threads, memory::Need::default())?;
     config.cache.capacity_bytes = cache as usize;
@@ -73,11 +79,22 @@ pub fn run(options: Options) -> Result<()> {
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());
         let renewable = config.clients.tls.clone().zip(certificate_files);
-        machine::on_hangup(move || match renewable.clone() {
-            Some((tls, (chain, key))) => {
-                drop(baton_host::blocking(move || renew(&tls, &chain, &key)))
+        machine::on_hangup(move || {
+            if let Some(file) = proxy_file.clone() {
+                let proxies = proxies.clone();
+                drop(baton_host::blocking(move || match list_proxies(&proxies, &file) {
+                    Ok(()) => tracing::info!("reloaded the proxies' certificates"),
+                    Err(error) => {
+                        tracing::error!("keeping the proxies' old certificates: {error:#}")
+                    }
+                }));
             }
-            None => tracing::info!("got SIGHUP, and has no --tls-cert to reload"),
+            match renewable.clone() {
+                Some((tls, (chain, key))) => {
+                    drop(baton_host::blocking(move || renew(&tls, &chain, &key)))
+                }
+                None => tracing::info!("got SIGHUP, and has no --tls-cert to reload"),
+            }
         });
         let Some(mut node) = machine::unless(&mut stop, Node::start(config)).await.transpose()?
         else {
@@ -125,6 +142,11 @@ fn read_certificate(chain: &Path, key: &Path) -> Result<Tls> {
         std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
     };
     Ok(Tls::from_pem(&read(chain)?, &read(key)?)?)
+}
+
+fn list_proxies(proxies: &ProxyCertificates, file: &Path) -> Result<()> {
+    let list = || anyhow::Ok(proxies.set(&std::fs::read(file)?)?);
+    list().with_context(|| format!("cannot read {}", file.display()))
 }
 
 fn renew(tls: &Tls, chain: &Path, key: &Path) {

@@ -75,7 +75,12 @@ mod tests {
     #[test]
     fn a_hello_survives_as_a_startup_option() {
         let client = Some("10.0.0.1:4000".parse().unwrap());
-        let hello = Hello::LogIn { key: PublicKey([7; 32]), seed: [0; 32], client, end_point: Some(vec![0; 32]) };
+        let hello = Hello::LogIn {
+            key: PublicKey([7; 32]),
+            seed: [0; 32],
+            client,
+            end_point: Some(vec![0; 32]),
+        };
         assert_eq!(Hello::parse(&hello.to_string()), Some(hello));
         assert_eq!(Hello::parse("yes"), None);
     }

@@ -22,7 +22,9 @@ pub enum FromNode<'a> {
     Taken(u64),
     /// The session is over. The proxy passes on the replies that it holds, and closes the client's
     /// connection, or resets it because a commit may be stored and unanswered.
-    End { reset: bool },
+    End {
+        reset: bool,
+    },
     /// This node is leaving and takes no more sessions. This one should be resumed on another.
     Leaving,
     /// When to give the client up for gone, from now on.

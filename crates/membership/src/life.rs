@@ -92,6 +92,11 @@ impl Life {
         &self.member
     }
 
+    /// The database's random ID.
+    pub fn database(&self) -> u64 {
+        self.shared.storage.database()
+    }
+
     pub fn view(&self) -> Arc<View> {
         self.circle.read().view.clone()
     }

@@ -154,6 +154,7 @@ impl Node {
         let engine = Engine::new(baton_sql::Config { node, first_password });
         let secret = config.membership.secret.clone();
         config.clients.decoy_key = secret.token("unknown users");
+        config.clients.ticket_key = Some(secret.token("tickets"));
         let (membership, changes, check_pacing, parts) = Default::default();
         let started = baton_host::now();
         let state = Arc::new(State {

@@ -14,7 +14,7 @@ pub const MAX_MESSAGE: usize = 1 << 30;
 /// The longest of any other kind, and of any before log-in. PostgreSQL has the same limit.
 pub const MAX_SMALL_MESSAGE: usize = 10_000;
 
-const HEADER: usize = 5;
+pub const HEADER: usize = 5;
 pub const TERMINATE: u8 = b'X';
 const CANCEL_REQUEST: u32 = 1234 << 16 | 5678;
 const SSL_REQUEST: u32 = 1234 << 16 | 5679;
@@ -84,6 +84,17 @@ pub fn frame(
     input: &mut BytesMut,
     limit: impl FnOnce(u8) -> Result<usize>,
 ) -> Result<Option<(u8, Body)>> {
+    let Some((kind, len)) = whole_message(input, limit)? else { return Ok(None) };
+    input.advance(HEADER);
+    Ok(Some((kind, Body(if len == 0 { Bytes::new() } else { input.split_to(len).freeze() }))))
+}
+
+/// Like [`frame`], but it only gives the length of the body.
+#[inline]
+pub fn whole_message(
+    input: &[u8],
+    limit: impl FnOnce(u8) -> Result<usize>,
+) -> Result<Option<(u8, usize)>> {
     let Some(&[kind, ref len @ ..]) = input.first_chunk::<HEADER>() else { return Ok(None) };
     let limit = limit(kind)?;
     let Some(len) = (u32::from_be_bytes(*len) as usize).checked_sub(4) else {
@@ -95,11 +106,7 @@ pub fn frame(
             "a message of {len} bytes exceeds the maximum of {limit}"
         ));
     }
-    if input.len() < HEADER + len {
-        return Ok(None);
-    }
-    input.advance(HEADER);
-    Ok(Some((kind, Body(if len == 0 { Bytes::new() } else { input.split_to(len).freeze() }))))
+    Ok((input.len() >= HEADER + len).then_some((kind, len)))
 }
 
 /// Takes all the whole `CopyData` messages off the front of `input` as one. libpq sends one for

@@ -14,6 +14,7 @@ pub mod encode;
 mod handshake;
 mod login;
 mod opening;
+mod proxies;
 mod scram;
 mod tls;
 mod watch;
@@ -30,7 +31,7 @@ pub use crate::admission::Pass;
 pub use crate::connection::{Connection, Stream};
 use crate::login::Login;
 pub use crate::opening::{Arrival, NoSession, Reception, Startup};
-pub use crate::tls::{Certificate, Tls, TlsError, end_point_of};
+pub use crate::tls::{Certificate, ProxyCertificates, Tls, TlsError, end_point_of};
 
 /// How many connections are accepted before the sessions that are running get a turn.
 const ACCEPTS_PER_TURN: usize = 8;
@@ -48,6 +49,10 @@ pub struct Config {
     /// Makes up salts for users who don't exist. Every node needs the same secret one, or comparing
     /// two nodes' salts would show which users do.
     pub decoy_key: String,
+    /// Seals the tickets by which proxies resume sessions. Every node needs the same secret one, and
+    /// with none a node takes only its own.
+    pub ticket_key: Option<String>,
+    pub proxies: ProxyCertificates,
 }
 
 impl Default for Config {
@@ -59,6 +64,8 @@ impl Default for Config {
             tls: None,
             allow_plain: false,
             decoy_key: String::new(),
+            ticket_key: None,
+            proxies: ProxyCertificates::default(),
         }
     }
 }
@@ -104,7 +111,10 @@ async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
         // It is asked for now, so that it also holds if the process is killed during a commit.
         socket.reset_on_close(true);
         let connection = watch::serve(session, connection, &socket, &login.engine).await;
-        if connection.is_broken_off {
+        if connection.proxied.is_some() {
+            socket.reset_on_close(false);
+            Box::pin(connection.part_from_proxy()).await;
+        } else if connection.is_broken_off {
             Box::pin(connection.await_path(&socket)).await;
         } else {
             socket.reset_on_close(false);

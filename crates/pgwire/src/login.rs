@@ -3,17 +3,21 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use baton_continuity::{Hello, OPTION};
 use baton_host::TcpStream;
 use baton_sql::{Engine, ScramVerifier, Session};
 use baton_values::{SqlError, SqlState, sql_error};
+use baton_wire::Secret;
+use ring::digest::{SHA256, digest};
 use ring::hmac;
 
 use crate::admission::Pass;
-use crate::connection::Connection;
+use crate::connection::{Connection, Proxied};
 use crate::decode::{self, Body, violation};
 use crate::encode::{self, Authentication};
 use crate::opening::{Arrival, NoSession, Reception, Startup};
-use crate::{Config, scram};
+use crate::proxies::{Tickets, push_views};
+use crate::{Config, ProxyCertificates, scram};
 
 const LONGEST_NAME: usize = 63;
 
@@ -22,12 +26,17 @@ pub struct Login {
     reception: Reception,
     /// Makes up verifiers for users who don't exist.
     decoy_key: hmac::Key,
+    tickets: Tickets,
+    proxies: ProxyCertificates,
 }
 
 impl Login {
     pub fn new(engine: Arc<Engine>, config: Config) -> Self {
         let decoy_key = hmac::Key::new(hmac::HMAC_SHA256, config.decoy_key.as_bytes());
-        Self { engine, reception: Reception::new(config), decoy_key }
+        let random = || format!("{:?}", random::<32>());
+        let tickets = Tickets(Secret::new(&config.ticket_key.clone().unwrap_or_else(random)));
+        let proxies = config.proxies.clone();
+        Self { engine, reception: Reception::new(config), decoy_key, tickets, proxies }
     }
 
     pub async fn run(&self, socket: TcpStream, pass: &mut Pass) -> Option<(Connection, Session)> {
@@ -50,6 +59,24 @@ impl Login {
         client: SocketAddr,
         pass: &mut Pass,
     ) -> Result<Session, NoSession> {
+        let hello = startup.parameters.extract_if(.., |(name, _)| name == OPTION).last();
+        let unreadable = || violation(format!("the startup option {OPTION} is malformed"));
+        let hello = hello.map(|(_, value)| Hello::parse(&value).ok_or_else(unreadable));
+        let own = startup.end_point().map(<[u8]>::to_vec);
+        let (proxy, client, end_point, nonce) = match hello.transpose()? {
+            None => (None, Some(client), own, random()),
+            Some(Hello::LogIn { key, seed, client, end_point }) => {
+                // If the proxy's word were enough, anyone in the middle could call itself one.
+                let is_known = |it: &Vec<u8>| Some(it) == own.as_ref() || self.proxies.has(it);
+                let nonce = *digest(&SHA256, &seed).as_ref().first_chunk().expect("it is longer");
+                (Some(key), client, end_point.filter(is_known), nonce)
+            }
+            Some(Hello::Resume) => {
+                let own = own.unwrap_or_default();
+                return self.tickets.resume(&self.engine, connection, &own, pass).await;
+            }
+            Some(Hello::Watch) => return push_views(&self.engine, connection).await,
+        };
         startup.negotiate(connection);
         // The session is for this very user, whom no other parameter can replace.
         let user = startup.parameters.extract_if(.., |(name, _)| name == "user").last();
@@ -57,10 +84,14 @@ impl Login {
             let message = "no PostgreSQL user name specified in startup packet";
             return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}").into());
         };
-        let proved = self.authenticate(connection, &user, startup.end_point()).await?;
+        let proved = self.authenticate(connection, &user, end_point.as_deref(), nonce).await?;
         pass.take_seat()?;
-        let session =
-            self.engine.connect(&user, Some(&proved), Some(client), &startup.parameters).await?;
+        let mut session =
+            self.engine.connect(&user, Some(&proved), client, &startup.parameters).await?;
+        if let Some(key) = proxy {
+            connection.proxied = Some(Proxied::starting_at(0));
+            session = session.behind_proxy(&proved, |it| self.tickets.seal(key, it));
+        }
         encode::authentication(&mut connection.output, Authentication::Ok, &[]);
         Ok(session)
     }
@@ -72,6 +103,7 @@ impl Login {
         connection: &mut Connection,
         user: &str,
         end_point: Option<&[u8]>,
+        nonce: [u8; 18],
     ) -> Result<ScramVerifier, NoSession> {
         let verifier = self.engine.verifier(user).await?.unwrap_or_else(|| self.decoy(user));
         let mechanisms = scram::mechanisms(end_point.is_some());
@@ -79,8 +111,6 @@ impl Login {
         let (mechanism, message) = (first.string()?, first.value()?.unwrap_or_default());
         first.end()?;
 
-        let mut nonce = [0; 18];
-        baton_host::fill_random(&mut nonce);
         let exchange = scram::Exchange::begin(&verifier, end_point, &mechanism, &message, &nonce)?;
         let last = ask(connection, Authentication::SaslContinue, exchange.challenge()).await?;
         let Some(signature) = exchange.finish(&last.0)? else {
@@ -97,6 +127,12 @@ impl Login {
         let salt = hmac::sign(&self.decoy_key, user.as_bytes()).as_ref()[..16].to_vec();
         ScramVerifier { iterations: 4096, salt, stored_key: [0; 32], server_key: [0; 32] }
     }
+}
+
+fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    baton_host::fill_random(&mut bytes);
+    bytes
 }
 
 /// Sends one step of the SASL exchange, and waits for the client's response.

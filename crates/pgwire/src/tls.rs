@@ -27,6 +27,10 @@ pub struct Certificate {
     end_point: Option<digest::Digest>,
 }
 
+/// The certificates of the proxies to which clients may bind their passwords. Clones share them.
+#[derive(Clone, Debug, Default)]
+pub struct ProxyCertificates(Arc<RwLock<Vec<digest::Digest>>>);
+
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
     #[error("the TLS certificate is not in PEM form: {0}")]
@@ -95,6 +99,21 @@ impl Tls {
     /// A log-in keeps the one that it began with, because the password is bound to it.
     pub fn current(&self) -> Certificate {
         self.0.read().clone()
+    }
+}
+
+impl ProxyCertificates {
+    /// Lists just the certificates in this text from now on.
+    pub fn set(&self, pem: &[u8]) -> Result<(), TlsError> {
+        let listed: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem).collect();
+        let listed = Some(listed.map_err(TlsError::Certificate)?).filter(|it| !it.is_empty());
+        let listed = listed.ok_or(TlsError::Certificate(pem::Error::NoItemsFound))?;
+        *self.0.write() = listed.iter().filter_map(|it| end_point_of(it)).collect();
+        Ok(())
+    }
+
+    pub(crate) fn has(&self, end_point: &[u8]) -> bool {
+        self.0.read().iter().any(|listed| listed.as_ref() == end_point)
     }
 }
 

@@ -8,8 +8,9 @@ use std::pin::pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use baton_continuity::FromNode;
 use baton_host::{Keepalive, TcpStream};
-use baton_sql::{Client, Disconnected, Engine, Reply, Request, Session};
+use baton_sql::{Client, Disconnected, Engine, Proxy, Reply, Request, Session};
 use bytes::Bytes;
 
 use crate::connection::{Ahead, Connection};
@@ -25,12 +26,11 @@ pub async fn serve(
     socket: &TcpStream,
     engine: &Engine,
 ) -> Connection {
-    let connection = RefCell::new(connection);
+    let (connection, key) = (RefCell::new(connection), session.key());
     let cancel_if_abandoned = async {
         hang_up(&connection).await;
         loop {
             baton_host::sleep(GRACE).await;
-            let Some(key) = connection.borrow().key else { continue };
             engine.cancel(key).await;
         }
     };
@@ -80,6 +80,9 @@ impl Client for Shared<'_> {
 
     fn set_keepalive(&mut self, keepalive: Keepalive) {
         self.1.set_keepalive(keepalive);
+        if let Some(proxy) = self.proxy() {
+            proxy.append(&FromNode::Keepalive(keepalive));
+        }
     }
 
     fn break_off(&mut self) {
@@ -88,5 +91,40 @@ impl Client for Shared<'_> {
 
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
         self.0.borrow_mut().poll_flush(cx)
+    }
+
+    fn proxy(&mut self) -> Option<&mut dyn Proxy> {
+        let is_proxied = self.0.borrow().proxied.is_some();
+        is_proxied.then_some(self)
+    }
+}
+
+impl Proxy for Shared<'_> {
+    fn position(&mut self, untaken: usize) -> u64 {
+        self.0.borrow_mut().position(untaken)
+    }
+
+    fn append(&mut self, message: &FromNode<'_>) {
+        baton_continuity::encode(message, &mut self.0.borrow_mut().output);
+    }
+
+    fn interject(&mut self, message: &FromNode<'_>) {
+        self.0.borrow_mut().interject(message);
+    }
+
+    fn poll_echo(&mut self, cx: &mut Context<'_>, promise: u64) -> Poll<Result<(), Disconnected>> {
+        self.0.borrow_mut().poll_echo(cx, promise)
+    }
+
+    fn copy_replies(&self, out: &mut Vec<u8>) {
+        self.0.borrow().copy_replies(out);
+    }
+
+    fn replay(&mut self, replies: &[u8]) {
+        self.0.borrow_mut().output.extend_from_slice(replies);
+    }
+
+    fn hand_over(&mut self) {
+        self.0.borrow_mut().hand_over();
     }
 }

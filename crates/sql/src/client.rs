@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::task::{Context, Poll};
 
+use baton_continuity::FromNode;
 use baton_values::SqlError;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -168,4 +169,34 @@ pub trait Client {
 
     /// Sends all buffered replies.
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>>;
+
+    /// The same connection, if a proxy is at its other end.
+    fn proxy(&mut self) -> Option<&mut dyn Proxy> {
+        None
+    }
+}
+
+/// What a connection to a proxy can do besides. `baton-continuity` has the rules.
+pub trait Proxy {
+    /// The position that the session has got to, if it has yet to take so many of the requests that
+    /// it has received.
+    fn position(&mut self, untaken: usize) -> u64;
+
+    /// Buffers a message behind the replies.
+    fn append(&mut self, message: &FromNode<'_>);
+
+    /// Sends a message ahead of the buffered replies.
+    fn interject(&mut self, message: &FromNode<'_>);
+
+    /// Ready once the last echo is this one. It reads ahead of the requests for it.
+    fn poll_echo(&mut self, cx: &mut Context<'_>, promise: u64) -> Poll<Result<(), Disconnected>>;
+
+    /// Appends the buffered replies to `out`, as they would be sent.
+    fn copy_replies(&self, out: &mut Vec<u8>);
+
+    /// Buffers what [`Proxy::copy_replies`] gave on another connection.
+    fn replay(&mut self, replies: &[u8]);
+
+    /// Says that the session is not over, though it ends on this node.
+    fn hand_over(&mut self);
 }

@@ -23,11 +23,11 @@ use baton_syntax::DATABASE;
 pub use baton_values::SqlError;
 pub use check::{TablePiece, check_indexes, check_indexes_by, relations};
 pub use client::{
-    Bind, CancelKey, Client, Disconnected, Field, Format, Formats, Reply, Request,
+    Bind, CancelKey, Client, Disconnected, Field, Format, Formats, Proxy, Reply, Request,
     TransactionStatus,
 };
 pub use engine::{Attached, Config, Engine, Statistics, Waits};
-pub use session::Session;
+pub use session::{Identity, Resumption, Session};
 pub use system::{HotRow, hot_rows};
 
 /// The crates whose bugs cost one connection, and not the node. See [`baton_host::abort_on_panic`].

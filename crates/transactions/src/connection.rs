@@ -49,8 +49,10 @@ pub struct State {
     pub session: Arc<Session>,
     pub timeouts: Cell<Timeouts>,
     pub advisory: RefCell<BTreeMap<(AdvisoryKey, AdvisoryMode), Held>>,
-    /// The ID that `next_xid` has promised.
+    /// The ID that the next writing transaction will get, if that has been promised.
     pub reserved: RefCell<Option<Arc<Writer>>>,
+    /// The last ID that `next_xid` has returned.
+    shown: Cell<Option<Xid>>,
     pub leaves: RefCell<Leaves>,
     pub table_cells: RefCell<TableCells>,
     /// For encoding cells.
@@ -96,6 +98,7 @@ impl Connection {
             timeouts: Cell::default(),
             advisory: RefCell::default(),
             reserved: RefCell::default(),
+            shown: Cell::new(None),
             leaves: RefCell::default(),
             table_cells: RefCell::default(),
             buffer: RefCell::default(),
@@ -218,8 +221,26 @@ impl Connection {
 
     /// `baton_next_xact_id()`.
     pub fn next_xid(&self) -> Xid {
+        let xid = self.reserve().xid;
+        self.0.shown.set(Some(xid));
+        xid
+    }
+
+    pub(crate) fn reserve(&self) -> Arc<Writer> {
         let mut reserved = self.0.reserved.borrow_mut();
-        reserved.get_or_insert_with(|| self.node().writers.begin(self.0.session.id)).xid
+        reserved.get_or_insert_with(|| self.node().writers.begin(self.0.session.id)).clone()
+    }
+
+    /// Whether the client has an ID from [`Self::next_xid`] that no transaction has taken yet.
+    pub fn has_shown_next_xid(&self) -> bool {
+        self.0.reserved.borrow().as_ref().is_some_and(|it| Some(it.xid) == self.0.shown.get())
+    }
+
+    /// For a client that was shown an ID on another node. It would look that one up, read "aborted"
+    /// and pay twice, so its next writing transaction must fail.
+    pub fn fail_next_write(&self) {
+        self.next_xid();
+        self.node().writers.abort(&self.reserve());
     }
 
     /// Keeps the ID that [`Self::next_xid`] has promised from naming any later transaction.

@@ -77,6 +77,8 @@ pub struct Config {
     pub keys_before_portions: u32,
     /// How long the vacuum lets the cluster settle before it starts.
     pub vacuum_delay: Duration,
+    /// How long a dead life's receipts are kept for the sessions that proxies may yet resume.
+    pub receipt_time: Duration,
     /// The writes a second that make a leaf contended, if they come from several nodes.
     pub contended_rate: f32,
     /// How many inserts must be waiting at one place on average, from several nodes, before they
@@ -101,6 +103,7 @@ impl Default for Config {
             draws_before_loan: 16,
             keys_before_portions: 64,
             vacuum_delay: Duration::from_secs(120),
+            receipt_time: Duration::from_secs(600),
             contended_rate: 10.0,
             queue_for_posts: 1.0,
             placement_period: Duration::from_millis(250),

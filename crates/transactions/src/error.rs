@@ -18,7 +18,9 @@ pub enum Error {
     ReadsChanged,
     #[error("could not serialize access: row versions that this snapshot needs are gone")]
     SnapshotTooOld,
-    #[error("the transaction was aborted by a call of baton_outcome")]
+    #[error(
+        "the transaction was aborted by a call of baton_outcome, or its ID was lost with its node"
+    )]
     AbortedByQuestion,
     #[error("the transaction was aborted because this node left the cluster")]
     Evicted,

@@ -6,7 +6,7 @@ use baton_model::Timestamp;
 use crate::Error;
 use crate::RowLock;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Isolation {
     #[default]
     ReadCommitted,

@@ -233,6 +233,10 @@ impl Transaction {
         Ok(self.0.rank.get().expect("it was set").0)
     }
 
+    pub(crate) fn writer_if_assigned(&self) -> Option<&Arc<Writer>> {
+        self.0.writer.get()
+    }
+
     pub fn xid_if_assigned(&self) -> Option<Xid> {
         self.0.writer.get().map(|writer| writer.xid)
     }

@@ -123,6 +123,11 @@ impl Engine {
         !self.draining.load(Ordering::Relaxed) && self.service().is_some()
     }
 
+    /// The life that has sessions, if any.
+    pub fn life(&self) -> Option<Arc<Life>> {
+        Some(self.service()?.life.clone())
+    }
+
     pub fn statistics(&self) -> Statistics {
         let sessions = Statistics { sessions: self.sessions.len() as u64, ..Statistics::default() };
         self.workers.iter().fold(sessions, |sum, worker| sum.plus(&worker.statistics.lock()))
@@ -139,7 +144,7 @@ impl Engine {
         self.sessions.signal_all(Signal::Drain);
         let in_time = baton_host::timeout(grace, self.sessions.emptied()).await.is_ok();
         if !in_time {
-            self.sessions.signal_all(Signal::Terminate);
+            self.sessions.signal_all(Signal::Release);
             let _ = baton_host::timeout(TERMINATION_TIME, self.sessions.emptied()).await;
         }
         in_time
@@ -186,9 +191,6 @@ impl Engine {
         parameters: &[(String, String)],
     ) -> Result<Session> {
         let (service, directory) = self.admit().await?;
-        if !self.is_serving() {
-            return Err(not_serving());
-        }
         // During the log-in the password may have changed, or the name passed to another role.
         let current = directory.role_named(user).and_then(|role| role.password.as_ref());
         if proved.is_some() && proved != current {
@@ -231,7 +233,8 @@ impl Engine {
         const PASSING: [SqlState; 2] = [SqlState::SERIALIZATION_FAILURE, SqlState::ADMIN_SHUTDOWN];
         match baton_host::timeout(LOGIN_PATIENCE, read).await {
             Ok(Err(error)) if !PASSING.contains(&error.state) => Err(error),
-            Ok(Ok(directory)) => Ok((service, directory)),
+            // A drain that has begun meanwhile would miss the new session.
+            Ok(Ok(directory)) if self.is_serving() => Ok((service, directory)),
             _ => Err(not_serving()),
         }
     }

@@ -36,6 +36,11 @@ pub(crate) enum Question {
         pid: i32,
         secret: i32,
     },
+    /// End this session of yours, and say whether it may be resumed.
+    Release {
+        pid: i32,
+        connection: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,6 +54,8 @@ pub(crate) enum Answer {
     Waits(Box<Waits>),
     Done,
     Failed(String),
+    /// The session to interrupt is not here, or the one to release is over.
+    Gone,
 }
 
 impl Answer {
@@ -135,6 +142,13 @@ impl Peers {
         let _evicted = self.life.until_ended(join_all(answers)).await;
     }
 
+    /// Waits until a session has ended, or its life is fenced. Says whether it may be resumed.
+    pub async fn release(&self, life: LifeId, pid: i32, connection: u64) -> Result<bool, Evicted> {
+        self.life.wait_for_view(|view| life <= view.last_life).await?;
+        let answer = self.life.until_ended(self.ask(life, Question::Release { pid, connection }));
+        Ok(!matches!(answer.await?, Some(Answer::Gone)))
+    }
+
     async fn ask(&self, member: LifeId, question: Question) -> Option<Answer> {
         if member == self.life.id() {
             return Some(self.answer(question).await);
@@ -193,9 +207,16 @@ impl Peers {
                 match self.sessions.find(pid) {
                     Some(session) if terminate => session.send(Signal::Terminate),
                     Some(session) => session.cancel(),
-                    None => {}
+                    None => return Answer::Gone,
                 }
                 Answer::Done
+            }
+            Question::Release { pid, connection } => {
+                if self.sessions.release(pid, connection).await {
+                    Answer::Done
+                } else {
+                    Answer::Gone
+                }
             }
             Question::Cancel { pid, secret } => {
                 if let Some(session) = self.sessions.find(pid) {

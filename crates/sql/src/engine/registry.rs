@@ -1,6 +1,6 @@
 //! The process's sessions as others see them: to list, to cancel and to end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -11,12 +11,14 @@ use baton_values::Oid;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 
 use crate::CancelKey;
 
 /// A session's process ID is its node's ID times this, plus a serial number.
 const PIDS_PER_NODE: i32 = 1_000_000;
+
+const MAX_BURIED: usize = 1 << 15;
 
 /// How much of a statement's text others see, as in PostgreSQL.
 pub(crate) const SHOWN_QUERY_BYTES: usize = 1024;
@@ -39,6 +41,8 @@ pub(crate) struct Registry {
 struct Sessions {
     by_pid: BTreeMap<i32, Arc<Handle>>,
     last_serial: Option<i32>,
+    /// The connections of the last sessions that must not be resumed, oldest first.
+    buried: VecDeque<u64>,
 }
 
 /// A demand that a session end. The stronger one stands.
@@ -46,9 +50,13 @@ struct Sessions {
 pub(crate) enum Signal {
     /// Once it is outside a transaction.
     Drain = 1,
-    Terminate = 2,
+    /// At once, but a proxy may resume it on another node.
+    Release = 2,
+    Terminate = 3,
     /// Its transaction has outlasted `transaction_timeout`.
-    Expire = 3,
+    Expire = 4,
+    /// It has been resumed without something that could not follow it.
+    Strand = 5,
 }
 
 pub(crate) struct Handle {
@@ -58,6 +66,7 @@ pub(crate) struct Handle {
     pub canceller: Mutex<Option<ConnectionHandle>>,
     pub activity: Mutex<Activity>,
     signal: AtomicU8,
+    ended: SetOnce<()>,
 }
 
 /// A row of `pg_stat_activity`. Times are those of `Value::Timestamp`.
@@ -139,9 +148,29 @@ impl Registry {
     pub fn remove(&self, handle: &Handle) {
         let mut sessions = self.sessions.lock();
         sessions.by_pid.remove(&handle.key.pid);
+        handle.ended.set(()).expect("a session ends once");
         if sessions.by_pid.is_empty() {
             self.emptied.notify_waiters();
         }
+    }
+
+    /// Remembers that a session is over, in case its proxy never hears so.
+    pub fn bury(&self, connection: u64) {
+        let buried = &mut self.sessions.lock().buried;
+        if buried.len() == MAX_BURIED {
+            buried.pop_front();
+        }
+        buried.push_back(connection);
+    }
+
+    /// Ends a session, if it is still here. Says whether it may be resumed.
+    pub async fn release(&self, pid: i32, connection: u64) -> bool {
+        let is_it = |it: &Arc<Handle>| it.report(Which::Connection(connection)).is_some();
+        if let Some(session) = self.find(pid).filter(is_it) {
+            session.send(Signal::Release);
+            session.ended.wait().await;
+        }
+        !self.sessions.lock().buried.contains(&connection)
     }
 
     pub fn len(&self) -> usize {
@@ -174,8 +203,8 @@ impl Registry {
 
 impl Handle {
     fn new(key: CancelKey, activity: Activity) -> Arc<Self> {
-        let (waker, canceller, signal) = Default::default();
-        Arc::new(Self { key, waker, canceller, activity: Mutex::new(activity), signal })
+        let (waker, canceller, signal, ended) = Default::default();
+        Arc::new(Self { key, waker, canceller, activity: Mutex::new(activity), signal, ended })
     }
 
     /// A guest's. No listed session has its process ID.
@@ -208,7 +237,7 @@ impl Handle {
 
     pub fn send(&self, signal: Signal) {
         self.signal.fetch_max(signal as u8, Ordering::SeqCst);
-        if signal >= Signal::Terminate {
+        if signal >= Signal::Release {
             self.cancel();
         }
         self.waker.wake();

@@ -207,7 +207,8 @@ impl Environment {
             let message = "must be a member of the role whose session is being interrupted";
             return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{message}"));
         }
-        self.ask_all(Question::Interrupt { pid, terminate }).await.map(|_| true)
+        let answers = self.ask_all(Question::Interrupt { pid, terminate }).await?;
+        Ok(answers.iter().any(|(_, answer)| matches!(answer, Answer::Done)))
     }
 
     /// The session that one is directly behind, and its other rivals.

@@ -151,7 +151,9 @@ impl Environment {
 
     /// Starts the statement timeout anew.
     pub fn start_clock(&self) {
-        self.connection.start_request(self.session.settings.borrow().current.statement_timeout);
+        let limit = self.session.settings.borrow().current.statement_timeout;
+        let spent = || self.local.rerun.get().unwrap_or_default();
+        self.connection.start_request(limit.map(|limit| limit.saturating_sub(spent())));
     }
 
     /// Above read committed, a transaction's first query takes its snapshot, whatever it reads.

@@ -5,6 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_values::{Oid, SqlError};
 use serde::{Deserialize, Serialize};
@@ -25,7 +26,7 @@ pub(crate) struct SessionState {
 }
 
 /// What `currval` and `lastval` answer.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Drawn {
     pub(super) by_sequence: BTreeMap<Oid, i64>,
     pub(super) last_sequence: Option<Oid>,
@@ -42,6 +43,8 @@ pub(crate) struct Local {
     pub transaction_time: Cell<i64>,
     pub statement_time: Cell<i64>,
     pub stopwatch: Stopwatch,
+    /// If this exchange was first sent to a node that was then lost, how long ago that was.
+    pub rerun: Cell<Option<Duration>>,
 }
 
 impl SessionState {
@@ -64,10 +67,19 @@ impl Drawn {
 
 impl Local {
     pub fn new(engine: &Arc<Engine>, handle: Arc<Handle>) -> Self {
-        let (notices, lock_changes, transaction_time, statement_time, stopwatch) =
+        let (notices, lock_changes, transaction_time, statement_time, stopwatch, rerun) =
             Default::default();
         let engine = engine.clone();
-        Self { engine, handle, notices, lock_changes, transaction_time, statement_time, stopwatch }
+        Self {
+            engine,
+            handle,
+            notices,
+            lock_changes,
+            transaction_time,
+            statement_time,
+            stopwatch,
+            rerun,
+        }
     }
 
     /// Polls the work of a client, or of a forwarded transaction.

@@ -11,6 +11,7 @@ use baton_values::{NO_TYPMOD, Result, SqlState, Type, sql_error};
 
 use super::execute::prepare_for_commits;
 use super::fetch::no_cursor;
+use super::statements::no_statement;
 use super::{Call, Caller, Outcome, Prepared, Ran, Runner, Source, Stop, needs_catalog};
 use crate::ddl;
 use crate::environment::Environment;
@@ -97,9 +98,10 @@ impl Runner {
             Command::Show(name) => {
                 Box::pin(self.show(caller, command, name.as_deref())).await.map(|()| "SHOW")?
             }
-            Command::Prepare { name, types, query } => {
+            Command::Prepare { name, types, query, text } => {
                 let declared = types.iter().map(|ty| Ok(Some(resolve_type(&**env, ty)?.0)));
-                let source = Source::named(name, declared.collect::<Result<_>>()?, query.clone());
+                let source =
+                    Source::named(name, declared.collect::<Result<_>>()?, query.clone(), text);
                 let prepared = Prepared::new(env, Arc::new(source)).await?;
                 statements.add(caller, name.as_bytes(), prepared).map(|()| "PREPARE")?
             }
@@ -107,9 +109,8 @@ impl Runner {
                 return self.execute_prepared(caller, name, arguments).await;
             }
             Command::Deallocate(Some(name)) => {
-                statements.get(name.as_bytes())?;
-                statements.close(caller, name.as_bytes());
-                "DEALLOCATE"
+                let found = statements.close(caller, name.as_bytes());
+                found.then_some("DEALLOCATE").ok_or_else(|| no_statement(name.as_bytes()))?
             }
             Command::Deallocate(None) => {
                 statements.close_all_named(caller);
@@ -201,6 +202,7 @@ impl Runner {
         arguments: &[Expr],
     ) -> Outcome<Ran> {
         let env = &self.env;
+        Box::pin(self.wake(caller, name.as_bytes())).await?;
         let prepared = env.session.statements.get(name.as_bytes())?;
         if !prepared.is_query() {
             return Err(

@@ -45,6 +45,13 @@ impl Ran {
         Ran::Completed(tag)
     }
 
+    pub fn tag(&self) -> Option<&Text> {
+        match self {
+            Ran::Completed(tag) | Ran::Bare(tag) => Some(tag),
+            Ran::Suspended(..) => None,
+        }
+    }
+
     fn bare_if(self, is_bare: bool) -> Self {
         match self {
             Ran::Completed(tag) if is_bare => Ran::Bare(tag),
@@ -275,6 +282,7 @@ impl Runner {
 /// For a statement that commits in steps of its own.
 pub(super) async fn prepare_for_commits(caller: &mut impl Caller) -> Outcome {
     caller.confirm().await?;
+    caller.prepare_commit().await?;
     caller.note_commit(Commit::InSteps);
     Ok(())
 }

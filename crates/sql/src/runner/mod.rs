@@ -18,6 +18,7 @@ mod plan;
 mod portals;
 mod prepared;
 mod savepoint;
+mod statements;
 mod transaction;
 
 use std::pin::pin;
@@ -35,7 +36,8 @@ pub(crate) use execute::{Call, Ran};
 pub(crate) use loss::Purpose;
 pub(crate) use plan::{Plan, PlanCache, Source};
 pub(crate) use portals::{MAX_KEPT_BYTES, Portal, Progress, cannot_be_run, too_much_kept};
-pub(crate) use prepared::{Prepared, PreparedStatements, needs_catalog};
+pub(crate) use prepared::{Prepared, needs_catalog};
+pub(crate) use statements::{Kept, PreparedStatements};
 use transaction::Block;
 pub(crate) use transaction::in_failed_block;
 
@@ -64,6 +66,11 @@ pub(crate) trait Caller {
     /// The running statement has changed something that no rollback restores. A caller that takes
     /// back the statement's replies must pass this to [`Runner::undo`].
     fn note_undo(&mut self, name: &[u8], undo: Undo);
+
+    /// The open transaction is about to be stored, and has done all else.
+    async fn prepare_commit(&mut self) -> Outcome {
+        Ok(())
+    }
 
     fn note_commit(&mut self, commit: Commit);
 
@@ -96,7 +103,7 @@ pub(crate) enum Commit {
 
 /// What a name stood for, among the things that outlast a rollback.
 pub(crate) enum Undo {
-    Statement(Option<Rc<Prepared>>),
+    Statement(Option<Kept>),
     Cursor(Box<Cursor>),
     CursorPosition(i64),
     /// A portal, or a cursor that is not held, has been read from and can't go back.
@@ -110,7 +117,8 @@ pub(crate) enum Stop {
     Fatal(SqlError),
     /// The session ends without a word.
     Close,
-    /// The node's life has ended, and the session ends with it.
+    /// The node's life has ended, and the session ends with it. One behind a proxy goes on elsewhere,
+    /// and stops so whenever this node can't serve it.
     Evicted,
 }
 

@@ -23,6 +23,7 @@ use crate::environment::{Consulted, Environment};
 const CACHE_BYTES: usize = 256 << 10;
 const LONGEST_CACHED: usize = 16 << 10;
 const GROUNDED_FOR: Duration = Duration::from_secs(10);
+const WITHHELD: &str = "-- it may hold a password";
 
 pub(crate) struct Plan {
     pub prepared: Arc<baton_query::Prepared>,
@@ -115,6 +116,12 @@ impl Plan {
         Ok(Execution::new(env.clone(), self.prepared.clone(), params, statement))
     }
 
+    /// A digest of its columns' names and types, which a prepared statement must keep.
+    pub(super) fn result_type(&self) -> u64 {
+        let columns = self.prepared.columns().unwrap_or_default();
+        digest(&Vec::from_iter(columns.iter().map(|it| (&*it.name, it.ty, it.typmod))))
+    }
+
     /// Takes the plan's locks, and says whether it may be run. One that turned a relation's name
     /// into a constant holds no lock on that relation, so it can't know.
     pub async fn holds(&self, env: &Environment) -> Result<bool> {
@@ -127,8 +134,12 @@ fn shape(prepared: &baton_query::Prepared) -> u64 {
     let columns = prepared.columns().map(|columns| {
         columns.iter().map(|it| (&*it.name, it.ty, it.typmod, it.origin)).collect::<Vec<_>>()
     });
+    digest(&(prepared.parameters(), columns))
+}
+
+fn digest(value: &impl serde::Serialize) -> u64 {
     let mut encoded = Vec::new();
-    baton_wire::encode(&(prepared.parameters(), columns), &mut encoded);
+    baton_wire::encode(value, &mut encoded);
     let digest = ring::digest::digest(&ring::digest::SHA256, &encoded);
     u64::from_le_bytes(*digest.as_ref().first_chunk().expect("32 bytes"))
 }
@@ -139,8 +150,8 @@ pub(crate) struct Source {
     pub declared: Vec<Option<Type>>,
     /// `None` if the text is empty.
     pub statement: Option<Arc<Statement>>,
-    /// Whether parsing `text` gives `statement`.
-    is_verbatim: bool,
+    /// The text of the query, if `PREPARE` made it.
+    pub(super) query_text: Option<Box<str>>,
     /// The last plan that any session may use.
     shared: Mutex<Option<Arc<Plan>>>,
     /// When a home last said that it could not run this.
@@ -150,13 +161,23 @@ pub(crate) struct Source {
 impl Source {
     fn new(text: Arc<str>, declared: Vec<Option<Type>>, statement: Option<Arc<Statement>>) -> Self {
         let (shared, grounded) = Default::default();
-        Self { text, declared, statement, is_verbatim: true, shared, grounded }
+        Self { text, declared, statement, query_text: None, shared, grounded }
     }
 
-    /// What `PREPARE` makes. It has no text of its own, so others see it by its name.
-    pub fn named(name: &str, declared: Vec<Option<Type>>, query: Arc<Statement>) -> Self {
-        let text = format!("EXECUTE {}", quote_ident(name)).into();
-        Self { is_verbatim: false, ..Self::new(text, declared, Some(query)) }
+    /// What `PREPARE` makes. Others see it by its name.
+    pub fn named(
+        name: &str,
+        declared: Vec<Option<Type>>,
+        query: Arc<Statement>,
+        text: &str,
+    ) -> Self {
+        let shown = format!("EXECUTE {}", quote_ident(name)).into();
+        Self { query_text: Some(text.into()), ..Self::new(shown, declared, Some(query)) }
+    }
+
+    /// The text that `statement` was parsed from, unless that has been withheld.
+    pub(super) fn sql(&self) -> Option<&str> {
+        Some(self.query_text.as_deref().unwrap_or(&self.text)).filter(|text| *text != WITHHELD)
     }
 
     /// Keeps it out of errands for a while.
@@ -172,7 +193,7 @@ impl Source {
     pub fn shown<'t>(text: &'t str, statements: &[Statement]) -> &'t str {
         let is_secret =
             |it: &Statement| matches!(it, Statement::Ddl(ddl) if ddl.may_hold_password());
-        if statements.iter().any(is_secret) { "-- it may hold a password" } else { text }
+        if statements.iter().any(is_secret) { WITHHELD } else { text }
     }
 
     /// The part of the statement that takes its parameters.
@@ -205,7 +226,7 @@ impl Source {
         }
         let query = self.query().expect("only a query is planned");
         let mut plan = Box::pin(Plan::make(env, query, &self.declared)).await?;
-        plan.is_portable = self.is_verbatim && plan.consulted == Consulted::Nothing;
+        plan.is_portable = self.query_text.is_none() && plan.consulted == Consulted::Nothing;
         let plan = Arc::new(plan);
         *self.shared.lock() = plan.is_portable.then(|| plan.clone());
         Ok(plan)

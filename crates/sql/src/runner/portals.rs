@@ -80,6 +80,18 @@ impl Portals {
         !self.cursors.borrow().is_empty()
     }
 
+    /// Whether a cursor will be left once the transaction has committed, or has rolled back.
+    pub fn has_lasting_cursors(&self, commits: bool) -> bool {
+        self.cursors.borrow().values().any(|it| it.is_held() || commits && it.hold)
+    }
+
+    /// Whether the client could yet ask a portal for anything.
+    pub fn has_live_portals(&self) -> bool {
+        let portals = self.portals.borrow();
+        portals.names().next().is_some()
+            || portals.get(b"").is_some_and(|it| !matches!(it.progress, Progress::Finished))
+    }
+
     pub(super) fn put_cursor(&self, name: Box<[u8]>, cursor: Cursor) {
         self.cursors.borrow_mut().insert(name, cursor);
     }

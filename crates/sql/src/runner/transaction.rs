@@ -78,7 +78,7 @@ impl Block {
         self.status() == Idle && !self.is_open()
     }
 
-    fn is_open(&self) -> bool {
+    pub fn is_open(&self) -> bool {
         self.open.borrow().is_some()
     }
 
@@ -104,8 +104,20 @@ impl Block {
         }
     }
 
-    fn lost(&self) -> Option<SqlError> {
+    pub fn lost(&self) -> Option<SqlError> {
         self.loss.borrow().error.clone()
+    }
+
+    /// Starts out within a block whose transaction was lost on another node.
+    pub fn enter_lost(&self, error: SqlError) {
+        self.status.set(Failed);
+        self.loss.borrow_mut().error = Some(error);
+    }
+
+    /// The settings that a rollback would go back to.
+    pub fn settings_at_start(&self) -> Settings {
+        let open = self.open.borrow();
+        open.as_ref().map_or(&*self.env.session.settings.borrow(), |open| &open.settings).clone()
     }
 
     /// Opens a transaction unless one is open.
@@ -139,7 +151,7 @@ impl Block {
 
     /// Follows `transaction_timeout`. One that is set within a transaction counts from then.
     pub fn follow_timeout(&self) {
-        self.follow_timeout_after(Duration::ZERO);
+        self.follow_timeout_after(self.env.local.rerun.get().unwrap_or_default());
     }
 
     fn follow_timeout_after(&self, spent: Duration) {
@@ -446,8 +458,11 @@ impl Block {
             Box::pin(self.finish_deferred_work()).await?;
         }
         self.open().savepoints.release(0);
-        self.open().watchdog = None;
         let stores = env.transaction().xid_if_assigned().is_some();
+        if stores {
+            caller.prepare_commit().await?;
+        }
+        self.open().watchdog = None;
         match env.transaction().commit().await {
             Ok(()) => caller.note_commit(if stores { Commit::Stored } else { Commit::ReadOnly }),
             Err(CommitError::Aborted(error)) => return Err(to_sql_error(error).into()),

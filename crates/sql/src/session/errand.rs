@@ -16,7 +16,7 @@ use std::sync::Arc;
 use baton_query::Command;
 use baton_syntax::{Control, Statement};
 use baton_transactions::{Delivery, Error, Route};
-use baton_values::Type;
+use baton_values::{Type, check_utf8};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -25,7 +25,7 @@ use super::Conversation;
 use super::output::describe_columns;
 use super::parameters::{decode, is_long};
 use crate::environment::{Drawn, Environment};
-use crate::runner::{Caller, Commit, Outcome, Plan, Prepared, Stop, needs_catalog};
+use crate::runner::{Caller, Commit, Kept, Outcome, Plan, Prepared, Stop, needs_catalog};
 use crate::{Bind, Formats, Reply, Request, TransactionStatus};
 
 const MAX_STEPS: usize = 16;
@@ -40,6 +40,9 @@ pub(super) struct Order<'a> {
     pub time: i64,
     #[serde(borrow)]
     pub steps: SmallVec<[Step<'a>; 5]>,
+    /// What the reply is to begin with, so that a node which resumes the session knows its receipt.
+    #[serde(with = "serde_bytes")]
+    pub heading: &'a [u8],
 }
 
 /// One statement, but never the closing `COMMIT`.
@@ -83,6 +86,12 @@ type Pipeline = SmallVec<[Bound; 5]>;
 pub(super) struct Trip {
     pipeline: Pipeline,
     home: baton_model::LifeId,
+}
+
+/// A digest of the statements' parameters and columns.
+fn shapes(pipeline: &Pipeline) -> u64 {
+    let plans = pipeline.iter().filter_map(|bound| bound.plan.as_ref());
+    plans.fold(0, |digest, plan| digest.rotate_left(1) ^ plan.shape)
 }
 
 impl Bound {
@@ -135,8 +144,9 @@ impl Conversation<'_> {
         Some(Trip { pipeline, home })
     }
 
-    fn may_send_errand(&self) -> bool {
+    fn may_send_errand(&mut self) -> bool {
         self.runner.block.is_idle()
+            && (self.link.notes.is_none() || self.link.is_at_note())
             && self.link.replies.withheld.is_confirmed()
             && self.runner.env.connection.may_send_errands()
             && self.runner.env.service.life.view().members.len() > 1
@@ -213,7 +223,7 @@ impl Conversation<'_> {
         }
     }
 
-    fn order(&self, pipeline: &Pipeline) -> Option<Bytes> {
+    fn order(&self, pipeline: &Pipeline, heading: &[u8]) -> Option<Bytes> {
         let settings = self.runner.env.session.settings.borrow().current.clone();
         let is_sent = |bound: &&Bound| !matches!(bound.control(), Some(Control::Commit { .. }));
         let steps = pipeline.iter().filter(is_sent).map(|Bound { prepared, plan, at }| {
@@ -228,7 +238,8 @@ impl Conversation<'_> {
             }
         });
         let time = self.runner.env.local.statement_time.get();
-        let order = Order { settings: settings.for_errands()?, time, steps: steps.collect() };
+        let order =
+            Order { settings: settings.for_errands()?, time, steps: steps.collect(), heading };
         let params = order.steps.iter().flat_map(|step| step.params.iter().flatten());
         let texts = order.steps.iter().map(|step| step.text.len());
         let size = params.map(|param| param.0.len()).chain(texts).sum::<usize>();
@@ -240,20 +251,24 @@ impl Conversation<'_> {
 
     async fn send_errand(&mut self, pipeline: Pipeline, home: baton_model::LifeId) -> Outcome {
         let env = &self.runner.env;
-        let Some(order) = self.order(&pipeline) else { return Ok(()) };
         let plans = || pipeline.iter().filter_map(|bound| Some((bound, bound.plan.as_ref()?)));
         let writes = plans().any(|(_, plan)| plan.prepared.writes());
         plans()
             .next_back()
             .inspect(|(last, _)| env.local.show_activity(&last.prepared.source.text));
         env.start_clock();
-        let sent = baton_host::now();
-        match env.connection.send_errand(home, order, writes).await {
+        let heading = match writes && self.link.notes.is_some() {
+            true => self.link.prepare_errand(shapes(&pipeline)).await?,
+            false => Vec::new(),
+        };
+        let Some(order) = self.order(&pipeline, &heading) else { return Ok(()) };
+        let (sent, promises) = (baton_host::now(), self.link.notes.as_ref().map(|it| &it.promises));
+        match env.connection.send_errand(home, order, writes, promises).await {
             Ok(Delivery::Committed(reply)) => {
                 self.link.note_commit(Commit::Stored);
-                self.answer_from(pipeline, &reply)
+                self.answer_from(pipeline, &reply, &heading)
             }
-            Ok(Delivery::Read(reply)) => self.answer_from(pipeline, &reply),
+            Ok(Delivery::Read(reply)) => self.answer_from(pipeline, &reply, &heading),
             Ok(Delivery::Declined(reason)) => {
                 baton_host::rare!("errand: it is declined");
                 if let &[step] = &reason[..] {
@@ -280,10 +295,36 @@ impl Conversation<'_> {
         }
     }
 
+    /// Replies to a pipeline that a lost node had sent as an errand, and that has committed. `heading`
+    /// gives what that node would have had its reply begin with.
+    pub(super) async fn answer_again(
+        &mut self,
+        reply: &[u8],
+        heading: impl FnOnce(u64) -> Vec<u8>,
+    ) -> Outcome {
+        let runner = self.runner;
+        let requests = self.link.requests.iter().take_while(|it| !matches!(it, Request::Sync));
+        for request in Vec::from_iter(requests.cloned()) {
+            // A statement that can't be planned here leaves no whole transaction to be found.
+            let _planned = match request {
+                Request::Bind(bind) => runner.wake(&mut self.link, &bind.statement).await,
+                Request::Parse { sql, param_types, .. } => {
+                    self.prepare(check_utf8(&sql)?, &param_types).await.map(drop)
+                }
+                _ => Ok(()),
+            };
+        }
+        runner.block.forget_transaction();
+        self.link.confirm().await.map_err(|_| Stop::Evicted)?;
+        let pipeline = self.whole_transaction().ok_or(Stop::Close)?;
+        let heading = heading(shapes(&pipeline));
+        self.answer_from(pipeline, reply, &heading)
+    }
+
     /// Replies to the pipeline's requests, but for its `Sync`. Nothing here may wait. A reply that can't
     /// be read closes the connection, since the client would take an error for an abort.
-    fn answer_from(&mut self, pipeline: Pipeline, reply: &[u8]) -> Outcome {
-        let mut outputs = baton_wire::decode_each(reply);
+    fn answer_from(&mut self, pipeline: Pipeline, reply: &[u8], heading: &[u8]) -> Outcome {
+        let mut outputs = baton_wire::decode_each(reply.strip_prefix(heading).ok_or(Stop::Close)?);
         let unreadable = || {
             tracing::warn!("the reply to a forwarded transaction could not be read");
             Err(Stop::Close)
@@ -295,7 +336,11 @@ impl Conversation<'_> {
             let step = *steps.peek().expect("each request belongs to a statement");
             match request {
                 Request::Parse { .. } => {
-                    self.runner.env.session.statements.put(b"", Some(step.prepared.clone()));
+                    self.runner
+                        .env
+                        .session
+                        .statements
+                        .put(b"", Some(Kept::Awake(step.prepared.clone())));
                     self.link.reply(Reply::ParseComplete);
                 }
                 Request::Bind(bind) => {

@@ -1,12 +1,13 @@
 //! The extended protocol: `Parse`, `Bind`, `Describe`, `Execute` and `Close`.
 
 use baton_query::Column;
-use baton_syntax::{Control, Statement};
+use baton_syntax::{Command, Control, Statement};
 use baton_values::{Result, SqlError, Type, sql_error};
 
 use super::Conversation;
 use super::output::Sink;
 use super::parameters::{check_formats, decode, decode_in_turns, is_long};
+use super::proxied::Stage;
 use crate::runner::{
     Call, Caller, Outcome, Portal, Prepared, Progress, Ran, Runner, Source, Undo, cannot_be_run,
     in_failed_block, needs_catalog,
@@ -19,16 +20,21 @@ impl Conversation<'_> {
         if name.is_empty() {
             env.session.statements.close(&mut self.link, name);
         }
+        let prepared = self.prepare(sql, oids).await?;
+        env.session.statements.add(&mut self.link, name, prepared)?;
+        self.link.reply(Reply::ParseComplete);
+        Ok(())
+    }
+
+    pub(super) async fn prepare(&mut self, sql: &str, oids: &[u32]) -> Outcome<Prepared> {
+        let env = &self.runner.env;
         let source = env.local.engine.worker().plans.lock().source(sql, oids)?;
         self.note_purpose(source.statement.as_deref());
         self.refuse_if_failed(&source)?;
         if source.query().is_some() {
             self.runner.start_statement(&mut self.link).await?;
         }
-        let prepared = Prepared::new(env, source).await?;
-        env.session.statements.add(&mut self.link, name, prepared)?;
-        self.link.reply(Reply::ParseComplete);
-        Ok(())
+        Ok(Prepared::new(env, source).await?)
     }
 
     /// A failed block takes only the statements that can end its failure.
@@ -45,6 +51,7 @@ impl Conversation<'_> {
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Outcome {
         let runner @ Runner { env, block } = self.runner;
+        self.wake(&bind.statement).await?;
         let statement = env.session.statements.get(&bind.statement)?;
         self.note_purpose(statement.source.statement.as_deref());
         self.refuse_if_failed(&statement.source)?;
@@ -86,6 +93,27 @@ impl Conversation<'_> {
         let portal = Portal { statement, formats, progress, epoch: block.epoch() };
         block.portals.put_portal(&bind.portal, portal);
         self.link.reply(Reply::BindComplete);
+        Ok(())
+    }
+
+    /// Wakes a statement that came from another node, and the one that it executes.
+    pub(super) async fn wake(&mut self, name: &[u8]) -> Outcome {
+        let (runner, statements) = (self.runner, &self.runner.env.session.statements);
+        if !statements.are_any_dormant() {
+            return Ok(());
+        }
+        runner.try_to_wake(name);
+        let prepared = statements.find(name);
+        let name = match prepared.as_ref().and_then(|it| it.source.statement.as_deref()) {
+            Some(Statement::Command(it)) if let Command::Execute { name, .. } = &**it => {
+                name.as_bytes()
+            }
+            _ => name,
+        };
+        if statements.is_dormant(name) {
+            self.link.replies.note_work();
+            Box::pin(runner.wake(&mut self.link, name)).await?;
+        }
         Ok(())
     }
 
@@ -165,7 +193,7 @@ impl Conversation<'_> {
         let progress = block.portals.replace_progress(name, Progress::Failed);
         let ran = match progress.expect("the portal was found") {
             Progress::Bound(params) => {
-                self.run(statement, Call::prepared(&prepared, params)).await?
+                self.run(statement, Call::prepared(&prepared, params), Some(Stage::Open)).await?
             }
             later => Box::pin(self.resume(name, &prepared, later)).await?,
         };

@@ -161,6 +161,7 @@ impl<'r> Guest<'r> {
     async fn run(&mut self, order: &'r Order<'_>, errand: &mut Errand) -> Outcome<Bytes> {
         let runner @ Runner { env, block } = self.runner;
         block.enter()?;
+        self.reply.extend(order.heading);
         let mut steps = SmallVec::<[(Prepared, Vec<Value>); 5]>::new();
         for step in &order.steps {
             self.step = steps.len() as u8;

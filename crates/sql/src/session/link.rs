@@ -17,6 +17,7 @@ use bytes::Bytes;
 use futures::future::{Either, OptionFuture, select};
 
 use super::output::{FLUSH_BYTES, RowEncoder, Sink, describe_columns, encode_huge_row};
+use super::proxied::{Notes, Sequel, Stage};
 use super::replies::{Position, Replies, Retraction};
 use crate::engine::Signal;
 use crate::runner::{Caller, Commit, Outcome, Progress, Ran, Runner, Undo};
@@ -26,7 +27,7 @@ use crate::{Client, Disconnected, Format, Reply, Request, TransactionStatus, cop
 type NamedUndo = (Box<[u8]>, Undo);
 
 pub(crate) struct Link<'c> {
-    runner: &'c Runner,
+    pub(super) runner: &'c Runner,
     pub(super) client: &'c mut dyn Client,
     pub(super) requests: VecDeque<Request>,
     /// How many of `requests` have had their blocks fetched.
@@ -40,7 +41,11 @@ pub(crate) struct Link<'c> {
     /// It has held locks while it waited for its client, and has sent no long result since.
     is_awaited: bool,
     /// The settings that the client was last told of.
-    reported: Option<Rc<Values>>,
+    pub(super) reported: Option<Rc<Values>>,
+    /// Only a session behind a proxy has them.
+    pub(super) notes: Option<Box<Notes>>,
+    /// How far the request that was taken last has got, unless it has had all its replies.
+    pub(super) serving: Option<Stage>,
 }
 
 /// Runs a wait for the client, who may never come back. If a question aborts the running
@@ -58,7 +63,11 @@ fn running(runner: &Runner) -> Option<Transaction> {
 }
 
 impl<'c> Link<'c> {
-    pub(super) fn new(runner: &'c Runner, client: &'c mut dyn Client) -> Self {
+    pub(super) fn new(
+        runner: &'c Runner,
+        client: &'c mut dyn Client,
+        notes: Option<Box<Notes>>,
+    ) -> Self {
         Self {
             runner,
             client,
@@ -70,6 +79,8 @@ impl<'c> Link<'c> {
             keepalive: None,
             is_awaited: false,
             reported: None,
+            notes,
+            serving: None,
         }
     }
 
@@ -213,12 +224,15 @@ impl<'c> Link<'c> {
         self.confirm().await?;
         self.replies.withheld.note_flush();
         self.watch_client();
+        if self.notes.is_some() {
+            self.append_note();
+        }
         let (client, env) = (&mut *self.client, &self.runner.env);
         // A client that doesn't read must not keep a session that has been told to end.
         let flushing = poll_fn(|cx| match client.poll_flush(cx) {
             Poll::Pending => {
                 env.local.handle.waker.register(cx.waker());
-                if env.local.handle.has(Signal::Terminate) || env.service.life.is_ended() {
+                if env.local.handle.has(Signal::Release) || env.service.life.is_ended() {
                     Poll::Ready(Err(Disconnected))
                 } else {
                     Poll::Pending
@@ -263,6 +277,21 @@ impl<'c> Link<'c> {
         }
     }
 
+    /// For a resumed session, whose client may know its settings already.
+    pub(super) fn adopt_settings(&mut self, is_known: bool) {
+        let size = self.buffered();
+        self.report_settings();
+        self.client.retract(size);
+        self.reported.take_if(|_| !is_known);
+    }
+
+    /// Says how the request goes on if it commits next.
+    pub(super) fn foresee(&mut self, sequel: impl FnOnce() -> Option<Sequel>) {
+        if let Some(notes) = &mut self.notes {
+            notes.sequel = sequel();
+        }
+    }
+
     /// Tells the client of the reported settings that have changed.
     pub(super) fn report_settings(&mut self) {
         let env = &self.runner.env;
@@ -302,7 +331,17 @@ impl Caller for Link<'_> {
         self.replies.withheld.note_undo(|| (name.into(), undo));
     }
 
+    async fn prepare_commit(&mut self) -> Outcome {
+        if self.notes.is_some() { Box::pin(self.sign_commit()).await } else { Ok(()) }
+    }
+
     fn note_commit(&mut self, commit: Commit) {
+        match (&mut self.notes, commit) {
+            (Some(notes), Commit::Stored) => notes.note_commit(),
+            // Only another node can find out.
+            (Some(_), Commit::Unknown) => self.runner.env.local.handle.send(Signal::Release),
+            _ => {}
+        }
         self.replies.note_commit(commit);
     }
 

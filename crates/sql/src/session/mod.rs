@@ -5,6 +5,7 @@
 //! - The [`Runner`] runs statements, and has the transaction.
 //! - The [`Link`] has the connection, and `replies` decides what the client may hear on it.
 //! - The [`SessionState`](crate::environment::SessionState) has what outlasts transactions.
+//! - `proxied` lets a session behind a proxy outlast its node.
 
 mod errand;
 mod extended;
@@ -14,6 +15,7 @@ mod output;
 mod parameters;
 mod parting;
 mod prefetch;
+mod proxied;
 mod replies;
 mod resets;
 mod startup;
@@ -25,7 +27,7 @@ use std::task::Poll;
 
 use baton_host::Instant;
 use baton_model::waits::Cause;
-use baton_syntax::Statement;
+use baton_syntax::{Control, Statement};
 use baton_values::meter::metered;
 use baton_values::{SqlError, SqlState, check_utf8, sql_error};
 use futures::FutureExt;
@@ -36,16 +38,22 @@ use link::await_client;
 pub(crate) use output::write_value;
 use output::{FLUSH_BYTES, Sink};
 use parting::{PARTING_SILENCE, check_signal, leaving};
+use proxied::{Forerunner, Notes, Sequel, Stage};
+pub use proxied::{Identity, Resumption};
 use replies::Verdict;
 use resets::{LONGEST_RESET, only_resets, purpose_of};
 
 use crate::engine::{Phase, SHOWN_QUERY_BYTES};
 use crate::environment::{Environment, wall_clock};
 use crate::runner::{Call, Caller, Outcome, Purpose, Ran, Runner, Source, Stop, terminated};
-use crate::{Client, Reply, Request, TransactionStatus};
+use crate::{CancelKey, Client, Reply, Request, TransactionStatus};
 
 /// A client that has logged in. Give it its connection with [`Session::serve`].
-pub struct Session(Rc<Environment>);
+pub struct Session {
+    env: Rc<Environment>,
+    notes: Option<Box<Notes>>,
+    forerunner: Option<Box<Forerunner>>,
+}
 
 struct Conversation<'c> {
     runner: &'c Runner,
@@ -55,14 +63,18 @@ struct Conversation<'c> {
 }
 
 impl Session {
+    pub fn key(&self) -> CancelKey {
+        self.env.local.handle.key
+    }
+
     /// Converses until the client leaves or must be sent away. The caller then closes the
     /// connection.
     pub async fn serve(self, client: &mut dyn Client) {
-        let runner = &Runner::new(self.0);
-        let link = Link::new(runner, client);
+        let runner = &Runner::new(self.env);
+        let link = Link::new(runner, client, self.notes);
         let mut conversation = Conversation { runner, link, answered_at: baton_host::now() };
         let stop = {
-            let conversing = pin!(conversation.converse());
+            let conversing = pin!(conversation.converse(self.forerunner));
             match runner.env.local.run(pin!(baton_host::contain(conversing))).await {
                 Ok(Err(stop)) => stop,
                 Err(bug) => Stop::Fatal(sql_error!(INTERNAL_ERROR, "internal error: {bug}")),
@@ -73,16 +85,26 @@ impl Session {
 }
 
 impl Conversation<'_> {
-    async fn converse(&mut self) -> Outcome<std::convert::Infallible> {
+    async fn converse(
+        &mut self,
+        forerunner: Option<Box<Forerunner>>,
+    ) -> Outcome<std::convert::Infallible> {
         let local = &self.runner.env.local;
-        self.link.reply(Reply::BackendKey(local.handle.key));
-        self.link.send_notices();
-        self.ready().await?;
+        if let Some(forerunner) = forerunner {
+            Box::pin(self.take_over(forerunner)).await?;
+        } else {
+            self.link.reply(Reply::BackendKey(local.handle.key));
+            self.link.send_notices();
+            self.ready().await?;
+        }
         loop {
             baton_query::end_long_turn().await;
             if let Err(stop) = self.wait_for_request().await {
-                Box::pin(self.let_commit_sink_in()).await;
+                Box::pin(self.let_commit_sink_in(&stop)).await;
                 return Err(stop);
+            }
+            if self.link.notes.is_some() {
+                self.prepare_request().await?;
             }
             if self.is_dismissed() {
                 Box::pin(self.refuse_if_dismissed()).await?;
@@ -126,16 +148,25 @@ impl Conversation<'_> {
         if let Request::Query(sql) | Request::Parse { sql, .. } = &request {
             self.link.replies.note_purpose(Purpose::Work, sql.len() > LONGEST_RESET);
         }
+        let is_query = matches!(request, Request::Query(_));
+        self.link.serving = match request {
+            Request::Flush => None,
+            _ => Some(if is_query { Stage::InQuery } else { Stage::InRequest }),
+        };
         match request {
             Request::Bind(bind) => self.bind(bind).await?,
             Request::DescribePortal(name) => self.describe_portal(&name)?,
             Request::Execute { portal, max_rows } => self.execute(&portal, max_rows).await?,
-            Request::Sync => {}
+            // Its commit comes next, and then a flush.
+            Request::Sync => return Ok(()),
             Request::Query(sql) => Box::pin(self.simple_query(check_utf8(&sql)?)).await?,
             Request::Parse { statement, sql, param_types } => {
                 Box::pin(self.parse(&statement, check_utf8(&sql)?, &param_types)).await?;
             }
-            Request::DescribeStatement(name) => self.describe_statement(&name)?,
+            Request::DescribeStatement(name) => {
+                self.wake(&name).await?;
+                self.describe_statement(&name)?;
+            }
             Request::CloseStatement(name) => {
                 self.runner.env.session.statements.close(&mut self.link, &name);
                 self.link.reply(Reply::CloseComplete);
@@ -144,8 +175,15 @@ impl Conversation<'_> {
             Request::Flush => self.link.flush().await?,
             // What is left of a COPY that has failed.
             Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => {}
-            Request::Invalid(error) | Request::InvalidQuery(error) => return Err(error.into()),
+            Request::Invalid(error) | Request::InvalidQuery(error) => {
+                self.link.replies.note_work();
+                return Err(error.into());
+            }
         }
+        if is_query {
+            return Ok(());
+        }
+        self.link.serving = None;
         // A statement's last replies wait for a `Sync` that may be next, and so for the commit's outcome.
         let link = &mut self.link;
         let awaits_commit = link.replies.withheld.awaits_commit(link.buffered());
@@ -173,10 +211,14 @@ impl Conversation<'_> {
             self.link.sink = Sink::simple();
             self.link.begin_statement().await?;
             let call = Call { among_several: statements.len() > 1, ..Call::default() };
-            let ran = self.run(statement, call).await?;
+            let is_last = number + 1 == statements.len();
+            let ran = self.run(statement, call, is_last.then_some(Stage::Ending)).await?;
             self.link.end_statement();
             // The last tag says that the implicit transaction has committed.
-            if number + 1 == statements.len() && block.status() == TransactionStatus::Idle {
+            if is_last && block.status() == TransactionStatus::Idle {
+                let tag = || ran.tag().cloned();
+                self.link
+                    .foresee(|| Some(Sequel { tag: tag(), stage: Stage::Ending, chains: false }));
                 self.link.replies.note_completion();
                 self.link.commit_implicit().await?;
             }
@@ -185,7 +227,30 @@ impl Conversation<'_> {
         Ok(())
     }
 
-    fn run(&mut self, statement: &Statement, call: Call<'_>) -> impl Future<Output = Outcome<Ran>> {
+    /// `then` is the stage that the statement's tag brings the exchange to, if it ends its request.
+    fn run(
+        &mut self,
+        statement: &Statement,
+        call: Call<'_>,
+        then: Option<Stage>,
+    ) -> impl Future<Output = Outcome<Ran>> {
+        if let Some(notes) = &mut self.link.notes {
+            (notes.sequel, notes.has_only_begun) = match *statement {
+                Statement::Control(Control::Commit { chain }) => {
+                    let sequel =
+                        |stage| Sequel { tag: Some("COMMIT".into()), stage, chains: chain };
+                    (then.map(sequel), chain)
+                }
+                Statement::Control(Control::Rollback { chain }) => {
+                    notes.carried.has_untold_loss = false;
+                    (None, chain)
+                }
+                Statement::Control(Control::Begin { .. }) => {
+                    (None, !self.runner.block.has_run_statement())
+                }
+                _ => (None, false),
+            };
+        }
         self.link.replies.note_run();
         self.note_purpose(Some(statement));
         self.runner.run(&mut self.link, statement, call)
@@ -200,6 +265,7 @@ impl Conversation<'_> {
     /// Ends a simple query, or what a `Sync` ends.
     async fn end_exchange(&mut self) -> Outcome {
         if self.runner.block.status() == TransactionStatus::Idle {
+            self.link.foresee(|| Some(Sequel { tag: None, stage: Stage::Ending, chains: false }));
             self.link.commit_implicit().await?;
         }
         Ok(self.link.confirm_exchange().await?)
@@ -210,7 +276,13 @@ impl Conversation<'_> {
         if block.is_idle() {
             env.local.engine.waits.enter(&env.local.stopwatch, false);
         }
-        let shown = self.link.replies.end_exchange(block.status());
+        let shown = match &self.link.notes {
+            Some(notes) if notes.carried.has_untold_loss => TransactionStatus::InTransaction,
+            _ => block.status(),
+        };
+        let shown = self.link.replies.end_exchange(shown);
+        self.link.serving = None;
+        env.local.rerun.take();
         if self.link.replies.is_behind_commit() {
             self.answered_at = baton_host::now();
         }
@@ -237,6 +309,16 @@ impl Conversation<'_> {
         let Runner { env, block } = self.runner;
         env.check_eviction(&error)?;
         check_signal(env)?;
+        self.link.serving = None;
+        if self
+            .link
+            .notes
+            .as_mut()
+            .is_some_and(|it| std::mem::take(&mut it.carried.has_untold_loss))
+        {
+            self.link.replies.note_work();
+            error = block.lost().unwrap_or(error);
+        }
         // The rows that a failed statement had kept for later would stay until the next one.
         self.link.sink = Sink::simple();
         // An error is data too: that a key is taken, or that a table is missing.
@@ -249,6 +331,7 @@ impl Conversation<'_> {
             block.fail();
         }
         env.check_eviction(&error)?;
+        check_signal(env)?;
         match self.link.replies.fail(error.is_trouble_of_cluster(), block.status()) {
             Verdict::Report(purpose) => {
                 block.note_error(purpose, &error);
@@ -274,7 +357,9 @@ impl Conversation<'_> {
             return Ok(());
         }
         check_signal(env)?;
-        if !self.link.requests.is_empty() {
+        if self.must_move() {
+            return Err(Stop::Evicted);
+        } else if !self.link.requests.is_empty() {
             return Ok(());
         }
         runner.forget_last_read();
@@ -294,11 +379,15 @@ impl Conversation<'_> {
         };
         // Within an exchange PostgreSQL has no such limit. Ours stays while others may have to wait.
         let limit = limit.filter(|_| self.link.replies.is_ready() || block.may_block_others());
+        let spent = || self.link.notes.as_ref().map(|it| it.carried.idle_time).unwrap_or_default();
+        let limit = limit.map(|limit| limit.saturating_sub(spent()));
         let (mut timer, mut parting) = (limit.map(baton_host::sleep), None);
         let arrival = poll_fn(|cx| {
             env.local.handle.waker.register(cx.waker());
             check_signal(env)?;
-            if self.link.poll_receive(cx)?.is_ready() {
+            if self.must_move() {
+                return Poll::Ready(Err(Stop::Evicted));
+            } else if self.link.poll_receive(cx)?.is_ready() {
                 return Poll::Ready(Ok(()));
             }
             let wait = || baton_host::sleep(PARTING_SILENCE);

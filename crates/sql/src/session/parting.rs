@@ -5,6 +5,7 @@
 use std::future::poll_fn;
 use std::time::Duration;
 
+use baton_continuity::FromNode;
 use baton_values::meter::metered;
 use baton_values::{SqlError, sql_error};
 
@@ -22,7 +23,12 @@ pub(super) const PARTING_SILENCE: Duration = Duration::from_millis(500);
 /// Fails if the session must end now.
 pub(super) fn check_signal(env: &Environment) -> Outcome {
     env.require_life()?;
-    match env.local.handle.has(Signal::Terminate) {
+    match env.local.handle.has(Signal::Release) {
+        true if env.local.handle.has(Signal::Strand) => Err(Stop::Fatal(
+            terminated("its node was lost, and it can't go on elsewhere").with_detail(
+                "It had a session-level advisory lock, a held cursor or too much state, or had been told to end.",
+            ),
+        )),
         true if env.local.handle.has(Signal::Expire) => Err(Stop::Fatal(sql_error!(
             TRANSACTION_TIMEOUT,
             "terminating connection due to transaction timeout"
@@ -38,6 +44,23 @@ impl Conversation<'_> {
         self.runner.env.local.handle.has(Signal::Drain)
             && self.runner.block.is_idle()
             && self.link.replies.may_be_refused()
+            && self.link.notes.as_ref().is_none_or(|notes| notes.is_tied())
+    }
+
+    /// Whether the node is leaving, and the session could go on elsewhere from its last note.
+    pub(super) fn must_move(&mut self) -> bool {
+        self.runner.env.local.handle.has(Signal::Drain)
+            && self.link.notes.as_ref().is_some_and(|notes| notes.is_free())
+            && self.link.is_at_note()
+    }
+
+    /// Whether the session ends only here, and its proxy is to resume it.
+    fn is_handed_over(&self, stop: &Stop) -> bool {
+        let env = &self.runner.env;
+        let is_lost = matches!(stop, Stop::Evicted) || env.service.life.is_ended();
+        self.link.notes.is_some()
+            && (is_lost || env.local.handle.has(Signal::Release))
+            && !env.local.handle.has(Signal::Terminate)
     }
 
     /// Call this only if the session [is dismissed](Self::is_dismissed).
@@ -64,8 +87,15 @@ impl Conversation<'_> {
 
     /// Sent right behind the answer to a commit, a fatal error can reach a driver's caller first,
     /// as the failure of that commit. So it waits a moment for the client's next request.
-    pub(super) async fn let_commit_sink_in(&mut self) {
-        if self.link.replies.is_behind_commit() && self.link.requests.is_empty() {
+    pub(super) async fn let_commit_sink_in(&mut self, stop: &Stop) {
+        if self.link.replies.is_behind_commit()
+            && self.link.requests.is_empty()
+            && !self.is_handed_over(stop)
+        {
+            // Its note keeps the session from being resumed, if this node is lost meanwhile.
+            if self.link.notes.is_some() && self.link.buffered() == 0 {
+                let _gone_either_way = self.link.flush().await;
+            }
             let next = poll_fn(|cx| self.link.poll_receive(cx));
             let _ = baton_host::timeout_at(self.answered_at + PARTING_SILENCE, next).await;
         }
@@ -74,6 +104,17 @@ impl Conversation<'_> {
     pub(super) async fn end(mut self, stop: Stop) {
         self.link.take_back_unconfirmed();
         self.runner.block.roll_back();
+        let env = &self.runner.env;
+        if self.is_handed_over(&stop) {
+            if !env.local.engine.is_serving() {
+                self.link.proxy().interject(&FromNode::Leaving);
+            }
+            return self.link.proxy().hand_over();
+        } else if self.link.notes.is_some()
+            && (matches!(stop, Stop::Fatal(_)) || env.local.handle.has(Signal::Terminate))
+        {
+            env.local.engine.sessions.bury(env.connection.handle().connection());
+        }
         if let Some(error) = self.last_word(stop) {
             self.link.reply(Reply::Fatal(&error));
         }

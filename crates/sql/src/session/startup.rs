@@ -47,7 +47,11 @@ impl Session {
         let defaults: Vec<_> = directory.settings_of(role.oid).collect();
         let env = Self::for_role(engine, service, directory, role, &defaults, &settings)?;
         env.local.handle.activity.lock().client = client;
-        Ok(Self(env))
+        Ok(Self::direct(env))
+    }
+
+    pub(super) fn direct(env: Rc<Environment>) -> Self {
+        Self { env, notes: None, forerunner: None }
     }
 
     /// The superuser's connection to the current life, for the node's own work.
@@ -73,7 +77,7 @@ impl Session {
         Environment::new(SessionState::new(Settings::default()), local, service)
     }
 
-    fn for_role(
+    pub(super) fn for_role(
         engine: &Arc<Engine>,
         service: Arc<Service>,
         directory: &Directory,

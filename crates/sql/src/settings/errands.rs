@@ -9,26 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::{Directory, Viewpoint};
-use baton_values::Oid;
-use serde::{Deserialize, Serialize};
 
-use super::{Settings, Values};
+use super::{Portable, Settings, Values};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// A guest may use up this part of the session's own timeouts. Those of statements then start again.
 const SHARE_OF_TIMEOUTS: u32 = 8;
 /// A session with a shorter timeout would have most of its errands declined.
 const SHORTEST_TIMEOUT: Duration = Duration::from_millis(200);
-/// These need the directory, so the roles go by their OIDs instead.
-const ROLES: [&str; 2] = ["role", "session_authorization"];
-
-#[derive(Serialize, Deserialize)]
-struct Borrowed<'a> {
-    session_role: Oid,
-    role: Oid,
-    #[serde(borrow)]
-    texts: Vec<(&'a str, &'a str)>,
-}
 
 impl Values {
     fn shortest_timeout(&self) -> Option<Duration> {
@@ -41,11 +29,8 @@ impl Values {
     /// `None` if the session should send no errands.
     pub fn for_errands(&self) -> Option<&[u8]> {
         let encode = || {
-            let texts = self.texts.iter().map(|(name, value)| (&**name, &**value));
-            let texts = texts.filter(|(name, _)| !ROLES.contains(name)).collect();
-            let (session_role, role, mut encoded) =
-                (self.session_role, self.viewpoint.role, vec![]);
-            baton_wire::encode(&Borrowed { session_role, role, texts }, &mut encoded);
+            let mut encoded = Vec::new();
+            baton_wire::encode(&self.portable(), &mut encoded);
             encoded.into()
         };
         self.shortest_timeout()
@@ -57,8 +42,9 @@ impl Values {
 impl Settings {
     /// `None` if this node does not take one of the settings.
     pub fn of_guest(encoded: &[u8]) -> Option<Self> {
-        let Borrowed { session_role, role, texts } = baton_wire::decode(encoded).ok()?;
+        let Portable { session_role, role, texts } = baton_wire::decode(encoded).ok()?;
         let mut values = Values::of(session_role);
+        let role = role.unwrap_or(session_role);
         values.viewpoint = Arc::new(Viewpoint { role, ..Viewpoint::default() });
         for (name, value) in texts {
             values.put(name, value, &Directory::default()).ok()?;

@@ -5,6 +5,7 @@
 
 mod errands;
 mod known;
+mod moves;
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use baton_host::Keepalive;
 use baton_syntax::{SettingScope, read_name_list};
 use baton_transactions::{Isolation, Timeouts};
 use baton_values::{IntervalStyle, Oid, Result, SqlError, TimeZone, sql_error};
+use serde::{Deserialize, Serialize};
 
 pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration, join_values};
 
@@ -48,7 +50,17 @@ pub(crate) struct Values {
     encoded: OnceCell<Rc<[u8]>>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+/// A set of values as another node takes them.
+#[derive(Serialize, Deserialize)]
+struct Portable<'a> {
+    session_role: Oid,
+    /// The one that `SET ROLE` has chosen.
+    role: Option<Oid>,
+    #[serde(borrow)]
+    texts: Vec<(&'a str, &'a str)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Modes {
     pub isolation: Isolation,
     /// Read uncommitted, which is read committed in all but name.
@@ -62,7 +74,7 @@ pub(crate) struct Settings {
     /// What the session started with.
     initial: Rc<Values>,
     /// What will stand once the transaction commits.
-    lasting: Rc<Values>,
+    pub lasting: Rc<Values>,
     pub current: Rc<Values>,
     /// Those of the transaction.
     pub modes: Modes,
@@ -122,6 +134,14 @@ impl Values {
     /// `name` is spelled as in [`KNOWN`], or is a custom one in lower case.
     pub fn get(&self, name: &str) -> Option<&str> {
         self.texts.get(name).map(|text| &**text).or_else(|| Some(Known::find(name)?.default))
+    }
+
+    fn portable(&self) -> Portable<'_> {
+        // Roles go by their OIDs, since their names may pass to others.
+        let texts = self.texts.iter().map(|(name, value)| (&**name, &**value));
+        let texts = texts.filter(|(name, _)| !["role", "session_authorization"].contains(name));
+        let role = (self.get("role") != Some("none")).then_some(self.viewpoint.role);
+        Portable { session_role: self.session_role, role, texts: texts.collect() }
     }
 
     /// Whether the client wants messages of this severity.

@@ -57,6 +57,8 @@ pub enum Command {
         name: String,
         types: Vec<TypeName>,
         query: std::sync::Arc<super::Statement>,
+        /// That of the query.
+        text: String,
     },
     Execute {
         name: String,
@@ -326,11 +328,11 @@ impl Parser<'_> {
         }
         let (name, types) = (self.identifier()?, self.optional_list(Self::type_name)?);
         self.expect("AS")?;
-        let query = match self.query_statement()? {
-            query @ super::Statement::Query(_) => query.into(),
+        let (query, text) = match self.with_text(Self::query_statement)? {
+            (query @ super::Statement::Query(_), text) => (query.into(), text),
             _ => return self.unsupported("PREPARE with SELECT ... INTO"),
         };
-        Ok(Command::Prepare { name, types, query })
+        Ok(Command::Prepare { name, types, query, text })
     }
 
     fn execute(&mut self) -> Result<Command> {

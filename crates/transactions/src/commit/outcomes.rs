@@ -100,13 +100,19 @@ impl NodeState {
         })
     }
 
+    /// Brings the block that will record one of this life's IDs into the cache.
+    pub async fn fetch_outcome_block(&self, xid: Xid) -> Result<()> {
+        let block = Place::of(xid, self.cache.body_size()).block;
+        Ok(self.cache.write(address(self.id, block)).await.map(drop)?)
+    }
+
     /// Marks as committed a dead life's ID that stood for an errand. It has no rows of its own, and
     /// so needs no timestamp.
     pub async fn record_for_the_dead(&self, xid: Xid) -> Result<()> {
-        if self.read_outcome(xid).await? == Verdict::Aborted {
+        let place = Place::of(xid, self.cache.body_size());
+        let ((byte, mask), id) = (place.bit(), address(xid.life(), place.block));
+        if self.cache.read(id).await?[byte] & mask == 0 {
             baton_host::rare!("errand: a receipt is honoured");
-            let place = Place::of(xid, self.cache.body_size());
-            let ((byte, mask), id) = (place.bit(), address(xid.life(), place.block));
             let mut bits = patiently(async || self.cache.write(id).await).await?;
             bits.put(byte, &[bits[byte] | mask]);
         }

@@ -38,11 +38,11 @@ pub struct Dispatch {
 
 /// Where an errand's receipt goes, and what it stands for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Stub {
+pub(crate) struct Stub {
     /// An origin uses a place again only when it has no more need of the receipt there.
-    place: u32,
+    pub place: u32,
     /// The ID that the origin had promised its client for this transaction.
-    promised: Option<Xid>,
+    pub promised: Option<Xid>,
 }
 
 /// How an errand ended, with what its home had to say.
@@ -60,6 +60,7 @@ pub enum Delivery {
 pub struct Errands {
     pub routing: routing::Routing,
     places: origin::Places,
+    pub(crate) session_places: crate::promises::SessionPlaces,
     pub(crate) home: home::Home,
     receipts: receipts::Receipts,
 }

@@ -19,7 +19,7 @@ use crate::database::NodeState;
 use crate::peers::{Answer, Message};
 use crate::spans::Writes;
 use crate::watched::Watched;
-use crate::{Connection, Error, Result};
+use crate::{Connection, Error, Promises, Result};
 
 /// A cancel is lost if it comes before a guest has begun on the errand.
 const CANCEL_AGAIN: Duration = Duration::from_millis(50);
@@ -112,12 +112,13 @@ impl Connection {
 
     /// Has another node run a transaction for this connection, which has none open. A cancel
     /// or a timeout is passed on, but if it `writes`, the wait lasts until the outcome is known, and
-    /// the future must be run to its end.
+    /// the future must be run to its end. The receipt goes to the place of the `promises`, if any.
     pub async fn send_errand(
         &self,
         home: LifeId,
         request: Bytes,
         writes: bool,
+        promises: Option<&Promises>,
     ) -> Result<Delivery, OutcomeUnknown> {
         let (node, declined) = (self.node(), Delivery::Declined(Bytes::new()));
         let deliver = async |stub| {
@@ -175,7 +176,10 @@ impl Connection {
             node.free_place(home, place);
             return Ok(declined);
         }
-        let stub = Stub { place, promised: promised.as_ref().map(|writer| writer.xid) };
+        let stub = Stub {
+            place: promises.map_or(place, Promises::place),
+            promised: promised.as_ref().map(|writer| writer.xid),
+        };
         let sent = baton_host::now();
         let delivery = deliver(Some(stub)).await.map_err(|error| {
             // Only a later life of some node can now say what became of a promised ID.

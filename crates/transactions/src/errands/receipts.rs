@@ -8,14 +8,18 @@
 //!   happened.
 //! - If the origin dies, whoever asks about one of its IDs first *honours* its receipts, by setting
 //!   their IDs' bits in the origin's outcome blocks.
+//! - A session behind a proxy has a place of its own, and keeps receipts on its own node too (see
+//!   `promises`).
 
 use std::ops::Bound;
 use std::sync::Arc;
 
-use baton_model::{HashSet, LifeId};
+use baton_host::Instant;
+use baton_model::{HashMap, HashSet, LifeId};
 use baton_tree::Tree;
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, OnceCell};
 
 use super::Stub;
@@ -27,11 +31,17 @@ use crate::{
     Sight, Statement, Transaction, Wait, Xid,
 };
 
+/// The places below this one are shared by an origin's errands.
+pub(crate) const FIRST_SESSION_PLACE: u32 = 1 << 31;
+const CONCURRENT_HONOURS: usize = 64;
+
 #[derive(Default)]
 pub struct Receipts {
     own: OnceCell<Tree>,
     /// The dead origins whose receipts are known to have been honoured.
     honoured: Mutex<HashSet<LifeId>>,
+    /// Until when the trees of these dead homes are kept for sessions.
+    kept: parking_lot::Mutex<HashMap<LifeId, Instant>>,
 }
 
 fn key(origin: LifeId, place: u32) -> [u8; 8] {
@@ -72,7 +82,7 @@ impl NodeState {
         commit(&statement).await.map(|()| tree)
     }
 
-    pub(super) async fn write_receipt(
+    pub(crate) async fn write_receipt(
         self: &Arc<Self>,
         transaction: &Transaction,
         origin: LifeId,
@@ -109,6 +119,34 @@ impl NodeState {
         Ok((signed == number).then(|| Bytes::copy_from_slice(reply)))
     }
 
+    /// The reply that a committed ID has kept in a session's place, on its own node or at any home.
+    pub(crate) async fn find_reply(
+        self: &Arc<Self>,
+        xid: Xid,
+        place: u32,
+    ) -> Result<Option<Bytes>> {
+        let look_in = async |tree| match self
+            .own_statement()
+            .get(tree, &key(xid.life(), place), Sight::Latest)
+            .await
+        {
+            Ok(Some(receipt)) => parse(&receipt.value).map(|(_, promised, reply)| {
+                (promised == Some(xid)).then(|| Bytes::copy_from_slice(reply))
+            }),
+            Ok(None) | Err(Error::TreeDropped) => Ok(None),
+            Err(error) => Err(error),
+        };
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.receipt_trees().await?.into_iter().partition(|&(home, _)| home == xid.life());
+        for trees in [own, others] {
+            let found = try_join_all(trees.into_iter().map(|(_, tree)| look_in(tree))).await?;
+            if let Some(reply) = found.into_iter().flatten().next() {
+                return Ok(Some(reply));
+            }
+        }
+        Ok(None)
+    }
+
     async fn receipt_trees(self: &Arc<Self>) -> Result<Vec<(LifeId, Tree)>> {
         let (all, mut trees) = (|| Bound::Unbounded, Vec::new());
         let mut rows = self.own_statement().scan(
@@ -140,10 +178,9 @@ impl NodeState {
             }
         }
         let view = self.life.view();
-        for xid in promised.into_iter().filter(|xid| view.fences(xid.life())) {
-            self.record_for_the_dead(xid).await?;
-        }
-        Ok(())
+        let of_the_dead = stream::iter(promised.into_iter().filter(|xid| view.fences(xid.life())));
+        let record = |xid| self.record_for_the_dead(xid);
+        of_the_dead.map(Ok).try_for_each_concurrent(CONCURRENT_HONOURS, record).await
     }
 
     /// Makes a dead life's outcome blocks tell of the errands that others committed for it.
@@ -224,10 +261,34 @@ impl NodeState {
         commit(&statement).await.map(|()| is_gone)
     }
 
-    /// Drops the trees of dead homes, once no origin needs them.
+    /// Whether a dead home's tree must stay for now. If so, the sweeper will come back to it.
+    async fn keep_for_sessions(self: &Arc<Self>, home: LifeId, tree: Tree) -> Result<bool> {
+        let kept = &self.errands.receipts.kept;
+        if let Some(&until) = kept.lock().get(&home) {
+            return Ok(baton_host::now() < until);
+        }
+        let all = || Bound::Unbounded;
+        let mut rows =
+            self.own_statement().scan(tree, all(), all(), Direction::Forward, Sight::Latest);
+        while let Some(row) = rows.next().await? {
+            if row.key.last_chunk().is_some_and(|it| u32::from_be_bytes(*it) >= FIRST_SESSION_PLACE)
+            {
+                let (node, until) = (self.clone(), baton_host::now() + self.config.receipt_time);
+                kept.lock().insert(home, until);
+                self.life.spawn(async move {
+                    baton_host::sleep_until(until).await;
+                    node.sweeper.audit_trees();
+                });
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Drops the trees of dead homes, once no origin and no session needs them.
     pub(crate) async fn drop_old_receipts(self: &Arc<Self>) -> Result<()> {
         for (home, tree) in self.receipt_trees().await? {
-            if self.life.view().fences(home) {
+            if self.life.view().fences(home) && !self.keep_for_sessions(home, tree).await? {
                 self.ask_all(Question::FinishErrandsTo(home)).await?;
                 self.honour(tree, LifeId(0), self.life.view().last_life).await?;
                 let statement = self.own_statement();

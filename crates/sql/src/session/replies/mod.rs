@@ -123,6 +123,12 @@ impl<U> Replies<U> {
         }
     }
 
+    /// Goes on with an exchange that another node began.
+    pub fn resume_exchange(&mut self, is_skipping: bool) {
+        let phase = if is_skipping { Phase::Skipping } else { Phase::Open };
+        self.exchange = Exchange { phase, has_worked: true, ..Exchange::default() };
+    }
+
     /// Call this before anything is done for a statement. `is_work` is false for a mere reset.
     pub fn note_purpose(&mut self, purpose: Purpose, is_work: bool) {
         self.exchange.purpose = purpose;

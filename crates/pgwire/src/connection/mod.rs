@@ -3,18 +3,23 @@
 //! Replies leave only when the session flushes, because only it knows when they may (rules 17 and
 //! 18). What it leaves unflushed is never sent.
 
+mod proxied;
+
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use baton_continuity::FromNode;
 use baton_host::TcpStream;
-use baton_sql::{CancelKey, Client, Disconnected, Reply, Request};
+use baton_sql::{Client, Disconnected, Reply, Request};
 use baton_values::{SqlError, sql_error};
 use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+pub(crate) use self::proxied::Proxied;
+use crate::decode::Body;
 use crate::{decode, encode};
 
 /// A read starts small, and grows while the client keeps the socket full.
@@ -59,11 +64,11 @@ pub struct Connection {
     receiving: bool,
     /// How many times the session has been given requests.
     pub batches: u64,
-    /// What is left to write of a [`Connection::probe`]. It goes before all replies.
-    probe: Vec<u8>,
+    /// What is left to write of a [`Connection::probe`] or the like. It goes before all replies.
+    interjection: Vec<u8>,
+    pub(crate) proxied: Option<Box<Proxied>>,
     /// Whether this exchange has begun a `COPY FROM`.
     copies_in: bool,
-    pub key: Option<CancelKey>,
     /// Why the connection must close, if the client is to be told.
     complaint: Option<SqlError>,
     said_fatal: bool,
@@ -84,9 +89,9 @@ impl Connection {
             ended: false,
             receiving: false,
             batches: 0,
-            probe: Vec::new(),
+            interjection: Vec::new(),
+            proxied: None,
             copies_in: false,
-            key: None,
             complaint: None,
             said_fatal: false,
             is_broken_off: false,
@@ -177,25 +182,32 @@ impl Connection {
         if self.sent > 0 {
             return Ok(());
         }
-        if self.probe.is_empty() {
+        if self.interjection.is_empty() && self.proxied.is_some() {
+            self.interject(&FromNode::Probe);
+        } else if self.interjection.is_empty() {
             let notice = &sql_error!(SUCCESSFUL_COMPLETION, "COPY is still running");
             let nothing_new = match self.copies_in {
                 // Go's lib/pq takes nothing else until the copy ends.
                 true => Reply::Notice { severity: "DEBUG", notice },
                 false => Reply::ParameterStatus { name: "server_encoding", value: "UTF8" },
             };
-            encode::reply(&mut self.probe, nothing_new);
+            encode::reply(&mut self.interjection, nothing_new);
         }
-        match (self.poll_probe(cx), Pin::new(&mut self.stream).poll_flush(cx)) {
+        self.push_interjection(cx)
+    }
+
+    /// Writes as much of it as there is room for.
+    fn push_interjection(&mut self, cx: &mut Context<'_>) -> Result<(), Disconnected> {
+        match (self.poll_interjection(cx), Pin::new(&mut self.stream).poll_flush(cx)) {
             (Poll::Ready(Err(_)), _) | (_, Poll::Ready(Err(_))) => Err(Disconnected),
             _ => Ok(()),
         }
     }
 
-    fn poll_probe(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
-        while !self.probe.is_empty() {
-            let count = ready!(poll_write(&mut self.stream, cx, &self.probe))?;
-            self.probe.drain(..count);
+    fn poll_interjection(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
+        while !self.interjection.is_empty() {
+            let count = ready!(poll_write(&mut self.stream, cx, &self.interjection))?;
+            self.interjection.drain(..count);
         }
         Poll::Ready(Ok(()))
     }
@@ -239,22 +251,44 @@ impl Connection {
     }
 
     fn decode_into(&mut self, into: &mut VecDeque<Request>) {
-        for _ in 0..MAX_BATCH {
+        let most = into.len() + MAX_BATCH;
+        while into.len() < most {
+            let unread = self.input.len();
             if let Some(data) = decode::copy_data(&mut self.input) {
                 into.push_back(Request::CopyData(data));
+                self.proxied.iter_mut().for_each(|it| it.count(unread - self.input.len(), 1));
             }
-            let frame = decode::frame(&mut self.input, decode::session_limit).and_then(|frame| {
+            let limit = |kind| match self.proxied {
+                Some(_) => Proxied::limit(kind),
+                None => decode::session_limit(kind),
+            };
+            let frame = decode::frame(&mut self.input, limit).and_then(|frame| {
                 // The buffer of an unfinished message doubles as it fills.
                 baton_values::check_room(if frame.is_some() { 0 } else { self.input.len() })?;
                 Ok(frame)
             });
-            match frame {
+            let taken = match frame {
                 Ok(None) => return,
                 Ok(Some((decode::TERMINATE, _))) => return self.ended = true,
-                Ok(Some((kind, body))) => decode::request(kind, body, into),
-                Err(error) => return (self.ended, self.complaint) = (true, Some(error)),
+                Ok(Some((kind, body))) => self.take(kind, body, into),
+                Err(error) => Err(error),
+            };
+            if let Err(error) = taken {
+                return (self.ended, self.complaint) = (true, Some(error));
             }
         }
+    }
+
+    fn take(&mut self, kind: u8, body: Body, into: &mut VecDeque<Request>) -> Result<(), SqlError> {
+        let (bytes, before) = (decode::HEADER + body.0.len(), into.len());
+        match &mut self.proxied {
+            Some(proxied) if kind == baton_continuity::KIND => {
+                return proxied.receive(&body.0, into);
+            }
+            _ => decode::request(kind, body, into),
+        }
+        self.proxied.iter_mut().for_each(|it| it.count(bytes, into.len() - before));
+        Ok(())
     }
 }
 
@@ -275,8 +309,15 @@ impl Client for Connection {
         into: &mut VecDeque<Request>,
     ) -> Poll<Result<(), Disconnected>> {
         let before = into.len();
+        if self.proxied.is_some() {
+            // A `COPY` sends no note, which would have the positions behind it forgotten.
+            self.position(before);
+        }
         while !self.ended {
             self.decode_into(into);
+            if self.proxied.is_some() {
+                self.report_progress(cx)?;
+            }
             self.receiving = into.len() == before;
             if !self.receiving {
                 self.batches += 1;
@@ -289,7 +330,6 @@ impl Client for Connection {
 
     fn reply(&mut self, reply: Reply<'_>) {
         match reply {
-            Reply::BackendKey(key) => self.key = Some(key),
             Reply::Fatal(_) => self.said_fatal = true,
             Reply::CopyIn { .. } => self.copies_in = true,
             Reply::ReadyForQuery(_) => self.copies_in = false,
@@ -317,7 +357,7 @@ impl Client for Connection {
     }
 
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
-        ready!(self.poll_probe(cx))?;
+        ready!(self.poll_interjection(cx))?;
         let (mut start, last) = (0, self.sent + WRITTEN_PER_TURN);
         for part in self.earlier.iter().map(|part| &part[..]).chain([&self.output[..]]) {
             let end = start + part.len();

@@ -1,0 +1,176 @@
+//! What a connection does besides when a proxy is at its other end. It counts the client's bytes, and
+//! picks the proxy's own messages out from among them.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::task::{Context, Poll, ready};
+
+use baton_continuity::{FromNode, FromProxy, Gap, KIND, WINDOW_BYTES};
+use baton_sql::{Client, Disconnected, Reply, Request};
+use baton_values::{Result, sql_error};
+
+use super::{Connection, PARTING_TIME};
+use crate::decode::{self, HEADER, violation};
+
+/// No echo or gap has a longer body.
+const MAX_OWN_MESSAGE: usize = 32;
+
+pub struct Proxied {
+    /// The position behind each request that the session has yet to take, and before them all.
+    ends: VecDeque<u64>,
+    /// The last position that the proxy was told had been read.
+    reported: u64,
+    echoed: Option<u64>,
+    /// How much of the input has been searched for an echo.
+    searched: usize,
+    is_handed_over: bool,
+}
+
+impl Proxied {
+    pub fn starting_at(position: u64) -> Box<Self> {
+        let (ends, reported) = ([position].into(), position);
+        Box::new(Self { ends, reported, echoed: None, searched: 0, is_handed_over: false })
+    }
+
+    fn decoded(&self) -> u64 {
+        *self.ends.back().expect("there is always one")
+    }
+
+    pub(super) fn limit(kind: u8) -> Result<usize> {
+        if kind == KIND { Ok(MAX_OWN_MESSAGE) } else { decode::session_limit(kind) }
+    }
+
+    /// So many `bytes` of the client's have been decoded into so many `requests`.
+    pub(super) fn count(&mut self, bytes: usize, requests: usize) {
+        self.searched = self.searched.saturating_sub(bytes);
+        let start = self.decoded();
+        self.ends.extend(std::iter::repeat_n(start, requests - 1));
+        self.ends.push_back(start.saturating_add(bytes as u64));
+    }
+
+    /// Takes the body of a message of the proxy's own.
+    pub(super) fn receive(&mut self, body: &[u8], into: &mut VecDeque<Request>) -> Result<()> {
+        let is_new = self.searched == 0;
+        self.searched = self.searched.saturating_sub(HEADER + body.len());
+        match baton_continuity::decode(body) {
+            Some(FromProxy::Echo(echo)) if is_new => self.echoed = Some(echo),
+            Some(FromProxy::Echo(_)) => {}
+            Some(FromProxy::Gap(Gap { kind, bytes })) => {
+                let why = "the request was lost with its node";
+                into.push_back(match kind {
+                    b'd' | b'c' | b'f' => Request::CopyFail(why.into()),
+                    b'Q' | b'F' => {
+                        Request::InvalidQuery(sql_error!(SERIALIZATION_FAILURE, "{why}"))
+                    }
+                    _ => Request::Invalid(sql_error!(SERIALIZATION_FAILURE, "{why}")),
+                });
+                self.ends.push_back(self.decoded().saturating_add(bytes));
+            }
+            _ => return Err(violation("invalid message from a proxy")),
+        }
+        Ok(())
+    }
+
+    /// Searches on, and says whether the last echo is now this one.
+    fn find_echo(&mut self, input: &[u8], promise: u64) -> Result<bool> {
+        while self.echoed != Some(promise) {
+            // The proxy's own messages lie within its window too.
+            if self.searched as u64 > 2 * WINDOW_BYTES {
+                return Err(violation("a proxy has sent requests beyond its window"));
+            }
+            let rest = &input[self.searched..];
+            let Some((kind, length)) = decode::whole_message(rest, Self::limit)? else {
+                return baton_values::check_room(input.len()).map(|()| false);
+            };
+            if kind == KIND
+                && let Some(FromProxy::Echo(echo)) =
+                    baton_continuity::decode(&rest[HEADER..][..length])
+            {
+                self.echoed = Some(echo);
+            }
+            self.searched += HEADER + length;
+        }
+        Ok(true)
+    }
+}
+
+/// These serve [`baton_sql::Proxy`].
+impl Connection {
+    fn proxied(&mut self) -> &mut Proxied {
+        self.proxied.as_mut().expect("a proxy is at the other end")
+    }
+
+    pub(crate) fn position(&mut self, untaken: usize) -> u64 {
+        let ends = &mut self.proxied().ends;
+        ends.drain(..ends.len() - 1 - untaken);
+        ends[0]
+    }
+
+    pub(crate) fn interject(&mut self, message: &FromNode<'_>) {
+        // After part of a flush, the stream is in the middle of some message.
+        if self.sent == 0 {
+            baton_continuity::encode(message, &mut self.interjection);
+        }
+    }
+
+    /// Moves the proxy's window on, if it has gone far since the last time.
+    pub(super) fn report_progress(&mut self, cx: &mut Context<'_>) -> Result<(), Disconnected> {
+        let proxied = self.proxied();
+        if proxied.decoded() - proxied.reported >= WINDOW_BYTES / 4 {
+            proxied.reported = proxied.decoded();
+            let taken = FromNode::Taken(proxied.reported);
+            self.interject(&taken);
+        }
+        self.push_interjection(cx)
+    }
+
+    pub(crate) fn poll_echo(
+        &mut self,
+        cx: &mut Context<'_>,
+        promise: u64,
+    ) -> Poll<Result<(), Disconnected>> {
+        loop {
+            let proxied = self.proxied.as_mut().expect("a proxy is at the other end");
+            match proxied.find_echo(&self.input, promise) {
+                Ok(true) => return Poll::Ready(Ok(())),
+                Ok(false) => self.push_interjection(cx)?,
+                Err(error) => {
+                    (self.ended, self.complaint) = (true, Some(error));
+                    return Poll::Ready(Err(Disconnected));
+                }
+            }
+            // Or else the watch for a hang-up might read the echo, and wake nobody.
+            self.receiving = true;
+            ready!(self.poll_read(cx))?;
+            self.receiving = false;
+        }
+    }
+
+    pub(crate) fn copy_replies(&self, out: &mut Vec<u8>) {
+        self.earlier.iter().for_each(|part| out.extend_from_slice(part));
+        out.extend_from_slice(&self.output);
+    }
+
+    pub(crate) fn hand_over(&mut self) {
+        self.proxied().is_handed_over = true;
+    }
+
+    /// Tells the proxy whether the session is over, and closes.
+    pub(crate) async fn part_from_proxy(mut self) {
+        if self.proxied().is_handed_over {
+            let _gone_either_way = poll_fn(|cx| Poll::Ready(self.push_interjection(cx))).await;
+            return;
+        }
+        if let Some(error) = self.complaint.take().filter(|_| !self.is_broken_off) {
+            self.reply(Reply::Fatal(&error));
+        }
+        self.end_session(self.is_broken_off).await;
+        self.close().await;
+    }
+
+    pub(crate) async fn end_session(&mut self, reset: bool) {
+        baton_continuity::encode(&FromNode::End { reset }, &mut self.output);
+        self.said_fatal = true;
+        let _gone_either_way = baton_host::timeout(PARTING_TIME, self.flush()).await;
+    }
+}

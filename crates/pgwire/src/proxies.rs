@@ -1,0 +1,132 @@
+//! What a proxy comes to a node for, besides its clients' log-ins: to resume a session, and to follow
+//! the cluster's views.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_continuity::{
+    Challenge, FromNode, FromProxy, KIND, MAX_MESSAGE_BYTES, Node, PublicKey, View,
+};
+use baton_sql::{Client, Engine, Identity, Reply, Resumption, Session};
+use baton_values::{SqlState, sql_error};
+use baton_wire::Secret;
+
+use crate::admission::Pass;
+use crate::connection::{Connection, Proxied};
+use crate::decode::{self, Body, violation};
+use crate::opening::NoSession;
+
+/// How often a watcher hears from its node, even with nothing new.
+const BEAT: Duration = Duration::from_millis(100);
+
+/// Makes and checks tickets. Each names a session, and the key of the proxy that may resume it.
+pub struct Tickets(pub Secret);
+
+impl Tickets {
+    pub fn seal(&self, key: PublicKey, identity: &Identity) -> Vec<u8> {
+        self.0.seal(&(key, identity))
+    }
+
+    /// `end_point` is that of the certificate which the proxy was shown.
+    pub async fn resume(
+        &self,
+        engine: &Arc<Engine>,
+        connection: &mut Connection,
+        end_point: &[u8],
+        pass: &mut Pass,
+    ) -> Result<Session, NoSession> {
+        let challenge = Challenge::generate();
+        send(connection, &FromNode::Challenge(challenge)).await?;
+        let body = receive(connection, decode::MAX_SMALL_MESSAGE).await?;
+        let Some(FromProxy::Claim(claim)) = baton_continuity::decode(&body.0) else {
+            return Err(violation("expected a proxy's claim to a session").into());
+        };
+        let (key, identity) = (self.0.open::<(PublicKey, Identity)>(&mut claim.ticket.0.to_vec()))
+            .filter(|(key, _)| key.accepts(claim.proof.0, challenge, end_point))
+            .ok_or_else(|| sql_error!(INVALID_PASSWORD, "the ticket or its proof is not valid"))?;
+
+        let body = receive(connection, MAX_MESSAGE_BYTES).await?;
+        let Some(FromProxy::Resume(resume)) = baton_continuity::decode(&body.0) else {
+            return Err(violation("expected the state of a session to resume").into());
+        };
+        pass.take_seat()?;
+        connection.proxied = Some(Proxied::starting_at(resume.answered));
+        let kept = Resumption::new(resume)?;
+        let is_in_doubt = kept.is_in_doubt();
+        match engine.resume(identity, kept, |it| self.seal(key, it)).await {
+            // Any other node would say the same.
+            Err(error) if error.state == SqlState::INVALID_AUTHORIZATION_SPECIFICATION => {
+                if !is_in_doubt {
+                    let fatal = sql_error!(
+                        ADMIN_SHUTDOWN,
+                        "terminating connection because its node was lost"
+                    );
+                    connection.reply(Reply::Fatal(&fatal.with_detail(error.message.clone())));
+                }
+                connection.end_session(is_in_doubt).await;
+                Err(NoSession::Over)
+            }
+            resumed => Ok(resumed?),
+        }
+    }
+}
+
+/// Sends views until the connection fails, or its time is up.
+pub async fn push_views(
+    engine: &Engine,
+    connection: &mut Connection,
+) -> Result<Session, NoSession> {
+    let mut told: Option<View> = None;
+    loop {
+        let life = engine.life();
+        let now = match &life {
+            Some(life) => {
+                let view = life.view();
+                let nodes = view.members.iter().map(|member| Node {
+                    life: member.life,
+                    id: member.node,
+                    sql: reachable(&member.sql, &member.peer),
+                });
+                Some(View {
+                    database: life.database(),
+                    number: view.number,
+                    last_life: view.last_life,
+                    nodes: nodes.collect(),
+                    serving: engine.is_serving().then(|| life.id()),
+                })
+            }
+            None => told.clone().map(|last| View { serving: None, ..last }),
+        };
+        let news = now.clone().filter(|_| now != told);
+        send(connection, &news.map_or(FromNode::Probe, FromNode::View)).await?;
+        match life.zip(now.as_ref()) {
+            Some((life, now)) => {
+                let next = life.wait_for_view(|view| view.number != now.number);
+                let _or_a_beat = baton_host::timeout(BEAT, next).await;
+            }
+            None => baton_host::sleep(BEAT).await,
+        }
+        told = now;
+    }
+}
+
+/// A node that listens on all its addresses is sure to be found at the one that its peers use.
+fn reachable(sql: &str, peer: &str) -> String {
+    match (sql.parse::<std::net::SocketAddr>(), peer.rsplit_once(':')) {
+        (Ok(any), Some((host, _))) if any.ip().is_unspecified() => format!("{host}:{}", any.port()),
+        _ => sql.to_owned(),
+    }
+}
+
+async fn send(connection: &mut Connection, message: &FromNode<'_>) -> Result<(), NoSession> {
+    baton_continuity::encode(message, &mut connection.output);
+    Ok(connection.flush().await?)
+}
+
+async fn receive(connection: &mut Connection, longest: usize) -> Result<Body, NoSession> {
+    let limit = |kind| match kind {
+        KIND => Ok(longest),
+        _ => Err(violation(format!("expected a proxy's message, got message type {kind}"))),
+    };
+    Ok(connection.receive(|input| decode::frame(input, limit)).await??.1)
+}

@@ -1,0 +1,226 @@
+//! A session's prepared statements by name, and how they follow it to another node.
+//!
+//! Each travels as a [`Definition`]. On the new node it stays *dormant* until its first use, since a
+//! dead node's sessions all arrive at once, and each may have hundreds.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_values::{Result, SqlError, Type, sql_error};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::names::{ByName, check_count};
+use super::prepared::plan_again;
+use super::{Caller, Outcome, Prepared, Runner, Source, Undo};
+use crate::environment::Environment;
+
+#[derive(Default)]
+pub(crate) struct PreparedStatements {
+    awake: RefCell<ByName<Rc<Prepared>>>,
+    /// Encoded definitions, whose names are not among those that are awake.
+    dormant: RefCell<ByName<Bytes>>,
+    /// The names whose meaning has changed, if anybody asks for them.
+    changed: RefCell<BTreeSet<Box<[u8]>>>,
+    is_tracked: Cell<bool>,
+}
+
+/// What a name stands for.
+pub(crate) enum Kept {
+    Awake(Rc<Prepared>),
+    Dormant(Bytes),
+}
+
+/// All that a statement follows from, and all that its client knows of it.
+#[derive(Serialize, Deserialize)]
+struct Definition<'a> {
+    sql: &'a str,
+    is_from_prepare: bool,
+    declared: SmallVec<[u32; 8]>,
+    types: SmallVec<[u32; 8]>,
+    result_type: u64,
+}
+
+impl PreparedStatements {
+    /// `None` for a dormant one too.
+    pub fn find(&self, name: &[u8]) -> Option<Rc<Prepared>> {
+        self.awake.borrow().get(name).cloned()
+    }
+
+    /// Call [`Runner::wake`] first.
+    pub fn get(&self, name: &[u8]) -> Result<Rc<Prepared>> {
+        self.find(name).ok_or_else(|| no_statement(name))
+    }
+
+    pub fn is_dormant(&self, name: &[u8]) -> bool {
+        self.dormant.borrow().contains_key(name)
+    }
+
+    pub fn are_any_dormant(&self) -> bool {
+        self.dormant.borrow().len() > 0
+    }
+
+    pub fn add(&self, caller: &mut impl Caller, name: &[u8], prepared: Prepared) -> Result<()> {
+        if self.find(name).is_some() || self.is_dormant(name) {
+            let message = format!("prepared statement \"{}\" already exists", name.escape_ascii());
+            return Err(sql_error!(DUPLICATE_PREPARED_STATEMENT, "{message}"));
+        }
+        check_count(
+            self.awake.borrow().len() + self.dormant.borrow().len(),
+            "prepared statements",
+        )?;
+        self.put(name, Some(Kept::Awake(Rc::new(prepared))));
+        caller.note_undo(name, Undo::Statement(None));
+        Ok(())
+    }
+
+    /// Says whether there was one.
+    pub fn close(&self, caller: &mut impl Caller, name: &[u8]) -> bool {
+        self.remove(name).map(|it| caller.note_undo(name, Undo::Statement(Some(it)))).is_some()
+    }
+
+    pub(super) fn close_all_named(&self, caller: &mut impl Caller) {
+        let mut names = Vec::from_iter(self.awake.borrow().names().map(<[u8]>::to_vec));
+        names.extend(self.dormant.borrow().names().map(<[u8]>::to_vec));
+        for name in names {
+            self.close(caller, &name);
+        }
+    }
+
+    /// For a change that can't be taken back, or that takes another back.
+    pub fn put(&self, name: &[u8], named: Option<Kept>) {
+        self.remove(name);
+        match named {
+            Some(Kept::Awake(prepared)) => self.awake.borrow_mut().insert(name, prepared),
+            Some(Kept::Dormant(definition)) => self.dormant.borrow_mut().insert(name, definition),
+            None => return,
+        }
+        self.note_change(name);
+    }
+
+    fn remove(&self, name: &[u8]) -> Option<Kept> {
+        let awake = self.awake.borrow_mut().remove(name).map(Kept::Awake);
+        let removed = awake.or_else(|| self.dormant.borrow_mut().remove(name).map(Kept::Dormant));
+        removed.inspect(|_| self.note_change(name))
+    }
+
+    fn note_change(&self, name: &[u8]) {
+        if self.is_tracked.get() {
+            self.changed.borrow_mut().insert(name.into());
+        }
+    }
+
+    /// Forgets the changes so far, and keeps track of those from now on.
+    pub fn track_changes(&self) {
+        self.is_tracked.set(true);
+        self.changed.borrow_mut().clear();
+    }
+
+    /// Gives each name that has changed, with what it now stands for.
+    pub fn for_each_change(&self, mut visit: impl FnMut(&[u8], Option<Kept>)) {
+        for name in &*self.changed.borrow() {
+            let dormant = || self.dormant.borrow().get(name).cloned().map(Kept::Dormant);
+            visit(name, self.find(name).map(Kept::Awake).or_else(dormant));
+        }
+    }
+
+    /// It is still the same statement, so this counts as no change.
+    fn wake_as(&self, name: &[u8], prepared: Prepared) {
+        self.dormant.borrow_mut().remove(name);
+        self.awake.borrow_mut().insert(name, Rc::new(prepared));
+    }
+}
+
+impl Kept {
+    /// What [`Kept::Dormant`] takes. `None` if its text is longer than `limit`, or may hold a password.
+    pub fn definition(self, limit: usize) -> Option<Bytes> {
+        let prepared = match self {
+            Self::Awake(prepared) => prepared,
+            Self::Dormant(definition) => return Some(definition),
+        };
+        let (source, mut encoded) = (&prepared.source, Vec::new());
+        let definition = Definition {
+            sql: source.sql().filter(|sql| sql.len() <= limit)?,
+            is_from_prepare: source.query_text.is_some(),
+            declared: source.declared.iter().map(|ty| ty.map_or(0, Type::oid)).collect(),
+            types: prepared.types.iter().map(|ty| ty.oid()).collect(),
+            result_type: prepared.last_plan().map_or(0, |plan| plan.result_type()),
+        };
+        baton_wire::encode(&definition, &mut encoded);
+        Some(encoded.into())
+    }
+}
+
+/// A dormant statement that has been parsed, and has yet to be planned.
+struct Waking {
+    source: Arc<Source>,
+    types: Vec<Type>,
+    result_type: u64,
+}
+
+impl Waking {
+    fn parse(env: &Environment, name: &[u8], encoded: &[u8]) -> Result<Self> {
+        let lost = || sql_error!(SERIALIZATION_FAILURE, "the statement was lost with its node");
+        let definition: Definition = baton_wire::decode(encoded).map_err(|_| lost())?;
+        let plans = &env.local.engine.worker().plans;
+        let mut source = plans.lock().source(definition.sql, &definition.declared)?;
+        if definition.is_from_prepare {
+            let (name, query) = (String::from_utf8_lossy(name), source.statement.clone());
+            let (declared, query) = (source.declared.clone(), query.ok_or_else(lost)?);
+            source = Arc::new(Source::named(&name, declared, query, definition.sql));
+        }
+        let types = definition.types.iter().map(|&oid| Type::from_oid(oid).ok_or_else(lost));
+        Ok(Self {
+            source,
+            types: types.collect::<Result<_>>()?,
+            result_type: definition.result_type,
+        })
+    }
+
+    /// With another session's plan, which is checked before it is run, as any is.
+    fn without_planning(&self) -> Option<Prepared> {
+        Prepared::unchecked(self.source.clone()).filter(|prepared| {
+            prepared.last_plan().is_none_or(|plan| {
+                prepared.types == self.types && plan.result_type() == self.result_type
+            })
+        })
+    }
+}
+
+impl Runner {
+    /// Returns a dormant statement that can't be woken without planning it.
+    fn start_waking(&self, name: &[u8]) -> Result<Option<Waking>> {
+        let statements = &self.env.session.statements;
+        let Some(encoded) = statements.dormant.borrow().get(name).cloned() else { return Ok(None) };
+        let waking = Waking::parse(&self.env, name, &encoded)?;
+        let Some(prepared) = waking.without_planning() else { return Ok(Some(waking)) };
+        statements.wake_as(name, prepared);
+        Ok(None)
+    }
+
+    /// Wakes a dormant statement if that takes no wait. Any error comes again in its turn.
+    pub fn try_to_wake(&self, name: &[u8]) {
+        let _left_dormant = self.start_waking(name);
+    }
+
+    /// Makes the statement with this name fit to use, if it is dormant.
+    pub async fn wake(&self, caller: &mut impl Caller, name: &[u8]) -> Outcome {
+        if let Some(Waking { source, types, result_type }) = self.start_waking(name)? {
+            self.start_statement(caller).await?;
+            let plan = plan_again(&self.env, &source, &types, result_type).await?;
+            self.env.session.statements.wake_as(name, Prepared::planned(plan, source));
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn no_statement(name: &[u8]) -> SqlError {
+    let message = match name {
+        b"" => "unnamed prepared statement does not exist".to_owned(),
+        _ => format!("prepared statement \"{}\" does not exist", name.escape_ascii()),
+    };
+    sql_error!(INVALID_SQL_STATEMENT_NAME, "{message}")
+}

@@ -1,0 +1,146 @@
+//! A [`SessionState`] as its proxy keeps it: a map, of which each note carries the changes.
+//!
+//! Changes are found by looking at the state, whatever made them. A new part of the state needs a
+//! first byte for its keys, and its lines in [`Noted::changes`] and [`restore`]. One that can't follow
+//! its session belongs with `Standing::is_tied` instead.
+
+use std::collections::BTreeSet;
+
+use baton_catalog::{Directory, Role};
+use baton_continuity::{Blob, Entry, MAX_STATE_BYTES};
+use baton_model::HashMap;
+use baton_values::{Result, sql_error};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::environment::{Drawn, SessionState};
+use crate::runner::Kept;
+use crate::settings::Settings;
+
+const SETTINGS: u8 = b's';
+const DRAWN: u8 = b'd';
+/// The statement's name follows.
+const STATEMENT: u8 = b'p';
+
+/// A longer statement is not worth sending back, since it is seldom run twice.
+const LONGEST_STATEMENT: usize = 1 << 20;
+/// No definition reads like this, so a use of the statement gets `40001`.
+const LOST: &[u8] = &[u8::MAX];
+/// What an entry costs beyond its key and value.
+pub(super) const ENTRY_BYTES: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Change {
+    key: Bytes,
+    /// Empty for a removal, and `None` if it can't be sent.
+    value: Option<Bytes>,
+}
+
+/// What the proxy has been told.
+#[derive(Default)]
+pub(super) struct Noted {
+    settings: Option<Settings>,
+    drawn: Drawn,
+    sizes: HashMap<Bytes, usize>,
+    total: usize,
+    /// The keys whose values it lacks.
+    missing: BTreeSet<Bytes>,
+}
+
+impl Change {
+    fn encoded(key: &'static [u8], encode: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let mut value = Vec::new();
+        encode(&mut value);
+        Self { key: key.into(), value: Some(value.into()) }
+    }
+
+    pub fn is_missing(&self) -> bool {
+        self.value.is_none()
+    }
+
+    pub fn entry(&self) -> Entry<'_> {
+        Entry { key: Blob(&self.key), value: Blob(self.value.as_deref().unwrap_or_default()) }
+    }
+}
+
+impl From<Entry<'_>> for Change {
+    fn from(Entry { key, value }: Entry<'_>) -> Self {
+        Self { key: Bytes::copy_from_slice(key.0), value: Some(Bytes::copy_from_slice(value.0)) }
+    }
+}
+
+impl Noted {
+    /// What has changed, if the session is to go on with the lasting part of these `settings`.
+    pub fn changes(&self, state: &SessionState, settings: &Settings) -> Vec<Change> {
+        let (mut changes, drawn) = (Vec::new(), state.drawn.borrow());
+        if !self.settings.as_ref().is_some_and(|noted| noted.lasts_as(settings)) {
+            changes.push(Change::encoded(&[SETTINGS], |out| settings.encode_lasting(out)));
+        }
+        if *drawn != self.drawn {
+            changes.push(Change::encoded(&[DRAWN], |out| baton_wire::encode(&*drawn, out)));
+        }
+        state.statements.for_each_change(|name, kept| {
+            let value = kept.map_or(Some(Bytes::new()), |it| it.definition(LONGEST_STATEMENT));
+            // A driver prepares the unnamed statement anew after an error, but no other.
+            let value = value.or(name.is_empty().then(|| LOST.into()));
+            changes.push(Change { key: [&[STATEMENT], name].concat().into(), value });
+        });
+        changes
+    }
+
+    /// The proxy is being told of these changes, but for those that there is no room for.
+    pub fn record(&mut self, changes: &mut [Change], state: &SessionState, settings: Settings) {
+        self.settings = Some(settings);
+        state.statements.track_changes();
+        for Change { key, value } in changes {
+            if key[..] == [DRAWN] {
+                self.drawn.clone_from(&state.drawn.borrow());
+            }
+            self.total -= self.sizes.remove(key).unwrap_or(0);
+            self.missing.remove(key);
+            let size = |value: &Bytes| key.len() + value.len() + ENTRY_BYTES;
+            match value {
+                Some(value) if value.is_empty() => {}
+                Some(value) if self.total + size(value) <= MAX_STATE_BYTES => {
+                    self.total += size(value);
+                    self.sizes.insert(key.clone(), size(value));
+                }
+                _ => {
+                    *value = None;
+                    self.missing.insert(key.clone());
+                }
+            }
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.missing.is_empty()
+    }
+}
+
+/// Makes the changes to a session of `user`. Its client may have made them up.
+pub(super) fn restore(
+    changes: &[Change],
+    state: &SessionState,
+    user: &Role,
+    directory: &Directory,
+) -> Result<()> {
+    let malformed = || sql_error!(PROTOCOL_VIOLATION, "the session's state is malformed");
+    let mut settings = None;
+    for Change { key, value } in changes {
+        let value = value.clone().filter(|value| !value.is_empty());
+        match (&key[..], value) {
+            ([SETTINGS], value) => settings = value,
+            ([DRAWN], value) => {
+                let drawn = value.map(|it| baton_wire::decode(&it).map_err(|_| malformed()));
+                state.drawn.replace(drawn.transpose()?.unwrap_or_default());
+            }
+            ([STATEMENT, name @ ..], value) => state.statements.put(name, value.map(Kept::Dormant)),
+            _ => return Err(malformed()),
+        }
+    }
+    if let Some(encoded) = settings {
+        state.settings.replace(Settings::restore(&encoded, user, directory)?);
+    }
+    Ok(())
+}

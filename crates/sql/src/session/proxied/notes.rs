@@ -1,0 +1,339 @@
+//! Tells a proxy where its session stands, and makes each commit one that another node can answer for.
+
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use baton_catalog::OrSqlError;
+use baton_continuity::{Blob, FromNode, Mobility, Note, Seat};
+use baton_host::{Instant, planted, rare};
+use baton_model::waits::Cause;
+use baton_transactions::{Promises, Xid};
+use baton_values::Text;
+use futures::FutureExt;
+use serde::{Deserialize, Serialize};
+
+use super::changes::{Change, Noted};
+use super::mark::{Mark, Stage, Standing, Work};
+use crate::engine::Signal;
+use crate::environment::Environment;
+use crate::runner::{Outcome, Runner, Stop};
+use crate::session::Link;
+use crate::session::parting::check_signal;
+use crate::settings::Settings;
+use crate::{CancelKey, Proxy, Reply, TransactionStatus};
+
+/// A commit with more to say keeps nothing, and its client is reset if the reply is lost.
+const MAX_RECEIPT_BYTES: usize = 40 << 10;
+/// A session whose proxy is silent for so long lets go of its locks, and may be resumed.
+const ECHO_PATIENCE: Duration = Duration::from_secs(10);
+/// An ID's outcome block was in the cache when the ID was issued, and is still there so much later.
+const FRESH_ID: Duration = Duration::from_secs(1);
+
+pub(crate) struct Notes {
+    pub promises: Promises,
+    /// Until the first note has carried it.
+    ticket: Option<Vec<u8>>,
+    /// That of the last note, and the position that it answered.
+    pub(super) mark: Mark,
+    answered: u64,
+    promised: Promised,
+    pub(super) noted: Noted,
+    pub carried: Carried,
+    /// What the next commit will be answered with, if that is known before it.
+    pub sequel: Option<Sequel>,
+    /// The last statement began a block, which had run nothing before.
+    pub has_only_begun: bool,
+    buffer: Vec<u8>,
+}
+
+/// The last promise, in a note or since.
+#[derive(Clone, Copy)]
+struct Promised {
+    promise: u64,
+    xid: Xid,
+    /// When this ID was first promised, and whether any promise of it has been echoed.
+    since: Instant,
+    is_echoed: bool,
+}
+
+/// What a resumed session has brought along, and has yet to act on.
+#[derive(Default)]
+pub(crate) struct Carried {
+    /// Those of a commit whose note was lost.
+    pub(super) changes: Vec<Change>,
+    /// The client believes that it still has its transaction.
+    pub has_untold_loss: bool,
+    pub is_cancelled: bool,
+    pub idle_time: Duration,
+}
+
+/// How a request goes on once its commit has succeeded.
+pub(crate) struct Sequel {
+    pub tag: Option<Text>,
+    pub stage: Stage,
+    /// It begins another block.
+    pub chains: bool,
+}
+
+/// The replies and the note that would follow a commit. A [`heading`] comes before it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Receipt<'a> {
+    #[serde(borrow)]
+    pub replies: Blob<'a>,
+    pub standing: Standing,
+    pub changes: Vec<Change>,
+    pub answered: u64,
+}
+
+/// Says whose a receipt is, and which note it follows. That of an errand has a digest of the `shapes`
+/// of its statements, and then the home's reply.
+pub(super) fn heading(connection: u64, mark: &Mark, shapes: Option<u64>) -> Vec<u8> {
+    let mut heading = Vec::with_capacity(256);
+    baton_wire::encode(&(mark.serial, connection, shapes), &mut heading);
+    heading
+}
+
+impl Notes {
+    /// `ticket` is given the place of the session's receipts.
+    pub(super) fn new(env: &Environment, ticket: impl FnOnce(u32) -> Vec<u8>) -> Self {
+        let promises = Promises::new(&env.connection);
+        let (xid, since) = (Xid(0), baton_host::now());
+        Self {
+            ticket: Some(ticket(promises.place())),
+            promises,
+            mark: Mark { serial: 0, promise: 0, xid, standing: Standing::default() },
+            answered: 0,
+            promised: Promised { promise: 0, xid, since, is_echoed: false },
+            noted: Noted::default(),
+            carried: Carried::default(),
+            sequel: None,
+            has_only_begun: false,
+            buffer: Vec::new(),
+        }
+    }
+
+    /// As of the last note.
+    pub fn is_free(&self) -> bool {
+        self.mark.standing.is_free()
+    }
+
+    pub fn is_tied(&self) -> bool {
+        self.mark.standing.is_tied
+    }
+
+    pub(super) fn is_id_echoed(&self) -> bool {
+        self.promised.is_echoed
+    }
+
+    /// The promised ID is used up.
+    pub fn note_commit(&mut self) {
+        self.promised.is_echoed = false;
+    }
+
+    fn promise(&mut self, promise: u64, xid: Xid) {
+        if xid != self.promised.xid {
+            self.promised = Promised { promise, xid, since: baton_host::now(), is_echoed: false };
+        }
+        self.promised.promise = promise;
+    }
+}
+
+impl Link<'_> {
+    pub(in crate::session) fn notes(&mut self) -> &mut Notes {
+        self.notes.as_mut().expect("the session is behind a proxy")
+    }
+
+    pub(in crate::session) fn proxy(&mut self) -> &mut dyn Proxy {
+        self.client.proxy().expect("the session is behind a proxy")
+    }
+
+    pub(super) fn taken(&mut self) -> u64 {
+        let untaken = self.requests.len();
+        self.proxy().position(untaken)
+    }
+
+    /// Whether no request has been taken since the last note.
+    pub(in crate::session) fn is_at_note(&mut self) -> bool {
+        self.taken() == self.notes().answered
+    }
+
+    fn work(&mut self, stage: Stage) -> Work {
+        let Runner { env, block } = self.runner;
+        let is_untold = self.notes().carried.has_untold_loss;
+        let is_under_way = stage.is_within_request()
+            || block.portals.has_live_portals()
+            || block.is_open() && env.queried.get();
+        match block.status() {
+            TransactionStatus::Idle if is_untold || is_under_way || block.has_run_statement() => {
+                Work::Implicit
+            }
+            TransactionStatus::Idle => Work::Nothing,
+            TransactionStatus::InTransaction if self.notes().has_only_begun && !is_under_way => {
+                Work::Begun(env.session.modes())
+            }
+            TransactionStatus::InTransaction => Work::Block { has_failed: false },
+            TransactionStatus::Failed if block.is_open() || block.lost().is_some() => {
+                Work::Block { has_failed: !is_untold }
+            }
+            TransactionStatus::Failed => Work::Failed,
+        }
+    }
+
+    /// Where the session would stand on another node, with the lasting part of these `settings`.
+    fn standing(&mut self, stage: Stage, work: Work, settings: &Settings) -> Standing {
+        let Runner { env, block } = self.runner;
+        let is_tied = env.connection.holds_advisory_locks()
+            || block.portals.has_lasting_cursors(false)
+            || env.local.handle.has(Signal::Terminate)
+            || !self.notes().noted.is_complete()
+            // A cursor is out of sight while it is read.
+            || stage.is_within_request() && self.notes().is_tied();
+        let is_reported =
+            self.reported.as_ref().is_some_and(|it| Rc::ptr_eq(it, &settings.lasting));
+        Standing {
+            stage,
+            work,
+            has_committed: self.replies.owes_answer(),
+            has_shown_id: env.connection.has_shown_next_xid(),
+            is_tied,
+            has_unreported_settings: !is_reported,
+            idle_time: self.notes().carried.idle_time,
+        }
+    }
+
+    /// Ends the buffered replies, which are confirmed, with their note.
+    pub(in crate::session) fn append_note(&mut self) {
+        let Runner { env, block } = self.runner;
+        let (settings, notes) = (block.settings_at_start(), self.notes());
+        let mut changes = std::mem::take(&mut notes.carried.changes);
+        changes.extend(notes.noted.changes(&env.session, &settings));
+        notes.noted.record(&mut changes, &env.session, settings.clone());
+
+        let stage = match self.serving {
+            Some(stage) => stage,
+            None if self.replies.is_ready() => Stage::Ready,
+            None if self.replies.is_skipping() => Stage::Skipping,
+            None => Stage::Open,
+        };
+        let work = self.work(stage);
+        let (standing, answered) = (self.standing(stage, work, &settings), self.taken());
+        let notes = self.notes.as_mut().expect("the session is behind a proxy");
+        let xid = notes.promises.promise(block.is_open().then(|| env.transaction()).as_ref());
+        // The pieces of a long result would each be answered with an echo.
+        let repeats = stage.is_within_request()
+            && (notes.promised.promise, notes.promised.xid) == (notes.mark.promise, xid);
+        let promise = notes.mark.promise.wrapping_add(if repeats { 0 } else { 2 });
+        notes.promise(promise, xid);
+        notes.mark = Mark { serial: notes.mark.serial.wrapping_add(1), promise, xid, standing };
+        notes.answered = answered;
+
+        notes.buffer.clear();
+        baton_wire::encode(&notes.mark, &mut notes.buffer);
+        let (ticket, life) = (notes.ticket.take(), env.service.life.id());
+        let CancelKey { pid, secret } = env.local.handle.key;
+        let is_busy = stage != Stage::Ready;
+        let note = Note {
+            answered,
+            is_busy,
+            promise,
+            mobility: if is_busy || !standing.is_free() {
+                Mobility::Pinned
+            } else {
+                Mobility::Free
+            },
+            mark: Blob(&notes.buffer),
+            changes: changes.iter().map(Change::entry).collect(),
+            seat: ticket.as_deref().map(|it| Seat { life, pid, secret, ticket: Blob(it) }),
+        };
+        self.client.proxy().expect("the session is behind a proxy").append(&FromNode::Note(note));
+    }
+
+    /// Waits for the echo of the last promise.
+    pub(super) async fn await_echo(&mut self) -> Outcome {
+        let (env, promise, mut timer) = (&self.runner.env, self.notes().promised.promise, None);
+        let echo = poll_fn(|cx| {
+            if planted!("proxy-commit-before-its-echo")
+                || self.proxy().poll_echo(cx, promise)?.is_ready()
+            {
+                return Poll::Ready(Ok(()));
+            }
+            env.local.handle.waker.register(cx.waker());
+            check_signal(env)?;
+            let timer = timer.get_or_insert_with(|| baton_host::sleep(ECHO_PATIENCE));
+            timer.poll_unpin(cx).map(|()| Err(Stop::Evicted))
+        });
+        Cause::Client.during(echo).await?;
+        self.notes().promised.is_echoed = true;
+        Ok(())
+    }
+
+    /// Waits until the promised ID may commit.
+    async fn clear_for_commit(&mut self) -> Outcome {
+        self.await_echo().await?;
+        let Notes { promises, promised, .. } = self.notes();
+        if promised.since.elapsed() > FRESH_ID {
+            Box::pin(promises.fetch_outcome_block(promised.xid)).await.or_sql()?;
+        }
+        Ok(())
+    }
+
+    /// For an errand that is sent [at a note](Self::is_at_note). Returns the heading for its receipt.
+    pub(in crate::session) async fn prepare_errand(&mut self, shapes: u64) -> Outcome<Vec<u8>> {
+        self.clear_for_commit().await?;
+        let connection = self.runner.env.connection.handle().connection();
+        Ok(heading(connection, &self.notes().mark, Some(shapes)))
+    }
+
+    /// Has the open transaction's ID echoed, and writes its receipt.
+    pub(in crate::session) async fn sign_commit(&mut self) -> Outcome {
+        let (transaction, notes) = (self.runner.env.transaction(), self.notes());
+        let (xid, mut sequel) = (transaction.xid().or_sql()?, notes.sequel.take());
+        if xid != notes.promised.xid {
+            let several = notes.mark.promise_of_several();
+            let promise = if notes.promised.promise == several || notes.promises.has_committed() {
+                rare!("proxy: two commits between notes");
+                sequel = None;
+                several
+            } else {
+                rare!("proxy: an ID is promised between notes");
+                xid.0
+            };
+            notes.promises.promise(Some(&transaction));
+            notes.promise(promise, xid);
+            self.proxy().interject(&FromNode::Promise(promise));
+        }
+        self.clear_for_commit().await?;
+        if let Some(receipt) = sequel.and_then(|sequel| self.receipt(sequel)) {
+            self.notes().promises.keep_reply(&transaction, &receipt).await.or_sql()?;
+        }
+        Ok(())
+    }
+
+    /// `None` if it would be too long.
+    fn receipt(&mut self, Sequel { tag, stage, chains }: Sequel) -> Option<Vec<u8>> {
+        let Runner { env, block } = self.runner;
+        let before = Some(self.buffered()).filter(|&size| size < MAX_RECEIPT_BYTES)?;
+        let mut replies = Vec::with_capacity(before + 32);
+        for (severity, notice) in &*env.local.notices.borrow() {
+            self.reply(Reply::Notice { severity, notice });
+        }
+        tag.inspect(|tag| self.reply(Reply::CommandComplete(tag)));
+        self.proxy().copy_replies(&mut replies);
+        self.client.retract(before);
+
+        let settings = env.session.settings.borrow();
+        let changes = self.notes().noted.changes(&env.session, &settings);
+        let work = if chains { Work::Begun(settings.modes) } else { Work::Nothing };
+        let mut standing =
+            Standing { has_committed: true, ..self.standing(stage, work, &settings) };
+        standing.is_tied |=
+            block.portals.has_lasting_cursors(true) || changes.iter().any(Change::is_missing);
+        let receipt =
+            Receipt { replies: Blob(&replies), standing, changes, answered: self.taken() };
+        let mut encoded = heading(env.connection.handle().connection(), &self.notes().mark, None);
+        baton_wire::encode(&receipt, &mut encoded);
+        Some(encoded).filter(|encoded| encoded.len() <= MAX_RECEIPT_BYTES)
+    }
+}

@@ -1,0 +1,293 @@
+//! Goes on with a session that another node had: ends it there, settles its last commit, and takes up
+//! the conversation where its client is.
+
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_catalog::{Directory, ScramVerifier};
+use baton_continuity::{MAX_STATE_BYTES, Resume};
+use baton_host::{planted, rare};
+use baton_model::LifeId;
+use baton_transactions::Settlement;
+use baton_values::{Oid, Result, SqlError, sql_error};
+use ring::digest::{SHA256, digest};
+use serde::{Deserialize, Serialize};
+
+use super::changes::{Change, ENTRY_BYTES, restore};
+use super::mark::{Doubt, Mark, Stage, Standing, Work};
+use super::notes::{Notes, Receipt, heading};
+use crate::engine::Signal;
+use crate::runner::{Caller, Commit, Outcome, Runner, Stop, terminated};
+use crate::session::{Conversation, Session};
+use crate::{Engine, Request, TransactionStatus};
+
+/// No pipeline that was sent as an errand has more requests.
+const MAX_ERRAND_REQUESTS: usize = 1024;
+
+/// Whose a session is, and where it was. A node believes it only under the cluster's seal.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Identity {
+    database: u64,
+    life: LifeId,
+    pid: i32,
+    connection: u64,
+    /// That of its receipts.
+    place: u32,
+    role: Oid,
+    /// A digest of the verifier that its client matched.
+    password: [u8; 32],
+    client: Option<SocketAddr>,
+    connected: i64,
+}
+
+/// What a proxy has kept of a session.
+pub struct Resumption {
+    mark: Mark,
+    state: Vec<Change>,
+    doubt: Doubt,
+    has_sent: bool,
+    is_cancelled: bool,
+    waited: Duration,
+}
+
+/// The session that a new one takes over from.
+pub(crate) struct Forerunner {
+    identity: Identity,
+    kept: Resumption,
+    directory: Arc<Directory>,
+}
+
+fn digest_of(verifier: &ScramVerifier) -> [u8; 32] {
+    digest(&SHA256, &verifier.stored_key).as_ref().try_into().expect("it has 32 bytes")
+}
+
+fn lost() -> SqlError {
+    sql_error!(SERIALIZATION_FAILURE, "the transaction was aborted because its node was lost")
+}
+
+impl Resumption {
+    pub fn new(resume: Resume<'_>) -> Result<Self> {
+        let Resume { mark, state, echoed, has_sent, is_cancelled, waited, .. } = resume;
+        let fits = |_: &Mark| state.len() <= MAX_STATE_BYTES / ENTRY_BYTES;
+        let mark = (baton_wire::decode(mark.0).ok().filter(fits))
+            .ok_or_else(|| sql_error!(PROTOCOL_VIOLATION, "the session to resume is malformed"))?;
+        // A node that had answered all that it was sent has nothing more to commit.
+        let may_have_run = has_sent || mark.standing.stage.is_within_request();
+        let doubt = mark.doubt(echoed.filter(|_| may_have_run));
+        let state = state.into_iter().map(Change::from).collect();
+        Ok(Self { mark, state, doubt, has_sent, is_cancelled, waited })
+    }
+
+    /// Whether its client could take an error for the failure of something that has committed.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt != Doubt::Nothing || self.mark.standing.has_committed
+    }
+}
+
+impl Engine {
+    /// Opens a session that will go on from an earlier one. `seal` makes its ticket.
+    pub async fn resume(
+        self: &Arc<Self>,
+        identity: Identity,
+        kept: Resumption,
+        seal: impl FnOnce(&Identity) -> Vec<u8>,
+    ) -> Result<Session> {
+        let (service, directory) = self.admit().await?;
+        if identity.database != service.life.database() {
+            return Err(sql_error!(CANNOT_CONNECT_NOW, "this node serves another database"));
+        }
+        let role = directory.role(identity.role).filter(|role| {
+            role.login && role.password.as_ref().map(digest_of) == Some(identity.password)
+        });
+        let Some(role) = role else {
+            let message = "Its role has been dropped, has a new password, or may no longer log in.";
+            return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}"));
+        };
+        let env = Session::for_role(self, service, &directory, role, &[], &[])?;
+        {
+            let mut activity = env.local.handle.activity.lock();
+            (activity.client, activity.connected) = (identity.client, identity.connected);
+        }
+        let session = Session::direct(env).with_ticket(identity.password, seal);
+        Ok(Session { forerunner: Some(Forerunner { identity, kept, directory }.into()), ..session })
+    }
+}
+
+impl Session {
+    /// For a client that has matched `proved` through a proxy. `seal` makes its ticket.
+    #[must_use]
+    pub fn behind_proxy(
+        self,
+        proved: &ScramVerifier,
+        seal: impl FnOnce(&Identity) -> Vec<u8>,
+    ) -> Self {
+        self.with_ticket(digest_of(proved), seal)
+    }
+
+    fn with_ticket(self, password: [u8; 32], seal: impl FnOnce(&Identity) -> Vec<u8>) -> Self {
+        let (life, activity) =
+            (&self.env.service.life, self.env.local.handle.activity.lock().clone());
+        let identity = |place| Identity {
+            database: life.database(),
+            life: life.id(),
+            pid: activity.pid,
+            connection: self.env.connection.handle().connection(),
+            place,
+            role: activity.role,
+            password,
+            client: activity.client,
+            connected: activity.connected,
+        };
+        let notes = Notes::new(&self.env, |place| seal(&identity(place)));
+        Self { notes: Some(notes.into()), ..self }
+    }
+}
+
+impl Conversation<'_> {
+    /// Until this sends its note, the proxy can resume the forerunner on yet another node. That is
+    /// what [`Stop::Evicted`] leads to.
+    pub(in crate::session) async fn take_over(&mut self, forerunner: Box<Forerunner>) -> Outcome {
+        let Forerunner { identity, mut kept, directory } = *forerunner;
+        let env = &self.runner.env;
+        self.link.notes().mark = kept.mark;
+        let releasing = env.service.peers.release(identity.life, identity.pid, identity.connection);
+        let may_resume = releasing.await.map_err(|_| Stop::Evicted)?;
+
+        let settlement = match kept.doubt {
+            Doubt::Only(xid) if !planted!("proxy-rerun-without-settling") => {
+                env.connection.settle(xid, identity.place).await.map_err(|_| Stop::Evicted)?
+            }
+            Doubt::Several => Settlement::Committed(None),
+            _ => Settlement::Aborted,
+        };
+        let mut standing = kept.mark.standing;
+        if settlement != Settlement::Aborted || standing.has_committed {
+            self.link.note_commit(Commit::Stored);
+        }
+        if !may_resume {
+            return Err(Stop::Fatal(terminated("it was told to end")));
+        }
+        let user = directory.role(identity.role).expect("it was admitted");
+        let restore = |changes: &[Change]| {
+            restore(changes, &env.session, user, &directory).map_err(|error| {
+                let fatal = terminated("its node was lost, and its state can't be restored");
+                Stop::Fatal(fatal.with_detail(error.message.clone()))
+            })
+        };
+        restore(&kept.state)?;
+        let settings = env.session.settings.borrow().clone();
+        self.link.notes().noted.record(&mut kept.state, &env.session, settings);
+
+        if let Settlement::Committed(receipt) = settlement {
+            let receipt = receipt.ok_or(Stop::Close)?;
+            let heading = |shapes| heading(identity.connection, &kept.mark, shapes);
+            if let Some(own) = receipt.strip_prefix(&heading(None)[..]) {
+                rare!("proxy: a reply is read from its receipt");
+                let own: Receipt = baton_wire::decode(own).map_err(|_| Stop::Close)?;
+                restore(&own.changes)?;
+                self.skip_to(own.answered).await?;
+                self.link.proxy().replay(own.replies.0);
+                (self.link.notes().carried.changes, standing) = (own.changes, own.standing);
+            } else if !receipt.starts_with(&heading(None)[..heading(None).len() - 1]) {
+                // It follows a note that the proxy never got.
+                return Err(Stop::Close);
+            } else {
+                self.receive_to_sync().await?;
+                self.answer_again(&receipt, |shapes| heading(Some(shapes))).await?;
+                rare!("proxy: a reply is read from an errand's receipt");
+                standing = Standing {
+                    stage: Stage::Open,
+                    has_committed: true,
+                    has_shown_id: false,
+                    ..standing
+                };
+            }
+        } else if kept.has_sent {
+            env.local.rerun.set(Some(kept.waited));
+            self.link.notes().carried.is_cancelled = kept.is_cancelled;
+        } else {
+            self.link.notes().carried.idle_time = kept.waited.saturating_add(standing.idle_time);
+        }
+        self.stand_at(standing).await
+    }
+
+    /// Drops the requests that a receipt answers.
+    async fn skip_to(&mut self, position: u64) -> Outcome {
+        while self.link.taken() < position {
+            if self.link.requests.pop_front().is_none() {
+                poll_fn(|cx| self.link.poll_receive(cx)).await?;
+            }
+        }
+        if self.link.taken() == position { Ok(()) } else { Err(Stop::Close) }
+    }
+
+    async fn receive_to_sync(&mut self) -> Outcome {
+        while self.link.requests.len() < MAX_ERRAND_REQUESTS
+            && !self.link.requests.iter().any(|it| matches!(it, Request::Sync | Request::Query(_)))
+        {
+            poll_fn(|cx| self.link.poll_receive(cx)).await?;
+        }
+        Ok(())
+    }
+
+    /// Puts the session where its client believes it to be, and sends the first note.
+    async fn stand_at(&mut self, standing: Standing) -> Outcome {
+        let Runner { env, block } = self.runner;
+        let Standing { stage, work, has_committed, .. } = standing;
+        let is_untold = matches!(work, Work::Implicit | Work::Block { has_failed: false });
+        if has_committed && (is_untold || stage.is_within_request()) {
+            rare!("proxy: a node is lost between the commits of one exchange");
+            return Err(Stop::Close);
+        }
+        self.link.replies.note_completion();
+        self.link.adopt_settings(!standing.has_unreported_settings);
+        if standing.has_shown_id && !planted!("proxy-rerun-under-another-id") {
+            env.connection.fail_next_write();
+        }
+        match work {
+            Work::Nothing | Work::Implicit => {}
+            Work::Begun(modes) => {
+                env.local.statement_time.set(crate::environment::wall_clock());
+                env.session.settings.borrow_mut().modes = modes;
+                block.enter_late(
+                    env.local.rerun.get().unwrap_or(self.link.notes().carried.idle_time),
+                )?;
+                block.set_status(TransactionStatus::InTransaction);
+                self.link.notes().has_only_begun = true;
+            }
+            Work::Failed => block.set_status(TransactionStatus::Failed),
+            Work::Block { .. } => block.enter_lost(lost()),
+        }
+        self.link.notes().carried.has_untold_loss = is_untold;
+        if standing.is_tied {
+            env.local.handle.send(Signal::Strand);
+            match stage {
+                Stage::Open if has_committed => self.receive_to_sync().await?,
+                Stage::Ending => {}
+                _ => crate::session::parting::check_signal(env)?,
+            }
+        }
+        if stage != Stage::Ready {
+            self.link.replies.resume_exchange(stage == Stage::Skipping);
+        }
+        if stage.is_within_request() {
+            self.fail(lost()).await?;
+        }
+        match stage {
+            Stage::InQuery | Stage::Ending => self.ready().await,
+            _ => self.link.flush().await,
+        }
+    }
+
+    /// Tells a client that has sent its next request that its implicit transaction is lost.
+    pub(super) async fn fail_lost_exchange(&mut self) -> Outcome {
+        if let Some(next @ Request::Query(_)) = self.link.requests.front_mut() {
+            *next = Request::InvalidQuery(lost());
+            return Ok(());
+        }
+        self.fail(lost()).await?;
+        self.link.flush().await
+    }
+}

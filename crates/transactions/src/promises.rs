@@ -1,0 +1,121 @@
+//! Promises: how a session's commit, and its reply, are found from another node.
+//!
+//! A session behind a proxy names the ID of each commit beforehand, and the commit keeps its reply in
+//! a receipt. The session has one place for receipts, which is the same on its own node and at each
+//! home of its errands. A receipt replaces the last one, which the proxy no longer needs by then.
+//!
+//! The ID's outcome alone decides (rule 19), so a missing receipt never means an abort.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::Instant;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::commit::outcomes::Verdict;
+use crate::commit::writers::{Phase, Writer};
+use crate::errands::Stub;
+use crate::errands::receipts::FIRST_SESSION_PLACE;
+use crate::{Connection, Result, Status, Transaction, Xid};
+
+/// How long a place stays unused after its session has ended, since that may yet be resumed.
+const QUARANTINE: Duration = Duration::from_secs(60);
+
+/// One life's places for the receipts of its sessions.
+#[derive(Default)]
+pub struct SessionPlaces(Mutex<Unused>);
+
+#[derive(Default)]
+struct Unused {
+    /// Oldest first.
+    freed: VecDeque<(Instant, u32)>,
+    /// How many have ever been used.
+    count: u32,
+}
+
+impl SessionPlaces {
+    fn take(&self) -> u32 {
+        let mut unused = self.0.lock();
+        if let Some((_, place)) = unused.freed.pop_front_if(|it| it.0.elapsed() > QUARANTINE) {
+            return place;
+        }
+        unused.count += 1;
+        FIRST_SESSION_PLACE + unused.count - 1
+    }
+}
+
+/// What one connection has promised its proxy.
+pub struct Promises {
+    connection: Connection,
+    place: u32,
+    last: RefCell<Option<Arc<Writer>>>,
+}
+
+/// What became of a promised ID.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Settlement {
+    /// With the reply in its receipt, if that is still kept.
+    Committed(Option<Bytes>),
+    Aborted,
+}
+
+impl Promises {
+    pub fn new(connection: &Connection) -> Self {
+        let place = connection.node().errands.session_places.take();
+        Self { connection: connection.clone(), place, last: RefCell::default() }
+    }
+
+    /// What [`Connection::settle`] needs to find this session's receipts.
+    pub fn place(&self) -> u32 {
+        self.place
+    }
+
+    /// Promises the ID of the next commit, which is that of the open transaction if it has one.
+    pub fn promise(&self, open: Option<&Transaction>) -> Xid {
+        let own = open.and_then(Transaction::writer_if_assigned).cloned();
+        self.last.borrow_mut().insert(own.unwrap_or_else(|| self.connection.reserve())).xid
+    }
+
+    /// Whether the last promised ID has committed, or is sure to unless the life ends.
+    pub fn has_committed(&self) -> bool {
+        self.last.borrow().as_ref().is_some_and(|writer| {
+            !matches!(writer.phase(), Phase::Running | Phase::Ended(Verdict::Aborted))
+        })
+    }
+
+    /// An ID that was promised long ago may lie in an outcome block that has left the cache, and all
+    /// of the node's commits would wait for that block behind its own.
+    pub async fn fetch_outcome_block(&self, xid: Xid) -> Result<()> {
+        let fetching = self.connection.node().fetch_outcome_block(xid);
+        self.connection.interruptible(fetching).await?
+    }
+
+    /// Call this just before the commit.
+    pub async fn keep_reply(&self, transaction: &Transaction, reply: &[u8]) -> Result<()> {
+        let stub = Stub { place: self.place, promised: transaction.xid_if_assigned() };
+        self.connection
+            .node()
+            .write_receipt(transaction, transaction.node().id, stub, 0, reply)
+            .await
+    }
+}
+
+impl Drop for Promises {
+    fn drop(&mut self) {
+        let mut unused = self.connection.node().errands.session_places.0.lock();
+        unused.freed.push_back((baton_host::now(), self.place));
+    }
+}
+
+impl Connection {
+    /// Settles an ID that a session had promised, which has ended since.
+    pub async fn settle(&self, xid: Xid, place: u32) -> Result<Settlement> {
+        if self.outcome_sparing_others(xid).await? != Status::Committed {
+            return Ok(Settlement::Aborted);
+        }
+        Ok(Settlement::Committed(self.node().find_reply(xid, place).await?))
+    }
+}
