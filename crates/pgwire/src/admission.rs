@@ -62,7 +62,7 @@ impl Pass {
         let mut crowd = self.door.crowd.lock();
         if crowd.sessions >= self.door.max_connections {
             let limit = self.door.max_connections;
-            return Err(sql_error!(CANNOT_CONNECT_NOW, "this node has its {limit} connections"));
+            return Err(sql_error!(CANNOT_CONNECT_NOW, "this server has its {limit} connections"));
         }
         crowd.sessions += 1;
         self.stranger = None;

@@ -78,20 +78,9 @@ pub fn session_limit(kind: u8) -> Result<usize> {
     }
 }
 
-/// Takes a message's type and body off `input`, if all of it is there. One that `limit` rules out
-/// is refused on its header alone.
-pub fn frame(
-    input: &mut BytesMut,
-    limit: impl FnOnce(u8) -> Result<usize>,
-) -> Result<Option<(u8, Body)>> {
-    let Some((kind, len)) = whole_message(input, limit)? else { return Ok(None) };
-    input.advance(HEADER);
-    Ok(Some((kind, Body(if len == 0 { Bytes::new() } else { input.split_to(len).freeze() }))))
-}
-
-/// Like [`frame`], but it only gives the length of the body.
-#[inline]
-pub fn whole_message(
+/// The type of the message that `input` begins with, and the length of its body, unless `limit` rules
+/// it out.
+pub fn header(
     input: &[u8],
     limit: impl FnOnce(u8) -> Result<usize>,
 ) -> Result<Option<(u8, usize)>> {
@@ -106,7 +95,21 @@ pub fn whole_message(
             "a message of {len} bytes exceeds the maximum of {limit}"
         ));
     }
-    Ok((input.len() >= HEADER + len).then_some((kind, len)))
+    Ok(Some((kind, len)))
+}
+
+/// Takes a message's type and body off `input`, if all of it is there. One that `limit` rules out
+/// is refused on its header alone.
+pub fn frame(
+    input: &mut BytesMut,
+    limit: impl FnOnce(u8) -> Result<usize>,
+) -> Result<Option<(u8, Body)>> {
+    let Some((kind, len)) = header(input, limit)? else { return Ok(None) };
+    if input.len() < HEADER + len {
+        return Ok(None);
+    }
+    input.advance(HEADER);
+    Ok(Some((kind, Body(if len == 0 { Bytes::new() } else { input.split_to(len).freeze() }))))
 }
 
 /// Takes all the whole `CopyData` messages off the front of `input` as one. libpq sends one for

@@ -1,7 +1,7 @@
 //! Encoding what the server sends.
 
 use baton_sql::{Field, Format, Reply, TransactionStatus};
-use baton_values::SqlError;
+use baton_values::{SqlError, sql_error};
 use bytes::BufMut;
 
 /// The steps of a log-in, by their codes in an `Authentication` message.
@@ -73,6 +73,17 @@ pub fn reply(out: &mut Vec<u8>, reply: Reply<'_>) {
     }
 }
 
+/// A message that is allowed between any two others, and tells the client nothing new.
+pub fn probe(out: &mut Vec<u8>, is_copying_in: bool) {
+    let notice = &sql_error!(SUCCESSFUL_COMPLETION, "COPY is still running");
+    let nothing_new = match is_copying_in {
+        // Go's lib/pq takes nothing else until the copy ends.
+        true => Reply::Notice { severity: "DEBUG", notice },
+        false => Reply::ParameterStatus { name: "server_encoding", value: "UTF8" },
+    };
+    reply(out, nothing_new);
+}
+
 /// Encodes all of a `DataRow` or a `CopyData` but its body, which it returns.
 pub fn head<'r>(out: &mut Vec<u8>, reply: Reply<'r>) -> &'r [u8] {
     let (kind, body) = match reply {
@@ -93,7 +104,8 @@ fn message(out: &mut Vec<u8>, kind: u8, body: impl FnOnce(&mut Vec<u8>)) {
     out[start..start + 4].copy_from_slice(&len.to_be_bytes());
 }
 
-fn plain(out: &mut Vec<u8>, kind: u8, body: &[u8]) {
+/// Any message whose body is encoded already.
+pub fn plain(out: &mut Vec<u8>, kind: u8, body: &[u8]) {
     if body.len() >= 1 << 20 {
         // Room for the replies after it, so that they don't make the buffer double.
         out.reserve(body.len() + (64 << 10));

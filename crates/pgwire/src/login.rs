@@ -142,13 +142,5 @@ async fn ask(
     data: &[u8],
 ) -> Result<Body, NoSession> {
     encode::authentication(&mut connection.output, step, data);
-    connection.flush().await?;
-    let limit = |kind| match kind {
-        b'p' | decode::TERMINATE => Ok(decode::MAX_SMALL_MESSAGE),
-        _ => Err(violation(format!("expected SASL response, got message type {kind}"))),
-    };
-    match connection.receive(|input| decode::frame(input, limit)).await?? {
-        (decode::TERMINATE, _) => Err(NoSession::Over),
-        (_, body) => Ok(body),
-    }
+    connection.sasl_response().await
 }

@@ -6,7 +6,7 @@ use baton_values::{SqlError, SqlState, sql_error};
 
 use crate::admission::Pass;
 use crate::connection::Connection;
-use crate::decode::{self, Opening, violation};
+use crate::decode::{self, Body, Opening, violation};
 use crate::handshake::Handshakes;
 use crate::{Certificate, Config, encode};
 
@@ -112,7 +112,7 @@ impl Reception {
             }
         };
         if self.config.tls.is_some() && tls.is_none() && !self.config.allow_plain {
-            let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this node requires TLS");
+            let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
             Err(error.with_hint("Connect with sslmode=require."))?;
         }
         Ok(Arrival::Startup(Startup { minor_version, parameters, certificate: tls }))
@@ -133,6 +133,21 @@ impl Startup {
     /// What the caller may bind its password to.
     pub fn end_point(&self) -> Option<&[u8]> {
         self.certificate.as_ref()?.end_point()
+    }
+}
+
+impl Connection {
+    /// Sends the replies so far, and waits for the next step of a SASL exchange.
+    pub async fn sasl_response(&mut self) -> Result<Body, NoSession> {
+        self.flush().await?;
+        let limit = |kind| match kind {
+            b'p' | decode::TERMINATE => Ok(decode::MAX_SMALL_MESSAGE),
+            _ => Err(violation(format!("expected SASL response, got message type {kind}"))),
+        };
+        match self.receive(|input| decode::frame(input, limit)).await?? {
+            (decode::TERMINATE, _) => Err(NoSession::Over),
+            (_, body) => Ok(body),
+        }
     }
 }
 

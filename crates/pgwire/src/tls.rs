@@ -67,11 +67,7 @@ impl Tls {
     ) -> Result<Self, TlsError> {
         let own = chain.first().ok_or(TlsError::Certificate(pem::Error::NoItemsFound))?;
         let end_point = end_point_of(own);
-        #[allow(
-            deprecated,
-            reason = "ring lacks post-quantum key exchange, but builds with cc alone"
-        )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = tls_provider();
         // rustls would compare the keys itself, but reads only certificates of version 3.
         let key = provider.key_provider.load_private_key(key)?;
         let certified = public_key_in(own).ok_or(TlsError::NotX509)?;
@@ -137,6 +133,11 @@ impl Certificate {
     pub(crate) fn end_point(&self) -> Option<&[u8]> {
         self.end_point.as_ref().map(AsRef::as_ref)
     }
+}
+
+pub fn tls_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with cc alone")]
+    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 /// The `tls-server-end-point` channel binding of a certificate, if it defines one.

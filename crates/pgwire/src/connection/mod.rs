@@ -14,7 +14,7 @@ use std::time::Duration;
 use baton_continuity::FromNode;
 use baton_host::TcpStream;
 use baton_sql::{Client, Disconnected, Reply, Request};
-use baton_values::{SqlError, sql_error};
+use baton_values::SqlError;
 use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -130,6 +130,12 @@ impl Connection {
         self.close().await;
     }
 
+    /// Closes, and lets the client take what it was last sent.
+    pub async fn linger(mut self) {
+        self.said_fatal = true;
+        self.close().await;
+    }
+
     pub async fn close(mut self) {
         let parting = async {
             // After part of a flush, the stream is in the middle of some message.
@@ -185,13 +191,7 @@ impl Connection {
         if self.interjection.is_empty() && self.proxied.is_some() {
             self.interject(&FromNode::Probe);
         } else if self.interjection.is_empty() {
-            let notice = &sql_error!(SUCCESSFUL_COMPLETION, "COPY is still running");
-            let nothing_new = match self.copies_in {
-                // Go's lib/pq takes nothing else until the copy ends.
-                true => Reply::Notice { severity: "DEBUG", notice },
-                false => Reply::ParameterStatus { name: "server_encoding", value: "UTF8" },
-            };
-            encode::reply(&mut self.interjection, nothing_new);
+            encode::probe(&mut self.interjection, self.copies_in);
         }
         self.push_interjection(cx)
     }

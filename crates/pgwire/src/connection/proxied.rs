@@ -79,7 +79,8 @@ impl Proxied {
                 return Err(violation("a proxy has sent requests beyond its window"));
             }
             let rest = &input[self.searched..];
-            let Some((kind, length)) = decode::whole_message(rest, Self::limit)? else {
+            let header = decode::header(rest, Self::limit)?;
+let Some((kind, length)) = header.filter(|it| HEADER + it.1 <= rest.len()) else {
                 return baton_values::check_room(input.len()).map(|()| false);
             };
             if kind == KIND
