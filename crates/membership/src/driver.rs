@@ -173,7 +173,7 @@ impl Driver {
             }),
             Effect::Admitted(id, view) => {
                 tracing::info!(life = %id, view = %view.number, "joined the cluster");
-                let life = Life::new(id, view, storage.session(id), shared.clone());
+                let life = Life::new(id, view, &storage, shared.clone());
                 shared.life.send_replace(Some(life));
             }
             Effect::Ended(reason) => {

@@ -14,7 +14,7 @@ use std::task::Poll;
 
 use baton_host::{planted, rare};
 use baton_model::{Evicted, HashMap, LifeId, Member, NodeId, View, ViewNumber};
-use baton_storage::Session;
+use baton_storage::{Session, Storage};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -55,6 +55,7 @@ pub struct Life {
     member: Member,
     shared: Arc<Shared>,
     storage: Session,
+    database: u64,
     circle: RwLock<Circle>,
     /// The last view whose handlers have run.
     adopted: watch::Sender<ViewNumber>,
@@ -66,11 +67,17 @@ pub struct Life {
 }
 
 impl Life {
-    pub(crate) fn new(id: LifeId, view: Arc<View>, storage: Session, on: Arc<Shared>) -> Arc<Self> {
+    pub(crate) fn new(
+        id: LifeId,
+        view: Arc<View>,
+        storage: &Storage,
+        on: Arc<Shared>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             member: view.member(id).expect("the view admits this life").clone(),
             shared: on,
-            storage,
+            storage: storage.session(id),
+            database: storage.database(),
             circle: RwLock::new(Circle { view, links: HashMap::default() }),
             adopted: watch::Sender::default(),
             handlers: Mutex::new(Some(Handlers::default())),
@@ -94,7 +101,7 @@ impl Life {
 
     /// The database's random ID.
     pub fn database(&self) -> u64 {
-        self.shared.storage.database()
+        self.database
     }
 
     pub fn view(&self) -> Arc<View> {

@@ -13,7 +13,7 @@ use ring::hmac;
 
 use crate::admission::Pass;
 use crate::connection::{Connection, Proxied};
-use crate::decode::{self, Body, violation};
+use crate::decode::{Body, violation};
 use crate::encode::{self, Authentication};
 use crate::opening::{Arrival, NoSession, Reception, Startup};
 use crate::proxies::{Tickets, push_views};

@@ -80,7 +80,7 @@ impl Proxied {
             }
             let rest = &input[self.searched..];
             let header = decode::header(rest, Self::limit)?;
-let Some((kind, length)) = header.filter(|it| HEADER + it.1 <= rest.len()) else {
+            let Some((kind, length)) = header.filter(|it| HEADER + it.1 <= rest.len()) else {
                 return baton_values::check_room(input.len()).map(|()| false);
             };
             if kind == KIND

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_catalog::OrSqlError;
 use baton_continuity::{Blob, FromNode, Mobility, Note, Seat};
-use baton_host::{Instant, planted, rare};
+use baton_host::{Instant, rare};
 use baton_model::waits::Cause;
 use baton_transactions::{Promises, Xid};
 use baton_values::Text;
@@ -254,9 +254,7 @@ impl Link<'_> {
     pub(super) async fn await_echo(&mut self) -> Outcome {
         let (env, promise, mut timer) = (&self.runner.env, self.notes().promised.promise, None);
         let echo = poll_fn(|cx| {
-            if planted!("proxy-commit-before-its-echo")
-                || self.proxy().poll_echo(cx, promise)?.is_ready()
-            {
+            if self.proxy().poll_echo(cx, promise)?.is_ready() {
                 return Poll::Ready(Ok(()));
             }
             env.local.handle.waker.register(cx.waker());

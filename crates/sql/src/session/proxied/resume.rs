@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_catalog::{Directory, ScramVerifier};
 use baton_continuity::{MAX_STATE_BYTES, Resume};
-use baton_host::{planted, rare};
+use baton_host::rare;
 use baton_model::LifeId;
 use baton_transactions::Settlement;
 use baton_values::{Oid, Result, SqlError, sql_error};
@@ -156,7 +156,7 @@ impl Conversation<'_> {
         let may_resume = releasing.await.map_err(|_| Stop::Evicted)?;
 
         let settlement = match kept.doubt {
-            Doubt::Only(xid) if !planted!("proxy-rerun-without-settling") => {
+            Doubt::Only(xid) => {
                 env.connection.settle(xid, identity.place).await.map_err(|_| Stop::Evicted)?
             }
             Doubt::Several => Settlement::Committed(None),
@@ -204,11 +204,13 @@ impl Conversation<'_> {
                     ..standing
                 };
             }
-        } else if kept.has_sent {
-            env.local.rerun.set(Some(kept.waited));
-            self.link.notes().carried.is_cancelled = kept.is_cancelled;
         } else {
-            self.link.notes().carried.idle_time = kept.waited.saturating_add(standing.idle_time);
+            let carried = &mut self.link.notes().carried;
+            carried.is_cancelled = kept.is_cancelled;
+            match kept.has_sent {
+                true => env.local.rerun.set(Some(kept.waited)),
+                false => carried.idle_time = kept.waited.saturating_add(standing.idle_time),
+            }
         }
         self.stand_at(standing).await
     }
@@ -243,7 +245,7 @@ impl Conversation<'_> {
         }
         self.link.replies.note_completion();
         self.link.adopt_settings(!standing.has_unreported_settings);
-        if standing.has_shown_id && !planted!("proxy-rerun-under-another-id") {
+        if standing.has_shown_id {
             env.connection.fail_next_write();
         }
         match work {
