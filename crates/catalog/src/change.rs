@@ -10,7 +10,7 @@ use baton_values::{FIRST_USER_OID, Oid, ROW_TYPE_OFFSET, Result, sql_error};
 
 use crate::access::DIRECTORY_LOCK;
 use crate::store::{self, Record, Store};
-use crate::{Access, DefaultPrivileges, Directory, Header, OrSqlError, Relation};
+use crate::{Access, DefaultPrivileges, Directory, Header, ObjectClass, OrSqlError, Relation};
 
 const MAX_RECORD_BYTES: usize = 8 << 20;
 
@@ -54,24 +54,25 @@ impl Access {
         Ok(defaults)
     }
 
-    /// The header of a relation that `owner` is about to create.
+    /// The header of a relation or a routine that `owner` is about to create.
     pub async fn new_header(
         &self,
         schema: Oid,
         name: &str,
         owner: Oid,
-        is_sequence: bool,
+        class: ObjectClass,
     ) -> Result<Header> {
         let mut header = Header::new(self.new_oid().await?, schema, name, owner);
-        for default in self.default_privileges().await? {
-            if (default.creator, default.sequences) == (owner, is_sequence)
-                && default.schema.is_none_or(|only| only == schema)
-            {
-                for &(grantee, privileges) in default.acl.grants() {
-                    self.pin(grantee).await?;
-                    header.acl.grant(grantee, privileges);
-                }
-            }
+        let mut defaults = self.default_privileges().await?;
+        defaults.retain(|it| {
+            (it.creator, it.class) == (owner, class) && it.schema.is_none_or(|only| only == schema)
+        });
+        if defaults.iter().all(|default| default.schema.is_some()) {
+            header.acl = class.initial_acl();
+        }
+        for &(grantee, privileges) in defaults.iter().flat_map(|default| default.acl.grants()) {
+            self.pin(grantee).await?;
+            header.acl.grant(grantee, privileges);
         }
         Ok(header)
     }
@@ -171,15 +172,19 @@ impl Access {
         Box::pin(self.store_postponed()).await
     }
 
-    /// Keeps a schema, an enum or a role from being dropped before this transaction's new
-    /// reference to it is committed. Whoever drops it takes [`Access::seize`] first.
+    /// Keeps a schema, a role, a type or a routine from being dropped before this transaction's new
+    /// reference to it is committed. Whoever drops it takes [`Access::seize`] first, or
+    /// [`Access::seize_routine`].
     pub async fn pin(&self, object: Oid) -> Result<()> {
         if matches!(object, crate::SUPERUSER | crate::PUBLIC_ROLE) {
             return Ok(());
         }
-        self.lock(object, TableLock::AccessShare, Wait::Block).await?;
+        self.lock(object, TableLock::RowShare, Wait::Block).await?;
         self.refresh().await?;
-        if self.directory().has(object) {
+        if self.directory().has(object)
+            || self.find_routine(object).await?.is_some()
+            || self.peek_at(object).await?.is_some()
+        {
             return Ok(());
         }
         Err(sql_error!(UNDEFINED_OBJECT, "object {object} was dropped concurrently"))

@@ -99,11 +99,11 @@ impl RoleChange {
 
     fn apply_to_privileges(&self, defaults: &mut Vec<DefaultPrivileges>) {
         let Self::DefaultPrivileges { blank, grantees, privileges, revoke } = self else { return };
-        let scope = |it: &DefaultPrivileges| (it.creator, it.schema, it.sequences);
+        let scope = |it: &DefaultPrivileges| (it.creator, it.schema, it.class);
         let existing = defaults.extract_if(.., |it| scope(it) == scope(blank)).next();
         let mut default = existing.unwrap_or_else(|| blank.clone());
         default.acl.change(blank.creator, grantees, *privileges, *revoke);
-        defaults.extend((!default.acl.grants().is_empty()).then_some(default));
+        defaults.extend((default.acl != blank.acl).then_some(default));
     }
 
     fn require_room(&self, directory: &Directory) -> Result<()> {

@@ -3,8 +3,8 @@
 //! Two locks carry a routine's versions: its own, for what knows it by OID, and its name's, which
 //! stands for all the overloads in one schema, or for there being none. Every change renews both, so
 //! a call by name costs its plan one lock for each schema that was searched, and a new routine
-//! disturbs only the plans that have looked for its name. Changes hold both in a mode that keeps out
-//! other changes and no caller, so that replacing a function never stalls the payments that use it.
+//! disturbs only the plans that have looked for its name. A change holds the name in a mode that keeps
+//! out other changes and no caller, so that replacing a function never stalls the payments that use it.
 
 use std::hash::Hasher;
 use std::sync::Arc;
@@ -74,7 +74,8 @@ impl Access {
         self.lock(object, TableLock::AccessShare, Wait::Block).await
     }
 
-    /// A routine that a definition refers to. It can't be dropped until the transaction ends.
+    /// A routine that a definition refers to. Only the lock of that definition keeps it from being
+    /// dropped.
     pub async fn routine(&self, oid: Oid) -> Result<Arc<Routine>> {
         let found = self.find_routine(oid).await?;
         found
@@ -106,7 +107,15 @@ impl Access {
     /// Keeps others from creating, changing or dropping a routine of this name.
     pub async fn hold_overloads(&self, schema: Oid, name: &str) -> Result<()> {
         let lock = name_lock(&overloads_key(schema, name));
-        self.lock(lock, TableLock::ShareUpdateExclusive, Wait::Block).await.map(drop)
+        self.lock(lock, TableLock::ShareUpdateExclusive, Wait::Block).await?;
+        self.refresh().await
+    }
+
+    /// Like [`Access::seize`], but callers neither wait nor are waited for. They lock a table before
+    /// its trigger's function, and a drop goes the other way round.
+    pub async fn seize_routine(&self, oid: Oid) -> Result<()> {
+        self.lock(oid, TableLock::Exclusive, Wait::Block).await?;
+        self.refresh().await
     }
 
     /// Stores a new or changed routine. The transaction holds its name, and also the `old` one's.

@@ -24,17 +24,20 @@ impl Access {
                 return Ok(Some(found));
             }
             match self.find_in(schema, name, TableLock::AccessShare, Wait::Block).await? {
-                Some(Named::Relation(Relation::Virtual(_))) => {
-                    return Err(SqlError::unsupported("the row type of a system table"));
-                }
                 Some(Named::Relation(relation)) if relation.row_columns().is_some() => {
-                    self.row_type(relation.oid).await?;
-                    return Ok(Some(Type::Composite(relation.oid).into()));
+                    return self.row_type_of(&relation).await.map(Some);
                 }
                 _ => {}
             }
         }
         Ok(None)
+    }
+
+    pub async fn row_type_of(&self, relation: &Relation) -> Result<Declared> {
+        if let Relation::Virtual(_) = relation {
+            return Err(SqlError::unsupported("the row type of a system table"));
+        }
+        self.row_type(relation.oid).await.map(|_| Type::Composite(relation.oid).into())
     }
 
     /// Locks a relation, and those whose rows its columns hold.

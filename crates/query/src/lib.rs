@@ -33,6 +33,6 @@ pub use prepared::{Column, Command, Prepared, prepare};
 pub use speller::{Shown, Speller};
 
 /// Runs one level of a recursion whose frames are large, on a new stack if this one is low.
-fn with_stack<T>(level: impl FnOnce() -> T) -> T {
+pub fn with_stack<T>(level: impl FnOnce() -> T) -> T {
     stacker::maybe_grow(256 << 10, 2 << 20, level)
 }

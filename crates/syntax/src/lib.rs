@@ -5,7 +5,7 @@
 //! what Baton carries out, so a clause can't be accepted and then forgotten. One that PostgreSQL
 //! has and Baton lacks fails with `0A000` and its name as soon as it is recognized, and what
 //! PostgreSQL can't parse fails with `42601`. Both errors say where in the text they arose.
-//! [`code`] and [`plpgsql`] read users' routines and triggers, which [`parse`] still refuses.
+//! [`code`] and [`plpgsql`] read users' routines and triggers.
 
 pub mod ast;
 mod grammar;

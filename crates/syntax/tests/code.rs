@@ -88,13 +88,6 @@ fn a_trigger_keeps_its_events_its_condition_and_its_arguments_as_text() {
 #[test]
 fn a_client_is_refused_by_the_statements_name_unless_it_is_malformed() {
     for (text, name) in [
-        ("DROP FUNCTION IF EXISTS f, g(int) CASCADE", "DROP FUNCTION"),
-        ("ALTER ROUTINE f() OWNER TO clerk", "ALTER ROUTINE"),
-        ("ALTER FUNCTION f() STABLE RESET ALL RESTRICT", "ALTER FUNCTION"),
-        ("COMMENT ON TRIGGER t ON account IS NULL", "COMMENT ON TRIGGER"),
-        ("CREATE DOMAIN cents AS bigint DEFAULT 0 NOT NULL CHECK (VALUE >= 0)", "CREATE DOMAIN"),
-        ("ALTER DOMAIN cents ADD CONSTRAINT c CHECK (VALUE < 9) NOT VALID", "ALTER DOMAIN"),
-        ("CREATE TYPE s.pair AS (a int, b text COLLATE \"C\")", "CREATE TYPE AS (...)"),
         ("DO 'BEGIN END' LANGUAGE plpgsql", "DO"),
         ("CALL s.p(1, b => 2)", "CALL"),
         ("NOTIFY jobs, 'new'", "NOTIFY"),

@@ -44,8 +44,8 @@ fn what_only_postgresql_has_is_refused_by_its_name() {
         ("UPDATE t SET a = 1 WHERE CURRENT OF c", "WHERE CURRENT OF"),
         ("EXPLAIN (COSTS off) EXECUTE p", "EXPLAIN EXECUTE"),
         (
-            "CREATE OR REPLACE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT 1; END",
-            "CREATE FUNCTION",
+            "CREATE OR REPLACE AGGREGATE total (int) (SFUNC = int4pl, STYPE = int)",
+            "CREATE AGGREGATE",
         ),
         ("CREATE LOCAL TEMP TABLE t ()", "CREATE TEMPORARY TABLE"),
         ("ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ALTER TABLE ... ENABLE ROW LEVEL SECURITY"),

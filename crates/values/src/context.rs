@@ -46,6 +46,11 @@ pub trait Context {
         None
     }
 
+    /// How a call of a user's function must spell its name.
+    fn function_name(&self, _oid: Oid) -> Option<String> {
+        None
+    }
+
     /// Reads an OID alias from a name, which may be quoted or qualified. Numbers and built-in
     /// types are not asked about.
     fn object_oid(&self, _alias: Type, name: &str) -> Result<Oid> {

@@ -22,7 +22,7 @@ pub use directory::{
     Schema, ScramVerifier,
 };
 pub use part::{IndexPart, Key, PatternClass};
-pub use privileges::{Acl, DefaultPrivileges, PUBLIC_ROLE, Privileges};
+pub use privileges::{Acl, DefaultPrivileges, ObjectClass, PUBLIC_ROLE, Privileges};
 pub use routine::{Hints, Language, Parallel, Parameter, ParameterMode, Routine};
 pub use semantics::Semantics;
 pub use spelling::{Spelling, spell_constant, spell_star};
@@ -151,6 +151,15 @@ impl Relation {
             Relation::Table(table) => &table.triggers,
             Relation::View(view) => &view.triggers,
             _ => &[],
+        }
+    }
+
+    /// Those of a table or a view.
+    pub fn triggers_mut(&mut self) -> &mut Vec<Trigger> {
+        match self {
+            Relation::Table(table) => &mut Arc::make_mut(table).triggers,
+            Relation::View(view) => &mut Arc::make_mut(view).triggers,
+            _ => unreachable!("no other relation has triggers"),
         }
     }
 

@@ -38,16 +38,39 @@ impl Privileges {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Acl(pub(crate) Vec<(Oid, Privileges)>);
 
-/// What a role's new relations of one kind are granted from the start.
+/// What a role's new objects of one class are granted from the start.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DefaultPrivileges {
     pub oid: Oid,
     pub creator: Oid,
     /// `None` for every schema.
     pub schema: Option<Oid>,
-    /// It is for sequences, or else for tables and views.
-    pub sequences: bool,
+    pub class: ObjectClass,
+    /// That for every schema takes the place of [`ObjectClass::initial_acl`]. Another adds to it.
     pub acl: Acl,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectClass {
+    /// And views.
+    Tables,
+    Sequences,
+    Routines,
+}
+
+impl ObjectClass {
+    pub fn all_privileges(self) -> Privileges {
+        match self {
+            Self::Tables => Privileges::ALL_ON_TABLE,
+            Self::Sequences => Privileges::ALL_ON_SEQUENCE,
+            Self::Routines => Privileges::EXECUTE,
+        }
+    }
+
+    /// What a new object is granted where no default privileges say otherwise.
+    pub fn initial_acl(self) -> Acl {
+        Acl(Vec::from_iter((self == Self::Routines).then_some((PUBLIC_ROLE, Privileges::EXECUTE))))
+    }
 }
 
 impl Acl {

@@ -110,6 +110,17 @@ impl Routine {
         self.inputs().map(|parameter| parameter.ty.oid())
     }
 
+    pub fn is_variadic(&self) -> bool {
+        self.inputs().any(|input| input.mode == ParameterMode::Variadic)
+    }
+
+    /// What it depends on: the users' types in its signature, and the objects in its defaults.
+    pub fn objects(&self) -> impl Iterator<Item = Oid> {
+        let types = self.parameters.iter().map(|parameter| parameter.ty).chain([self.result]);
+        let defaults = self.parameters.iter().flat_map(|parameter| &parameter.default);
+        types.filter_map(Declared::object).chain(defaults.flat_map(StoredSql::objects))
+    }
+
     pub fn is_for_triggers(&self) -> bool {
         self.result.ty == Type::Trigger
     }

@@ -65,8 +65,8 @@ impl StoredSql {
         })
     }
 
-    /// The text with today's names of its enums and of its constants that have one reading, and with
-    /// whatever `other` gives for the rest of its marks.
+    /// The text with today's names of its types and functions, and of its constants that have one
+    /// reading, and with whatever `other` gives for the rest of its marks.
     pub fn spelling(
         &self,
         context: &dyn Context,
@@ -78,6 +78,7 @@ impl StoredSql {
                 Meaning::Enum(oid) => {
                     Type::from_oid(*oid).map(|ty| format_type(context, ty, NO_TYPMOD))
                 }
+                Meaning::Routine(oid) => context.function_name(*oid),
                 Meaning::Constant { readings, is_cast } if let [(ty, value)] = &readings[..] => {
                     Some(spell_constant(context, *ty, value, *is_cast))
                 }

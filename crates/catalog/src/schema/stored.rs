@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_values::{Oid, Type, Value};
+use super::Declared;
+use baton_values::{FIRST_USER_OID, Oid, Type, Value};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct StoredSql {
@@ -141,16 +142,17 @@ impl StoredSql {
         readings.filter_map(|(ty, _)| enum_of(ty.oid()))
     }
 
-    /// The enums that it names or has values of, and the relations, schemas and roles that
-    /// its constants name.
+    /// The users' types that it names or has values of, the routines that it calls, and the objects
+    /// that its constants name. A row type is given by its relation.
     pub fn objects(&self) -> Vec<Oid> {
-        let mut objects: Vec<_> = self.enums().collect();
+        let mut objects = Vec::new();
         for mark in self.marks() {
             match &mark.meaning {
-                Meaning::Enum(oid) => objects.extend(enum_of(*oid)),
+                Meaning::Enum(oid) => objects.extend(definer(*oid)),
                 Meaning::Routine(oid) => objects.push(*oid),
                 Meaning::Constant { readings, .. } => {
                     for (ty, value) in readings {
+                        objects.extend(definer(ty.oid()));
                         let values = match value {
                             Value::Array(array) => &array.items[..],
                             single => std::slice::from_ref(single),
@@ -163,7 +165,10 @@ impl StoredSql {
                             Type::RegClass | Type::RegNamespace | Type::RegRole => {
                                 objects.extend(oids)
                             }
-                            Type::RegType => objects.extend(oids.filter_map(enum_of)),
+                            Type::RegProc | Type::RegProcedure => {
+                                objects.extend(oids.filter(|oid| *oid >= FIRST_USER_OID))
+                            }
+                            Type::RegType => objects.extend(oids.filter_map(definer)),
                             _ => {}
                         }
                     }
@@ -183,4 +188,9 @@ fn enum_of(ty: Oid) -> Option<Oid> {
         Type::Enum(oid) => Some(oid),
         _ => None,
     }
+}
+
+/// See [`Declared::object`].
+fn definer(ty: Oid) -> Option<Oid> {
+    Declared::from(Type::from_oid(ty)?).object()
 }

@@ -3,15 +3,15 @@
 
 use std::collections::BTreeMap;
 
-use baton_format::{Malformed, Stores, message, oneof};
+use baton_format::{Malformed, Stores, codes, message, oneof};
 use baton_values::{EnumType, Oid, Text};
 
 use super::relations::{StoredCheck, StoredDeclared, StoredHeader, StoredText};
 use crate::checked::Checked;
 use crate::postponed::Postponed;
 use crate::{
-    Acl, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, Privileges, Role, RoleChange,
-    Schema, ScramVerifier,
+    Acl, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, ObjectClass, Privileges, Role,
+    RoleChange, Schema, ScramVerifier,
 };
 
 pub type Settings = BTreeMap<DefaultScope, Vec<(String, String)>>;
@@ -84,6 +84,10 @@ impl Stores<Privileges> for u32 {
     }
 }
 
+codes! {
+    ObjectClass { Tables = 0, Sequences = 1, Routines = 2 }
+}
+
 message! {
     StoredSchema for Schema {
         #[prost(uint32, tag = 1)] oid: u32,
@@ -141,7 +145,7 @@ message! {
         #[prost(uint32, tag = 1)] oid: u32,
         #[prost(uint32, tag = 2)] creator: u32,
         #[prost(uint32, optional, tag = 3)] schema: Option<u32>,
-        #[prost(bool, tag = 4)] sequences: bool,
+        #[prost(uint32, tag = 4)] class: u32,
         #[prost(message, required, tag = 5)] acl: StoredAcl,
     }
 

@@ -26,7 +26,7 @@ positions! {
     StoredAcl { grants }
     StoredGrant { grantee, privileges }
     StoredDefaults { defaults }
-    StoredDefault { oid, creator, schema, sequences, acl }
+    StoredDefault { oid, creator, schema, class, acl }
     StoredSettings { scopes }
     StoredScopedSettings { scope, settings }
     StoredScope { role, in_database }

@@ -22,7 +22,7 @@ pub(super) fn lock_for(changes: &[TableChange]) -> TableLock {
         TableChange::ValidateConstraint(_)
         | TableChange::Tune
         | TableChange::Column(_, ColumnChange::Tune) => TableLock::ShareUpdateExclusive,
-        TableChange::SwitchTriggers { .. }
+        TableChange::SwitchTriggers(..)
         | TableChange::AddConstraint(Constraint { kind: ConstraintKind::Foreign { .. }, .. }) => {
             TableLock::ShareRowExclusive
         }
@@ -186,34 +186,11 @@ impl Draft<'_> {
                 key.map(|key| key.deferral = *deferral).ok_or(error)
             }
             TableChange::RenameConstraint { from, to } => self.rename_constraint(from, to),
-            TableChange::SwitchTriggers { enable, all: true } => {
-                Box::pin(self.switch_foreign_keys(*enable)).await
+            TableChange::SwitchTriggers(which, enabled) => {
+                Box::pin(self.switch_triggers(which, *enabled)).await
             }
-            TableChange::SwitchTriggers { all: false, .. } | TableChange::Tune => Ok(()),
+            TableChange::Tune => Ok(()),
         }
-    }
-
-    /// PostgreSQL enforces foreign keys by triggers on both tables, which a superuser can disable.
-    async fn switch_foreign_keys(&mut self, enable: bool) -> Result<()> {
-        let table = &mut self.table;
-        if !table.foreign_keys.is_empty() || !table.referenced_by.is_empty() {
-            self.env.require_superuser("enable or disable the triggers of foreign keys")?;
-        }
-        table.disabled_as_child.clear();
-        table.disabled_as_parent.clear();
-        if enable {
-            return Ok(());
-        }
-        let mut keys = table.foreign_keys.clone();
-        table.disabled_as_child.extend(keys.iter().map(|key| key.oid));
-        for &child in table.referenced_by.iter().filter(|child| **child != table.header.oid) {
-            if let Some(Relation::Table(child)) = self.env.access.peek_at(child).await? {
-                keys.extend_from_slice(&child.foreign_keys);
-            }
-        }
-        let referring = keys.iter().filter(|key| key.parent == table.header.oid);
-        table.disabled_as_parent.extend(referring.map(|key| key.oid));
-        Ok(())
     }
 
     fn column_exists(&self, name: &str) -> SqlError {
@@ -269,6 +246,13 @@ impl Draft<'_> {
                 dropping.allow(env, format!("column {}", self.table.columns[generated].name))?;
                 Box::pin(self.drop_column(generated, dropping)).await?;
             }
+        }
+        for trigger in self.table.triggers.extract_if(.., |it| super::trigger::needs_column(it, at))
+        {
+            dropping.allow(
+                env,
+                format!("trigger {} on table {}", trigger.name, self.table.header.name),
+            )?;
         }
         self.table.checks.retain(|it| !names_column(&it.expression, &it.columns_used, at));
         self.drop_foreign_keys(|key| key.columns.contains(&at)).await?;

@@ -1,13 +1,14 @@
 //! Defines a column: its type, and where its values come from by default.
 
-use baton_catalog::{Collation, Column, ColumnDefault, Identity, Relation};
+use baton_catalog::{Collation, Column, ColumnDefault, Declared, Identity, ObjectClass, Relation};
 use baton_query::{Expression, Purpose, resolve_type};
 use baton_syntax::ast::{BaseType, TypeName};
 use baton_syntax::{ColumnDefinition, Generation, SequenceOption};
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Category, NO_TYPMOD, Result, Type, Typmod, sql_error};
+use baton_values::{Category, NO_TYPMOD, Result, SqlError, Type, sql_error};
 
 use super::{Draft, Env, resolve, sequence};
+use crate::environment::Environment;
 
 const MAX_COLUMNS: usize = 1600;
 const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
@@ -15,9 +16,13 @@ const SYSTEM_COLUMNS: [&str; 6] = ["tableoid", "ctid", "xmin", "xmax", "cmin", "
 /// Fails if no column may be given this name beside `columns`.
 pub(super) fn require_free_name(columns: &[Column], name: &str) -> Result<()> {
     if columns.iter().any(|column| !column.dropped && column.name == name) {
-        return Err(sql_error!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once"));
+        return Err(repeated(name));
     }
     Ok(())
+}
+
+pub(super) fn repeated(name: &str) -> SqlError {
+    sql_error!(DUPLICATE_COLUMN, "column \"{name}\" specified more than once")
 }
 
 pub(super) fn push(columns: &mut Vec<Column>, column: Column) -> Result<()> {
@@ -46,13 +51,18 @@ pub(super) async fn admit_type(env: &Env, column: &Column) -> Result<()> {
     }
 }
 
-/// The type of this name. If it is an enum, it keeps the name until the transaction ends.
-pub(super) async fn column_type(env: &Env, name: &TypeName) -> Result<(Type, Typmod)> {
-    let pin = async |&(ty, _): &(Type, Typmod)| match ty.element().unwrap_or(ty) {
-        Type::Enum(oid) => resolve::pin(env, [oid]).await,
-        _ => Ok(()),
-    };
-    resolve::locked(env, || resolve_type(&**env, name), pin).await
+/// The type of this name. A user's type keeps the name until the transaction ends.
+pub(super) async fn column_type(env: &Environment, name: &TypeName) -> Result<Declared> {
+    let mut pinned = None;
+    loop {
+        let found = Declared::from(resolve_type(env, name)?);
+        if found.object().is_none() || found.object() == pinned {
+            return Ok(found);
+        }
+        pinned = found.object();
+        resolve::pin(env, pinned).await?;
+        env.access.refresh().await?;
+    }
 }
 
 pub(super) fn require_collatable(ty: Type, collation: Option<Collation>) -> Result<()> {
@@ -76,13 +86,14 @@ fn serial_type(ty: &TypeName) -> Option<Type> {
 impl Draft<'_> {
     /// Adds a column without its default, and returns its position.
     pub(super) async fn append_column(&mut self, definition: &ColumnDefinition) -> Result<usize> {
-        let (ty, typmod) = match serial_type(&definition.ty) {
-            Some(ty) => (ty, NO_TYPMOD),
+        let Declared { ty, typmod, domain } = match serial_type(&definition.ty) {
+            Some(ty) => ty.into(),
             None => column_type(self.env, &definition.ty).await?,
         };
         let (not_null, collation) = (definition.not_null, definition.collation);
         require_collatable(ty, collation)?;
-        let column = Column { typmod, not_null, collation, ..Column::new(&definition.name, ty) };
+        let column =
+            Column { typmod, domain, not_null, collation, ..Column::new(&definition.name, ty) };
         admit_type(self.env, &column).await?;
         push(&mut self.table.columns, column)?;
         Ok(self.table.columns.len() - 1)
@@ -194,7 +205,11 @@ impl Draft<'_> {
             Some(name) => name.name.clone(),
             None => self.unused_name(std::slice::from_ref(&column.name), "seq").await?,
         };
-        let header = self.env.access.new_header(table.schema, &name, table.owner, true).await?;
+        let header = self
+            .env
+            .access
+            .new_header(table.schema, &name, table.owner, ObjectClass::Sequences)
+            .await?;
         let sequence = header.oid;
         sequence::create_owned(self.env, header, (table.oid, at), column.ty, options).await?;
         let column = &mut self.table.columns[at];

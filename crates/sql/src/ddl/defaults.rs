@@ -38,7 +38,7 @@ pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
 }
 
 /// Tries a setting on a copy of the session's, and returns its proper name and its value.
-fn check(env: &Env, name: &str, values: &[String]) -> Result<(String, Option<String>)> {
+pub(super) fn check(env: &Env, name: &str, values: &[String]) -> Result<(String, Option<String>)> {
     let (mut trial, value) = (env.session.settings.borrow().clone(), join_values(name, values)?);
     trial.require_right(name, &env.access.directory())?;
     trial.set(name, value.as_deref(), SettingScope::Session, &env.access.directory())?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Acl, Directory, Enum, Relation, Schema};
+use baton_catalog::{Acl, Directory, Enum, Schema};
 use baton_syntax::{Alteration, Name};
 use baton_values::meter::metered;
 use baton_values::{EnumType, Oid, Result, SqlError, Type, sql_error};
@@ -160,11 +160,6 @@ fn copy_of_enum(env: &Env, oid: Oid) -> Enum {
 pub(super) async fn comment_on_enum(env: &Env, name: &Name, text: Option<String>) -> Result<()> {
     let oid = resolve::to_change(env, || owned_enum(env, name)).await?;
     env.access.set_enum(oid, Some(Enum { comment: text, ..copy_of_enum(env, oid) })).await
-}
-
-pub(super) fn has_column_of(relation: &Relation, enum_type: Oid) -> bool {
-    let columns = relation.row_columns().unwrap_or_default();
-    columns.iter().any(|column| column.enum_type() == Some(enum_type))
 }
 
 pub(super) async fn alter_enum(env: &Env, name: &Name, how: &Alteration) -> Result<()> {

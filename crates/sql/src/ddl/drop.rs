@@ -1,13 +1,12 @@
 //! `DROP`, and what depends on what.
 
-use std::cell::{Cell, OnceCell};
+mod users;
+
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
 
-use baton_catalog::{
-    Column, ColumnDefault, Index, Named, OrSqlError, Relation, Schema, StoredSql, Table, View,
-};
+use baton_catalog::{Index, Listed, Named, OrSqlError, Relation, Schema, Table, View};
 use baton_model::HashSet;
 use baton_syntax::{Kind, Name};
 use baton_transactions::{Sight, TableLock, Wait};
@@ -16,7 +15,7 @@ use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 use super::constraint::children;
 use super::{
     Draft, Env, directory, find_allowed, is_owned_by, is_view_of, no_schema, relations_where,
-    require_kind, require_owner, resolve, role, skip_or_fail, stored,
+    require_kind, require_owner, resolve, role, skip_or_fail,
 };
 
 const LOCK: TableLock = TableLock::AccessExclusive;
@@ -67,7 +66,8 @@ pub(super) async fn run(
     let (listed, survey) = (Rc::new(HashSet::from_iter(listed)), Rc::new(OnceCell::new()));
     if listed.len() > 1 {
         let goes_too = |it: &Relation| matches!(it, Relation::Sequence(it) if it.owned_by.is_some_and(|(table, _)| listed.contains(&table)));
-        let _ = survey.set(take_survey(env, |it| listed.contains(&it.oid) || goes_too(it)).await?);
+        let _ = survey
+            .set(take_survey(env, None, |it| listed.contains(&it.oid) || goes_too(it)).await?);
     }
     for (named, dropping) in found {
         let dropping = Dropping { listed: listed.clone(), survey: survey.clone(), ..dropping };
@@ -80,7 +80,13 @@ pub(super) async fn run(
 }
 
 /// A schema's owner may drop whatever is in it.
-fn require_right_to_drop(env: &Env, schema: Oid, owner: Oid, kind: &str, name: &str) -> Result<()> {
+pub(super) fn require_right_to_drop(
+    env: &Env,
+    schema: Oid,
+    owner: Oid,
+    kind: &str,
+    name: &str,
+) -> Result<()> {
     let directory = env.access.directory();
     match directory.schema(schema) {
         Some(schema) if directory.acts_as(env.access.role(), schema.owner) => Ok(()),
@@ -136,32 +142,64 @@ fn missing(env: &Env, kind: Kind, name: &Name) -> SqlError {
     SqlError::new(state, format!("{} \"{}\" does not exist", kind.noun(), name.name))
 }
 
-/// Relations that are locked, so that they get no new dependents, and all the relations that there
-/// were then. It spares reading the list again for each of them.
-type Survey = (HashSet<Oid>, Arc<[Relation]>);
+/// Objects that are locked, so that they get no new dependents, and all the relations and routines
+/// that there were then. It spares reading the lists again for each of them.
+type Survey = (HashSet<Oid>, Listed);
 
-async fn take_survey(env: &Env, is_to_go: impl Fn(&Relation) -> bool) -> Result<Survey> {
-    let mut locked = HashSet::default();
-    for oid in relations_where(env, is_to_go).await? {
-        env.access.by_oid(oid, LOCK, Wait::Block).await?;
-        locked.insert(oid);
+/// The routines of `schema` are to go too.
+async fn take_survey(
+    env: &Env,
+    schema: Option<Oid>,
+    is_to_go: impl Fn(&Relation) -> bool,
+) -> Result<Survey> {
+    let (mut locked, listed) = (HashSet::default(), env.access.list(Sight::Latest).await?);
+    for relation in listed.relations.iter().filter(|it| is_to_go(it)) {
+        env.access.by_oid(relation.oid, LOCK, Wait::Block).await?;
+        locked.insert(relation.oid);
     }
-    Ok((locked, env.access.all_relations(Sight::Latest).await?))
+    for listed in listed.routines.iter().filter(|it| Some(it.schema) == schema) {
+        super::routine::held(env, listed.oid).await?;
+        env.access.seize_routine(listed.oid).await?;
+        locked.insert(listed.oid);
+    }
+    Ok((locked, env.access.list(Sight::Latest).await?))
 }
 
 /// The removal of one object, and with `CASCADE` of all that depends on it.
 pub(super) struct Dropping {
     subject: String,
     cascade: bool,
-    /// The relations that the statement drops anyway.
+    /// The objects that the statement drops anyway.
     listed: Rc<HashSet<Oid>>,
     survey: Rc<OnceCell<Survey>>,
+    /// The routines and domains whose removal has begun. These may depend on each other in a circle.
+    begun: RefCell<HashSet<Oid>>,
     depth: Cell<usize>,
 }
 
 impl Dropping {
     pub fn new(subject: String, cascade: bool) -> Self {
-        Self { subject, cascade, listed: Rc::default(), survey: Rc::default(), depth: Cell::new(0) }
+        Self {
+            subject,
+            cascade,
+            listed: Rc::default(),
+            survey: Rc::default(),
+            begun: RefCell::default(),
+            depth: Cell::new(0),
+        }
+    }
+
+    /// For a statement that drops all of these objects.
+    pub fn among(self, listed: impl Iterator<Item = Oid>) -> Self {
+        Self { listed: Rc::new(listed.collect()), ..self }
+    }
+
+    /// Lists that have every dependent of a locked object.
+    async fn candidates(&self, env: &Env, of: Oid) -> Result<Listed> {
+        match self.survey.get().filter(|(locked, _)| locked.contains(&of)) {
+            Some((_, listed)) => Ok(listed.clone()),
+            None => env.access.list(Sight::Latest).await,
+        }
     }
 
     /// Locks the relations that depend on a locked one in the way that `test` looks for.
@@ -171,12 +209,9 @@ impl Dropping {
         of: Oid,
         test: impl Fn(&Relation) -> bool,
     ) -> Result<Vec<Relation>> {
-        let listed = match self.survey.get().filter(|(locked, _)| locked.contains(&of)) {
-            Some((_, all)) => all.iter().filter(|it| test(it)).map(|it| it.oid).collect(),
-            None => relations_where(env, &test).await?,
-        };
+        let candidates = self.candidates(env, of).await?.relations;
         let mut dependents = Vec::new();
-        for oid in listed {
+        for oid in candidates.iter().filter(|it| test(it)).map(|it| it.oid) {
             // Whoever held it may have ended the dependency, as by replacing a view.
             dependents.extend(env.access.by_oid(oid, LOCK, Wait::Block).await?.filter(&test));
         }
@@ -222,22 +257,32 @@ impl Dropping {
     }
 
     fn allow_relation(&self, env: &Env, relation: &Relation) -> Result<()> {
-        match self.listed.contains(&relation.oid) {
-            true => Ok(()),
-            false => self.allow(env, format!("{} {}", relation.kind(), relation.name)),
-        }
+        self.allow_unlisted(env, relation.oid, format!("{} {}", relation.kind(), relation.name))
+    }
+
+    /// Like [`Self::allow`], unless the statement drops the object that is or has the dependent.
+    fn allow_unlisted(&self, env: &Env, object: Oid, dependent: String) -> Result<()> {
+        if self.listed.contains(&object) { Ok(()) } else { self.allow(env, dependent) }
     }
 
     /// Drops a relation that is to go in any case, with what depends on it.
     pub async fn remove(&self, env: &Env, oid: Oid) -> Result<()> {
+        self.nested(async {
+            Box::pin(self.remove_views(env, oid)).await?;
+            Box::pin(self.remove_itself(env, oid)).await
+        })
+        .await
+    }
+
+    async fn nested(&self, removal: impl Future<Output = Result<()>>) -> Result<()> {
         let depth = self.depth.replace(self.depth.get() + 1);
         if depth == MAX_DEPTH {
             let message = format!("the objects that depend on {} nest too deeply", self.subject);
             let error = sql_error!(STATEMENT_TOO_COMPLEX, "{message}");
             return Err(error.with_hint("Drop the last ones of the chain first."));
         }
-        Box::pin(self.remove_views(env, oid)).await?;
-        Box::pin(self.remove_itself(env, oid)).await?;
+        let mut removal = Box::pin(removal);
+        std::future::poll_fn(|cx| baton_query::with_stack(|| removal.as_mut().poll(cx))).await?;
         self.depth.set(depth);
         Ok(())
     }
@@ -249,7 +294,7 @@ impl Dropping {
         while let Some(source) = pending.pop() {
             let needs = |it: &Relation| {
                 is_view_of(it, source)
-                    || matches!(it, Relation::View(_)) && stored::refers_to(it, source)
+                    || matches!(it, Relation::View(view) if view.query.objects().contains(&source))
             };
             for view in self.dependents(env, source, needs).await? {
                 if view.oid != oid && !views.contains_key(&view.oid) {
@@ -345,55 +390,6 @@ impl Dropping {
         Ok(())
     }
 
-    /// Drops the columns, defaults, checks, indexes and views that need an enum, or that have a
-    /// relation or a schema as a constant, as `nextval` has its sequence.
-    async fn users_of(&self, env: &Env, object: Oid) -> Result<()> {
-        let draws = |it: &Column| matches!(it.default, Some(ColumnDefault::Sequence { sequence, .. }) if sequence == object);
-        let uses = |it: &Relation| {
-            matches!(it, Relation::Table(table) if table.columns.iter().any(draws))
-                || directory::has_column_of(it, object)
-                || it.oid != object && stored::refers_to(it, object)
-        };
-        let refers = |sql: &StoredSql| sql.objects().contains(&object);
-        for user in self.dependents(env, object, uses).await?.iter().map(|it| it.oid) {
-            let Some(Relation::Table(table)) = env.access.by_oid(user, LOCK, Wait::Block).await?
-            else {
-                self.relation(env, user).await?;
-                continue;
-            };
-            let allow = |part: String| match self.listed.contains(&user) {
-                true => Ok(()),
-                false => self.allow(env, format!("{part} of table {}", table.name)),
-            };
-            let mut draft = Draft::of(env, &table);
-            for at in 0..table.columns.len() {
-                let column = &draft.table.columns[at];
-                let (name, in_default) = (&column.name, column.expression().is_some_and(refers));
-                if column.enum_type() == Some(object) || in_default && column.is_generated() {
-                    allow(format!("column {name}"))?;
-                    Box::pin(draft.drop_column(at, self)).await?;
-                } else if in_default || draws(column) {
-                    if column.identity().is_some() && !self.listed.contains(&user) {
-                        return Err(self.refusal(&format!("column {name} of table {}", table.name)));
-                    }
-                    allow(format!("default value for column {name}"))?;
-                    draft.table.columns[at].default = None;
-                }
-            }
-            for check in draft.table.checks.extract_if(.., |check| refers(&check.expression)) {
-                allow(format!("constraint {}", check.name))?;
-            }
-            while let Some(index) =
-                draft.table.indexes.iter().find(|it| it.expressions().any(refers))
-            {
-                allow(format!("index {}", index.name))?;
-                Box::pin(draft.drop_index(index.oid, self)).await?;
-            }
-            draft.save().await?;
-        }
-        Ok(())
-    }
-
     /// The caller has seized it.
     async fn enum_type(&self, env: &Env, oid: Oid) -> Result<()> {
         self.users_of(env, oid).await?;
@@ -415,7 +411,9 @@ impl Dropping {
         let Some(schema) = resolve::seized(env, find).await? else {
             return Ok(Err(no_schema(name)));
         };
-        let _ = self.survey.set(take_survey(env, |relation| relation.schema == schema).await?);
+        let _ = self
+            .survey
+            .set(take_survey(env, Some(schema), |relation| relation.schema == schema).await?);
         // Tables go first, and take their identity sequences with them.
         for tables in [true, false] {
             let test = |it: &Relation| {
@@ -423,6 +421,11 @@ impl Dropping {
             };
             for oid in relations_where(env, test).await? {
                 self.relation(env, oid).await?;
+            }
+        }
+        for listed in self.survey.get().iter().flat_map(|(_, listed)| listed.routines.iter()) {
+            if listed.schema == schema {
+                Box::pin(self.dependent_routine(env, listed.oid, |_| true)).await?;
             }
         }
         for listed in env.access.directory().enums.iter().filter(|it| it.schema == schema) {

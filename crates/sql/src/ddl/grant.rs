@@ -1,13 +1,15 @@
 //! `GRANT` and `REVOKE`. Only an object's owner may do either.
 
-use baton_catalog::{Acl, DefaultPrivileges, Named, PUBLIC_ROLE, Privileges, Relation, RoleChange};
+use baton_catalog::{
+    Acl, DefaultPrivileges, Named, PUBLIC_ROLE, Privileges, Relation, RoleChange, Routine,
+};
 use baton_syntax::{Grant, GrantTarget};
-use baton_transactions::TableLock;
+use baton_transactions::{Sight, TableLock};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
 use super::{
     Env, directory, find_owned, no_relation, no_schema, owned_relations, require_owner, resolve,
-    role,
+    role, routine,
 };
 use crate::DATABASE;
 
@@ -30,7 +32,9 @@ impl Parties {
             parties.grantees.push(grantee);
         }
         match &grant.target {
-            GrantTarget::AllIn { schemas, .. } | GrantTarget::Future { schemas, .. } => {
+            GrantTarget::AllIn { schemas, .. }
+            | GrantTarget::RoutinesIn { schemas, .. }
+            | GrantTarget::Future { schemas, .. } => {
                 for name in schemas {
                     let schema = directory.schema_named(name).ok_or_else(|| no_schema(name))?;
                     parties.schemas.push(schema.oid);
@@ -62,8 +66,36 @@ impl Parties {
                 resolve::lock_directory_if_superuser(env).await
             }
             GrantTarget::Future { .. } => resolve::lock_directory_if_superuser(env).await,
+            GrantTarget::Routines(_) | GrantTarget::RoutinesIn { .. } => {
+                self.routines(env, target).await.map(drop)
+            }
             _ => self.relations(env, target).await.map(drop),
         }
+    }
+
+    /// Holds the names of the routines whose privileges change.
+    async fn routines(&self, env: &Env, target: &GrantTarget) -> Result<Vec<Routine>> {
+        let mut routines = Vec::new();
+        match target {
+            GrantTarget::Routines(signatures) => {
+                for signature in signatures {
+                    routines.push(Box::pin(routine::owned(env, signature)).await?);
+                }
+            }
+            GrantTarget::RoutinesIn { kind, .. } => {
+                let own = |it: &Routine| require_owner(env, it.owner, it.kind(), &it.name);
+                let test = |it: &Routine| self.schemas.contains(&it.schema) && kind.covers(it);
+                for listed in
+                    env.access.list(Sight::Latest).await?.routines.iter().filter(|it| test(it))
+                {
+                    own(listed)?;
+                    routines.extend(routine::held(env, listed.oid).await?.filter(test));
+                }
+                routines.iter().try_for_each(own)?;
+            }
+            _ => {}
+        }
+        Ok(routines)
     }
 
     /// Locks the relations whose privileges change.
@@ -73,6 +105,9 @@ impl Parties {
             GrantTarget::Relations(names) => {
                 for name in names {
                     match find_owned(env, name, LOCK).await?.ok_or_else(|| no_relation(name))? {
+                        Named::Relation(Relation::Composite(_)) => {
+                            return Err(super::wrong_kind(name, baton_syntax::Kind::Table));
+                        }
                         Named::Relation(relation) => relations.push(relation),
                         Named::Index(..) => {
                             return Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"));
@@ -84,6 +119,7 @@ impl Parties {
                 let test = |it: &Relation| {
                     self.schemas.contains(&it.schema)
                         && matches!(it, Relation::Sequence(_)) == *sequences
+                        && !matches!(it, Relation::Composite(_))
                 };
                 relations = owned_relations(env, LOCK, test).await?;
             }
@@ -112,6 +148,13 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
                 env.access.save(relation).await?;
             }
         }
+        GrantTarget::Routines(_) | GrantTarget::RoutinesIn { .. } => {
+            for old in parties.routines(env, &grant.target).await? {
+                let mut new = old.clone();
+                apply(grant, grantees, Privileges::EXECUTE, old.owner, &mut new.header.acl)?;
+                env.access.save_routine(Some(&old), new).await?;
+            }
+        }
         GrantTarget::Schemas(names) => {
             for name in names {
                 let mut applied = Ok(());
@@ -123,13 +166,13 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
                 applied?;
             }
         }
-        GrantTarget::Future { sequences, .. } => {
+        GrantTarget::Future { class, .. } => {
             let scopes: Vec<_> = parties.schemas.iter().copied().map(Some).collect();
             for &creator in &parties.creators {
                 for &schema in if scopes.is_empty() { &[None] } else { &scopes[..] } {
-                    let (oid, acl) = (env.access.new_oid().await?, Acl::default());
-                    let blank =
-                        DefaultPrivileges { oid, creator, schema, sequences: *sequences, acl };
+                    let acl = schema.map_or_else(|| class.initial_acl(), |_| Acl::default());
+                    let oid = env.access.new_oid().await?;
+                    let blank = DefaultPrivileges { oid, creator, schema, class: *class, acl };
                     env.access.change_role(of_future(grant, grantees, blank)?).await?;
                 }
             }
@@ -148,7 +191,7 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
 }
 
 fn of_future(grant: &Grant, grantees: &[Oid], blank: DefaultPrivileges) -> Result<RoleChange> {
-    let all = if blank.sequences { Privileges::ALL_ON_SEQUENCE } else { Privileges::ALL_ON_TABLE };
+    let all = blank.class.all_privileges();
     let (privileges, revoke) = (check(grant, grantees, all, blank.creator)?, grant.revoke);
     Ok(RoleChange::DefaultPrivileges { blank, grantees: grantees.to_vec(), privileges, revoke })
 }

@@ -3,10 +3,11 @@
 //! Each statement locks what it changes, starts from the definition that it gets under that lock,
 //! and saves a new one. Nothing points back from an object to what depends on it. Whoever makes a
 //! dependency holds a weak lock on its object until it commits, so whoever holds the strongest
-//! lock finds every dependent by reading the list of relations.
+//! lock finds every dependent by reading the lists of relations and routines, and the directory.
 
 mod alter;
 mod build;
+mod code;
 mod column;
 mod concurrently;
 mod constraint;
@@ -22,9 +23,11 @@ mod rename;
 mod resolve;
 mod retype;
 mod role;
+pub(crate) mod routine;
 mod sequence;
 mod stored;
 mod table;
+mod trigger;
 pub(crate) mod upgrade;
 mod vacuum;
 mod view;
@@ -32,7 +35,9 @@ mod view;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use baton_catalog::{Header, Named, Privileges, Relation, Schema, Table, to_sql_error};
+use baton_catalog::{
+    Header, Named, ObjectClass, Privileges, Relation, Schema, Table, to_sql_error,
+};
 use baton_syntax::{Alteration, Ddl, Grant, GrantTarget, Kind, Name};
 use baton_transactions::{CommitError, Error, Isolation, Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, Type, Value, sql_error};
@@ -88,6 +93,7 @@ pub(crate) async fn run(env: &Env, ddl: &Ddl, params: Vec<(Type, Value)>) -> Res
             Box::pin(index::reindex_concurrently(env, *kind, name)).await?
         }
         Ddl::Grant(grant) => Box::pin(grant::run(env, grant)).await?,
+        Ddl::Code(code) => Box::pin(code::run(env, code)).await?,
     }
     Ok(tag)
 }
@@ -107,6 +113,7 @@ fn tag(ddl: &Ddl) -> String {
         Ddl::DropIndexConcurrently { .. } => ("DROP", Some(Kind::Index)),
         Ddl::Truncate { .. } => ("TRUNCATE", Some(Kind::Table)),
         Ddl::DefaultSetting(change) => (change.tag, None),
+        Ddl::Code(code) => return code.tag(),
         Ddl::Comment { .. } => ("COMMENT", None),
         Ddl::Reindex { .. } => ("REINDEX", None),
         Ddl::Grant(Grant { target: GrantTarget::Future { .. }, .. }) => {
@@ -369,10 +376,8 @@ async fn new_header(
         return skip_or_fail(env, if_not_exists, name_taken(&name.name)).map(|()| None);
     }
     require_no_enum_named(env, schema, &name.name)?;
-    env.access
-        .new_header(schema, &name.name, env.access.role(), kind == Kind::Sequence)
-        .await
-        .map(Some)
+    let class = if kind == Kind::Sequence { ObjectClass::Sequences } else { ObjectClass::Tables };
+    env.access.new_header(schema, &name.name, env.access.role(), class).await.map(Some)
 }
 
 fn name_taken(name: &str) -> SqlError {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Named, Privileges, Relation};
+use baton_catalog::{Header, Named, Privileges, Relation};
 use baton_syntax::{Alteration, CommentTarget, Kind};
 use baton_transactions::TableLock;
 use baton_values::{Oid, Result, SqlError, sql_error};
@@ -16,12 +16,8 @@ const LOCK: TableLock = TableLock::AccessExclusive;
 
 /// `RENAME TO`, `SET SCHEMA` or `OWNER TO` of a relation or an index.
 pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Result<()> {
-    if let Alteration::Rename(_) = how {
-        let schema = match &named {
-            Named::Relation(relation) => relation.schema,
-            Named::Index(table, _) => table.schema,
-        };
-        super::require_right_to_name(env, schema)?;
+    if let (Named::Index(table, _), Alteration::Rename(_)) = (&named, how) {
+        super::require_right_to_name(env, table.schema)?;
     }
     let mut relation = match (named, how) {
         (Named::Relation(relation), _) => relation,
@@ -44,18 +40,12 @@ pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Resul
     };
     let before = (*relation).clone();
     let header = relation.header_mut();
-    match how {
-        Alteration::Rename(name) if *name == header.name => return Err(super::name_taken(name)),
-        Alteration::Rename(name) => header.name.clone_from(name),
-        Alteration::SetSchema(schema) => header.schema = creation_schema(env, Some(schema)).await?,
-        Alteration::SetOwner(name) => {
-            let find = || new_owner(env, name, header.owner, Some(header.schema));
-            let pin = async |owner: &Oid| resolve::pin(env, [*owner]).await;
-            let owner = resolve::locked(env, find, pin).await?;
-            header.acl.change_owner(&mut header.owner, owner);
-        }
-        _ => unreachable!("the other alterations are of one kind of object each"),
+    if let Alteration::Rename(name) = how
+        && *name == header.name
+    {
+        return Err(super::name_taken(name));
     }
+    change_header(env, header, how).await?;
     let after = header.clone();
     if let Relation::Sequence(sequence) = &relation
         && sequence.owned_by.is_some()
@@ -77,6 +67,25 @@ pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Resul
             header.acl.change_owner(&mut header.owner, after.owner);
             env.access.save(sequence).await?;
         }
+    }
+    Ok(())
+}
+
+/// The caller sees to it that the new name is free.
+pub(super) async fn change_header(env: &Env, header: &mut Header, how: &Alteration) -> Result<()> {
+    match how {
+        Alteration::Rename(name) => {
+            super::require_right_to_name(env, header.schema)?;
+            header.name.clone_from(name);
+        }
+        Alteration::SetSchema(schema) => header.schema = creation_schema(env, Some(schema)).await?,
+        Alteration::SetOwner(name) => {
+            let find = || new_owner(env, name, header.owner, Some(header.schema));
+            let pin = async |owner: &Oid| resolve::pin(env, [*owner]).await;
+            let owner = resolve::locked(env, find, pin).await?;
+            header.acl.change_owner(&mut header.owner, owner);
+        }
+        _ => unreachable!("the other alterations are of one kind of object each"),
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result};
 
 use super::Env;
+use crate::environment::Environment;
 
 /// Calls `find` and `lock` in turn, until `find` gives what has been locked already. `find` checks
 /// the session's rights too, which are so checked both before a wait and after it.
@@ -28,12 +29,12 @@ pub(super) async fn locked<T: PartialEq>(
 
 /// Like `Access::pin`, but it is no error if an object has been dropped, since another may have
 /// taken its name.
-pub(super) async fn pin(env: &Env, objects: impl IntoIterator<Item = Oid>) -> Result<()> {
+pub(super) async fn pin(env: &Environment, objects: impl IntoIterator<Item = Oid>) -> Result<()> {
     lock_each(env, objects, TableLock::AccessShare).await
 }
 
 async fn lock_each(
-    env: &Env,
+    env: &Environment,
     objects: impl IntoIterator<Item = Oid>,
     mode: TableLock,
 ) -> Result<()> {

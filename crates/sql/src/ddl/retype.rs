@@ -43,6 +43,7 @@ impl Draft<'_> {
                 return Err(SqlError::unsupported("changing a column's type twice at once"));
             }
             let (before, to) = (table.columns[at].clone(), column_type(self.env, ty).await?);
+            let to = (to.ty, to.typmod);
             require_collatable(to.0, *collation)?;
             let itself = Expr::column(name.as_str());
             let using = using.as_ref().unwrap_or(&itself);
@@ -77,9 +78,11 @@ impl Draft<'_> {
             column_position(&self.table, &before.name)?;
             if generated.iter().any(|(_, read)| read.contains(at))
                 || before.is_generated()
+                || self.table.triggers.iter().any(|it| super::trigger::needs_column(it, *at))
                 || !view::views_using(self.env, self.table.oid, *at).await?.is_empty()
             {
-                let message = "cannot alter type of a column used by a view or a generated column";
+                let message =
+                    "cannot alter type of a column used by a view, a trigger or a generated column";
                 return Err(sql_error!(FEATURE_NOT_SUPPORTED, "{message}"));
             }
             self.retype_column(retype).await?;

@@ -2,6 +2,7 @@
 
 use baton_catalog::{Acl, Directory, Relation, Role, RoleChange, SUPERUSER, ScramVerifier};
 use baton_syntax::{Alteration, RoleOption};
+use baton_transactions::Sight;
 use baton_values::{Oid, Result, SqlError, sql_error};
 
 use super::drop::Found;
@@ -188,6 +189,13 @@ pub(super) async fn drop(env: &Env, name: &str) -> Found {
         || env.access.default_privileges().await?.iter().any(|it| has(it.creator, &it.acl))
         || directory.enums.iter().any(|found| found.owner == oid)
         || !relations_where(env, needs).await?.is_empty()
+        || env
+            .access
+            .list(Sight::Latest)
+            .await?
+            .routines
+            .iter()
+            .any(|it| has(it.owner, &it.acl) || it.objects().any(|it| it == oid))
     {
         let message =
             format!("role \"{name}\" cannot be dropped because some objects depend on it");

@@ -61,7 +61,7 @@ pub(super) async fn query(env: &Env, text: &str) -> Result<StoredSql> {
 }
 
 /// Finds the relations that `regclass` constants name, and pins all that the text refers to.
-async fn settle(env: &Env, mut sql: StoredSql) -> Result<StoredSql> {
+pub(super) async fn settle(env: &Env, mut sql: StoredSql) -> Result<StoredSql> {
     let binding = Arc::make_mut(sql.binding.as_mut().expect("it has just been bound"));
     for mark in &mut binding.marks {
         let Meaning::Constant { readings, .. } = &mut mark.meaning else { continue };
@@ -98,7 +98,12 @@ async fn find_relation(env: &Env, value: &mut Value) -> Result<()> {
 
 async fn pin_objects(env: &Env, sql: &StoredSql) -> Result<()> {
     for oid in sql.objects() {
-        if env.access.directory().has(oid) {
+        let is_called = sql.marks().iter().any(|mark| mark.meaning == Meaning::Routine(oid));
+        // A constant may be the number of an index, or of nothing.
+        if is_called
+            || env.access.directory().has(oid)
+            || env.access.find_routine(oid).await?.is_some()
+        {
             env.access.pin(oid).await?;
         } else {
             env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await?;
@@ -107,20 +112,22 @@ async fn pin_objects(env: &Env, sql: &StoredSql) -> Result<()> {
     Ok(())
 }
 
-/// Whether a definition's SQL names an enum or has a value of it, or has another object as a constant.
+/// Whether a definition's SQL has this among its [`StoredSql::objects`].
 pub(super) fn refers_to(relation: &Relation, object: Oid) -> bool {
     stored_sql(relation).iter().any(|sql| sql.objects().contains(&object))
 }
 
 /// All the SQL that a definition holds.
 pub(crate) fn stored_sql(relation: &Relation) -> Vec<&StoredSql> {
+    let conditions = relation.triggers().iter().flat_map(|trigger| &trigger.condition);
     match relation {
         Relation::Table(table) => {
             let defaults = table.columns.iter().filter_map(Column::expression);
             let keys = table.indexes.iter().flat_map(Index::expressions);
-            defaults.chain(keys).chain(table.checks.iter().map(|check| &check.expression)).collect()
+            let checks = table.checks.iter().map(|check| &check.expression);
+            defaults.chain(keys).chain(checks).chain(conditions).collect()
         }
-        Relation::View(view) => vec![&view.query],
+        Relation::View(view) => conditions.chain([&view.query]).collect(),
         Relation::Sequence(_) | Relation::Virtual(_) | Relation::Composite(_) => Vec::new(),
     }
 }

@@ -37,6 +37,7 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
         for (column, old) in view.columns.iter_mut().zip(&old.columns) {
             column.comment.clone_from(&old.comment);
         }
+        view.triggers.clone_from(&old.triggers);
         require_no_cycle(env, &view).await?;
         let columns = view.columns.clone();
         env.access.save(view).await?;

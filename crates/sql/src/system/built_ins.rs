@@ -103,7 +103,8 @@ fn window_functions() -> impl Iterator<Item = Procedure> {
 /// The codecs come first, under the OIDs that stored `regproc` values know. The others follow in
 /// order of name and arguments, so that every node gives them the same OIDs.
 static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
-    let types = Type::BUILT_IN.iter().copied().chain([Type::TEXT_ARRAY, Type::Enum(0)]);
+    let last = [Type::TEXT_ARRAY, Type::Enum(0), Type::RefCursor, Type::Trigger];
+    let types = Type::BUILT_IN.iter().copied().filter(|ty| !last.contains(ty)).chain(last);
     let codecs: Vec<_> = types.flat_map(codecs).collect();
     let mut all: Vec<_> = window_functions().collect();
     for kind in [FunctionKind::Scalar, FunctionKind::Set, FunctionKind::Aggregate] {

@@ -1,6 +1,6 @@
 //! Privileges as `aclitem`s, and the functions that ask about them.
 
-use baton_catalog::{Acl, Header, PUBLIC_ROLE, Privileges, Relation, Schema};
+use baton_catalog::{Acl, Header, ObjectClass, PUBLIC_ROLE, Privileges, Relation, Schema};
 use baton_values::{Oid, Result, Type, Value, sql_error};
 
 use super::Source;
@@ -64,10 +64,12 @@ impl Source<'_> {
     /// A list for every schema is whole, and one for a single schema adds to that.
     pub(super) async fn default_privileges(&self, out: &mut Output) -> Result<()> {
         for default in self.env.access.default_privileges().await? {
-            let (kind, all) = match default.sequences {
-                true => ("S", Privileges::ALL_ON_SEQUENCE),
-                false => ("r", Privileges::ALL_ON_TABLE),
+            let kind = match default.class {
+                ObjectClass::Tables => "r",
+                ObjectClass::Sequences => "S",
+                ObjectClass::Routines => "f",
             };
+            let all = default.class.all_privileges();
             let own = default.schema.is_none().then_some((default.creator, all));
             let grants = own.iter().chain(default.acl.grants());
             let items =

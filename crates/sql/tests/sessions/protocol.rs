@@ -246,7 +246,7 @@ fn what_is_not_implemented_is_refused_as_such() {
             "CREATE INDEX ON t USING gin (k)",
             "CREATE MATERIALIZED VIEW v AS SELECT 1",
             "CREATE VIEW v AS SELECT * FROM t WITH CHECK OPTION",
-            "CREATE FUNCTION f() RETURNS int AS $$ SELECT 1; $$ LANGUAGE sql",
+            "CREATE FUNCTION f() RETURNS int AS $$ int4pl; $$ LANGUAGE internal",
             "CREATE TYPE pair AS (a int, b int)",
             "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
             "GRANT SELECT (k) ON t TO public",

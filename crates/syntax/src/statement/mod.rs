@@ -21,7 +21,7 @@ pub use schema::{
 };
 pub use table::{
     ColumnChange, ColumnDefinition, Constraint, ConstraintKind, CreateTable, Generation, Like,
-    Reference, TableChange,
+    Reference, TableChange, Triggers,
 };
 
 use crate::parser::Parser;
@@ -106,7 +106,11 @@ impl Parser<'_> {
         let start = self.peek(0).span.bytes().start;
         if let Some(code) = self.code()? {
             self.expect_end()?;
-            return Err(lexer::placed(SqlError::unsupported(code.name()), self.source(), start));
+            use code::Code::{Call, CreateTrigger, Do, Listen, Notify};
+            if matches!(code, Do { .. } | Call(_) | CreateTrigger(_) | Listen(_) | Notify { .. }) {
+                return Err(lexer::placed(SqlError::unsupported(code.tag()), self.source(), start));
+            }
+            return Ok(Statement::Ddl(Box::new(Ddl::Code(code))));
         }
         if let Some(ddl) = self.ddl()? {
             return Ok(Statement::Ddl(Box::new(ddl)));

@@ -1,9 +1,10 @@
 //! Roles, `GRANT` and `REVOKE`.
 
-use baton_catalog::Privileges;
+use baton_catalog::{ObjectClass, Privileges};
 use baton_values::Result;
 
 use super::Ddl;
+use super::code::{RoutineKind, Signature};
 use crate::Name;
 use crate::parser::Parser;
 
@@ -39,13 +40,18 @@ pub enum GrantTarget {
         schemas: Vec<String>,
         sequences: bool,
     },
+    Routines(Vec<Signature>),
+    RoutinesIn {
+        schemas: Vec<String>,
+        kind: RoutineKind,
+    },
     Schemas(Vec<String>),
     Roles(Vec<String>),
     /// What these roles will create, in these schemas or else in any.
     Future {
         creators: Vec<String>,
         schemas: Vec<String>,
-        sequences: bool,
+        class: ObjectClass,
     },
     /// `CONNECT`, which every role that may log in has.
     Connect(Vec<String>),
@@ -111,10 +117,16 @@ impl Parser<'_> {
             }
         };
         let grant = self.grant_on(revoke, |this| {
-            match this.choose(&[("TABLES", false), ("SEQUENCES", true)]) {
-                Some(sequences) => Ok(GrantTarget::Future { creators, schemas, sequences }),
+            let classes = [
+                ("TABLES", ObjectClass::Tables),
+                ("SEQUENCES", ObjectClass::Sequences),
+                ("FUNCTIONS", ObjectClass::Routines),
+                ("ROUTINES", ObjectClass::Routines),
+            ];
+            match this.choose(&classes) {
+                Some(class) => Ok(GrantTarget::Future { creators, schemas, class }),
                 None => match this.peek(0).bare() {
-                    kind @ ("functions" | "routines" | "types" | "schemas") => {
+                    kind @ ("types" | "schemas") => {
                         this.unsupported(format_args!("a default privilege on {kind}"))
                     }
                     _ => Err(this.unexpected()),
@@ -185,10 +197,20 @@ impl Parser<'_> {
         if self.take_before_name("SCHEMA") {
             return Ok(GrantTarget::Schemas(self.list(Self::identifier)?));
         }
-        const OTHERS: &str = "ALL FUNCTIONS,ALL PROCEDURES,ALL ROUTINES,DATABASE,DOMAIN,\
-            FOREIGN DATA WRAPPER,FOREIGN SERVER,FUNCTION,LANGUAGE,LARGE OBJECT,PARAMETER,PROCEDURE,\
-            ROUTINE,TABLESPACE,TYPE";
+        let all = [
+            ("ALL FUNCTIONS IN SCHEMA", RoutineKind::Function),
+            ("ALL PROCEDURES IN SCHEMA", RoutineKind::Procedure),
+            ("ALL ROUTINES IN SCHEMA", RoutineKind::Either),
+        ];
+        if let Some(kind) = self.choose(&all) {
+            return Ok(GrantTarget::RoutinesIn { schemas: self.list(Self::identifier)?, kind });
+        }
         let is_table = matches!(self.peek(1).bare(), "to" | "from" | "," | ".");
+        if !is_table && let Some(kind) = self.choose(&RoutineKind::WORDS) {
+            return self.list(|this| this.signature(kind)).map(GrantTarget::Routines);
+        }
+        const OTHERS: &str = "DATABASE,DOMAIN,FOREIGN DATA WRAPPER,FOREIGN SERVER,LANGUAGE,\
+            LARGE OBJECT,PARAMETER,TABLESPACE,TYPE";
         if let Some(kind) = OTHERS.split(',').find(|kind| self.at(kind) && !is_table) {
             return self.unsupported(format_args!("this privilege ON {kind}"));
         }

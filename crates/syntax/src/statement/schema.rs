@@ -61,6 +61,7 @@ pub enum Ddl {
     Comment { target: CommentTarget, text: Option<String> },
     Reindex { kind: Kind, name: Name, concurrently: bool },
     Grant(Grant),
+    Code(super::code::Code),
 }
 
 /// `SET` or `RESET` in `ALTER ROLE` or `ALTER DATABASE`. Each `None` stands for all.

@@ -1,6 +1,6 @@
 //! Columns and constraints, in `CREATE TABLE` and `ALTER TABLE`.
 
-use baton_catalog::{Collation, Deferral, Identity, ReferentialAction};
+use baton_catalog::{Collation, Deferral, Enabled, Identity, ReferentialAction};
 use baton_values::{Result, sql_error};
 
 use super::{Query, SequenceOption};
@@ -99,13 +99,18 @@ pub enum TableChange {
         from: String,
         to: String,
     },
-    /// `ENABLE` or `DISABLE TRIGGER`, of `ALL` or else only of the user's own, which can't exist.
-    SwitchTriggers {
-        enable: bool,
-        all: bool,
-    },
+    SwitchTriggers(Triggers, Enabled),
     /// A change of tuning that Baton doesn't have, and that changes no result.
     Tune,
+}
+
+/// Which of a table's triggers are enabled or disabled.
+#[derive(Debug)]
+pub enum Triggers {
+    Named(String),
+    User,
+    /// Those by which PostgreSQL enforces foreign keys too.
+    All,
 }
 
 #[derive(Debug)]
@@ -408,15 +413,19 @@ impl Parser<'_> {
         if self.take("SET LOGGED") || self.take("SET WITHOUT OIDS") {
             return Ok(TableChange::Tune);
         }
-        for (enable, all, words) in [
-            (true, true, "ENABLE TRIGGER ALL"),
-            (true, false, "ENABLE TRIGGER USER"),
-            (false, true, "DISABLE TRIGGER ALL"),
-            (false, false, "DISABLE TRIGGER USER"),
-        ] {
-            if self.take(words) {
-                return Ok(TableChange::SwitchTriggers { enable, all });
-            }
+        let switches = [
+            ("ENABLE TRIGGER", Enabled::OnOrigin),
+            ("DISABLE TRIGGER", Enabled::Never),
+            ("ENABLE ALWAYS TRIGGER", Enabled::Always),
+            ("ENABLE REPLICA TRIGGER", Enabled::OnReplica),
+        ];
+        if let Some(enabled) = self.choose(&switches) {
+            let which = match enabled {
+                Enabled::OnOrigin | Enabled::Never if self.take("ALL") => Triggers::All,
+                Enabled::OnOrigin | Enabled::Never if self.take("USER") => Triggers::User,
+                _ => Triggers::Named(self.identifier()?),
+            };
+            return Ok(TableChange::SwitchTriggers(which, enabled));
         }
         if self.at("OWNER TO") {
             return self.unsupported("OWNER TO beside another action");

@@ -1,8 +1,5 @@
 //! The statements that define and run users' code: routines, triggers, domains, composite types and
 //! notifications.
-//!
-//! Nothing carries them out yet. [`crate::parse`] reads each in full, so that a malformed one gets
-//! `42601`, and then refuses it by its command tag.
 
 mod routine;
 mod trigger;
@@ -23,6 +20,8 @@ use crate::Name;
 use crate::ast::Expr;
 use crate::parser::Parser;
 
+pub const PLPGSQL_COMMENT: &str = "PL/pgSQL procedural language";
+
 #[derive(Debug)]
 pub enum Code {
     CreateRoutine(CreateRoutine),
@@ -36,11 +35,27 @@ pub enum Code {
     },
     /// A new name, schema or owner.
     Alter(Object, Alteration),
-    Drop {
-        objects: Vec<Object>,
+    DropRoutines {
+        signatures: Vec<Signature>,
         if_exists: bool,
         cascade: bool,
     },
+    DropTrigger {
+        name: String,
+        table: Name,
+        if_exists: bool,
+    },
+    DropDomains {
+        names: Vec<Name>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    /// `CREATE EXTENSION` or `CREATE LANGUAGE` of what is always there.
+    CreatePlPgSql {
+        if_not_exists: bool,
+    },
+    /// `COMMENT ON EXTENSION plpgsql` with the comment that it has, as older dumps say.
+    KeepPlPgSqlComment,
     Comment(Object, Option<String>),
     Do {
         language: Option<String>,
@@ -72,18 +87,20 @@ impl Object {
 }
 
 impl Code {
-    /// What the statement is called.
-    pub fn name(&self) -> String {
+    pub fn tag(&self) -> String {
         let (verb, noun) = match self {
             Code::CreateRoutine(create) => ("CREATE", create.kind.word()),
             Code::AlterRoutine(signature, _) => ("ALTER", signature.kind.word()),
             Code::CreateTrigger(_) => ("CREATE", "TRIGGER"),
             Code::CreateDomain(_) => ("CREATE", "DOMAIN"),
             Code::AlterDomain(..) => ("ALTER", "DOMAIN"),
-            Code::CreateComposite { .. } => ("CREATE TYPE", "AS (...)"),
+            Code::CreateComposite { .. } => ("CREATE", "TYPE"),
             Code::Alter(object, _) => ("ALTER", object.word()),
-            Code::Drop { objects, .. } => ("DROP", objects[0].word()),
-            Code::Comment(object, _) => ("COMMENT ON", object.word()),
+            Code::DropRoutines { signatures, .. } => ("DROP", signatures[0].kind.word()),
+            Code::DropTrigger { .. } => ("DROP", "TRIGGER"),
+            Code::DropDomains { .. } => ("DROP", "DOMAIN"),
+            Code::CreatePlPgSql { .. } => ("CREATE", "EXTENSION"),
+            Code::Comment(..) | Code::KeepPlPgSqlComment => return "COMMENT".to_owned(),
             Code::Do { .. } => return "DO".to_owned(),
             Code::Call(_) => return "CALL".to_owned(),
             Code::Listen(_) => return "LISTEN".to_owned(),
@@ -106,6 +123,15 @@ impl Parser<'_> {
                 Self::create_code
             }
             "create" if self.at_composite() => Self::create_composite,
+            "create"
+                if matches!(
+                    self.peek(noun).bare(),
+                    "extension" | "trusted" | "procedural" | "language"
+                ) =>
+            {
+                Self::create_language
+            }
+            "comment" if self.is_ahead(1, "ON EXTENSION") => Self::comment_on_extension,
             "alter" if names_object(self, 1) => Self::alter_code,
             "drop" if names_object(self, 1) => Self::drop_code,
             "comment" if self.is_ahead(1, "ON") && names_object(self, 2) => Self::comment_on_code,
@@ -170,11 +196,57 @@ impl Parser<'_> {
 
     fn drop_code(&mut self) -> Result<Code> {
         let (word, if_exists) = (self.word()?, self.take("IF EXISTS"));
-        let objects = match word.as_str() {
-            "trigger" => vec![self.object(&word)?],
-            _ => self.list(|this| this.object(&word))?,
-        };
-        Ok(Code::Drop { objects, if_exists, cascade: self.cascade() })
+        Ok(match self.object(&word)? {
+            Object::Trigger { name, table } => {
+                // Nothing can depend on a trigger.
+                self.cascade();
+                Code::DropTrigger { name, table, if_exists }
+            }
+            Object::Routine(first) => {
+                let mut signatures = self.list_after(",", |this| this.signature(first.kind))?;
+                signatures.insert(0, first);
+                Code::DropRoutines { signatures, if_exists, cascade: self.cascade() }
+            }
+            Object::Domain(first) => {
+                let names = [vec![first], self.list_after(",", Self::name)?].concat();
+                Code::DropDomains { names, if_exists, cascade: self.cascade() }
+            }
+        })
+    }
+
+    fn create_language(&mut self) -> Result<Code> {
+        if self.take("EXTENSION") {
+            let if_not_exists = self.take("IF NOT EXISTS");
+            self.plpgsql("CREATE EXTENSION")?;
+            self.take("WITH");
+            self.after("SCHEMA", Self::identifier)?;
+            self.after("VERSION", Self::language)?;
+            self.take("CASCADE");
+            return Ok(Code::CreatePlPgSql { if_not_exists });
+        }
+        let if_not_exists = self.take("OR REPLACE");
+        self.take("TRUSTED");
+        self.take("PROCEDURAL");
+        self.expect("LANGUAGE")?;
+        self.plpgsql("CREATE LANGUAGE")?;
+        self.refuse(&["HANDLER"]).map(|()| Code::CreatePlPgSql { if_not_exists })
+    }
+
+    /// Takes the name of the only extension.
+    fn plpgsql(&mut self, statement: &str) -> Result<()> {
+        match self.language()? {
+            name if name == "plpgsql" => Ok(()),
+            name => self.unsupported(format_args!("{statement} \"{name}\"")),
+        }
+    }
+
+    fn comment_on_extension(&mut self) -> Result<Code> {
+        self.expect("ON EXTENSION")?;
+        self.plpgsql("COMMENT ON EXTENSION")?;
+        match self.comment_text()?.as_deref() {
+            Some(PLPGSQL_COMMENT) => Ok(Code::KeepPlPgSqlComment),
+            _ => self.unsupported("changing the comment on an extension"),
+        }
     }
 
     fn comment_on_code(&mut self) -> Result<Code> {

@@ -17,8 +17,13 @@ pub enum RoutineKind {
 }
 
 impl RoutineKind {
-    pub(super) const WORDS: [(&str, Self); 3] =
+    pub(crate) const WORDS: [(&str, Self); 3] =
         [("FUNCTION", Self::Function), ("PROCEDURE", Self::Procedure), ("ROUTINE", Self::Either)];
+
+    /// Whether this word may name the routine.
+    pub fn covers(self, routine: &baton_catalog::Routine) -> bool {
+        self == Self::Either || routine.is_procedure == (self == Self::Procedure)
+    }
 
     pub fn word(self) -> &'static str {
         Self::WORDS[self as usize].0
@@ -153,7 +158,7 @@ impl Parser<'_> {
         Ok(Code::AlterRoutine(signature, options))
     }
 
-    pub(super) fn signature(&mut self, kind: RoutineKind) -> Result<Signature> {
+    pub(crate) fn signature(&mut self, kind: RoutineKind) -> Result<Signature> {
         let name = self.routine_name()?;
         let arguments = self.at("(").then(|| self.items(Self::routine_argument)).transpose()?;
         Ok(Signature { kind, name, arguments })
