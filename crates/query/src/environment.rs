@@ -82,3 +82,9 @@ pub struct SessionFunction {
     /// Whether a NULL argument makes the result NULL.
     pub strict: bool,
 }
+
+impl SessionFunction {
+    pub(crate) fn signature(&self) -> baton_values::Signature<'static> {
+        baton_values::Signature { params: self.params, result: self.result, variadic: false }
+    }
+}

@@ -1,19 +1,20 @@
 //! Expressions that stand outside any query: defaults, constraints, index keys and the like.
 
+mod indexes;
 mod retype;
 
 use std::sync::Arc;
 
-use baton_catalog::{Column, IndexExpressions, StoredSql, Table};
+use baton_catalog::{Column, StoredSql, Table, Trigger};
 use baton_syntax::ast;
-use baton_values::{
-    Cast, Context, Oid, Result, SqlError, Type, Typmod, Value, Volatility, always_fits,
-};
+use baton_values::{Cast, Context, Oid, Result, Type, Typmod, Value, Volatility, always_fits};
+
+pub use indexes::TableExpressions;
 
 use crate::Environment;
 use crate::bind::{self, Binder, Lookups};
-use crate::exec::{self, Run};
-use crate::plan::{Expr, IndexExprs, Kind, Op, Shape, Slot};
+use crate::exec::Run;
+use crate::plan::{Expr, Kind, Op, Shape, Slot};
 
 /// Where an expression stands, which decides what it may contain. None may have a subquery, an
 /// aggregate or a parameter.
@@ -177,6 +178,21 @@ pub async fn define_query(env: &dyn Environment, text: &str) -> Result<StoredSql
     bind::run(Lookups::without_privileges(env), bind).await
 }
 
+/// Like [`Expression::define`], for the `WHEN` of a trigger that is complete but for that.
+pub async fn define_trigger_condition(
+    env: &dyn Environment,
+    table: &Arc<Table>,
+    trigger: &Trigger,
+    text: &str,
+) -> Result<StoredSql> {
+    let text = baton_syntax::without_parentheses(text)?;
+    let expr = baton_syntax::expression(text)?;
+    let bind = |binder: &mut Binder| {
+        binder.recording(text, |it| it.check_condition(table, trigger, &expr).map(|()| Vec::new()))
+    };
+    bind::run(Lookups::new(env), bind).await
+}
+
 /// What a view's query gives now.
 pub struct QueryResults {
     pub columns: Shape,
@@ -189,54 +205,4 @@ pub struct QueryResults {
 pub async fn query_results(env: &dyn Environment, query: &StoredSql) -> Result<QueryResults> {
     let bind = |binder: &mut Binder| binder.stored_results(query);
     bind::run(Lookups::without_privileges(env), bind).await
-}
-
-/// The expressions and predicates of a table's indexes, for building and checking those.
-pub struct TableExpressions<'a> {
-    env: &'a dyn Environment,
-    indexes: std::borrow::Cow<'a, [IndexExprs]>,
-}
-
-impl<'a> TableExpressions<'a> {
-    pub async fn bind(env: &'a dyn Environment, table: &Arc<Table>) -> Result<Self> {
-        let bind = |binder: &mut Binder| binder.rules(table);
-        let rules = bind::run(Lookups::new(env), bind).await?;
-        Ok(Self { env, indexes: rules.computed_indexes.into() })
-    }
-
-    pub(crate) fn new(env: &'a dyn Environment, indexes: &'a [IndexExprs]) -> Self {
-        Self { env, indexes: indexes.into() }
-    }
-
-    fn index(&self, index: usize) -> &IndexExprs {
-        let found = self.indexes.iter().find(|exprs| exprs.index == index);
-        found.expect("every index with an expression or a predicate is bound")
-    }
-}
-
-impl IndexExpressions for TableExpressions<'_> {
-    fn context(&self) -> &dyn Context {
-        self.env
-    }
-
-    fn may_show(&self, table: &Table) -> bool {
-        self.env.access().may_read(table)
-    }
-
-    fn naming(&self, table: &Table, error: SqlError) -> SqlError {
-        self.env.access().naming(table, error)
-    }
-
-    fn part(&self, index: usize, part: usize, row: &[Value]) -> Result<Value> {
-        exec::eval_immutable(self.env, &self.index(index).parts[part], row)
-    }
-
-    fn predicate(&self, index: usize, row: &[Value]) -> Result<bool> {
-        for condition in &self.index(index).predicate {
-            if !exec::eval_immutable(self.env, condition, row)?.is_true() {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
 }

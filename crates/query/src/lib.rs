@@ -23,10 +23,12 @@ pub use column_name::derived_name;
 pub use environment::{Environment, SessionFunction};
 pub use exec::{
     DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, add_to_route, can_refer,
-    end_long_turn, find_stale, prefetch, regenerate, taking_turns, validate_foreign_key,
+    end_long_turn, find_stale, fire_truncate_triggers, prefetch, regenerate, taking_turns,
+    validate_foreign_key,
 };
 pub use expression::{
-    Expression, Purpose, QueryResults, TableExpressions, define_query, query_results,
+    Expression, Purpose, QueryResults, TableExpressions, define_query, define_trigger_condition,
+    query_results,
 };
 pub use plan::Shape;
 pub use prepared::{Column, Command, Prepared, prepare};

@@ -3,7 +3,7 @@
 use baton_catalog::Relation;
 use baton_syntax::{Explain, Query};
 use baton_values::meter::metered;
-use baton_values::{Oid, Result, SqlError, Text, Type, Typmod};
+use baton_values::{Oid, Result, SqlError, Text, Type, Typmod, Volatility};
 
 use crate::bind::{self, Binder, Lookups};
 use crate::exec::holds;
@@ -16,6 +16,7 @@ pub enum Command {
     Insert,
     Update,
     Delete,
+    Call,
     Explain,
 }
 
@@ -41,7 +42,11 @@ pub struct Prepared {
     pub(crate) explain: Option<Explain>,
     pub(crate) changes_rows: bool,
     pub(crate) locks_rows: bool,
-    /// Whether it reads rows at a snapshot. A plain `INSERT` and a change by key don't.
+    /// Whether it calls a user's routine, or has a trigger to fire.
+    pub(crate) runs_code: bool,
+    output_arguments: Vec<Option<usize>>,
+    /// Whether it reads rows at a snapshot, or a stable routine does in its name. A plain `INSERT`
+    /// and a change by key don't.
     pub(crate) reads_rows: bool,
     /// See [`holds::is_for_one_row`].
     pub(crate) is_for_one_row: bool,
@@ -68,31 +73,43 @@ pub(crate) async fn prepare_with(
     statement: &Query,
     parameters: &[Option<Type>],
 ) -> Result<Prepared> {
-    let env = lookups.env;
+    let (env, role) = (lookups.env, lookups.role);
     crate::end_long_turn().await;
     let (statement, explain) = (&statement.tree, statement.explain);
     let bound = bind::run(lookups, |binder: &mut Binder| binder.statement(statement, parameters));
-    let bind::Statement { mut plan, command, parameters, columns, relations } = bound.await?;
+    let bind::Statement { mut plan, command, parameters, columns, relations, output_arguments } =
+        bound.await?;
     let runs = explain.is_none_or(|options| options.analyze);
     let changes_rows =
         runs && plan.has(|op| matches!(op, Operator::Insert(_) | Operator::Change(_)));
     let locks_rows = runs && plan.has(|op| matches!(op, Operator::Lock(_)));
     let names_relations = plan.names_relations();
     crate::end_long_turn().await;
-    let failure = match metered(|| planner::plan(env, &mut plan)) {
+    let mut failure = match metered(|| planner::plan(env, &mut plan)) {
         // Other sessions share the plan, and may run it when the node has room again.
         Err(error) if error.state.may_pass() => return Err(error),
         planned => planned.err(),
     };
     crate::end_long_turn().await;
     let is_by_key = matches!(&plan.root.operator, Operator::Change(change) if change.by_key);
-    let reads_rows = !is_by_key && plan.has(|op| matches!(op, Operator::Scan(_)));
+    let mut routines = plan.routines();
+    // As in PostgreSQL, a call needs its privilege even if no row gets as far as that.
+    failure = failure
+        .or_else(|| routines.iter().find_map(|it| env.access().require_execute(role, it).err()));
+    plan.has(|op| {
+        routines.extend(op.rules().iter().flat_map(|it| &it.triggers).map(|it| it.routine.clone()));
+        false
+    });
+    let runs_code = runs && !routines.is_empty();
+    let shares_snapshot = routines.iter().any(|it| it.volatility == Volatility::Stable);
+    let reads_rows =
+        shares_snapshot || !is_by_key && plan.has(|op| matches!(op, Operator::Scan(_)));
     let (command, columns) = match explain {
         Some(_) => (Command::Explain, Some(vec![explain::column()])),
         None => (command, columns),
     };
-    let is_for_one_row = explain.is_none() && holds::is_for_one_row(&plan);
-    let bare_count = holds::bare_count(&plan).filter(|_| columns.is_none());
+    let is_for_one_row = explain.is_none() && !runs_code && holds::is_for_one_row(&plan);
+    let bare_count = holds::bare_count(&plan).filter(|_| columns.is_none() && !runs_code);
     Ok(Prepared {
         command,
         parameters,
@@ -102,6 +119,8 @@ pub(crate) async fn prepare_with(
         explain,
         changes_rows,
         locks_rows,
+        runs_code,
+        output_arguments,
         reads_rows,
         is_for_one_row,
         bare_count,
@@ -142,5 +161,16 @@ impl Prepared {
     /// Whether it changes or locks rows, which a read-only transaction may not.
     pub fn writes(&self) -> bool {
         self.changes_rows || self.locks_rows
+    }
+
+    /// Whether it [writes](Self::writes), or calls code that might. Even a stable function may call
+    /// a volatile one.
+    pub fn may_write(&self) -> bool {
+        self.writes() || self.runs_code
+    }
+
+    /// For each column of a `CALL`, the position of its argument as written, unless that was left out.
+    pub fn output_arguments(&self) -> &[Option<usize>] {
+        &self.output_arguments
     }
 }

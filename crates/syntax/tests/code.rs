@@ -87,11 +87,9 @@ fn a_trigger_keeps_its_events_its_condition_and_its_arguments_as_text() {
 
 #[test]
 fn a_client_is_refused_by_the_statements_name_unless_it_is_malformed() {
-    for (text, name) in [
-        ("DO 'BEGIN END' LANGUAGE plpgsql", "DO"),
-        ("CALL s.p(1, b => 2)", "CALL"),
-        ("NOTIFY jobs, 'new'", "NOTIFY"),
-    ] {
+    for (text, name) in
+        [("DO 'BEGIN END' LANGUAGE plpgsql", "DO"), ("NOTIFY jobs, 'new'", "NOTIFY")]
+    {
         let error = baton_syntax::parse(&format!("SELECT; {text}")).unwrap_err();
         let expected = (format!("{name} is not supported"), Some(9));
         assert_eq!((error.message.to_string(), error.position), expected);

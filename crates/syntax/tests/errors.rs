@@ -33,7 +33,6 @@ fn what_only_postgresql_has_is_refused_by_its_name() {
         ("SELECT a FROM t GROUP BY a, ROLLUP (b)", "ROLLUP"),
         ("SELECT FROM t x TABLESAMPLE system (1)", "TABLESAMPLE"),
         ("SELECT FROM ROWS FROM (f(), g())", "ROWS FROM"),
-        ("SELECT f(VARIADIC a)", "VARIADIC"),
         ("SELECT xmlelement(NAME a)", "XMLELEMENT"),
         ("SELECT X'ff'", "a bit string"),
         ("SELECT f() OVER (ROWS CURRENT ROW EXCLUDE TIES)", "EXCLUDE in a window frame"),

@@ -83,6 +83,12 @@ pub fn function_kind(name: &str) -> Option<FunctionKind> {
     }
 }
 
+/// The overloads that this crate has by that name, of every kind.
+pub fn built_in_signatures(name: &str) -> Vec<crate::Signature<'static>> {
+    let others = REGISTRY.aggregates.signatures(name).chain(REGISTRY.sets.signatures(name));
+    REGISTRY.scalars.signatures(name).chain(others).collect()
+}
+
 /// One overload of a function or an operator, as the catalogs describe it.
 #[derive(Clone, Debug)]
 pub struct BuiltIn {

@@ -39,14 +39,14 @@ pub use context::{Context, EnumType, NoSession};
 pub use error::{ErrorCause, ErrorFields, Result, SqlError};
 pub use function::{
     Accumulator, Aggregate, BuiltIn, Comparison, Function, FunctionKind, LOCAL_TIME_BOUND,
-    RECORD_FIELD, Rows, SET_ELEMENT, SetFunction, Volatility, function_kind,
+    RECORD_FIELD, Rows, SET_ELEMENT, SetFunction, Volatility, built_in_signatures, function_kind,
 };
 pub use json::Jsonb;
 pub use like_records::LikeRecords;
 pub use limits::{MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE, check_room, check_row, row_size};
 pub use number::parse_number_literal;
 pub use numeric::Numeric;
-pub use overload::{Overload, Signature, resolve_overload};
+pub use overload::{Overload, Signature, choose_overload, resolve_overload};
 pub use postgres::Postgres;
 pub use quote::{KeywordClass, keyword_class, quote_ident, quote_literal};
 pub use row_type::{RowField, RowType};

@@ -41,6 +41,11 @@ impl Signature<'_> {
         count == self.params.len() || (self.variadic && count > self.params.len())
     }
 
+    /// The type that each of so many arguments is passed as, if it takes that many.
+    pub fn params_for(&self, count: usize) -> Option<Vec<Type>> {
+        self.takes(count).then(|| (0..count).map(|at| self.param(at)).collect())
+    }
+
     fn param(&self, index: usize) -> Type {
         self.params[index.min(self.params.len() - 1)]
     }
@@ -219,4 +224,11 @@ pub fn resolve_overload(
     candidates: &[Signature<'_>],
 ) -> Result<Overload> {
     resolve(Syntax::Function, name, args, candidates.iter().copied())
+}
+
+/// Like [`resolve_overload`], but it gives only the position, and so needs no type for an unknown.
+pub fn choose_overload(name: &str, args: &[Type], candidates: &[Signature<'_>]) -> Result<usize> {
+    let fitting = candidates.iter().copied().enumerate().filter(|it| it.1.takes(args.len()));
+    let chosen = choose(Syntax::Function, args, fitting);
+    chosen.map(|it| it.0).map_err(|state| no_choice(state, Syntax::Function, name, args))
 }

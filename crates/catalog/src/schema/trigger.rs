@@ -1,8 +1,10 @@
 //! The triggers of a table.
 
+use baton_model::BlockId;
+use baton_transactions::{Tree, TreeId};
 use baton_values::Oid;
 
-use super::{Deferral, StoredSql};
+use super::{Deferral, StoredSql, Table, View};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Trigger {
@@ -64,6 +66,31 @@ impl Timing {
             Self::Before => "BEFORE",
             Self::After => "AFTER",
             Self::InsteadOf => "INSTEAD OF",
+        }
+    }
+}
+
+impl View {
+    pub fn has_trigger_instead_of(&self, event: Events) -> bool {
+        let replaces = |it: &Trigger| it.timing == Timing::InsteadOf && it.events.contains(event);
+        self.triggers.iter().any(|it| replaces(it) && it.is_enabled())
+    }
+
+    /// A table with its columns and triggers, for binding a write that those triggers carry out. Its
+    /// tree doesn't exist.
+    pub fn as_table(&self) -> Table {
+        Table {
+            header: self.header.clone(),
+            columns: self.columns.clone(),
+            tree: Tree { id: TreeId(!0), root: BlockId(!0) },
+            indexes: Vec::new(),
+            checks: Vec::new(),
+            foreign_keys: Vec::new(),
+            referenced_by: Vec::new(),
+            constraint_comments: Vec::new(),
+            disabled_as_child: Vec::new(),
+            disabled_as_parent: Vec::new(),
+            triggers: self.triggers.clone(),
         }
     }
 }

@@ -100,6 +100,9 @@ impl<'a> TreeBuilder<'a> {
     /// Adds the row that has `key` in the table. A table's own tree chooses keys itself.
     pub async fn push(&mut self, key: &[u8], row: &[Value]) -> Result<()> {
         self.pace.step(self.rows.statement.transaction().connection()).await?;
+        if self.index.is_some() {
+            self.expressions.get_ready(self.index, row).await?;
+        }
         let table = self.rows.table;
         let entry = &mut self.entry;
         match self.index {
@@ -245,6 +248,7 @@ impl<'a> TreeBuilder<'a> {
                 (at, row.expect("a table doesn't change while its index is built"))
             }
         };
+        self.expressions.get_ready(Some(at), &row).await?;
         Ok(rows.not_unique(at, &row, self.expressions))
     }
 }

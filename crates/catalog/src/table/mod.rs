@@ -41,10 +41,28 @@ pub trait IndexExpressions {
     fn may_show(&self, table: &Table) -> bool;
     /// Puts the table and its schema in an error's fields.
     fn naming(&self, table: &Table, error: SqlError) -> SqlError;
+    /// What must be awaited before the questions below about this row, for one index or else for
+    /// all, because it calls a user's function. Whoever writes single rows sees to that itself.
+    fn compute_ahead<'r>(
+        &'r self,
+        _index: Option<usize>,
+        _row: &'r [Value],
+    ) -> Option<std::pin::Pin<Box<dyn Future<Output = Result<()>> + 'r>>> {
+        None
+    }
     /// Asked only about parts that are expressions.
     fn part(&self, index: usize, part: usize, row: &[Value]) -> Result<Value>;
     /// Whether the row belongs in a partial index.
     fn predicate(&self, index: usize, row: &[Value]) -> Result<bool>;
+}
+
+impl dyn IndexExpressions + '_ {
+    async fn get_ready(&self, index: Option<usize>, row: &[Value]) -> Result<()> {
+        match self.compute_ahead(index, row) {
+            Some(work) => work.await,
+            None => Ok(()),
+        }
+    }
 }
 
 /// The columns to decode. The others may read as NULL.

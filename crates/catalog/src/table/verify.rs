@@ -110,6 +110,7 @@ impl Rows<'_> {
             let row = layout::decode(table, stored.value, Wanted::ALL)?;
             tally.misplaced +=
                 u64::from(layout::row_key(table, &row).is_some_and(|key| key != stored.key));
+            expressions.get_ready(None, &row).await?;
             for (at, digest) in &mut tally.expected {
                 if let Some(entry) = layout::entry(table, *at, stored.key, &row, expressions)? {
                     digest.add(&entry.key, &entry.value);

@@ -281,6 +281,7 @@ impl Rows<'_> {
         row: &[Value],
         expressions: &dyn IndexExpressions,
     ) -> Result<()> {
+        expressions.get_ready(Some(at), row).await?;
         let Some(entry) = layout::entry(self.table, at, key, row, expressions)? else {
             return Ok(());
         };
@@ -374,6 +375,7 @@ impl Rows<'_> {
         if let Err(doubt) = self.require_trusted(at) {
             let holder = layout::read_entry(key, &other.value)?.0;
             let held = match self.get(&holder, Sight::Latest, Wanted::ALL).await? {
+                Some(row) if expressions.compute_ahead(Some(at), &row).is_some() => None,
                 Some(row) => layout::possible_entry(self.table, at, &holder, &row, expressions)?,
                 None => None,
             };

@@ -3,17 +3,27 @@
 use baton_syntax::Name;
 use baton_syntax::ast::{self, Call, CallForm};
 use baton_values::{
-    Cast, CastContext, Function, FunctionKind, NO_TYPMOD, Result, SetFunction, Signature, SqlError,
-    SqlState, Text, Type, function_kind, parse_type, resolve_overload, sql_error,
+    Cast, CastContext, Function, FunctionKind, NO_TYPMOD, Result, SetFunction, SqlError, SqlState,
+    Text, Type, function_kind, parse_type, resolve_overload, sql_error,
 };
 
 use super::coerce::types_of;
-
+use super::routine::Callee;
 use super::scope::Source;
 use super::{Binder, Place, refuse, window};
 use crate::plan::{Expr, Kind, Op, SetCall, Shape};
 
 const MAX_ARGUMENTS: usize = 100;
+
+pub(super) fn check_count(args: &[Expr]) -> Result<()> {
+    if args.len() > MAX_ARGUMENTS {
+        return Err(sql_error!(
+            TOO_MANY_ARGUMENTS,
+            "cannot pass more than {MAX_ARGUMENTS} arguments to a function"
+        ));
+    }
+    Ok(())
+}
 
 /// A built-in function's name, without its schema.
 pub(super) fn function_name(name: &Name) -> Result<&str> {
@@ -25,6 +35,10 @@ pub(super) fn function_name(name: &Name) -> Result<&str> {
 
 impl Binder<'_, '_> {
     pub(super) fn function(&mut self, call: &Call) -> Result<Expr> {
+        let args = match self.callee(call)? {
+            Callee::Routine(routine) => return self.routine_in_expression(routine),
+            Callee::BuiltIn(args) => args,
+        };
         if let Some(ty) = self.called_enum(call) {
             return self.cast_to_enum(call, &ty);
         }
@@ -36,13 +50,13 @@ impl Binder<'_, '_> {
             (CallForm::Plain, Some(over)) => self.window_call(call, over),
             (CallForm::Plain, None) => match function_kind(name) {
                 Some(FunctionKind::Aggregate) => self.aggregate_call(call),
-                _ => self.plain_call(name, call),
+                _ => self.plain_call(name, call, args),
             },
         }
     }
 
     /// The enum that a call names, if it has the form of a cast and no function has that name.
-    fn called_enum(&self, call: &Call) -> Option<ast::TypeName> {
+    pub(super) fn called_enum(&self, call: &Call) -> Option<ast::TypeName> {
         let is_function =
             |name| function_kind(name).is_some() || !self.env.functions(name).is_empty();
         let is_plain =
@@ -73,13 +87,18 @@ impl Binder<'_, '_> {
             return self.make_interval_arguments(call);
         }
         refuse([(!call.arg_names.is_empty(), "a named argument")])?;
+        self.written_arguments(call)
+    }
+
+    pub(super) fn written_arguments(&mut self, call: &Call) -> Result<Vec<Expr>> {
         let mut args = self.exprs(&call.args)?;
         // JDBC sends a parameter of type `void` for the result of `{? = call f(?)}`.
         args.retain(|arg| !(arg.ty == Type::Void && matches!(arg.kind, Kind::Param(_))));
         Ok(args)
     }
 
-    fn plain_call(&mut self, name: &str, call: &Call) -> Result<Expr> {
+    /// `args` are the call's, if they have been bound already.
+    fn plain_call(&mut self, name: &str, call: &Call, args: Option<Vec<Expr>>) -> Result<Expr> {
         refuse([(!call.within_group.is_empty(), "WITHIN GROUP after this function")])?;
         if window::is_window_function(name) {
             return Err(sql_error!(
@@ -87,7 +106,7 @@ impl Binder<'_, '_> {
                 "window function {name} requires an OVER clause"
             ));
         }
-        let args = self.arguments(call)?;
+        let args = args.map_or_else(|| self.arguments(call), Ok)?;
         if call.has_aggregate_clause() {
             self.scalar(name, args)?;
             return Err(sql_error!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function"));
@@ -95,7 +114,9 @@ impl Binder<'_, '_> {
         match (name, &args[..]) {
             ("pg_typeof", [arg]) => Ok(Expr::constant(arg.ty.oid(), Type::RegType)),
             _ if function_kind(name) == Some(FunctionKind::Set) => {
-                self.set_call_in_expression(name, args)
+                self.require_place_for_set()?;
+                let (call, row) = self.set_call(name, args)?;
+                Ok(self.set_in_expression(call, &row))
             }
             _ => self.scalar_or_cast(name, args),
         }
@@ -162,20 +183,11 @@ impl Binder<'_, '_> {
 
     /// A function of the session's, or else of the values crate.
     pub(super) fn scalar(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
-        if args.len() > MAX_ARGUMENTS {
-            return Err(sql_error!(
-                TOO_MANY_ARGUMENTS,
-                "cannot pass more than {MAX_ARGUMENTS} arguments to a function"
-            ));
-        }
+        check_count(&args)?;
         self.sequence_argument(name, &mut args)?;
         let (types, functions) = (types_of(&args), self.env.functions(name));
         if !functions.is_empty() {
-            let signatures = functions.iter().map(|function| Signature {
-                params: function.params,
-                result: function.result,
-                variadic: false,
-            });
+            let signatures = functions.iter().map(|function| function.signature());
             match resolve_overload(name, &types, &signatures.collect::<Vec<_>>()) {
                 Ok(chosen) => {
                     let args = self.coerce_each(args, &chosen.arg_types)?;
@@ -222,10 +234,19 @@ impl Binder<'_, '_> {
             let shape: Shape = columns.map(|(name, ty)| (Text::from(*name), *ty)).collect();
             row.typmod = self.shape_typmod(&shape);
         }
-        Ok((SetCall { function, args }, row))
+        Ok((SetCall { function: Some(function), args }, row))
     }
 
-    fn set_call_in_expression(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
+    fn routine_in_expression(&mut self, call: Expr) -> Result<Expr> {
+        if !call.as_routine().is_some_and(|it| it.routine.returns_set) {
+            return Ok(call);
+        }
+        self.require_place_for_set()?;
+        let row = Expr::null(call.ty).with_typmod(call.typmod);
+        Ok(self.set_in_expression(SetCall::of_routine(call), &row))
+    }
+
+    fn require_place_for_set(&mut self) -> Result<()> {
         let place = self.level().place;
         if !matches!(place, Place::Select | Place::GroupBy | Place::SingleRow) {
             let place = place.name();
@@ -234,7 +255,11 @@ impl Binder<'_, '_> {
                 "set-returning functions are not allowed in {place}"
             ));
         }
-        let (call, row) = self.set_call(name, args)?;
+        Ok(())
+    }
+
+    /// `row` has the type of the set's members.
+    fn set_in_expression(&mut self, call: SetCall, row: &Expr) -> Expr {
         let is_volatile = call.args.iter().any(Expr::is_volatile);
         let same = self.level().calls.sets.iter().find(|(_, other)| !is_volatile && *other == call);
         let slot = same.map(|(slot, _)| *slot).unwrap_or_else(|| {
@@ -242,7 +267,7 @@ impl Binder<'_, '_> {
             self.level().calls.sets.push((slot, call));
             slot
         });
-        Ok(Expr::slot(slot, row.ty).with_typmod(row.typmod))
+        Expr::slot(slot, row.ty).with_typmod(row.typmod)
     }
 
     pub(super) fn no_set_functions(&self, args: &[Expr], construct: &str) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Column, Identity, Privileges, Relation, Table};
+use baton_catalog::{Column, Events, Identity, Privileges, Relation, Table, View};
 use baton_syntax::{Name, ast};
 use baton_transactions::TableLock;
 use baton_values::{Result, SET_ELEMENT, SqlError, Type, sql_error};
@@ -45,14 +45,25 @@ pub(super) fn only_default(column: &Column) -> SqlError {
     sql_error!(GENERATED_ALWAYS, "column \"{}\" can only be given DEFAULT", column.name)
 }
 
+fn action(is_update: bool) -> (Privileges, Events) {
+    match is_update {
+        true => (Privileges::UPDATE, Events::UPDATE),
+        false => (Privileges::DELETE, Events::DELETE),
+    }
+}
+
 impl Binder<'_, '_> {
+    /// The table that a statement writes, or one that stands in for a view.
     pub(super) fn target_table(
         &mut self,
         name: &Name,
-        privileges: Privileges,
-    ) -> Result<Arc<Table>> {
+        (privileges, event): (Privileges, Events),
+    ) -> Result<(Arc<Table>, Option<Arc<View>>)> {
         match self.relation(name, None, TableLock::RowExclusive, privileges)? {
-            Relation::Table(table) => Ok(table),
+            Relation::Table(table) => Ok((table, None)),
+            Relation::View(view) if view.has_trigger_instead_of(event) => {
+                Ok((Arc::new(view.as_table()), Some(view)))
+            }
             other @ (Relation::Sequence(_) | Relation::Composite(_)) => {
                 Err(sql_error!(WRONG_OBJECT_TYPE, "cannot change {} \"{name}\"", other.kind()))
             }
@@ -72,11 +83,15 @@ impl Binder<'_, '_> {
     /// The rows of the target, joined with the other tables and filtered.
     fn rows_to_change(&mut self, change: &ast::Change) -> Result<(TableSlots, Node)> {
         let ast::Change { table, alias, assignments, others, condition, returning: _ } = change;
-        let privileges =
-            if assignments.is_some() { Privileges::UPDATE } else { Privileges::DELETE };
-        let table = self.target_table(table, privileges)?;
+        let (table, view) = self.target_table(table, action(assignments.is_some()))?;
+        let viewed = view.map(|view| self.view(&view)).transpose()?;
         let row = self.table_slots(&table);
-        let scan = self.scan(&row, alias.as_ref())?;
+        let scan = match viewed {
+            Some((node, item)) => {
+                node.extend(row.all().zip(item.columns.into_iter().map(|it| it.expr)).collect())
+            }
+            None => self.scan(&row, alias.as_ref())?,
+        };
         self.add_item(table_item(&row, alias.clone()))?;
         let mut node = self.from(Some(scan), others)?;
         let mut is_lateral = false;
@@ -95,7 +110,7 @@ impl Binder<'_, '_> {
     pub(super) fn change(&mut self, change: &ast::Change) -> Result<Bound> {
         let (old, rows) = self.rows_to_change(change)?;
         let (assignments, returning) = (change.assignments.as_ref(), &change.returning);
-        let rules = self.rules(&old.table)?;
+        let mut rules = self.rules(&old.table)?;
         let mut columns = Vec::new();
         if !returning.is_empty() {
             let written = table_item(&rules.row, self.level().items[0].name.clone());
@@ -106,6 +121,8 @@ impl Binder<'_, '_> {
         let assignments =
             assignments.map(|items| self.assignments(&old.table, items)).transpose()?;
         self.require_select(&[&old, &rules.row])?;
+        let (_, event) = action(assignments.is_some());
+        self.add_triggers(&mut rules, event, assignments.as_deref().unwrap_or_default())?;
         let change = Change { old, rules, assignments, by_key: false };
         Ok(Bound { node: rows.then(Operator::Change(Box::new(change))), columns })
     }

@@ -4,11 +4,9 @@ use std::sync::Arc;
 
 use baton_catalog::{Column, Privileges, Relation, Sequence, Table, View};
 use baton_syntax::Name;
-use baton_syntax::ast::{self, CallForm, Span};
-use baton_values::{FunctionKind, Oid, Result, Text, Type, function_kind, sql_error};
+use baton_syntax::ast::{self, Span};
+use baton_values::{Oid, Result, Text, sql_error};
 
-use super::call::function_name;
-use super::json::record_source;
 use super::lock::ViewUse;
 use super::scope::{Item, Source};
 use super::{Binder, Bound, Output, Place, refuse};
@@ -82,7 +80,8 @@ impl Binder<'_, '_> {
                 return self.nested(|binder| binder.joined(left, joins, alias));
             }
         };
-        if item.relation.is_some() || item.name.as_deref().and_then(record_source).is_none() {
+        // A function has seen to a list that gives types as well.
+        if alias.is_some_and(|alias| alias.types.is_empty()) {
             rename(&mut item.columns, alias)?;
         }
         item.name = alias.map(|alias| alias.name.clone()).or(item.name);
@@ -156,7 +155,7 @@ impl Binder<'_, '_> {
         Ok((node, self.stored_item(&relation, span, alias, item)?))
     }
 
-    fn view(&mut self, view: &Arc<View>) -> Result<(Node, Item)> {
+    pub(super) fn view(&mut self, view: &Arc<View>) -> Result<(Node, Item)> {
         let first = self.slots.len();
         let role = std::mem::replace(&mut self.role, view.owner);
         let bound = self.stored_query(&view.query);
@@ -191,68 +190,5 @@ impl Binder<'_, '_> {
         let node = bound.node.extend(values);
         let node = if is_merged { node } else { node.derived(Derived::default()) };
         Ok((node, Item::new(None, bound.columns)))
-    }
-
-    fn function_item(
-        &mut self,
-        written: &ast::Expr,
-        with_ordinality: bool,
-        alias: Option<&ast::Alias>,
-    ) -> Result<(Node, Item)> {
-        let (function, mut args) = match written {
-            ast::Expr::Call(call)
-                if call.form == CallForm::Plain && !call.has_aggregate_clause() =>
-            {
-                (Text::from(function_name(&call.name)?), Some(self.arguments(call)?))
-            }
-            _ => (derived_name(written), None),
-        };
-        let own_name = alias.map_or(function.clone(), |alias| alias.name.clone());
-        let plain = |name: &Text, expr| Output { name: name.clone(), expr, origin: None };
-        let ordinality = with_ordinality.then(|| self.new_slot(Source::Input));
-        let (mut columns, mut values) = (Vec::new(), Vec::new());
-        let node = if let (Some(source), Some(args)) = (record_source(&function), &mut args) {
-            refuse([(with_ordinality, "WITH ORDINALITY after a column definition list")])?;
-            let node;
-            (node, columns) = self.json_records(source, std::mem::take(args), alias)?;
-            node
-        } else if let Some(args) =
-            args.take_if(|_| function_kind(&function) == Some(FunctionKind::Set))
-        {
-            // `unnest(a, b)` is `unnest(a)` beside `unnest(b)`.
-            let is_zip = function == "unnest" && args.len() > 1;
-            let lists =
-                if is_zip { args.into_iter().map(|arg| vec![arg]).collect() } else { vec![args] };
-            let mut calls = Vec::new();
-            for args in lists {
-                let (call, row) = self.set_call(&function, args)?;
-                let slot = self.new_slot(Source::Input);
-                let row = Expr::slot(slot, row.ty).with_typmod(row.typmod);
-                match call.function.columns {
-                    [] => columns.push(plain(if is_zip { &function } else { &own_name }, row)),
-                    [(name, _)] => columns.push(plain(&Text::from(*name), row)),
-                    _ => columns.extend(self.fields(&row)?),
-                }
-                calls.push((slot, call));
-            }
-            Node::single().then(Operator::Expand { calls, ordinality })
-        } else {
-            let value = match args {
-                Some(args) => self.scalar(&function, args)?,
-                None => self.expr(written)?,
-            };
-            columns.push(plain(&own_name, value));
-            values.extend(ordinality.map(|slot| (slot, Expr::constant(1, Type::Int8))));
-            Node::single()
-        };
-        for column in &mut columns {
-            self.compute(&mut column.expr, Source::Input, &mut values);
-        }
-        columns.extend(
-            ordinality.map(|slot| plain(&"ordinality".into(), Expr::slot(slot, Type::Int8))),
-        );
-        let is_scalar = columns.len() == 1 && record_source(&function).is_none();
-        let node = node.extend(values).derived(Derived { is_function: true, ..Derived::default() });
-        Ok((node, Item { is_scalar, ..Item::new(Some(function), columns) }))
     }
 }

@@ -1,6 +1,6 @@
 //! INSERT, with ON CONFLICT.
 
-use baton_catalog::{Identity, IndexState, Privileges, Relation, Table};
+use baton_catalog::{Events, Identity, IndexState, Privileges, Relation, Table};
 use baton_syntax::ast::{self, Arbiter, Overriding};
 use baton_values::{Result, Text, sql_error};
 
@@ -44,7 +44,7 @@ impl Binder<'_, '_> {
     pub(super) fn insert(&mut self, insert: &ast::Insert) -> Result<Bound> {
         let ast::Insert { table, alias, columns, overriding, source, on_conflict, returning } =
             insert;
-        let table = self.target_table(table, Privileges::INSERT)?;
+        let (table, _) = self.target_table(table, (Privileges::INSERT, Events::INSERT))?;
         let mut positions = Vec::new();
         for column in columns {
             let at = whole_column(&table, column)?;
@@ -70,11 +70,15 @@ impl Binder<'_, '_> {
             .map(|(at, value)| value.map_or_else(|| self.default_value(&table, at), Ok));
         let values = values.collect::<Result<_>>()?;
 
-        let rules = self.rules(&table)?;
+        let mut rules = self.rules(&table)?;
         let on_conflict = on_conflict
             .as_ref()
             .map(|on| self.on_conflict(on, &rules, alias.clone()))
             .transpose()?;
+        self.add_triggers(&mut rules, Events::INSERT, &[])?;
+        if let Some(OnConflict { update: Some(update), .. }) = &on_conflict {
+            self.add_triggers(&mut rules, Events::UPDATE, &update.assignments)?;
+        }
         let (mut columns, mut xmax) = (Vec::new(), None);
         if !returning.is_empty() {
             let slot = self.new_slot(Source::Input);

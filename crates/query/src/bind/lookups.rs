@@ -1,6 +1,9 @@
 //! Lets the synchronous binder use the catalog, whose look-ups may wait for a lock or a block.
 
-use baton_catalog::{Privileges, Relation};
+use std::any::Any;
+use std::sync::Arc;
+
+use baton_catalog::{Access, Privileges, Relation, Routine};
 use baton_syntax::Name;
 use baton_transactions::{TableLock, Wait};
 use baton_values::meter::{metered, spend};
@@ -12,9 +15,9 @@ use super::Binder;
 use crate::Environment;
 
 #[derive(Clone, PartialEq)]
-struct Question {
-    about: Sought,
-    lock: TableLock,
+enum Question {
+    Relation(Sought, TableLock),
+    Routines(Sought),
 }
 
 #[derive(Clone, PartialEq)]
@@ -23,13 +26,35 @@ enum Sought {
     Oid(Oid),
 }
 
+/// Its type goes by the kind of question.
+type Answer = Box<dyn Any>;
+
+impl Question {
+    async fn answer(self, access: &Access) -> Result<Answer> {
+        Ok(match self {
+            Question::Relation(Sought::Name(name), lock) => {
+                Box::new(access.relation(name.qualifier(), &name.name, lock).await?)
+            }
+            Question::Relation(Sought::Oid(oid), lock) => {
+                let missing =
+                    || sql_error!(UNDEFINED_TABLE, "relation with OID {oid} does not exist");
+                Box::new(access.by_oid(oid, lock, Wait::Block).await?.ok_or_else(missing)?)
+            }
+            Question::Routines(Sought::Name(name)) => {
+                Box::new(access.routines(name.qualifier(), &name.name).await?)
+            }
+            Question::Routines(Sought::Oid(oid)) => Box::new(vec![access.routine(oid).await?]),
+        })
+    }
+}
+
 /// The answers that outlast one attempt to bind.
 pub(crate) struct Lookups<'e> {
     pub env: &'e dyn Environment,
-    pub(super) role: Oid,
+    pub role: Oid,
     checks_privileges: bool,
-    answers: Vec<(Question, Relation)>,
-    waiting: Option<(Question, LocalBoxFuture<'e, Result<Relation>>)>,
+    answers: Vec<(Question, Answer)>,
+    waiting: Option<(Question, LocalBoxFuture<'e, Result<Answer>>)>,
 }
 
 impl<'e> Lookups<'e> {
@@ -47,34 +72,27 @@ impl<'e> Lookups<'e> {
     /// The caller has locked it.
     pub fn as_owner(env: &'e dyn Environment, name: &str, relation: Relation) -> Self {
         let answer = |lock| {
-            (Question { about: Sought::Name(Name::unqualified(name)), lock }, relation.clone())
+            let question = Question::Relation(Sought::Name(Name::unqualified(name)), lock);
+            (question, Box::new(relation.clone()) as Answer)
         };
         let answers = [TableLock::RowShare, TableLock::RowExclusive].map(answer).into();
         Self { role: relation.owner, answers, ..Self::new(env) }
     }
 
-    fn ask(&mut self, question: Question) -> Result<Relation> {
+    fn ask<T: Clone + 'static>(&mut self, question: Question) -> Result<T> {
         spend(self.answers.len());
-        if let Some((_, relation)) = self.answers.iter().find(|(asked, _)| *asked == question) {
-            return Ok(relation.clone());
+        let known = self.answers.iter().position(|(asked, _)| *asked == question);
+        if known.is_none() {
+            let mut answer = question.clone().answer(self.env.access()).boxed_local();
+            let polled = baton_host::not_computing(|| (&mut answer).now_or_never());
+            let Some(answer) = polled.transpose()? else {
+                self.waiting = Some((question, answer));
+                return Err(sql_error!(INTERNAL_ERROR, "binding stopped for a look-up"));
+            };
+            self.answers.push((question, answer));
         }
-        let (access, Question { about, lock }) = (self.env.access(), question.clone());
-        let find = async move {
-            match about {
-                Sought::Name(name) => access.relation(name.qualifier(), &name.name, lock).await,
-                Sought::Oid(oid) => access.by_oid(oid, lock, Wait::Block).await?.ok_or_else(|| {
-                    sql_error!(UNDEFINED_TABLE, "relation with OID {oid} does not exist")
-                }),
-            }
-        };
-        let mut answer = find.boxed_local();
-        let polled = baton_host::not_computing(|| (&mut answer).now_or_never());
-        let Some(relation) = polled.transpose()? else {
-            self.waiting = Some((question, answer));
-            return Err(sql_error!(INTERNAL_ERROR, "binding stopped for a look-up"));
-        };
-        self.answers.push((question, relation.clone()));
-        Ok(relation)
+        let (_, answer) = &self.answers[known.unwrap_or(self.answers.len() - 1)];
+        Ok(answer.downcast_ref::<T>().expect("the answer has its question's type").clone())
     }
 }
 
@@ -102,13 +120,23 @@ impl Binder<'_, '_> {
         privileges: Privileges,
     ) -> Result<Relation> {
         let about = recorded.map_or_else(|| Sought::Name(name.clone()), Sought::Oid);
-        let relation = self.lookups.ask(Question { about, lock })?;
+        let relation: Relation = self.lookups.ask(Question::Relation(about, lock))?;
         self.require(privileges, &relation)?;
         if !self.is_in_stored_text() && !self.relations.iter().any(|seen| seen.oid == relation.oid)
         {
             self.relations.push(relation.clone());
         }
         Ok(relation)
+    }
+
+    pub(super) fn routines_named(&mut self, name: &Name) -> Result<Vec<Arc<Routine>>> {
+        self.lookups.ask(Question::Routines(Sought::Name(name.clone())))
+    }
+
+    pub(super) fn routine(&mut self, oid: Oid) -> Result<Arc<Routine>> {
+        let mut found: Vec<Arc<Routine>> =
+            self.lookups.ask(Question::Routines(Sought::Oid(oid)))?;
+        Ok(found.swap_remove(0))
     }
 
     pub(super) fn require(&self, privileges: Privileges, relation: &Relation) -> Result<()> {

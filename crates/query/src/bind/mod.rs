@@ -11,6 +11,7 @@ mod combine;
 mod compare;
 mod expr;
 mod from;
+mod function_item;
 mod insert;
 mod join;
 mod json;
@@ -19,12 +20,15 @@ mod lock;
 mod lookups;
 mod merging;
 mod order;
+mod overloads;
 mod query;
+mod routine;
 mod rules;
 mod scope;
 mod select;
 mod stored;
 mod subquery;
+mod triggers;
 mod window;
 mod with;
 
@@ -82,6 +86,8 @@ pub(crate) struct Binder<'a, 'e> {
     subquery_names: BTreeMap<*const ast::Query, Text>,
     /// Of the last `SELECT` that was bound.
     last_search: select::Search,
+    /// See [`crate::Prepared::output_arguments`].
+    output_arguments: Vec<Option<usize>>,
 }
 
 /// A bound query. The columns are computed from the frame after `node` emits a row.
@@ -103,6 +109,7 @@ pub(crate) struct Statement {
     pub parameters: Vec<Type>,
     pub columns: Option<Vec<Column>>,
     pub relations: Vec<Relation>,
+    pub output_arguments: Vec<Option<usize>>,
 }
 
 impl<'a, 'e> Binder<'a, 'e> {
@@ -127,6 +134,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             takes_rows_apart: false,
             subquery_names: BTreeMap::new(),
             last_search: select::Search::default(),
+            output_arguments: Vec::new(),
         }
     }
 
@@ -169,7 +177,8 @@ impl<'a, 'e> Binder<'a, 'e> {
             check_all_typed(&mut plan)?;
         }
         let relations = std::mem::take(&mut self.relations);
-        Ok(Statement { plan, command, parameters, columns, relations })
+        let output_arguments = std::mem::take(&mut self.output_arguments);
+        Ok(Statement { plan, command, parameters, columns, relations, output_arguments })
     }
 
     /// Counts a level of nesting, and gives it more stack if need be.
@@ -211,6 +220,7 @@ fn command(statement: &ast::Query) -> Command {
         ast::Body::Insert(_) => Command::Insert,
         ast::Body::Change(change) if change.assignments.is_some() => Command::Update,
         ast::Body::Change(_) => Command::Delete,
+        ast::Body::Call(_) => Command::Call,
         _ => Command::Select,
     }
 }

@@ -37,6 +37,7 @@ impl Binder<'_, '_> {
             }
             Body::Insert(insert) => binder.insert(insert),
             Body::Change(change) => binder.change(change),
+            Body::Call(call) => binder.procedure_call(call),
         });
         self.table_lock = outer_lock;
         bound

@@ -8,7 +8,7 @@ use baton_values::{Category, Result, SqlState, Type, Typmod, Volatility, sql_err
 
 use super::from::table_item;
 use super::{Binder, Bound, Place};
-use crate::plan::{Expr, IndexExprs, Op, Rules, Slot, TableSlots};
+use crate::plan::{Expr, IndexExprs, Kind, Op, Rules, Slot, TableSlots};
 use crate::{Purpose, QueryResults};
 
 /// Makes an expression over `row`'s slots take the row alone as its frame.
@@ -48,7 +48,8 @@ impl Binder<'_, '_> {
         let is_fixed =
             matches!(purpose, Purpose::Generated | Purpose::IndexKey | Purpose::IndexPredicate);
         let volatility = uncast.unwrap_or_else(|| bound.volatility());
-        if is_fixed && (volatility != Volatility::Immutable || bound.may_wait()) {
+        let needs_session = bound.any(&mut |it| matches!(it.kind, Kind::Apply(Op::Session(_), _)));
+        if is_fixed && (volatility != Volatility::Immutable || needs_session) {
             return Err(sql_error!(
                 INVALID_OBJECT_DEFINITION,
                 "functions in {} must be marked IMMUTABLE",
@@ -92,7 +93,7 @@ impl Binder<'_, '_> {
         bound
     }
 
-    fn stored_expr(
+    pub(super) fn stored_expr(
         &mut self,
         row: Option<&TableSlots>,
         sql: &StoredSql,
@@ -166,7 +167,12 @@ impl Binder<'_, '_> {
             if index.predicate.is_none() && !index.has_expression() {
                 continue;
             }
-            let mut exprs = IndexExprs { index: at, parts: Vec::new(), predicate: Vec::new() };
+            let mut exprs = IndexExprs {
+                index: at,
+                parts: Vec::new(),
+                predicate: Vec::new(),
+                runs_code: false,
+            };
             for part in &index.parts {
                 exprs.parts.push(match &part.key {
                     Key::Column(column) => row.expr(*column),
@@ -180,7 +186,8 @@ impl Binder<'_, '_> {
                 exprs.predicate =
                     self.stored_expr(Some(row), sql, Purpose::IndexPredicate)?.into_conditions();
             }
-            computed.push(exprs);
+            let runs_code = exprs.exprs().any(|expr| expr.runs_code());
+            computed.push(IndexExprs { runs_code, ..exprs });
         }
         Ok(computed)
     }
@@ -206,7 +213,10 @@ impl Binder<'_, '_> {
         let in_generated = generated.iter_mut().map(|(_, expr)| expr);
         let in_checks = checks.iter_mut().map(|(_, expr)| expr);
         in_indexes.chain(in_generated).chain(in_checks).for_each(|expr| rebase(expr, &row));
-        Ok(Rules { row, generated, checks, computed_indexes })
+        let (triggers, run_ahead) = (Vec::new(), false);
+        let rules = Rules { row, generated, checks, computed_indexes, triggers, run_ahead };
+        let run_ahead = rules.exprs().any(Expr::may_wait);
+        Ok(Rules { run_ahead, ..rules })
     }
 }
 

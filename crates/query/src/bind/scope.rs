@@ -94,8 +94,8 @@ pub(super) struct Item {
     pub columns_now: Option<Vec<Output>>,
     /// Its columns can be named only with its name, as beneath a join with USING.
     pub qualified_only: bool,
-    /// It is a function with one column, for which its own name stands too.
-    pub is_scalar: bool,
+    /// What its own name stands for, if it is a function that gives a value of a named type.
+    pub whole: Option<Expr>,
     pub has_alias: bool,
     /// It is the alias of a join.
     pub is_join: bool,
@@ -115,7 +115,7 @@ impl Item {
             columns,
             columns_now: None,
             qualified_only: false,
-            is_scalar: false,
+            whole: None,
             has_alias: false,
             is_join: false,
             presence: None,
@@ -373,8 +373,8 @@ impl Binder<'_, '_> {
 
     pub(super) fn whole_row(&mut self, qualifier: &[Text]) -> Result<Expr> {
         let mut item = self.item(qualifier)?.clone();
-        if item.is_scalar {
-            return Ok(item.columns.swap_remove(0).expr);
+        if let Some(value) = item.whole.take() {
+            return Ok(value);
         }
         let columns = self.whole_row_columns(&mut item);
         let fields = columns.into_iter().map(|column| (column.name, column.expr)).collect();

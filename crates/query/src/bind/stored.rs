@@ -170,6 +170,18 @@ impl Binder<'_, '_> {
         }
     }
 
+    /// The user's routine that the name in a call stood for.
+    pub(super) fn recorded_routine(&self, name: Span) -> Option<Oid> {
+        match self.stored.as_ref()?.recorded(name.bytes().start)? {
+            Meaning::Routine(oid) => Some(*oid),
+            _ => None,
+        }
+    }
+
+    pub(super) fn record_routine(&mut self, name: Span, oid: Oid) {
+        self.recorder().into_iter().for_each(|it| it.mark(name.bytes(), Meaning::Routine(oid)));
+    }
+
     /// Whether the text knows this relation as being in a schema of this name.
     pub(super) fn was_in_schema(&self, relation: Oid, schema: &str) -> Option<bool> {
         let Binding { own_table, marks, .. } = self.replayed()?;
@@ -247,14 +259,18 @@ impl Binder<'_, '_> {
             _ => self.item(&names(&parts[..parts.len() - 1]))?.relation,
         };
         self.note_read(output, relation.is_none());
+        // `OLD` and `NEW` keep their names, whatever their table is called.
+        let is_of_trigger = self.level().place == super::triggers::CONDITION;
         let recording = self.recorder().expect("it is recording");
         let bytes =
             |parts: &[ast::Ident]| parts[0].span.through(parts[parts.len() - 1].span).bytes();
         match (&mut recording.own_table, source_column(output)) {
             (Some(own), Some(column)) => {
                 let at = own_column(own, column);
-                recording.mark(bytes(parts), Meaning::OwnColumn(at));
+                let marked = if is_of_trigger { &parts[parts.len() - 1..] } else { parts };
+                recording.mark(bytes(marked), Meaning::OwnColumn(at));
             }
+            _ if is_of_trigger => {}
             (Some(_), None) if parts.len() > 1 => {
                 recording.mark(bytes(&parts[..parts.len() - 1]), Meaning::OwnTable);
             }

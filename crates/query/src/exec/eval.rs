@@ -221,11 +221,9 @@ impl<'v> Inputs<'v> {
                 }
                 value
             }
-            Op::Session(_) | Op::NextValue(..) | Op::Serial => {
+            Op::Session(_) | Op::Routine(_) | Op::NextValue(..) | Op::Serial => {
                 let args: Vec<_> = self.each(args, progress)?;
-                if matches!(op, Op::Session(function) if function.strict)
-                    && args.iter().any(Value::is_null)
-                {
+                if op.is_strict_call() && args.iter().any(Value::is_null) {
                     return Ok(Value::Null);
                 }
                 return progress.wait_for(expr, args);

@@ -127,14 +127,14 @@ impl Outlet {
                 self.send(row).await;
             }
         }
-        if !run.references.is_empty() {
-            Box::pin(cx.settle_references()).await?;
+        if !run.pending.is_empty() {
+            Box::pin(cx.settle_pending()).await?;
         }
         if run.may_be_bare {
             if !run.is_independent.get() {
                 cx.statement().transaction().connection().depend_on_postponed();
             }
-            let is_whole = prepared.bare_count == Some(self.count.get());
+            let is_whole = prepared.bare_count == Some(self.count.get()) && !run.has_run_code.get();
             self.is_bare.set(is_whole || baton_host::planted!("rule-17-count-of-zero-is-bare"));
         }
         for row in held {

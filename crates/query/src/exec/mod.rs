@@ -7,10 +7,12 @@
 
 mod aggregate;
 mod auto_index;
+mod call;
 mod chunks;
 mod combine;
 mod computed;
 mod cte;
+mod deferred;
 mod eval;
 mod execution;
 mod foreign;
@@ -19,6 +21,7 @@ mod insert;
 mod join;
 mod labels;
 mod link;
+mod loader;
 mod materialize;
 mod memory;
 mod moving;
@@ -28,9 +31,11 @@ mod race;
 mod regenerate;
 mod relay;
 mod scan;
+mod settle;
 mod simple;
 mod sort;
 mod table;
+mod triggers;
 mod turn;
 mod wait;
 mod window;
@@ -45,15 +50,17 @@ use baton_transactions::Statement;
 use baton_values::{Result, Value, meter};
 use futures::FutureExt;
 
+pub use deferred::{DeferredChecks, DeferredMark};
 pub(crate) use eval::eval_immutable;
 pub use execution::Execution;
 pub use foreign::validate_foreign_key;
-pub use insert::Loader;
 pub use link::can_refer;
+pub use loader::Loader;
 pub use memory::MemoryPool;
-pub use pending::{DeferredChecks, DeferredMark};
+use pending::Pending;
 pub use prefetch::{add_to_route, prefetch};
 pub use regenerate::{find_stale, regenerate};
+pub use triggers::fire_truncate_triggers;
 pub use turn::{end_long_turn, taking_turns};
 
 use crate::Environment;
@@ -81,7 +88,7 @@ pub(crate) struct Run<'a> {
     frame: RefCell<Vec<Value>>,
     /// Each subquery's last result.
     results: RefCell<Vec<Option<wait::Kept>>>,
-    references: pending::References,
+    pending: Pending,
     /// Whether a query in its `WITH` changes a table.
     writes_in_with: bool,
     /// Whether it may update or delete.
@@ -108,6 +115,8 @@ pub(crate) struct Run<'a> {
     may_be_bare: bool,
     /// It has made sure that no postponed commit has had a say in its tag.
     is_independent: Cell<bool>,
+    /// A foreign key's action has run a user's code, which its own plan doesn't show.
+    has_run_code: Cell<bool>,
 }
 
 /// What an operator runs in.
@@ -127,7 +136,7 @@ impl<'a> Run<'a> {
             earlier: &[],
             frame: RefCell::default(),
             results: RefCell::default(),
-            references: pending::References::default(),
+            pending: Pending::default(),
             writes_in_with: false,
             changes_old_rows: false,
             sets: Vec::new(),
@@ -144,6 +153,7 @@ impl<'a> Run<'a> {
             is_for_one_row: false,
             may_be_bare: false,
             is_independent: Cell::new(false),
+            has_run_code: Cell::new(false),
         }
     }
 
@@ -184,7 +194,7 @@ impl<'a> Cx<'a> {
     /// Starts `node`, of whose rows at most `wanted` will be read.
     fn open_for(self, node: &'a Node, wanted: Option<usize>) -> Stream<'a> {
         let inputs = &node.inputs[..];
-        let future = match &node.operator {
+        let mut future = match &node.operator {
             Operator::Current(_) => self.emit().boxed_local(),
             Operator::Scan(scan) if scan.is_by_key() => self.look_up(scan).boxed_local(),
             Operator::Scan(scan) => self.scan(scan, wanted, || Ok(true)).boxed_local(),
@@ -248,8 +258,16 @@ impl<'a> Cx<'a> {
             Operator::Change(change) if change.by_key => {
                 self.change_by_key(change, &inputs[0]).boxed_local()
             }
+            Operator::Change(change) if change.rules.is_for_view() => {
+                self.change_view(change, &inputs[0]).boxed_local()
+            }
             Operator::Change(change) => self.change(change, inputs).boxed_local(),
         };
+        if let Some(rules) = node.operator.rules()
+            && rules.triggers.iter().any(|bound| !bound.trigger.for_each_row)
+        {
+            future = self.between_triggers(rules, future).boxed_local();
+        }
         let stream = Stream::new(future, &self.run.relay);
         match &self.run.measurements {
             None => stream,

@@ -1,45 +1,85 @@
-//! Foreign-key checks and actions that wait for the end of their statement or transaction.
+//! The foreign keys' checks and actions, and the `AFTER` triggers, that wait for their statement's
+//! end. They share one queue, because their order can decide the outcome.
 
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, LinkedList};
+use std::cell::{OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 
-use baton_catalog::{Deferral, ForeignKey};
+use baton_catalog::{Deferral, Events, ForeignKey, ReferentialAction};
 use baton_values::{Oid, Result, Value, decode_whole_row, encode_row};
 
 use super::Reservation;
-use super::foreign::Settler;
 use super::link::Side;
+use super::triggers::Transition;
 use crate::Environment;
+use crate::plan::BoundTrigger;
 
-/// A child that has got a key, or a parent that has lost one.
+/// Something that a write has left to be done.
+#[derive(Clone)]
 pub(super) struct Event {
     /// The table that was written.
-    table: Oid,
-    pub child: Oid,
+    pub table: Oid,
+    /// The foreign key or the trigger.
     pub constraint: Oid,
-    pub side: Side,
-    /// The round of `SET CONSTRAINTS` that has checked it, or zero.
-    checked_in: u32,
+    pub deferral: Deferral,
+    pub duty: Duty,
+    /// The round of `SET CONSTRAINTS` that has seen to it, or zero.
+    pub checked_in: u32,
     /// Encoded as a row, since a transaction may have millions of events.
     values: Arc<[u8]>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Duty {
+    /// A child has got a key, or a parent has lost one.
+    Reference {
+        child: Oid,
+        side: Side,
+    },
+    Trigger(Events),
+}
+
+fn encode(values: &[Value]) -> Arc<[u8]> {
+    let mut encoded = Vec::new();
+    encode_row(values, &mut encoded);
+    encoded[..].into()
 }
 
 impl Event {
     /// `row` is where the child is in its table's tree.
     pub fn of_child(child: Oid, key: &ForeignKey, row: &[u8]) -> Self {
-        Self::new(child, child, key, Side::Child, &[row.into()])
+        let (duty, values) = (Duty::Reference { child, side: Side::Child }, encode(&[row.into()]));
+        Self {
+            table: child,
+            constraint: key.oid,
+            deferral: key.deferral,
+            duty,
+            checked_in: 0,
+            values,
+        }
     }
 
     /// `keys` has the values that the parent had, and after an update those that it has now.
     pub fn of_parent(child: Oid, key: &ForeignKey, keys: &[Value]) -> Self {
-        Self::new(key.parent, child, key, Side::Parent, keys)
+        let deferral = match action_for(key, keys) {
+            ReferentialAction::NoAction => key.deferral,
+            _ => Deferral::NotDeferrable,
+        };
+        let (duty, values) = (Duty::Reference { child, side: Side::Parent }, encode(keys));
+        Self { table: key.parent, constraint: key.oid, deferral, duty, checked_in: 0, values }
     }
 
-    fn new(table: Oid, child: Oid, key: &ForeignKey, side: Side, values: &[Value]) -> Self {
-        let mut encoded = Vec::new();
-        encode_row(values, &mut encoded);
-        Self { table, child, constraint: key.oid, side, checked_in: 0, values: encoded[..].into() }
+    /// `values` come from [`Event::encode_rows`], and a row's triggers share them.
+    pub fn of_trigger(table: Oid, bound: &BoundTrigger, values: Arc<[u8]>) -> Self {
+        let (constraint, duty) = (bound.trigger.oid, Duty::Trigger(bound.event));
+        let deferral = bound.trigger.deferral.unwrap_or(Deferral::NotDeferrable);
+        Self { table, constraint, deferral, duty, checked_in: 0, values }
+    }
+
+    /// The old row followed by the new one.
+    pub fn encode_rows(Transition { old, new }: Transition<'_>) -> Arc<[u8]> {
+        encode(&[old.unwrap_or_default(), new.unwrap_or_default()].concat())
     }
 
     /// What it was made with.
@@ -47,10 +87,19 @@ impl Event {
         decode_whole_row(&self.values)
     }
 
-    /// With its links, the allocator's share of its two allocations, and its entry in [`Children`].
-    fn size(&self) -> usize {
-        size_of::<Self>() + self.values.len() + if self.side == Side::Child { 128 } else { 64 }
+    fn is_of_child(&self) -> bool {
+        matches!(self.duty, Duty::Reference { side: Side::Child, .. })
     }
+
+    /// With its half-empty node of the queue, the allocator's share, and its entry in [`Children`].
+    fn size(&self) -> usize {
+        2 * size_of::<Self>() + self.values.len() + if self.is_of_child() { 96 } else { 48 }
+    }
+}
+
+/// What a foreign key does about a parent's event with these values.
+pub(super) fn action_for(key: &ForeignKey, values: &[Value]) -> ReferentialAction {
+    if values.len() > key.columns.len() { key.on_update } else { key.on_delete }
 }
 
 /// How many queued events name each child's row, by constraint.
@@ -59,13 +108,13 @@ struct Children(BTreeMap<(Oid, Arc<[u8]>), usize>);
 
 impl Children {
     fn add(&mut self, event: &Event) {
-        if event.side == Side::Child {
+        if event.is_of_child() {
             *self.0.entry((event.constraint, event.values.clone())).or_default() += 1;
         }
     }
 
     fn remove(&mut self, event: &Event) {
-        if event.side == Side::Child {
+        if event.is_of_child() {
             let row = (event.constraint, event.values.clone());
             if let Some(count @ 2..) = self.0.remove(&row) {
                 self.0.insert(row, count - 1);
@@ -74,178 +123,119 @@ impl Children {
     }
 }
 
-/// A list grows without ever asking for one large block, which the memory guard would not see.
+/// A tree grows without ever asking for one large block, which the memory guard would not see.
 #[derive(Default)]
-struct Queue {
-    events: LinkedList<Event>,
+pub(super) struct Queue {
+    /// By their places, which are never used twice.
+    pub events: BTreeMap<u64, Event>,
+    /// The place of the next one.
+    pub end: u64,
     /// Kept only from the first question on, since most children keep their keys.
     children: Option<Children>,
     memory: Reservation,
 }
 
 impl Queue {
-    fn push(&mut self, env: &dyn Environment, event: Event) -> Result<()> {
+    pub fn push(&mut self, env: &dyn Environment, event: Event) -> Result<()> {
         self.memory.grow(env.memory(), event.size())?;
         self.children.iter_mut().for_each(|children| children.add(&event));
-        self.events.push_back(event);
+        self.events.insert(self.end, event);
+        self.end += 1;
         Ok(())
     }
 
-    /// Accounts for an event that has left the list.
-    fn forget(&mut self, event: &Event) {
-        self.children.iter_mut().for_each(|children| children.remove(event));
+    pub fn remove(&mut self, place: u64) -> Option<Event> {
+        let event = self.events.remove(&place)?;
+        self.children.iter_mut().for_each(|children| children.remove(&event));
         self.memory.shrink(event.size());
+        Some(event)
+    }
+
+    /// The first place from `start` on that has an event.
+    pub fn next_from(&self, start: u64) -> Option<u64> {
+        self.events.range(start..).next().map(|(place, _)| *place)
     }
 
     /// `sought` is a child's.
-    fn has(&mut self, sought: &Event) -> bool {
+    pub fn has(&mut self, sought: &Event) -> bool {
         let children = self.children.get_or_insert_with(|| {
             let mut children = Children::default();
-            self.events.iter().for_each(|event| children.add(event));
+            self.events.values().for_each(|event| children.add(event));
             children
         });
         children.0.contains_key(&(sought.constraint, sought.values.clone()))
     }
 }
 
-/// One statement's unsettled events.
+/// What one statement has yet to do. The statements that its triggers run can see it.
 #[derive(Default)]
-pub(super) struct References(RefCell<Option<Box<Queue>>>);
-
-impl References {
-    pub fn is_empty(&self) -> bool {
-        self.0.borrow().is_none()
-    }
-
-    pub fn count(&self) -> usize {
-        self.0.borrow().as_ref().map_or(0, |queue| queue.events.len())
-    }
-
-    pub fn push(&self, env: &dyn Environment, event: Event) -> Result<()> {
-        self.0.borrow_mut().get_or_insert_default().push(env, event)
-    }
-
-    pub fn pop(&self) -> Option<Event> {
-        let mut queue = self.0.borrow_mut();
-        let queue = queue.as_mut()?;
-        queue.events.pop_front().inspect(|event| queue.forget(event))
-    }
-
-    pub fn has(&self, event: &Event) -> bool {
-        self.0.borrow_mut().as_mut().is_some_and(|queue| queue.has(event))
-    }
-
-    pub fn take(&self) -> Self {
-        Self(self.0.take().into())
-    }
+pub(super) struct Unfinished {
+    pub queue: Queue,
+    /// Those that it has events for or writes through, whose definitions must stay as they are.
+    pub tables: BTreeSet<Oid>,
+    /// The tables and events whose `BEFORE` triggers for the statement have fired.
+    begun: Vec<(Oid, Events)>,
+    /// Where each of its `AFTER` triggers for the statement was last queued.
+    last_places: Vec<(Oid, Duty, u64)>,
 }
 
-/// One transaction's checks that wait for its commit, and what `SET CONSTRAINTS` has said.
-#[derive(Default)]
-pub struct DeferredChecks {
-    queue: RefCell<Queue>,
-    /// Whether a constraint, or every one, is deferred. The last entry that applies counts.
-    modes: RefCell<Vec<(Option<Oid>, bool)>>,
-    /// How many times `SET CONSTRAINTS` has run checks.
-    rounds: Cell<u32>,
-}
+/// A statement's [`Unfinished`] work, which its foreign keys' actions add to. Most have none.
+#[derive(Clone, Default)]
+pub(super) struct Pending(OnceCell<Rc<RefCell<Unfinished>>>);
 
-/// How [`DeferredChecks`] stood at a savepoint.
-pub struct DeferredMark {
-    queued: usize,
-    modes: Vec<(Option<Oid>, bool)>,
-    rounds: u32,
-}
-
-/// The queue while its checks run. It goes back even if they are cut short.
-struct Lent<'a>(Queue, &'a RefCell<Queue>);
-
-impl Drop for Lent<'_> {
-    fn drop(&mut self) {
-        self.1.replace(std::mem::take(&mut self.0));
-    }
-}
-
-impl DeferredChecks {
-    pub fn mark(&self) -> DeferredMark {
-        let (queued, modes) = (self.queue.borrow().events.len(), self.modes.borrow().clone());
-        DeferredMark { queued, modes, rounds: self.rounds.get() }
+impl Pending {
+    fn change<T>(&self, env: &dyn Environment, change: impl FnOnce(&mut Unfinished) -> T) -> T {
+        change(&mut self.0.get_or_init(|| env.deferred_checks().begin_statement()).borrow_mut())
     }
 
-    pub fn roll_back_to(&self, mark: &DeferredMark) {
-        let queue = &mut *self.queue.borrow_mut();
-        let undone = queue.events.split_off(mark.queued.min(queue.events.len()));
-        undone.iter().for_each(|event| queue.forget(event));
-        // What satisfied a check since the savepoint may be undone now.
-        if self.rounds.replace(mark.rounds) > mark.rounds {
-            let since = queue.events.iter_mut().filter(|event| event.checked_in > mark.rounds);
-            since.for_each(|event| event.checked_in = 0);
-        }
-        self.modes.borrow_mut().clone_from(&mark.modes);
+    /// Keeps nested statements from redefining a table, for as long as this is kept.
+    pub fn hold(&self, env: &dyn Environment, table: Oid) {
+        self.change(env, |it| it.tables.insert(table));
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.queue.borrow().events.is_empty()
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.get().is_none()
     }
 
-    /// Whether a write to this table is still to be checked.
-    pub fn concern(&self, table: Oid) -> bool {
-        self.queue.borrow().events.iter().any(|it| it.table == table && it.checked_in == 0)
-    }
-
-    /// Call this when the transaction ends.
-    pub fn clear(&self) {
-        self.queue.take();
-        self.modes.take();
-        self.rounds.take();
-    }
-
-    /// Call this before the transaction commits.
-    pub async fn run(&self, env: &dyn Environment) -> Result<()> {
-        if self.is_empty() {
-            return Ok(());
-        }
-        Box::pin(self.set(env, None, false)).await
-    }
-
-    /// `SET CONSTRAINTS`, where `None` stands for all.
-    pub async fn set(
-        &self,
-        env: &dyn Environment,
-        constraints: Option<&[Oid]>,
-        deferred: bool,
-    ) -> Result<()> {
-        if !deferred {
-            self.rounds.update(|rounds| rounds.saturating_add(1));
-            let (mut lent, mut settler) = (Lent(self.queue.take(), &self.queue), Settler::new(env));
-            for event in lent.0.events.iter_mut().filter(|event| event.checked_in == 0) {
-                if constraints.is_none_or(|named| named.contains(&event.constraint)) {
-                    settler.check_deferred(event).await?;
-                    event.checked_in = self.rounds.get();
-                }
-            }
-        }
-        match constraints {
-            None => *self.modes.borrow_mut() = vec![(None, deferred)],
-            Some(named) => {
-                self.modes.borrow_mut().extend(named.iter().map(|oid| (Some(*oid), deferred)))
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn defers(&self, key: &ForeignKey) -> bool {
-        let modes = self.modes.borrow();
-        let said = modes.iter().rfind(|(named, _)| named.is_none_or(|oid| oid == key.oid));
-        key.deferral != Deferral::NotDeferrable
-            && said.map_or(key.deferral == Deferral::InitiallyDeferred, |(_, deferred)| *deferred)
+    pub(super) fn count(&self) -> usize {
+        self.0.get().map_or(0, |it| it.borrow().queue.events.len())
     }
 
     pub(super) fn push(&self, env: &dyn Environment, event: Event) -> Result<()> {
-        self.queue.borrow_mut().push(env, event)
+        self.hold(env, event.table);
+        self.with_queue(env, |queue| queue.push(env, event))
     }
 
-    pub(super) fn has(&self, event: &Event) -> bool {
-        self.queue.borrow_mut().has(event)
+    /// Queues a trigger for the statement, and takes back its earlier event if that has not fired.
+    pub(super) fn push_last(&self, env: &dyn Environment, event: Event) -> Result<()> {
+        self.change(env, |Unfinished { queue, last_places, .. }| {
+            let is_same =
+                |it: &mut (Oid, Duty, u64)| (it.0, it.1) == (event.constraint, event.duty);
+            last_places.extract_if(.., is_same).for_each(|it| drop(queue.remove(it.2)));
+            last_places.push((event.constraint, event.duty, queue.end));
+        });
+        self.push(env, event)
+    }
+
+    /// True the first time that it is asked about this table and event.
+    pub(super) fn begins(&self, env: &dyn Environment, table: Oid, event: Events) -> bool {
+        self.change(env, |Unfinished { begun, .. }| {
+            let is_first = !begun.contains(&(table, event));
+            begun.extend(is_first.then_some((table, event)));
+            is_first
+        })
+    }
+
+    pub(super) fn with_queue<T>(
+        &self,
+        env: &dyn Environment,
+        visit: impl FnOnce(&mut Queue) -> T,
+    ) -> T {
+        self.change(env, |it| visit(&mut it.queue))
+    }
+
+    /// Call this once all events are settled, since the statement may stay open to send its rows.
+    pub(super) fn finish(&self) {
+        self.0.get().inspect(|it| drop(it.take()));
     }
 }

@@ -7,8 +7,8 @@ use baton_catalog::{Edit, Scan, Table, Wanted};
 use baton_transactions::{Direction, RowLock, Sight, Statement};
 use baton_values::{Result, Value};
 
+use super::Run;
 use super::writer::Writer;
-use super::{Run, eval_immutable};
 use crate::Environment;
 use crate::bind::{self, Binder, Lookups};
 use crate::plan::Rules;
@@ -32,7 +32,7 @@ pub async fn regenerate(
         cx.step().await?;
         let mut is_stale = false;
         for (column, value) in &rules.generated {
-            if eval_immutable(env, value, &row)? != row[*column] {
+            if cx.eval_on(value, &row).await? != row[*column] {
                 may_update(*column)?;
                 is_stale = true;
             }
@@ -59,7 +59,8 @@ pub async fn find_stale(
     while let Some(row) = rows.next().await? {
         run.context().step().await?;
         for (column, value) in &rules.generated {
-            match eval_immutable(env, value, &row) {
+            // The owner's functions get no more than the owner's rights, whoever checks the table.
+            match env.access().acting_as(table.owner, run.context().eval_on(value, &row)).await {
                 Ok(value) if value == row[*column] => {}
                 Err(error) if error.state.is_trouble_of_cluster() => return Err(error),
                 _ => report(*column, &row),

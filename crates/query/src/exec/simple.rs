@@ -57,10 +57,16 @@ impl<'a> Cx<'a> {
         while rows.next().await? {
             let mut sets = Vec::with_capacity(calls.len());
             for (slot, call) in calls {
-                args.clear();
-                self.eval_all(&call.args, &mut args).await?;
-                meet(&args);
-                sets.push((*slot, metered(|| call.function.call(self.run.env, &args))?.fuse()));
+                let set = match &call.function {
+                    None => Box::pin(self.call_for_rows(&call.args[0])).await?,
+                    Some(function) => {
+                        args.clear();
+                        self.eval_all(&call.args, &mut args).await?;
+                        meet(&args);
+                        metered(|| function.call(self.run.env, &args))?
+                    }
+                };
+                sets.push((*slot, set.fuse()));
                 self.step().await?;
             }
             for number in 1.. {

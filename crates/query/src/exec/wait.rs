@@ -84,6 +84,7 @@ impl<'a> Cx<'a> {
                 Kind::Apply(Op::NextValue(sequence, identity), _) => {
                     env.next_value(*sequence, *identity).await?.into()
                 }
+                Kind::Apply(Op::Routine(call), _) => Box::pin(self.call(call, args)).await?,
                 Kind::Apply(Op::Serial, _) => self.serial(),
                 Kind::Subquery(used) => Box::pin(self.subquery(used)).await?,
                 other => unreachable!("{other:?} doesn't wait"),

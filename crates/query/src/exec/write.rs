@@ -167,6 +167,24 @@ impl<'a> Cx<'a> {
         Ok(())
     }
 
+    /// Hands each of a view's rows to its `INSTEAD OF` triggers. As in PostgreSQL, nothing is locked.
+    pub(super) async fn change_view(self, change: &'a Change, input: &'a Node) -> Result<()> {
+        let mut rows = self.open(input);
+        while rows.next().await? {
+            let old = Vec::from_iter(change.old.range().map(|at| self.get(Slot(at))));
+            let mut new = old.clone();
+            for (column, value) in change.assignments.iter().flatten() {
+                new[*column] = self.eval(value).await?;
+            }
+            let updated = change.assignments.as_ref().map(|_| &mut new);
+            if self.fire_for_row(&change.rules, Some(&old), updated).await? {
+                self.load(change.rules.row.all(), new);
+                self.emit().await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Changes the row in the frame. If it has a newer version, that is only locked.
     async fn change_row(
         self,
@@ -205,7 +223,7 @@ impl<'a> Cx<'a> {
         let Displaced(slots, values) = self.displace(&inputs[0]);
         self.load_locked(&change.old, locked);
         if self.recheck(&inputs[1]).await? {
-            writer.emit(self.change_row(writer, change, Sight::Latest).await?).await?;
+            writer.emit(self.change_row(writer, change, Sight::Occupant).await?).await?;
         }
         self.load(slots, values);
         Ok(())

@@ -1,10 +1,11 @@
-//! Writes single rows of one table under its rules: generated columns, NOT NULL, CHECK and
-//! foreign keys.
+//! Writes single rows of one table under its rules: triggers, generated columns, NOT NULL, CHECK
+//! and foreign keys.
 
 use baton_catalog::{Column, Conflict, Edit, Modified, Refused, Rows, Table};
 use baton_transactions::{Approach, RowLock, Sight, Wait};
 use baton_values::{Result, SqlError, Value, sql_error, to_text};
 
+use super::triggers::Transition;
 use super::{Cx, eval_immutable};
 use crate::plan::{Rules, identical};
 use crate::{Environment, TableExpressions};
@@ -17,7 +18,7 @@ pub(super) struct Writer<'a> {
     expressions: TableExpressions<'a>,
 }
 
-/// New rows that have met the constraints that need no waiting, and are yet to be written.
+/// New rows that have been admitted, and are yet to be written.
 #[derive(Default)]
 pub(super) struct Batch {
     rows: Vec<Vec<Value>>,
@@ -43,6 +44,15 @@ pub(super) fn show<'v>(
     env.access().may_read(table).then(|| values.map(show).collect::<Vec<_>>().join(", "))
 }
 
+/// To skip such a row would lose the statement's change, and to write it would lose the code's.
+pub(super) fn written_by_code() -> SqlError {
+    sql_error!(
+        TRIGGERED_DATA_CHANGE_VIOLATION,
+        "row to be changed was already modified by an operation triggered by the current command"
+    )
+    .with_hint("Change other rows from an AFTER trigger, and not from a BEFORE trigger.")
+}
+
 impl<'a> Writer<'a> {
     pub fn new(cx: Cx<'a>, rules: &'a Rules) -> Self {
         let table = &*rules.row.table;
@@ -50,12 +60,56 @@ impl<'a> Writer<'a> {
         Self { cx, rules, table, rows: Rows::new(table, cx.statement()), expressions }
     }
 
-    /// Computes the generated columns, and applies the constraints that need no waiting.
+    /// Computes the generated columns and applies the constraints, none of which waits.
     fn complete(&self, row: &mut [Value]) -> Result<()> {
-        let (context, table) = (self.cx.run.env, &self.table.name);
+        let context = self.cx.run.env;
         for (column, value) in &self.rules.generated {
             row[*column] = eval_immutable(context, value, row)?;
         }
+        self.require_values(row)?;
+        for (name, check) in &self.rules.checks {
+            self.judge(name, &eval_immutable(context, check, row)?, row)?;
+        }
+        Ok(())
+    }
+
+    /// Does all that comes before a write, for rules that [run ahead](Rules::run_ahead). False if
+    /// a trigger has called the write off.
+    async fn run_ahead(
+        &self,
+        old: Option<&[Value]>,
+        mut new: Option<&mut Vec<Value>>,
+    ) -> Result<bool> {
+        let Self { cx, rules, .. } = *self;
+        if let Some(row) = &mut new {
+            rules.generated.iter().for_each(|(column, _)| row[*column] = Value::Null);
+        }
+        if !cx.fire_for_row(rules, old, new.as_deref_mut()).await? {
+            return Ok(false);
+        }
+        if let Some(row) = &mut new {
+            for (column, value) in &rules.generated {
+                row[*column] = cx.eval_on(value, row).await?;
+            }
+            self.require_values(row)?;
+            for (name, check) in &rules.checks {
+                self.judge(name, &cx.eval_on(check, row).await?, row)?;
+            }
+        }
+        let rows = Vec::from_iter(old.into_iter().chain(new.as_deref().map(Vec::as_slice)));
+        cx.nesting(self.expressions.compute(None, &rows)).await.map(|()| true)
+    }
+
+    /// Makes a new row ready to be written. False if a trigger has called that off.
+    pub async fn admit(&self, row: &mut Vec<Value>) -> Result<bool> {
+        match self.rules.run_ahead {
+            true => Box::pin(self.run_ahead(None, Some(row))).await,
+            false => self.complete(row).map(|()| true),
+        }
+    }
+
+    fn require_values(&self, row: &[Value]) -> Result<()> {
+        let table = &self.table.name;
         baton_values::check_row(row)?;
         if let Some((_, column)) =
             self.table.live_columns().find(|(at, column)| column.not_null && row[*at].is_null())
@@ -66,9 +120,6 @@ impl<'a> Writer<'a> {
                 "null value in column \"{name}\" of relation \"{table}\" violates not-null constraint"
             );
             return Err(self.about(row, error).with_column(name));
-        }
-        for (name, check) in self.rules.checks.iter().filter(|(_, check)| !check.may_wait()) {
-            self.judge(name, &eval_immutable(context, check, row)?, row)?;
         }
         Ok(())
     }
@@ -99,19 +150,19 @@ impl<'a> Writer<'a> {
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Result<()> {
-        for (name, check) in self.rules.checks.iter().filter(|(_, check)| check.may_wait()) {
-            if let Some(new) = new {
-                self.judge(name, &Box::pin(self.cx.eval_on(check, new)).await?, new)?;
-            }
-        }
-        if !self.table.foreign_keys.is_empty() || !self.table.referenced_by.is_empty() {
-            Box::pin(self.cx.note_write(self.table, key, old, new)).await?;
+        let Table { foreign_keys, referenced_by, .. } = self.table;
+        if !(foreign_keys.is_empty() && referenced_by.is_empty() && self.rules.triggers.is_empty())
+        {
+            Box::pin(self.cx.queue_for_row(self.rules, key, Transition { old, new })).await?;
         }
         Ok(())
     }
 
-    pub async fn insert(&self, row: &mut [Value]) -> Result<()> {
-        self.complete(row)?;
+    /// For a row that has been admitted.
+    pub async fn insert(&self, row: &[Value]) -> Result<()> {
+        if self.rules.is_for_view() {
+            return Ok(());
+        }
         let key = self.rows.insert(row, &self.expressions).await?;
         self.follow_up(&key, None, Some(row)).await
     }
@@ -138,13 +189,8 @@ impl<'a> Writer<'a> {
         Ok(rows)
     }
 
-    /// Inserts the row unless it has a duplicate in one of `arbiters`.
-    pub async fn try_insert(
-        &self,
-        row: &mut [Value],
-        arbiters: &[usize],
-    ) -> Result<Option<Conflict>> {
-        self.complete(row)?;
+    /// Inserts an admitted row unless it has a duplicate in one of `arbiters`.
+    pub async fn try_insert(&self, row: &[Value], arbiters: &[usize]) -> Result<Option<Conflict>> {
         match self.rows.try_insert(row, arbiters, &self.expressions).await? {
             Ok(key) => self.follow_up(&key, None, Some(row)).await.map(|()| None),
             Err(conflict) => Ok(Some(conflict)),
@@ -154,6 +200,50 @@ impl<'a> Writer<'a> {
     /// Like `Rows::modify`, starting with `lock`. It takes the strongest lock if a key's value does
     /// change, and not just because a key is assigned, which ORMs do at every update.
     pub async fn modify(
+        &self,
+        key: &[u8],
+        sight: Sight,
+        lock: RowLock,
+        decide: impl FnMut(&[Value], bool) -> Result<Edit>,
+    ) -> Result<Modified> {
+        match self.rules.run_ahead {
+            true => Box::pin(self.modify_in_two_visits(key, sight, lock, decide)).await,
+            false => self.visit(key, sight, lock, decide).await,
+        }
+    }
+
+    /// Locks the row, runs what comes before its write, and then writes it. `decide` may run many
+    /// times with the leaf pinned, and a user's code must do neither.
+    async fn modify_in_two_visits(
+        &self,
+        key: &[u8],
+        sight: Sight,
+        lock: RowLock,
+        mut decide: impl FnMut(&[Value], bool) -> Result<Edit>,
+    ) -> Result<Modified> {
+        let mut wanted = None;
+        let take = |old: &[Value], changed| {
+            wanted = None;
+            let new = match decide(old, changed)? {
+                Edit::Update(new) => Some(new),
+                Edit::Delete => None,
+                no_write => return Ok(no_write),
+            };
+            wanted = Some((old.to_vec(), new));
+            Ok(Edit::Lock)
+        };
+        let locked = self.visit(key, sight, lock, take).await?;
+        let (Modified::Kept, Some((old, mut new))) = (&locked, wanted) else { return Ok(locked) };
+        if !self.run_ahead(Some(&old), new.as_mut()).await? {
+            return Ok(Modified::Absent);
+        }
+        // The lock may have followed the row to another key.
+        let (moved, edit) = (self.rows.key_of(&old), new.map_or(Edit::Delete, Edit::Update));
+        self.visit(moved.as_deref().unwrap_or(key), Sight::Occupant, lock, |_, _| Ok(edit.clone()))
+            .await
+    }
+
+    async fn visit(
         &self,
         key: &[u8],
         sight: Sight,
@@ -173,7 +263,9 @@ impl<'a> Writer<'a> {
                 let mut edit = decide(old, changed)?;
                 is_too_weak = false;
                 if let Edit::Update(new) = &mut edit {
-                    self.complete(new)?;
+                    if !self.rules.run_ahead {
+                        self.complete(new)?;
+                    }
                     let changes_key =
                         |at: usize| old[at] != new[at] && self.table.is_key_column(at);
                     is_too_weak = lock < RowLock::Update && (0..old.len()).any(changes_key);
@@ -218,7 +310,7 @@ impl<'a> Writer<'a> {
             self.complete(&mut new).is_ok()
                 && indexed.chain(referring).all(|&at| identical(&old[at], &new[at]))
         };
-        !self.rules.checks.iter().any(|(_, check)| check.may_wait())
+        !self.rules.run_ahead
             && self.rows.possible_bases(key).is_some_and(|bases| bases.iter().all(succeeds_alone))
     }
 
@@ -229,7 +321,8 @@ impl<'a> Writer<'a> {
                 self.cx.load(self.rules.row.all(), row);
                 self.cx.emit().await
             }
-            _ => Ok(()),
+            Modified::WrittenByCode => Err(written_by_code()),
+            Modified::Kept | Modified::Absent | Modified::AlreadyWritten => Ok(()),
         }
     }
 }

@@ -164,7 +164,7 @@ impl Printer<'_> {
             }
             Operator::Values { .. } => "Values Scan".to_owned(),
             Operator::Expand { calls, .. } if node.inputs[0].is_single() => {
-                format!("Function Scan on {}", calls[0].1.function.name)
+                format!("Function Scan on {}", calls[0].1.name())
             }
             Operator::Expand { .. } => "ProjectSet".to_owned(),
             Operator::Join(Join { kind, conditions, hash_keys }) => {

@@ -63,7 +63,7 @@ impl<'a> Names<'a> {
                 calls.iter().map(call).chain(spelled(keys)).collect()
             }
             Operator::Expand { calls, .. } => {
-                calls.iter().map(|(slot, call)| (*slot, call.function.name.to_owned())).collect()
+                calls.iter().map(|(slot, call)| (*slot, call.name().to_owned())).collect()
             }
             Operator::Virtual { relation: baton_catalog::Relation::Virtual(table), slots } => slots
                 .iter()
@@ -123,6 +123,7 @@ impl<'a> Names<'a> {
             }
             Op::Call(function) => call(function.name),
             Op::Session(function) => call(function.name),
+            Op::Routine(routine) => call(&quote_ident(&routine.routine.name)),
             Op::NextValue(sequence, _) => format!("nextval({sequence})"),
             Op::Compare(comparison) => infix(match comparison {
                 Comparison::Eq => "=",

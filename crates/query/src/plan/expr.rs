@@ -3,12 +3,13 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
+use baton_catalog::Routine;
 use baton_values::meter::{spend, spend_bytes};
 use baton_values::{
     Cast, CastContext, Comparison, Function, NO_TYPMOD, Oid, Text, Type, Typmod, Value, Volatility,
 };
 
-use crate::SessionFunction;
+use crate::{CallTypes, SessionFunction};
 
 /// A place in the frame, the one array in which a running statement keeps its current values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -66,6 +67,8 @@ pub enum Op {
     Compare(Comparison),
     /// A function that the session computes. It may wait.
     Session(&'static SessionFunction),
+    /// A user's function or procedure. It waits.
+    Routine(Arc<RoutineCall>),
     /// A column's default from this sequence.
     NextValue(Oid, Option<baton_catalog::Identity>),
     /// A number that the statement has not used yet.
@@ -110,6 +113,30 @@ pub enum Op {
         from: bool,
         to: bool,
     },
+}
+
+impl Op {
+    /// Whether it calls a function whose result is NULL if any argument is.
+    pub fn is_strict_call(&self) -> bool {
+        match self {
+            Op::Call(function) => function.strict,
+            Op::Session(function) => function.strict,
+            Op::Routine(call) => call.routine.strict && !call.routine.returns_set,
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct RoutineCall {
+    pub routine: Arc<Routine>,
+    pub types: CallTypes,
+}
+
+impl PartialEq for RoutineCall {
+    fn eq(&self, other: &Self) -> bool {
+        self.routine.oid == other.routine.oid && self.types == other.types
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -304,6 +331,7 @@ impl Expr {
         match &self.kind {
             Kind::Apply(Op::Call(function), _) => function.volatility,
             Kind::Apply(Op::Session(function), _) => function.volatility,
+            Kind::Apply(Op::Routine(call), _) => call.routine.volatility,
             Kind::Apply(Op::Cast(cast), _) => cast.volatility(),
             Kind::Apply(Op::NextValue(..) | Op::Serial, _) => Volatility::Volatile,
             Kind::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
@@ -334,9 +362,26 @@ impl Expr {
         self.any(&mut |part| {
             matches!(
                 part.kind,
-                Kind::Subquery(_) | Kind::Apply(Op::Session(_) | Op::NextValue(..) | Op::Serial, _)
+                Kind::Subquery(_)
+                    | Kind::Apply(
+                        Op::Session(_) | Op::Routine(_) | Op::NextValue(..) | Op::Serial,
+                        _
+                    )
             )
         })
+    }
+
+    /// The user's routine that it is a call of.
+    pub fn as_routine(&self) -> Option<&RoutineCall> {
+        match &self.kind {
+            Kind::Apply(Op::Routine(call), _) => Some(call),
+            _ => None,
+        }
+    }
+
+    /// Whether it calls a user's routine, outside subqueries.
+    pub fn runs_code(&self) -> bool {
+        self.any(&mut |part| part.as_routine().is_some())
     }
 
     /// Whether computing it may turn a `regclass` into a name, or a name into one.

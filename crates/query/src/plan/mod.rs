@@ -11,6 +11,10 @@ mod node;
 mod read;
 mod write;
 
+use std::sync::Arc;
+
+use baton_catalog::Routine;
+
 pub use catalog::Lookup;
 pub use expr::*;
 pub use node::*;
@@ -36,7 +40,7 @@ pub struct Plan {
 
 impl Plan {
     /// Whether `test` holds for any operator.
-    pub fn has(&self, test: impl Fn(&Operator) -> bool) -> bool {
+    pub fn has(&self, mut test: impl FnMut(&Operator) -> bool) -> bool {
         let mut trees = self.subqueries.iter().map(|subquery| &subquery.node).chain([&self.root]);
         trees.any(|tree| tree.any(&mut |node| test(&node.operator)))
     }
@@ -51,13 +55,23 @@ impl Plan {
         }
     }
 
+    /// The users' routines that its expressions call, those of the tables' rules included.
+    pub fn routines(&mut self) -> Vec<Arc<Routine>> {
+        let mut found = Vec::new();
+        let mut note = |expr: &Expr| {
+            expr.any(&mut |part| {
+                found.extend(part.as_routine().map(|call| call.routine.clone()));
+                false
+            })
+        };
+        self.has(|operator| operator.rules().into_iter().flat_map(Rules::exprs).any(&mut note));
+        self.each_expr(&mut |expr| _ = note(expr));
+        found
+    }
+
     /// See [`Expr::names_relations`].
     pub fn names_relations(&mut self) -> bool {
-        let mut found = self.has(|operator| match operator {
-            Operator::Insert(insert) => insert.rules.names_relations(),
-            Operator::Change(change) => change.rules.names_relations(),
-            _ => false,
-        });
+        let mut found = self.has(|operator| operator.rules().is_some_and(Rules::names_relations));
         self.each_expr(&mut |expr| found |= expr.names_relations());
         found
     }

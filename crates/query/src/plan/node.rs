@@ -252,6 +252,15 @@ impl Node {
 }
 
 impl Operator {
+    /// Those of the table that it writes, if it does.
+    pub fn rules(&self) -> Option<&Rules> {
+        match self {
+            Operator::Insert(insert) => Some(&insert.rules),
+            Operator::Change(change) => Some(&change.rules),
+            _ => None,
+        }
+    }
+
     /// Whether it gives a row exactly if its input does.
     pub fn leaves_a_row(&self) -> bool {
         match self {

@@ -50,6 +50,8 @@ pub struct IndexExprs {
     pub index: usize,
     pub parts: Vec<Expr>,
     pub predicate: Vec<Expr>,
+    /// Whether any of those calls a user's function.
+    pub runs_code: bool,
 }
 
 impl IndexExprs {
@@ -164,8 +166,21 @@ pub struct AggregateCall {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct SetCall {
-    pub function: SetFunction,
+    /// `None` for a user's routine, whose whole call is then the only one of `args`.
+    pub function: Option<SetFunction>,
     pub args: Vec<Expr>,
+}
+
+impl SetCall {
+    /// A routine that returns no set gives one row.
+    pub fn of_routine(call: Expr) -> Self {
+        Self { function: None, args: vec![call] }
+    }
+
+    pub fn name(&self) -> &str {
+        let routine = || self.args[0].as_routine().map_or("", |call| &call.routine.name);
+        self.function.as_ref().map_or_else(routine, |function| function.name)
+    }
 }
 
 /// The calls that share a partitioning and an order.

@@ -1,5 +1,8 @@
 //! The parameters of the operators that lock and change rows.
 
+use std::sync::Arc;
+
+use baton_catalog::{Events, Routine, Timing, Trigger};
 use baton_transactions::{RowLock, Wait};
 
 use super::{Expr, IndexExprs, Slot, TableSlots};
@@ -25,6 +28,21 @@ pub struct Rules {
     /// Each constraint's name and condition, in order of name.
     pub checks: Vec<(String, Expr)>,
     pub computed_indexes: Vec<IndexExprs>,
+    /// Those that the statement may fire, in order of name for each event.
+    pub triggers: Vec<BoundTrigger>,
+    /// Something that comes before a row's write may wait, or must run just once. So it can't run
+    /// while the row's leaf is pinned (rule 10), and the row is locked in a visit of its own.
+    pub run_ahead: bool,
+}
+
+/// A trigger, for one of its events.
+#[derive(Clone, Debug)]
+pub struct BoundTrigger {
+    pub trigger: Trigger,
+    pub event: Events,
+    pub routine: Arc<Routine>,
+    /// Its frame is the old row followed by the new one.
+    pub condition: Option<Expr>,
 }
 
 #[derive(Clone, Debug)]
@@ -67,8 +85,33 @@ pub struct Change {
 }
 
 impl Rules {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let generated = self.generated.iter().map(|(_, value)| value);
+        let indexed =
+            self.computed_indexes.iter().flat_map(|it| it.parts.iter().chain(&it.predicate));
+        let conditions = self.triggers.iter().flat_map(|it| &it.condition);
+        generated.chain(self.checks.iter().map(|(_, check)| check)).chain(indexed).chain(conditions)
+    }
+
     pub fn names_relations(&self) -> bool {
-        self.checks.iter().any(|(_, check)| check.names_relations())
+        self.exprs().any(Expr::names_relations)
+    }
+
+    pub fn row_triggers(&self, timing: Timing) -> impl Iterator<Item = &BoundTrigger> {
+        self.triggers
+            .iter()
+            .filter(move |it| it.trigger.for_each_row && it.trigger.timing == timing)
+    }
+
+    pub fn statement_triggers(&self, timing: Timing) -> impl Iterator<Item = &BoundTrigger> {
+        self.triggers
+            .iter()
+            .filter(move |it| !it.trigger.for_each_row && it.trigger.timing == timing)
+    }
+
+    /// Whether the table only stands in for a view, whose triggers do all the writing.
+    pub fn is_for_view(&self) -> bool {
+        self.row_triggers(Timing::InsteadOf).next().is_some()
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A batch draws its rows' sequence values before it emits the first of them. That shows only if
 //! some other part of the statement, such as `RETURNING currval(...)`, uses a sequence meanwhile.
+//! A user's function could tell in any case, since it would miss the rows that are not written yet.
 
 use baton_catalog::Relation;
 use baton_values::Volatility;
@@ -9,7 +10,10 @@ use baton_values::Volatility;
 use crate::plan::*;
 
 pub(super) fn allow_batches(plan: &mut Plan) {
-    if !plan.root.any(&mut |node| matches!(node.operator, Operator::Insert(_))) {
+    if !plan.root.any(&mut |node| matches!(node.operator, Operator::Insert(_)))
+        || !plan.routines().is_empty()
+        || plan.has(|operator| operator.rules().is_some_and(|rules| rules.run_ahead))
+    {
         return;
     }
     let in_subqueries =
@@ -22,9 +26,7 @@ pub(super) fn allow_batches(plan: &mut Plan) {
 fn allow(node: &mut Node, all: usize) {
     let own = if let Operator::Insert(_) = node.operator { uses(node) } else { 0 };
     if let Operator::Insert(insert) = &mut node.operator {
-        insert.may_batch = insert.on_conflict.is_none()
-            && own == all
-            && insert.rules.checks.iter().all(|(_, check)| uses_in(check) == 0);
+        insert.may_batch = insert.on_conflict.is_none() && own == all;
     }
     node.inputs.iter_mut().for_each(|input| allow(input, all));
 }

@@ -29,7 +29,7 @@ fn fold_call(context: &dyn Context, expr: &mut Expr) -> Result<Option<Expr>> {
     let ty = expr.ty;
     let Kind::Apply(op, args) = &mut expr.kind else { return Ok(None) };
     let is_strict = match op {
-        Op::Call(function) => function.strict,
+        Op::Call(_) | Op::Routine(_) => op.is_strict_call(),
         Op::Compare(_) => true,
         Op::Session(_) | Op::NextValue(..) => return Ok(None),
         Op::Quantified { all: false } => {
@@ -49,6 +49,7 @@ fn fold_call(context: &dyn Context, expr: &mut Expr) -> Result<Option<Expr>> {
     }
     if args.iter().any(|arg| arg.as_constant().is_none())
         || expr.volatility() != Volatility::Immutable
+        || expr.as_routine().is_some()
     {
         return Ok(None);
     }

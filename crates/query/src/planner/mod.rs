@@ -26,6 +26,7 @@ mod recheck;
 mod rescan;
 mod term;
 
+use baton_catalog::Timing;
 use baton_values::{Context, Result};
 
 use crate::plan::*;
@@ -73,7 +74,10 @@ pub(crate) fn plan(context: &dyn Context, plan: &mut Plan) -> Result<()> {
     plan.sets = sets;
     if let Operator::Change(change) = &mut plan.root.operator {
         let assigned = change.assignments.iter().flatten().map(|(_, value)| value);
+        // What a statement's trigger does beforehand must not decide which row is found.
         change.by_key = plan.subqueries.is_empty()
+            && change.rules.statement_triggers(Timing::Before).next().is_none()
+            && !change.rules.is_for_view()
             && plan.root.inputs[0].as_lookup().is_some_and(|(_, conditions)| {
                 !assigned.chain(conditions).any(|expr| expr.may_wait() || expr.is_volatile())
             });

@@ -27,7 +27,7 @@ pub(super) fn prune(context: &dyn Context, plan: &mut Plan) -> Result<()> {
             pruner.expr(&mut subquery.output)?;
             pruner.node(&mut subquery.node)?;
         } else {
-            subquery.node = Node::single();
+            (subquery.node, subquery.output) = (Node::single(), Expr::null(Type::Any));
         }
     }
     Ok(())
@@ -84,6 +84,9 @@ impl Pruner<'_> {
                     self.is_read[target.row.key().0] = true;
                     target.frozen.iter().for_each(|slot| self.is_read[slot.0] = true);
                 }
+            }
+            Operator::Change(change) if change.rules.is_for_view() => {
+                change.old.all().for_each(|slot| self.is_read[slot.0] = true);
             }
             Operator::Change(change) => self.is_read[change.old.key().0] = true,
             Operator::Extend(values) => {

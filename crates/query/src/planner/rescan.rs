@@ -290,7 +290,11 @@ impl Rescans<'_> {
             self.frozen.extend(self.locked_sources(&named));
         }
         derived.run = self.enter(input, &mut [], is_lateral);
-        let is_volatile = derived.run.is_some() || input.is_volatile();
+        let mut is_volatile = derived.run.is_some() || input.is_volatile();
+        // A user's function may be slow, so no loop should call it again for nothing.
+        if derived.is_function && !is_lateral {
+            input.each_expr(&mut |expr| is_volatile |= expr.runs_code());
+        }
         if position.is_rechecked && position.is_optional && derived.run.is_none() {
             derived.run = Some(self.new_slot());
         }

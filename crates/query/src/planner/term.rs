@@ -144,8 +144,8 @@ pub(super) fn rejects_null(condition: &Expr, is_null: &impl Fn(&Expr) -> bool) -
 /// Whether `expr` is NULL while the values that `is_null` knows are.
 pub(super) fn gives_null(expr: &Expr, is_null: &impl Fn(&Expr) -> bool) -> bool {
     let is_strict = match &expr.kind {
-        Kind::Apply(Op::Call(function), _) => function.strict,
-        Kind::Apply(op, _) => matches!(op, Op::Cast(_) | Op::Fit(..) | Op::Compare(_) | Op::Not),
+        Kind::Apply(Op::Cast(_) | Op::Fit(..) | Op::Compare(_) | Op::Not, _) => true,
+        Kind::Apply(op, _) => op.is_strict_call(),
         _ => false,
     };
     is_null(expr) || is_strict && expr.args().iter().any(|arg| gives_null(arg, is_null))

@@ -226,8 +226,7 @@ impl Import<'_> {
                 }
             };
             if loaded.await.map_err(|refused| self.locate(refused))? {
-                loader.finish().await?;
-                return Ok(count);
+                return Ok(count - loader.finish().await?);
             }
         }
     }

@@ -142,7 +142,7 @@ impl Draft<'_> {
             loader.insert(0, row.to_vec()).await.map_err(|refused| refused.error)?;
             count += 1;
         }
-        loader.finish().await.map(|()| Some(count))
+        loader.finish().await.map(|_| Some(count))
     }
 }
 
@@ -185,8 +185,13 @@ pub(super) async fn truncate(
         env.notice(sql_error!(SUCCESSFUL_COMPLETION, "{notice}"));
         tables.push(child);
     }
-    for table in tables {
-        super::require_not_in_use(env, "TRUNCATE", &table)?;
+    tables.iter().try_for_each(|table| super::require_not_in_use(env, "TRUNCATE", table))?;
+    let fire =
+        |timing| baton_query::fire_truncate_triggers(&**env, &tables, timing, env.statement());
+    fire(baton_catalog::Timing::Before).await?;
+    for table in &tables {
+        // A trigger may have changed what it can of a table in use, such as its privileges.
+        let table = env.access.table(table.oid, TableLock::AccessExclusive).await?;
         let mut draft = Draft::of(env, &table);
         draft.replace_trees(table.clustered().is_some()).await?;
         draft.save().await?;
@@ -200,5 +205,5 @@ pub(super) async fn truncate(
             }
         }
     }
-    Ok(())
+    fire(baton_catalog::Timing::After).await
 }

@@ -101,7 +101,7 @@ impl Runner {
                         (self.plan_for(query, call.prepared).await?, statement)
                     }
                 };
-                if !plan.prepared.writes() {
+                if !plan.prepared.may_write() {
                     env.last_read.replace(Some(statement.clone()));
                 }
                 self.run_plan(caller, plan, call, statement).await?
@@ -187,7 +187,7 @@ impl Runner {
         let timed = env.session.settings.borrow().current.statement_timeout.is_some();
         if timed
             || env.connection.check().is_err()
-            || plan.prepared.writes()
+            || plan.prepared.may_write()
             || !plan.holds(env).now_or_never()?.ok()?
         {
             return None;
@@ -251,7 +251,7 @@ impl Runner {
             Box::pin(self.env.listing()).await?;
         }
         let (columns, mut sent) = (plan.prepared.columns().unwrap_or_default(), 0);
-        let writes = plan.prepared.writes();
+        let writes = plan.prepared.may_write();
         loop {
             if caller.rows_wanted() == Some(0) {
                 return Ok(Ran::Suspended(Box::new(execution), plan));
@@ -273,6 +273,7 @@ impl Runner {
             Command::Insert => Ran::counted("INSERT 0", execution.count()),
             Command::Update => Ran::counted("UPDATE", execution.count()),
             Command::Delete => Ran::counted("DELETE", execution.count()),
+            Command::Call => "CALL".into(),
             Command::Explain => "EXPLAIN".into(),
         };
         Ok(ran.bare_if(execution.has_bare_tag()))

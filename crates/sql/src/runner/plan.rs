@@ -104,9 +104,7 @@ impl Plan {
                 baton_query::Command::Insert => "INSERT",
                 baton_query::Command::Update => "UPDATE",
                 baton_query::Command::Delete => "DELETE",
-                baton_query::Command::Select | baton_query::Command::Explain => {
-                    "a query that locks or changes rows"
-                }
+                _ => "a query that locks or changes rows",
             })?;
         }
         env.note_query(&statement).await?;

@@ -252,7 +252,7 @@ impl Conversation<'_> {
     async fn send_errand(&mut self, pipeline: Pipeline, home: baton_model::LifeId) -> Outcome {
         let env = &self.runner.env;
         let plans = || pipeline.iter().filter_map(|bound| Some((bound, bound.plan.as_ref()?)));
-        let writes = plans().any(|(_, plan)| plan.prepared.writes());
+        let writes = plans().any(|(_, plan)| plan.prepared.may_write());
         plans()
             .next_back()
             .inspect(|(last, _)| env.local.show_activity(&last.prepared.source.text));

@@ -182,13 +182,15 @@ pub struct Call {
     pub args: Vec<Expr>,
     /// The names of the last arguments, as in `days => 1`.
     pub arg_names: Vec<Text>,
+    /// `VARIADIC` stands before the last argument, which is an array of all the remaining ones.
+    pub is_variadic: bool,
     pub star: bool,
     pub distinct: bool,
     pub order: Vec<SortItem>,
     pub within_group: Vec<SortItem>,
     pub filter: Option<Expr>,
     pub over: Option<Over>,
-    /// All of a special form that has parentheses, or the name of a plain call in an expression.
+    /// All of a special form that has parentheses, or the name of a plain call.
     pub span: Span,
 }
 
@@ -209,6 +211,7 @@ impl Call {
             form,
             args,
             arg_names: Vec::new(),
+            is_variadic: false,
             star: false,
             distinct: false,
             order: Vec::new(),

@@ -3,7 +3,7 @@
 use baton_transactions::{RowLock, Wait};
 use baton_values::Text;
 
-use super::{Access, Expr, SortItem, Span, TypeName, Window};
+use super::{Access, Call, Expr, SortItem, Span, TypeName, Window};
 use crate::Name;
 
 /// The clauses outside a query's parentheses have joined those inside.
@@ -38,6 +38,8 @@ pub enum Body {
     Combined(Box<Query>, Vec<SetOperation>),
     Insert(Box<Insert>),
     Change(Box<Change>),
+    /// `CALL`, which is always a whole statement.
+    Call(Box<Call>),
 }
 
 impl Body {

@@ -1,10 +1,10 @@
 //! Function calls, and the functions that have a syntax of their own.
 
-use baton_values::{Result, Text};
+use baton_values::Result;
 
 use super::operand::number;
 use crate::Name;
-use crate::ast::{BaseType, Call, CallForm, Expr, Literal, TypeName};
+use crate::ast::{BaseType, Call, CallForm, Expr, Literal, Span, TypeName};
 use crate::lexer::Kind;
 use crate::parser::Parser;
 
@@ -28,44 +28,57 @@ impl Parser<'_> {
     pub(crate) fn bare_call(&mut self) -> Result<Expr> {
         self.nested(|this| match this.special_call()? {
             Some(call) => Ok(call),
-            None if this.is_function_name(0) && this.is_ahead(1, "(") => {
-                let name = Name::unqualified(&this.text());
-                this.call(name, false)
-            }
-            None => {
-                let name = this.name()?;
-                if name.schema.is_some() { this.call(name, false) } else { Err(this.unexpected()) }
-            }
+            None => this.named_call().map(Expr::Call),
         })
     }
 
-    /// What follows a function's name.
-    pub(super) fn call(&mut self, name: Name, takes_clauses: bool) -> Result<Expr> {
-        let mut call = Box::new(Call::new(name, CallForm::Plain, Vec::new()));
+    /// A name and its arguments.
+    pub(crate) fn named_call(&mut self) -> Result<Box<Call>> {
+        let start = self.place();
+        let name = match self.is_function_name(0) && self.is_ahead(1, "(") {
+            true => Name::unqualified(&self.text()),
+            false => Some(self.name()?)
+                .filter(|it| it.schema.is_some())
+                .ok_or_else(|| self.unexpected())?,
+        };
+        self.call(name, self.span_since(start), false)
+    }
+
+    /// What follows a function's name, which is at `span`.
+    pub(super) fn call(
+        &mut self,
+        name: Name,
+        span: Span,
+        takes_clauses: bool,
+    ) -> Result<Box<Call>> {
+        let mut call = Box::new(Call { span, ..Call::new(name, CallForm::Plain, Vec::new()) });
         call.star = self.take("( * )");
         if !call.star && !self.take("( )") {
             self.expect("(")?;
             call.distinct = !self.take("ALL") && self.take("DISTINCT");
-            call.args = self.list(|this| this.argument(&mut call.arg_names))?;
+            call.args = self.list(|this| this.argument(&mut call))?;
             call.order = self.order_by()?;
             self.expect(")")?;
         }
         if takes_clauses && self.is_label(0) {
             self.call_clauses(&mut call)?;
         }
-        Ok(Expr::Call(call))
+        Ok(call)
     }
 
     fn at_argument_name(&self) -> bool {
         self.is_function_name(0) && matches!(self.peek(1).bare(), "=>" | ":=")
     }
 
-    fn argument(&mut self, names: &mut Vec<Text>) -> Result<Expr> {
-        self.refuse(&["VARIADIC"])?;
+    fn argument(&mut self, call: &mut Call) -> Result<Expr> {
+        if call.is_variadic {
+            return self.malformed("VARIADIC must stand before the last argument");
+        }
+        call.is_variadic = !call.distinct && self.take("VARIADIC");
         if self.at_argument_name() {
-            names.push(self.text());
+            call.arg_names.push(self.text());
             self.skip();
-        } else if !names.is_empty() {
+        } else if !call.arg_names.is_empty() {
             return self.malformed("positional argument cannot follow named argument");
         }
         self.expression()
@@ -180,7 +193,7 @@ impl Parser<'_> {
     fn part_of_string(&mut self, name: &str) -> Result<Expr> {
         let mut call = Call::new(Name::unqualified(name), CallForm::Plain, Vec::new());
         if !self.at(")") {
-            call.args = self.list(|this| this.argument(&mut call.arg_names))?;
+            call.args = self.list(|this| this.argument(&mut call))?;
         }
         if self.at(")") || call.args.len() > 1 || !call.arg_names.is_empty() {
             return Ok(Expr::Call(Box::new(call)));

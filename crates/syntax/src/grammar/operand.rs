@@ -101,11 +101,8 @@ impl Parser<'_> {
         let name = Name::from_parts(&parts.iter().map(|part| &part.name).collect::<Vec<_>>())?;
         let after = self.after_parens(0).unwrap_or(0);
         if self.peek(after).kind != Kind::String {
-            let mut call = self.call(name, true)?;
-            if let Expr::Call(call) = &mut call {
-                call.span = parts[0].span.through(parts[parts.len() - 1].span);
-            }
-            return Ok(call);
+            let span = parts[0].span.through(parts[parts.len() - 1].span);
+            return self.call(name, span, true).map(Expr::Call);
         }
         let base = BaseType::Named(name, self.span_since(start));
         let ty = TypeName { base, modifiers: self.type_modifiers()?, is_array: false };

@@ -94,6 +94,12 @@ impl Parser<'_> {
             "select" | "insert" | "update" | "delete" | "merge" | "with" | "values" | "table"
             | "(" => return self.query_statement(),
             "explain" => return Ok(Statement::Query(Box::new(self.explain()?))),
+            "call" => {
+                self.skip();
+                let query = self
+                    .plannable(|this| Ok(ast::Body::Call(this.nested(Self::named_call)?).into()))?;
+                return Ok(Statement::Query(Box::new(query)));
+            }
             "copy" => return Ok(Statement::Copy(Box::new(self.copy()?))),
             _ => {}
         }
@@ -106,8 +112,8 @@ impl Parser<'_> {
         let start = self.peek(0).span.bytes().start;
         if let Some(code) = self.code()? {
             self.expect_end()?;
-            use code::Code::{Call, CreateTrigger, Do, Listen, Notify};
-            if matches!(code, Do { .. } | Call(_) | CreateTrigger(_) | Listen(_) | Notify { .. }) {
+            use code::Code::{CreateTrigger, Do, Listen, Notify};
+            if matches!(code, Do { .. } | CreateTrigger(_) | Listen(_) | Notify { .. }) {
                 return Err(lexer::placed(SqlError::unsupported(code.tag()), self.source(), start));
             }
             return Ok(Statement::Ddl(Box::new(Ddl::Code(code))));

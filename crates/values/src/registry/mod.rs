@@ -193,6 +193,17 @@ impl<B> Table<B> {
         self.by_name.contains_key(name)
     }
 
+    pub fn signatures<'t>(
+        &'t self,
+        name: &str,
+    ) -> impl Iterator<Item = Signature<'t>> + Clone + use<'t, B> {
+        self.by_name.get(name).into_iter().flatten().map(|overload| Signature {
+            params: &overload.params,
+            result: overload.result,
+            variadic: overload.variadic,
+        })
+    }
+
     pub fn resolve(&self, name: &str, args: &[Type]) -> Result<(&Definition<B>, Overload)> {
         let overloads = self.by_name.get(name).map_or(&[][..], Vec::as_slice);
         if overloads.is_empty()
@@ -202,12 +213,7 @@ impl<B> Table<B> {
             let kind = if self.syntax == Syntax::Function { "function" } else { "operator" };
             return Err(SqlError::unsupported(format!("the {kind} {name}")));
         }
-        let signatures = overloads.iter().map(|overload| Signature {
-            params: &overload.params,
-            result: overload.result,
-            variadic: overload.variadic,
-        });
-        let overload = overload::resolve(self.syntax, name, args, signatures)?;
+        let overload = overload::resolve(self.syntax, name, args, self.signatures(name))?;
         Ok((&overloads[overload.index], overload))
     }
 }

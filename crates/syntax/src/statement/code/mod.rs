@@ -17,7 +17,6 @@ pub use types::{CreateDomain, DeclaredType, DomainChange, DomainCheck, Field};
 
 use super::Alteration;
 use crate::Name;
-use crate::ast::Expr;
 use crate::parser::Parser;
 
 pub const PLPGSQL_COMMENT: &str = "PL/pgSQL procedural language";
@@ -61,7 +60,6 @@ pub enum Code {
         language: Option<String>,
         body: String,
     },
-    Call(Expr),
     Listen(String),
     Notify {
         channel: String,
@@ -102,7 +100,6 @@ impl Code {
             Code::CreatePlPgSql { .. } => ("CREATE", "EXTENSION"),
             Code::Comment(..) | Code::KeepPlPgSqlComment => return "COMMENT".to_owned(),
             Code::Do { .. } => return "DO".to_owned(),
-            Code::Call(_) => return "CALL".to_owned(),
             Code::Listen(_) => return "LISTEN".to_owned(),
             Code::Notify { .. } => return "NOTIFY".to_owned(),
         };
@@ -136,7 +133,6 @@ impl Parser<'_> {
             "drop" if names_object(self, 1) => Self::drop_code,
             "comment" if self.is_ahead(1, "ON") && names_object(self, 2) => Self::comment_on_code,
             "do" => Self::anonymous_block,
-            "call" => Self::call_statement,
             "listen" => |this| this.identifier().map(Code::Listen),
             "notify" => |this| {
                 let channel = this.identifier()?;
@@ -262,9 +258,5 @@ impl Parser<'_> {
             language = self.after("LANGUAGE", Self::language)?;
         }
         Ok(Code::Do { language, body })
-    }
-
-    fn call_statement(&mut self) -> Result<Code> {
-        if self.at_call() { self.bare_call().map(Code::Call) } else { Err(self.unexpected()) }
     }
 }

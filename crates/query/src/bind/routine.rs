@@ -1,0 +1,209 @@
+//! Calls of users' functions and procedures.
+
+use std::sync::Arc;
+
+use baton_catalog::{PG_CATALOG, Parameter, Routine};
+use baton_syntax::ast::{Call, CallForm};
+use baton_values::{
+    Oid, Postgres, Result, Signature, SqlState, Text, Type, built_in_signatures, resolve_overload,
+    sql_error,
+};
+
+use super::call::{check_count, function_name};
+use super::coerce::types_of;
+use super::literal::array_of;
+use super::overloads::{Candidate, choose};
+use super::{Binder, Bound, Place, refuse};
+use crate::CallTypes;
+use crate::plan::{Expr, Op, RoutineCall, SetCall, Shape};
+
+/// What a call turns out to name.
+pub(super) enum Callee {
+    /// The whole call.
+    Routine(Expr),
+    /// With the call's arguments, if they had to be bound to tell.
+    BuiltIn(Option<Vec<Expr>>),
+}
+
+impl Binder<'_, '_> {
+    pub(super) fn callee(&mut self, call: &Call) -> Result<Callee> {
+        let is_built_in = function_name(&call.name).is_ok_and(|it| Postgres::Function.has(it));
+        let is_plain = call.over.is_none() && !call.has_aggregate_clause();
+        let routines = match call.form == CallForm::Plain && (is_plain || !is_built_in) {
+            true => self.routines_for(call)?,
+            false => Vec::new(),
+        };
+        let is_positional = call.arg_names.is_empty() && !call.is_variadic;
+        let built_in = |args: Option<Vec<Expr>>| {
+            refuse([(call.is_variadic, "VARIADIC in a call of a built-in function")])?;
+            Ok(Callee::BuiltIn(args.filter(|_| is_positional && call.name.name != "make_interval")))
+        };
+        let is_bare = is_positional && call.name.schema.is_none();
+        if routines.is_empty() && (is_built_in || is_bare || self.called_enum(call).is_some()) {
+            return built_in(None);
+        }
+        let args = self.written_arguments(call)?;
+        let chosen = match self.choose_callee(call, &args, &routines, false) {
+            Ok(chosen @ Candidate { routine: Some(_), .. }) => chosen,
+            Ok(_) => return built_in(Some(args)),
+            // It may still be a cast, or one of the functions that have no signature.
+            Err(error) if error.state == SqlState::UNDEFINED_FUNCTION && is_built_in => {
+                return built_in(Some(args));
+            }
+            Err(error) => return Err(error),
+        };
+        if !is_plain {
+            let name = &call.name;
+            return Err(sql_error!(
+                WRONG_OBJECT_TYPE,
+                "{name} is not an aggregate or window function"
+            ));
+        }
+        self.routine_call(call, args, &chosen, false).map(Callee::Routine)
+    }
+
+    /// In stored text, a name means what it meant at first.
+    fn routines_for(&mut self, call: &Call) -> Result<Vec<Arc<Routine>>> {
+        if !self.is_replaying() {
+            return self.routines_named(&call.name);
+        }
+        self.recorded_routine(call.span).into_iter().map(|oid| self.routine(oid)).collect()
+    }
+
+    fn choose_callee(
+        &mut self,
+        call: &Call,
+        args: &[Expr],
+        routines: &[Arc<Routine>],
+        is_procedure: bool,
+    ) -> Result<Candidate> {
+        check_count(args)?;
+        let names = &call.arg_names;
+        if let Some((_, name)) = names.iter().enumerate().find(|(at, it)| names[..*at].contains(it))
+        {
+            return Err(sql_error!(SYNTAX_ERROR, "argument name \"{name}\" used more than once"));
+        }
+        let is_settled = self.is_replaying() && !routines.is_empty();
+        let path = match is_settled {
+            true => Vec::new(),
+            false => self.env.access().schemas_for(call.name.qualifier())?,
+        };
+        if let (Some(schema), [], false) = (call.name.qualifier(), &path[..], is_settled) {
+            return Err(sql_error!(INVALID_SCHEMA_NAME, "schema \"{schema}\" does not exist"));
+        }
+        let rank = |schema: Oid| path.iter().position(|it| *it == schema).unwrap_or(0);
+        let fit = |it: &Arc<Routine>| {
+            Candidate::fit(it, (call, args.len()), is_procedure, rank(it.schema))
+        };
+        let mut candidates = Vec::from_iter(routines.iter().filter_map(fit));
+        if let Ok(name) = function_name(&call.name)
+            && !is_settled
+            && names.is_empty()
+            && !call.is_variadic
+        {
+            let of_session = self.env.functions(name).into_iter().map(|it| it.signature());
+            let signatures = of_session.chain(built_in_signatures(name));
+            let fit = |it| Candidate::built_in(it, args.len(), rank(PG_CATALOG));
+            candidates.extend(signatures.filter_map(fit));
+        }
+        choose(&call.name.to_string(), &types_of(args), candidates)
+    }
+
+    /// Puts the arguments in the order of the routine's inputs, and adds the defaults.
+    fn routine_call(
+        &mut self,
+        call: &Call,
+        mut args: Vec<Expr>,
+        chosen: &Candidate,
+        is_procedure: bool,
+    ) -> Result<Expr> {
+        let Some(routine) = chosen.routine.as_ref().filter(|it| it.is_procedure == is_procedure)
+        else {
+            let args = Vec::from_iter(args.iter().map(|it| it.ty.to_string())).join(", ");
+            let (is, hint) = match is_procedure {
+                true => ("is not", "To call a function, use SELECT."),
+                false => ("is", "To call a procedure, use CALL."),
+            };
+            let error = sql_error!(WRONG_OBJECT_TYPE, "{}({args}) {is} a procedure", call.name);
+            return Err(error.with_hint(hint));
+        };
+        self.record_routine(call.span, routine.oid);
+        let (mut positions, mut declared) = (chosen.positions.clone(), chosen.types().to_vec());
+        for (at, parameter) in routine.parameters.iter().enumerate() {
+            if let Some(sql) = parameter.default.as_ref().filter(|_| !positions.contains(&at)) {
+                args.push(self.stored_expr(None, sql, crate::Purpose::Default)?);
+                positions.push(at);
+                declared.push(parameter.ty.ty);
+            }
+        }
+        let given = types_of(&args);
+        let resolve = |result| {
+            resolve_overload(
+                &routine.name,
+                &given,
+                &[Signature { params: &declared, result, variadic: false }],
+            )
+        };
+        let resolved = resolve(routine.result.ty)?;
+        let arguments = routine.parameters.iter().map(|it| Ok(resolve(it.ty.ty)?.result));
+        let arguments = arguments.collect::<Result<Vec<_>>>()?;
+        let mut passed = vec![Vec::new(); arguments.len()];
+        for (arg, at) in self.coerce_each(args, &resolved.arg_types)?.into_iter().zip(positions) {
+            passed[at].push(arg);
+        }
+        let spread = chosen.positions.last().filter(|_| chosen.is_spread);
+        let mut inputs = Vec::new();
+        for (at, (parameter, mut values)) in routine.parameters.iter().zip(passed).enumerate() {
+            if Some(&at) == spread {
+                let ty = array_of(values[0].ty)?;
+                values = vec![Expr::apply(Op::Array, values, ty)];
+            }
+            if parameter.mode.is_input() {
+                inputs.push(self.as_parameter(values.swap_remove(0), parameter)?);
+            }
+        }
+        let types =
+            CallTypes { columns: outputs(routine, &arguments), arguments, result: resolved.result };
+        self.typed_call(RoutineCall { routine: routine.clone(), types }, inputs)
+    }
+
+    fn as_parameter(&mut self, value: Expr, _parameter: &Parameter) -> Result<Expr> {
+        Ok(value)
+    }
+
+    pub(super) fn typed_call(&mut self, call: RoutineCall, inputs: Vec<Expr>) -> Result<Expr> {
+        let (ty, declared) = (call.types.result, call.routine.result.typmod);
+        let typmod = call.types.columns.as_ref().map_or(declared, |shape| self.shape_typmod(shape));
+        Ok(Expr::apply(Op::Routine(Arc::new(call)), inputs, ty).with_typmod(typmod))
+    }
+
+    /// `CALL`, which gives one row of the procedure's outputs, if it has any.
+    pub(super) fn procedure_call(&mut self, call: &Call) -> Result<Bound> {
+        let routines = self.routines_named(&call.name)?;
+        let args = self.in_place(Place::Schema("CALL arguments"), |it| it.exprs(&call.args))?;
+        let chosen = self.choose_callee(call, &args, &routines, true).map_err(|mut error| {
+            error.message = error.message.replacen("function", "procedure", 1);
+            error
+        })?;
+        let value = self.routine_call(call, args, &chosen, true)?;
+        let parameters = chosen.routine.iter().flat_map(|it| &it.parameters).enumerate();
+        self.output_arguments = parameters
+            .filter(|(_, parameter)| parameter.mode.is_output())
+            .map(|(at, _)| chosen.positions.iter().position(|given| *given == at))
+            .collect();
+        let row = Expr::null(value.ty).with_typmod(value.typmod);
+        let (node, rows) = self.rows_of(vec![(SetCall::of_routine(value), row)], None);
+        let has_outputs = !self.output_arguments.is_empty();
+        Ok(Bound { node, columns: if has_outputs { self.fields(&rows[0])? } else { Vec::new() } })
+    }
+}
+
+/// The fields of the record that a routine's outputs make, if they make one.
+fn outputs(routine: &Routine, types: &[Type]) -> Option<Shape> {
+    let outputs = routine.parameters.iter().zip(types).filter(|(it, _)| it.mode.is_output());
+    let field = |(number, (output, ty)): (usize, (&Parameter, &Type))| {
+        (output.name.as_deref().map_or_else(|| format!("column{number}").into(), Text::from), *ty)
+    };
+    let shape: Shape = (1..).zip(outputs).map(field).collect();
+    (shape.len() > usize::from(!routine.is_procedure)).then_some(shape)
+}

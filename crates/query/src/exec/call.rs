@@ -1,0 +1,43 @@
+//! Calls users' routines, which the session runs.
+
+use baton_values::{Result, Rows, Value};
+
+use super::Cx;
+use crate::Invocation;
+use crate::plan::{Expr, RoutineCall};
+
+impl<'a> Cx<'a> {
+    pub(super) async fn call(self, call: &'a RoutineCall, arguments: Vec<Value>) -> Result<Value> {
+        let invocation = self.invocation(call, arguments)?;
+        self.nesting(async { self.run.env.call_routine(invocation).await }).await
+    }
+
+    /// The set that a call returns, or else its one value.
+    pub(super) async fn call_for_rows(self, whole: &'a Expr) -> Result<Rows> {
+        let Some(call) = whole.as_routine().filter(|call| call.routine.returns_set) else {
+            return Ok(Box::new(std::iter::once(Ok(self.eval(whole).await?))));
+        };
+        let mut arguments = Vec::new();
+        self.eval_all(whole.args(), &mut arguments).await?;
+        if call.routine.strict && arguments.iter().any(Value::is_null) {
+            return Ok(Box::new(std::iter::empty()));
+        }
+        let invocation = self.invocation(call, arguments)?;
+        let set = self.nesting(async { self.run.env.call_for_set(invocation).await }).await?;
+        Ok(Box::new(set.map(Ok)))
+    }
+
+    fn invocation(self, call: &'a RoutineCall, arguments: Vec<Value>) -> Result<Invocation<'a>> {
+        let (RoutineCall { routine, types }, access) = (call, self.run.env.access());
+        access.require_execute(access.role(), routine)?;
+        Ok(Invocation { routine, types, arguments, statement: self.run.statement.as_ref() })
+    }
+
+    /// Runs a user's code so that the statement can tell its writes from its own.
+    pub(super) async fn nesting<T>(self, code: impl Future<Output = T>) -> T {
+        match &self.run.statement {
+            Some(statement) => statement.nesting(code).await,
+            None => code.await,
+        }
+    }
+}
