@@ -36,4 +36,8 @@ pub enum Error {
     /// The request breaks the protocol's rules, which is a bug in its sender.
     #[error("storage refused the request: {0}")]
     Invalid(String),
+    /// A block server has the map of this number, in which a slice of the request has a newer
+    /// generation. The client starts the operation again by that map, and no caller sees this.
+    #[error("the request was made by a map older than number {0}")]
+    OldMap(u64),
 }

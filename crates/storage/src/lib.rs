@@ -12,6 +12,7 @@
 //! `docs/storage.md` describes the files, the limits and what is assumed of the disk.
 
 pub mod agreement;
+mod check_in;
 mod client;
 mod epoch;
 mod error;
@@ -19,6 +20,7 @@ mod frontier;
 mod history;
 mod hold;
 mod holdings;
+pub mod map;
 mod origin;
 mod protocol;
 mod restarts;
@@ -28,6 +30,7 @@ mod server;
 mod status;
 pub mod ticks;
 
+pub use check_in::Condition;
 pub use client::{
     AbandonError, ConnectError, Cut, Fingerprint, Follower, Found, Session, Storage,
     WRITES_IN_FLIGHT,

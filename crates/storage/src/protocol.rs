@@ -13,10 +13,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Acceptor, Ballot, Decree, Extents, Objection, Promise};
+use crate::check_in::{CheckIn, CheckedIn};
 use crate::epoch::Epoch;
 use crate::history::{History, Progress, Witness, Witnesses, WrongFolder};
 use crate::hold::{Account, Wanted};
 use crate::holdings::Holdings;
+use crate::map::{Amendment, Map, SliceSet, Stamp};
 use crate::origin::Origin;
 use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
@@ -66,12 +68,16 @@ pub enum Purpose {
     Copying,
     /// A backup's reading, which no fence stops.
     Backup,
+    /// A block server's check-ins with the root, and its amendments of the map.
+    CheckIn,
 }
 
 impl Purpose {
     pub fn life(self) -> Option<LifeId> {
         match self {
-            Self::Membership | Self::Agreement | Self::Copying | Self::Backup => None,
+            Self::Membership | Self::Agreement | Self::Copying | Self::Backup | Self::CheckIn => {
+                None
+            }
             Self::Commits(life) | Self::Bulk(life) => Some(life),
         }
     }
@@ -183,6 +189,8 @@ pub enum ToServer<R = Request> {
     /// Replaces this connection's request to join.
     Join(Option<Joiner>),
     Vouch(Voucher),
+    /// A call to a block server.
+    Stamped(u64, Stamp, R),
 }
 
 /// Says that the witness in this connection's greeting covers all that these lives were told.
@@ -240,6 +248,14 @@ pub enum Request {
     Witnessed(Box<(Witnesses, Self)>),
     /// Appends from a mirror that is being filled. They are ignored if they would leave a gap.
     HandOver(LifeId, Lsn, Vec<Bytes>),
+
+    CheckIn(Box<CheckIn>),
+    /// Answered with the map that is decided once the amendment has been applied.
+    AmendMap(Box<Amendment>),
+    /// Like [`Self::Changes`], between block servers, and only for these slices.
+    SliceChanges(Box<(Option<Witness>, SliceSet)>),
+    /// Likewise for [`Self::ListBlocks`].
+    ListSlices(BlockId, Box<SliceSet>),
 }
 
 /// A backup names its hold by a random number, and each of its pauses by another.
@@ -310,6 +326,9 @@ pub enum Answer {
 
     /// Stands for the zeros of a block that was never written.
     Blank,
+
+    CheckedIn(Box<CheckedIn>),
+    Map(Arc<Map>),
 }
 
 impl Answer {

@@ -39,7 +39,7 @@ impl Connection {
                 ToServer::Heartbeat(life) => service.clients.lock().heartbeat(client.id, life),
                 ToServer::Join(joiner) => service.clients.lock().asks_to_join(client.id, joiner),
                 ToServer::Vouch(voucher) => service.take_voucher(voucher),
-                ToServer::Call(call, request) => {
+                ToServer::Call(call, request) | ToServer::Stamped(call, _, request) => {
                     let request = self.take_witnesses(request);
                     let replier = Replier::Client { client: client.clone(), call };
                     match client.purpose.life() {

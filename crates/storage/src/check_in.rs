@@ -1,0 +1,81 @@
+//! What a block server and the root tell each other.
+//!
+//! A block server *checks in* with a majority of the root, and that one exchange serves three rules:
+//!
+//! - **The permit.** It stores a life's write only after a check-in, sent after the write arrived, has
+//!   found that a majority still serves the life and holds the write's frontier.
+//! - **The record.** It neither shows nor confirms a batch of writes until a majority has saved that the
+//!   folder got so far. So a folder that reaches the root's record has all that its server ever confirmed.
+//! - **One run at a time.** Each start claims a higher incarnation, and the root records nothing more for
+//!   a lower one. So of two copies of a folder, only one goes on.
+
+use std::sync::Arc;
+
+use baton_model::{Level, Levels, LifeId, ViewNumber};
+use serde::{Deserialize, Serialize};
+
+use crate::Frontier;
+use crate::history::Witness;
+use crate::map::{Map, ServerId};
+use crate::seats::Incarnation;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckIn {
+    pub server: ServerId,
+    /// Below the one that has been claimed, the check-in changes nothing. Zero never does.
+    pub incarnation: Incarnation,
+    /// How far the folder has got. None while the server starts, and the mirror then answers only after
+    /// it has learned of any decree that may be decided already, since the last run may have known it.
+    pub reached: Option<Witness>,
+    /// The mirror answers once its logs hold this.
+    pub frontier: Frontier,
+    /// The number of the sender's map.
+    pub map: u64,
+    pub condition: Condition,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckedIn {
+    /// It is saved, and includes this check-in.
+    pub record: FolderRecord,
+    pub view: ViewNumber,
+    pub level: Level,
+    pub last_life: LifeId,
+    pub members: Vec<LifeId>,
+    /// The members that the mirror has not sealed.
+    pub serves: Vec<LifeId>,
+    /// Left out unless it is newer than the sender's.
+    pub map: Option<Arc<Map>>,
+}
+
+/// What the root saves of each block server.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FolderRecord {
+    pub claimed: Incarnation,
+    pub reached: Option<Witness>,
+}
+
+impl FolderRecord {
+    /// Keeps the later of each part.
+    pub fn merge(&mut self, other: &Self) {
+        self.claimed = self.claimed.max(other.claimed);
+        if let Some(theirs) = &other.reached {
+            self.reached.get_or_insert(*theirs).update(theirs);
+        }
+    }
+}
+
+/// What a block server says of itself, for the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    /// The room that its extents take.
+    pub block_bytes: u64,
+    /// What is left on its disk.
+    pub free_bytes: u64,
+    pub is_disk_full: bool,
+    /// How many of its slices it has not compared with the other copies in the last few seconds.
+    pub slices_behind: u16,
+    pub damaged_blocks: u32,
+    /// What its program supports.
+    pub levels: Levels,
+}
