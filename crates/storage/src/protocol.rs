@@ -18,11 +18,11 @@ use crate::epoch::Epoch;
 use crate::history::{History, Progress, Witness, Witnesses, WrongFolder};
 use crate::hold::{Account, Wanted};
 use crate::holdings::Holdings;
-use crate::map::{Amendment, Map, SliceSet, Stamp};
+use crate::map::{Amendment, Map, ServerId, SliceSet, Stamp};
 use crate::origin::Origin;
 use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
-use crate::{Contact, DiskUse, Error, Frontier, Joiner, MirrorState};
+use crate::{Contact, DiskUse, Error, Fingerprint, Frontier, Joiner, MirrorState};
 
 pub fn protocol(levels: Levels) -> Protocol {
     Protocol { name: "storage", version: 7, levels }
@@ -98,6 +98,9 @@ pub enum Hello {
     Open(Opening),
     /// A seat of this database is held at this address. Answered by a [`Report`].
     Introduce(u64, usize, String),
+    /// For a block server, and answered by a [`Greeting`]. A copy of the database has the same map, with
+    /// the same addresses, so the sender shows that it has met the same running root.
+    OpenSlices(ServerId, Purpose, Fingerprint),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -105,6 +105,11 @@ impl Map {
         if server.standing != Standing::Gone {
             server.standing = Standing::Leaving { heir };
         }
+        let was_its_heir =
+            |it: &&mut MapServer| it.standing == Standing::Leaving { heir: Some(id) };
+        for earlier in self.servers.iter_mut().filter(was_its_heir) {
+            earlier.standing = Standing::Leaving { heir };
+        }
         let mut teams =
             self.teams.iter().filter(|team| team.seats_to_come().any(|seat| seat == id));
         match teams.any(|team| self.candidates(team, id).next().is_none()) {

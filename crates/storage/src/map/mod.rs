@@ -48,7 +48,7 @@ pub struct Map {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MapServer {
-    /// The ID in its folder's control record.
+    /// The ID in its folder's control record, which no other database's map has.
     pub folder: u64,
     /// Where it last ran. Empty for a seeded folder that has yet to run.
     pub address: String,
@@ -125,10 +125,10 @@ impl Map {
 
     /// That of a database whose folders are written offline. It depends on nothing but the arguments. If
     /// the servers divide by three, server *n* may run in zone *n* modulo 3.
-    pub fn seeded(copies: usize, count: usize, extent_size: ExtentSize) -> Self {
+    pub fn seeded(database: u64, copies: usize, count: usize, extent_size: ExtentSize) -> Self {
         let zones = if count.is_multiple_of(copies) { copies } else { count };
         let server = |index: usize| MapServer {
-            folder: index as u64 + 1,
+            folder: database.wrapping_mul(0x9E37_79B9_7F4A_7C15).wrapping_add(index as u64),
             address: String::new(),
             zone: (index % zones).to_string(),
             standing: Standing::Active,

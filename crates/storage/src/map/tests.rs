@@ -64,7 +64,7 @@ fn slices_are_dealt_evenly_and_need_no_move() {
             assert_eq!(moves(&map), []);
         }
     }
-    (3..20).for_each(|count| assert_even(&Map::seeded(3, count, ExtentSize::STANDARD)));
+    (3..20).for_each(|count| assert_even(&Map::seeded(7, 3, count, ExtentSize::STANDARD)));
 }
 
 #[test]
