@@ -216,7 +216,7 @@ impl Cache {
                 } else {
                     shard.wakers.insert(ticket, cx.waker().clone());
                 }
-                claim.map_err(CacheError::Damaged)
+                claim.map_err(CacheError::from)
             })
         })
         .await

@@ -9,7 +9,7 @@ use std::task::Waker;
 
 use baton_locks::{Bucket, Effect, Roster, Ticket};
 use baton_membership::Channel;
-use baton_model::{BlockId, BucketId, Damage, HashMap};
+use baton_model::{BlockId, BucketId, Damage, HashMap, Outage};
 use baton_storage::{Error, Found};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -151,6 +151,7 @@ impl Cache {
         self.0.counters.blocks_read.add(1);
         match self.0.life.storage().read_newest(block).await {
             Err(Error::Fenced) => None,
+            Err(Error::Outage) => Some(Err(Outage.into())),
             result => Some(result.map_err(Damage::of)),
         }
     }

@@ -44,6 +44,7 @@ impl Cache {
             Ok(()) => Ok(()),
             Err(Error::Fenced) => Err(Evicted.into()),
             Err(Error::DiskFull) => Err(CacheError::DiskFull),
+            Err(Error::Outage) => Err(CacheError::Outage),
             Err(error) => Err(CacheError::Damaged(Damage::of(error))),
         }
     }

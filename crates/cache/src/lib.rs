@@ -32,7 +32,7 @@ use baton_locks::{Envelope, Roster};
 pub use baton_locks::{Mode, Seniority, Terms};
 use baton_log::Log;
 use baton_membership::{Channel, Life};
-use baton_model::{BLOCK_HEADER, Damage, Evicted, LifeId, Lsn, MAX_MEMBERS, Timestamp, View};
+use baton_model::{BLOCK_HEADER, Damage, Evicted, LifeId, Lsn, MAX_MEMBERS, Outage, Timestamp, View};
 pub use block::{Block, BlockMut, Linger};
 use buckets::Buckets;
 use checkpoint::LogStart;
@@ -57,6 +57,15 @@ pub enum CacheError {
     Damaged(Damage),
     #[error("the storage service's disk is full")]
     DiskFull,
+    /// The block's servers are away, or others are, and the log or the cache is full of their blocks.
+    #[error("{Outage}")]
+    Outage,
+}
+
+impl From<Damage> for CacheError {
+    fn from(cause: Damage) -> Self {
+        if cause.is_outage() { Self::Outage } else { Self::Damaged(cause) }
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -10,6 +10,7 @@ pub fn to_sql_error(error: Error) -> SqlError {
         | Error::ReadsChanged
         | Error::SnapshotTooOld
         | Error::AbortedByQuestion
+        | Error::Outage
         | Error::TreeDropped => SqlState::SERIALIZATION_FAILURE,
         Error::Evicted => SqlState::ADMIN_SHUTDOWN,
         Error::Ended => SqlState::NO_ACTIVE_SQL_TRANSACTION,

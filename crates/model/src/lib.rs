@@ -23,14 +23,33 @@ pub use view::{Assignment, MAX_MEMBERS, Member, View};
 #[error("this node is no longer a member of the cluster")]
 pub struct Evicted;
 
-/// Why a block cannot be had: its stored copy, or a log that it needs, is unsound. It travels from
-/// the node that met the cause to the one that asked for the block, which can only report it.
+/// Why a block cannot be had: its stored copy, or a log that it needs, is unsound or out of reach. It
+/// travels from the node that met the cause to the one that asked for the block, which can only report it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
-#[error("{0}")]
-pub struct Damage(String);
+#[error("{cause}")]
+pub struct Damage {
+    cause: Box<str>,
+    is_outage: bool,
+}
 
 impl Damage {
     pub fn of(cause: impl ToString) -> Self {
-        Self(cause.to_string())
+        Self { cause: cause.to_string().into(), is_outage: false }
+    }
+
+    /// Whether nothing is known to be unsound, and the same request will work once servers are back.
+    pub fn is_outage(&self) -> bool {
+        self.is_outage
+    }
+}
+
+/// Too few of the block servers that hold some block answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("too few block servers answer for a part of the data; `baton status` says which")]
+pub struct Outage;
+
+impl From<Outage> for Damage {
+    fn from(outage: Outage) -> Self {
+        Self { is_outage: true, ..Self::of(outage) }
     }
 }

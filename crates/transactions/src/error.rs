@@ -1,7 +1,7 @@
 //! Why an operation failed, sorted by what the client should do about it.
 
 use baton_cache::CacheError;
-use baton_model::{Evicted, heap};
+use baton_model::{Evicted, Outage, heap};
 use baton_tree::TreeError;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,8 @@ pub enum Error {
     TooManyAdvisoryLocks { max: usize },
     #[error("out of memory for so many locks")]
     NoRoomForLocks,
+    #[error("{Outage}")]
+    Outage,
 }
 
 impl Error {
@@ -86,6 +88,7 @@ impl From<CacheError> for Error {
             CacheError::Evicted(_) => Self::Evicted,
             CacheError::Damaged(cause) => Self::Damaged(cause.to_string()),
             CacheError::DiskFull => Self::DiskFull,
+            CacheError::Outage => Self::Outage,
         }
     }
 }

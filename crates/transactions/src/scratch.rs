@@ -292,11 +292,11 @@ fn unless_damaged<T>(block: Result<T>) -> Result<Option<T>> {
     block.map(Some)
 }
 
-/// Waits out a full disk, for work that cannot be refused.
+/// Waits out a full disk, or a log that an outage has filled, for work that cannot be refused.
 pub async fn patiently<T>(attempt: impl AsyncFn() -> Result<T, CacheError>) -> Result<T> {
     loop {
         match attempt().await {
-            Err(CacheError::DiskFull) => {}
+            Err(CacheError::DiskFull | CacheError::Outage) => {}
             result => return Ok(result?),
         }
         baton_host::sleep(Duration::from_millis(100)).await;

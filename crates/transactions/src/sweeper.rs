@@ -153,7 +153,7 @@ impl NodeState {
         match result {
             Err(Error::Evicted) => return result,
             Ok(()) | Err(Error::TreeDropped) => {}
-            Err(Error::DiskFull) => self.vacuum.ask(),
+            Err(Error::DiskFull | Error::Outage) => self.vacuum.ask(),
             Err(error) => tracing::warn!(%error, "could not clean up"),
         }
         Ok(())
@@ -204,7 +204,7 @@ impl NodeState {
         }
         match self.drop_unowned(&objects.trees).await {
             // Dropping a tree may be just what a full disk needs.
-            Err(Error::DiskFull) => self.sweeper.objects.lock().trees.extend(objects.trees),
+            Err(Error::DiskFull | Error::Outage) => self.sweeper.objects.lock().trees.extend(objects.trees),
             result => self.carry_on(result)?,
         }
         if objects.audit {

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use crate::descent::Guess;
 use crate::layout::slots;
 use crate::node::{Node, Target};
-use crate::space::DISK_FULL;
+use crate::space::{DISK_FULL, OUTAGE};
 use crate::split::Link;
 use crate::{Forest, Result, Tree, TreeError};
 
@@ -114,7 +114,7 @@ impl<T> Queue<T> {
 /// Only the end of the life ends the chores.
 fn carry_on(outcome: Result<()>) -> Result<()> {
     match outcome {
-        Ok(()) | Err(TreeError::Dropped(_) | DISK_FULL) => {}
+        Ok(()) | Err(TreeError::Dropped(_) | DISK_FULL | OUTAGE) => {}
         Err(evicted @ TreeError::Cache(CacheError::Evicted(_))) => return Err(evicted),
         Err(error) => {
             baton_host::rare!("tree-chore-fails");
@@ -223,7 +223,7 @@ impl Forest {
     async fn fell_patiently(&self, tree: Tree) -> Result<()> {
         loop {
             match self.fell(tree).await {
-                Err(DISK_FULL) => baton_host::sleep(FULL_DISK_PAUSE).await,
+                Err(DISK_FULL | OUTAGE) => baton_host::sleep(FULL_DISK_PAUSE).await,
                 Err(error @ TreeError::Cache(CacheError::Damaged(_))) => {
                     let due = baton_host::now() + UNREADABLE_PAUSE;
                     self.0.chores.unreadable.push(tree.root, (tree, due));

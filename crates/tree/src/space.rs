@@ -28,6 +28,7 @@ use crate::layout::{
 use crate::{Lost, Result, TreeError};
 
 pub const DISK_FULL: TreeError = TreeError::Cache(CacheError::DiskFull);
+pub const OUTAGE: TreeError = TreeError::Cache(CacheError::Outage);
 /// How many blocks an urgent need takes from a full disk at a time.
 const OVERDRAFT: usize = 2;
 
@@ -370,7 +371,7 @@ impl Space {
                 stock.target = (stock.target * 2).min(list_capacity(self.cache.body_size()) / 4);
             }
             match self.refill().await {
-                Err(DISK_FULL) if !self.stock.lock().ready.is_empty() => {}
+                Err(DISK_FULL | OUTAGE) if !self.stock.lock().ready.is_empty() => {}
                 Err(DISK_FULL) if is_urgent => self.overdraw().await?,
                 result => result?,
             }

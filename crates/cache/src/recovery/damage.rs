@@ -51,7 +51,9 @@ impl Cache {
             }
             (Some(_), _) => {}
             (None, _) => {
-                tracing::error!(%block, %cause, "a block cannot be recovered");
+                if !cause.is_outage() {
+                    tracing::error!(%block, %cause, "a block cannot be recovered");
+                }
                 run.failing.lock().insert(block, now());
                 if !planted!("recovery-never-reads-again") {
                     self.spawn_in(run, async move |cache: Self| cache.keep_settling(block).await);
