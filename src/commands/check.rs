@@ -21,11 +21,11 @@ async fn check(storage: &Storage, secret: &Secret) -> Result<()> {
     drop(bar);
     say(format_args!("checksums: {} stored blocks, and the logs", stored.blocks))?;
     for address in &stored.unreachable {
-        say(format_args!("the mirror at {address} is unreachable, and was not checked"))?;
+        say(format_args!("the server at {address} is unreachable, and was not checked"))?;
     }
     stored.problems.iter().try_for_each(say)?;
 
-    // A mirror that is away may have a sound copy.
+    // A server that is away may have a sound copy.
     if !stored.damaged.is_empty() && stored.unreachable.is_empty() {
         let mend =
             async |peer: &str| baton_node::mend(storage, peer, secret, &stored.damaged).await;

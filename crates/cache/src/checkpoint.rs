@@ -76,7 +76,7 @@ impl Cache {
                 self.durable(end).await?;
                 return Ok(self.trim(end).await?);
             }
-            self.refuse_on_full_disk()?;
+            self.refuse_if_blocks_are_stuck()?;
             self.round(needed, oldest).await?;
         }
         Err(Evicted.into())

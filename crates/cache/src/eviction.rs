@@ -24,7 +24,7 @@ const LONGEST_DEARTH: usize = 20;
 /// The least time for one lap of the hand, while there is room below the ceiling.
 const SLOW_LAP: Duration = Duration::from_millis(500);
 const BUCKETS_PER_TURN: usize = 16;
-/// A full disk may leave every frame dirty. So that reads go on, they may then take this many more.
+/// A full disk or an outage may leave every frame dirty. So that reads go on, they may then take this many more.
 const OVERDRAFT: usize = 256;
 
 pub(crate) struct Occupancy {
@@ -103,7 +103,7 @@ impl Cache {
             if self.0.life.is_ended() {
                 return Err(Evicted.into());
             }
-            if self.0.life.storage().is_disk_full()
+            if (self.is_disk_full() || self.0.life.storage().has_outage())
                 && occupancy.frames() < occupancy.ceiling + OVERDRAFT
             {
                 rare!("a full disk overdraws the cache");
@@ -115,7 +115,7 @@ impl Cache {
                 if baton_host::timeout(Duration::from_millis(500), room).await.is_err()
                     && occupancy.frames() >= occupancy.ceiling + OVERDRAFT
                 {
-                    self.refuse_on_full_disk()?;
+                    self.refuse_if_blocks_are_stuck()?;
                 }
             }
         }

@@ -30,6 +30,12 @@ impl Cache {
         since.map_or(Ok(()), |_| Err(CacheError::DiskFull))
     }
 
+    /// For those who wait until dirty blocks have been stored.
+    pub(crate) fn refuse_if_blocks_are_stuck(&self) -> Result<(), CacheError> {
+        self.refuse_on_full_disk()?;
+        if self.0.life.storage().has_outage() { Err(CacheError::Outage) } else { Ok(()) }
+    }
+
     /// Since when the disk has been full, if it is.
     pub(crate) fn full_since(&self) -> Option<Instant> {
         let mut since = self.0.full_since.lock();

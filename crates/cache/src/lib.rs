@@ -32,7 +32,9 @@ use baton_locks::{Envelope, Roster};
 pub use baton_locks::{Mode, Seniority, Terms};
 use baton_log::Log;
 use baton_membership::{Channel, Life};
-use baton_model::{BLOCK_HEADER, Damage, Evicted, LifeId, Lsn, MAX_MEMBERS, Outage, Timestamp, View};
+use baton_model::{
+    BLOCK_HEADER, Damage, Evicted, LifeId, Lsn, MAX_MEMBERS, Outage, Timestamp, View,
+};
 pub use block::{Block, BlockMut, Linger};
 use buckets::Buckets;
 use checkpoint::LogStart;
@@ -155,6 +157,7 @@ struct Shared {
 impl Cache {
     /// Call this before `life.start()`.
     pub fn start(life: &Arc<Life>, config: Config) -> Self {
+        let occupancy = Occupancy::new(&config, life.storage().block_size());
         let cache = Self(Arc::new(Shared {
             life: life.clone(),
             log: Log::new(life.storage().clone()),
@@ -163,8 +166,8 @@ impl Cache {
             allowance: Mutex::default(),
             full_since: Mutex::default(),
             buckets: Buckets::new(&Arc::new(Roster::new(life.id(), life.view()))),
-            occupancy: Occupancy::new(&config, life.storage().block_size()),
-            writes: WriteBack::default(),
+            writes: WriteBack::new(occupancy.capacity()),
+            occupancy,
             recovery: Recovery::new(&config),
             counters: Counters::default(),
             renewals: Default::default(),

@@ -158,6 +158,6 @@ impl Cache {
         if self.0.life.is_ended() {
             return Err(Evicted.into());
         }
-        self.refuse_on_full_disk()
+        self.refuse_if_blocks_are_stuck()
     }
 }

@@ -1,16 +1,17 @@
 //! Writing pages to storage, in batches, each after the log that it depends on (rule 8).
 //!
 //! A full batch leaves at once, without waiting for earlier ones, so a node's rate of writes doesn't
-//! depend on how long each takes.
+//! depend on how long each takes. Each team of block servers has a queue of its own, so one that is away
+//! holds up no other.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_host::rare;
-use baton_model::{Lsn, Page};
-use baton_storage::{Error, MAX_WRITE, WRITES_IN_FLIGHT};
+use baton_model::{HashMap, Lsn, Page};
+use baton_storage::{Destination, Error, MAX_WRITE, WRITES_IN_FLIGHT};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::Cache;
 
@@ -26,6 +27,11 @@ fn most_writers(capacity: usize) -> usize {
     (capacity / 64 / MAX_WRITE).clamp(3, WRITES_IN_FLIGHT)
 }
 
+/// One destination's share of those. Few destinations are busy at once, so the shares may add up to more.
+fn share_of(most_writers: usize, destinations: usize) -> usize {
+    (most_writers / destinations.min(32)).max(1)
+}
+
 /// The pages on their way to one set of servers. It does no I/O: each *writer* is a task of the
 /// caller's, which has one batch in flight at a time.
 #[derive(Default)]
@@ -35,6 +41,8 @@ struct WriteQueue {
     writers: usize,
     /// How many of those have yet to take their first batch.
     starting: usize,
+    /// Its last write met an outage.
+    is_out: bool,
 }
 
 /// Pages, and how far the log must be durable before they leave.
@@ -55,7 +63,7 @@ impl WriteQueue {
     /// A writer's next batch, once its last is `confirmed`. `None` tells it to stop.
     fn next_batch(&mut self, confirmed: Option<usize>) -> Option<Batch> {
         match confirmed {
-            Some(pages) => self.in_flight -= pages,
+            Some(pages) => (self.in_flight, self.is_out) = (self.in_flight - pages, false),
             None => self.starting -= 1,
         }
         let count = self.waiting.len().min(MAX_WRITE);
@@ -65,15 +73,44 @@ impl WriteQueue {
         Some((pages, lsns.into_iter().max()?))
     }
 
+    /// Pages that wait for an outage to end are no load on any server.
     fn unconfirmed(&self) -> usize {
-        self.waiting.len() + self.in_flight
+        if self.is_out { 0 } else { self.waiting.len() + self.in_flight }
     }
 }
 
 #[derive(Default)]
+struct Queues {
+    busy: HashMap<Destination, WriteQueue>,
+    unconfirmed: usize,
+}
+
+impl Queues {
+    fn change<T>(&mut self, to: Destination, change: impl FnOnce(&mut WriteQueue) -> T) -> T {
+        let queue = self.busy.entry(to).or_default();
+        self.unconfirmed -= queue.unconfirmed();
+        let result = change(queue);
+        self.unconfirmed += queue.unconfirmed();
+        if queue.writers == 0 {
+            self.busy.remove(&to);
+        }
+        result
+    }
+}
+
 pub(crate) struct WriteBack {
-    queue: Mutex<WriteQueue>,
+    queues: Mutex<Queues>,
+    most_writers: usize,
+    /// A permit for each page that may be in flight.
+    window: Semaphore,
     shorter: Notify,
+}
+
+impl WriteBack {
+    pub(crate) fn new(capacity: usize) -> Self {
+        let (most_writers, (queues, shorter)) = (most_writers(capacity), Default::default());
+        Self { queues, most_writers, window: Semaphore::new(most_writers * MAX_WRITE), shorter }
+    }
 }
 
 impl Cache {
@@ -83,36 +120,48 @@ impl Cache {
     /// background work gets as much of the queue again. Otherwise checkpoints would starve,
     /// and the log would never be trimmed.
     pub(crate) async fn room_to_write(&self) {
-        let WriteBack { queue, shorter } = &self.0.writes;
+        let WriteBack { queues, shorter, .. } = &self.0.writes;
         let (least, most) = BACKGROUND_SHARE;
         let share = (BACKGROUND / self.0.life.view().members.len().max(1)).clamp(least, most);
         let limit = || share + 2 * self.0.occupancy.doomed();
-        baton_host::until_true(shorter, || queue.lock().unconfirmed() < limit()).await;
+        baton_host::until_true(shorter, || queues.lock().unconfirmed < limit()).await;
     }
 
     pub(crate) fn write_back(&self, page: Page, lsn: Lsn) {
-        let most_writers = most_writers(self.0.occupancy.capacity());
-        if self.0.writes.queue.lock().push(page, lsn, most_writers) {
-            self.spawn(Self::write_batches);
+        let WriteBack { queues, most_writers, .. } = &self.0.writes;
+        let (to, destinations) = self.0.life.storage().destination(page.id);
+        let share = share_of(*most_writers, destinations);
+        if queues.lock().change(to, |queue| queue.push(page, lsn, share)) {
+            self.spawn(move |cache| cache.write_batches(to));
         }
     }
 
-    async fn write_batches(self) {
-        let (WriteBack { queue, shorter }, mut confirmed) = (&self.0.writes, None);
+    async fn write_batches(self, to: Destination) {
+        let (WriteBack { queues, window, shorter, .. }, mut confirmed) = (&self.0.writes, None);
         loop {
-            let batch = queue.lock().next_batch(confirmed);
+            let batch = queues.lock().change(to, |queue| queue.next_batch(confirmed));
             shorter.notify_waiters();
             let Some((pages, lsn)) = batch else { return };
             if self.durable(lsn).await.is_err() {
                 return;
             }
-            while let Err(error) = self.0.life.storage().write_blocks(pages.clone()).await {
+            let write = async || {
+                let _turn = window.acquire_many(pages.len() as u32).await;
+                self.0.life.storage().write_blocks(pages.clone()).await
+            };
+            while let Err(error) = write().await {
                 if error == Error::Fenced {
                     return;
                 }
                 rare!("a block write is refused and tried again");
                 tracing::debug!(%error, "blocks could not be written");
+                queues.lock().change(to, |queue| queue.is_out = error == Error::Outage);
+                shorter.notify_waiters();
                 baton_host::sleep(RETRY).await;
+                // An attempt that is bound to fail would take a part of the window from the others.
+                while self.0.life.storage().is_out_of_reach(pages[0].id) {
+                    baton_host::sleep(RETRY).await;
+                }
             }
             confirmed = Some(pages.len());
             self.0.counters.blocks_written.add(pages.len() as u64);

@@ -40,6 +40,16 @@ macro_rules! ids {
 ids!(BlockId as u64, Lsn as u64, Timestamp as u64);
 ids!(Level as u32, LifeId as u32, NodeId as u32, Slot as u32, ViewNumber as u32);
 
+impl Stores<u16> for u32 {
+    fn store(live: &u16) -> Self {
+        (*live).into()
+    }
+
+    fn load(self) -> Result<u16, Malformed> {
+        self.try_into().map_err(Malformed::new)
+    }
+}
+
 impl Stores<usize> for u64 {
     fn store(live: &usize) -> Self {
         *live as u64

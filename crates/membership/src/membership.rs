@@ -229,7 +229,11 @@ async fn connect_to_storage(config: &Config) -> Result<Storage, ConnectError> {
                 }
                 baton_host::sleep(config.timing.beat()).await;
             }
-            result => return result,
+            Ok(storage) => {
+                storage.dial_block_servers().await;
+                return Ok(storage);
+            }
+            refused => return refused,
         }
     }
 }

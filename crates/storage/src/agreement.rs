@@ -20,6 +20,8 @@ use baton_host::{planted, rare};
 use baton_model::{LifeId, Lsn, View};
 use serde::{Deserialize, Serialize};
 
+use crate::map::Map;
+
 pub type Extents = BTreeMap<LifeId, Range<Lsn>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,6 +30,8 @@ pub struct Decree {
     pub view: Arc<View>,
     /// The final extent of each log that the view lists as unretired.
     pub ended: Extents,
+    /// None unless the database was spread when it was made.
+    pub map: Option<Arc<Map>>,
 }
 
 impl Decree {
@@ -55,7 +59,7 @@ impl Decree {
             (*life, decided.unwrap_or_default())
         };
         let ended = next.unretired.iter().map(extent).collect();
-        Arc::new(Self { number: self.number + 1, view: next.clone(), ended })
+        Arc::new(Self { number: self.number + 1, view: next.clone(), ended, map: self.map.clone() })
     }
 }
 

@@ -9,6 +9,7 @@
 //! - **One run at a time.** Each start claims a higher incarnation, and the root records nothing more for
 //!   a lower one. So of two copies of a folder, only one goes on.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_model::{Level, Levels, LifeId, ViewNumber};
@@ -54,6 +55,8 @@ pub struct FolderRecord {
     pub claimed: Incarnation,
     pub reached: Option<Witness>,
 }
+
+pub type FolderRecords = BTreeMap<ServerId, FolderRecord>;
 
 impl FolderRecord {
     /// Keeps the later of each part.

@@ -24,8 +24,8 @@ pub const CLOCK_LEAD: u64 = 1 << 40;
 const INCARNATION_LEAD: u64 = 1 << 48;
 
 /// What the operator is told when [`Epoch::has_hole`].
-pub const HOLE: &str = "the other two mirrors were still copying, or had full disks, and can't prove \
-    that they hold a consistent state: bring back the third or restore a backup, or, if neither of \
+pub const HOLE: &str = "the other two mirrors were still copying, had full disks or have block servers, and \
+    can't prove that they hold a consistent state: bring back the third or restore a backup, or, if neither of \
     their disks was rolled back, run `baton abandon --trust-folders`";
 
 /// How far some folders had got together.
@@ -98,11 +98,13 @@ impl Epoch {
     }
 
     /// Whether a change may be missing from both the blocks and the logs of the mirrors that gave
-    /// `reports`, had one of their disks been rolled back. No cut could mend that.
+    /// `reports`, had one of their disks been rolled back. No cut could mend that. Nor could it take a
+    /// change back from a block server.
     pub fn has_hole(reports: &[&Report]) -> bool {
         let (view, holdings) = combine(reports);
         let epochs = Vec::from_iter(reports.iter().flat_map(|report| report.epochs.clone()));
-        holdings.has_hole(view, &epochs) && !planted!("epochs-ignore-holes")
+        let is_spread = reports.iter().any(|report| report.decree.map.is_some());
+        (is_spread || holdings.has_hole(view, &epochs)) && !planted!("epochs-ignore-holes")
     }
 
     /// Whether `life` is one that the founders had not admitted, and never will.

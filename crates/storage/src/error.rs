@@ -1,6 +1,6 @@
-//! Why storage refuses an operation. An outage is not among the reasons: the client waits it out.
+//! Why storage refuses an operation. The root's outage is not among the reasons: the client waits it out.
 
-use baton_model::{DamagedBlock, LifeId, Lsn};
+use baton_model::{DamagedBlock, LifeId, Lsn, Outage};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -40,4 +40,7 @@ pub enum Error {
     /// generation. The client starts the operation again by that map, and no caller sees this.
     #[error("the request was made by a map older than number {0}")]
     OldMap(u64),
+    /// The client has given up on a team of block servers. A write may or may not have been applied.
+    #[error("{Outage}")]
+    Outage,
 }

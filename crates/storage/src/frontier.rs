@@ -5,11 +5,13 @@
 //! with its messages to other members. Appends and block writes carry the whole of it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use baton_model::{LifeId, Lsn, View, ViewNumber};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use crate::map::Stamp;
 
 /// A write may depend on all that was confirmed before `view` was decided, and on these logs up to
 /// these positions. The view stands for the logs of the dead, which keeps the list short.
@@ -34,14 +36,17 @@ impl Frontier {
 pub struct VectorClock {
     /// Counts the changes, so that a message with nothing new to tell takes no lock.
     changes: AtomicU64,
+    /// The newest numbers that this process has seen, or been told of by another member. They rise
+    /// only while `state` is locked.
+    view_number: AtomicU32,
+    map_number: AtomicU64,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
-    /// The newest that this process has seen. Another member may have told it of a later number.
+    /// The newest that this process has seen.
     view: Arc<View>,
-    view_number: ViewNumber,
     logs: Vec<Entry>,
 }
 
@@ -56,11 +61,15 @@ impl VectorClock {
     pub fn frontier(&self) -> Frontier {
         let state = self.state.lock();
         let logs = state.logs.iter().map(|entry| (entry.life, entry.confirmed)).collect();
-        Frontier { view: state.view_number, logs }
+        Frontier { view: self.newest().view, logs }
+    }
+
+    pub(crate) fn newest(&self) -> Stamp {
+        Stamp { view: ViewNumber(self.view_number.load(SeqCst)), map: self.map_number.load(SeqCst) }
     }
 
     /// Writes what has changed since the count in `told`, and brings that up to date. The format is
-    /// zero for nothing, or else the number of logs plus one, the view's number, and the logs.
+    /// zero for nothing, or else the number of logs plus one, the view's and the map's numbers, and the logs.
     pub fn write_news(&self, told: &mut u64, out: &mut Vec<u8>) {
         if self.changes.load(SeqCst) == *told {
             return out.push(0);
@@ -68,7 +77,7 @@ impl VectorClock {
         let state = self.state.lock();
         let since = std::mem::replace(told, self.changes.load(SeqCst));
         let news = state.logs.iter().filter(|entry| entry.changed > since);
-        baton_wire::encode(&(news.clone().count() + 1, state.view_number), out);
+        baton_wire::encode(&(news.clone().count() + 1, self.newest()), out);
         news.for_each(|entry| baton_wire::encode(&(entry.life, entry.confirmed), out));
     }
 
@@ -77,9 +86,9 @@ impl VectorClock {
         if let [0, rest @ ..] = bytes {
             return Some(rest);
         }
-        let ((count, view), mut rest) = postcard::take_from_bytes::<(usize, _)>(bytes).ok()?;
+        let ((count, newest), mut rest) = postcard::take_from_bytes::<(usize, _)>(bytes).ok()?;
         let mut state = self.state.lock();
-        self.raise_view(&mut state, view);
+        self.raise_numbers(newest);
         for _ in 1..count {
             let (life, confirmed);
             ((life, confirmed), rest) = postcard::take_from_bytes(rest).ok()?;
@@ -92,16 +101,16 @@ impl VectorClock {
         self.raise(&mut self.state.lock(), life, end);
     }
 
-    pub(crate) fn enter(&self, view: &Arc<View>) {
+    pub(crate) fn enter(&self, view: &Arc<View>, map: u64) {
         let mut state = self.state.lock();
-        self.raise_view(&mut state, view.number);
+        self.raise_numbers(Stamp { view: view.number, map });
         state.logs.retain(|entry| !view.fences(entry.life));
         state.view = view.clone();
     }
 
-    fn raise_view(&self, state: &mut State, number: ViewNumber) {
-        if number > state.view_number {
-            state.view_number = number;
+    fn raise_numbers(&self, Stamp { view, map }: Stamp) {
+        let is_new_view = self.view_number.fetch_max(view.0, SeqCst) < view.0;
+        if self.map_number.fetch_max(map, SeqCst) < map || is_new_view {
             self.changes.fetch_add(1, SeqCst);
         }
     }
@@ -138,11 +147,10 @@ mod tests {
         assert_eq!(third.frontier().logs, [(LifeId(1), Lsn(700))]);
         assert_eq!(tell(&second, &mut to_third, &third), 1);
 
-        second.enter(&Arc::new(View {
-            number: ViewNumber(2),
-            last_life: LifeId(1),
-            ..View::default()
-        }));
+        second.enter(
+            &Arc::new(View { number: ViewNumber(2), last_life: LifeId(1), ..View::default() }),
+            0,
+        );
         tell(&second, &mut to_third, &third);
         assert_eq!(second.frontier(), Frontier { view: ViewNumber(2), logs: Vec::new() });
         assert_eq!(third.frontier().view, ViewNumber(2));

@@ -32,7 +32,7 @@ pub mod ticks;
 
 pub use check_in::Condition;
 pub use client::{
-    AbandonError, ConnectError, Cut, Fingerprint, Follower, Found, Session, Storage,
+    AbandonError, ConnectError, Cut, Destination, Fingerprint, Follower, Found, Session, Storage,
     WRITES_IN_FLIGHT,
 };
 pub use error::Error;
@@ -41,5 +41,5 @@ pub use hold::{End, Wanted};
 pub use protocol::{MAX_APPEND, MAX_LOG_READ, MAX_TICKS, MAX_WRITE, Verification};
 pub use roster::{Contact, Joiner, Roster, Swap};
 pub use server::{Seed, Server, ServerConfig, ServerError};
-pub use status::{DiskUse, Mirror, MirrorState};
+pub use status::{BlockServerState, BlockServerStatus, DiskUse, Mirror, MirrorState, Spread};
 pub use ticks::Ticks;

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::{Acceptor, Ballot, Decree, Extents, Objection, Promise};
-use crate::check_in::{CheckIn, CheckedIn};
+use crate::check_in::{CheckIn, CheckedIn, FolderRecords};
 use crate::epoch::Epoch;
 use crate::history::{History, Progress, Witness, Witnesses, WrongFolder};
 use crate::hold::{Account, Wanted};
@@ -22,6 +22,7 @@ use crate::map::{Amendment, Map, ServerId, SliceSet, Stamp};
 use crate::origin::Origin;
 use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
+use crate::status::LastCheckIn;
 use crate::{Contact, DiskUse, Error, Fingerprint, Frontier, Joiner, MirrorState};
 
 pub fn protocol(levels: Levels) -> Protocol {
@@ -131,6 +132,8 @@ pub struct Report {
     pub is_undecided: bool,
     /// Whether the operator has asked it for a new database.
     pub may_create: bool,
+    /// The map that the operator has asked for, in a new database.
+    pub first_map: Option<Arc<Map>>,
     /// Whether it has new addresses, and has yet to find out if it was moved or copied.
     pub is_displaced: bool,
     /// The folders that became this database when they were found at new addresses.
@@ -259,6 +262,8 @@ pub enum Request {
     SliceChanges(Box<(Option<Witness>, SliceSet)>),
     /// Likewise for [`Self::ListBlocks`].
     ListSlices(BlockId, Box<SliceSet>),
+    /// What the root has heard of each block server.
+    LastCheckIns,
 }
 
 /// A backup names its hold by a random number, and each of its pauses by another.
@@ -332,6 +337,7 @@ pub enum Answer {
 
     CheckedIn(Box<CheckedIn>),
     Map(Arc<Map>),
+    LastCheckIns(Vec<LastCheckIn>),
 }
 
 impl Answer {
@@ -356,6 +362,7 @@ pub struct Inheritance {
     pub seats: Seats,
     pub acceptor: Acceptor,
     pub clock: u64,
+    pub folders: FolderRecords,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

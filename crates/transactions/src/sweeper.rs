@@ -204,7 +204,9 @@ impl NodeState {
         }
         match self.drop_unowned(&objects.trees).await {
             // Dropping a tree may be just what a full disk needs.
-            Err(Error::DiskFull | Error::Outage) => self.sweeper.objects.lock().trees.extend(objects.trees),
+            Err(Error::DiskFull | Error::Outage) => {
+                self.sweeper.objects.lock().trees.extend(objects.trees)
+            }
             result => self.carry_on(result)?,
         }
         if objects.audit {

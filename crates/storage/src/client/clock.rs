@@ -112,7 +112,7 @@ impl Laggard {
         if is_due && self.raising.is_none() {
             rare!("storage-puts-a-slow-clock-ahead");
             let request = Arc::new(Request::RaiseClock(reading + LEAD));
-            self.raising = Some((reading + LEAD, fan.lanes()[self.seat].call(request)));
+            self.raising = Some((reading + LEAD, fan.lanes()[self.seat].call(request, None)));
         }
     }
 }

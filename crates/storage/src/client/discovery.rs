@@ -12,7 +12,7 @@ use super::Storage;
 use super::link::{ConnectError, Link};
 use crate::history::Run;
 use crate::protocol::Report;
-use crate::seats::{MAX_MIRRORS, quorum};
+use crate::seats::MAX_MIRRORS;
 
 /// Once one address has answered, the others get this long to contradict it.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -144,8 +144,7 @@ async fn reports(link: &Link) -> Result<Vec<(&String, Report)>, ConnectError> {
 impl Storage {
     /// Whether too few mirrors are connected to make a majority.
     pub fn is_out_of_reach(&self) -> bool {
-        let connected = self.fan.lanes().iter().filter(|lane| lane.is_connected());
-        connected.count() < quorum(self.link.mirrors())
+        self.fan.is_out_of_reach()
     }
 
     /// Where the mirrors are, for a process that has lost track of them. A server on its own is not
@@ -186,6 +185,12 @@ impl Storage {
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
-        Fingerprint(self.link.known().mirrors.each_ref().map(|it| it.witness.map(|seen| seen.run)))
+        self.link.fingerprint()
+    }
+}
+
+impl Link {
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint(self.known().mirrors.each_ref().map(|it| it.witness.map(|seen| seen.run)))
     }
 }

@@ -1,18 +1,20 @@
-//! What an operator asks of each mirror by itself: its state, and a check of its disk.
+//! What an operator asks of each server by itself: its state, and a check of its disk.
 
 use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
 use baton_model::BlockId;
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, join_all, select, try_join, try_join_all};
 
-use super::Storage;
-use crate::protocol::{Answer, Request};
+use super::{Servers, Storage};
+use crate::map::{Map, ServerId};
+use crate::protocol::{Answer, Purpose, Request};
+use crate::seats::MAX_MIRRORS;
 use crate::{Error, Mirror, MirrorState, Verification};
 
 /// A mirror that says nothing for this long counts as unreachable.
-const PATIENCE: Duration = Duration::from_secs(1);
+pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 
 impl Storage {
     /// Each mirror's own account of itself. A set that is growing is followed by those of the given
@@ -39,22 +41,64 @@ impl Storage {
         }
     }
 
-    /// Has each mirror read every stored block and log back from its disk, and check it.
+    /// Has each server read every stored block and log back from its disk, and check it.
     pub async fn verify(&self) -> Result<Verification, Error> {
         self.verify_telling(|_| {}).await
     }
 
-    /// The same, and tells `progress` what percentage of its blocks the slowest mirror has read.
+    /// The same, and tells `progress` what percentage of its blocks the slowest server has read.
     pub async fn verify_telling(&self, progress: impl Fn(u8)) -> Result<Verification, Error> {
-        let percents = vec![Cell::new(None); self.link.mirrors()];
-        let tell = |seat: usize, percent| {
-            percents[seat].set(Some(percent));
-            progress(percents.iter().filter_map(Cell::get).min().unwrap_or(percent));
+        let map = self.map();
+        let count = MAX_MIRRORS + map.as_ref().map_or(0, |map| map.servers.len());
+        let percents = vec![Cell::new(None); count];
+        let tell = |place: usize, percent| {
+            percents[place].set(percent);
+            progress(percents.iter().filter_map(Cell::get).min().unwrap_or(100));
         };
+        let Some(map) = map else { return self.verify_root(&tell).await };
+        let (mut all, spread) =
+            try_join(self.verify_root(&tell), self.verify_block_servers(&map, &tell)).await?;
+        all.blocks += spread.blocks;
+        all.absorb(spread, "");
+        Ok(all)
+    }
+
+    async fn verify_block_servers(
+        &self,
+        map: &Map,
+        tell: &impl Fn(usize, Option<u8>),
+    ) -> Result<Verification, Error> {
+        let servers = &Servers::new(None, &self.link, Purpose::Backup);
+        let verify = async |id: ServerId| {
+            let tell = |percent| tell(MAX_MIRRORS + usize::from(id.0), percent);
+            let ask = async |request| servers.ask(id, request).await;
+            let scanning = scan(Request::ScanBlocks(BlockId(0)), ask, tell);
+            match select(pin!(scanning), pin!(until_lost(|| servers.is_connected(id)))).await {
+                Either::Left((found, _)) => found.map(Some),
+                Either::Right(_) => Ok(None).inspect(|_| tell(None)),
+            }
+        };
+        let mut all = Verification::default();
+        for (id, found) in map.present().zip(try_join_all(map.present().map(verify)).await?) {
+            let address = &map.server(id).address;
+            all.blocks += found.as_ref().map_or(0, |found| found.blocks);
+            match found {
+                Some(found) => all.absorb(found, &format!("block server {address}: ")),
+                None => all.unreachable.push(address.clone()),
+            }
+        }
+        Ok(Verification { blocks: all.blocks.div_ceil(map.copies as u64), ..all })
+    }
+
+    async fn verify_root(&self, tell: &impl Fn(usize, Option<u8>)) -> Result<Verification, Error> {
         let is_alone = self.link.mirrors() == 1;
-        let verify = async |seat| match select(
-            pin!(self.verify_mirror(seat, &tell)),
-            pin!(self.until_lost(seat)),
+        let verify = async |seat: usize| match select(
+            pin!(scan(
+                Request::VerifyLogs,
+                async |it| self.fan.ask(seat, it).await,
+                |it| tell(seat, it)
+            )),
+            pin!(until_lost(|| self.fan.lanes()[seat].is_connected())),
         )
         .await
         {
@@ -63,7 +107,7 @@ impl Storage {
             Either::Right(_) => None,
         };
         let mut all = Verification::default();
-        let results = join_all((0..percents.len()).map(verify)).await;
+        let results = join_all((0..self.link.mirrors()).map(verify)).await;
         for (seat, result) in results.into_iter().enumerate() {
             let address = self.address(seat);
             let Some(found) = result.transpose()? else {
@@ -77,8 +121,7 @@ impl Storage {
             };
             let place = if is_alone { String::new() } else { format!("mirror {address}: ") };
             all.blocks = all.blocks.max(found.blocks);
-            all.damaged.extend(found.damaged);
-            all.problems.extend(found.problems.iter().map(|problem| format!("{place}{problem}")));
+            all.absorb(found, &place);
         }
         if self.link.mirrors() == 2 {
             all.unreachable.extend(self.absent_newcomer().await);
@@ -98,42 +141,55 @@ impl Storage {
     pub(super) fn address(&self, seat: usize) -> String {
         self.link.addresses(seat).into_iter().next().unwrap_or_default()
     }
+}
 
-    async fn verify_mirror(
-        &self,
-        seat: usize,
-        tell: &impl Fn(usize, u8),
-    ) -> Result<Verification, Error> {
-        let (mut found, mut request) = (Verification::default(), Request::VerifyLogs);
-        loop {
-            request = match self.fan.ask(seat, request).await? {
-                Answer::LogDamage(damage) => {
-                    found.problems.extend(damage);
-                    Request::ScanBlocks(BlockId(0))
-                }
-                Answer::Scanned(Some(scan)) => {
-                    tell(seat, scan.percent);
-                    found.blocks += scan.found.len() as u64;
-                    for (block, version) in scan.found {
-                        if let Err(error) = version {
-                            found.problems.push(error.to_string());
-                            found.damaged.insert(block);
-                        }
-                    }
-                    Request::ScanBlocks(scan.next)
-                }
-                Answer::Scanned(None) => return Ok(found),
-                other => other.mismatched(),
-            };
-        }
+impl Verification {
+    /// Takes on what is wrong at `place`.
+    fn absorb(&mut self, found: Self, place: &str) {
+        self.damaged.extend(found.damaged);
+        self.unreachable.extend(found.unreachable);
+        self.problems.extend(found.problems.iter().map(|problem| format!("{place}{problem}")));
     }
+}
 
-    async fn until_lost(&self, seat: usize) {
-        loop {
-            baton_host::sleep(PATIENCE).await;
-            if !self.fan.lanes()[seat].is_connected() {
-                return;
+/// Checks one server, beginning with `request`. `tell` gets the percentage, and none at the end.
+async fn scan(
+    mut request: Request,
+    ask: impl AsyncFn(Request) -> Result<Answer, Error>,
+    tell: impl Fn(Option<u8>),
+) -> Result<Verification, Error> {
+    let mut found = Verification::default();
+    loop {
+        request = match ask(request).await? {
+            Answer::LogDamage(damage) => {
+                found.problems.extend(damage);
+                Request::ScanBlocks(BlockId(0))
             }
+            Answer::Scanned(Some(scan)) => {
+                tell(Some(scan.percent));
+                found.blocks += scan.found.len() as u64;
+                for (block, version) in scan.found {
+                    if let Err(error) = version {
+                        found.problems.push(error.to_string());
+                        found.damaged.insert(block);
+                    }
+                }
+                Request::ScanBlocks(scan.next)
+            }
+            Answer::Scanned(None) => {
+                tell(None);
+                return Ok(found);
+            }
+            other => other.mismatched(),
+        };
+    }
+}
+
+async fn until_lost(is_connected: impl Fn() -> bool) {
+    loop {
+        baton_host::sleep(PATIENCE).await;
+        if !is_connected() {
+            return;
         }
     }
 }

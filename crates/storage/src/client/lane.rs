@@ -1,4 +1,4 @@
-//! One connection's worth of requests to one mirror, kept going across reconnections.
+//! One connection's worth of requests to one server, kept going across reconnections.
 //!
 //! A request is sent when it is made, and kept until it is answered or its caller gives up. A new
 //! connection starts by resending those in their original order. A mirror that cannot keep up is
@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -18,20 +19,32 @@ use futures::{FutureExt, select_biased};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
+use super::chart::KnownServer;
 use super::link::{ConnectError, Connection, Link};
 use crate::Error;
 use crate::history::Witness;
+use crate::map::Stamp;
 use crate::protocol::{Answer, BEAT, Envelope, Purpose, Request, SILENT_BEATS, ToClient, ToServer};
 use crate::seats::Incarnation;
 
 const HEARTBEAT: Duration = Duration::from_millis(50);
 const FIRST_RETRY: Duration = Duration::from_millis(5);
 const LONGEST_RETRY: Duration = Duration::from_millis(100);
+/// While no request waits, a block server is dialled only at every so manyth retry. A node may have
+/// thousands of lanes to a zone that is down.
+const IDLE_RETRIES: usize = 5;
 /// Requests are held back while this many bytes wait to be sent.
 const MAX_BACKLOG: usize = 4 << 20;
 
 /// An answer, and who gave it.
 pub type Reply = (Incarnation, Result<Answer, Error>);
+
+/// The other end of a lane.
+pub enum Peer {
+    /// Whoever holds this seat of the root.
+    Mirror(usize),
+    Blocks(Arc<KnownServer>),
+}
 
 /// Closes when dropped.
 pub struct Lane(Arc<Shared>);
@@ -49,12 +62,28 @@ struct Calls {
     last_id: u64,
     /// The connection has been sent the requests up to this one.
     sent: u64,
-    unanswered: BTreeMap<u64, (Arc<Request>, oneshot::Sender<Reply>)>,
+    unanswered: BTreeMap<u64, Unanswered>,
     /// When one of the requests was last answered, or they began.
     progressed: Instant,
     /// When the server last sent a beat.
     beat_at: Instant,
     closed: bool,
+}
+
+struct Unanswered {
+    request: Arc<Request>,
+    /// Only a request to a block server has one.
+    stamp: Option<Stamp>,
+    answer: oneshot::Sender<Reply>,
+}
+
+impl Unanswered {
+    fn send(&self, id: u64, sender: &Sender) {
+        sender.send(&match self.stamp {
+            Some(stamp) => ToServer::Stamped(id, stamp, &*self.request),
+            None => ToServer::Call(id, &*self.request),
+        });
+    }
 }
 
 /// A request under way. Dropping it gives the request up.
@@ -68,8 +97,8 @@ pub struct Call {
 impl Lane {
     /// Connects in the background, once the seat exists. The answers are read on `worker`, or else
     /// on this thread.
-    pub fn open(worker: Option<usize>, link: &Arc<Link>, seat: usize, purpose: Purpose) -> Self {
-        let driver = Driver { lane: Arc::default(), link: link.clone(), seat, purpose };
+    pub fn open(worker: Option<usize>, link: &Arc<Link>, peer: Peer, purpose: Purpose) -> Self {
+        let driver = Driver { lane: Arc::default(), link: link.clone(), peer, purpose };
         let lane = Self(driver.lane.clone());
         match worker {
             Some(worker) => baton_host::spawn_on(worker, move || driver.run()),
@@ -78,14 +107,15 @@ impl Lane {
         lane
     }
 
-    pub fn call(&self, request: Arc<Request>) -> Call {
+    pub fn call(&self, request: Arc<Request>, stamp: Option<Stamp>) -> Call {
         let (answer, reply) = oneshot::channel();
+        let call = Unanswered { request, stamp, answer };
         let calls = &mut *self.0.calls.lock();
         let id = calls.last_id + 1;
         if !calls.closed {
             match &calls.sender {
                 Some(sender) if calls.sent == calls.last_id && sender.backlog() < MAX_BACKLOG => {
-                    sender.send(&ToServer::Call(id, &*request));
+                    call.send(id, sender);
                     calls.sent = id;
                 }
                 Some(_) => self.0.stirred.notify_waiters(),
@@ -95,7 +125,7 @@ impl Lane {
             if calls.unanswered.is_empty() {
                 calls.progressed = baton_host::now();
             }
-            calls.unanswered.insert(id, (request, answer));
+            calls.unanswered.insert(id, call);
         }
         Call { lane: Some(self.0.clone()), id, reply }
     }
@@ -165,18 +195,42 @@ impl Drop for Call {
 struct Driver {
     lane: Arc<Shared>,
     link: Arc<Link>,
-    seat: usize,
+    peer: Peer,
     purpose: Purpose,
 }
 
 impl Driver {
     async fn run(self) {
         let closed = until_true(&self.lane.stirred, || self.lane.calls.lock().closed);
-        select(pin!(closed), pin!(self.stay_connected())).await;
+        let connected = async {
+            match &self.peer {
+                Peer::Mirror(seat) => self.follow_seat(seat).await,
+                Peer::Blocks(server) => self.follow_server(server).await,
+            }
+        };
+        select(pin!(closed), pin!(connected)).await;
     }
 
-    async fn stay_connected(&self) {
-        let Self { link, seat, purpose, .. } = self;
+    async fn follow_server(&self, server: &KnownServer) {
+        let mut failures = 0;
+        loop {
+            if let Ok(connection) = self.link.connect_to_blocks(server, self.purpose).await {
+                self.serve(connection, Incarnation::default()).await;
+                server.is_disk_full.store(false, Relaxed);
+                failures = 0;
+            }
+            for _ in 0..IDLE_RETRIES {
+                back_off(failures).await;
+                if !self.lane.calls.lock().unanswered.is_empty() {
+                    break;
+                }
+            }
+            failures += 1;
+        }
+    }
+
+    async fn follow_seat(&self, seat: &usize) {
+        let Self { link, purpose, .. } = self;
         until_true(&link.seats_changed, || link.mirrors() > *seat && !link.known().is_muted).await;
         let mut failures = 0;
         loop {
@@ -195,8 +249,7 @@ impl Driver {
             let attempt = async {
                 let connection = attempt.await;
                 if connection.is_none() {
-                    baton_host::sleep(LONGEST_RETRY.min(FIRST_RETRY * (1 << failures.min(8))))
-                        .await;
+                    back_off(failures).await;
                 }
                 connection
             };
@@ -212,8 +265,8 @@ impl Driver {
     }
 
     async fn superseded(&self, incarnation: Incarnation) {
-        until_true(&self.link.seats_changed, || self.link.incarnation(self.seat) > incarnation)
-            .await;
+        let Peer::Mirror(seat) = self.peer else { return std::future::pending().await };
+        until_true(&self.link.seats_changed, || self.link.incarnation(seat) > incarnation).await;
     }
 
     async fn serve(
@@ -231,8 +284,8 @@ impl Driver {
         }
         sender.close();
         self.lane.calls.lock().sender = None;
-        if self.purpose == Purpose::Membership {
-            self.link.roster_pushed(self.seat, None, Vec::new());
+        if let (Purpose::Membership, &Peer::Mirror(seat)) = (self.purpose, &self.peer) {
+            self.link.roster_pushed(seat, None, Vec::new());
         }
     }
 
@@ -252,11 +305,11 @@ impl Driver {
         while !sender.is_closed() {
             until(&self.lane.stirred, || {
                 let Calls { last_id, sent, unanswered, .. } = &mut *self.lane.calls.lock();
-                for (&id, (request, _)) in unanswered.range(*sent + 1..) {
+                for (&id, call) in unanswered.range(*sent + 1..) {
                     if sender.backlog() >= MAX_BACKLOG {
                         return Some(());
                     }
-                    sender.send(&ToServer::Call(id, &**request));
+                    call.send(id, sender);
                     *sent = id;
                 }
                 *sent = *last_id;
@@ -268,7 +321,7 @@ impl Driver {
     }
 
     async fn read(&self, mut receiver: Receiver, mut seen: Witness, silence: &Cell<Duration>) {
-        let Self { lane, link, seat, .. } = self;
+        let Self { lane, link, peer, .. } = self;
         while let Ok((progress, message)) = receiver.recv::<Envelope>().await {
             // Heartbeats follow any unanswered request. If not even those arrive, TCP may be minutes
             // from its next retransmission, and a new connection does better.
@@ -278,27 +331,37 @@ impl Driver {
             if !is_unheard {
                 silence.set(Duration::ZERO);
             }
-            if progress != seen.progress {
-                seen.progress = progress;
-                link.saw(*seat, &seen);
+            match peer {
+                Peer::Blocks(server) => server.set_late(is_unheard),
+                Peer::Mirror(_) if progress == seen.progress => {}
+                Peer::Mirror(seat) => {
+                    seen.progress = progress;
+                    link.saw(*seat, &seen);
+                }
             }
-            match message {
-                ToClient::Answer(id, result) => {
+            match (message, peer) {
+                (ToClient::Answer(id, result), _) => {
                     let mut calls = lane.calls.lock();
                     calls.progressed = baton_host::now();
                     let call = calls.unanswered.remove(&id);
                     drop(calls);
-                    if let Some((_, answer)) = call {
+                    if let Some(Unanswered { answer, .. }) = call {
                         let _ = answer.send((seen.incarnation, result));
                     }
                 }
-                ToClient::Beat { disk_full, .. } => {
+                (ToClient::Beat { disk_full, .. }, _) => {
                     lane.calls.lock().beat_at = baton_host::now();
-                    link.set_disk_full(*seat, disk_full);
+                    match peer {
+                        Peer::Mirror(seat) => link.set_disk_full(*seat, disk_full),
+                        Peer::Blocks(server) => server.is_disk_full.store(disk_full, Relaxed),
+                    }
                 }
-                ToClient::Seats(seats) => link.learn_seats(&seats),
-                ToClient::Roster(decree, joiners) => link.roster_pushed(*seat, decree, joiners),
-                ToClient::Fenced => {
+                (ToClient::Seats(_) | ToClient::Roster(..), Peer::Blocks(_)) => {}
+                (ToClient::Seats(seats), _) => link.learn_seats(&seats),
+                (ToClient::Roster(decree, joiners), Peer::Mirror(seat)) => {
+                    link.roster_pushed(*seat, decree, joiners)
+                }
+                (ToClient::Fenced, _) => {
                     lane.close();
                     std::future::pending().await
                 }
@@ -323,4 +386,8 @@ impl Driver {
         }
         baton_host::rare!("storage-silent");
     }
+}
+
+async fn back_off(failures: usize) {
+    baton_host::sleep(LONGEST_RETRY.min(FIRST_RETRY * (1 << failures.min(8)))).await;
 }

@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
+use super::chart::{Chart, KnownServer};
 use super::hedging::Hedging;
 use crate::agreement::Decree;
 use crate::epoch::Epoch;
@@ -81,6 +82,7 @@ pub struct Link {
     /// The seat that was last the first to answer.
     fastest: AtomicUsize,
     pub hedging: Hedging,
+    pub chart: Chart,
     pub vector_clock: VectorClock,
     pub seats_changed: Notify,
     pub roster_changed: Notify,
@@ -153,6 +155,7 @@ impl Link {
             disks_full: Default::default(),
             fastest: AtomicUsize::new(0),
             hedging: Hedging::default(),
+            chart: Chart::default(),
             vector_clock: VectorClock::default(),
             seats_changed: Notify::new(),
             roster_changed: Notify::new(),
@@ -246,14 +249,32 @@ impl Link {
     /// Whether new connections carry full packets to and from a majority of the mirrors.
     pub async fn paths_work(&self, patience: Duration) -> bool {
         let works = async |seat| match self.addresses(seat).first() {
-            Some(to) => {
-                test_path(to, &self.secret, protocol(self.levels), patience).await == Path::Works
-            }
+            Some(to) => self.path_works(to, patience).await,
             None => false,
         };
         let (tests, needed) = ((0..self.mirrors()).map(works), quorum(self.mirrors()));
         let passed = FuturesUnordered::from_iter(tests).filter(|&works| ready(works));
         passed.take(needed).count().await == needed
+    }
+
+    pub async fn path_works(&self, to: &str, patience: Duration) -> bool {
+        test_path(to, &self.secret, protocol(self.levels), patience).await == Path::Works
+    }
+
+    /// A copy of the root has the same map, so a block server is shown which root this process has met.
+    pub async fn connect_to_blocks(
+        &self,
+        server: &KnownServer,
+        purpose: Purpose,
+    ) -> Result<Connection, ConnectError> {
+        in_time(async {
+            let (sender, mut receiver) =
+                baton_wire::connect(&server.address, &self.secret, protocol(self.levels)).await?;
+            sender.send(&Hello::OpenSlices(server.id, purpose, self.fingerprint()));
+            let witness = receiver.recv::<Greeting>().await??;
+            Ok(Connection { sender, receiver, witness })
+        })
+        .await
     }
 
     pub async fn connect(
@@ -368,7 +389,8 @@ impl Link {
             if pushed.number > decree.number {
                 assert!(pushed.view.number >= decree.view.number, "the view went back");
                 joiner.take_if(|joiner| joiner.is_admitted_by(&pushed.view));
-                self.vector_clock.enter(&pushed.view);
+                pushed.map.iter().for_each(|map| self.chart.learn(map));
+                self.vector_clock.enter(&pushed.view, self.chart.number());
                 (roster.view, *decree) = (pushed.view.clone(), pushed);
             }
         }

@@ -1,6 +1,8 @@
-//! The client. It reconnects and resends by itself, so an outage of storage is only a delay.
+//! The client. It reconnects and resends by itself, so an outage of the root is only a delay.
 
 mod abandon;
+mod block_servers;
+mod chart;
 mod clock;
 mod discovery;
 mod follower;
@@ -10,6 +12,7 @@ mod lane;
 mod link;
 mod reading;
 mod round;
+mod routing;
 mod session;
 
 use std::sync::Arc;
@@ -24,12 +27,14 @@ use crate::seats::quorum;
 use crate::{Contact, Error, Joiner, Roster, Swap};
 
 pub use abandon::AbandonError;
+pub use chart::Destination;
 pub use discovery::Fingerprint;
 pub use follower::{Cut, Follower};
 pub use link::ConnectError;
 pub(crate) use link::{Known, Link};
 pub use reading::Found;
 pub(crate) use round::{Fan, Round};
+pub(crate) use routing::Servers;
 pub use session::{Session, WRITES_IN_FLIGHT};
 
 /// How long one mirror may take to get a view decided before another is asked to.
@@ -164,9 +169,9 @@ impl Storage {
         contacts
     }
 
-    /// Whether new connections carry full packets to and from a majority of the mirrors.
+    /// Whether new connections carry full packets to and from a majority of the mirrors, and of each team.
     pub async fn paths_work(&self, patience: Duration) -> bool {
-        self.link.paths_work(patience).await
+        self.link.paths_work(patience).await && self.paths_to_teams_work(patience).await
     }
 
     /// Opens the connections of a backup.

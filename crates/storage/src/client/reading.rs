@@ -1,4 +1,4 @@
-//! Reading a block from the mirrors.
+//! Reading a block from the root's mirrors, or from a team.
 //!
 //! A read takes at least the lowest version that a majority has not passed, so it misses no confirmed
 //! write. It calls a version durable only once a majority has reached it (rule 3). It can make it so by
@@ -16,6 +16,8 @@ use crate::seats::MAX_MIRRORS;
 use crate::ticks::Reading;
 
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
+/// How long a user waits for block servers whose disks hang.
+const PATIENCE: Duration = Duration::from_secs(4);
 
 /// A block as a read found it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,11 +30,16 @@ pub struct Found {
 
 /// Never waits for a write.
 pub async fn newest(fan: &Fan, id: BlockId, block_size: usize) -> Result<Found, Error> {
-    let mut round = begin(fan, id);
+    let mut round = if fan.team().is_some() { begin_sparingly(fan, id) } else { begin(fan, id) };
+    round.patience = PATIENCE;
     let found = round.until_read(|round| find(round, id, block_size)).await?.0;
     let mut reads = round.sent().filter(|(_, request)| is_read(request));
     if let Some((seat, _)) = reads.next() {
-        fan.link().hedging.note_read(seat, reads.next().is_some());
+        fan.hedging().note_read(seat, reads.next().is_some());
+    }
+    if let Some(team) = fan.team() {
+        let late = round.sent().filter(|(seat, _)| round.answers().all(|(by, _)| by != *seat));
+        late.for_each(|(seat, _)| team.voters[seat].set_late(true));
     }
     Ok(found)
 }
@@ -52,8 +59,23 @@ pub async fn durable(fan: &Fan, id: BlockId, block_size: usize) -> Result<Page, 
 /// Asks the fastest mirror for the page, and the others only for their versions.
 fn begin(fan: &Fan, id: BlockId) -> Round {
     let mut round = fan.round();
-    round.ask(fan.by_speed()[0], Request::ReadBlock(id));
+    if let Some(&first) = fan.in_turn_for(id).first() {
+        round.ask(first, Request::ReadBlock(id));
+    }
     round.ask_the_rest(Request::StoredVersions(vec![id]));
+    round
+}
+
+/// With hundreds of servers no two requests share a packet, so the third is asked only if another is late.
+fn begin_sparingly(fan: &Fan, id: BlockId) -> Round {
+    let mut round = fan.round();
+    for (turn, seat) in fan.in_turn_for(id).into_iter().enumerate() {
+        match turn {
+            0 => round.ask(seat, Request::ReadBlock(id)),
+            1 => round.ask(seat, Request::StoredVersions(vec![id])),
+            _ => round.ask_after(fan.hedging().patience(), seat, Request::ReadBlock(id)),
+        }
+    }
     round
 }
 
@@ -75,7 +97,9 @@ fn find(round: &mut Round, id: BlockId, block_size: usize) -> Option<(Found, Hel
             found[seat].get_or_insert(Reading { value: version.0, seat });
         }
     }
-    let Some(least) = Reading::choose(found.into_iter().flatten(), round.quorum()) else {
+    let is_hasty = round.fan().team().is_some() && planted!("teams-are-read-from-one-copy");
+    let needed = if is_hasty { 1 } else { round.quorum() };
+    let Some(least) = Reading::choose(found.into_iter().flatten(), needed) else {
         if round.has_failure() {
             // With a mirror away, only a second failure can end the wait for a damaged block.
             fetch(round, id, held.map(|version| version.is_some()));
@@ -125,10 +149,14 @@ fn settle(round: &mut Round, id: BlockId, block_size: usize) -> Option<Page> {
 /// Asks for the page where it is known to be, giving each mirror that was asked before some time.
 fn fetch(round: &mut Round, id: BlockId, holds: [bool; MAX_MIRRORS]) {
     for seat in (0..MAX_MIRRORS).filter(|&seat| holds[seat]) {
-        let asked = round.requests().filter(|(_, request)| is_read(request)).count();
+        let reads = |(_, request): &(usize, &Request)| is_read(request);
+        let asked = match round.fan().team() {
+            Some(_) => round.sent().filter(reads).count(),
+            None => round.requests().filter(reads).count(),
+        };
         let answered = round.exchanges().filter(|(_, request, _)| is_read(request)).count();
         if !round.requests().any(|(of, request)| of == seat && is_read(request)) {
-            let wait = round.fan().link().hedging.patience() * (asked - answered) as u32;
+            let wait = round.fan().hedging().patience() * (asked - answered) as u32;
             round.ask_after(wait, seat, Request::ReadBlock(id));
         }
     }

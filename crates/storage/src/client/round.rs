@@ -1,7 +1,9 @@
-//! Asking the mirrors, and counting their answers.
+//! Asking the root's mirrors or a team of block servers, and counting their answers.
 //!
 //! A mirror that cannot answer is asked again, until so many have failed that no majority is left.
 //! An answer from an incarnation that has since been superseded is void, and is asked for again.
+//!
+//! A round waits for the root for ever, since nothing works without that. It gives up on a team.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -9,62 +11,131 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use baton_host::{Instant, Sleep, planted, rare};
+use baton_model::BlockId;
 use futures::FutureExt;
 use smallvec::SmallVec;
 
-use super::lane::{Call, Lane};
+use super::chart::KnownTeam;
+use super::hedging::Hedging;
+use super::lane::{Call, Lane, Peer};
 use super::link::Link;
 use crate::Error;
+use crate::map::Stamp;
 use crate::protocol::{Answer, Purpose, Request};
 use crate::seats::{Incarnation, MAX_MIRRORS, quorum};
 
 /// The wait before a mirror that could not answer is asked again.
 const RETRY: Duration = Duration::from_millis(20);
 
-/// A lane to each seat. They close when the last clone and the last round are dropped.
+/// How often a round looks whether its team can still answer.
+const LOOK: Duration = Duration::from_millis(50);
+/// A team that is connected and doesn't answer is given up after this long, unless the round says otherwise.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub type Lanes = SmallVec<[Arc<Lane>; MAX_MIRRORS]>;
+
+/// A lane to each seat of the root, or to each voter of a team.
 #[derive(Clone)]
-pub struct Fan(Arc<(Arc<Link>, [Lane; MAX_MIRRORS])>);
+pub struct Fan(Arc<Seated>);
+
+struct Seated {
+    link: Arc<Link>,
+    lanes: Lanes,
+    team: Option<Arc<KnownTeam>>,
+}
 
 impl Fan {
-    /// The answers are read on `worker`, or else on this thread.
+    /// Opens lanes to the root, which close when the last clone and the last round are dropped. The answers
+    /// are read on `worker`, or else on this thread.
     pub fn open(worker: Option<usize>, link: &Arc<Link>, purpose: Purpose) -> Self {
-        let lanes = std::array::from_fn(|seat| Lane::open(worker, link, seat, purpose));
-        Self(Arc::new((link.clone(), lanes)))
+        let open = |seat| Arc::new(Lane::open(worker, link, Peer::Mirror(seat), purpose));
+        let lanes = (0..MAX_MIRRORS).map(open).collect();
+        Self(Arc::new(Seated { link: link.clone(), lanes, team: None }))
+    }
+
+    pub fn of_team(link: &Arc<Link>, team: Arc<KnownTeam>, lanes: Lanes) -> Self {
+        Self(Arc::new(Seated { link: link.clone(), lanes, team: Some(team) }))
     }
 
     pub fn link(&self) -> &Link {
-        &self.0.0
+        &self.0.link
     }
 
-    pub fn lanes(&self) -> &[Lane; MAX_MIRRORS] {
-        &self.0.1
+    pub fn lanes(&self) -> &[Arc<Lane>] {
+        &self.0.lanes
+    }
+
+    pub fn team(&self) -> Option<&KnownTeam> {
+        self.0.team.as_deref()
+    }
+
+    /// How many servers have a say.
+    pub fn voters(&self) -> usize {
+        self.team().map_or_else(|| self.link().mirrors(), |team| team.voters.len())
+    }
+
+    pub fn quorum(&self) -> usize {
+        self.team().map_or_else(|| quorum(self.link().mirrors()), KnownTeam::quorum)
+    }
+
+    pub fn connected(&self) -> usize {
+        self.lanes().iter().filter(|lane| lane.is_connected()).count()
+    }
+
+    /// Whether too few are connected to make a majority.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.connected() < self.quorum()
+    }
+
+    pub fn hedging(&self) -> &Hedging {
+        self.team().map_or(&self.link().hedging, |_| &self.link().chart.hedging)
     }
 
     /// The seats, starting with the one that is likely to answer soonest.
     pub fn by_speed(&self) -> SmallVec<[usize; MAX_MIRRORS]> {
-        let (fastest, mirrors) = (self.link().fastest(), self.link().mirrors());
+        self.in_turn_from(self.link().fastest())
+    }
+
+    /// The same for a block. A team's servers each take a share of the blocks, which evens their load and
+    /// keeps their caches from holding the same pages.
+    pub fn in_turn_for(&self, block: BlockId) -> SmallVec<[usize; MAX_MIRRORS]> {
+        match self.team() {
+            Some(_) => self.in_turn_from(block.0 as usize),
+            None => self.by_speed(),
+        }
+    }
+
+    fn in_turn_from(&self, first: usize) -> SmallVec<[usize; MAX_MIRRORS]> {
+        let voters = self.voters();
         let mut seats: SmallVec<[usize; MAX_MIRRORS]> =
-            (0..mirrors).map(|step| (fastest + step) % mirrors).collect();
-        seats.sort_by_key(|&seat| !self.lanes()[seat].is_connected());
+            (0..voters).map(|step| (first + step) % voters).collect();
+        let is_late = |seat: usize| self.team().is_some_and(|team| team.voters[seat].is_late());
+        seats.sort_by_key(|&seat| (!self.lanes()[seat].is_connected(), is_late(seat)));
         seats
     }
 
     /// Since when too many lanes have been stalled, by this `measure`, to leave a majority.
     pub fn stalled_since(&self, measure: fn(&Lane) -> Option<Instant>) -> Option<Instant> {
-        let mirrors = self.link().mirrors();
-        let stalled = self.lanes()[..mirrors].iter().filter_map(measure);
+        let voters = self.voters();
+        let stalled = self.lanes()[..voters].iter().filter_map(|lane| measure(lane));
         let mut stalled: SmallVec<[_; MAX_MIRRORS]> = stalled.collect();
         stalled.sort();
-        stalled.get(mirrors - quorum(mirrors)).copied()
+        stalled.get(voters.checked_sub(self.quorum())?).copied()
     }
 
-    /// Asks one mirror, once.
+    /// Asks one server, once.
     pub async fn ask(&self, seat: usize, request: Request) -> Result<Answer, Error> {
-        self.lanes()[seat].call(Arc::new(request)).await.1
+        self.call(seat, Arc::new(request)).await.1
+    }
+
+    fn call(&self, seat: usize, request: Arc<Request>) -> Call {
+        let stamp = |team: &KnownTeam| Stamp { map: team.map, ..self.link().vector_clock.newest() };
+        self.lanes()[seat].call(request, self.team().map(stamp))
     }
 
     pub fn round(&self) -> Round {
-        Round { fan: self.clone(), for_all: None, seats_asked: 0, questions: SmallVec::new() }
+        let (for_all, seats_asked, questions, next_look) = Default::default();
+        Round { fan: self.clone(), for_all, seats_asked, questions, next_look, patience: PATIENCE }
     }
 
     /// Sends `request` to every mirror now.
@@ -96,18 +167,30 @@ impl Fan {
         patience: Duration,
         request: impl Fn(usize) -> Request,
     ) -> Result<Answer, Error> {
+        self.on_any_of(&self.by_speed(), patience, request).await.map(|(_, answer)| answer)
+    }
+
+    /// The same, in this order.
+    pub async fn on_any_of(
+        &self,
+        seats: &[usize],
+        patience: Duration,
+        request: impl Fn(usize) -> Request,
+    ) -> Result<(usize, Answer), Error> {
         let mut round = self.round();
-        for (turn, seat) in (0..).zip(self.by_speed()) {
+        for (turn, &seat) in (0..).zip(seats) {
             round.ask_after(patience * turn, seat, request(seat));
         }
         let everyone = round.questions.len();
         poll_fn(|cx| {
             round.advance(cx)?;
-            let states = round.questions.iter_mut().map(|question| &mut question.state);
-            let answered = states.into_iter().find(|state| matches!(state, State::Answered(..)));
-            match answered.map(|state| std::mem::replace(state, State::Due)) {
-                Some(State::Answered(_, answer)) => Poll::Ready(Ok(answer)),
-                _ => round.failure(everyone).map_or(Poll::Pending, |error| Poll::Ready(Err(error))),
+            let answered = round.questions.iter_mut().find(|it| it.is_answered());
+            match answered.map(|it| (it.seat, std::mem::replace(&mut it.state, State::Due))) {
+                Some((seat, State::Answered(_, answer))) => Poll::Ready(Ok((seat, answer))),
+                _ => round
+                    .failure(everyone)
+                    .map_or_else(|| round.poll_outage(cx), Poll::Ready)
+                    .map(Err),
             }
         })
         .await
@@ -122,6 +205,10 @@ pub struct Round {
     /// A bit for each seat.
     seats_asked: u8,
     questions: SmallVec<[Question; MAX_MIRRORS + 1]>,
+    next_look: Option<Sleep>,
+    /// What is left of the time that a team may take. It is counted in sleeps and not read from the clock,
+    /// so that a pause of this process is not blamed on the servers.
+    pub patience: Duration,
 }
 
 struct Question {
@@ -146,7 +233,7 @@ impl Round {
     }
 
     pub fn quorum(&self) -> usize {
-        quorum(self.fan.link().mirrors())
+        self.fan.quorum()
     }
 
     pub fn ask(&mut self, seat: usize, request: Request) {
@@ -207,7 +294,7 @@ impl Round {
     ) -> Result<T, Error> {
         let has_hope = |round: &Self| {
             let unheard = round.questions.iter().filter(|question| !question.has_replied);
-            unheard.map(|question| &round.fan.lanes()[question.seat]).any(Lane::is_connected)
+            unheard.map(|question| &round.fan.lanes()[question.seat]).any(|it| it.is_connected())
         };
         self.until_hopeless(decide, has_hope).await
     }
@@ -221,26 +308,52 @@ impl Round {
         poll_fn(|cx| {
             loop {
                 self.advance(cx)?;
-                let (asked, mirrors) = (self.questions.len(), self.fan.link().mirrors());
+                let (asked, voters) = (self.questions.len(), self.fan.voters());
                 if let Some(result) = decide(self) {
                     return Poll::Ready(Ok(result));
-                } else if let Some(error) = self.failure(mirrors - quorum(mirrors) + 1)
+                } else if let Some(error) = self.failure(voters + 1 - self.quorum())
                     && !has_hope(self)
                 {
                     return Poll::Ready(Err(error));
                 }
                 self.include_all_seats();
                 if self.questions.len() == asked {
-                    return Poll::Pending;
+                    return self.poll_outage(cx).map(Err);
                 }
             }
         })
         .await
     }
 
+    /// Ready when the round should wait for its team no longer.
+    fn poll_outage(&mut self, cx: &mut Context<'_>) -> Poll<Error> {
+        let Self { fan, questions, next_look, patience, .. } = self;
+        let Some(team) = fan.team().filter(|_| !planted!("requests-wait-for-a-dead-team")) else {
+            return Poll::Pending;
+        };
+        while next_look.get_or_insert_with(|| baton_host::sleep(LOOK)).poll_unpin(cx).is_ready() {
+            (*next_look, *patience) = (None, patience.saturating_sub(LOOK));
+            let may_answer = |&seat: &usize| {
+                let refuses =
+                    |it: &Question| it.seat == seat && it.has_replied && !it.is_answered();
+                fan.lanes()[seat].is_connected() && !questions.iter().any(refuses)
+            };
+            let is_short = (0..fan.voters()).filter(may_answer).count() < team.quorum();
+            let newest = fan.link().chart.number();
+            is_short.then(|| team.note_trouble());
+            if is_short && newest > team.map && !team.is_out() {
+                return Poll::Ready(Error::OldMap(newest));
+            } else if is_short && team.is_out() || patience.is_zero() {
+                rare!("storage-gives-up-on-a-team");
+                return Poll::Ready(Error::Outage);
+            }
+        }
+        Poll::Pending
+    }
+
     fn add(&mut self, delay: Duration, seat: usize, request: Arc<Request>) {
         let state = match delay {
-            Duration::ZERO => State::Asked(self.fan.lanes()[seat].call(request.clone())),
+            Duration::ZERO => State::Asked(self.fan.call(seat, request.clone())),
             _ => State::Resting(baton_host::sleep(delay)),
         };
         self.seats_asked |= 1 << seat;
@@ -249,7 +362,7 @@ impl Round {
 
     fn include_all_seats(&mut self) {
         // A set of two is growing to three, and the third may be the one that completes a majority.
-        let seats = if self.fan.link().mirrors() == 1 { 1 } else { MAX_MIRRORS };
+        let seats = if self.fan.voters() == 1 { 1 } else { self.fan.lanes().len() };
         for seat in 0..seats {
             if self.seats_asked & 1 << seat == 0
                 && let Some(request) = self.for_all.clone()
@@ -262,10 +375,13 @@ impl Round {
     /// Takes in what has arrived. Fails with an error that no other mirror could overrule.
     fn advance(&mut self, cx: &mut Context<'_>) -> Result<(), Error> {
         let Self { fan, questions, .. } = self;
-        let was_answered = |question: &Question| matches!(question.state, State::Answered(..));
-        let had_answers = questions.iter().any(was_answered);
+        let had_answers = questions.iter().any(Question::is_answered);
         questions.iter_mut().try_for_each(|question| question.advance(fan, cx))?;
-        if !had_answers && let Some(first) = questions.iter().find(|one| was_answered(one)) {
+        if fan.team().is_some() {
+            // A block server that has forgotten anything gets a new ID, and its teams a new generation.
+            return Ok(());
+        }
+        if !had_answers && let Some(first) = questions.iter().find(|one| one.is_answered()) {
             fan.link().answered_first(first.seat);
         }
         // Only now, because news of an incarnation arrives ahead of the answers that it affects.
@@ -292,10 +408,14 @@ impl Round {
 }
 
 impl Question {
+    fn is_answered(&self) -> bool {
+        matches!(self.state, State::Answered(..))
+    }
+
     fn advance(&mut self, fan: &Fan, cx: &mut Context<'_>) -> Result<(), Error> {
         loop {
             self.state = match &mut self.state {
-                State::Due => State::Asked(fan.lanes()[self.seat].call(self.request.clone())),
+                State::Due => State::Asked(fan.call(self.seat, self.request.clone())),
                 State::Resting(sleep) => match sleep.poll_unpin(cx) {
                     Poll::Ready(()) => State::Due,
                     Poll::Pending => return Ok(()),
@@ -305,7 +425,10 @@ impl Question {
                         (self.error, self.has_replied) = (None, true);
                         State::Answered(by, answer)
                     }
-                    Poll::Ready((_, Err(error @ (Error::Fenced | Error::LogRetired(_))))) => {
+                    Poll::Ready((
+                        _,
+                        Err(error @ (Error::Fenced | Error::LogRetired(_) | Error::OldMap(_))),
+                    )) => {
                         return Err(error);
                     }
                     Poll::Ready((_, Err(error))) => {

@@ -151,6 +151,10 @@ impl Connection {
                     Ok(Answer::Done)
                 });
             }
+            Request::CheckIn(check_in) => self.later(replier, async move |service| {
+                service.check_in(&check_in).await.map(Box::new).map(Answer::CheckedIn)
+            }),
+            Request::AmendMap(amendment) => service.amendments.push(*amendment, replier),
             Request::Summarize(decree) => replier.reply(Ok(service.summarize(decree))),
             Request::Changes(cursor) => self.later(replier, async move |service| {
                 Ok(Answer::Changes(Box::new(service.changes(cursor).await)))
@@ -162,7 +166,7 @@ impl Connection {
                 let pages = join_all(ids.iter().map(|&id| service.read_for_a_mirror(id))).await;
                 Ok(Answer::Fetched(pages, service.frontier()))
             }),
-            request => self.read_logs(request, replier),
+            request => self.for_anyone(request, replier),
         }
     }
 
@@ -212,13 +216,16 @@ impl Connection {
             Request::Reserve { blocks, is_urgent } => self.later(replier, async move |service| {
                 service.reserve(blocks, is_urgent).await.map(|()| Answer::Done)
             }),
-            request => self.read_logs(request, replier),
+            request => self.for_anyone(request, replier),
         }
     }
 
     /// The requests that both lives and mirrors make.
-    fn read_logs(&self, request: Request, replier: Replier) {
+    fn for_anyone(&self, request: Request, replier: Replier) {
         match request {
+            Request::LastCheckIns => {
+                self.answer(replier, Ok(Answer::LastCheckIns(self.service.check_ins.last())));
+            }
             Request::LogExtent(of) => {
                 self.answer(replier, self.service.logs.extent(of).map(Answer::Extent));
             }

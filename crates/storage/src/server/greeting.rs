@@ -178,7 +178,7 @@ fn worker_for(purpose: Purpose, id: u64) -> usize {
     match purpose {
         Purpose::Membership | Purpose::Agreement => 0,
         Purpose::Commits(life) => life.0 as usize % for_commits.max(1),
-        Purpose::Bulk(_) | Purpose::Copying | Purpose::Backup => {
+        Purpose::Bulk(_) | Purpose::Copying | Purpose::Backup | Purpose::CheckIn => {
             for_commits + spread(workers - for_commits)
         }
     }

@@ -43,6 +43,18 @@ pub enum ServerError {
     )]
     NotOlder,
     #[error(
+        "this database's block servers may hold changes that this folder's logs lack, so it can't go on \
+         by itself: bring back the newest folders, or restore a backup"
+    )]
+    Spread,
+    #[error(
+        "this database was made without block servers: leave out --block-servers, or give it to \
+         `baton restore` with a backup"
+    )]
+    NotSpread,
+    #[error("this database was made with --copies {0}, and only a restore can change that")]
+    Copies(usize),
+    #[error(
         "{} holds no database: check that its disk is mounted, or set BATON_CREATE=1 or give \
          --create to make a new one",
         .0.display()

@@ -3,9 +3,11 @@
 //! Workers read requests, and answer ticks and cached reads on the spot. One thread writes the
 //! journal that holds every life's log, and another writes blocks, so neither waits for the other.
 
+mod amending;
 mod backup;
 mod ballast;
 mod blocks;
+mod check_ins;
 mod clients;
 mod clock;
 mod connection;
@@ -35,6 +37,7 @@ use baton_model::Levels;
 use baton_wire::Secret;
 use futures::future::{Either, select};
 
+use crate::map::Map;
 use crate::protocol::BEAT;
 use crate::seats::MAX_MIRRORS;
 use mirror::Dependencies;
@@ -54,6 +57,8 @@ pub struct ServerConfig {
     pub mirrors: Vec<String>,
     /// Makes a new database if the folders of the whole set are empty.
     pub create: bool,
+    /// Spreads a new database over block servers. An existing one stays as it is.
+    pub first_map: Option<Arc<Map>>,
     /// How to cut the logs when mirrors are lost. The default suits appends that depend on nothing.
     pub dependencies: Dependencies,
     /// Makes a mirror's folder a database of its own, because both other folders are lost.
@@ -92,6 +97,7 @@ impl ServerConfig {
             listen: listen.to_string(),
             mirrors: Vec::new(),
             create: false,
+            first_map: None,
             dependencies: |_| crate::Frontier::default(),
             sole_survivor: false,
             accept_older: false,
@@ -201,6 +207,7 @@ impl Server {
             service.begin_run().await;
             baton_host::spawn(service.clone().keep_seat());
             baton_host::spawn(service.clone().finish_abandoned_decrees());
+            baton_host::spawn(service.clone().keep_amending());
             if config.is_mirrored() {
                 service.start_mirroring(config.scrub_pause);
             } else {

@@ -10,8 +10,10 @@ use baton_model::LifeId;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
+use super::amending::Amendments;
 use super::ballast::Ballast;
 use super::blocks::Blocks;
+use super::check_ins::CheckIns;
 use super::clients::Clients;
 use super::clock::Clock;
 use super::control::{ControlFiles, Record};
@@ -27,6 +29,7 @@ use crate::agreement::{Acceptor, Decree};
 use crate::client::{Fan, Link};
 use crate::epoch::Epoch;
 use crate::history::{History, Run, Witness};
+use crate::map::Map;
 use crate::protocol::Purpose;
 
 /// The size of the ballast, in segments of the journal.
@@ -54,6 +57,9 @@ pub struct Service {
     pub link: Arc<Link>,
     pub agreement: Fan,
     pub proposer: Proposer,
+    pub first_map: Option<Arc<Map>>,
+    pub amendments: Amendments,
+    pub check_ins: CheckIns,
     pub mirroring: Mirroring,
     pub dependencies: Dependencies,
     /// Wakes those who wait on the decree, the votes, a save or this mirror's standing.
@@ -88,6 +94,10 @@ impl Service {
         if config.sole_survivor && record.is_unchecked {
             // The folder is left as it is, for the release that wrote it.
             return Err(ServerError::Unchecked);
+        }
+        if record.place.database.is_none() {
+            // A crash may have come between a new database's first map and its ID.
+            record.acceptor = Acceptor::default();
         }
         let ballast = Ballast::open(folder, BALLAST_SEGMENTS * record.segment_size)?;
         let health =
@@ -125,6 +135,9 @@ impl Service {
             clock: Mutex::new(Clock::new(record.ceiling, config.clock_reserve)),
             clock_queue: Default::default(),
             holds: Mutex::new(record.holds.clone()),
+            first_map: config.first_map.clone(),
+            amendments: Amendments::default(),
+            check_ins: CheckIns::open(folder, &record.folders)?,
             record: Mutex::new(record),
             agreement: Fan::open(Some(0), &link, Purpose::Agreement),
             link,
@@ -149,6 +162,10 @@ impl Service {
         self.clients.lock().show(decree);
         self.logs.start();
         self.blocks.start();
+        let service = self.clone();
+        baton_host::spawn_on(baton_host::workers() - 1, async move || {
+            service.check_ins.keep_saving(&service.health).await;
+        });
         let service = self.clone();
         baton_host::spawn(async move {
             loop {
@@ -245,6 +262,7 @@ impl Service {
         record.lineage.is_doubted &= !baton_host::planted!("storage-forgets-a-doubt");
         record.acceptor = self.fence.read().clone();
         record.ceiling = self.clock.lock().ceiling_to_save();
+        record.folders = self.check_ins.records();
         record.holds = holds;
         record.holds.finals.extend(self.holds.lock().finals.clone());
         record.log_starts = self.logs.starts_to_save(&record.acceptor.decree.view, &record.holds);
@@ -315,9 +333,17 @@ impl Service {
 /// Refuses a folder that the operator's options do not fit.
 fn check_options(config: &ServerConfig, record: &Record) -> Result<(), ServerError> {
     let (is_mirror, folder) = (record.place.needs_others(), config.dir.clone());
+    let copies = |map: &Option<Arc<Map>>| map.as_ref().map(|map| map.copies);
+    let (has, wanted) = (copies(&record.acceptor.decree.map), copies(&config.first_map));
     let is_older = record.lineage.is_doubted && !is_mirror;
     if record.place.database.is_none() && !config.create && !config.is_mirrored() {
         Err(ServerError::NoDatabase(folder))
+    } else if has.is_some() && (config.sole_survivor || config.accept_older) {
+        Err(ServerError::Spread)
+    } else if has.is_none() && wanted.is_some() && record.place.is_whole {
+        Err(ServerError::NotSpread)
+    } else if let Some(has) = has.filter(|&has| wanted.is_some_and(|wanted| wanted != has)) {
+        Err(ServerError::Copies(has))
     } else if is_older && !config.accept_older && !config.is_mirrored() {
         Err(ServerError::Older)
     } else if config.accept_older && !is_older {

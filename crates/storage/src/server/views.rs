@@ -13,8 +13,9 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 use super::service::Service;
-use crate::agreement::{Ballot, Decree, Extents, Objection, Promise};
+use crate::agreement::{Ballot, Decree, Objection, Promise};
 use crate::client::Round;
+use crate::map::Map;
 use crate::protocol::{Answer, Request};
 use crate::{Error, Joiner};
 
@@ -41,21 +42,41 @@ impl Service {
         let _turn = self.proposer.turn.lock().await;
         loop {
             let last = self.decree();
-            let (number, is_unused) = (last.view.number.next(), last.view.number.0 == 0);
+            let number = last.view.number.next();
             if last.view == next {
                 return Ok(true);
             } else if next.number > number
-                || self.last_skipped_life() > last.view.last_life
-                || is_unused && self.link.mirrors() < self.link.seeds.len()
+                || !self.may_follow(&last)
+                || last.map.as_ref().is_some_and(|map| !map.is_dealt())
             {
-                // A new database waits for its whole set, so that it never has just one copy.
                 return Err(Error::Behind);
             } else if next.number < number || joiners != self.clients.lock().joiners() {
                 return Ok(false);
             }
             check_succession(&last.view, &next).map_err(|rule| Error::Invalid(rule.to_owned()))?;
-            self.decide(&last, &next, &last.ended).await;
+            self.decide(&last, &next, &last).await;
         }
+    }
+
+    /// Proposes `map` in the decree after `last`, and says whether it is the map.
+    pub async fn swap_map(
+        self: &Arc<Self>,
+        last: &Arc<Decree>,
+        map: &Arc<Map>,
+    ) -> Result<bool, Error> {
+        let _turn = self.proposer.turn.lock().await;
+        if !self.may_follow(last) {
+            return Err(Error::Behind);
+        }
+        let basis = Decree { map: Some(map.clone()), ..Decree::clone(last) };
+        self.decide(last, &last.view, &basis).await;
+        Ok(self.decree().map == basis.map)
+    }
+
+    /// An epoch's cut comes first. A new database waits for its whole set, so that it never has just one copy.
+    fn may_follow(&self, last: &Decree) -> bool {
+        self.last_skipped_life() <= last.view.last_life
+            && (last.view.number.0 > 0 || self.link.mirrors() >= self.link.seeds.len())
     }
 
     /// Waits until any decree that this mirror has accepted is settled one way or the other.
@@ -87,8 +108,8 @@ impl Service {
     async fn finish_decree(self: &Arc<Self>, last: &Arc<Decree>) {
         if self.last_skipped_life() > last.view.last_life {
             let (cut, outdated) = (pin!(self.cut_for_epoch(last)), pin!(self.outdated(last)));
-            if let Either::Left((Some((view, logs)), _)) = select(cut, outdated).await {
-                self.decide(last, &view, &logs).await;
+            if let Either::Left((Some((view, ended)), _)) = select(cut, outdated).await {
+                self.decide(last, &view, &Decree { ended, ..Decree::clone(last) }).await;
             }
             return;
         }
@@ -96,24 +117,23 @@ impl Service {
         let wish = wish.filter(|wish| {
             wish.number == last.view.number.next() && check_succession(&last.view, wish).is_ok()
         });
-        self.decide(last, wish.as_ref().unwrap_or(&last.view), &last.ended).await;
+        self.decide(last, wish.as_ref().unwrap_or(&last.view), last).await;
     }
 
     async fn outdated(&self, last: &Decree) {
         until_true(&self.changed, || self.decree().number > last.number).await;
     }
 
-    /// Proposes `next` until some decree follows `last`. The logs in `ended` have those extents, and
-    /// the voters say where any others end.
-    async fn decide(self: &Arc<Self>, last: &Arc<Decree>, next: &Arc<View>, ended: &Extents) {
-        let basis = Decree { ended: ended.clone(), ..Decree::clone(last) };
+    /// Proposes `next` until some decree follows `last`. The `basis` gives the map and the extents of
+    /// ended logs, and the voters say where any others end.
+    async fn decide(self: &Arc<Self>, last: &Arc<Decree>, next: &Arc<View>, basis: &Decree) {
         let attempts = async {
             let mut highest = 0;
             for failures in 0.. {
                 highest = highest.max(self.fence.read().promised.round) + 1;
                 let ballot = Ballot { round: highest, nonce: random_u64() };
                 let factor = 1 << MAX_DOUBLINGS.min(failures);
-                match self.attempt(last, &basis, next, ballot, PATIENCE * factor).await {
+                match self.attempt(last, basis, next, ballot, PATIENCE * factor).await {
                     Some(Objection::HasDecree(decree)) => self.vote(|votes| votes.learn(&decree)),
                     Some(Objection::Promised(rival)) => highest = highest.max(rival.round),
                     None => {}

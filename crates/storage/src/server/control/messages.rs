@@ -8,13 +8,16 @@ use baton_model::{Assignment, Level, Levels, LifeId, Lsn, Member, View, ViewNumb
 
 use super::{LogStarts, Record};
 use crate::agreement::{Acceptor, Ballot, Decree};
+use crate::check_in::FolderRecord;
 use crate::epoch::{Epoch, Reach};
 use crate::history::{History, Progress, Run, Witness};
 use crate::hold::Wanted;
+use crate::map::{ExtentSize, Map, MapServer, Move, ServerId, Standing, Team};
 use crate::origin::Origin;
 use crate::restarts::{Restart, Restarts};
 use crate::seats::{Incarnation, Seat, Seats};
 use crate::server::blocks::{Root, Tally};
+use crate::server::check_ins::Folders;
 use crate::server::holds::{Hold, Holds};
 use crate::server::mirror::{Copied, Lineage, Place};
 
@@ -25,6 +28,46 @@ impl Stores<Incarnation> for u64 {
 
     fn load(self) -> Result<Incarnation, Malformed> {
         Ok(Incarnation(self))
+    }
+}
+
+impl Stores<ServerId> for u32 {
+    fn store(server: &ServerId) -> Self {
+        server.0.into()
+    }
+
+    fn load(self) -> Result<ServerId, Malformed> {
+        self.load().map(ServerId)
+    }
+}
+
+#[derive(Clone, prost::Message)]
+pub struct StoredStanding {
+    #[prost(bool, tag = 1)]
+    pub is_leaving: bool,
+    #[prost(uint32, optional, tag = 2)]
+    pub heir: Option<u32>,
+    #[prost(bool, tag = 3)]
+    pub is_gone: bool,
+}
+
+impl Stores<Standing> for StoredStanding {
+    fn store(standing: &Standing) -> Self {
+        match standing {
+            Standing::Active => Self::default(),
+            Standing::Leaving { heir } => {
+                Self { is_leaving: true, heir: Stores::store(heir), is_gone: false }
+            }
+            Standing::Gone => Self { is_gone: true, ..Self::default() },
+        }
+    }
+
+    fn load(self) -> Result<Standing, Malformed> {
+        Ok(match self {
+            Self { is_gone: true, .. } => Standing::Gone,
+            Self { is_leaving: true, heir, .. } => Standing::Leaving { heir: heir.load()? },
+            _ => Standing::Active,
+        })
     }
 }
 
@@ -105,6 +148,7 @@ message! {
         #[prost(string, optional, tag = 21)] arriving_at: Option<String>,
         #[prost(string, repeated, tag = 22)] moved_from: Vec<String>,
         #[prost(uint64, repeated, tag = 23)] awaited_blocks: Vec<u64>,
+        #[prost(message, repeated, tag = 24)] folders: Vec<StoredFolder>,
     }
 
     StoredHistory for History {
@@ -203,6 +247,7 @@ message! {
         #[prost(uint64, tag = 1)] number: u64,
         #[prost(message, required, tag = 2)] view: StoredView,
         #[prost(message, repeated, tag = 3)] ended: Vec<StoredExtent>,
+        #[prost(message, optional, tag = 4)] map: Option<StoredMap>,
     }
     StoredView for View {
         #[prost(uint32, tag = 1)] number: u32,
@@ -225,6 +270,40 @@ message! {
         #[prost(string, tag = 6)] sql: String,
         #[prost(string, tag = 7)] peer: String,
         #[prost(message, required, tag = 8)] levels: StoredLevels,
+    }
+
+    StoredMap for Map [Map { number, copies, wanted, extent_size: ExtentSize(extent), servers, teams, slices }] {
+        #[prost(uint64, tag = 1)] number: u64,
+        #[prost(uint64, tag = 2)] copies: u64,
+        #[prost(uint64, tag = 3)] wanted: u64,
+        #[prost(uint64, tag = 4)] extent: u64,
+        #[prost(message, repeated, tag = 5)] servers: Vec<StoredServer>,
+        #[prost(message, repeated, tag = 6)] teams: Vec<StoredTeam>,
+        #[prost(uint32, repeated, tag = 7)] slices: Vec<u32>,
+    }
+    StoredServer for MapServer {
+        #[prost(uint64, tag = 1)] folder: u64,
+        #[prost(string, tag = 2)] address: String,
+        #[prost(string, tag = 3)] zone: String,
+        #[prost(message, required, tag = 4)] standing: StoredStanding,
+    }
+    StoredTeam for Team {
+        #[prost(uint64, tag = 1)] generation: u64,
+        #[prost(uint32, repeated, tag = 2)] seats: Vec<u32>,
+        #[prost(message, optional, tag = 3)] moving: Option<StoredMove>,
+    }
+    StoredMove for Move {
+        #[prost(uint32, tag = 1)] leaver: u32,
+        #[prost(uint32, tag = 2)] newcomer: u32,
+        #[prost(bool, tag = 3)] is_seated: bool,
+    }
+    StoredFolders for Folders [Folders(folders)] {
+        #[prost(message, repeated, tag = 1)] folders: Vec<StoredFolder>,
+    }
+    StoredFolder for (ServerId, FolderRecord) [(server, FolderRecord { claimed, reached })] {
+        #[prost(uint32, tag = 1)] server: u32,
+        #[prost(uint64, tag = 2)] claimed: u64,
+        #[prost(message, optional, tag = 3)] reached: Option<StoredWitness>,
     }
 
     StoredLogStarts for LogStarts {

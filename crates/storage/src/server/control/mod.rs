@@ -28,11 +28,13 @@ use super::health::Health;
 use super::holds::Holds;
 use super::mirror::{Copied, Lineage, Place};
 use crate::agreement::Acceptor;
+use crate::check_in::FolderRecords;
 use crate::history::{History, Progress, Witness, Witnesses};
 use crate::hold::Positions;
 use crate::origin::Origin;
 use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS};
+pub use messages::StoredFolders;
 use messages::StoredRecord;
 
 /// The format of the whole folder. The record begins with it, in one byte.
@@ -77,6 +79,8 @@ pub struct Record {
     pub moved_from: Vec<String>,
     /// The blocks that it has as lost pages, though another mirror may yet read them.
     pub awaited_blocks: BTreeSet<BlockId>,
+    /// How far each block server's folder had got.
+    pub folders: FolderRecords,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -114,6 +118,7 @@ impl Record {
             arriving_at: None,
             moved_from: Vec::new(),
             awaited_blocks: BTreeSet::new(),
+            folders: FolderRecords::new(),
         }
     }
 

@@ -47,7 +47,7 @@ fn full_record() -> Record {
             level: Level::FIRST,
         };
         let ended = [(LifeId(n + 8), Lsn(9)..Lsn(10))].into();
-        Arc::new(Decree { number: n.into(), view: Arc::new(view), ended })
+        Arc::new(Decree { number: n.into(), view: Arc::new(view), ended, map: None })
     };
     let epoch = Epoch {
         id: 400,
@@ -106,6 +106,7 @@ fn full_record() -> Record {
         arriving_at: Some("elsewhere:6433".into()),
         moved_from: vec!["before:1".into()],
         awaited_blocks: [BlockId(900)].into(),
+        folders: FolderRecords::new(),
     }
 }
 
@@ -119,6 +120,22 @@ fn assert_reads_as(payload: impl FnOnce() -> Vec<u8> + 'static, expected: fn() -
 #[test]
 fn a_record_is_read_as_it_was_stored() {
     assert_reads_as(|| frame::unseal(&full_record().seal(1)).unwrap().1, full_record);
+}
+
+#[test]
+fn a_map_in_the_midst_of_a_replacement_is_read_as_it_was_stored() {
+    use crate::check_in::FolderRecord;
+    use crate::map::{Amendment, Enrolment, ExtentSize, Map, ServerId};
+    fn spread() -> Record {
+        let (address, zone, replaces) = ("blocks:1".into(), "east".into(), Some(ServerId(2)));
+        let heir = Amendment::Enrol(Enrolment { folder: 7, address, zone, replaces });
+        let map = Map::seeded(1 << 40, 3, 5, ExtentSize(8)).amended(&heir).unwrap().unwrap();
+        let mut record = full_record();
+        Arc::make_mut(&mut record.acceptor.decree).map = Some(Arc::new(map));
+        let folder = FolderRecord { claimed: Incarnation(9), reached: record.witnesses[0] };
+        Record { folders: [(ServerId(4), folder)].into(), ..record }
+    }
+    assert_reads_as(|| frame::unseal(&spread().seal(1)).unwrap().1, spread);
 }
 
 #[test]

@@ -245,6 +245,7 @@ impl Service {
             is_alone: self.is_alone(),
             is_undecided: !self.is_alone() && place.has_only_seat() && !has_decided,
             may_create: self.mirroring.may_create,
+            first_map: self.first_map.clone(),
             is_displaced: self.mirroring.is_displaced(),
             moved_together,
             epochs,

@@ -59,6 +59,8 @@ pub enum Obstacle {
     NotGrowing(String),
     #[error("no server of the set holds a database: check the disks, or give --create to make one")]
     NoDatabase,
+    #[error("the servers of the set differ in --block-servers or --copies")]
+    OtherMap,
     #[error("this folder has new addresses, so it needs a mirror of its set or all three there")]
     Displaced,
     #[error(
@@ -145,7 +147,8 @@ impl Service {
         let seats = self.clients.lock().seats().clone();
         let acceptor = self.fence.read().clone();
         let clock = self.clock.lock().next();
-        Ok(Answer::Claimed(Box::new(Inheritance { seats, acceptor, clock })))
+        let folders = self.check_ins.records();
+        Ok(Answer::Claimed(Box::new(Inheritance { seats, acceptor, clock, folders })))
     }
 
     async fn take_seat(self: &Arc<Self>) {
@@ -170,6 +173,9 @@ impl Service {
             self.recognize_own_set(&survey)?;
         }
         self.adopt_database(&mut survey)?;
+        if !had_database {
+            self.show_first_decree();
+        }
         if self.record.lock().lineage.is_forked {
             return Err(Obstacle::Forked);
         } else if !had_database && survey.iter().any(|(_, report)| !report.epochs.is_empty()) {
@@ -394,6 +400,9 @@ impl Service {
             if !planted!("mirrors-forget-votes-and-clock") {
                 self.vote(|votes| votes.absorb(&inheritance.acceptor));
                 self.clock.lock().raise(inheritance.clock);
+            }
+            if !planted!("mirrors-forget-check-ins") {
+                self.check_ins.inherit(&inheritance.folders);
             }
         }
         self.hear_of(&seats).await;

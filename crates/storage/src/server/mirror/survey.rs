@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use super::seating::Obstacle;
 use crate::ConnectError;
 use crate::MirrorState;
+use crate::agreement::Decree;
 use crate::epoch::Epoch;
 use crate::protocol::Report;
 use crate::server::control::Record;
@@ -160,11 +161,32 @@ impl Service {
                 return Err(Obstacle::NoDatabase);
             }
             self.check_is_next(survey)?;
+            self.decree_first_map(survey)?;
             (place.seat, place.is_whole) = (Some(0), true);
         }
         place.database = Some(database.unwrap_or_else(random_u64));
         self.link.known().identify(place.database, origin.as_ref());
         Ok(())
+    }
+
+    /// A new database is spread if any server of its set was told so.
+    fn decree_first_map(&self, survey: &Survey) -> Result<(), Obstacle> {
+        let mut maps = survey.iter().flat_map(|(_, it)| &it.first_map).chain(&self.first_map);
+        let Some(map) = maps.next() else { return Ok(()) };
+        if maps.any(|other| other != map) {
+            return Err(Obstacle::OtherMap);
+        }
+        let decree = Decree { number: 1, map: Some(map.clone()), ..Decree::default() };
+        self.fence.write().learn(&Arc::new(decree));
+        Ok(())
+    }
+
+    pub(super) fn show_first_decree(&self) {
+        let mut clients = self.clients.lock();
+        let decree = self.fence.read().decree.clone();
+        if decree.number > clients.decree().number {
+            clients.show(decree);
+        }
     }
 
     /// Servers without a seat take theirs in order of address, and only with all of the set in view.

@@ -41,7 +41,7 @@ impl Service {
             last_life: skipped.unwrap_or(last.view.last_life),
         });
         ended.iter().for_each(|(&life, extent)| self.logs.keep_from(life, extent.start));
-        let decree = Arc::new(Decree { number: last.number + 1, view, ended });
+        let decree = Arc::new(Decree { number: last.number + 1, view, ended, map: None });
         self.fence.write().learn(&decree);
         *self.holds.lock() = Default::default();
         self.holds.lock().learn(&decree);

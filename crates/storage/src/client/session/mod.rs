@@ -1,31 +1,34 @@
-//! One life's access to blocks, logs and the clock.
+//! One life's access to storage, and its operations on logs and the clock.
 //!
 //! Each worker has its own connections for ticks and for reads, so their answers arrive on the
 //! thread that waits for them. Appends share one connection to each mirror, which keeps them in order.
 
+mod blocks;
+mod watch;
+
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use baton_host::{Instant, timeout, until_true};
-use baton_model::{BlockId, LifeId, Lsn, Page, Version};
+use baton_host::{Instant, until_true};
+use baton_model::{LifeId, Lsn};
 use bytes::Bytes;
-use futures::future::{Either, join_all, select, try_join_all};
+use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
 use super::clock::Clock;
 use super::lane::Lane;
 use super::link::Link;
-use super::reading::{self, Found};
-use super::round::{Fan, Round};
+use super::round::Fan;
+use super::routing::Router;
 use crate::agreement::furthest;
-use crate::protocol::{Answer, BEAT, MAX_APPEND, MAX_VERSIONS, MAX_WRITE, Purpose, Request};
-use crate::seats::quorum;
+use crate::protocol::{Answer, BEAT, MAX_APPEND, MAX_WRITE, Purpose, Request};
 use crate::{Error, Ticks, VectorClock};
 
-/// How many requests of [`MAX_WRITE`] blocks a life may have under way, which makes 8,192 blocks.
+/// A life may have this many times [`MAX_WRITE`] blocks under way, which makes 8,192.
 pub const WRITES_IN_FLIGHT: usize = 128;
 /// How many parts of a log are read at a time.
 const WINDOW: usize = 8;
@@ -33,8 +36,6 @@ const WINDOW: usize = 8;
 const LOG_PART: u64 = 64 << 10;
 /// How long one mirror may take over a part of a log before another is asked.
 const LOG_PATIENCE: Duration = Duration::from_millis(40);
-/// A mirror that takes longer than this to look at a block, or to come back and reserve room, is absent.
-const ABSENCE: Duration = Duration::from_secs(1);
 
 /// Closes when the last clone is dropped.
 #[derive(Clone)]
@@ -45,11 +46,12 @@ struct Fans {
     life: LifeId,
     block_size: usize,
     ticks: Vec<Clock>,
-    reads: Vec<Fan>,
+    reads: Vec<Router>,
     appends: Fan,
-    writes: Fan,
+    writes: Router,
     write_window: Semaphore,
     recovery: Fan,
+    findings: watch::Findings,
 }
 
 impl Session {
@@ -58,17 +60,24 @@ impl Session {
         let on = |worker, purpose| Fan::open(Some(worker), link, purpose);
         let on_each = |purpose| (0..=last_worker).map(move |worker| on(worker, purpose));
         let block_size = link.known().block_size;
-        Self(Arc::new(Fans {
+        let router = |worker| Router::open(Some(worker), link, Purpose::Bulk(life));
+        let fans = Arc::new(Fans {
             link: link.clone(),
             life,
             block_size,
             ticks: on_each(Purpose::Commits(life)).map(Clock::new).collect(),
-            reads: on_each(Purpose::Bulk(life)).collect(),
+            reads: (0..=last_worker).map(router).collect(),
             appends: on(0, Purpose::Commits(life)),
-            writes: on(last_worker, Purpose::Bulk(life)),
-            write_window: Semaphore::new(WRITES_IN_FLIGHT),
+            writes: router(last_worker),
+            write_window: Semaphore::new(WRITES_IN_FLIGHT * MAX_WRITE),
             recovery: on(last_worker, Purpose::Bulk(life)),
-        }))
+            findings: Default::default(),
+        });
+        if link.chart.number() > 0 {
+            let fans = Arc::downgrade(&fans);
+            baton_host::spawn_on(last_worker, move || watch::run(fans));
+        }
+        Self(fans)
     }
 
     pub fn life(&self) -> LifeId {
@@ -91,18 +100,27 @@ impl Session {
 
     /// Whether storage is out of room. New writing transactions should then be refused.
     pub fn is_disk_full(&self) -> bool {
-        self.0.link.is_disk_full()
+        self.0.link.is_disk_full() || self.0.findings.is_disk_full.load(Relaxed)
     }
 
-    /// Since when appends, ticks or reads have been getting no answer, if any are waiting.
+    /// Whether some blocks can't be stored, because too few of their servers answer.
+    pub fn has_outage(&self) -> bool {
+        self.0.findings.has_outage.load(Relaxed)
+    }
+
+    /// Since when appends, ticks or reads have been getting no answer, if any are waiting. Block servers
+    /// count only if the root hears them, since a dead one is no fault of this node.
     pub fn stalled_since(&self) -> Option<Instant> {
-        let Fans { ticks, reads, appends, .. } = &*self.0;
+        let Fans { ticks, reads, appends, findings, .. } = &*self.0;
         let commits = ticks.iter().map(|clock| &clock.fan).chain([appends]);
         let commits = commits.filter_map(|fan| fan.stalled_since(Lane::unanswered_since));
         // A slow disk can keep one read waiting while it serves others, so a connection that reads is
         // stalled only once it has missed a beat of the server too.
-        let reads = reads.iter().filter_map(|fan| fan.stalled_since(Lane::silent_since));
-        let since = commits.chain(reads.map(|since| since + BEAT)).min();
+        let reads = reads.iter().filter_map(|it| it.root.stalled_since(Lane::silent_since));
+        let since = commits
+            .chain(reads.map(|since| since + BEAT))
+            .chain(*findings.cut_off_since.lock())
+            .min();
         since.filter(|_| !self.is_disk_full())
     }
 
@@ -110,7 +128,7 @@ impl Session {
     /// disk can cause that as well as a bad path, and [`Self::paths_work`] tells which.
     pub fn bulk_unanswered_since(&self) -> Option<Instant> {
         let Fans { reads, writes, recovery, .. } = &*self.0;
-        let bulk = reads.iter().chain([writes, recovery]);
+        let bulk = reads.iter().chain([writes]).map(|it| &it.root).chain([recovery]);
         bulk.filter_map(|fan| fan.stalled_since(Lane::unanswered_since)).min()
     }
 
@@ -231,93 +249,15 @@ impl Session {
         }
         Ok((first, all))
     }
-
-    /// The stored block, or a blank one at version 0 if it was never written.
-    pub async fn read_newest(&self, id: BlockId) -> Result<Found, Error> {
-        reading::newest(&self.0.reads[baton_host::worker()], id, self.0.block_size).await
-    }
-
-    /// Like [`Self::read_newest`], but the page is durable. That may take a write, so it keeps off the
-    /// connections for reads, which a mirror's full queue would otherwise hold up.
-    pub async fn read_block(&self, id: BlockId) -> Result<Page, Error> {
-        reading::durable(&self.0.writes, id, self.0.block_size).await
-    }
-
-    /// The lowest version that a server has recorded of a block, if none of them has a sound copy that
-    /// may be read. That takes an answer from each, since an absent one may have it.
-    pub async fn lost_version(&self, id: BlockId) -> Option<Version> {
-        let Fans { link, recovery, .. } = &*self.0;
-        let look = async |seat| {
-            let versions = recovery.ask(seat, Request::StoredVersions(vec![id])).await.ok()?;
-            let Answer::Versions(versions) = versions else { versions.mismatched() };
-            match recovery.ask(seat, Request::ReadBlock(id)).await {
-                Ok(Answer::Block(page)) => Some((page.version, true)),
-                Ok(Answer::Blank) => Some((Version(0), true)),
-                Err(Error::DamagedBlock(_)) => Some((versions[0], false)),
-                _ => None,
-            }
-        };
-        let copies = timeout(ABSENCE, join_all((0..link.mirrors()).map(look))).await.ok()?;
-        let mut copies: Vec<_> = copies.into_iter().collect::<Option<_>>()?;
-        copies.sort();
-        let least = copies[quorum(copies.len()) - 1].0;
-        copies.iter().all(|&(version, is_sound)| !is_sound || version < least).then(|| copies[0].0)
-    }
-
-    /// Succeeds once storage durably holds each page's version or a later one.
-    pub async fn write_blocks(&self, pages: Vec<Page>) -> Result<(), Error> {
-        let frontier = self.vector_clock().frontier();
-        let parts = pages.chunks(MAX_WRITE).map(async |part| {
-            let _turn = self.0.write_window.acquire().await;
-            let request = Request::WriteBlocks(part.to_vec(), frontier.clone());
-            self.0.writes.on_majority(request).await.map(drop)
-        });
-        try_join_all(parts).await.map(drop)
-    }
-
-    /// Makes sure of room for blocks that have never been stored. Urgent ones may get it on a full disk.
-    pub async fn reserve(&self, blocks: Range<BlockId>, is_urgent: bool) -> Result<(), Error> {
-        let Fans { link, recovery, .. } = &*self.0;
-        let mut round = recovery.ask_all(Request::Reserve { blocks, is_urgent });
-        loop {
-            let has_majority = |it: &mut Round| (it.answers().count() >= it.quorum()).then_some(());
-            if let Ok(result) = timeout(ABSENCE, round.until(has_majority)).await {
-                return result;
-            }
-            // One mirror has no room, and the one that could make up for it is away.
-            let is_one_away =
-                recovery.lanes()[..link.mirrors()].iter().any(|it| !it.is_connected());
-            if let Some(error) = round.failure(1).filter(|_| is_one_away) {
-                return Err(error);
-            }
-        }
-    }
-
-    /// The version that storage durably holds of each block.
-    pub async fn stored_versions(&self, ids: Vec<BlockId>) -> Result<Vec<Version>, Error> {
-        let parts = ids.chunks(MAX_VERSIONS).map(async |part| {
-            let round = self.0.writes.on_majority(Request::StoredVersions(part.to_vec())).await?;
-            let lists = round.answers().map(|(_, answer)| match answer {
-                Answer::Versions(versions) => versions.as_slice(),
-                other => other.mismatched(),
-            });
-            let lists: Vec<_> = lists.collect();
-            let version = async |(index, &id): (usize, &BlockId)| match lists[0][index] {
-                version if lists.iter().all(|list| list[index] == version) => Ok(version),
-                _ => self.read_block(id).await.map(|page| page.version),
-            };
-            try_join_all(part.iter().enumerate().map(version)).await
-        });
-        Ok(try_join_all(parts).await?.concat())
-    }
 }
 
 impl Fans {
     fn close(&self) {
         let Self { ticks, reads, appends, writes, recovery, .. } = self;
-        let fans =
-            ticks.iter().map(|clock| &clock.fan).chain(reads).chain([appends, writes, recovery]);
-        fans.flat_map(Fan::lanes).for_each(Lane::close);
+        let routers = || reads.iter().chain([writes]);
+        let fans = ticks.iter().map(|clock| &clock.fan).chain(routers().map(|it| &it.root));
+        fans.chain([appends, recovery]).flat_map(Fan::lanes).for_each(|lane| lane.close());
+        routers().for_each(|router| router.servers.close());
     }
 }
 

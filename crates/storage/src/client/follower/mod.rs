@@ -1,5 +1,7 @@
 //! A backup's access to storage: it reads blocks and logs, belongs to no life, and writes nothing.
 
+mod blocks;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
@@ -7,20 +9,20 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use baton_host::{planted, timeout};
-use baton_model::{BlockId, LifeId, Lsn, Page, Timestamp, Version};
+use baton_model::{LifeId, Lsn, Timestamp};
 use bytes::Bytes;
 use futures::future::select;
 
 use super::link::Link;
 use super::round::{Fan, Round};
+use super::routing::Router;
 use crate::Error;
 use crate::hold::{Accounts, End, Positions, Wanted};
-use crate::protocol::{Answer, ForBackup, LEASE, MAX_PAUSE, MAX_RANGE, Purpose, Request, Scan};
+use crate::protocol::{Answer, ForBackup, LEASE, MAX_PAUSE, Purpose, Request};
 use crate::ticks::Reading;
 
 /// How long one mirror may take over a read before another is asked.
 const LOG_PATIENCE: Duration = Duration::from_millis(100);
-const BLOCK_PATIENCE: Duration = Duration::from_secs(1);
 /// The longest that the first attempt at a cut may hold commits up. It doubles with each failure.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 /// How often a read that gets no answer asks whether an epoch has begun.
@@ -44,13 +46,14 @@ pub struct Follower {
     /// The epoch in which it began. Once storage is in another, it fails with [`Error::NewEpoch`].
     epoch: OnceLock<LifeId>,
     logs: Fan,
-    blocks: Fan,
+    blocks: Router,
 }
 
 impl Follower {
     pub(super) fn open(link: &Arc<Link>) -> Self {
-        let fan = || Fan::open(None, link, Purpose::Backup);
-        Self { id: baton_host::random_u64(), epoch: OnceLock::new(), logs: fan(), blocks: fan() }
+        let (logs, blocks) =
+            (Fan::open(None, link, Purpose::Backup), Router::open(None, link, Purpose::Backup));
+        Self { id: baton_host::random_u64(), epoch: OnceLock::new(), logs, blocks }
     }
 
     /// Has the logs held, and returns all of them that the stored blocks may lack.
@@ -161,102 +164,5 @@ impl Follower {
             Answer::Appends(_, appends) => Ok(appends),
             other => other.mismatched(),
         }
-    }
-
-    /// Ranges that cover every stored block, in order.
-    pub async fn occupied(&self) -> Result<Vec<Range<BlockId>>, Error> {
-        let round = self.blocks.on_majority(Request::Backup(ForBackup::Occupied)).await?;
-        let lists = round.answers().map(|(_, answer)| match answer {
-            Answer::Ranges(ranges) => ranges.iter().cloned(),
-            other => other.mismatched(),
-        });
-        let mut ranges: Vec<_> = lists.flatten().collect();
-        ranges.sort_by_key(|range| range.start);
-        ranges.dedup_by(|later, earlier| {
-            let overlaps = later.start < earlier.end;
-            earlier.end = if overlaps { earlier.end.max(later.end) } else { earlier.end };
-            overlaps
-        });
-        Ok(ranges)
-    }
-
-    /// The blocks that have been written in one of the occupied ranges or a part of it, in order. Each
-    /// is at least as new as what was stored before this call.
-    pub async fn read_blocks(&self, range: Range<BlockId>) -> Result<Vec<Page>, Error> {
-        let mut pages = Vec::new();
-        for start in (range.start.0..range.end.0).step_by(MAX_RANGE as usize) {
-            pages.extend(
-                self.read_part(BlockId(start)..range.end.min(BlockId(start + MAX_RANGE))).await?,
-            );
-        }
-        Ok(pages)
-    }
-
-    /// Takes the pages from one mirror, and checks them against the versions of the rest of a majority.
-    async fn read_part(&self, range: Range<BlockId>) -> Result<Vec<Page>, Error> {
-        let request = |_| Request::Backup(ForBackup::ReadRange(range.clone()));
-        let (source, found) = match self.blocks.on_any(BLOCK_PATIENCE, request).await? {
-            Answer::Range(source, found) => (source, found),
-            other => other.mismatched(),
-        };
-        let mut found = BTreeMap::from_iter(found);
-        let mut round = self.blocks.round();
-        for seat in self.blocks.by_speed().into_iter().filter(|&seat| seat != source) {
-            round.ask(seat, Request::Backup(ForBackup::RangeVersions(range.clone())));
-        }
-        round.until(|round| (round.answers().count() + 1 >= round.quorum()).then_some(())).await?;
-        for (_, answer) in round.answers().filter(|_| !planted!("backup-reads-one-mirror")) {
-            let Answer::RangeVersions(versions) = answer else { answer.mismatched() };
-            for (id, theirs) in versions {
-                let ours = found.get(id).map(|page| page.as_ref().map(|page| page.version));
-                if theirs.is_none() || ours.unwrap_or(Some(Version(0))) < *theirs {
-                    found.insert(*id, None);
-                }
-            }
-        }
-        let read = found.into_iter().map(async |(id, page)| match page {
-            Some(page) => Ok(page),
-            None => self.newest(id).await,
-        });
-        futures::future::try_join_all(read).await
-    }
-
-    /// For a block that is old or damaged on some mirror. One that can't read it still knows its version.
-    async fn newest(&self, id: BlockId) -> Result<Page, Error> {
-        let mut round = self.blocks.ask_all(Request::Backup(ForBackup::ReadBlock(id)));
-        let mut has_asked_versions = false;
-        let find = |round: &mut Round| {
-            if round.has_failure() && !std::mem::replace(&mut has_asked_versions, true) {
-                for seat in self.blocks.by_speed() {
-                    round.ask(seat, Request::ListBlocks(id));
-                }
-            }
-            let (mut versions, mut pages) = (BTreeMap::new(), Vec::new());
-            for (seat, answer) in round.answers() {
-                let version = match answer {
-                    Answer::Block(page) => {
-                        pages.push(page);
-                        Some(page.version)
-                    }
-                    Answer::Scanned(scan) => recorded_in(scan.as_ref(), id),
-                    other => other.mismatched(),
-                };
-                if let Some(version) = version {
-                    versions.entry(seat).or_insert(Reading { value: version.0, seat });
-                }
-            }
-            let least = Reading::choose(versions.into_values(), round.quorum())?;
-            pages.retain(|page| page.version.0 >= least.value);
-            pages.into_iter().max_by_key(|page| page.version).cloned()
-        };
-        round.until_read(find).await
-    }
-}
-
-/// The version of a block, from a list that begins with it if it has been written.
-fn recorded_in(list: Option<&Scan>, id: BlockId) -> Option<Version> {
-    match list.and_then(|list| list.found.first()) {
-        Some((first, version)) if *first == id => version.clone().ok(),
-        _ => Some(Version(0)),
     }
 }

@@ -1,0 +1,93 @@
+//! What a process outside any life asks about the block servers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::Storage;
+use super::chart::KnownTeam;
+use super::round::Fan;
+use crate::map::{Map, ServerId};
+use crate::protocol::{Answer, Request};
+use crate::status::LastCheckIn;
+use crate::{Condition, Error, Spread};
+
+/// A server that has not checked in for this long is away.
+const SILENCE: Duration = Duration::from_secs(2);
+const FIRST_PACKET: Duration = Duration::from_secs(5);
+
+/// The last check-in of each server, at a majority of the root.
+#[derive(Default)]
+pub struct Heard(BTreeMap<ServerId, LastCheckIn>);
+
+impl Heard {
+    pub async fn ask(root: &Fan) -> Result<Self, Error> {
+        let round = root.on_majority(Request::LastCheckIns).await?;
+        let lists = round.answers().map(|(_, answer)| match answer {
+            Answer::LastCheckIns(all) => all.iter().copied(),
+            other => other.mismatched(),
+        });
+        let mut all = Vec::from_iter(lists.flatten());
+        all.sort_by_key(|last| std::cmp::Reverse(last.age));
+        Ok(Self(all.into_iter().map(|last| (last.server, last)).collect()))
+    }
+
+    fn has(&self, server: ServerId) -> bool {
+        self.condition(server).is_some()
+    }
+
+    fn condition(&self, server: ServerId) -> Option<Condition> {
+        self.0.get(&server).filter(|last| last.age < SILENCE).map(|last| last.condition)
+    }
+
+    pub fn has_majority_of(&self, team: &KnownTeam) -> bool {
+        team.has_majority(|voter| self.has(voter.id))
+    }
+}
+
+impl Storage {
+    /// The latest map that the root has pushed, if the database is spread.
+    pub fn map(&self) -> Option<Arc<Map>> {
+        self.link.chart.layout().map(|layout| layout.map.clone())
+    }
+
+    /// The block servers as the root hears them. All count as unreachable if the root doesn't answer.
+    pub async fn spread(&self) -> Option<Spread> {
+        self.map()?;
+        let heard = self.heard(super::inspect::PATIENCE).await.unwrap_or_default();
+        self.map().map(|map| Spread::new(&map, |server| heard.condition(server)))
+    }
+
+    async fn heard(&self, patience: Duration) -> Option<Heard> {
+        baton_host::timeout(patience, Heard::ask(&self.fan)).await.ok()?.ok()
+    }
+
+    /// Whether new connections carry full packets to and from a majority of each team that the root hears.
+    pub(super) async fn paths_to_teams_work(&self, patience: Duration) -> bool {
+        let Some(layout) = self.link.chart.layout() else { return true };
+        let Some(heard) = self.heard(patience).await else {
+            return false;
+        };
+        let mut teams = Vec::from_iter(layout.teams.iter().filter(|it| heard.has_majority_of(it)));
+        let servers = layout.servers.iter().filter(|server| heard.has(server.id));
+        let tests =
+            servers.map(async |it| (it.id, self.link.path_works(&it.address, patience).await));
+        let (mut tests, mut reached) = (FuturesUnordered::from_iter(tests), BTreeSet::new());
+        while !teams.is_empty()
+            && let Some((server, works)) = tests.next().await
+        {
+            reached.extend(works.then_some(server));
+            teams.retain(|team| !team.has_majority(|voter| reached.contains(&voter.id)));
+        }
+        teams.is_empty()
+    }
+
+    /// In a large network the first packet to a machine can take seconds. So a node dials the block servers
+    /// before it joins, while nobody waits for it.
+    pub async fn dial_block_servers(&self) {
+        self.paths_to_teams_work(FIRST_PACKET).await;
+    }
+}

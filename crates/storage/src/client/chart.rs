@@ -1,0 +1,169 @@
+//! What all of one client's connections know of the block servers: the newest map, and who is in trouble.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use baton_host::{Instant, now, until_true};
+use baton_model::BlockId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::hedging::Hedging;
+use crate::map::{ExtentSize, Map, ServerId, Team};
+use crate::seats::MAX_MIRRORS;
+
+/// For how long requests wait for a team that has no majority. That outlasts a server's restart, and ends
+/// before every client of a busy cluster has met the team.
+const GRACE: Duration = Duration::from_millis(1500);
+/// A trouble that nobody has seen for this long is over.
+const MEMORY: Duration = Duration::from_millis(600);
+
+#[derive(Default)]
+pub struct Chart {
+    /// The map's, so that an operation takes no shared lock. Zero if there is none.
+    number: AtomicU64,
+    layout: Mutex<Option<Arc<Layout>>>,
+    changed: Notify,
+    pub hedging: Hedging,
+}
+
+/// One map, with the state of each of its servers and teams.
+pub struct Layout {
+    pub map: Arc<Map>,
+    pub servers: Vec<Arc<KnownServer>>,
+    pub teams: Vec<Arc<KnownTeam>>,
+}
+
+/// One block server at one address.
+pub struct KnownServer {
+    pub id: ServerId,
+    pub address: String,
+    is_late: AtomicBool,
+    pub is_disk_full: AtomicBool,
+}
+
+/// One team of one map.
+pub struct KnownTeam {
+    pub map: u64,
+    pub voters: Vec<Arc<KnownServer>>,
+    pub seats: usize,
+    pub destination: Destination,
+    /// From when until when it has been seen without a majority.
+    trouble: Mutex<Option<Range<Instant>>>,
+}
+
+/// Names the servers that a block is written to. The default is the root.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Destination([Option<ServerId>; MAX_MIRRORS]);
+
+impl Chart {
+    pub fn number(&self) -> u64 {
+        self.number.load(SeqCst)
+    }
+
+    pub fn layout(&self) -> Option<Arc<Layout>> {
+        (self.number() > 0).then(|| self.layout.lock().clone())?
+    }
+
+    pub async fn until_number(&self, least: u64) {
+        if self.number() < least {
+            until_true(&self.changed, || self.number() >= least).await;
+        }
+    }
+
+    /// Cuts a range so that each part has one team, or lies on the root.
+    pub fn by_extent(&self, Range { mut start, end }: Range<BlockId>) -> Vec<Range<BlockId>> {
+        let (size, mut parts) = (self.layout().map(|it| it.map.extent_size), Vec::new());
+        while start < end {
+            let is_cut =
+                |size: &ExtentSize| size.extent_of(start) == 0 || size.slice_of(start).is_some();
+            let cut = size.filter(is_cut).map(|size| size.blocks_of(size.extent_of(start)).end);
+            let stop = cut.map_or(end, |cut| cut.min(end));
+            parts.push(std::mem::replace(&mut start, stop)..stop);
+        }
+        parts
+    }
+
+    pub fn learn(&self, map: &Arc<Map>) {
+        let mut layout = self.layout.lock();
+        if map.number > self.number() {
+            *layout = Some(Arc::new(Layout::new(map, layout.as_deref())));
+            self.number.store(map.number, SeqCst);
+            self.changed.notify_waiters();
+        }
+    }
+}
+
+impl Layout {
+    fn new(map: &Arc<Map>, last: Option<&Self>) -> Self {
+        let server = |id: ServerId| {
+            let address = map.server(id).address.clone();
+            let known = last.and_then(|last| last.servers.get(usize::from(id.0)));
+            known.filter(|known| known.address == address).cloned().unwrap_or_else(|| {
+                let (is_late, is_disk_full) = Default::default();
+                Arc::new(KnownServer { id, address, is_late, is_disk_full })
+            })
+        };
+        let servers = Vec::from_iter((0..map.servers.len() as u16).map(ServerId).map(server));
+        let earlier = last.iter().flat_map(|last| &last.teams);
+        let troubles: BTreeMap<_, _> =
+            earlier.filter_map(|it| Some((it.destination, it.trouble.lock().clone()?))).collect();
+        let team = |team: &Team| {
+            let destination =
+                Destination(std::array::from_fn(|seat| team.seats.get(seat).copied()));
+            Arc::new(KnownTeam {
+                map: map.number,
+                voters: team.voters().map(|id| servers[usize::from(id.0)].clone()).collect(),
+                seats: team.seats.len(),
+                destination,
+                trouble: Mutex::new(troubles.get(&destination).cloned()),
+            })
+        };
+        Self { map: map.clone(), teams: map.teams.iter().map(team).collect(), servers }
+    }
+
+    /// The index of the block's team. None if the root has it, as it has all until the slices are dealt.
+    pub fn team_of(&self, block: BlockId) -> Option<usize> {
+        self.map.slices.get(usize::from(self.map.slice_of(block)?.0)).map(|&team| team.into())
+    }
+}
+
+impl KnownServer {
+    /// Whether a read has gone on without it, and nothing has come from it since.
+    pub fn is_late(&self) -> bool {
+        self.is_late.load(Relaxed)
+    }
+
+    pub fn set_late(&self, is_late: bool) {
+        if self.is_late() != is_late {
+            self.is_late.store(is_late, Relaxed);
+        }
+    }
+}
+
+impl KnownTeam {
+    pub fn quorum(&self) -> usize {
+        crate::seats::quorum(self.seats)
+    }
+
+    pub fn has_majority(&self, counts: impl Fn(&KnownServer) -> bool) -> bool {
+        self.voters.iter().filter(|voter| counts(voter)).count() >= self.quorum()
+    }
+
+    pub fn note_trouble(&self) {
+        let (mut trouble, now) = (self.trouble.lock(), now());
+        let lasting = trouble.take().filter(|seen| now - seen.end < MEMORY);
+        *trouble = Some(lasting.map_or(now, |seen| seen.start)..now);
+    }
+
+    /// Whether its trouble has outlasted the grace.
+    pub fn is_out(&self) -> bool {
+        let is_out =
+            |seen: &Range<Instant>| seen.end - seen.start >= GRACE && seen.end.elapsed() < MEMORY;
+        self.trouble.lock().as_ref().is_some_and(is_out)
+    }
+}

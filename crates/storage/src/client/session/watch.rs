@@ -1,0 +1,83 @@
+//! Keeps a life connected to every block server, and finds out what it can't reach.
+//!
+//! A node that is cut off from a team which the root hears must leave the cluster. Its dirty blocks would
+//! otherwise pin its own log, and those of all who have past images of them.
+
+use std::sync::Weak;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use baton_host::{Instant, now, planted, timeout};
+use parking_lot::Mutex;
+
+use super::Fans;
+use crate::client::block_servers::Heard;
+use crate::client::lane::Lane;
+use crate::client::round::Fan;
+
+const PERIOD: Duration = Duration::from_millis(250);
+/// A team that confirms no write for this long is in trouble.
+const STALL: Duration = Duration::from_secs(3);
+/// In so many periods the root has missed a server that died, and this node has dialled one that is back.
+const PERIODS_TO_BLAME: u32 = 16;
+
+#[derive(Default)]
+pub struct Findings {
+    pub has_outage: AtomicBool,
+    pub is_disk_full: AtomicBool,
+    pub cut_off_since: Mutex<Option<Instant>>,
+}
+
+pub async fn run(fans: Weak<Fans>) {
+    let (mut dialled, mut periods_cut_off) = (0, 0);
+    while let Some(fans) = fans.upgrade().filter(|fans| !fans.writes.servers.is_closed()) {
+        let number = fans.link.chart.number();
+        if std::mem::replace(&mut dialled, number) < number {
+            fans.reads.iter().for_each(|router| drop(router.servers.fans()));
+        }
+        let teams = fans.writes.servers.fans();
+        fans.findings.examine(&teams);
+        periods_cut_off = if fans.is_cut_off(&teams).await { periods_cut_off + 1 } else { 0 };
+        {
+            let since = &mut *fans.findings.cut_off_since.lock();
+            *since = (periods_cut_off >= PERIODS_TO_BLAME).then(|| since.unwrap_or_else(now));
+        }
+        drop((fans, teams));
+        baton_host::sleep(PERIOD).await;
+    }
+}
+
+impl Findings {
+    fn examine(&self, fans: &[Fan]) {
+        let is_stalled = |fan: &Fan| {
+            fan.stalled_since(Lane::unanswered_since).is_some_and(|since| since.elapsed() >= STALL)
+        };
+        let troubled = fans.iter().filter(|fan| fan.is_out_of_reach() || is_stalled(fan));
+        troubled.filter_map(Fan::team).for_each(|team| team.note_trouble());
+        let teams = || fans.iter().filter_map(Fan::team);
+        let is_full = teams().any(|team| {
+            !team.voters.is_empty() && !team.has_majority(|it| !it.is_disk_full.load(Relaxed))
+        });
+        self.is_disk_full.store(is_full, Relaxed);
+        let out = teams().find(|team| team.is_out());
+        match (self.has_outage.swap(out.is_some(), Relaxed), out) {
+            (false, Some(team)) => {
+                let among = Vec::from_iter(team.voters.iter().map(|voter| &voter.address));
+                tracing::warn!(?among, "too few block servers answer, so their blocks are refused");
+            }
+            (true, None) => tracing::info!("enough block servers answer again"),
+            _ => {}
+        }
+    }
+}
+
+impl Fans {
+    async fn is_cut_off(&self, fans: &[Fan]) -> bool {
+        let lost = || fans.iter().filter(|fan| fan.is_out_of_reach()).filter_map(Fan::team);
+        if lost().next().is_none() || planted!("nodes-stay-without-their-block-servers") {
+            return false;
+        }
+        let Ok(Ok(heard)) = timeout(PERIOD, Heard::ask(&self.recovery)).await else { return false };
+        lost().any(|team| heard.has_majority_of(team))
+    }
+}

@@ -1,0 +1,174 @@
+//! The root's half of [`crate::check_in`]: what it knows of each block server's folder.
+//!
+//! The records change with every batch of every block server, which is too often for the control record.
+//! So all of them are written to one of two small files in turn, under one sync. Records only rise, so at
+//! start-up it is right to merge whatever can be read of those files and of the control record's copy.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::disk::ALIGNMENT;
+use baton_host::{Instant, blocking, now, planted, until, until_true};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::ServerError;
+use super::control::StoredFolders;
+use super::file::{File, sync_folder};
+use super::frame::{self, Stamp};
+use super::health::Health;
+use super::service::Service;
+use crate::check_in::{CheckIn, CheckedIn, FolderRecord, FolderRecords};
+use crate::map::ServerId;
+use crate::status::LastCheckIn;
+use crate::{Condition, Error};
+
+/// Saves are at least this far apart, so that they take few of the disk's syncs from the journal.
+const SAVE_PERIOD: Duration = Duration::from_millis(4);
+/// How long a check-in waits for the logs that its writes depend on.
+const LOG_PATIENCE: Duration = Duration::from_millis(50);
+const NAMES: [&str; 2] = ["check-ins.0", "check-ins.1"];
+
+/// The contents of one file.
+pub struct Folders(pub FolderRecords);
+
+pub struct CheckIns {
+    folder: Arc<Path>,
+    state: Mutex<State>,
+    changed: Notify,
+    saved: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    records: FolderRecords,
+    /// Counts the changes of records.
+    changes: u64,
+    /// The count when each record last changed.
+    changed_at: BTreeMap<ServerId, u64>,
+    saved: u64,
+    heard: BTreeMap<ServerId, (Instant, Condition)>,
+}
+
+impl State {
+    fn merge(&mut self, server: ServerId, news: &FolderRecord) {
+        let record = self.records.entry(server).or_default();
+        let before = *record;
+        record.merge(news);
+        if *record != before {
+            self.changes += 1;
+            self.changed_at.insert(server, self.changes);
+        }
+    }
+}
+
+impl CheckIns {
+    /// `known` is the control record's copy. Blocks.
+    pub fn open(folder: &Path, known: &FolderRecords) -> Result<Self, ServerError> {
+        let (state, changed, saved) = Default::default();
+        let check_ins = Self { folder: folder.into(), state, changed, saved };
+        check_ins.inherit(known);
+        let names = baton_host::disk::list(folder).map_err(ServerError::io(folder))?;
+        for name in names.iter().filter(|name| NAMES.contains(&name.as_str())) {
+            let file = File::open(folder.join(name), ALIGNMENT)?;
+            if let Ok((_, payload)) = frame::unseal(&file.read_all()?) {
+                let Folders(records) = baton_format::decode::<StoredFolders, _>(&payload)
+                    .map_err(|error| ServerError::damaged(file.path(), error))?;
+                check_ins.inherit(&records);
+            }
+        }
+        Ok(check_ins)
+    }
+
+    pub fn records(&self) -> FolderRecords {
+        self.state.lock().records.clone()
+    }
+
+    pub fn inherit(&self, records: &FolderRecords) {
+        let mut state = self.state.lock();
+        records.iter().for_each(|(&server, record)| state.merge(server, record));
+        self.changed.notify_waiters();
+    }
+
+    pub fn last(&self) -> Vec<LastCheckIn> {
+        let last = |(&server, &(at, condition)): (_, &(Instant, _))| LastCheckIn {
+            server,
+            age: at.elapsed(),
+            condition,
+        };
+        self.state.lock().heard.iter().map(last).collect()
+    }
+
+    /// Returns the record, once that is saved.
+    async fn record(&self, check_in: &CheckIn) -> FolderRecord {
+        let CheckIn { server, incarnation: claimed, reached, condition, .. } = *check_in;
+        let (record, changed_at) = {
+            let mut state = self.state.lock();
+            if claimed >= state.records.entry(server).or_default().claimed {
+                state.merge(server, &FolderRecord { claimed, reached });
+                state.heard.extend(reached.map(|_| (server, (now(), condition))));
+            }
+            (state.records[&server], state.changed_at.get(&server).copied().unwrap_or(0))
+        };
+        self.changed.notify_waiters();
+        until_true(&self.saved, || self.state.lock().saved >= changed_at).await;
+        record
+    }
+
+    /// Call it after a save of the control record, since it may first overwrite the newer file.
+    pub async fn keep_saving(&self, health: &Health) {
+        let mut files = [None, None];
+        for turn in (0..NAMES.len()).cycle() {
+            let (changes, records) = until(&self.changed, || {
+                let state = self.state.lock();
+                (state.changes > state.saved).then(|| (state.changes, state.records.clone()))
+            })
+            .await;
+            let (next, mut payload) = (now() + SAVE_PERIOD, Vec::new());
+            baton_format::encode::<StoredFolders, _>(&Folders(records), &mut payload);
+            let frame = Arc::new(frame::seal(Stamp { run: health.run, place: changes }, &payload));
+            let write = || {
+                let (file, folder, frame) =
+                    (files[turn].clone(), self.folder.clone(), frame.clone());
+                blocking(move || {
+                    let file = file.map_or_else(|| create(&folder, NAMES[turn]), Ok)?;
+                    file.write(&frame, 0).and_then(|()| file.sync()).map(|()| file)
+                })
+            };
+            if !planted!("root-keeps-check-ins-in-memory") {
+                files[turn] = Some(health.persist(write, || ()).await);
+            }
+            self.state.lock().saved = changes;
+            self.saved.notify_waiters();
+            baton_host::sleep_until(next).await;
+        }
+    }
+}
+
+fn create(folder: &Path, name: &str) -> Result<File, ServerError> {
+    let file = File::open(folder.join(name), ALIGNMENT)?;
+    sync_folder(folder).map(|()| file)
+}
+
+impl Service {
+    pub async fn check_in(&self, check_in: &CheckIn) -> Result<CheckedIn, Error> {
+        if check_in.reached.is_none() {
+            self.settle_view().await;
+        }
+        let record = self.check_ins.record(check_in).await;
+        self.reach(&check_in.frontier, LOG_PATIENCE).await?;
+        let votes = self.fence.read();
+        let view = &votes.decree.view;
+        Ok(CheckedIn {
+            record,
+            view: view.number,
+            level: view.level,
+            last_life: view.last_life,
+            members: view.lives().collect(),
+            serves: view.lives().filter(|&life| votes.serves(life)).collect(),
+            map: votes.decree.map.clone().filter(|map| map.number > check_in.map),
+        })
+    }
+}
