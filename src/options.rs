@@ -1,10 +1,12 @@
 //! Options and environment variables that several commands share.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_storage::Storage;
+use baton_storage::map::{ExtentSize, Map};
 use baton_wire::Secret;
 
 use crate::folder::{DEFAULT_FOLDER, Folder};
@@ -82,6 +84,33 @@ pub fn address(text: &str) -> Result<String> {
 /// One address, or several with commas between them.
 pub fn addresses(text: &str) -> Result<String> {
     Ok(text.split(',').map(address).collect::<Result<Vec<_>>>()?.join(","))
+}
+
+/// How a new database's blocks are spread.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Spreading {
+    /// How many block servers to spread a new database's blocks over [default: 0]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(..=1024))]
+    pub block_servers: Option<u16>,
+    /// How many of them keep each block: 1 or 3 [default: 1]
+    #[arg(long, value_name = "N")]
+    pub copies: Option<u16>,
+}
+
+impl Spreading {
+    /// The numbers of copies and of servers, unless there are to be no servers.
+    pub fn shape(self) -> Result<Option<(usize, usize)>> {
+        let (copies, servers) = (self.copies.unwrap_or(1), self.block_servers.unwrap_or(0));
+        ensure!(matches!(copies, 1 | 3), "--copies must be 1 or 3");
+        ensure!(copies == 1 || servers >= 3, "--copies 3 needs --block-servers 3 or more");
+        Ok((servers > 0).then_some((copies.into(), servers.into())))
+    }
+
+    /// The map of an empty database.
+    pub fn first_map(self) -> Result<Option<Arc<Map>>> {
+        let map = |(copies, servers)| Arc::new(Map::new(copies, servers, ExtentSize::STANDARD));
+        Ok(self.shape()?.map(map))
+    }
 }
 
 #[derive(clap::Args)]

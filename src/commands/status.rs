@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use baton_model::{Level, Member, View};
-use baton_storage::{Mirror, MirrorState, Roster};
+use baton_storage::map::SliceId;
+use baton_storage::{Mirror, MirrorState, Roster, Spread};
+use indicatif::HumanBytes;
 use serde_json::json;
 
 use super::say;
@@ -12,6 +14,8 @@ use crate::options::Target;
 
 /// How long to wait for a majority of the mirrors to confirm the view.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// `--json` lists them all.
+const SLICES_NAMED: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -23,20 +27,22 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> Result<()> {
-    let (roster, mirrors, is_confirmed) = baton_host::run(1, async {
+    let (roster, storage) = baton_host::run(1, async {
         let storage = options.target.connect().await?;
         let confirmed = baton_host::timeout(PATIENCE, storage.view());
-        let (confirmed, mirrors) = futures::join!(confirmed, storage.mirrors());
-        anyhow::Ok((storage.roster(), mirrors, confirmed.is_ok()))
+        let (confirmed, mirrors, spread) =
+            futures::join!(confirmed, storage.mirrors(), storage.spread());
+        anyhow::Ok((storage.roster(), Storage { mirrors, spread, is_serving: confirmed.is_ok() }))
     })?;
     let mut members: Vec<_> = roster.view.members.iter().collect();
     members.sort_by_key(|member| member.node);
     let describe = if options.json { as_json } else { as_table };
-    say(describe(&Storage { mirrors, is_serving: is_confirmed }, &roster, &members))
+    say(describe(&storage, &roster, &members))
 }
 
 struct Storage {
     mirrors: Vec<Mirror>,
+    spread: Option<Spread>,
     /// Whether a majority of them answers.
     is_serving: bool,
 }
@@ -68,6 +74,7 @@ fn as_json(storage: &Storage, Roster { view, joiners }: &Roster, members: &[&Mem
         "unretired": view.unretired,
         "storage": mirrors.collect::<Vec<_>>(),
         "storage_serves": storage.is_serving,
+        "blocks": storage.spread.as_ref().map(baton_node::describe_spread),
     });
     status.to_string()
 }
@@ -100,6 +107,7 @@ fn as_table(storage: &Storage, Roster { view, joiners }: &Roster, members: &[&Me
     lines.extend(is_in(MirrorState::Forked).map(|Mirror { address, .. }| {
         format!("{address} holds writes that the others went on without: give it an empty folder")
     }));
+    lines.extend(storage.spread.iter().filter(|_| storage.is_serving).flat_map(describe_spread));
     let all =
         members.iter().map(|it| it.levels).chain(storage.mirrors.iter().filter_map(|it| it.levels));
     if view.level != Level::UNSET && all.map(|levels| levels.newest).max() > Some(view.level) {
@@ -112,4 +120,38 @@ fn as_table(storage: &Storage, Roster { view, joiners }: &Roster, members: &[&Me
         lines.push("too few mirrors answer, so nothing commits and this view may be old".into());
     }
     lines.join("\n")
+}
+
+fn describe_spread(spread: &Spread) -> Vec<String> {
+    let mut lines = Vec::from_iter(spread.servers.iter().map(|server| {
+        let number = server.id.0 + 1;
+        if server.address.is_empty() {
+            return format!("block server {number} has not been started yet");
+        }
+        let zone =
+            if server.zone.is_empty() { String::new() } else { format!(" in {}", server.zone) };
+        let used = server.condition.zip(server.percent_full());
+        let used =
+            used.map(|(it, percent)| format!(", {}, {percent}% full", HumanBytes(it.block_bytes)));
+        let (address, state, slices) = (&server.address, server.state, server.slices);
+        format!(
+            "block server {number} at {address}{zone}: {state}, {slices} slices{}",
+            used.unwrap_or_default()
+        )
+    }));
+    lines.extend(spread.awaited.map(|count| {
+        let zones = if spread.copies > 1 { ", in three zones or more" } else { "" };
+        format!("no node can join until {count} block servers have started{zones}")
+    }));
+    lines.extend((spread.moving > 0).then(|| format!("{} slices are moving", spread.moving)));
+    lines.extend(name_slices(&spread.short, "are short of copies"));
+    lines.extend(name_slices(&spread.unavailable, "can't be read until more of their servers run"));
+    lines
+}
+
+fn name_slices(slices: &[SliceId], trouble: &str) -> Option<String> {
+    let named = Vec::from_iter(slices.iter().take(SLICES_NAMED).map(|slice| slice.0.to_string()));
+    let more = if slices.len() > SLICES_NAMED { ", ..." } else { "" };
+    (!slices.is_empty())
+        .then(|| format!("{} slices {trouble}: {}{more}", slices.len(), named.join(", ")))
 }

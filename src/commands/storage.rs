@@ -25,6 +25,8 @@ pub struct Options {
     /// Make a new database, if the folders of all servers are empty. BATON_CREATE=1 does the same
     #[arg(long)]
     create: bool,
+    #[command(flatten)]
+    spreading: options::Spreading,
     /// Go on from this mirror alone, because both other folders are lost. Recent commits may be too
     #[arg(long, conflicts_with = "mirrors")]
     sole_survivor: bool,
@@ -60,6 +62,7 @@ pub fn run(options: Options) -> Result<()> {
     let config = ServerConfig {
         mirrors: options.mirrors,
         create: options.create || options::is_on(options::CREATE),
+        first_map: options.spreading.first_map()?,
         dependencies: baton_log::Append::dependencies,
         sole_survivor: options.sole_survivor,
         accept_older: options.accept_older,

@@ -15,7 +15,7 @@ pub enum FinalizeError {
     #[error("no node is a member, so nothing shows which release the nodes run; start them first")]
     NoMembers,
     #[error(
-        "the mirror at {0} does not answer, so its release is unknown; start it or replace it first"
+        "the server at {0} does not answer, so its release is unknown; start it or replace it first"
     )]
     Unreachable(String),
     #[error("level {level} is not yet supported by {}; run the new release there first", .behind.join(", "))]
@@ -34,6 +34,11 @@ pub async fn finalize(storage: &Storage) -> Result<Finalized, FinalizeError> {
         for mirror in storage.mirrors().await {
             let levels = mirror.levels.ok_or(FinalizeError::Unreachable(mirror.address.clone()))?;
             processes.push((format!("the mirror at {}", mirror.address), levels));
+        }
+        for server in storage.spread().await.into_iter().flat_map(|spread| spread.servers) {
+            let heard =
+                server.condition.ok_or(FinalizeError::Unreachable(server.address.clone()))?;
+            processes.push((format!("the block server at {}", server.address), heard.levels));
         }
         let roster = storage.roster();
         let view = &roster.view;

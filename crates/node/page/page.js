@@ -5,7 +5,7 @@ import { addSample } from "./charts.js";
 import { count, duration, fillTable, find, html, millis, sum, tell } from "./draw.js";
 import { showRecoveries } from "./recoveries.js";
 
-/** @import { Cluster, HotRow, Member, Report, StorageServer } from "./types.js" */
+/** @import { Cluster, HotRow, Member, Report, Spread, StorageServer } from "./types.js" */
 /** @typedef {ReturnType<typeof ratesOf>} Rates */
 /** @typedef {Member & { rates: Rates }} Rated */
 
@@ -136,6 +136,21 @@ function showStorage(servers, restarted) {
   fillTable("#storage", ["Address", "State", "Up for", "Blocks, MiB", "Logs, MiB"], rows);
 }
 
+/** @param {Spread | null} spread */
+function showBlockServers(spread) {
+  find("#spread").toggleAttribute("hidden", !spread);
+  const rows = (spread?.servers ?? [])
+    .toSorted((a, b) => Number(a.state === "in sync") - Number(b.state === "in sync"))
+    .map(({ addr, zone, state, slices, block_bytes, percent_full }) => [
+      addr || "–",
+      zone || "–",
+      html("b", state === "in sync" ? "good" : "bad", state),
+      ...[slices, block_bytes && block_bytes / 2 ** 20, percent_full].map(count),
+    ]);
+  const headings = ["Address", "Zone", "State", "Slices", "Blocks, MiB", "Full, %"];
+  fillTable("#block-servers", headings, rows);
+}
+
 /** @param {HotRow[] | null} hot */
 function showHotRows(hot) {
   const rows = (hot ?? []).map((it) => [
@@ -149,7 +164,7 @@ function showHotRows(hot) {
 
 /** @param {Cluster} cluster */
 function show(cluster) {
-  const { view, unretired, nodes: members, storage, sick } = cluster;
+  const { view, unretired, nodes: members, storage, blocks, sick } = cluster;
   const nodes = members
     .map((it) => ({ ...it, rates: ratesOf(it) }))
     .toSorted((a, b) => a.id - b.id);
@@ -163,6 +178,9 @@ function show(cluster) {
   for (const { id, why } of sick) troubles.push(`node ${id} is sick (${why})`);
   if (unretired.length) troubles.push("recovering");
   if (behind) troubles.push(`${behind} of ${storage.length} storage servers not in sync`);
+  const [short, unavailable] = [blocks?.short_slices.length, blocks?.unavailable_slices.length];
+  if (short) troubles.push(`${short} slices short of copies`);
+  if (unavailable) troubles.push(`${unavailable} slices unavailable`);
   for (const { address, uptime_s } of restarted)
     troubles.push(`storage at ${address} started ${duration(uptime_s)} ago`);
   say(
@@ -173,6 +191,7 @@ function show(cluster) {
   showNodes(nodes, absent);
   showTraffic(nodes);
   showStorage(storage, restarted);
+  showBlockServers(blocks);
   showRecoveries(members.map((member) => member.report).filter((report) => report !== null));
 }
 
@@ -181,7 +200,8 @@ function showSilence() {
   say("This node does not answer. Any other serves this page too.", false);
   earlier.clear();
   addSample({});
-  for (const table of ["#nodes", "#traffic", "#storage"]) fillTable(table, ["Not known"], []);
+  for (const table of ["#nodes", "#traffic", "#storage", "#block-servers"])
+    fillTable(table, ["Not known"], []);
 }
 
 /** @param {string} text @param {boolean} isGood */

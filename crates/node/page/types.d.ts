@@ -7,6 +7,8 @@ export interface Cluster {
   /** In order of admission. */
   nodes: Member[];
   storage: StorageServer[];
+  /** Null unless the database has block servers. */
+  blocks: Spread | null;
   /** The running nodes that call themselves sick, members or not. */
   sick: { id: number; why: string }[];
 }
@@ -27,6 +29,21 @@ export interface StorageServer {
   percent: number | null;
   disk_use: { block_bytes: number; log_bytes: number } | null;
   uptime_s: number | null;
+}
+
+export interface Spread {
+  servers: BlockServer[];
+  short_slices: number[];
+  unavailable_slices: number[];
+}
+
+export interface BlockServer {
+  addr: string;
+  zone: string;
+  state: string;
+  slices: number;
+  block_bytes: number | null;
+  percent_full: number | null;
 }
 
 /** `/hot-rows.json` holds a list of these, or null. */

@@ -6,8 +6,8 @@ use std::time::Duration;
 use baton_host::timeout;
 use baton_membership::Membership;
 use baton_model::{LifeId, Member, NodeId, View, ViewNumber};
-use baton_storage::Mirror;
-use futures::future::{join, join_all};
+use baton_storage::{Mirror, Spread};
+use futures::future::{join_all, join3};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -136,7 +136,8 @@ pub(crate) async fn describe(state: &State) -> Value {
             "report": report,
         })
     };
-    let (nodes, mirrors) = join(join_all(view.members.iter().map(describe)), state.mirrors()).await;
+    let (nodes, mirrors, spread) =
+        join3(join_all(view.members.iter().map(describe)), state.mirrors(), state.spread()).await;
     let storage = mirrors.iter().map(|Mirror { address, state, disk_use, uptime, .. }| {
         json!({
             "address": address, "state": state.to_string(), "percent": state.percent(),
@@ -148,7 +149,25 @@ pub(crate) async fn describe(state: &State) -> Value {
     let sick: Vec<_> = sick.map(|(id, why)| json!({ "id": id, "why": why.to_string() })).collect();
     json!({
         "view": view.number, "unretired": view.unretired, "nodes": nodes, "storage": storage,
-        "sick": sick,
+        "sick": sick, "blocks": spread.as_ref().map(describe_spread),
+    })
+}
+
+/// For the page, and for `baton status --json`.
+pub fn describe_spread(spread: &Spread) -> Value {
+    let servers = spread.servers.iter().map(|it| {
+        json!({
+            "id": it.id.0 + 1, "addr": it.address, "zone": it.zone, "state": it.state.to_string(),
+            "slices": it.slices, "percent_full": it.percent_full(),
+            "block_bytes": it.condition.map(|it| it.block_bytes),
+            "free_bytes": it.condition.map(|it| it.free_bytes),
+            "levels": it.condition.map(|it| it.levels),
+        })
+    });
+    json!({
+        "copies": spread.copies, "awaited_servers": spread.awaited, "servers": Vec::from_iter(servers),
+        "short_slices": spread.short, "unavailable_slices": spread.unavailable,
+        "slices_moving": spread.moving,
     })
 }
 

@@ -195,9 +195,14 @@ impl Server {
             return last.text.clone();
         }
         baton_host::sleep_until(last.rests_until).await;
-        let mirrors = self.state.mirrors().await;
+        let (mirrors, spread) = futures::join!(self.state.mirrors(), self.state.spread());
         let started = baton_host::now();
-        let text = metrics::render(&Report::of(&self.state), &self.state.engine.waits(), &mirrors);
+        let text = metrics::render(
+            &Report::of(&self.state),
+            &self.state.engine.waits(),
+            &mirrors,
+            spread.as_ref(),
+        );
         let rest = (9 * started.elapsed()).clamp(*METRICS_REST.start(), *METRICS_REST.end());
         *last = Metrics { text, counted_at: started, rests_until: baton_host::now() + rest };
         last.text.clone()

@@ -13,6 +13,7 @@ mod operator;
 mod ports;
 
 pub use check::{Findings, Progress};
+pub use cluster::describe_spread;
 pub use http::page_key;
 pub use node::{Config, DRAIN_SECONDS, Node, Parts, StartError};
 pub use operator::{OperatorError, Unfinished, check, mend, reset_password};

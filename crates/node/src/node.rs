@@ -10,7 +10,7 @@ use baton_host::{Task, timeout};
 use baton_membership::{Life, Membership, Sickness};
 use baton_model::{NodeId, View};
 use baton_sql::Engine;
-use baton_storage::Mirror;
+use baton_storage::{Mirror, Spread};
 use baton_transactions::Database;
 use baton_wire::Secret;
 use futures::future::{Either, select};
@@ -117,6 +117,10 @@ impl State {
             Some(membership) => membership.storage().mirrors().await,
             None => Vec::new(),
         }
+    }
+
+    pub async fn spread(&self) -> Option<Spread> {
+        self.membership.get()?.storage().spread().await
     }
 
     pub fn is_serving(&self) -> bool {
