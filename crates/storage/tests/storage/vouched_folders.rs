@@ -51,7 +51,9 @@ fn a_folder_that_was_rolled_back_at_a_cold_start_hides_no_write_when_another_mir
         a.restart_on(older);
         slow_down(a);
         [b, c].into_iter().for_each(Rig::restart);
-        let member = admit(&c.connect().await).await;
+        // A member vouches over these connections, so they must last as a node's do.
+        let storage = c.connect().await;
+        let member = admit(&storage).await;
         pause(below(300)).await;
         [b, c][below(2) as usize].machine.kill();
         let found = timeout(A_WHILE, member.read_newest(BlockId(LAST))).await.unwrap();
