@@ -35,8 +35,14 @@ fn replay_builds_on_the_newest_past_image_and_an_old_write_that_arrives_last_is_
         let ignored = times_reached("storage-old-write-ignored");
         to_storage.heal();
         assert!(old_write.await);
+        // Each connection that was held resumes with a retransmission of its own.
+        let arrival = async {
+            while times_reached("storage-old-write-ignored") == ignored {
+                millis(1).await;
+            }
+        };
+        within(250, arrival).await;
         millis(50).await;
-        assert!(times_reached("storage-old-write-ignored") > ignored);
         assert_eq!(stored_version(stage, 1, key).await, Version(4));
     });
 }
