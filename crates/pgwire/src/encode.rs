@@ -159,6 +159,7 @@ fn report(out: &mut Vec<u8>, kind: u8, severity: &str, error: &SqlError) {
         (b's', error.schema.as_deref()),
         (b't', error.table.as_deref()),
         (b'c', error.column.as_deref()),
+        (b'd', error.datatype.as_deref()),
         (b'n', error.constraint.as_deref()),
         (b'R', error.routine.as_deref()),
     ];

@@ -11,18 +11,19 @@ mod environment;
 mod exec;
 mod explain;
 mod expression;
-
+mod formula;
 mod plan;
 mod planner;
 mod prepared;
 mod speller;
 
 pub use bind::resolve_type;
+pub use bind::variables::{Variable, Variables, no_such_field, unassigned_record};
 pub use code::{CallTypes, Firing, Invocation, Set};
 pub use column_name::derived_name;
 pub use environment::{Environment, SessionFunction};
 pub use exec::{
-    DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, add_to_route, can_refer,
+    DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, Watch, add_to_route, can_refer,
     end_long_turn, find_stale, fire_truncate_triggers, prefetch, regenerate, taking_turns,
     validate_foreign_key,
 };
@@ -30,6 +31,7 @@ pub use expression::{
     Expression, Purpose, QueryResults, TableExpressions, define_query, define_trigger_condition,
     query_results,
 };
+pub use formula::{Formula, columns_of, prepare_in_body};
 pub use plan::Shape;
 pub use prepared::{Column, Command, Prepared, prepare};
 pub use speller::{Shown, Speller};

@@ -7,6 +7,7 @@
 
 mod check;
 mod client;
+mod code;
 mod copy;
 mod ddl;
 mod engine;
@@ -31,6 +32,7 @@ pub use session::{Identity, Resumption, Session};
 pub use system::{HotRow, hot_rows};
 
 /// The crates whose bugs cost one connection, and not the node. See [`baton_host::abort_on_panic`].
-pub const SESSION_CRATES: &[&str] = &["catalog", "pgwire", "query", "sql", "syntax", "values"];
+pub const SESSION_CRATES: &[&str] =
+    &["catalog", "pgwire", "plpgsql", "query", "sql", "syntax", "values"];
 
 const FIRST_SUPERUSER: &str = "baton";

@@ -87,9 +87,7 @@ fn a_trigger_keeps_its_events_its_condition_and_its_arguments_as_text() {
 
 #[test]
 fn a_client_is_refused_by_the_statements_name_unless_it_is_malformed() {
-    for (text, name) in
-        [("DO 'BEGIN END' LANGUAGE plpgsql", "DO"), ("NOTIFY jobs, 'new'", "NOTIFY")]
-    {
+    for (text, name) in [("LISTEN jobs", "LISTEN"), ("NOTIFY jobs, 'new'", "NOTIFY")] {
         let error = baton_syntax::parse(&format!("SELECT; {text}")).unwrap_err();
         let expected = (format!("{name} is not supported"), Some(9));
         assert_eq!((error.message.to_string(), error.position), expected);
@@ -112,10 +110,10 @@ fn into_is_taken_out_of_a_statement_but_not_out_of_insert() {
 
 #[test]
 fn a_keyword_can_be_a_variable_and_an_expression_can_have_clauses() {
-    let Action::Assign(target, value) = action("return.total[1] := sum(a) FROM t") else {
+    let Action::Assign(target, parts, value) = action("return.total[1] := sum(a) FROM t") else {
         panic!()
     };
-    assert_eq!((target.column.as_str(), target.path.len()), ("return", 2));
+    assert_eq!((target.join("."), parts.len()), ("return.total".into(), 1));
     assert_eq!(value, sql("SELECT sum(a) FROM t"));
     let Action::Fetch { direction, .. } = action("MOVE BACKWARD n + 1 IN c") else { panic!() };
     assert_eq!(direction, Direction::Backward(Some(sql("SELECT n + 1"))));

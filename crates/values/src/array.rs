@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::limits::{check_items, check_size};
+use crate::limits::{MAX_VALUE_SIZE, check_items, check_size};
 use crate::meter::spend_bytes;
 use crate::{Array, Jsonb, Result, SqlError, Value, sql_error};
 
@@ -19,13 +19,7 @@ pub(crate) fn json_index(index: i64, length: usize) -> Option<usize> {
 impl Array {
     /// Checks the size and the bounds. An empty array has no bounds, so all are equal.
     pub(crate) fn checked(items: Vec<Value>, lower: i32) -> Result<Value> {
-        check_items(items.len())?;
-        if lower.checked_add(items.len() as i32).is_none() {
-            return Err(sql_error!(
-                PROGRAM_LIMIT_EXCEEDED,
-                "array lower bound is too large: {lower}"
-            ));
-        }
+        check_bounds(lower, items.len())?;
         let lower = if items.is_empty() { 1 } else { lower };
         Value::Array(Arc::new(Array { items, lower })).checked()
     }
@@ -94,8 +88,17 @@ pub fn slice(array: &Value, from: Option<&Value>, to: Option<&Value>) -> Value {
     Value::array(items.filter(|item| wanted.contains(&item.1)).map(|item| item.0.clone()).collect())
 }
 
-/// `SET array[index] = item`. The array grows to reach `index`, with NULLs in between.
+/// `SET array[index] = item`.
 pub(crate) fn assign_element(array: &Value, index: &Value, item: Value) -> Result<Value> {
+    let mut array = array.clone();
+    set_element(&mut array, index, item)?;
+    array.checked()
+}
+
+/// Changes an array in place, unless it is shared or this fails. It grows to reach `index`, with
+/// NULLs in between. A loop may fill it item by item, so its whole size is checked only if items
+/// like this one would make it too large.
+pub fn set_element(array: &mut Value, index: &Value, item: Value) -> Result<()> {
     let &Value::Int(index) = index else {
         return Err(sql_error!(
             NULL_VALUE_NOT_ALLOWED,
@@ -103,16 +106,30 @@ pub(crate) fn assign_element(array: &Value, index: &Value, item: Value) -> Resul
         ));
     };
     let index = crate::number::fit_integer(Some(index), crate::Type::Int4)?;
-    let array = match array {
-        Value::Array(array) if !array.items.is_empty() => array,
-        _ => return Array::checked(vec![item], index as i32),
+    let old = match array {
+        Value::Array(old) if !old.items.is_empty() => old,
+        _ => return Array::checked(vec![item], index as i32).map(|new| *array = new),
     };
-    let (lower, upper) = (index.min(array.lower.into()), index.max(array.upper()));
+    let (lower, upper) = (index.min(old.lower.into()), index.max(old.upper()));
     let length = (upper - lower + 1) as usize;
-    check_items(length)?;
-    let mut items = vec![Value::Null; (i64::from(array.lower) - lower) as usize];
-    items.extend_from_slice(&array.items);
+    check_bounds(lower as i32, length)?;
+    if item.memory_size() * length > 2 * MAX_VALUE_SIZE {
+        check_size(old.items.iter().chain([&item]).map(Value::memory_size).sum::<usize>() / 2)?;
+    }
+    let Array { items, lower: old_lower } = Arc::make_mut(old);
+    if lower < i64::from(*old_lower) {
+        let added = (i64::from(std::mem::replace(old_lower, lower as i32)) - lower) as usize;
+        items.splice(..0, std::iter::repeat_n(Value::Null, added));
+    }
     items.resize(length, Value::Null);
     items[(index - lower) as usize] = item;
-    Array::checked(items, lower as i32)
+    Ok(())
+}
+
+fn check_bounds(lower: i32, length: usize) -> Result<()> {
+    check_items(length)?;
+    if lower.checked_add(length as i32).is_none() {
+        return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "array lower bound is too large: {lower}"));
+    }
+    Ok(())
 }

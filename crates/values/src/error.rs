@@ -33,6 +33,7 @@ pub struct ErrorFields {
     pub table: Option<String>,
     pub column: Option<String>,
     pub constraint: Option<String>,
+    pub datatype: Option<String>,
     /// The function of PostgreSQL's that would raise the error, where drivers go by that.
     pub routine: Option<String>,
     /// A user has chosen it, so its state says nothing about this node.
@@ -79,6 +80,7 @@ impl SqlError {
             table: None,
             column: None,
             constraint: None,
+            datatype: None,
             routine: None,
             is_raised: false,
         }))
@@ -108,6 +110,16 @@ impl SqlError {
         !self.is_raised && self.state.is_trouble_of_cluster()
     }
 
+    /// About how many bytes it takes.
+    pub fn memory_size(&self) -> usize {
+        let ErrorFields {
+            detail, hint, context, schema, table, column, constraint, datatype, ..
+        } = &**self;
+        let texts = [detail, hint, context, schema, table, column, constraint, datatype];
+        size_of::<ErrorFields>()
+            + texts.into_iter().flatten().chain([&self.message]).map(String::len).sum::<usize>()
+    }
+
     /// `0A000`, with the message "`feature` is not supported".
     pub fn unsupported(feature: impl fmt::Display) -> Self {
         sql_error!(FEATURE_NOT_SUPPORTED, "{feature} is not supported")
@@ -121,6 +133,7 @@ impl SqlError {
         with_table => table,
         with_column => column,
         with_constraint => constraint,
+        with_datatype => datatype,
         with_routine => routine
     );
 }

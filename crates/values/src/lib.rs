@@ -28,7 +28,7 @@ mod types;
 mod typmod;
 mod value;
 
-pub use array::{slice, subscript};
+pub use array::{set_element, slice, subscript};
 pub use cast::{Cast, CastContext, common_type};
 pub use char_order::ORDER_KEY;
 pub use codec::binary::{parse_binary, write_binary};
@@ -43,7 +43,9 @@ pub use function::{
 };
 pub use json::Jsonb;
 pub use like_records::LikeRecords;
-pub use limits::{MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE, check_room, check_row, row_size};
+pub use limits::{
+    MAX_ARRAY_ITEMS, MAX_DEPTH, MAX_VALUE_SIZE, check_room, check_row, check_size, row_size,
+};
 pub use number::parse_number_literal;
 pub use numeric::Numeric;
 pub use overload::{Overload, Signature, choose_overload, resolve_overload};

@@ -44,7 +44,8 @@ pub fn row_size(row: &[Value]) -> Result<usize> {
     Ok(bytes)
 }
 
-pub(crate) fn check_size(bytes: usize) -> Result<()> {
+/// Fails if a string or `bytea` would be too long.
+pub fn check_size(bytes: usize) -> Result<()> {
     if bytes > MAX_VALUE_SIZE {
         return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "requested length too large")
             .with_detail(format!("A value may have at most {MAX_VALUE_SIZE} bytes.")));

@@ -17,11 +17,14 @@ impl SqlState {
     pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
     pub const FEATURE_NOT_SUPPORTED: Self = Self(*b"0A000");
     pub const INVALID_GRANT_OPERATION: Self = Self(*b"0LP01");
+    pub const STACKED_DIAGNOSTICS_ACCESSED_WITHOUT_ACTIVE_HANDLER: Self = Self(*b"0Z002");
+    pub const CASE_NOT_FOUND: Self = Self(*b"20000");
     pub const CARDINALITY_VIOLATION: Self = Self(*b"21000");
     pub const DATA_EXCEPTION: Self = Self(*b"22000");
     pub const STRING_DATA_RIGHT_TRUNCATION: Self = Self(*b"22001");
     pub const NUMERIC_VALUE_OUT_OF_RANGE: Self = Self(*b"22003");
     pub const NULL_VALUE_NOT_ALLOWED: Self = Self(*b"22004");
+    pub const ERROR_IN_ASSIGNMENT: Self = Self(*b"22005");
     pub const INVALID_DATETIME_FORMAT: Self = Self(*b"22007");
     pub const DATETIME_FIELD_OVERFLOW: Self = Self(*b"22008");
     pub const INVALID_TIME_ZONE_DISPLACEMENT_VALUE: Self = Self(*b"22009");
@@ -63,6 +66,8 @@ impl SqlState {
     pub const INVALID_AUTHORIZATION_SPECIFICATION: Self = Self(*b"28000");
     pub const INVALID_PASSWORD: Self = Self(*b"28P01");
     pub const DEPENDENT_OBJECTS_STILL_EXIST: Self = Self(*b"2BP01");
+    pub const INVALID_TRANSACTION_TERMINATION: Self = Self(*b"2D000");
+    pub const FUNCTION_EXECUTED_NO_RETURN_STATEMENT: Self = Self(*b"2F005");
     pub const INVALID_CURSOR_NAME: Self = Self(*b"34000");
     pub const INVALID_SAVEPOINT_SPECIFICATION: Self = Self(*b"3B001");
     pub const INVALID_CATALOG_NAME: Self = Self(*b"3D000");
@@ -126,6 +131,10 @@ impl SqlState {
     pub const IDLE_SESSION_TIMEOUT: Self = Self(*b"57P05");
     pub const IO_ERROR: Self = Self(*b"58030");
     pub const SNAPSHOT_TOO_OLD: Self = Self(*b"72000");
+    pub const RAISE_EXCEPTION: Self = Self(*b"P0001");
+    pub const NO_DATA_FOUND: Self = Self(*b"P0002");
+    pub const TOO_MANY_ROWS: Self = Self(*b"P0003");
+    pub const ASSERT_FAILURE: Self = Self(*b"P0004");
     pub const INTERNAL_ERROR: Self = Self(*b"XX000");
     pub const DATA_CORRUPTED: Self = Self(*b"XX001");
 
@@ -139,6 +148,24 @@ impl SqlState {
     pub fn from_code(code: &str) -> Option<Self> {
         let code: [u8; 5] = code.as_bytes().try_into().ok()?;
         code.iter().all(|it| it.is_ascii_digit() || it.is_ascii_uppercase()).then_some(Self(code))
+    }
+
+    /// The states that a condition's name stands for, such as `unique_violation`. A few have two.
+    pub fn named(condition: &str) -> crate::Result<Vec<Self>> {
+        let all =
+            include_str!("postgres/conditions.txt").lines().skip(1).flat_map(str::split_whitespace);
+        let named = all.filter_map(|entry| entry.split_once(':')).filter(|it| it.1 == condition);
+        let states: Vec<_> = named.filter_map(|(code, _)| Self::from_code(code)).collect();
+        if states.is_empty() {
+            let message = format!("unrecognized exception condition \"{condition}\"");
+            return Err(crate::SqlError::new(Self::UNDEFINED_OBJECT, message));
+        }
+        Ok(states)
+    }
+
+    /// The state that stands for all those with the same first two characters.
+    pub fn class(self) -> Self {
+        Self([self.0[0], self.0[1], b'0', b'0', b'0'])
     }
 
     /// The five characters.

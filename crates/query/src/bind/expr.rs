@@ -11,9 +11,12 @@ use crate::plan::{Expr, Op, SubqueryKind};
 impl Binder<'_, '_> {
     pub(super) fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
         match expr {
+            ast::Expr::Column(parts) if let Some(variable) = self.variable(parts)? => Ok(variable),
             ast::Expr::Column(parts) => self.written_column(parts),
             ast::Expr::Literal(literal) => self.literal(literal),
-            ast::Expr::Parameter(number) => self.parameter(*number),
+            ast::Expr::Parameter(number) => {
+                self.numbered_variable(*number).unwrap_or_else(|| self.parameter(*number))
+            }
             _ => self.nested(|binder| binder.compound(expr)),
         }
     }
@@ -28,6 +31,7 @@ impl Binder<'_, '_> {
     /// The columns that an item of a row stands for, if it is `*`, `table.*` or `(record).*`.
     pub(super) fn starred(&mut self, item: &ast::Expr) -> Result<Option<Vec<Output>>> {
         let columns = match item.unnested() {
+            ast::Expr::Star(name, _) if let Some((_, fields)) = self.row_variable(name)? => fields,
             ast::Expr::Star(table, span) => {
                 let columns = match &table[..] {
                     [] if self.level().items.is_empty() => {
@@ -96,6 +100,7 @@ impl Binder<'_, '_> {
             Column(_) | Literal(_) | Parameter(_) => self.expr(expr),
             Nested(inner) => self.expr(inner),
             Default => Err(sql_error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")),
+            Star(name, _) if let Some((row, _)) = self.row_variable(name)? => Ok(row),
             Star(table, _) => {
                 self.note_reference(table);
                 self.whole_row(&names(table))

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
 use super::Binder;
-use crate::Environment;
+use crate::{Environment, Variables};
 
 #[derive(Clone, PartialEq)]
 enum Question {
@@ -52,6 +52,8 @@ impl Question {
 pub(crate) struct Lookups<'e> {
     pub env: &'e dyn Environment,
     pub role: Oid,
+    /// Those of the routine whose statement this is.
+    pub(super) variables: Option<&'e dyn Variables>,
     checks_privileges: bool,
     answers: Vec<(Question, Answer)>,
     waiting: Option<(Question, LocalBoxFuture<'e, Result<Answer>>)>,
@@ -60,7 +62,18 @@ pub(crate) struct Lookups<'e> {
 impl<'e> Lookups<'e> {
     pub fn new(env: &'e dyn Environment) -> Self {
         let role = env.access().role();
-        Self { env, role, checks_privileges: true, answers: Vec::new(), waiting: None }
+        Self {
+            env,
+            role,
+            variables: None,
+            checks_privileges: true,
+            answers: Vec::new(),
+            waiting: None,
+        }
+    }
+
+    pub fn with_variables(self, variables: &'e dyn Variables) -> Self {
+        Self { variables: Some(variables), ..self }
     }
 
     /// For binding what won't be run.

@@ -29,6 +29,7 @@ mod select;
 mod stored;
 mod subquery;
 mod triggers;
+pub(crate) mod variables;
 mod window;
 mod with;
 

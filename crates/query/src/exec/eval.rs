@@ -51,7 +51,7 @@ impl<'e> Progress<'e> {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Inputs<'v> {
+pub(crate) struct Inputs<'v> {
     context: &'v dyn Context,
     frame: &'v [Value],
     parameters: &'v [Value],
@@ -83,7 +83,7 @@ fn junction(
 }
 
 impl<'v> Inputs<'v> {
-    pub fn new(
+    pub(super) fn new(
         context: &'v dyn Context,
         frame: &'v [Value],
         parameters: &'v [Value],
@@ -91,6 +91,12 @@ impl<'v> Inputs<'v> {
     ) -> Self {
         let (subject, element) = (&Value::Null, &Value::Null);
         Self { context, frame, parameters, results, sets: &[], subject, element }
+    }
+
+    /// For an expression that reads no row.
+    #[inline]
+    pub fn of_parameters(context: &'v dyn Context, parameters: &'v [Value]) -> Self {
+        Self::new(context, &[], parameters, &[])
     }
 
     /// Keeps the value of each [`Op::FixedSet`] in `sets`.
@@ -108,7 +114,11 @@ impl<'v> Inputs<'v> {
 
     /// Computes a whole expression, as far as `progress` allows.
     #[inline]
-    pub fn start<'e>(&self, expr: &'e Expr, progress: &mut Progress<'e>) -> Result<Value, Stop> {
+    pub(super) fn start<'e>(
+        &self,
+        expr: &'e Expr,
+        progress: &mut Progress<'e>,
+    ) -> Result<Value, Stop> {
         metered(|| self.eval(expr, progress))
     }
 

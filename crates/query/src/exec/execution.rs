@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,15 @@ pub struct Execution {
     producer: Option<LocalBoxFuture<'static, Result<()>>>,
     outlet: Rc<Outlet>,
     row: Vec<Value>,
+}
+
+/// Tells whether an execution has yet to be dropped.
+pub struct Watch(Weak<Outlet>);
+
+impl Watch {
+    pub fn is_alive(&self) -> bool {
+        self.0.strong_count() > 0
+    }
 }
 
 #[derive(Default)]
@@ -73,6 +82,10 @@ impl Execution {
             }
         };
         Self { producer: Some(producer.boxed_local()), outlet, row: Vec::new() }
+    }
+
+    pub fn watch(&self) -> Watch {
+        Watch(Rc::downgrade(&self.outlet))
     }
 
     /// Says that the statement is in a transaction block, so that its reply may go before the commit.

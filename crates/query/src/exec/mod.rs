@@ -51,8 +51,8 @@ use baton_values::{Result, Value, meter};
 use futures::FutureExt;
 
 pub use deferred::{DeferredChecks, DeferredMark};
-pub(crate) use eval::eval_immutable;
-pub use execution::Execution;
+pub(crate) use eval::{Inputs, eval_immutable};
+pub use execution::{Execution, Watch};
 pub use foreign::validate_foreign_key;
 pub use link::can_refer;
 pub use loader::Loader;

@@ -40,23 +40,24 @@ use baton_catalog::{
 };
 use baton_syntax::{Alteration, Ddl, Grant, GrantTarget, Kind, Name};
 use baton_transactions::{CommitError, Error, Isolation, Sight, TableLock, Wait};
-use baton_values::{Oid, Result, SqlError, Type, Value, sql_error};
+use baton_values::{Oid, Result, SqlError, sql_error};
 
 use crate::environment::Environment;
+use crate::runner::Call;
 
 pub(crate) use stored::stored_sql;
 pub(crate) use vacuum::vacuum_full;
 
 type Env = Rc<Environment>;
 
-/// Returns the command's tag. Only the query of a `CREATE TABLE AS` can use `params`.
-pub(crate) async fn run(env: &Env, ddl: &Ddl, params: Vec<(Type, Value)>) -> Result<String> {
+/// Returns the command's tag. Only the query of a `CREATE TABLE AS` can use the call's parameters.
+pub(crate) async fn run(env: &Env, ddl: &Ddl, call: Call<'_>) -> Result<String> {
     let tag = tag(ddl);
     env.require_writable(&tag)?;
     env.access.refresh().await?;
     match ddl {
         Ddl::CreateTable(create) => {
-            if let Some(rows) = Box::pin(table::create(env, create, params)).await? {
+            if let Some(rows) = Box::pin(table::create(env, create, call)).await? {
                 return Ok(format!("SELECT {rows}"));
             }
         }
@@ -209,6 +210,10 @@ async fn find_allowed(
         Some(Named::Index(table, _)) => own(&Relation::Table(table.clone()))?,
         None => {}
     }
+    named.iter().for_each(|named| match named {
+        Named::Relation(relation) => env.frames.note_relation(relation.oid),
+        Named::Index(table, _) => env.frames.note_relation(table.oid),
+    });
     Ok(named)
 }
 
@@ -233,6 +238,7 @@ async fn granted_table(
     }
     let relation = env.access.relation(name.qualifier(), &name.name, lock).await?;
     require(&relation)?;
+    env.frames.note_relation(relation.oid);
     match relation {
         Relation::Table(table) => Ok(table),
         _ => Err(wrong_kind(name, Kind::Table)),

@@ -6,26 +6,21 @@ use baton_catalog::{Column, OrSqlError, Privileges, Relation, Table};
 use baton_query::Loader;
 use baton_syntax::{Constraint, ConstraintKind, CreateTable, Kind, Name, SequenceOption};
 use baton_transactions::TableLock;
-use baton_values::{Result, Type, Value, sql_error};
+use baton_values::{Result, Value, sql_error};
 
 use super::{Draft, Env, granted_table, is_owned_by, new_header, owned_relations, sequence};
-use crate::runner::Plan;
+use crate::runner::{Call, Plan};
 
 /// Returns how many rows it was filled with, if it was.
-pub(super) async fn create(
-    env: &Env,
-    create: &CreateTable,
-    params: Vec<(Type, Value)>,
-) -> Result<Option<u64>> {
+pub(super) async fn create(env: &Env, create: &CreateTable, call: Call<'_>) -> Result<Option<u64>> {
     let Some(header) = new_header(env, Kind::Table, &create.name, create.if_not_exists).await?
     else {
         return Ok(None);
     };
     // The tables that it is made from are found first, since one of them may have its name.
-    let (types, params): (Vec<_>, _) = params.into_iter().map(|(ty, it)| (Some(ty), it)).unzip();
     let mut plan = None;
     if let Some((_, query, _)) = &create.from_query {
-        plan = Some(Plan::with_only(env, query, &types).await?);
+        plan = Some(call.plan(env, query).await?);
     }
     let mut found = Vec::new();
     for like in &create.likes {
@@ -50,7 +45,7 @@ pub(super) async fn create(
     env.access.create(table.clone()).await?;
     super::require_own_type_name(env, &table).await?;
     let mut draft = Draft { env, table };
-    if let (Some((names, _, with_data)), Some(plan)) = (&create.from_query, plan) {
+    if let (Some((names, _, with_data)), Some((plan, params))) = (&create.from_query, plan) {
         return draft.define_by(names, &plan, params, *with_data).await;
     }
     let (mut places, mut models) = (Vec::new(), Vec::new());
@@ -121,7 +116,7 @@ impl Draft<'_> {
     async fn define_by(
         &mut self,
         names: &[String],
-        plan: &Plan,
+        plan: &Arc<Plan>,
         params: Vec<Value>,
         fill: bool,
     ) -> Result<Option<u64>> {
@@ -134,6 +129,7 @@ impl Draft<'_> {
         if !fill {
             return Ok(None);
         }
+        env.frames.note_relation(self.table.oid);
         let all: Vec<_> = (0..self.table.columns.len()).collect();
         let mut rows = plan.start(env, params, env.statement()).await?;
         let mut loader = Loader::new(&**env, &self.snapshot(), &all, env.statement()).await?;

@@ -1,15 +1,16 @@
 //! What a running statement sees of its session and of the node's current life.
 
 mod functions;
+mod notices;
 mod sequences;
 mod state;
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use baton_catalog::{Access, Directory, Identity, OrSqlError, Relation};
+use baton_catalog::{Access, Directory, Identity, OrSqlError, Relation, Viewpoint};
 use baton_query::{DeferredChecks, Firing, Invocation, MemoryPool, SessionFunction, Set};
 use baton_syntax::SettingScope;
 use baton_transactions::{Connection, Isolation, Sight, Statement, Transaction};
@@ -23,7 +24,9 @@ use futures::{FutureExt, StreamExt};
 
 pub(crate) use state::{Drawn, Local, SessionState};
 
+use crate::code::Frames;
 use crate::engine::Service;
+use crate::runner::Runner;
 use crate::settings::{Modes, Values};
 use crate::system::{self, Listing, Names};
 
@@ -38,6 +41,8 @@ pub(crate) struct Environment {
     pub connection: Connection,
     pub access: Access,
     pub deferred: DeferredChecks,
+    pub frames: Frames,
+    this: Weak<Self>,
     /// Set when a value is computed from the clock, the time zone or a name, and so may differ
     /// for another session or at another time.
     pub consulted: Cell<Consulted>,
@@ -50,10 +55,13 @@ pub(crate) struct Environment {
     pub new_labels: RefCell<Vec<(Oid, i64)>>,
     /// An enum whose labels the statement has needed after it was dropped.
     missing_label: Cell<Option<Oid>>,
-    /// While DDL runs, the relations that the session's cursors and portals are reading.
+    /// While DDL runs, the relations that cursors, portals and the statements around it are using.
     pub read_by_cursors: RefCell<Vec<Oid>>,
-    applied: RefCell<Option<Rc<Values>>>,
+    /// The settings that are in force, and the definer whose role has replaced theirs.
+    applied: RefCell<Option<(Rc<Values>, Option<Oid>)>>,
     listing: RefCell<Option<Arc<Listing>>>,
+    /// Whether a routine has run a statement for which the outermost one's `listing` was dropped.
+    owes_listing: Cell<bool>,
     /// As of the transaction's one snapshot. `pg_dump` sends thousands of queries so.
     snapshots_listing: RefCell<Option<Arc<Listing>>>,
     snapshots_directory: RefCell<Option<Arc<Directory>>>,
@@ -78,7 +86,10 @@ impl Environment {
         connection.set_user(local.handle.activity.lock().role);
         *local.handle.canceller.lock() = Some(connection.handle());
         let (deferred, consulted, queried, last_read, applied, listing) = Default::default();
-        Rc::new(Self {
+        Rc::new_cyclic(|this| Self {
+            this: this.clone(),
+            frames: Frames::default(),
+            owes_listing: Cell::new(false),
             session,
             local,
             access: Access::new(service.catalog.clone()),
@@ -98,28 +109,24 @@ impl Environment {
         })
     }
 
-    pub fn notice(&self, notice: SqlError) {
-        let routine = notice.state == SqlState::SUCCESSFUL_COMPLETION
-            || notice.message.ends_with(", skipping");
-        let severity = if routine { "NOTICE" } else { "WARNING" };
-        /// A statement that warns about each of its rows must not fill the node's memory.
-        const MAX_NOTICES: usize = 1000;
-        let mut notices = self.local.notices.borrow_mut();
-        if self.session.settings.borrow().current.wants(severity) && notices.len() < MAX_NOTICES {
-            notices.push((severity, notice));
-        }
+    /// The node's own work, such as checking an index, has none until it calls a routine.
+    pub fn runner(&self) -> Rc<Runner> {
+        let runner = self.frames.runner.borrow().upgrade();
+        runner.unwrap_or_else(|| Runner::new(self.this.upgrade().expect("it is in use")))
     }
 
     pub fn begin(&self) {
         self.access.set_transaction(Some(self.connection.begin(self.session.modes().isolation)));
         self.local.transaction_time.set(self.local.statement_time.get());
         self.queried.set(false);
+        self.frames.start_epoch();
     }
 
     /// Lets go of the transaction, which has committed or rolled back.
     pub fn end(&self) {
         self.access.set_transaction(None);
         self.deferred.clear();
+        self.frames.end_transaction();
         self.new_labels.take();
         self.missing_label.take();
         self.listing.take();
@@ -136,17 +143,35 @@ impl Environment {
         self.transaction().statement()
     }
 
-    /// Starts the clock of a statement, and brings its settings and the directory up to date.
+    /// Starts the clock of a statement, and brings its settings and the directory up to date. One
+    /// that a routine runs has only the time that is left to the outermost statement.
     pub async fn start_statement(&self) -> Result<()> {
         self.apply_settings();
-        self.start_clock();
+        self.frames.start_epoch();
         self.last_read.take();
-        self.missing_label.take();
-        self.listing.take();
+        let had_listing = self.listing.take().is_some();
+        if self.frames.are_any_open() && !baton_host::planted!("nested-statement-restarts-timeout")
+        {
+            self.owes_listing.update(|owes| owes || had_listing);
+        } else {
+            self.start_clock();
+            self.missing_label.take();
+            self.owes_listing.set(false);
+        }
         if self.access.has_changes() {
             self.snapshots_listing.take();
         }
         self.access.start_statement().await
+    }
+
+    /// Lets the running statements go on after a routine has changed settings or definitions, or has
+    /// rolled some back.
+    pub async fn resume_statement(&self) -> Result<()> {
+        self.start_statement().await?;
+        if self.owes_listing.get() {
+            self.listing().await?;
+        }
+        Ok(())
     }
 
     /// Starts the statement timeout anew.
@@ -165,18 +190,29 @@ impl Environment {
         Ok(())
     }
 
-    fn apply_settings(&self) {
+    pub fn apply_settings(&self) {
         let (current, mut applied) =
             (&self.session.settings.borrow().current, self.applied.borrow_mut());
-        if !applied.as_ref().is_some_and(|applied| Rc::ptr_eq(applied, current)) {
-            self.access.set_viewpoint(current.viewpoint.clone());
+        let definer = self.frames.definer.get();
+        if !applied.as_ref().is_some_and(|it| Rc::ptr_eq(&it.0, current) && it.1 == definer) {
+            let viewpoint = match definer {
+                Some(role) => Arc::new(Viewpoint { role, ..(*current.viewpoint).clone() }),
+                None => current.viewpoint.clone(),
+            };
+            if viewpoint != self.access.viewpoint() {
+                self.frames.start_epoch();
+            }
+            self.access.set_viewpoint(viewpoint);
             self.connection.set_timeouts(current.timeouts);
-            *applied = Some(current.clone());
+            *applied = Some((current.clone(), definer));
         }
     }
 
     /// Changes a setting. `None` restores its default.
     pub fn set(&self, name: &str, value: Option<&str>, scope: SettingScope) -> Result<()> {
+        if self.access.is_acting() {
+            crate::settings::refuse_change_of_role(name)?;
+        }
         let before = self.session.modes();
         self.session.settings.borrow().require_right(name, &self.access.directory())?;
         self.session.settings.borrow_mut().set(name, value, scope, &self.access.directory())?;
@@ -377,16 +413,19 @@ impl baton_query::Environment for Environment {
         }
     }
 
-    fn call_routine<'a>(&'a self, _: Invocation<'a>) -> LocalBoxFuture<'a, Result<Value>> {
-        ready(Err(SqlError::unsupported("calling a user's routine"))).boxed_local()
+    fn call_routine<'a>(&'a self, call: Invocation<'a>) -> LocalBoxFuture<'a, Result<Value>> {
+        self.run_routine(call).boxed_local()
     }
 
-    fn call_for_set<'a>(&'a self, _: Invocation<'a>) -> LocalBoxFuture<'a, Result<Set>> {
-        ready(Err(SqlError::unsupported("calling a user's routine"))).boxed_local()
+    fn call_for_set<'a>(&'a self, call: Invocation<'a>) -> LocalBoxFuture<'a, Result<Set>> {
+        self.run_for_set(call).boxed_local()
     }
 
-    fn call_trigger<'a>(&'a self, _: Firing<'a>) -> LocalBoxFuture<'a, Result<Option<Vec<Value>>>> {
-        ready(Err(SqlError::unsupported("a trigger"))).boxed_local()
+    fn call_trigger<'a>(
+        &'a self,
+        firing: Firing<'a>,
+    ) -> LocalBoxFuture<'a, Result<Option<Vec<Value>>>> {
+        self.run_trigger(firing).boxed_local()
     }
 
     fn next_value(

@@ -38,6 +38,8 @@ pub(crate) struct Local {
     pub handle: Arc<Handle>,
     /// Each with its severity, waiting to be sent.
     pub notices: RefCell<Vec<(&'static str, SqlError)>>,
+    /// Their size, unless there are none.
+    pub notice_bytes: Cell<usize>,
     /// How often it has taken or released a session-level advisory lock, which nothing can undo.
     pub lock_changes: Cell<u64>,
     pub transaction_time: Cell<i64>,
@@ -74,6 +76,7 @@ impl Local {
             engine,
             handle,
             notices,
+            notice_bytes: Cell::new(0),
             lock_changes,
             transaction_time,
             statement_time,

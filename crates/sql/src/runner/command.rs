@@ -10,7 +10,6 @@ use baton_transactions::{TableLock, Wait};
 use baton_values::{NO_TYPMOD, Result, SqlState, Type, sql_error};
 
 use super::execute::prepare_for_commits;
-use super::fetch::no_cursor;
 use super::statements::no_statement;
 use super::{Call, Caller, Outcome, Prepared, Ran, Runner, Source, Stop, needs_catalog};
 use crate::ddl;
@@ -63,8 +62,9 @@ impl Runner {
         // A held cursor can go back by one `FETCH` only, so earlier replies must stand.
         caller.confirm().await?;
         self.start_statement(caller).await?;
+        let is_in_transaction = call.among_several || env.frames.are_any_open();
         let require_block =
-            |what| if call.among_several { Ok(()) } else { block.require_block(what) };
+            |what| if is_in_transaction { Ok(()) } else { block.require_block(what) };
         let statements = &env.session.statements;
         let tag = match command {
             Command::Set { scope, name, values } => {
@@ -120,18 +120,18 @@ impl Runner {
                 if !declare.hold {
                     require_block("DECLARE CURSOR")?;
                 }
-                let plan = self.plan_for(&declare.query, call.prepared).await?;
-                self.declare(declare, plan, call.params).await.map(|()| "DECLARE CURSOR")?
+                let (plan, params) = match call.prepared {
+                    Some(prepared) => (prepared.plan(env).await?, call.params),
+                    None => Box::pin(call.plan(env, &declare.query)).await?,
+                };
+                self.declare(declare, plan, params).await.map(|()| "DECLARE CURSOR")?
             }
             Command::Fetch(fetch) => {
                 let count = self.fetch(caller, fetch).await?;
                 return Ok(Ran::counted(if fetch.discard { "MOVE" } else { "FETCH" }, count));
             }
             Command::Close(Some(name)) => {
-                let name = name.as_bytes();
-                let found = block.portals.remove_portal(name).is_some()
-                    || block.portals.close_cursor(caller, name);
-                found.then_some("CLOSE CURSOR").ok_or_else(|| no_cursor(name))?
+                self.close(caller, name.as_bytes()).map(|()| "CLOSE CURSOR")?
             }
             Command::Close(None) => {
                 block.portals.close_all_named(caller);
@@ -167,6 +167,9 @@ impl Runner {
                 prepare_for_commits(caller).await?;
                 Box::pin(ddl::vacuum_full(env, tables)).await?;
                 block.commit(caller).await.map(|()| "VACUUM")?
+            }
+            Command::Do { language, body } => {
+                env.run_block(language.as_deref(), body).await.map(|()| "DO")?
             }
             Command::Checkpoint => {
                 env.require_superuser("run CHECKPOINT")?;

@@ -22,7 +22,7 @@ pub(crate) struct Cursor {
     /// Zero once the cursor has outlived its transaction.
     pub epoch: u64,
     held: bool,
-    scroll: bool,
+    pub scroll: bool,
     /// An error has stopped it, and it can only be closed.
     failed: bool,
     pub plan: Arc<Plan>,
@@ -39,7 +39,7 @@ pub(crate) struct Cursor {
 }
 
 impl Cursor {
-    fn new(plan: Arc<Plan>, execution: Option<Execution>, epoch: u64) -> Self {
+    pub fn new(plan: Arc<Plan>, execution: Option<Execution>, epoch: u64) -> Self {
         Self {
             format: Format::Text,
             formats: Formats::new(),
@@ -58,14 +58,14 @@ impl Cursor {
         }
     }
 
-    pub fn declared(declare: &Declare, plan: Arc<Plan>, execution: Execution, epoch: u64) -> Self {
+    pub fn declared(self, declare: &Declare) -> Self {
         let format = if declare.binary { Format::Binary } else { Format::Text };
         Self {
             format,
             formats: Formats::from_slice(&[format]),
             hold: declare.hold,
             scroll: declare.scroll,
-            ..Self::new(plan, Some(execution), epoch)
+            ..self
         }
     }
 

@@ -4,13 +4,14 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
-use baton_query::{Command, Execution};
+use baton_query::{Command, Execution, Variables};
 use baton_syntax::{Control, Ddl, Query, Statement};
 use baton_transactions as transactions;
 use baton_values::{Result, Text, Value, sql_error};
 use futures::FutureExt;
 
 use super::{Caller, Commit, Outcome, Plan, Prepared, Progress, Runner};
+use crate::environment::Environment;
 use crate::{TransactionStatus, ddl};
 
 /// How a statement is called.
@@ -21,6 +22,8 @@ pub(crate) struct Call<'p> {
     pub params: Vec<Value>,
     /// Its simple query has other statements, with which it shares a transaction.
     pub among_several: bool,
+    /// Those of the routine that runs it, which take the place of `params`.
+    pub variables: Option<&'p dyn Variables>,
 }
 
 /// How far a statement got.
@@ -62,7 +65,19 @@ impl Ran {
 
 impl<'p> Call<'p> {
     pub fn prepared(prepared: &'p Prepared, params: Vec<Value>) -> Self {
-        Self { prepared: Some(prepared), params, among_several: false }
+        Self { prepared: Some(prepared), params, ..Self::default() }
+    }
+
+    /// Plans the query within a statement of another kind, and gives its parameters.
+    pub async fn plan(self, env: &Environment, query: &Query) -> Result<(Arc<Plan>, Vec<Value>)> {
+        if let Some(variables) = self.variables {
+            let plan = Plan::in_body(env, query, variables).await?;
+            let params = plan.prepared.parameters_from(variables.values());
+            return Ok((plan, params));
+        }
+        let types: Vec<_> =
+            self.prepared.iter().flat_map(|it| &it.types).copied().map(Some).collect();
+        Ok((Plan::with_only(env, query, &types).await?, self.params))
     }
 }
 
@@ -128,11 +143,7 @@ impl Runner {
         Ok(statement)
     }
 
-    pub(super) async fn plan_for(
-        &self,
-        query: &Query,
-        prepared: Option<&Prepared>,
-    ) -> Result<Arc<Plan>> {
+    async fn plan_for(&self, query: &Query, prepared: Option<&Prepared>) -> Result<Arc<Plan>> {
         match prepared {
             Some(prepared) => prepared.plan(&self.env).await,
             None => Box::pin(Plan::without_parameters(&self.env, query)).await,
@@ -163,11 +174,10 @@ impl Runner {
             prepare_for_commits(caller).await?;
         }
         self.start_statement(caller).await?;
-        env.read_by_cursors.replace(self.block.portals.relations_being_read());
-        let types = call.prepared.into_iter().flat_map(|it| it.types.iter().copied());
-        let tag = Box::pin(ddl::run(env, ddl, types.zip(call.params).collect())).await;
-        env.read_by_cursors.take();
-        let tag = tag?;
+        let tag = {
+            let _defining = env.start_defining(ddl, self.block.portals.relations_being_read())?;
+            Box::pin(ddl::run(env, ddl, call)).await?
+        };
         env.require_labels()?;
         if alone.is_some() {
             self.block.commit(caller).await?;
@@ -206,6 +216,10 @@ impl Runner {
     /// For a statement that may share its transaction with no other, and so commits as it ends.
     pub(super) fn require_alone(&self, what: &str, call: &Call<'_>) -> Outcome {
         self.block.enter()?;
+        if self.env.frames.are_any_open() {
+            let message = format!("{what} cannot be executed from a function");
+            return Err(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}").into());
+        }
         if self.block.status() != TransactionStatus::Idle
             || call.among_several
             || self.block.has_run_statement()

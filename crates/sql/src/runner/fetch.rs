@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
 use baton_syntax::{Declare, Fetch, Movement};
+use baton_transactions::Statement;
 use baton_values::{ErrorCause, Result, SqlError, Value, sql_error};
 
 use super::cursor::Cursor;
@@ -22,15 +23,48 @@ impl Runner {
         if with.any(|cte| cte.query.body.changes_rows()) {
             return Err(SqlError::unsupported("a cursor that changes rows in its WITH"));
         }
-        if plan.prepared.writes() && (declare.hold || declare.scroll) {
-            return Err(SqlError::unsupported("a SCROLL or WITH HOLD cursor that locks rows"));
-        }
-        let statement = self.env.statement();
-        statement.snapshot().await.or_sql()?;
-        let execution = plan.start(&self.env, params, statement).await?;
-        let cursor = Cursor::declared(declare, plan, execution, self.block.epoch());
+        let keeps_rows = declare.hold || declare.scroll;
+        let cursor = self.start_cursor(&plan, params, self.env.statement(), keeps_rows).await?;
+        self.block.portals.put_cursor(name.into(), cursor.declared(declare));
+        Ok(())
+    }
+
+    /// A routine's `OPEN`.
+    pub async fn open_cursor(
+        &self,
+        name: &[u8],
+        scroll: bool,
+        plan: &Arc<Plan>,
+        params: Vec<Value>,
+        statement: Statement,
+    ) -> Result<()> {
+        self.block.portals.require_free_name(name)?;
+        let mut cursor = self.start_cursor(plan, params, statement, scroll).await?;
+        cursor.scroll = scroll;
         self.block.portals.put_cursor(name.into(), cursor);
         Ok(())
+    }
+
+    async fn start_cursor(
+        &self,
+        plan: &Arc<Plan>,
+        params: Vec<Value>,
+        statement: Statement,
+        keeps_rows: bool,
+    ) -> Result<Cursor> {
+        if plan.prepared.writes() && keeps_rows {
+            return Err(SqlError::unsupported("a SCROLL or WITH HOLD cursor that locks rows"));
+        }
+        statement.snapshot().await.or_sql()?;
+        let execution = plan.start(&self.env, params, statement).await?;
+        Ok(Cursor::new(plan.clone(), Some(execution), self.block.epoch()))
+    }
+
+    /// Closes a cursor or a portal.
+    pub(super) fn close(&self, caller: &mut impl Caller, name: &[u8]) -> Result<()> {
+        let portals = &self.block.portals;
+        let found = portals.remove_portal(name).is_some() || portals.close_cursor(caller, name);
+        found.then_some(()).ok_or_else(|| no_cursor(name))
     }
 
     /// A whole statement, which sends a cursor's next rows and counts them.
@@ -52,7 +86,7 @@ impl Runner {
 
     /// Moves a cursor or a portal, and counts the rows that it passes. After a failure it can only
     /// be closed, unless it is held and the client will try again.
-    async fn move_named(
+    pub(super) async fn move_named(
         &self,
         caller: &mut impl Caller,
         name: &[u8],

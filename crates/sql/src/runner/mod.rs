@@ -1,4 +1,4 @@
-//! Runs statements, whoever asks: a client, or another node that has forwarded a transaction.
+//! Runs statements, whoever asks: a client, another node that has forwarded a transaction, or a routine.
 //!
 //! A [`Runner`] knows transactions, savepoints, cursors and plans, and nothing of the protocol. Its
 //! [`Caller`] takes the rows, decides when they may leave the node, and says when an implicit
@@ -14,6 +14,7 @@ mod execute;
 mod fetch;
 mod loss;
 mod names;
+mod nested;
 mod plan;
 mod portals;
 mod prepared;
@@ -37,6 +38,7 @@ pub(crate) use loss::Purpose;
 pub(crate) use plan::{Plan, PlanCache, Source};
 pub(crate) use portals::{MAX_KEPT_BYTES, Portal, Progress, cannot_be_run, too_much_kept};
 pub(crate) use prepared::{Prepared, needs_catalog};
+pub(crate) use savepoint::Savepoint;
 pub(crate) use statements::{Kept, PreparedStatements};
 use transaction::Block;
 pub(crate) use transaction::in_failed_block;
@@ -141,8 +143,10 @@ pub(crate) fn terminated(why: &str) -> SqlError {
 }
 
 impl Runner {
-    pub fn new(env: Rc<Environment>) -> Self {
-        Self { block: Block::new(env.clone()), env }
+    pub fn new(env: Rc<Environment>) -> Rc<Self> {
+        let runner = Rc::new(Self { block: Block::new(env.clone()), env });
+        runner.env.frames.runner.replace(Rc::downgrade(&runner));
+        runner
     }
 
     /// Waits until storage has vouched for all that the session has read (rules 17 and 18).

@@ -11,12 +11,13 @@ use std::time::Duration;
 use baton_catalog::{Dependencies, Relation};
 use baton_host::Instant;
 use baton_model::HashMap;
-use baton_query::Execution;
+use baton_query::{Execution, Variables};
 use baton_syntax::{Command, Ddl, Query, Statement};
 use baton_values::meter::metered;
 use baton_values::{Result, Type, Value, quote_ident, sql_error};
 use parking_lot::Mutex;
 
+use crate::code::Bodies;
 use crate::environment::{Consulted, Environment};
 
 /// A worker forgets all its texts when they add up to more than this.
@@ -48,13 +49,33 @@ impl Plan {
         Self::make(env, query, types).await.map(Arc::new)
     }
 
+    /// For a statement in a routine's body.
+    pub async fn in_body(
+        env: &Environment,
+        query: &Query,
+        variables: &dyn Variables,
+    ) -> Result<Arc<Self>> {
+        let plan = Self::record(env, query, || baton_query::prepare_in_body(env, query, variables))
+            .await?;
+        Ok(Arc::new(Self { is_portable: plan.consulted == Consulted::Nothing, ..plan }))
+    }
+
     async fn make(env: &Environment, query: &Query, types: &[Option<Type>]) -> Result<Self> {
+        Self::record(env, query, || baton_query::prepare(env, query, types)).await
+    }
+
+    /// Notes all that `prepare` takes from the catalog and the session.
+    async fn record<F: Future<Output = Result<baton_query::Prepared>>>(
+        env: &Environment,
+        query: &Query,
+        prepare: impl Fn() -> F,
+    ) -> Result<Self> {
         env.access.refresh().await?;
         let (prepared, dependencies) = loop {
             let had_names = env.has_listing();
             env.consulted.take();
             env.access.start_recording();
-            let prepared = baton_query::prepare(env, query, types).await;
+            let prepared = prepare().await;
             let dependencies = env.access.finish_recording();
             if had_names || env.consulted.get() != Consulted::RelationNames {
                 break (prepared?, dependencies);
@@ -94,24 +115,37 @@ impl Plan {
 
     /// Starts a run of the plan, whose locks are held.
     pub async fn start(
-        &self,
+        self: &Arc<Self>,
         env: &Rc<Environment>,
         params: Vec<Value>,
         statement: baton_transactions::Statement,
     ) -> Result<Execution> {
         if self.prepared.writes() {
-            env.require_writable(match self.prepared.command() {
-                baton_query::Command::Insert => "INSERT",
-                baton_query::Command::Update => "UPDATE",
-                baton_query::Command::Delete => "DELETE",
-                _ => "a query that locks or changes rows",
-            })?;
+            env.require_writable(self.action())?;
         }
         env.note_query(&statement).await?;
+        self.load_names(env).await?;
+        let execution = Execution::new(env.clone(), self.prepared.clone(), params, statement);
+        env.frames.note_query(&execution, self);
+        Ok(execution)
+    }
+
+    /// What it does, for an error that says that it may not write.
+    pub fn action(&self) -> &'static str {
+        match self.prepared.command() {
+            baton_query::Command::Insert => "INSERT",
+            baton_query::Command::Update => "UPDATE",
+            baton_query::Command::Delete => "DELETE",
+            _ => "a query that locks or changes rows",
+        }
+    }
+
+    /// Lets it read and spell `regclass` values, if it does that.
+    pub async fn load_names(&self, env: &Environment) -> Result<()> {
         if self.names_relations {
             Box::pin(env.listing()).await?;
         }
-        Ok(Execution::new(env.clone(), self.prepared.clone(), params, statement))
+        Ok(())
     }
 
     /// A digest of its columns' names and types, which a prepared statement must keep.
@@ -236,6 +270,7 @@ pub(crate) struct PlanCache {
     /// A text may have been given several lists of types.
     sources: HashMap<Arc<str>, Vec<Arc<Source>>>,
     bytes: usize,
+    pub bodies: Bodies,
 }
 
 impl PlanCache {
@@ -271,7 +306,7 @@ impl PlanCache {
         if text.len() <= LONGEST_CACHED && !is_ddl && !oids.contains(&Type::Unknown.oid()) {
             let size = text.len() + oids.len() + 64;
             if self.bytes + size > CACHE_BYTES {
-                self.clear();
+                (self.sources, self.bytes) = Default::default();
             }
             self.bytes += size;
             self.sources.entry(source.text.clone()).or_default().push(source.clone());

@@ -44,13 +44,16 @@ pub(crate) enum Progress {
 }
 
 impl Portals {
+    pub fn has(&self, name: &[u8]) -> bool {
+        self.portals.borrow().contains_key(name) || self.cursors.borrow().contains_key(name)
+    }
+
     pub fn require_free_name(&self, name: &[u8]) -> Result<()> {
-        let (portals, cursors) = (self.portals.borrow(), self.cursors.borrow());
-        if portals.contains_key(name) || cursors.contains_key(name) {
+        if self.has(name) {
             let name = name.escape_ascii();
             return Err(sql_error!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists"));
         }
-        check_count(portals.len() + cursors.len(), "cursors")
+        check_count(self.portals.borrow().len() + self.cursors.borrow().len(), "cursors")
     }
 
     /// Its statement, and the formats of its results.

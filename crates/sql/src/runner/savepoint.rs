@@ -12,16 +12,16 @@ const MAX_SAVEPOINTS: usize = 100_000;
 
 /// The oldest comes first.
 #[derive(Default)]
-pub(super) struct Savepoints(Vec<Savepoint>);
+pub(super) struct Savepoints(Vec<(String, Savepoint)>);
 
-struct Savepoint {
-    name: String,
+/// A client's, or that of a routine's block with handlers. Dropping it releases it.
+pub(crate) struct Savepoint {
     mark: Rc<baton_transactions::Savepoint>,
     deferred: baton_query::DeferredMark,
     new_labels: usize,
     settings: Settings,
     /// That of the portals and cursors which were opened right after it.
-    epoch: u64,
+    pub(super) epoch: u64,
 }
 
 impl Savepoints {
@@ -36,43 +36,47 @@ impl Savepoints {
         }
         // Each may come to keep a copy of the settings.
         baton_values::check_room(self.len().min(128) << 13)?;
-        self.0.push(Savepoint {
-            name: name.to_owned(),
-            mark: Rc::new(env.transaction().savepoint()),
-            deferred: env.deferred.mark(),
-            new_labels: env.new_labels.borrow().len(),
-            settings: env.session.settings.borrow().clone(),
-            epoch,
-        });
+        self.0.push((name.to_owned(), Savepoint::new(env, epoch)));
         Ok(())
     }
 
     pub fn find(&self, name: &str) -> Option<usize> {
-        self.0.iter().rposition(|savepoint| savepoint.name == name)
+        self.0.iter().rposition(|(known, _)| known == name)
     }
 
     /// The transaction's modes when the savepoint was made.
     pub fn modes(&self, at: usize) -> Option<Modes> {
-        Some(self.0.get(at)?.settings.modes)
+        Some(self.0.get(at)?.1.settings.modes)
     }
 
-    pub fn epoch(&self, at: usize) -> u64 {
-        self.0[at].epoch
+    pub fn get(&self, at: usize) -> &Savepoint {
+        &self.0[at].1
     }
 
     /// Forgets this savepoint and the later ones, newest first.
     pub fn release(&mut self, at: usize) {
         self.0.drain(at..).rev().for_each(drop);
     }
+}
+
+impl Savepoint {
+    pub(super) fn new(env: &Environment, epoch: u64) -> Self {
+        Self {
+            mark: Rc::new(env.transaction().savepoint()),
+            deferred: env.deferred.mark(),
+            new_labels: env.new_labels.borrow().len(),
+            settings: env.session.settings.borrow().clone(),
+            epoch,
+        }
+    }
 
     /// Restores what is in memory, and returns the work of undoing the writes. That must be run to
     /// its end, unless the whole transaction is rolled back.
-    pub fn roll_back_to(
+    pub(super) fn roll_back(
         &self,
         env: &Rc<Environment>,
-        at: usize,
     ) -> impl Future<Output = Result<(), Error>> + use<> {
-        let Savepoint { mark, deferred, new_labels, settings, .. } = &self.0[at];
+        let Savepoint { mark, deferred, new_labels, settings, .. } = self;
         env.session.settings.borrow_mut().roll_back_to(settings.clone());
         env.deferred.roll_back_to(deferred);
         env.new_labels.borrow_mut().truncate(*new_labels);

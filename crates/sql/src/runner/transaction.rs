@@ -13,10 +13,11 @@ use baton_syntax::Control;
 use baton_transactions::{CommitError, Error, Isolation, Transaction};
 use baton_values::{Result, SqlError, sql_error};
 use futures::FutureExt;
+use futures::future::LocalBoxFuture;
 
 use super::loss::{Loss, Purpose};
 use super::portals::Portals;
-use super::savepoint::Savepoints;
+use super::savepoint::{Savepoint, Savepoints};
 use super::{Caller, Commit, Outcome, Stop, terminated};
 use crate::TransactionStatus::{self, Failed, Idle, InTransaction};
 use crate::engine::Signal;
@@ -35,6 +36,8 @@ pub(crate) struct Block {
     /// Counts savepoints, so that a portal knows which of them came before it.
     epoch: Cell<u64>,
 }
+
+type Undoing = LocalBoxFuture<'static, Result<(), Error>>;
 
 struct Open {
     began: Instant,
@@ -354,12 +357,29 @@ impl Block {
     /// is rolled back.
     async fn roll_back_to(&self, at: usize) -> Result<()> {
         self.finish_undo().await?;
-        let mut undo = {
-            let savepoints = &mut self.open().savepoints;
-            savepoints.release(at + 1);
-            self.portals.close_since(savepoints.epoch(at));
-            Box::pin(savepoints.roll_back_to(&self.env, at))
-        };
+        self.open().savepoints.release(at + 1);
+        let undo = self.start_undo(self.open().savepoints.get(at));
+        self.await_undo(undo).await
+    }
+
+    /// One that has no name, and lasts no longer than the running statement.
+    pub fn savepoint(&self) -> Savepoint {
+        self.epoch.update(|epoch| epoch + 1);
+        Savepoint::new(&self.env, self.epoch())
+    }
+
+    /// Rolls back to such a savepoint. If this fails, so must the running statement.
+    pub async fn undo_since(&self, savepoint: &Savepoint) -> Result<()> {
+        let undo = self.start_undo(savepoint);
+        if self.is_open() { self.await_undo(undo).await } else { undo.await.or_sql() }
+    }
+
+    fn start_undo(&self, savepoint: &Savepoint) -> Undoing {
+        self.portals.close_since(savepoint.epoch);
+        savepoint.roll_back(&self.env).boxed_local()
+    }
+
+    async fn await_undo(&self, mut undo: Undoing) -> Result<()> {
         if let Some(undone) = undo.as_mut().now_or_never() {
             return undone.map_err(|error| self.lose_transaction(error));
         }
@@ -396,7 +416,7 @@ impl Block {
         let mut undone = Ok(());
         let is_undoing = self.open.borrow().as_ref().is_some_and(|open| open.undo.is_some());
         match self.last_savepoint() {
-            _ if is_undoing => {}
+            Some(_) if is_undoing => {}
             Some(last) => undone = self.roll_back_to(last).await,
             None => self.fail_whole_transaction(),
         }

@@ -6,6 +6,7 @@
 mod errands;
 mod known;
 mod moves;
+mod routines;
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use baton_values::{IntervalStyle, Oid, Result, SqlError, TimeZone, sql_error};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration, join_values};
+pub(crate) use routines::refuse_change_of_role;
 
 /// Bounds what a session can keep in settings of its own invention.
 const MAX_SETTINGS: usize = 1000;

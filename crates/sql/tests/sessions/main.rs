@@ -13,6 +13,7 @@ mod errands;
 mod errands_agree;
 mod failed_commits;
 mod faults;
+mod frames;
 mod fresh_definitions;
 mod full_disk;
 mod harness;

@@ -27,7 +27,8 @@ pub fn steps(script: &str) -> Vec<Step> {
     let (mut steps, mut step) = (Vec::new(), Step::default());
     while let Some(line) = lines.next() {
         step.sql += &format!("{line}\n");
-        if line.ends_with(';') && !line.starts_with("--") {
+        let is_in_body = !step.sql.matches("$$").count().is_multiple_of(2);
+        if line.ends_with(';') && !line.starts_with("--") && !is_in_body {
             while line.contains("FROM STDIN") && !step.data.ends_with("\\.\n") {
                 step.data += &format!("{}\n", lines.next().expect("COPY data ends with \\."));
             }
@@ -135,6 +136,7 @@ scripts!(
     bulk_inserts,
     catalog_contents,
     char_order,
+    code_blocks,
     constraints,
     copy_formats,
     create_table,

@@ -4,6 +4,7 @@ use baton_values::{Result, Text};
 
 use super::*;
 use crate::DeclaredType;
+use crate::ast::Ident;
 use crate::lexer::Kind;
 use crate::limits::{MAX_DEPTH, too_deep};
 
@@ -85,7 +86,7 @@ impl Reader<'_> {
         })
     }
 
-    fn declarations(&mut self) -> Result<Vec<(Text, Declaration)>> {
+    fn declarations(&mut self) -> Result<Vec<(Ident, Declaration)>> {
         let (mut declarations, mut names) = (Vec::new(), std::collections::BTreeSet::new());
         while !self.parser.at("BEGIN") {
             if self.parser.take("DECLARE") {
@@ -93,6 +94,7 @@ impl Reader<'_> {
             } else if !names.insert(self.parser.peek(0).text.clone()) {
                 return self.parser.malformed("duplicate declaration");
             }
+            let span = self.parser.peek(0).span;
             let (name, declaration) = (self.name()?, self.declaration()?);
             self.parser.expect(";")?;
             let is_cursor = match &declaration {
@@ -101,7 +103,7 @@ impl Reader<'_> {
                 Declaration::Variable { .. } => false,
             };
             self.declared.push((name.clone(), is_cursor));
-            declarations.push((name, declaration));
+            declarations.push((Ident { name, span }, declaration));
         }
         Ok(declarations)
     }

@@ -3,7 +3,6 @@
 use baton_values::{Result, Text};
 
 use super::*;
-use crate::ast::Assignee;
 
 const RAISE_OPTIONS: [&str; 9] =
     ["errcode", "message", "detail", "hint", "column", "constraint", "datatype", "table", "schema"];
@@ -32,9 +31,9 @@ impl Reader<'_> {
     /// One step, without its semicolon.
     pub(super) fn action(&mut self) -> Result<Action> {
         if self.at_assignment() {
-            let assignee = Assignee { column: self.name()?, path: self.parser.path()? };
+            let (variable, parts) = (self.variable()?, self.parts()?);
             self.assignment_sign()?;
-            return Ok(Action::Assign(assignee, self.expression(&[])?));
+            return Ok(Action::Assign(variable, parts, self.expression(&[])?));
         }
         let label = self.label()?;
         match self.parser.peek(0).bare() {
@@ -80,6 +79,22 @@ impl Reader<'_> {
         }
         let (sql, into) = self.statement()?;
         Ok(Action::Run { source: Source::Static(sql), into })
+    }
+
+    fn parts(&mut self) -> Result<Vec<Part>> {
+        let mut parts = Vec::new();
+        loop {
+            if self.parser.take(".") {
+                parts.push(Part::Field(self.parser.label()?));
+            } else if !self.parser.take("[") {
+                return Ok(parts);
+            } else if self.parser.is_ahead(self.distance_to(&[":", "]"]), ":") {
+                (0..self.distance_to(&["]"])).for_each(|_| self.parser.skip());
+                parts.push(self.parser.expect("]").map(|()| Part::Slice)?);
+            } else {
+                parts.push(Part::Element(self.expression_before("]")?));
+            }
+        }
     }
 
     fn assignment_sign(&mut self) -> Result<()> {

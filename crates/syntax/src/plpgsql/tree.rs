@@ -4,7 +4,7 @@ use baton_catalog::Collation;
 use baton_values::Text;
 
 use crate::DeclaredType;
-use crate::ast::{Assignee, Span};
+use crate::ast::{Ident, Span};
 
 #[derive(Debug, PartialEq)]
 pub struct Program {
@@ -32,7 +32,7 @@ pub type Variable = Vec<Text>;
 #[derive(Debug, PartialEq)]
 pub struct Block {
     pub label: Option<Text>,
-    pub declarations: Vec<(Text, Declaration)>,
+    pub declarations: Vec<(Ident, Declaration)>,
     pub steps: Vec<Step>,
     pub handlers: Vec<Handler>,
 }
@@ -78,7 +78,8 @@ pub struct Step {
 #[derive(Debug, PartialEq)]
 pub enum Action {
     Block(Box<Block>),
-    Assign(Assignee, Sql),
+    /// The parts are those from the first subscript on.
+    Assign(Variable, Vec<Part>, Sql),
     /// `IF` and its `ELSIF`s.
     If {
         branches: Vec<(Sql, Vec<Step>)>,
@@ -137,6 +138,14 @@ pub enum Action {
     Rollback {
         chain: bool,
     },
+}
+
+/// A step into the variable that is assigned to.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Part {
+    Field(Text),
+    Element(Sql),
+    Slice,
 }
 
 /// What makes a loop go round.

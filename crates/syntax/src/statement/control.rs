@@ -83,6 +83,10 @@ pub enum Command {
     /// With no names, of every table.
     VacuumFull(Vec<Name>),
     Checkpoint,
+    Do {
+        language: Option<String>,
+        body: String,
+    },
 }
 
 #[derive(Debug)]
@@ -204,6 +208,7 @@ impl Parser<'_> {
             ("VACUUM", |this| this.maintain("VACUUM")),
             ("ANALYZE", |this| this.maintain("ANALYZE")),
             ("ANALYSE", |this| this.maintain("ANALYZE")),
+            ("DO", Self::anonymous_block),
             ("CHECKPOINT", |_| Ok(Command::Checkpoint)),
         ];
         self.choose(readers).map(|read| read(self)).transpose()

@@ -33,7 +33,8 @@ pub(super) async fn create(env: &Env, create: &CreateRoutine) -> Result<()> {
         })?;
         routine.header = old.header.clone();
     }
-    access.save_routine(old.as_ref(), routine).await
+    access.save_routine(old.as_ref(), routine.clone()).await?;
+    Box::pin(crate::code::check_body(env, &routine)).await
 }
 
 /// Holds a routine's name, and finds the other one of that name that takes the same types.

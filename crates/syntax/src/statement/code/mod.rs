@@ -56,10 +56,6 @@ pub enum Code {
     /// `COMMENT ON EXTENSION plpgsql` with the comment that it has, as older dumps say.
     KeepPlPgSqlComment,
     Comment(Object, Option<String>),
-    Do {
-        language: Option<String>,
-        body: String,
-    },
     Listen(String),
     Notify {
         channel: String,
@@ -99,7 +95,6 @@ impl Code {
             Code::DropDomains { .. } => ("DROP", "DOMAIN"),
             Code::CreatePlPgSql { .. } => ("CREATE", "EXTENSION"),
             Code::Comment(..) | Code::KeepPlPgSqlComment => return "COMMENT".to_owned(),
-            Code::Do { .. } => return "DO".to_owned(),
             Code::Listen(_) => return "LISTEN".to_owned(),
             Code::Notify { .. } => return "NOTIFY".to_owned(),
         };
@@ -132,7 +127,6 @@ impl Parser<'_> {
             "alter" if names_object(self, 1) => Self::alter_code,
             "drop" if names_object(self, 1) => Self::drop_code,
             "comment" if self.is_ahead(1, "ON") && names_object(self, 2) => Self::comment_on_code,
-            "do" => Self::anonymous_block,
             "listen" => |this| this.identifier().map(Code::Listen),
             "notify" => |this| {
                 let channel = this.identifier()?;
@@ -251,12 +245,13 @@ impl Parser<'_> {
         Ok(Code::Comment(self.object(&word)?, self.comment_text()?))
     }
 
-    fn anonymous_block(&mut self) -> Result<Code> {
+    /// What follows `DO`.
+    pub(super) fn anonymous_block(&mut self) -> Result<crate::Command> {
         let mut language = self.after("LANGUAGE", Self::language)?;
         let body = self.string()?;
         if language.is_none() {
             language = self.after("LANGUAGE", Self::language)?;
         }
-        Ok(Code::Do { language, body })
+        Ok(crate::Command::Do { language, body })
     }
 }

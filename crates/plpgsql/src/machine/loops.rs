@@ -1,0 +1,183 @@
+//! The loops that go through something: numbers, an array, a statement's rows or a cursor's.
+
+use std::sync::Arc;
+
+use baton_syntax::Movement;
+use baton_values::{Array, Result, Text, Type, Value, sql_error};
+
+use super::rows::Rows;
+use super::statements::returns_no_rows;
+use super::{Enclosure, Machine, Operand};
+use crate::layout::Layout;
+use crate::program::{Address, Destination, Slot};
+use crate::{Host, Program};
+
+/// PostgreSQL reads so many rows before a loop's first turn, and then so many at a time. That shows
+/// in which rows a `FOR UPDATE` has locked before the loop's own steps change them.
+const FIRST_BATCH: usize = 10;
+const LATER_BATCHES: usize = 50;
+
+pub(super) struct Loop {
+    course: Course,
+    has_turned: bool,
+}
+
+enum Course {
+    Count { next: i64, last: i64, step: i64 },
+    Elements { array: Arc<Array>, ty: Type, next: usize },
+    Rows(Box<Rows>),
+    Cursor(Text),
+}
+
+impl Loop {
+    /// Says whether it went round at all.
+    pub fn end(self, host: &impl Host) -> Result<bool> {
+        if let Course::Cursor(name) = &self.course {
+            host.close_cursor(name)?;
+        }
+        Ok(self.has_turned)
+    }
+}
+
+impl<H: Host> Machine<H> {
+    fn start_loop(&mut self, course: Course) -> Result<()> {
+        self.enclosures.push(Enclosure::Loop(Loop { course, has_turned: false }));
+        Ok(())
+    }
+
+    #[inline]
+    fn innermost_loop(&mut self) -> &mut Loop {
+        match self.enclosures.last_mut() {
+            Some(Enclosure::Loop(innermost)) => innermost,
+            _ => unreachable!("a turn starts right within its loop"),
+        }
+    }
+
+    pub(super) fn start_count(&mut self, host: &H, reverse: bool) -> Result<()> {
+        let mut number = |what: &str| match self.pop_as(host, Type::Int4)? {
+            Value::Int(number) => Ok(number),
+            _ => Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "{what} of FOR loop cannot be null")),
+        };
+        let (step, last, next) =
+            (number("BY value")?, number("upper bound")?, number("lower bound")?);
+        if step <= 0 {
+            let message = "BY value of FOR loop must be greater than zero";
+            return Err(sql_error!(INVALID_PARAMETER_VALUE, "{message}"));
+        }
+        self.start_loop(Course::Count { next, last, step: if reverse { -step } else { step } })
+    }
+
+    pub(super) fn start_elements(&mut self) -> Result<()> {
+        match self.pop() {
+            Operand { value: Value::Array(array), ty } => {
+                let ty = ty.element().expect("an array has elements");
+                self.start_loop(Course::Elements { array, ty, next: 0 })
+            }
+            Operand { value: Value::Null, .. } => {
+                Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "FOREACH expression must not be null"))
+            }
+            Operand { ty, .. } => Err(sql_error!(
+                DATATYPE_MISMATCH,
+                "FOREACH expression must yield an array, not type {ty}"
+            )),
+        }
+    }
+
+    pub(super) fn start_rows(&mut self, rows: Rows) -> Result<()> {
+        self.position.sql.take();
+        rows.layout.as_ref().ok_or_else(returns_no_rows)?;
+        self.start_loop(Course::Rows(Box::new(rows)))
+    }
+
+    pub(super) fn start_fetching(&mut self, program: &Program, cursor: Slot) -> Result<()> {
+        self.start_loop(Course::Cursor(self.cursor_name(program, cursor)?))
+    }
+
+    /// Starts the next turn, if the loop counts.
+    #[inline]
+    pub(super) fn count_now(&mut self, into: &Destination, done: Address) -> bool {
+        let (
+            Loop { course: Course::Count { next, last, step }, has_turned },
+            Destination::Each(into),
+        ) = (self.innermost_loop(), into)
+        else {
+            return false;
+        };
+        let number = *next;
+        if (*last - number) * step.signum() < 0 {
+            self.next = done;
+        } else {
+            (*next, *has_turned) = (number + *step, true);
+            self.values[into[0].slot] = Value::Int(number);
+        }
+        true
+    }
+
+    pub(super) async fn turn(
+        &mut self,
+        host: &H,
+        program: &Program,
+        into: &Destination,
+        done: Address,
+    ) -> Result<()> {
+        let &mut Loop { ref mut course, has_turned } = self.innermost_loop();
+        let goes_on = match course {
+            Course::Count { .. } => unreachable!("counting doesn't wait"),
+            &mut Course::Elements { ref array, ty, ref mut next } => {
+                *next += 1;
+                let element = array.items.get(*next - 1).cloned();
+                let goes_on = element.is_some();
+                if let Some(value) = element {
+                    self.store_element(host, program, into, Operand { value, ty }).await?;
+                }
+                goes_on
+            }
+            Course::Rows(rows) => {
+                rows.read_ahead(if has_turned { LATER_BATCHES } else { FIRST_BATCH }).await?;
+                let (row, layout) = (rows.next().await?, rows.layout.clone().expect("it has rows"));
+                let goes_on = row.is_some();
+                // With no rows at all, the variables become NULL.
+                if let Some(row) = row.or_else(|| (!has_turned).then(|| layout.nulls())) {
+                    self.store_row(host, program, into, &layout, row).await?;
+                }
+                goes_on
+            }
+            Course::Cursor(name) => {
+                let moved = Box::pin(host.move_cursor(name, Movement::By(1))).await?;
+                let goes_on = moved.row.is_some();
+                self.store_fetched(host, program, into, moved).await?;
+                goes_on
+            }
+        };
+        match goes_on {
+            true => self.innermost_loop().has_turned = true,
+            false => self.next = done,
+        }
+        Ok(())
+    }
+
+    async fn store_element(
+        &mut self,
+        host: &H,
+        program: &Program,
+        into: &Destination,
+        element: Operand,
+    ) -> Result<()> {
+        let (shape, fields) = match (into, &element.value) {
+            (&Destination::Row(slot), _) => {
+                return self.store(host, program, &slot.into(), element).await;
+            }
+            (Destination::Each(targets), _) if let [only] = &targets[..] => {
+                if only.path.is_empty() && program.variables[only.slot].ty.ty.element().is_some() {
+                    let message = "FOREACH loop variable must not be of an array type";
+                    return Err(sql_error!(DATATYPE_MISMATCH, "{message}"));
+                }
+                return self.store(host, program, only, element).await;
+            }
+            (_, Value::Record(record)) => (record.shape.clone(), record.fields.clone()),
+            (_, Value::Null) => Default::default(),
+            _ => return Err(super::convert::not_composite()),
+        };
+        self.store_row(host, program, into, &Layout::of_shape(&shape), fields).await
+    }
+}

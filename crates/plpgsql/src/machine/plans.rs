@@ -1,0 +1,153 @@
+//! The plans of a body's SQL, which are made when each piece first runs.
+//!
+//! Sessions share the plans of a [`Compiled`] body. A machine checks each against the catalog once in
+//! an epoch, and from then on uses it with no lock and no count of references.
+
+use std::sync::Arc;
+
+use baton_query::{Formula, Shape};
+use baton_syntax::{Query, Statement};
+use baton_values::{Result, Type, Value, sql_error};
+use parking_lot::Mutex;
+
+use super::Machine;
+use crate::layout::Layout;
+use crate::program::{PieceId, Slot};
+use crate::scope::InSight;
+use crate::{Host, Planned, Program};
+
+/// A program, with the last plan that any session made of each of its pieces.
+pub struct Compiled<P> {
+    pub(crate) program: Arc<Program>,
+    plans: Vec<Mutex<Option<Arc<Bound<P>>>>>,
+}
+
+/// A plan, with what a machine needs to know of it.
+pub(super) struct Bound<P> {
+    pub plan: Arc<P>,
+    /// Present if the piece is one expression that never waits.
+    pub formula: Option<Formula>,
+    pub layout: Option<Arc<Layout>>,
+    /// The `record` variables that it reads, and the fields that each had.
+    records: Vec<(Slot, Option<Shape>)>,
+}
+
+pub(super) struct Checked<P> {
+    epoch: u64,
+    bound: Arc<Bound<P>>,
+}
+
+impl<P> Compiled<P> {
+    pub fn new(program: Program) -> Self {
+        let plans = program.pieces.iter().map(|_| Mutex::default()).collect();
+        Self { program: Arc::new(program), plans }
+    }
+}
+
+fn shape_at(layouts: &[Option<Arc<Layout>>], slot: Slot) -> Option<&Shape> {
+    layouts[slot].as_ref().map(|layout| &layout.shape)
+}
+
+impl<P: Planned> Bound<P> {
+    fn new(plan: Arc<P>, layouts: &[Option<Arc<Layout>>]) -> Self {
+        let prepared = plan.prepared();
+        let records =
+            prepared.parameters().iter().enumerate().filter(|(_, ty)| **ty == Type::Record);
+        Self {
+            formula: prepared.formula(),
+            layout: prepared.columns().map(Layout::of_columns),
+            records: records.map(|(slot, _)| (slot, shape_at(layouts, slot).cloned())).collect(),
+            plan,
+        }
+    }
+
+    #[inline]
+    fn suits(&self, layouts: &[Option<Arc<Layout>>]) -> bool {
+        self.records.iter().all(|(slot, shape)| match (shape_at(layouts, *slot), shape) {
+            (Some(now), Some(then)) => Arc::ptr_eq(now, then) || now == then,
+            (now, then) => now.is_none() && then.is_none(),
+        })
+    }
+}
+
+impl<H: Host> Machine<H> {
+    #[inline]
+    fn checked(&self, piece: PieceId) -> Option<&Arc<Bound<H::Plan>>> {
+        let Checked { epoch, bound } = self.plans[piece.0].as_ref()?;
+        (*epoch == self.epoch && bound.suits(&self.layouts)).then_some(bound)
+    }
+
+    pub(super) fn in_sight<'a>(&'a self, program: &'a Program, piece: PieceId) -> InSight<'a> {
+        let scope = program.pieces[piece.0].scope;
+        InSight { program, scope, values: &self.values, layouts: &self.layouts }
+    }
+
+    /// A plan of the piece that holds now, with its locks taken.
+    pub(super) async fn bind(
+        &mut self,
+        host: &H,
+        program: &Program,
+        (piece, query): (PieceId, &Query),
+    ) -> Result<Arc<Bound<H::Plan>>> {
+        if let Some(bound) = self.checked(piece) {
+            return Ok(bound.clone());
+        }
+        let shared = self.compiled.plans[piece.0].lock().clone();
+        let bound = match shared {
+            Some(bound) if bound.suits(&self.layouts) && host.holds(&bound.plan).await? => bound,
+            _ => {
+                let plan = Box::pin(host.plan(query, &self.in_sight(program, piece))).await?;
+                let bound = Arc::new(Bound::new(plan, &self.layouts));
+                *self.compiled.plans[piece.0].lock() =
+                    bound.plan.is_shareable().then(|| bound.clone());
+                bound
+            }
+        };
+        self.plans[piece.0] = Some(Checked { epoch: self.epoch, bound: bound.clone() });
+        Ok(bound)
+    }
+
+    /// Pushes an expression's value, if it is a formula that has been checked.
+    #[inline]
+    pub(super) fn evaluate_now(&mut self, host: &H, piece: PieceId) -> Result<bool> {
+        let Some(formula) = self.checked(piece).and_then(|bound| bound.formula.as_ref()) else {
+            return Ok(false);
+        };
+        self.push(formula.compute(host.env(), &self.values)?, formula.ty());
+        Ok(true)
+    }
+
+    pub(super) async fn evaluate(
+        &mut self,
+        host: &H,
+        program: &Program,
+        piece: PieceId,
+    ) -> Result<()> {
+        let Statement::Query(query) = program.pieces[piece.0].statement()? else {
+            return Err(sql_error!(SYNTAX_ERROR, "INTO is not allowed in an expression"));
+        };
+        let bound = self.bind(host, program, (piece, query)).await?;
+        if self.evaluate_now(host, piece)? {
+            return Ok(());
+        }
+        let prepared = bound.plan.prepared();
+        let ty = match prepared.columns().unwrap_or_default() {
+            [only] => only.ty,
+            other => {
+                return Err(sql_error!(SYNTAX_ERROR, "query returned {} columns", other.len()));
+            }
+        };
+        if !prepared.is_expression() {
+            self.position.sql.replace(Some(program.pieces[piece.0].text.clone()));
+        }
+        let mut rows = host.start(&bound.plan, prepared.parameters_from(&self.values)).await?;
+        let value = rows.next().await?.map_or(Value::Null, |row| row[0].clone());
+        let has_more = rows.next().await?.is_some();
+        self.position.sql.take();
+        if has_more {
+            return Err(sql_error!(CARDINALITY_VIOLATION, "query returned more than one row"));
+        }
+        self.push(value, ty);
+        Ok(())
+    }
+}

@@ -1,0 +1,81 @@
+//! The rows of a statement that a body has started.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use baton_query::{Command, Execution, Prepared};
+use baton_values::{Result, Value};
+
+use crate::UtilityResult;
+use crate::layout::Layout;
+
+#[derive(Default)]
+pub(super) struct Rows {
+    /// `None` if the statement returns no rows.
+    pub layout: Option<Arc<Layout>>,
+    /// `None` if it is no query.
+    pub command: Option<Command>,
+    /// The rows that it has changed or given so far.
+    pub count: u64,
+    /// It stays after its last row, since a loop's tables are in use until the loop ends.
+    execution: Option<Execution>,
+    ready: VecDeque<Vec<Value>>,
+}
+
+impl Rows {
+    pub fn of_query(
+        prepared: &Prepared,
+        layout: Option<Arc<Layout>>,
+        execution: Execution,
+    ) -> Self {
+        let command = Some(prepared.command());
+        Self { layout, command, execution: Some(execution), ..Self::default() }
+    }
+
+    pub fn of_utility(UtilityResult { columns, rows, count }: UtilityResult) -> Self {
+        let layout = columns.as_deref().map(Layout::of_columns);
+        Self { layout, count: count.max(rows.len() as u64), ready: rows.into(), ..Self::default() }
+    }
+
+    pub fn changes_rows(&self) -> bool {
+        matches!(self.command, Some(Command::Insert | Command::Update | Command::Delete))
+    }
+
+    /// Whether running it sets `FOUND`.
+    pub fn finds_rows(&self) -> bool {
+        self.changes_rows() || self.command == Some(Command::Select)
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Vec<Value>>> {
+        match self.ready.pop_front() {
+            Some(row) => Ok(Some(row)),
+            None => self.advance(<[Value]>::to_vec).await,
+        }
+    }
+
+    /// Reads up to `count` rows, unless some have been read and not yet taken.
+    pub async fn read_ahead(&mut self, count: usize) -> Result<()> {
+        if self.ready.is_empty() {
+            while self.ready.len() < count
+                && let Some(row) = self.advance(<[Value]>::to_vec).await?
+            {
+                baton_values::check_row(&row)?;
+                self.ready.push_back(row);
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs the statement to its end.
+    pub async fn discard(&mut self) -> Result<()> {
+        while self.advance(|_| ()).await?.is_some() {}
+        Ok(())
+    }
+
+    async fn advance<T>(&mut self, take: impl FnOnce(&[Value]) -> T) -> Result<Option<T>> {
+        let Some(execution) = &mut self.execution else { return Ok(None) };
+        let row = execution.next().await?.map(take);
+        self.count = execution.count();
+        Ok(row)
+    }
+}

@@ -1,0 +1,177 @@
+//! What a session keeps about the routines that it is running, and those that it has run lately.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+
+use baton_catalog::Relation;
+use baton_plpgsql::Position;
+use baton_query::{Execution, Watch};
+use baton_syntax::Ddl;
+use baton_values::{Oid, Result, RowType, SqlError};
+
+use super::bodies::Ready;
+use crate::environment::Environment;
+use crate::runner::{Plan, Runner};
+
+/// How many idle machines a transaction keeps.
+const MAX_IDLE: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Frames {
+    pub runner: RefCell<Weak<Runner>>,
+    /// How many frames are open.
+    pub(super) depth: Cell<usize>,
+    /// Where their bodies stand, the outermost first.
+    pub(super) positions: RefCell<Vec<Rc<Position>>>,
+    /// The owner of the innermost `SECURITY DEFINER` routine.
+    pub definer: Cell<Option<Oid>>,
+    /// Whether they have been called by DDL that is half-way through a change.
+    pub(super) is_under_ddl: Cell<bool>,
+    /// How often they have been paced in this transaction.
+    pub(super) paces: Cell<u64>,
+    /// Numbers the cursors that have no name.
+    pub(super) unnamed_cursors: Cell<u64>,
+    epoch: Cell<u64>,
+    /// Whose rights counted when a frame was last opened.
+    pub(super) role: Cell<Oid>,
+    /// Machines that have run in this transaction, the latest last.
+    #[expect(clippy::vec_box, reason = "each call takes one out and puts it back")]
+    pub(super) idle: RefCell<Vec<Box<Ready>>>,
+    /// That of the last trigger to fire, and the epoch in which it was looked up.
+    row_type: RefCell<Option<(u64, Arc<RowType>)>>,
+    /// Queries that have started, and may not have ended.
+    queries: RefCell<Vec<(Watch, Arc<Plan>)>>,
+    /// The relations that running statements of other kinds are using.
+    relations: RefCell<Vec<Oid>>,
+}
+
+impl Frames {
+    /// Whether whatever runs now is a part of another statement.
+    pub fn are_any_open(&self) -> bool {
+        self.depth.get() > 0
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.epoch.get()
+    }
+
+    /// Has each body check its plans again. Call it whenever a name may come to mean something else,
+    /// or a table's lock may have been given up.
+    pub fn start_epoch(&self) {
+        self.epoch.update(|epoch| epoch + 1);
+    }
+
+    pub fn end_transaction(&self) {
+        self.idle.borrow_mut().clear();
+        self.queries.borrow_mut().clear();
+        self.paces.set(0);
+    }
+
+    pub(super) fn keep(&self, machine: Box<Ready>) {
+        let mut idle = self.idle.borrow_mut();
+        if idle.len() == MAX_IDLE {
+            idle.remove(0);
+        }
+        idle.push(machine);
+    }
+
+    pub fn note_query(&self, execution: &Execution, plan: &Arc<Plan>) {
+        let mut queries = self.queries.borrow_mut();
+        while queries.pop_if(|(query, _)| !query.is_alive()).is_some() {}
+        if queries.len() == queries.capacity() {
+            queries.retain(|(query, _)| query.is_alive());
+        }
+        queries.push((execution.watch(), plan.clone()));
+    }
+
+    /// Marks a relation as being in use until the DDL that is running ends.
+    pub fn note_relation(&self, oid: Oid) {
+        self.relations.borrow_mut().push(oid);
+    }
+
+    fn marking(&self) -> impl Drop {
+        let before = self.relations.borrow().len();
+        scopeguard::guard((), move |()| self.relations.borrow_mut().truncate(before))
+    }
+
+    pub fn using(&self, oid: Oid) -> impl Drop {
+        let marking = self.marking();
+        self.note_relation(oid);
+        marking
+    }
+
+    pub(super) fn is_marked(&self, oid: Oid) -> bool {
+        self.relations.borrow().contains(&oid)
+    }
+
+    /// Those that the statements around the present one would go on using as they were.
+    fn relations_in_use(&self) -> Vec<Oid> {
+        if !self.are_any_open() || baton_host::planted!("ddl-ignores-enclosing-statements") {
+            return Vec::new();
+        }
+        let (queries, relations) = (self.queries.borrow(), self.relations.borrow());
+        let running = queries.iter().filter(|(query, _)| query.is_alive());
+        let read = running.flat_map(|(_, plan)| plan.dependencies.relations());
+        read.chain(relations.iter().copied()).collect()
+    }
+}
+
+impl Environment {
+    pub(super) async fn row_type_of(&self, relation: &Relation) -> Result<Arc<RowType>> {
+        let (kept, epoch) = (&self.frames.row_type, self.frames.epoch());
+        match &*kept.borrow() {
+            Some((then, row)) if (*then, row.oid) == (epoch, relation.oid) => {
+                return Ok(row.clone());
+            }
+            _ => {}
+        }
+        let row = Box::pin(self.access.row_type(relation.oid)).await?;
+        kept.replace(Some((epoch, row.clone())));
+        Ok(row)
+    }
+
+    /// Notes that DDL is running, until the result is dropped. Most DDL works on copies of
+    /// definitions, so a change by a routine that it calls would be overwritten.
+    pub fn start_defining(&self, ddl: &Ddl, mut in_use: Vec<Oid>) -> Result<impl Drop> {
+        let frames = &self.frames;
+        if frames.is_under_ddl.get() {
+            return Err(SqlError::unsupported("DDL in a routine that other DDL has called"));
+        }
+        let only_writes_rows = matches!(ddl, Ddl::Truncate { .. })
+            || matches!(ddl, Ddl::CreateTable(create) if create.from_query.is_some());
+        frames.is_under_ddl.set(!only_writes_rows);
+        in_use.extend(frames.relations_in_use());
+        let outer = (self.read_by_cursors.replace(in_use), frames.marking());
+        Ok(scopeguard::guard(outer, |(in_use, _marking)| {
+            self.read_by_cursors.replace(in_use);
+            frames.is_under_ddl.set(false);
+        }))
+    }
+
+    /// Makes a role the current one, until the result is dropped.
+    pub(super) fn become_definer(&self, owner: Oid) -> impl Drop {
+        let outer = self.frames.definer.replace(Some(owner));
+        self.apply_settings();
+        scopeguard::guard((), move |()| {
+            self.frames.definer.set(outer);
+            self.apply_settings();
+        })
+    }
+
+    /// Applies a routine's `SET` clauses, until the result is dropped.
+    pub(super) fn set_for_call(&self, clauses: &[(String, String)]) -> Result<impl Drop> {
+        if self.access.is_acting() {
+            clauses
+                .iter()
+                .try_for_each(|(name, _)| crate::settings::refuse_change_of_role(name))?;
+        }
+        let (settings, directory) = (&self.session.settings, self.access.directory());
+        let outer = settings.borrow_mut().enter_routine(clauses, &directory)?;
+        self.apply_settings();
+        Ok(scopeguard::guard(outer, move |outer| {
+            settings.borrow_mut().leave_routine(clauses, outer, &directory);
+            self.apply_settings();
+        }))
+    }
+}

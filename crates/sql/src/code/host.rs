@@ -1,0 +1,250 @@
+//! One call of a routine, through which its body reaches the session.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_catalog::{Declared, OrSqlError};
+use baton_plpgsql::{Host, Machine, Moved, Planned, Returned, UtilityResult};
+use baton_query::{Execution, Prepared, Variables};
+use baton_syntax::{DeclaredType, Movement, Query, Statement};
+use baton_transactions as transactions;
+use baton_values::{ErrorCause, Result, SqlError, SqlState, Text, Value, check_room, sql_error};
+
+use super::stack::too_deep;
+use crate::environment::Environment;
+use crate::runner::{Plan, Runner, Savepoint};
+
+/// Calls within each other. PostgreSQL's usual stack takes about as many.
+const MAX_DEPTH: usize = 2000;
+/// About what a waiting call keeps on the heap.
+const BYTES_PER_FRAME: usize = 16 << 10;
+/// A transaction whose code has been paced more often is large work.
+const MOST_SMALL_PACES: u64 = 256;
+
+pub(super) struct Frame {
+    pub runner: Rc<Runner>,
+    /// The point of view of a routine that is not volatile, and so may change nothing.
+    shared: Option<transactions::Statement>,
+}
+
+impl Frame {
+    pub fn open(env: &Environment, shared: Option<transactions::Statement>) -> Result<Self> {
+        let frames = &env.frames;
+        if frames.depth.get() == MAX_DEPTH {
+            return Err(too_deep());
+        }
+        check_room(frames.depth.get() * BYTES_PER_FRAME)?;
+        // A foreign key's action fires triggers with other rights than its statement's.
+        if frames.role.replace(env.access.role()) != env.access.role() {
+            frames.start_epoch();
+        }
+        // The body may wait for something, whose effects the next statement must see.
+        env.last_read.take();
+        frames.depth.update(|depth| depth + 1);
+        Ok(Self { runner: env.runner(), shared })
+    }
+
+    pub async fn run(
+        &self,
+        machine: &mut Machine<Self>,
+        arguments: Vec<Value>,
+    ) -> Result<Returned> {
+        let positions = &self.runner.env.frames.positions;
+        positions.borrow_mut().push(machine.position().clone());
+        scopeguard::defer!(drop(positions.borrow_mut().pop()));
+        machine.call(self, arguments).await
+    }
+
+    fn require_volatile(&self, what: &str) -> Result<()> {
+        let message = || format!("{what} is not allowed in a non-volatile function");
+        // PostgreSQL refuses it too, so a handler may see it.
+        let refusal = |_| Err(SqlError::raised(SqlState::FEATURE_NOT_SUPPORTED, message()));
+        self.shared.as_ref().map_or(Ok(()), refusal)
+    }
+
+    /// A guest has nothing of its session but the settings, and can leave nothing behind in it. An
+    /// errand that is declined runs again, so all that it has done must roll back.
+    fn require_session(&self, what: &str) -> Result<()> {
+        if self.runner.env.local.handle.is_listed() {
+            return Ok(());
+        }
+        Err(SqlError::unsupported(format_args!("{what} in an errand")))
+    }
+
+    /// The point of view from which the plan may run.
+    fn statement_for(&self, plan: &Plan) -> Result<transactions::Statement> {
+        let env = &self.runner.env;
+        if plan.prepared.writes() {
+            self.require_volatile(plan.action())?;
+        }
+        if env.frames.is_under_ddl.get()
+            && plan.prepared.writes()
+            && plan.dependencies.relations().any(|oid| env.frames.is_marked(oid))
+        {
+            let message = "cannot write to a table whose definition is being changed";
+            return Err(sql_error!(OBJECT_IN_USE, "{message}"));
+        }
+        env.connection.depend_on_postponed();
+        Ok(self.shared.clone().unwrap_or_else(|| env.statement()))
+    }
+}
+
+impl Drop for Frame {
+    fn drop(&mut self) {
+        self.runner.env.frames.depth.update(|depth| depth - 1);
+    }
+}
+
+impl Planned for Plan {
+    fn prepared(&self) -> &Prepared {
+        &self.prepared
+    }
+
+    fn is_shareable(&self) -> bool {
+        self.is_portable
+    }
+}
+
+impl Host for Frame {
+    type Plan = Plan;
+    type Savepoint = Box<Savepoint>;
+
+    fn env(&self) -> &dyn baton_query::Environment {
+        &*self.runner.env
+    }
+
+    fn epoch(&self) -> u64 {
+        self.runner.env.frames.epoch()
+    }
+
+    async fn pace(&self) -> Result<()> {
+        let env = &self.runner.env;
+        let paces = env.frames.paces.replace(env.frames.paces.get() + 1);
+        // Its variables are in no pool.
+        if paces > MOST_SMALL_PACES {
+            check_room(1 << 20)?;
+        }
+        baton_query::end_long_turn().await;
+        env.connection.pace().await.or_sql()
+    }
+
+    async fn declared_type(&self, ty: &DeclaredType) -> Result<Declared> {
+        crate::ddl::routine::declared_type(&self.runner.env, ty).await
+    }
+
+    async fn check_domain(&self, _value: &Value, _ty: Declared) -> Result<()> {
+        Err(SqlError::unsupported("a domain in a routine"))
+    }
+
+    async fn plan(&self, query: &Query, variables: &dyn Variables) -> Result<Arc<Plan>> {
+        let plan = Plan::in_body(&self.runner.env, query, variables).await?;
+        plan.load_names(&self.runner.env).await.map(|()| plan)
+    }
+
+    async fn holds(&self, plan: &Plan) -> Result<bool> {
+        plan.load_names(&self.runner.env).await?;
+        plan.holds(&self.runner.env).await
+    }
+
+    async fn start(&self, plan: &Arc<Plan>, parameters: Vec<Value>) -> Result<Execution> {
+        plan.start(&self.runner.env, parameters, self.statement_for(plan)?).await
+    }
+
+    async fn run_utility(
+        &self,
+        statement: &Statement,
+        variables: &dyn Variables,
+    ) -> Result<UtilityResult> {
+        if !matches!(statement, Statement::Command(it) if matches!(**it, baton_syntax::Command::Show(_)))
+        {
+            self.require_volatile("a statement that is no query")?;
+        }
+        self.require_session("a statement that is no query")?;
+        self.runner.run_nested(statement, variables).await
+    }
+
+    async fn open_cursor(
+        &self,
+        name: Option<&str>,
+        scroll: bool,
+        plan: &Arc<Plan>,
+        parameters: Vec<Value>,
+    ) -> Result<Text> {
+        self.require_session("a cursor")?;
+        let Runner { env, block } = &*self.runner;
+        let mut made_up = std::iter::repeat_with(|| {
+            env.frames.unnamed_cursors.update(|count| count + 1);
+            Text::from(format!("<unnamed portal {}>", env.frames.unnamed_cursors.get()))
+        });
+        let name =
+            name.map(Text::from).or_else(|| made_up.find(|it| !block.portals.has(it.as_bytes())));
+        let (name, statement) = (name.expect("some number is free"), self.statement_for(plan)?);
+        self.runner.open_cursor(name.as_bytes(), scroll, plan, parameters, statement).await?;
+        Ok(name)
+    }
+
+    async fn move_cursor(&self, name: &str, movement: Movement) -> Result<Moved<Plan>> {
+        self.require_session("a cursor")?;
+        self.runner.move_nested(name.as_bytes(), movement).await
+    }
+
+    fn close_cursor(&self, name: &str) -> Result<()> {
+        self.require_session("a cursor")?;
+        self.runner.close_nested(name.as_bytes())
+    }
+
+    fn savepoint(&self) -> Box<Savepoint> {
+        Box::new(self.runner.block.savepoint())
+    }
+
+    /// A cancel, a timeout, an eviction and an abort by `baton_outcome` end the statement. So does
+    /// all that a guest declines its errand for, since the session itself might not have met it.
+    fn may_catch(&self, error: &SqlError) -> bool {
+        let env = &self.runner.env;
+        let is_declining = !env.local.handle.is_listed() && error.cause() != ErrorCause::Statement;
+        // A request that a proxy has sent again refuses so what may not run twice.
+        let may_be_refusing =
+            env.local.rerun.get().is_some() && error.cause() == ErrorCause::Conflict;
+        !(is_declining || may_be_refusing)
+            && error.cause() != ErrorCause::Eviction
+            && env.connection.check().is_ok()
+            && env.transaction().check_running().is_ok()
+    }
+
+    async fn roll_back_to(&self, savepoint: Box<Savepoint>) -> Result<()> {
+        baton_host::rare!("sql: a handler catches an error");
+        self.runner.block.undo_since(&savepoint).await?;
+        self.runner.env.resume_statement().await
+    }
+
+    async fn end_transaction(&self, commits: bool, _: bool) -> Result<()> {
+        let what = if commits { "COMMIT" } else { "ROLLBACK" };
+        Err(SqlError::unsupported(format_args!("{what} within a routine")))
+    }
+
+    fn checks_asserts(&self) -> bool {
+        let settings = self.runner.env.session.settings.borrow();
+        let value = settings.current.custom("plpgsql.check_asserts");
+        value.is_empty()
+            || baton_values::parse_text(self.env(), baton_values::Type::Bool, value)
+                != Ok(false.into())
+    }
+
+    fn notice(&self, severity: &'static str, mut notice: SqlError) {
+        let env = &self.runner.env;
+        if env.wants(severity) {
+            env.frames
+                .positions
+                .borrow()
+                .iter()
+                .rev()
+                .for_each(|it| it.describe(&mut notice.context));
+            env.report(severity, notice);
+        }
+    }
+
+    fn describe_callers(&self, context: &mut Option<String>) {
+        let positions = self.runner.env.frames.positions.borrow();
+        positions.iter().rev().skip(1).for_each(|caller| caller.describe(context));
+    }
+}

@@ -1,0 +1,103 @@
+//! Runs the statements of a routine's body that are no queries, and moves its cursors.
+
+use baton_plpgsql::{Moved, UtilityResult};
+use baton_query::{Column, Variables};
+use baton_syntax::{Copy, Movement, Statement};
+use baton_values::{Result, SqlError, SqlState, Value};
+
+use super::fetch::no_cursor;
+use super::*;
+
+/// A routine's body, as the caller of a statement. Nothing that it is given leaves the node before
+/// the outermost statement's own replies do, so it has nothing to confirm or to take back.
+#[derive(Default)]
+struct Body {
+    result: UtilityResult,
+    bytes: usize,
+}
+
+impl Runner {
+    pub async fn run_nested(
+        &self,
+        statement: &Statement,
+        variables: &dyn Variables,
+    ) -> Result<UtilityResult> {
+        if let Statement::Control(_) = statement {
+            return Err(refusal("a routine cannot run this transaction command"));
+        }
+        let (mut body, call) =
+            (Body::default(), Call { variables: Some(variables), ..Call::default() });
+        let ran = Box::pin(self.run(&mut body, statement, call)).await.map_err(as_error)?;
+        self.env.resume_statement().await?;
+        let (Ran::Completed(tag) | Ran::Bare(tag)) = ran else {
+            unreachable!("a body takes every row")
+        };
+        let count = tag.rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(0);
+        Ok(UtilityResult { count, ..body.result })
+    }
+
+    pub async fn move_nested(&self, name: &[u8], movement: Movement) -> Result<Moved<Plan>> {
+        let mut body = Body::default();
+        let is_one_row = !matches!(movement, Movement::By(count) if count.abs() > 1);
+        let count =
+            self.move_named(&mut body, name, movement, is_one_row).await.map_err(as_error)?;
+        let (plan, _) = self.block.portals.cursor(name).ok_or_else(|| no_cursor(name))?;
+        Ok(Moved { plan, count, row: body.result.rows.pop() })
+    }
+
+    pub fn close_nested(&self, name: &[u8]) -> Result<()> {
+        self.close(&mut Body::default(), name)
+    }
+}
+
+/// PostgreSQL refuses it too, so a handler may see it.
+fn refusal(message: &str) -> SqlError {
+    SqlError::raised(SqlState::FEATURE_NOT_SUPPORTED, message)
+}
+
+/// With no client and no commit, only an eviction can stop a statement other than by an error.
+fn as_error(stop: Stop) -> SqlError {
+    match stop {
+        Stop::Error(error) | Stop::Fatal(error) => error,
+        Stop::Close | Stop::Evicted => baton_catalog::to_sql_error(Error::Evicted),
+    }
+}
+
+impl Caller for Body {
+    fn expect_data(&mut self) {}
+
+    async fn confirm(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn note_undo(&mut self, _: &[u8], _: Undo) {}
+
+    fn note_commit(&mut self, _: Commit) {
+        unreachable!("a statement that commits by itself is refused in a routine")
+    }
+
+    fn rows_wanted(&self) -> Option<u64> {
+        None
+    }
+
+    fn begin_rows(&mut self, columns: &[Column], _: Option<Format>) {
+        self.result.columns = Some(columns.to_vec());
+    }
+
+    async fn send_row(&mut self, _: &[Column], row: &[Value]) -> Result<()> {
+        self.bytes += size_of::<Vec<Value>>() + baton_values::check_row(row)?;
+        if self.bytes > MAX_KEPT_BYTES && !self.result.rows.is_empty() {
+            return Err(too_much_kept());
+        }
+        self.result.rows.push(row.to_vec());
+        Ok(())
+    }
+
+    async fn flush_if_full(&mut self) -> Outcome {
+        Ok(())
+    }
+
+    async fn copy(&mut self, _: &Copy) -> Outcome<u64> {
+        Err(refusal("a routine cannot COPY to or from the client").into())
+    }
+}
