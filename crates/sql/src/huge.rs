@@ -53,7 +53,7 @@ impl Context for Detached {
 
 fn may_need_catalog(ty: Type) -> bool {
     let ty = ty.element().unwrap_or(ty);
-    ty.is_oid_alias() || matches!(ty, Type::Enum(_) | Type::Record)
+    ty.is_oid_alias() || matches!(ty, Type::Enum(_)) || ty.is_row()
 }
 
 /// Whether input should be read through [`apart`].

@@ -226,6 +226,13 @@ impl Type {
         matches!(self, RegClass | RegType | RegProc | RegProcedure | RegNamespace | RegRole)
     }
 
+    /// Whether its values, or its elements, may stand for relations or routines. A statement must list
+    /// those before it can read or print one.
+    pub fn names_listed_objects(self) -> bool {
+        use Type::*;
+        matches!(self.element().unwrap_or(self), RegClass | RegType | RegProc | RegProcedure)
+    }
+
     /// Whether values may be sorted, grouped, made distinct and indexed. `json` may not.
     pub fn is_ordered(self) -> bool {
         !matches!(self.element().unwrap_or(self), Type::Json | Type::Void)

@@ -145,20 +145,26 @@ pub fn parse_type(name: &str) -> Result<Option<(Type, Typmod)>> {
     Ok(parsed.and_then(|(ty, typmod)| Some((ty.array()?, typmod))))
 }
 
+/// The name of an enum, a domain, a row type or the array of one, if it exists.
+pub(crate) fn users_type_name(cx: &dyn Context, oid: crate::Oid) -> Option<String> {
+    match Type::from_oid(oid)? {
+        Type::Array(element) => Some(users_type_name(cx, element)? + "[]"),
+        ty => cx.object_name(Type::RegType, oid).or_else(|| match ty {
+            Type::Composite(relation) => Some(quote_ident(&cx.row_type(relation)?.name)),
+            _ => Some(quote_ident(&cx.enum_type(oid)?.name)),
+        }),
+    }
+}
+
 /// SQL's `format_type`, such as `character varying(10)`.
 pub fn format_type(cx: &dyn Context, ty: Type, typmod: Typmod) -> String {
     match ty {
         Type::Array(_) => {
             format!("{}[]", format_type(cx, ty.element().unwrap_or(Type::Unknown), typmod))
         }
-        Type::Enum(oid) => cx
-            .object_name(Type::RegType, oid)
-            .or_else(|| Some(quote_ident(&cx.enum_type(oid)?.name)))
-            .unwrap_or_else(|| "???".into()),
-        Type::Composite(relation) => cx
-            .object_name(Type::RegType, ty.oid())
-            .or_else(|| Some(quote_ident(&cx.row_type(relation)?.name)))
-            .unwrap_or_else(|| "???".into()),
+        Type::Enum(_) | Type::Composite(_) => {
+            users_type_name(cx, ty.oid()).unwrap_or_else(|| "???".into())
+        }
         _ if typmod < 0 => ty.to_string(),
         Type::Bpchar | Type::Varchar if typmod > HEADER => format!("{ty}({})", typmod - HEADER),
         Type::Numeric if typmod >= HEADER => {

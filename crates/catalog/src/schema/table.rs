@@ -192,6 +192,11 @@ impl Table {
         keys.map(|index| (&*index.name, index.oid + 1))
             .chain(self.checks.iter().map(|check| (&*check.name, check.oid)))
             .chain(self.foreign_keys.iter().map(|key| (&*key.name, key.oid)))
+            .chain(self.constraint_triggers().map(|trigger| (&*trigger.name, trigger.oid + 1)))
+    }
+
+    pub fn constraint_triggers(&self) -> impl Iterator<Item = &Trigger> {
+        self.triggers.iter().filter(|trigger| trigger.deferral.is_some())
     }
 
     pub fn constraint_comment(&self, constraint: Oid) -> Option<&String> {

@@ -39,6 +39,11 @@ impl Declared {
         self.domain.unwrap_or(self.ty.oid())
     }
 
+    /// Likewise. A domain's modifier is shown only with the domain.
+    pub fn own_typmod(self) -> Typmod {
+        if self.domain.is_some() { NO_TYPMOD } else { self.typmod }
+    }
+
     /// The domain, enum or relation that defines it, if it is a user's type or the array of one.
     pub fn object(self) -> Option<Oid> {
         match (self.domain, self.ty.element().unwrap_or(self.ty)) {
@@ -68,8 +73,25 @@ impl From<(Type, Typmod)> for Declared {
 }
 
 impl Column {
+    pub fn of(name: &str, Declared { ty, typmod, domain }: Declared) -> Self {
+        Self { typmod, domain, ..Self::new(name, ty) }
+    }
+
     pub fn declared(&self) -> Declared {
         Declared { ty: self.ty, typmod: self.typmod, domain: self.domain }
+    }
+}
+
+impl Domain {
+    /// What it can't do without: its base type, and the objects in its default.
+    pub fn objects(&self) -> impl Iterator<Item = Oid> {
+        self.base.object().into_iter().chain(self.default.iter().flat_map(StoredSql::objects))
+    }
+
+    /// Whether it or one of its checks depends on an object.
+    pub fn refers_to(&self, object: Oid) -> bool {
+        let in_checks = self.checks.iter().flat_map(|check| check.expression.objects());
+        self.objects().chain(in_checks).any(|needed| needed == object)
     }
 }
 

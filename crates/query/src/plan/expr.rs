@@ -384,11 +384,12 @@ impl Expr {
         self.any(&mut |part| part.as_routine().is_some())
     }
 
-    /// Whether computing it may turn a `regclass` into a name, or a name into one.
+    /// Whether computing it may turn a `regclass` or its kin into a name, or a name into one.
     pub fn names_relations(&self) -> bool {
-        let is_relation = |expr: &Expr| expr.ty.element().unwrap_or(expr.ty) == Type::RegClass;
+        let is_relation = |expr: &Expr| expr.ty.names_listed_objects();
         self.any(&mut |part| match &part.kind {
             Kind::Apply(Op::Session(_) | Op::Compare(_), _) => false,
+            Kind::Apply(Op::Call(function), _) if function.name == "format_type" => true,
             Kind::Apply(_, args) => is_relation(part) || args.iter().any(is_relation),
             _ => false,
         })

@@ -365,20 +365,24 @@ impl Context for Environment {
     }
 
     fn object_name(&self, alias: Type, oid: Oid) -> Option<String> {
-        let names = Names::new(&self.access);
-        if alias != Type::RegClass {
-            return names.spell(alias, oid);
+        if alias == Type::RegClass
+            || alias.names_listed_objects()
+                && oid >= baton_values::FIRST_USER_OID
+                && !self.access.directory().has(oid)
+        {
+            self.consult(Consulted::RelationNames);
         }
-        self.consult(Consulted::RelationNames);
-        self.listing.borrow().as_ref()?.spell(&names, oid)
+        Names::new(&self.access, self.listing.borrow().as_deref()).spell(self, alias, oid)
     }
 
     fn object_oid(&self, alias: Type, name: &str) -> Result<Oid> {
-        if alias != Type::RegClass {
-            return Names::new(&self.access).read(alias, name);
+        if alias.names_listed_objects() {
+            self.consult(Consulted::RelationNames);
         }
-        self.consult(Consulted::RelationNames);
-        match &*self.listing.borrow() {
+        match self.listing.borrow().as_deref() {
+            listing if alias != Type::RegClass => {
+                Names::new(&self.access, listing).read(alias, name)
+            }
             Some(listing) => listing.read(&self.access, name),
             None => Err(SqlError::unsupported("naming a relation by regclass here")),
         }

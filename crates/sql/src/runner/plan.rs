@@ -82,11 +82,14 @@ impl Plan {
             }
             env.listing().await?;
         };
-        let is_regclass = |ty: Type| ty.element().unwrap_or(ty) == Type::RegClass;
         let names_relations = query.mentions_regclass
             || prepared.names_relations()
-            || prepared.parameters().iter().copied().any(is_regclass)
-            || prepared.columns().unwrap_or_default().iter().any(|column| is_regclass(column.ty))
+            || prepared.parameters().iter().copied().any(Type::names_listed_objects)
+            || prepared
+                .columns()
+                .unwrap_or_default()
+                .iter()
+                .any(|column| column.ty.names_listed_objects())
             || prepared.relations().iter().any(|relation| match relation {
                 Relation::View(view) => view.mentions_regclass,
                 _ => false,

@@ -12,9 +12,12 @@ const FIRST_PROCEDURE: Oid = 8000;
 const FIRST_OPERATOR: Oid = 12000;
 const FIRST_CAST: Oid = 14000;
 /// The language that they are written in.
-const INTERNAL: Oid = 12;
+pub const INTERNAL: Oid = 12;
 
-/// A type's OID and name. Codecs take two types that no SQL value can have.
+/// Codecs take these two types, which no SQL value can have.
+const CODEC_TYPES: [(Oid, &str); 2] = [(2275, "cstring"), (2281, "internal")];
+
+/// A type's OID and name.
 type TypeName = (Oid, String);
 
 fn named(ty: Type) -> TypeName {
@@ -48,8 +51,15 @@ impl Procedure {
 
     /// As `regprocedure` shows it.
     pub fn signature(&self) -> String {
-        let types: Vec<_> = self.params.iter().map(|(_, name)| name.as_str()).collect();
-        format!("{}({})", self.name, types.join(","))
+        format!("{}({})", self.name, self.arguments(","))
+    }
+
+    pub fn arguments(&self, separator: &str) -> String {
+        self.params.iter().map(|(_, name)| name.as_str()).collect::<Vec<_>>().join(separator)
+    }
+
+    pub fn result(&self) -> String {
+        format!("{}{}", if self.returns_set { "SETOF " } else { "" }, self.result.1)
     }
 }
 
@@ -57,8 +67,12 @@ impl Procedure {
 /// their codecs.
 pub fn codec_names(ty: Type) -> [String; 4] {
     use Type::*;
-    let separated = matches!(ty.category(), Category::DateTime | Category::Pseudo)
-        || matches!(ty, Array(_) | Enum(_) | Interval | Numeric | Uuid | Json | Jsonb | NodeTree);
+    let separated =
+        matches!(ty.category(), Category::DateTime | Category::Pseudo | Category::Composite)
+            || matches!(
+                ty,
+                Array(_) | Enum(_) | Interval | Numeric | Uuid | Json | Jsonb | NodeTree
+            );
     let separator = if separated { "_" } else { "" };
     ["in", "out", "recv", "send"].map(|verb| format!("{}{separator}{verb}", ty.name()))
 }
@@ -73,7 +87,7 @@ fn codecs(ty: Type) -> impl Iterator<Item = Procedure> {
         }
         _ => (&[], ty),
     };
-    let (cstring, internal) = ((2275, "cstring".to_owned()), (2281, "internal".to_owned()));
+    let [cstring, internal] = CODEC_TYPES.map(|(oid, name)| (oid, name.to_owned()));
     let [input, output, receive, send] = codec_names(ty);
     let reader = |name: &str, source| {
         let mut reader = Procedure::new(name, "f", more, own);
@@ -145,27 +159,26 @@ pub fn first_procedure_named(name: &str) -> Option<Oid> {
     overloads(name).next().map(|(oid, _)| oid)
 }
 
-pub fn is_overloaded(name: &str) -> bool {
-    overloads(name).nth(1).is_some()
+/// Each overload's OID, with those of its arguments' types.
+pub fn inputs_of(name: &str) -> impl Iterator<Item = (Oid, Vec<Oid>)> {
+    overloads(name).map(|(oid, it)| (oid, it.params.iter().map(|(ty, _)| *ty).collect()))
 }
 
-/// The overload whose arguments are given by a list such as `cstring, oid, int4`.
-pub fn procedure_taking(name: &str, arguments: &str) -> Option<Oid> {
-    let spell = |name: &str| match baton_values::parse_type(name) {
-        Ok(Some((ty, _))) => ty.to_string(),
-        _ => name.trim().to_lowercase(),
-    };
-    let wanted = arguments.trim().split_terminator(',').map(spell).collect::<Vec<_>>();
-    overloads(name).find(|(_, it)| it.params.iter().map(|it| &it.1).eq(&wanted)).map(|it| it.0)
+pub fn codec_type(name: &str) -> Option<Oid> {
+    CODEC_TYPES.iter().find(|(_, known)| known.eq_ignore_ascii_case(name)).map(|(oid, _)| *oid)
+}
+
+pub fn volatility_code(volatility: Volatility) -> &'static str {
+    match volatility {
+        Volatility::Immutable => "i",
+        Volatility::Stable => "s",
+        Volatility::Volatile => "v",
+    }
 }
 
 pub fn procedures(out: &mut Output) {
     for (oid, it) in (FIRST_PROCEDURE..).zip(&*PROCEDURES) {
-        let volatility = match it.volatility {
-            Volatility::Immutable => "i",
-            Volatility::Stable => "s",
-            Volatility::Volatile => "v",
-        };
+        let volatility = volatility_code(it.volatility);
         row!(out, oid = oid, proname = &it.name, pronamespace = PG_CATALOG, proowner = SUPERUSER);
         set!(out, prolang = INTERNAL, prosrc = &it.name, prokind = it.kind);
         set!(out, proisstrict = it.strict, proretset = it.returns_set, provolatile = volatility);
@@ -173,10 +186,6 @@ pub fn procedures(out: &mut Output) {
         set!(out, proargtypes = vector(it.params.iter().map(|(oid, _)| *oid)));
         set!(out, provariadic = it.params.last().filter(|_| it.variadic).map_or(0, |it| it.0));
     }
-}
-
-pub fn languages(out: &mut Output) {
-    row!(out, oid = INTERNAL, lanname = "internal", lanowner = SUPERUSER);
 }
 
 pub fn operators(out: &mut Output) {

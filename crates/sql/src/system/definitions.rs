@@ -4,7 +4,8 @@
 //! with today's names and with typed literals, but without PostgreSQL's other casts and parentheses.
 
 use baton_catalog::{
-    ColumnDefault, Deferral, ForeignKey, Index, IndexKind, Key, ReferentialAction, StoredSql, Table,
+    Check, ColumnDefault, Deferral, ForeignKey, Index, IndexKind, Key, ReferentialAction,
+    StoredSql, Table,
 };
 use baton_query::Speller;
 use baton_syntax::ast::Expr;
@@ -44,11 +45,30 @@ fn included(table: &Table, index: &Index) -> String {
     }
 }
 
-fn when(condition: bool, text: &str) -> &str {
+pub fn when(condition: bool, text: &str) -> &str {
     if condition { text } else { "" }
 }
 
+pub fn check_text(check: &Check, condition: String, pretty: bool) -> String {
+    let condition = if pretty { condition } else { enclosed(&condition) };
+    format!("CHECK ({condition}){}", when(!check.validated, " NOT VALID"))
+}
+
+fn deferral_text(deferral: Deferral) -> &'static str {
+    match deferral {
+        Deferral::NotDeferrable => "",
+        Deferral::InitiallyImmediate => " DEFERRABLE",
+        Deferral::InitiallyDeferred => " DEFERRABLE INITIALLY DEFERRED",
+    }
+}
+
 impl Source<'_> {
+    /// That of an expression that belongs to no table.
+    pub(super) fn lone_expression_text(&self, sql: &StoredSql) -> String {
+        let text = sql.spelling(self, |_| None).whole();
+        baton_syntax::in_usual_form(&text).unwrap_or(text)
+    }
+
     pub(super) fn expression_text(&self, table: &Table, sql: &StoredSql) -> String {
         let spelled = Speller::expression(self.env, self, sql, table);
         let text = spelled.map_err(|error| self.failure.set(Some(error))).unwrap_or_default();
@@ -122,24 +142,22 @@ impl Source<'_> {
         pretty: bool,
     ) -> Option<String> {
         let columns = column_list(table, &constraint.columns());
-        let (text, validated) = match constraint {
+        Some(match constraint {
             Constraint::Key(index) => {
                 let kind =
                     if index.kind == IndexKind::PrimaryKey { "PRIMARY KEY" } else { "UNIQUE" };
                 let nulls = when(!index.nulls_distinct, " NULLS NOT DISTINCT");
-                (format!("{kind}{nulls} ({columns}){}", included(table, index)), true)
+                format!("{kind}{nulls} ({columns}){}", included(table, index))
             }
             Constraint::Check(check) => {
-                let sql = self.expression_text(table, &check.expression);
-                let sql = if pretty { sql } else { enclosed(&sql) };
-                (format!("CHECK ({sql})"), check.validated)
+                check_text(check, self.expression_text(table, &check.expression), pretty)
             }
-            Constraint::Foreign(key) => (
-                format!("FOREIGN KEY ({columns}) {}", self.reference_text(table, key)?),
-                key.validated,
-            ),
-        };
-        Some(text + when(!validated, " NOT VALID"))
+            Constraint::Foreign(key) => {
+                let reference = self.reference_text(table, key)?;
+                format!("FOREIGN KEY ({columns}) {reference}{}", when(!key.validated, " NOT VALID"))
+            }
+            Constraint::Trigger(trigger) => format!("TRIGGER{}", deferral_text(trigger.deferral?)),
+        })
     }
 
     fn reference_text(&self, table: &Table, key: &ForeignKey) -> Option<String> {
@@ -149,14 +167,13 @@ impl Source<'_> {
         };
         let set = key.columns_set_on_delete().map(|set| format!(" ({})", column_list(table, &set)));
         Some(format!(
-            "REFERENCES {}({}){}{}{}{}{}",
+            "REFERENCES {}({}){}{}{}{}",
             self.listing.spell(&self.names, key.parent)?,
             column_list(self.listing.table(key.parent)?, &key.parent_columns),
             when(key.match_full, " MATCH FULL"),
             action("UPDATE", key.on_update),
             action("DELETE", key.on_delete) + &set.unwrap_or_default(),
-            when(key.deferral != Deferral::NotDeferrable, " DEFERRABLE"),
-            when(key.deferral == Deferral::InitiallyDeferred, " INITIALLY DEFERRED"),
+            deferral_text(key.deferral),
         ))
     }
 }

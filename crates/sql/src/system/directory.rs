@@ -1,7 +1,8 @@
 //! The catalogs of schemas, roles and comments, and of the things of which there is only one.
 
 use baton_catalog::{DefaultScope, Relation, SUPERUSER, Schema};
-use baton_values::{Oid, Value};
+use baton_syntax::code::PLPGSQL_COMMENT;
+use baton_values::{Oid, Type, Value};
 
 use super::Source;
 use super::listing::columns_of;
@@ -12,7 +13,7 @@ pub const DATABASE_OID: Oid = 5;
 pub const HEAP: Oid = 2;
 pub const BTREE: Oid = 403;
 
-fn assignments(settings: &[(String, String)]) -> Value {
+pub fn assignments(settings: &[(String, String)]) -> Value {
     array(settings.iter().map(|(name, value)| format!("{name}={value}")))
 }
 
@@ -92,7 +93,7 @@ impl Source<'_> {
         }
     }
 
-    /// The comments on the schemas and enums, and on these relations and their parts.
+    /// The comments on the schemas, types and routines, and on these relations and their parts.
     pub(super) fn comments(&self, relations: &[Relation]) -> Vec<Comment> {
         let mut comments = Vec::new();
         let mut add = |class, object, column, text: &Option<String>| {
@@ -101,8 +102,22 @@ impl Source<'_> {
         let directory = &self.names.directory;
         directory.schemas.iter().for_each(|it| add("pg_namespace", it.oid, 0, &it.comment));
         directory.enums.iter().for_each(|it| add("pg_type", it.oid, 0, &it.comment));
+        directory.domains.iter().for_each(|it| add("pg_type", it.oid, 0, &it.comment));
+        self.listing.routines.iter().for_each(|it| add("pg_proc", it.oid, 0, &it.comment));
+        add(
+            "pg_extension",
+            super::routines::PLPGSQL_EXTENSION,
+            0,
+            &Some(PLPGSQL_COMMENT.to_owned()),
+        );
         for relation in relations {
-            add("pg_class", relation.oid, 0, &relation.comment);
+            match relation {
+                Relation::Composite(_) => {
+                    add("pg_type", Type::Composite(relation.oid).oid(), 0, &relation.comment)
+                }
+                _ => add("pg_class", relation.oid, 0, &relation.comment),
+            }
+            relation.triggers().iter().for_each(|it| add("pg_trigger", it.oid, 0, &it.comment));
             relation.indexes().iter().for_each(|it| add("pg_class", it.oid, 0, &it.comment));
             if let Relation::Table(table) = relation {
                 for (_, oid) in table.constraints() {

@@ -6,7 +6,7 @@
 use baton_catalog::{OrSqlError, Relation};
 use baton_syntax::read_name;
 use baton_transactions::Tree;
-use baton_values::{Oid, Result, Type, Value, parse_type};
+use baton_values::{FIRST_USER_OID, Oid, Result, Type, Value, parse_type};
 
 use super::privileges::column_given;
 use super::{Source, built_ins, definitions};
@@ -20,6 +20,8 @@ declare_functions! {
     to_regtype(Text) -> RegType, Stable;
     to_regnamespace(Text) -> RegNamespace, Stable;
     to_regrole(Text) -> RegRole, Stable;
+    to_regproc(Text) -> RegProc, Stable;
+    to_regprocedure(Text) -> RegProcedure, Stable;
     pg_table_is_visible(Oid) -> Bool, Stable;
     pg_type_is_visible(Oid) -> Bool, Stable;
     pg_function_is_visible(Oid) -> Bool, Stable;
@@ -41,6 +43,12 @@ declare_functions! {
     pg_get_viewdef(Oid, Int4) -> Text, Stable;
     pg_get_viewdef(Text) -> Text, Stable;
     pg_get_viewdef(Text, Bool) -> Text, Stable;
+    pg_get_triggerdef(Oid) -> Text, Stable;
+    pg_get_triggerdef(Oid, Bool) -> Text, Stable;
+    pg_get_functiondef(Oid) -> Text, Stable;
+    pg_get_function_result(Oid) -> Text, Stable;
+    pg_get_function_arguments(Oid) -> Text, Stable;
+    pg_get_function_identity_arguments(Oid) -> Text, Stable;
     pg_get_serial_sequence(Text, Text) -> Text, Stable;
     obj_description(Oid) -> Text, Stable;
     obj_description(Oid, Name) -> Text, Stable;
@@ -92,6 +100,12 @@ declare_functions! {
     has_schema_privilege(Name, Oid, Text) -> Bool, Stable;
     has_schema_privilege(Oid, Text, Text) -> Bool, Stable;
     has_schema_privilege(Oid, Oid, Text) -> Bool, Stable;
+    has_function_privilege(Text, Text) -> Bool, Stable;
+    has_function_privilege(Oid, Text) -> Bool, Stable;
+    has_function_privilege(Name, Text, Text) -> Bool, Stable;
+    has_function_privilege(Name, Oid, Text) -> Bool, Stable;
+    has_function_privilege(Oid, Text, Text) -> Bool, Stable;
+    has_function_privilege(Oid, Oid, Text) -> Bool, Stable;
     has_database_privilege(Text, Text) -> Bool, Stable;
     has_database_privilege(Oid, Text) -> Bool, Stable;
     has_database_privilege(Name, Text, Text) -> Bool, Stable;
@@ -107,23 +121,17 @@ declare_functions! {
 
     // No OID names an object of these kinds, but tools' queries mention the functions.
     shobj_description(Oid, Name) -> Text, Stable;
-    pg_get_triggerdef(Oid) -> Text, Stable;
-    pg_get_triggerdef(Oid, Bool) -> Text, Stable;
     pg_get_ruledef(Oid) -> Text, Stable;
     pg_get_ruledef(Oid, Bool) -> Text, Stable;
     pg_get_partkeydef(Oid) -> Text, Stable;
     pg_get_partition_constraintdef(Oid) -> Text, Stable;
     pg_get_statisticsobjdef(Oid) -> Text, Stable;
     pg_get_statisticsobjdef_columns(Oid) -> Text, Stable;
-    pg_get_functiondef(Oid) -> Text, Stable;
     pg_get_function_sqlbody(Oid) -> Text, Stable;
     pg_opclass_is_visible(Oid) -> Bool, Stable;
     pg_opfamily_is_visible(Oid) -> Bool, Stable;
     pg_operator_is_visible(Oid) -> Bool, Stable;
     pg_statistics_obj_is_visible(Oid) -> Bool, Stable;
-    pg_get_function_result(Oid) -> Text, Stable;
-    pg_get_function_arguments(Oid) -> Text, Stable;
-    pg_get_function_identity_arguments(Oid) -> Text, Stable;
     pg_relation_is_publishable(RegClass) -> Bool, Stable;
 }
 
@@ -133,7 +141,11 @@ pub(crate) async fn call(env: &Environment, name: &str, args: &[Value]) -> Resul
     let describes = name.starts_with("pg_get_") || name.ends_with("_description");
     let shown = match args.first() {
         Some(Value::Int(oid)) if describes => {
-            Some(env.snapshots_listing().await?).filter(|it| it.owner(*oid as Oid).is_some())
+            let (oid, directory) = (*oid as Oid, env.snapshots_directory().await?);
+            let is_check =
+                directory.domains.iter().flat_map(|it| &it.checks).any(|it| it.oid == oid);
+            Some(env.snapshots_listing().await?)
+                .filter(|it| is_check || it.owner(oid).is_some() || it.routine(oid).is_some())
         }
         _ => None,
     };
@@ -174,13 +186,24 @@ impl Source<'_> {
             "to_regnamespace" => names.look_up(Type::RegNamespace, text())?.into(),
             "to_regrole" => names.look_up(Type::RegRole, text())?.into(),
             "pg_table_is_visible" => listing.is_visible(names, oid()).into(),
-            "pg_type_is_visible" => {
-                match Type::from_oid(oid()).map(|ty| ty.element().unwrap_or(ty)) {
-                    Some(Type::Enum(oid)) => names.is_enum_visible(oid).into(),
-                    built_in => built_in.map(|_| true).into(),
-                }
+            "to_regproc" => names.look_up(Type::RegProc, text())?.into(),
+            "to_regprocedure" => names.look_up(Type::RegProcedure, text())?.into(),
+            "pg_type_is_visible" if oid() >= FIRST_USER_OID => {
+                names.is_type_visible(oid() & !1).into()
             }
-            "pg_function_is_visible" => built_ins::procedure(oid()).map(|_| true).into(),
+            "pg_type_is_visible" => Type::from_oid(oid()).map(|_| true).into(),
+            "pg_function_is_visible" => match listing.routine(oid()) {
+                Some(routine) => names.is_routine_visible(routine).into(),
+                None => built_ins::procedure(oid()).map(|_| true).into(),
+            },
+            "pg_get_functiondef" => listing.routine(oid()).map(|it| self.routine_text(it)).into(),
+            "pg_get_function_arguments" => self.arguments_text(oid(), true).into(),
+            "pg_get_function_identity_arguments" => self.arguments_text(oid(), false).into(),
+            "pg_get_function_result" => self.result_text(oid()).into(),
+            "pg_get_triggerdef" => {
+                let spell = |(relation, trigger)| self.trigger_text(relation, trigger, pretty);
+                listing.trigger(oid()).and_then(spell).into()
+            }
             "pg_collation_is_visible" => true.into(),
             "pg_my_temp_schema" => 0.into(),
             "pg_is_other_temp_schema" | "pg_relation_is_publishable" => false.into(),
@@ -205,7 +228,10 @@ impl Source<'_> {
             }
             "pg_get_constraintdef" => {
                 let spell = |(table, constraint)| self.constraint_text(table, constraint, pretty);
-                listing.constraint(oid()).and_then(spell).into()
+                listing
+                    .constraint(oid())
+                    .map_or_else(|| self.domain_check_text(oid(), pretty), spell)
+                    .into()
             }
             "pg_get_viewdef" => match listing.relation(self.relation_given(&args[0])?) {
                 Some(Relation::View(view)) => self.view_text(view)?.into(),

@@ -1,29 +1,36 @@
-//! The catalog as one statement sees it, and how its objects' names are read and spelled.
+//! The catalog as one statement sees it.
 
 use std::borrow::Cow;
 use std::sync::Arc;
 
 use baton_catalog::{
-    Access, Check, Column, Directory, ForeignKey, Index, Relation, Sequence, StoredSql, Table, View,
+    Access, Check, Column, Directory, ForeignKey, Index, Listed, Relation, Routine, Sequence,
+    StoredSql, Table, Trigger, View,
 };
 use baton_model::HashMap;
 use baton_syntax::{Name, read_name};
 use baton_transactions::Sight;
-use baton_values::{Oid, Result, SqlError, Type, Value, parse_type, quote_ident, sql_error};
+use baton_values::{Oid, Result, Type, Value, quote_ident, sql_error};
 use parking_lot::Mutex;
 
-use super::{Source, built_ins};
+use super::names::missing;
+use super::relations::has_row_type;
+use super::{Names, Source};
 use crate::ddl::stored_sql;
 
 /// After so many listings that lack an enum, whatever needs its labels fails.
 const MAX_ATTEMPTS: u32 = 20;
 
-/// Every relation, the system tables included.
+/// Every routine and every relation, the system tables included.
 pub(crate) struct Listing {
     /// The catalog's own list, by which a later statement can tell that nothing has changed.
     stored: Arc<[Relation]>,
     relations: Vec<Relation>,
-    /// For each relation, index and constraint, where its relation is in `relations`.
+    /// In the order of their OIDs.
+    pub(super) routines: Arc<[Routine]>,
+    /// Their places, by name.
+    overloads: HashMap<String, Vec<usize>>,
+    /// For each relation, index, constraint, trigger and row type, where its relation is in `relations`.
     places: HashMap<Oid, usize>,
     /// Each relation and index, by schema and name.
     by_name: HashMap<Oid, HashMap<String, Oid>>,
@@ -38,13 +45,15 @@ pub(super) enum Constraint<'a> {
     Key(&'a Index),
     Check(&'a Check),
     Foreign(&'a ForeignKey),
+    Trigger(&'a Trigger),
 }
 
 impl<'a> Constraint<'a> {
     pub fn all_of(table: &'a Table) -> impl Iterator<Item = Self> {
         let keys = table.indexes.iter().filter(|index| index.is_constraint()).map(Self::Key);
         let checks = table.checks.iter().map(Self::Check);
-        keys.chain(checks).chain(table.foreign_keys.iter().map(Self::Foreign))
+        let triggers = table.constraint_triggers().map(Self::Trigger);
+        keys.chain(checks).chain(table.foreign_keys.iter().map(Self::Foreign)).chain(triggers)
     }
 
     pub fn oid(self) -> Oid {
@@ -52,6 +61,7 @@ impl<'a> Constraint<'a> {
             Self::Key(index) => index.oid + 1,
             Self::Check(check) => check.oid,
             Self::Foreign(key) => key.oid,
+            Self::Trigger(trigger) => trigger.oid + 1,
         }
     }
 
@@ -60,6 +70,7 @@ impl<'a> Constraint<'a> {
             Self::Key(index) => &index.name,
             Self::Check(check) => &check.name,
             Self::Foreign(key) => &key.name,
+            Self::Trigger(trigger) => &trigger.name,
         }
     }
 
@@ -76,6 +87,7 @@ impl<'a> Constraint<'a> {
                 columns
             }
             Self::Foreign(key) => key.columns.clone(),
+            Self::Trigger(_) => Vec::new(),
         }
     }
 }
@@ -93,13 +105,15 @@ impl Listing {
     ) -> Result<Arc<Self>> {
         let mut attempts = 0;
         loop {
-            let relations = access.all_relations(sight).await?;
+            let listed = access.list(sight).await?;
             // They may use schemas and labels that are newer than the statement.
             access.refresh().await?;
-            if let Some(known) = shared.lock().clone().filter(|known| known.is_of(&relations)) {
+            if let Some(known) =
+                shared.lock().clone().filter(|known| known.is_of(&listed.relations))
+            {
                 return Ok(known);
             }
-            let mut listing = Self::new(access, relations);
+            let mut listing = Self::new(access, listed);
             attempts += 1;
             match sight {
                 _ if listing.has_its_enums() => {}
@@ -115,11 +129,14 @@ impl Listing {
     }
 
     fn has_its_enums(&self) -> bool {
-        let mut enums = self.stored.iter().flat_map(stored_sql).flat_map(StoredSql::enums);
+        let defaults =
+            self.routines.iter().flat_map(|it| &it.parameters).flat_map(|it| &it.default);
+        let mut enums =
+            self.stored.iter().flat_map(stored_sql).chain(defaults).flat_map(StoredSql::enums);
         enums.all(|oid| self.directory.enum_type(oid).is_some())
     }
 
-    fn new(access: &Access, stored: Arc<[Relation]>) -> Self {
+    fn new(access: &Access, Listed { relations: stored, routines, .. }: Listed) -> Self {
         let system = access.catalog().virtual_tables().iter().cloned().map(Relation::Virtual);
         let relations: Vec<_> = system.chain(stored.iter().cloned()).collect();
         let (mut places, mut by_name) =
@@ -130,15 +147,26 @@ impl Listing {
                 places.insert(oid, place);
                 by_name.entry(relation.schema).or_default().insert(name.clone(), oid);
             }
+            places.extend(relation.triggers().iter().map(|trigger| (trigger.oid, place)));
+            if has_row_type(relation) {
+                let row_type = Type::Composite(relation.oid).oid();
+                places.extend([(row_type, place), (row_type + 1, place)]);
+            }
             if let Relation::Table(table) = relation {
                 places
                     .extend(Constraint::all_of(table).map(|constraint| (constraint.oid(), place)));
             }
         }
+        let mut overloads = HashMap::<_, Vec<_>>::default();
+        for (place, routine) in routines.iter().enumerate() {
+            overloads.entry(routine.name.clone()).or_default().push(place);
+        }
         let widths = relations.iter().map(|relation| columns_of(relation).len());
         let before = widths.scan(0, |sum, width| Some(std::mem::replace(sum, *sum + width)));
         Self {
             stored,
+            routines,
+            overloads,
             columns_before: before.collect(),
             relations,
             places,
@@ -154,6 +182,8 @@ impl Listing {
     /// The relations that are or have an object with this OID or this name.
     pub(super) fn with_key(&self, key: &Value) -> Vec<Relation> {
         let oids = match key {
+            // An array of a relation's rows has this as its `typrelid`.
+            Value::Int(0) => return self.relations.clone(),
             Value::Int(oid) => vec![*oid as Oid],
             Value::Text(name) => self
                 .by_name
@@ -189,6 +219,20 @@ impl Listing {
         self.owner(oid).filter(|relation| relation.oid == oid)
     }
 
+    pub(super) fn routine(&self, oid: Oid) -> Option<&Routine> {
+        Some(&self.routines[self.routines.binary_search_by_key(&oid, |it| it.oid).ok()?])
+    }
+
+    /// In any schema.
+    pub(super) fn routines_named(&self, name: &str) -> impl Iterator<Item = &Routine> + use<'_> {
+        self.overloads.get(name).into_iter().flatten().map(|place| &self.routines[*place])
+    }
+
+    pub(super) fn trigger(&self, oid: Oid) -> Option<(&Relation, &Trigger)> {
+        let relation = self.owner(oid)?;
+        Some((relation, relation.triggers().iter().find(|trigger| trigger.oid == oid)?))
+    }
+
     pub(super) fn table(&self, oid: Oid) -> Option<&Table> {
         self.relation(oid).and_then(as_table).map(|table| &**table)
     }
@@ -213,7 +257,7 @@ impl Listing {
         self.relation(oid).map(|found| (found.schema, found.name.as_str())).or_else(index)
     }
 
-    fn find(&self, schemas: &[Oid], name: &str) -> Option<Oid> {
+    pub(super) fn find(&self, schemas: &[Oid], name: &str) -> Option<Oid> {
         schemas.iter().find_map(|schema| self.by_name.get(schema)?.get(name).copied())
     }
 
@@ -287,114 +331,5 @@ fn as_sequence(relation: &Relation) -> Option<&Sequence> {
     match relation {
         Relation::Sequence(sequence) => Some(sequence),
         _ => None,
-    }
-}
-
-/// The names of schemas, roles, enums and functions, from one session's point of view.
-pub(crate) struct Names {
-    pub(super) directory: Arc<Directory>,
-    path: Vec<Oid>,
-}
-
-impl Names {
-    pub fn new(access: &Access) -> Self {
-        Self { directory: access.directory(), path: access.schemas_for(None).unwrap_or_default() }
-    }
-
-    pub(super) fn schema(&self, oid: Oid) -> &str {
-        self.directory.schema_name(oid)
-    }
-
-    pub(super) fn role(&self, oid: Oid) -> Option<&str> {
-        self.directory.role(oid).map(|role| role.name.as_str())
-    }
-
-    pub(super) fn qualify(&self, schema: Oid, name: &str) -> String {
-        format!("{}.{}", quote_ident(self.schema(schema)), quote_ident(name))
-    }
-
-    pub(super) fn is_enum_visible(&self, oid: Oid) -> Option<bool> {
-        let name = &self.directory.enum_type(oid)?.definition.name;
-        let is_built_in = !matches!(parse_type(&quote_ident(name)), Ok(None));
-        Some(!is_built_in && self.find_enum(&self.path, name) == Some(oid))
-    }
-
-    fn find_enum(&self, schemas: &[Oid], name: &str) -> Option<Oid> {
-        schemas.iter().find_map(|&schema| Some(self.directory.enum_named(schema, name)?.oid))
-    }
-
-    /// How an OID alias other than `regclass` prints.
-    pub fn spell(&self, alias: Type, oid: Oid) -> Option<String> {
-        match alias {
-            Type::RegNamespace => {
-                self.directory.schema(oid).map(|schema| quote_ident(&schema.name))
-            }
-            Type::RegRole => self.role(oid).map(quote_ident),
-            Type::RegProc => built_ins::procedure(oid).map(|it| it.name.clone()),
-            Type::RegProcedure => built_ins::procedure(oid).map(|it| it.signature()),
-            _ => {
-                let (found, visible) =
-                    self.directory.enum_type(oid).zip(self.is_enum_visible(oid))?;
-                let name = &found.definition.name;
-                Some(if visible { quote_ident(name) } else { self.qualify(found.schema, name) })
-            }
-        }
-    }
-
-    /// Reads an OID alias other than `regclass`.
-    pub fn read(&self, alias: Type, text: &str) -> Result<Oid> {
-        if alias == Type::RegProc && built_ins::is_overloaded(&read_name(text)?.name) {
-            return Err(sql_error!(AMBIGUOUS_FUNCTION, "more than one function named \"{text}\""));
-        }
-        self.look_up(alias, text)?.ok_or_else(|| missing(alias, text))
-    }
-
-    pub(super) fn look_up(&self, alias: Type, text: &str) -> Result<Option<Oid>> {
-        if alias == Type::RegProcedure {
-            let parts = text.trim_end().strip_suffix(')').and_then(|call| call.split_once('('));
-            let (name, arguments) = parts.ok_or_else(|| {
-                sql_error!(INVALID_TEXT_REPRESENTATION, "expected a name, and types in parentheses")
-            })?;
-            let Name { schema, name } = read_name(name)?;
-            let found = built_ins::procedure_taking(&name, arguments);
-            return Ok(found.filter(|_| schema.is_none_or(|it| it == "pg_catalog")));
-        }
-        let element = text.trim_end().strip_suffix("[]").filter(|_| alias == Type::RegType);
-        let Name { schema, name } = read_name(element.unwrap_or(text))?;
-        let directory = &self.directory;
-        Ok(match (alias, schema.as_deref()) {
-            (Type::RegNamespace, None) => directory.schema_named(&name).map(|schema| schema.oid),
-            (Type::RegRole, None) => directory.role_named(&name).map(|role| role.oid),
-            (Type::RegProc, None | Some("pg_catalog")) if !built_ins::is_overloaded(&name) => {
-                built_ins::first_procedure_named(&name)
-            }
-            (Type::RegType, schema) => {
-                let named = schema.map(|name| directory.schema_named(name).map(|found| found.oid));
-                let schemas = named.as_ref().map_or(&self.path[..], Option::as_slice);
-                let array = || {
-                    Some(
-                        self.find_enum(
-                            schemas,
-                            name.strip_prefix('_').filter(|_| element.is_none())?,
-                        )? + 1,
-                    )
-                };
-                self.find_enum(schemas, &name)
-                    .map(|oid| oid + Oid::from(element.is_some()))
-                    .or_else(array)
-            }
-            _ => None,
-        })
-    }
-}
-
-pub(super) fn missing(alias: Type, name: &str) -> SqlError {
-    match alias {
-        Type::RegNamespace => sql_error!(INVALID_SCHEMA_NAME, "schema \"{name}\" does not exist"),
-        Type::RegRole => sql_error!(UNDEFINED_OBJECT, "role \"{name}\" does not exist"),
-        Type::RegProc | Type::RegProcedure => {
-            SqlError::unsupported(format_args!("the OID of function \"{name}\""))
-        }
-        _ => sql_error!(UNDEFINED_OBJECT, "type \"{name}\" does not exist"),
     }
 }

@@ -7,14 +7,19 @@ mod built_ins;
 mod cluster;
 mod contention;
 mod definitions;
+mod dependencies;
 mod directory;
+mod domains;
 mod functions;
 mod listing;
+mod names;
 mod page;
 mod privileges;
 mod relations;
+mod routines;
 mod standard;
 mod table;
+mod triggers;
 mod types;
 mod views;
 
@@ -30,7 +35,8 @@ pub(crate) use contention::rivals;
 pub(crate) use functions::{FUNCTIONS, call};
 use futures::stream::{LocalBoxStream, iter, once};
 use futures::{Stream, StreamExt, TryStreamExt};
-pub(crate) use listing::{Listing, Names};
+pub(crate) use listing::Listing;
+pub(crate) use names::Names;
 pub use page::{HotRow, hot_rows};
 pub(crate) use table::definitions;
 
@@ -43,14 +49,14 @@ struct Source<'a> {
     listing: &'a Listing,
     /// The relations whose rows are wanted.
     scope: &'a [Relation],
-    names: Names,
+    names: Names<'a>,
     /// Why an expression could not be spelled. Nothing that was made since may be shown.
     failure: Cell<Option<SqlError>>,
 }
 
 impl<'a> Source<'a> {
     fn new(env: &'a Environment, listing: &'a Listing) -> Self {
-        let (scope, names) = (listing.relations(), Names::new(&env.access));
+        let (scope, names) = (listing.relations(), Names::new(&env.access, Some(listing)));
         Self { env, listing, scope, names, failure: Cell::new(None) }
     }
 
@@ -95,10 +101,11 @@ impl Context for Source<'_> {
     }
 
     fn object_name(&self, alias: Type, oid: Oid) -> Option<String> {
-        match alias {
-            Type::RegClass => self.listing.spell(&self.names, oid),
-            _ => self.names.spell(alias, oid),
-        }
+        self.names.spell(self, alias, oid)
+    }
+
+    fn function_name(&self, oid: Oid) -> Option<String> {
+        self.names.routine(oid)
     }
 }
 
@@ -183,10 +190,12 @@ async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
 
         "pg_type" => source.types(out),
         "pg_enum" => source.enum_labels(out),
-        "pg_proc" => built_ins::procedures(out),
+        "pg_proc" => source.routines(out),
+        "pg_trigger" => source.triggers(out),
         "pg_operator" => built_ins::operators(out),
         "pg_cast" => built_ins::casts(out),
-        "pg_language" => built_ins::languages(out),
+        "pg_language" => routines::languages(out),
+        "pg_extension" => routines::extensions(out),
         "pg_opclass" => types::operator_classes(out),
         "pg_collation" => types::collations(out),
 
@@ -217,6 +226,15 @@ async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
         "referential_constraints" => source.standard_foreign_keys(out),
         "check_constraints" => source.standard_checks(out),
         "table_privileges" => source.standard_privileges(out),
+        "attributes" => source.standard_attributes(out),
+        "domains" => source.standard_domains(out),
+        "domain_constraints" => source.standard_domain_checks(out),
+        "column_domain_usage" => source.standard_domain_usage(out),
+        "routines" => source.standard_routines(out),
+        "parameters" => source.standard_parameters(out),
+        "routine_privileges" => source.standard_routine_privileges(out),
+        "triggers" => source.standard_triggers(out),
+        "triggered_update_columns" => source.standard_triggered_columns(out),
         // The rest list kinds of objects that Baton doesn't have.
         _ => {}
     }

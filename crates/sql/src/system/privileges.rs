@@ -1,11 +1,14 @@
 //! Privileges as `aclitem`s, and the functions that ask about them.
 
-use baton_catalog::{Acl, Header, ObjectClass, PUBLIC_ROLE, Privileges, Relation, Schema};
+use baton_catalog::{
+    Acl, Header, ObjectClass, PUBLIC_ROLE, Privileges, Relation, SUPERUSER, Schema,
+};
 use baton_values::{Oid, Result, Type, Value, sql_error};
 
 use super::Source;
 use super::directory::DATABASE_OID;
-use super::listing::{columns_of, missing};
+use super::listing::columns_of;
+use super::names::missing;
 use super::table::{Output, array, row};
 use crate::DATABASE;
 
@@ -44,21 +47,34 @@ impl Source<'_> {
         format!("{}={letters}/{}", spell(grantee), spell(owner))
     }
 
-    /// An object on which nothing has been granted has no list.
-    fn acl(&self, owner: Oid, all: Privileges, acl: &Acl) -> Option<Value> {
-        let others = acl.grants().iter().copied().filter(|&(grantee, _)| grantee != owner);
-        let item =
-            |(grantee, held): (Oid, Privileges)| self.acl_item(grantee, &held.letters(), owner);
-        (!acl.grants().is_empty())
-            .then(|| array([(owner, all)].into_iter().chain(others).map(item)))
+    /// An object whose privileges are the `initial` ones has no list.
+    fn acl(&self, owner: Oid, all: Privileges, acl: &Acl, initial: Acl) -> Option<Value> {
+        let mut grants: Vec<_> =
+            acl.grants().iter().copied().filter(|&(grantee, _)| grantee != owner).collect();
+        let first_granted =
+            grants.iter().take_while(|grant| initial.grants().contains(grant)).count();
+        grants.insert(first_granted, (owner, all));
+        let items = grants
+            .into_iter()
+            .map(|(grantee, held)| self.acl_item(grantee, &held.letters(), owner));
+        (*acl != initial).then(|| array(items))
     }
 
     pub(super) fn relation_acl(&self, relation: &Relation) -> Option<Value> {
-        self.acl(relation.owner, all_on(relation), &relation.acl)
+        self.acl(relation.owner, all_on(relation), &relation.acl, Acl::default())
     }
 
     pub(super) fn schema_acl(&self, schema: &Schema) -> Option<Value> {
-        self.acl(schema.owner, Privileges::ALL_ON_SCHEMA, &schema.acl)
+        self.acl(schema.owner, Privileges::ALL_ON_SCHEMA, &schema.acl, Acl::default())
+    }
+
+    pub(super) fn routine_acl(&self, routine: &Header) -> Option<Value> {
+        self.acl(
+            routine.owner,
+            Privileges::EXECUTE,
+            &routine.acl,
+            ObjectClass::Routines.initial_acl(),
+        )
     }
 
     /// A list for every schema is whole, and one for a single schema adds to that.
@@ -165,6 +181,21 @@ impl Source<'_> {
                     _ => None,
                 }),
             },
+            "has_function_privilege" => {
+                let oid = match object {
+                    Value::Int(oid) => *oid as Oid,
+                    signature => self.names.read(Type::RegProcedure, signature.as_str())?,
+                };
+                match (self.listing.routine(oid), super::built_ins::procedure(oid)) {
+                    (Some(routine), _) => granted(Privileges::EXECUTE, routine.owner, &routine.acl),
+                    (_, Some(_)) => granted(
+                        Privileges::EXECUTE,
+                        SUPERUSER,
+                        &ObjectClass::Routines.initial_acl(),
+                    ),
+                    _ => return Ok(None),
+                }
+            }
             "has_schema_privilege" => {
                 let schema = match object {
                     Value::Int(oid) => directory.schema(*oid as Oid),

@@ -1,30 +1,29 @@
 //! The catalogs of relations and their parts.
 
-use std::collections::BTreeSet;
-
 use baton_catalog::{
     Column, ColumnDefault, Deferral, Header, Identity, Index, IndexKind, IndexState, Key,
-    Privileges, ReferentialAction, Relation, Sequence, StoredSql, Table,
+    Privileges, ReferentialAction, Relation, Sequence, Table,
 };
 use baton_values::{Oid, Result, Type};
 
 use super::directory::{BTREE, HEAP};
 use super::listing::{Constraint, columns_of};
-use super::table::{Output, array, class, row, set, vector};
+use super::table::{Output, array, row, set, vector};
 use super::{Source, types};
 
 /// Columns' defaults have no OIDs of their own, so they are numbered from here as they are listed.
 const FIRST_DEFAULT: Oid = 1 << 31;
 
-fn has_foreign_keys(table: &Table) -> bool {
-    !table.foreign_keys.is_empty() || !table.referenced_by.is_empty()
+/// PostgreSQL enforces foreign keys by triggers, so tools look for them only where this is true.
+fn has_triggers(table: &Table) -> bool {
+    !table.triggers.is_empty() || !table.foreign_keys.is_empty() || !table.referenced_by.is_empty()
 }
 
 /// The columns of an index, as if it were a table.
 fn index_columns(table: &Table, index: &Index) -> Vec<Column> {
     let copy = |&at: &usize| {
-        let Column { ref name, ty, typmod, collation, .. } = table.columns[at];
-        Column { typmod, collation, ..Column::new(name, ty) }
+        let column = &table.columns[at];
+        Column { collation: column.collation, ..Column::of(&column.name, column.declared()) }
     };
     let parts = index.parts.iter().map(|part| {
         let column = match &part.key {
@@ -50,9 +49,8 @@ fn action_code(action: ReferentialAction) -> &'static str {
     }
 }
 
-/// Tools tell tables and views from other relations by their row types. One has its relation's OID.
 pub(super) fn has_row_type(relation: &Relation) -> bool {
-    matches!(relation, Relation::Table(_) | Relation::View(_))
+    matches!(relation, Relation::Table(_) | Relation::View(_) | Relation::Composite(_))
 }
 
 impl Source<'_> {
@@ -62,7 +60,7 @@ impl Source<'_> {
             row!(out, oid = *oid, relname = name, relnamespace = *schema, relowner = *owner);
             set!(out, relnatts = columns_of(relation).len(), relacl = self.relation_acl(relation));
             if has_row_type(relation) {
-                set!(out, reltype = *oid);
+                set!(out, reltype = Type::Composite(*oid).oid());
             }
             match relation {
                 Relation::Table(table) => {
@@ -72,10 +70,14 @@ impl Source<'_> {
                         relchecks = table.checks.len(),
                         relhasindex = !table.indexes.is_empty()
                     );
-                    // PostgreSQL enforces foreign keys by triggers, so tools look for them only here.
-                    set!(out, relhastriggers = has_foreign_keys(table));
+                    set!(out, relhastriggers = has_triggers(table));
                 }
-                Relation::View(_) => set!(out, relkind = "v", relhasrules = true),
+                Relation::View(view) => set!(
+                    out,
+                    relkind = "v",
+                    relhasrules = true,
+                    relhastriggers = !view.triggers.is_empty()
+                ),
                 Relation::Sequence(_) => set!(out, relkind = "S", relfilenode = *oid),
                 Relation::Virtual(_) => set!(out, relkind = "r"),
                 Relation::Composite(_) => set!(out, relkind = "c"),
@@ -116,7 +118,8 @@ impl Source<'_> {
                 Identity::Always => "a",
                 Identity::ByDefault => "d",
             });
-            set!(out, attname = &column.name, atttypid = ty.oid(), atttypmod = column.typmod);
+            set!(out, attname = &column.name, atttypid = column.declared().oid());
+            set!(out, atttypmod = column.declared().own_typmod());
             set!(out, attndims = i32::from(matches!(ty, Type::Array(_))));
             set!(out, attnotnull = column.not_null, attcollation = types::collation_of(column));
             set!(out, atthasdef = column.default.is_some() && identity.is_empty());
@@ -129,7 +132,9 @@ impl Source<'_> {
     }
 
     /// Each default with its OID, table and column number.
-    fn numbered_defaults(&self) -> impl Iterator<Item = (Oid, (&Table, usize, &ColumnDefault))> {
+    pub(super) fn numbered_defaults(
+        &self,
+    ) -> impl Iterator<Item = (Oid, (&Table, usize, &ColumnDefault))> {
         self.each_table().flat_map(move |table| {
             let columns = table.live_columns().filter(|(_, column)| column.identity().is_none());
             columns.filter_map(move |(at, column)| {
@@ -189,6 +194,7 @@ impl Source<'_> {
     }
 
     pub(super) fn constraints(&self, out: &mut Output) {
+        self.domain_constraints(out);
         for (table, constraint) in self.each_constraint() {
             row!(out, oid = constraint.oid(), conname = constraint.name(), conrelid = table.oid);
             set!(out, connamespace = table.schema, conkey = numbers(&constraint.columns()));
@@ -213,6 +219,14 @@ impl Source<'_> {
                     );
                     set!(out, convalidated = check.validated);
                 }
+                Constraint::Trigger(trigger) => set!(
+                    out,
+                    contype = "t",
+                    condeferrable = trigger.deferral != Some(Deferral::NotDeferrable),
+                    condeferred = trigger.deferral == Some(Deferral::InitiallyDeferred),
+                    convalidated = true,
+                    conkey = baton_values::Value::Null,
+                ),
                 Constraint::Foreign(key) => set!(
                     out,
                     contype = "f",
@@ -255,113 +269,10 @@ impl Source<'_> {
             Some(ColumnDefault::Sequence { sequence: own, identity: Some(_) }) if *own == sequence.oid)
     }
 
-    /// `pg_dump` orders its output by these.
-    pub(super) fn dependencies(&self, out: &mut Output) {
-        type Object = (&'static str, Oid, usize);
-        let mut depends = |object: Object, on: Object, kind: &str| {
-            row!(out, classid = class(object.0), objid = object.1, objsubid = object.2);
-            set!(
-                out,
-                refclassid = class(on.0),
-                refobjid = on.1,
-                refobjsubid = on.2,
-                deptype = kind
-            );
-        };
-        let whole = |oid| ("pg_class", oid, 0);
-        let objects = |sql: &StoredSql| {
-            let directory = &self.names.directory;
-            let object = |oid| match oid {
-                _ if directory.enum_type(oid).is_some() => Some(("pg_type", oid, 0)),
-                _ if directory.schema(oid).is_some() => Some(("pg_namespace", oid, 0)),
-                _ => directory.role(oid).is_none().then(|| whole(oid)),
-            };
-            sql.objects().into_iter().filter_map(object).collect::<Vec<_>>()
-        };
-        for relation in self.scope.iter().filter(|it| !matches!(it, Relation::Virtual(_))) {
-            depends(whole(relation.oid), ("pg_namespace", relation.schema, 0), "n");
-            for (number, column) in (1..).zip(columns_of(relation).iter()) {
-                if !column.dropped
-                    && matches!(column.ty.element().unwrap_or(column.ty), Type::Enum(_))
-                {
-                    depends(
-                        ("pg_class", relation.oid, number),
-                        ("pg_type", column.ty.oid(), 0),
-                        "n",
-                    );
-                }
-            }
-        }
-        for found in &self.names.directory.enums {
-            depends(("pg_type", found.oid, 0), ("pg_namespace", found.schema, 0), "n");
-            depends(("pg_type", found.oid + 1, 0), ("pg_type", found.oid, 0), "i");
-        }
-        for sequence in self.each_sequence() {
-            if let Some((table, at)) = sequence.owned_by {
-                let kind = if self.is_identity(sequence) { "i" } else { "a" };
-                depends(whole(sequence.oid), ("pg_class", table, at + 1), kind);
-            }
-        }
-        for (oid, (table, number, default)) in self.numbered_defaults() {
-            let kind = if matches!(default, ColumnDefault::Generated(_)) { "i" } else { "a" };
-            depends(("pg_attrdef", oid, 0), ("pg_class", table.oid, number), kind);
-            for used in table.columns[number - 1].expression().into_iter().flat_map(objects) {
-                depends(("pg_attrdef", oid, 0), used, "n");
-            }
-            if let ColumnDefault::Sequence { sequence, .. } = default {
-                depends(("pg_attrdef", oid, 0), whole(*sequence), "n");
-            }
-        }
-        for (table, index) in self.each_index() {
-            if index.is_constraint() {
-                depends(whole(index.oid), ("pg_constraint", index.oid + 1, 0), "i");
-                continue;
-            }
-            for at in &index.columns_used {
-                depends(whole(index.oid), ("pg_class", table.oid, at + 1), "a");
-            }
-        }
-        for (table, constraint) in self.each_constraint() {
-            let object = ("pg_constraint", constraint.oid(), 0);
-            for at in constraint.columns() {
-                depends(object, ("pg_class", table.oid, at + 1), "a");
-            }
-            if let Constraint::Check(check) = constraint {
-                objects(&check.expression).into_iter().for_each(|used| depends(object, used, "n"));
-            }
-            if let Constraint::Foreign(key) = constraint {
-                depends(object, whole(key.parent_index), "n");
-                for at in &key.parent_columns {
-                    depends(object, ("pg_class", key.parent, at + 1), "n");
-                }
-            }
-        }
-        for view in self.each_view() {
-            let rule = ("pg_rewrite", view.oid + 1, 0);
-            depends(rule, whole(view.oid), "i");
-            objects(&view.query).into_iter().for_each(|used| depends(rule, used, "n"));
-            for &source in &view.sources {
-                let named = view.query.sources().filter(|it| it.oid == source);
-                let read = named.flat_map(|it| &it.columns).filter(|column| column.is_read);
-                let mut numbers: BTreeSet<_> = read.map(|column| column.position + 1).collect();
-                // As in PostgreSQL, the whole relation is listed only if none of its columns is.
-                numbers.extend(numbers.is_empty().then_some(0));
-                numbers.into_iter().for_each(|it| depends(rule, ("pg_class", source, it), "n"));
-                // A query that groups by a primary key may select the table's other columns.
-                let key = self.listing.table(source).and_then(Table::primary_key);
-                if let Some(key) =
-                    key.filter(|_| view.query.text.to_ascii_lowercase().contains("group"))
-                {
-                    depends(rule, ("pg_constraint", key.oid + 1, 0), "n");
-                }
-            }
-        }
-    }
-
     pub(super) fn table_summaries(&self, out: &mut Output) {
         for relation in self.scope {
             let has_triggers = match relation {
-                Relation::Table(table) => has_foreign_keys(table),
+                Relation::Table(table) => has_triggers(table),
                 Relation::Virtual(_) => false,
                 Relation::View(_) | Relation::Sequence(_) | Relation::Composite(_) => continue,
             };

@@ -2,7 +2,7 @@
 //! one of that view's privileges.
 
 use baton_catalog::{
-    Collation, Column, ColumnDefault, Deferral, ForeignKey, Header, Identity, IndexKind,
+    Collation, Column, ColumnDefault, Declared, Deferral, ForeignKey, Header, Identity, IndexKind,
     PG_CATALOG, PUBLIC_ROLE, Privileges, Relation, Sequence, Table,
 };
 use baton_values::{Result, Type, format_type};
@@ -18,9 +18,10 @@ const ON_COLUMNS: Privileges = Privileges::SELECT
     .union(Privileges::INSERT)
     .union(Privileges::UPDATE)
     .union(Privileges::REFERENCES);
-const BEYOND_READING: Privileges = Privileges::ALL_ON_TABLE.difference(Privileges::SELECT);
+pub(super) const BEYOND_READING: Privileges =
+    Privileges::ALL_ON_TABLE.difference(Privileges::SELECT);
 
-fn yes_or_no(yes: bool) -> &'static str {
+pub(super) fn yes_or_no(yes: bool) -> &'static str {
     if yes { "YES" } else { "NO" }
 }
 
@@ -31,23 +32,28 @@ fn modifiers(spelled: &str) -> impl Iterator<Item = i32> {
 }
 
 impl Source<'_> {
+    pub(super) fn each_table_or_view(&self) -> impl Iterator<Item = &Relation> {
+        self.scope.iter().filter(|it| !matches!(it, Relation::Sequence(_) | Relation::Composite(_)))
+    }
+
     fn visible_tables(&self) -> impl Iterator<Item = &Relation> {
-        let tables = self.scope.iter().filter(|it| !matches!(it, Relation::Sequence(_)));
-        tables.filter(|table| self.may_any(Privileges::ALL_ON_TABLE, table))
+        self.each_table_or_view().filter(|table| self.may_any(Privileges::ALL_ON_TABLE, table))
     }
 
     fn visible_constraints(
         &self,
         any_of: Privileges,
     ) -> impl Iterator<Item = (&Table, Constraint<'_>)> {
-        self.each_constraint().filter(move |(table, _)| self.may_any(any_of, table))
+        let standard =
+            self.each_constraint().filter(|(_, it)| !matches!(it, Constraint::Trigger(_)));
+        standard.filter(move |(table, _)| self.may_any(any_of, table))
     }
 
-    fn is_own(&self, relation: &Header) -> bool {
+    pub(super) fn is_own(&self, relation: &Header) -> bool {
         self.env.access.directory().acts_as(self.env.access.role(), relation.owner)
     }
 
-    fn start_table_row(&self, table: &Header, out: &mut Output) {
+    pub(super) fn start_table_row(&self, table: &Header, out: &mut Output) {
         row!(out, table_schema = self.names.schema(table.schema), table_name = &table.name);
     }
 
@@ -95,24 +101,62 @@ impl Source<'_> {
                 set!(out, column_name = &column.name, is_nullable = yes_or_no(!column.not_null));
                 set!(out, ordinal_position = number, dtd_identifier = number.to_string());
                 set!(out, is_updatable = yes_or_no(matches!(relation, Relation::Table(_))));
+                let domain = column.domain.and_then(|oid| self.names.directory.domain(oid));
+                if let Some(domain) = domain {
+                    self.name_domain(domain, out);
+                    set!(out, is_nullable = yes_or_no(!column.not_null && !domain.not_null));
+                }
+                self.name_type(domain.map_or(column.declared(), |domain| domain.base), "", out);
                 self.describe_type(column, out);
                 self.describe_default(relation, column, out);
             }
         }
     }
 
-    fn describe_type(&self, &Column { ty, typmod, collation, .. }: &Column, out: &mut Output) {
+    pub(super) fn standard_attributes(&self, out: &mut Output) {
+        for relation in self.scope.iter().filter(|it| matches!(it, Relation::Composite(_))) {
+            for (number, column) in (1..).zip(&*columns_of(relation)).filter(|(_, it)| !it.dropped)
+            {
+                row!(
+                    out,
+                    udt_schema = self.names.schema(relation.schema),
+                    udt_name = &relation.name
+                );
+                set!(out, attribute_name = &column.name, ordinal_position = number);
+                set!(out, dtd_identifier = number.to_string());
+                self.name_type(column.declared(), "attribute_", out);
+                if column.domain.is_none() {
+                    self.describe_type(column, out);
+                }
+            }
+        }
+    }
+
+    /// Sets `data_type`, and the `udt_` columns that have this prefix.
+    pub(super) fn name_type(&self, declared: Declared, prefix: &str, out: &mut Output) {
+        let (schema, name) = self.type_name(declared.oid());
+        let data_type = match Type::from_oid(declared.oid()).and_then(Type::element) {
+            Some(_) => "ARRAY".into(),
+            None if schema != PG_CATALOG => "USER-DEFINED".into(),
+            None => declared.ty.to_string(),
+        };
+        set!(out, data_type = data_type);
+        for (part, value) in
+            [("catalog", DATABASE), ("schema", self.names.schema(schema)), ("name", &name)]
+        {
+            out.set(&format!("{prefix}udt_{part}"), value);
+        }
+    }
+
+    pub(super) fn describe_type(
+        &self,
+        &Column { ty, typmod, collation, .. }: &Column,
+        out: &mut Output,
+    ) {
         if let Some(named) = collation.filter(|it| *it != Collation::Default) {
             set!(out, collation_catalog = crate::DATABASE, collation_schema = "pg_catalog");
             set!(out, collation_name = named.name());
         }
-        let (schema, name) = self.type_name(ty);
-        let data_type = match ty {
-            _ if ty.element().is_some() => "ARRAY".into(),
-            _ if schema != PG_CATALOG => "USER-DEFINED".into(),
-            _ => ty.to_string(),
-        };
-        set!(out, data_type = data_type, udt_schema = self.names.schema(schema), udt_name = name);
         let spelled = format_type(self.env, ty, typmod);
         let (first, second) = (modifiers(&spelled).next(), modifiers(&spelled).nth(1));
         let (precision, radix, scale) = match ty {
@@ -207,6 +251,7 @@ impl Source<'_> {
                 }
                 Constraint::Check(_) => ("CHECK", None),
                 Constraint::Foreign(key) => ("FOREIGN KEY", Some(key.deferral)),
+                Constraint::Trigger(_) => unreachable!("the standard has no such constraint"),
             };
             let deferral = deferral.unwrap_or(Deferral::NotDeferrable);
             set!(
@@ -276,6 +321,7 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_checks(&self, out: &mut Output) {
+        self.standard_domain_checks(out);
         for (table, constraint) in self.each_constraint().filter(|(table, _)| self.is_own(table)) {
             if let Constraint::Check(check) = constraint {
                 row!(

@@ -1,10 +1,11 @@
 //! The catalogs of types, and of the collations that `pg_type` refers to.
 
-use baton_catalog::{Collation, Column, PG_CATALOG, PatternClass, SUPERUSER};
+use baton_catalog::{Collation, Column, Domain, PG_CATALOG, PatternClass, SUPERUSER};
 use baton_values::{Category, Oid, Type};
 
 use super::Source;
 use super::built_ins::{codec_names, first_procedure_named};
+use super::definitions::enclosed;
 use super::directory::BTREE;
 use super::relations::has_row_type;
 use super::table::{Output, row, set};
@@ -26,7 +27,7 @@ impl Layout {
     pub fn of(ty: Type) -> Self {
         let (by_value, align) = match (ty, ty.length()) {
             (Type::Name | Type::Uuid, _) => (false, "c"),
-            (Type::Interval, _) => (false, "d"),
+            (Type::Interval | Type::Composite(_), _) => (false, "d"),
             (_, 1) => (true, "c"),
             (_, 2) => (true, "s"),
             (_, 4) => (true, "i"),
@@ -88,6 +89,7 @@ fn ordered_as(ty: Type) -> Type {
     match ty {
         Type::Varchar => Type::Text,
         Type::Enum(_) => Type::AnyEnum,
+        Type::Composite(_) => Type::Record,
         Type::Array(_) => Type::AnyArray,
         _ => ty,
     }
@@ -134,56 +136,69 @@ pub fn operator_classes(out: &mut Output) {
 
 impl Source<'_> {
     /// The schema and `typname` of a type.
-    pub(super) fn type_name(&self, ty: Type) -> (Oid, String) {
-        match (ty, ty.element()) {
-            (Type::Array(_), Some(element)) => {
+    pub(super) fn type_name(&self, oid: Oid) -> (Oid, String) {
+        match (Type::from_oid(oid).unwrap_or(Type::Unknown), self.names.users_type(oid)) {
+            (Type::Array(element), _) => {
                 let (schema, name) = self.type_name(element);
                 (schema, format!("_{name}"))
             }
-            _ => match self.names.directory.enum_type(ty.oid()) {
-                Some(found) => (found.schema, found.definition.name.clone()),
-                None => (PG_CATALOG, ty.name().into()),
-            },
+            (_, Some((schema, name))) => (schema, name.into()),
+            (built_in, None) => (PG_CATALOG, built_in.name().into()),
         }
     }
 
     pub(super) fn types(&self, out: &mut Output) {
+        let directory = &self.names.directory;
         let built_in = Type::BUILT_IN.iter().map(|&ty| (ty, SUPERUSER));
-        let enums = self.names.directory.enums.iter().map(|it| (Type::Enum(it.oid), it.owner));
-        for (scalar, owner) in built_in.chain(enums) {
+        let enums = directory.enums.iter().map(|it| (Type::Enum(it.oid), it.owner));
+        let rows = self.scope.iter().filter(|it| has_row_type(it));
+        let rows = rows.map(|it| (Type::Composite(it.oid), it.owner));
+        for (scalar, owner) in built_in.chain(enums).chain(rows) {
             for ty in [scalar].into_iter().chain(scalar.array()) {
-                let ((schema, name), layout) = (self.type_name(ty), Layout::of(ty));
-                let [input, output, receive, send] =
-                    codec_names(ty).map(|it| first_procedure_named(&it));
-                let kind = match ty.category() {
-                    Category::Enum => "e",
-                    Category::Pseudo | Category::Unknown => "p",
-                    _ => "b",
-                };
-                row!(out, oid = ty.oid(), typname = name, typnamespace = schema, typowner = owner);
-                set!(out, typlen = ty.length(), typtype = kind, typispreferred = ty.is_preferred());
-                set!(out, typcategory = char::from(ty.category() as u8).to_string());
-                set!(
-                    out,
-                    typelem = ty.element().map_or(0, Type::oid),
-                    typcollation = collation(ty)
-                );
-                set!(out, typarray = ty.array().map_or(0, Type::oid), typbyval = layout.by_value);
-                set!(out, typalign = layout.align, typstorage = layout.storage);
-                set!(
-                    out,
-                    typinput = input,
-                    typoutput = output,
-                    typreceive = receive,
-                    typsend = send
-                );
+                self.start_type_row(ty.oid(), ty, owner, out);
             }
         }
-        for relation in self.scope.iter().filter(|it| has_row_type(it)) {
-            row!(out, oid = relation.oid, typname = &relation.name, typnamespace = relation.schema);
-            set!(out, typowner = relation.owner, typrelid = relation.oid, typlen = -1);
-            set!(out, typtype = "c", typcategory = "C", typalign = "d", typstorage = "x");
+        for domain @ Domain { base, .. } in &directory.domains {
+            let collation = domain.collation.map_or_else(|| collation(base.ty), collation_oid);
+            let default = domain.default.as_ref().map(|sql| self.lone_expression_text(sql));
+            self.start_type_row(domain.oid, base.ty, domain.owner, out);
+            set!(out, typtype = "d", typbasetype = base.oid(), typnotnull = domain.not_null);
+            set!(out, typelem = 0, typrelid = 0, typarray = domain.oid + 1, typispreferred = false);
+            set!(
+                out,
+                typtypmod = base.own_typmod(),
+                typndims = i32::from(base.ty.element().is_some())
+            );
+            set!(
+                out,
+                typcollation = collation,
+                typdefault = default.as_deref().map(enclosed),
+                typdefaultbin = default
+            );
+            let array = base.ty.array().unwrap_or(base.ty);
+            self.start_type_row(domain.oid + 1, array, domain.owner, out);
+            set!(out, typelem = domain.oid, typcollation = collation);
         }
+    }
+
+    /// The values of the type with this OID are those of `ty`.
+    fn start_type_row(&self, oid: Oid, ty: Type, owner: Oid, out: &mut Output) {
+        let ((schema, name), layout) = (self.type_name(oid), Layout::of(ty));
+        let [input, output, receive, send] = codec_names(ty).map(|it| first_procedure_named(&it));
+        let kind = match ty.category() {
+            Category::Composite => "c",
+            Category::Enum => "e",
+            Category::Pseudo | Category::Unknown => "p",
+            _ => "b",
+        };
+        row!(out, oid = oid, typname = name, typnamespace = schema, typowner = owner);
+        set!(out, typlen = ty.length(), typtype = kind, typispreferred = ty.is_preferred());
+        set!(out, typcategory = char::from(ty.category() as u8).to_string());
+        set!(out, typelem = ty.element().map_or(0, Type::oid), typcollation = collation(ty));
+        set!(out, typarray = ty.array().map_or(0, Type::oid), typbyval = layout.by_value);
+        set!(out, typalign = layout.align, typstorage = layout.storage);
+        set!(out, typinput = input, typoutput = output, typreceive = receive, typsend = send);
+        set!(out, typrelid = ty.relation().filter(|_| ty.is_row()).unwrap_or(0));
     }
 
     pub(super) fn enum_labels(&self, out: &mut Output) {

@@ -164,6 +164,7 @@ scripts!(
     rights_to_names,
     rights_to_see,
     roles,
+    routine_definitions,
     sequences,
     settings,
     shown_as_declared,

@@ -149,7 +149,7 @@ fn a_definition_depends_on_each_relation_in_an_array_of_regclass() {
         session.run("CREATE TABLE d (watched regclass[] DEFAULT '{orders,tax}')").await;
         let users =
             "SELECT classid::regclass FROM pg_depend WHERE refobjid = 'tax'::regclass ORDER BY 1";
-        assert_eq!(session.ask(users).await, "pg_attrdef, pg_rewrite, SELECT 2");
+        assert_eq!(session.ask(users).await, "pg_type, pg_attrdef, pg_rewrite, SELECT 3");
         assert_eq!(session.ask("DROP TABLE tax").await, "ERROR:  2BP01");
     });
 }

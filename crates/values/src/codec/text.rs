@@ -77,7 +77,7 @@ fn alias_name(cx: &dyn Context, ty: Type, oid: Oid) -> Option<String> {
     match Type::from_oid(oid).filter(|_| ty == Type::RegType) {
         _ if oid == 0 => Some("-".into()),
         Some(named) if oid < crate::FIRST_USER_OID => Some(format_type(cx, named, NO_TYPMOD)),
-        Some(named) if cx.enum_type(oid & !1).is_some() => Some(format_type(cx, named, NO_TYPMOD)),
+        Some(_) => crate::typmod::users_type_name(cx, oid),
         _ => cx.object_name(ty, oid),
     }
 }

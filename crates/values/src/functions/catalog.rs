@@ -9,8 +9,10 @@ use crate::{FIRST_USER_OID, NO_TYPMOD, Type, Value, format_type};
 
 fn name_type(c: &Call<'_>) -> Option<String> {
     let oid = c.optional(0)?.as_int() as crate::Oid;
-    let exists = oid < FIRST_USER_OID || c.cx.enum_type(oid & !1).is_some();
-    Some(match (Type::from_oid(oid).filter(|_| exists), c.optional(1).map(Value::as_int)) {
+    if oid >= FIRST_USER_OID {
+        return Some(crate::typmod::users_type_name(c.cx, oid).unwrap_or_else(|| "???".into()));
+    }
+    Some(match (Type::from_oid(oid), c.optional(1).map(Value::as_int)) {
         _ if oid == 0 => "-".into(),
         (None, _) => "???".into(),
         // `character` alone would mean `character(1)`.
