@@ -29,6 +29,8 @@ enum Command {
     Up(commands::up::Options),
     /// Run the storage server
     Storage(commands::storage::Options),
+    /// Run one block server, which holds a share of a large database
+    Blocks(commands::blocks::Options),
     /// Run one database node
     Node(commands::node::Options),
     /// Show the members of the cluster
@@ -43,6 +45,8 @@ enum Command {
     Evict(commands::evict::Options),
     /// Have two waiting mirrors go on without the third, and whatever only it holds
     Abandon(commands::abandon::Options),
+    /// Move a block server's blocks to the others, so that it can be taken away
+    Drain(commands::drain::Options),
     /// End a rolling upgrade: use the new formats, after which no older release can join
     Finalize(options::Target),
     /// Make BATON_PASSWORD the superuser's password, on a running cluster
@@ -65,6 +69,7 @@ fn main() -> ExitCode {
     let result = match arguments.command {
         Command::Up(options) => commands::up::run(&options),
         Command::Storage(options) => commands::storage::run(options),
+        Command::Blocks(options) => commands::blocks::run(options),
         Command::Node(options) => commands::node::run(options),
         Command::Status(options) => commands::status::run(&options),
         Command::Check(target) => commands::check::run(&target),
@@ -72,6 +77,7 @@ fn main() -> ExitCode {
         Command::Restore(options) => commands::restore::run(&options),
         Command::Evict(options) => commands::evict::run(&options),
         Command::Abandon(options) => commands::abandon::run(&options),
+        Command::Drain(options) => commands::drain::run(&options),
         Command::Finalize(target) => commands::finalize::run(&target),
         Command::ResetPassword(target) => commands::reset_password::run(&target),
         Command::PageKey(source) => {

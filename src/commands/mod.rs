@@ -2,7 +2,9 @@
 
 pub mod abandon;
 pub mod backup;
+pub mod blocks;
 pub mod check;
+pub mod drain;
 pub mod evict;
 pub mod finalize;
 pub mod generate;

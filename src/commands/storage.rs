@@ -1,10 +1,11 @@
 //! `baton storage`.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::pin::pin;
 
 use anyhow::Result;
-use baton_storage::{Server, ServerConfig};
+use baton_storage::{Server, ServerConfig, ServerError};
 
 use crate::{machine, memory, options};
 
@@ -74,17 +75,27 @@ pub fn run(options: Options) -> Result<()> {
         ..usual
     };
     memory::prepare_storage(bytes);
+    serve(threads, async {
+        let server = Server::start(config).await?;
+        Ok((server.local_addr(), server.run()))
+    })
+}
+
+/// Runs a server until it fails or is told to stop. `start` gives its address, and its run.
+pub fn serve<R: Future<Output = ServerError>>(
+    threads: usize,
+    start: impl Future<Output = Result<(SocketAddr, R)>>,
+) -> Result<()> {
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());
         machine::on_hangup(|| tracing::info!("got SIGHUP, and has nothing to reload"));
         // Whatever it has reported is durable, so it can stop at any moment.
-        let Some(server) = machine::unless(&mut stop, Server::start(config)).await.transpose()?
-        else {
+        let Some((address, run)) = machine::unless(&mut stop, start).await.transpose()? else {
             // A return would wait for the thread that reads the folder, which may read every block.
             machine::finish_log();
             std::process::exit(0);
         };
-        tracing::info!(address = %server.local_addr(), "serving nodes");
-        machine::unless(stop, server.run()).await.map_or(Ok(()), |error| Err(error.into()))
+        tracing::info!(%address, "serving nodes");
+        machine::unless(stop, run).await.map_or(Ok(()), |error| Err(error.into()))
     })
 }

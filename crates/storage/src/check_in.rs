@@ -82,3 +82,18 @@ pub struct Condition {
     /// What its program supports.
     pub levels: Levels,
 }
+
+impl Condition {
+    /// That of a server which has yet to find out what its folder is worth.
+    pub(crate) fn starting(levels: Levels) -> Self {
+        let slices_behind = crate::map::SLICES as u16;
+        Self {
+            block_bytes: 0,
+            free_bytes: 0,
+            is_disk_full: false,
+            slices_behind,
+            damaged_blocks: 0,
+            levels,
+        }
+    }
+}

@@ -22,6 +22,17 @@ pub struct Frontier {
 }
 
 impl Frontier {
+    /// Makes it cover `other` too.
+    pub fn include(&mut self, other: &Self) {
+        self.view = self.view.max(other.view);
+        for &(life, end) in &other.logs {
+            match self.logs.iter_mut().find(|(known, _)| *known == life) {
+                Some((_, known)) => *known = end.max(*known),
+                None => self.logs.push((life, end)),
+            }
+        }
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         baton_wire::encode(self, out);
     }

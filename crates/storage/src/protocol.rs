@@ -264,6 +264,8 @@ pub enum Request {
     ListSlices(BlockId, Box<SliceSet>),
     /// What the root has heard of each block server.
     LastCheckIns,
+    /// Like [`Self::FetchBlocks`], but past the cache, and at a pace that spares the nodes.
+    FetchInBulk(Vec<BlockId>),
 }
 
 /// A backup names its hold by a random number, and each of its pauses by another.

@@ -10,13 +10,15 @@ use futures::stream::FuturesUnordered;
 use super::Storage;
 use super::chart::KnownTeam;
 use super::round::Fan;
-use crate::map::{Map, ServerId};
+use crate::map::{Amendment, Map, ServerId};
 use crate::protocol::{Answer, Request};
 use crate::status::LastCheckIn;
 use crate::{Condition, Error, Spread};
 
 /// A server that has not checked in for this long is away.
 const SILENCE: Duration = Duration::from_secs(2);
+/// How long one mirror may take to get an amendment decided, before another is asked to.
+const AMEND_PATIENCE: Duration = Duration::from_millis(200);
 const FIRST_PACKET: Duration = Duration::from_secs(5);
 
 /// The last check-in of each server, at a majority of the root.
@@ -48,6 +50,35 @@ impl Heard {
     }
 }
 
+impl Fan {
+    /// Has the root apply an amendment, and learns of the resulting map. An error is for the operator.
+    pub async fn amend(&self, amendment: Amendment) -> Result<(), String> {
+        let request = |_| Request::AmendMap(Box::new(amendment.clone()));
+        self.learn_map(&self.on_any(AMEND_PATIENCE, request).await.map_err(refusal)?);
+        Ok(())
+    }
+
+    /// Learns of a map that is at least as new as any that was decided before this call.
+    pub async fn settle_map(&self) -> Result<(), String> {
+        let no_change = Request::AmendMap(Box::new(Amendment::Seat(Vec::new())));
+        let round = self.on_majority(no_change).await.map_err(refusal)?;
+        round.answers().for_each(|(_, answer)| self.learn_map(answer));
+        Ok(())
+    }
+
+    fn learn_map(&self, answer: &Answer) {
+        let Answer::Map(map) = answer else { answer.mismatched() };
+        self.link().chart.learn(map);
+    }
+}
+
+fn refusal(error: Error) -> String {
+    match error {
+        Error::Invalid(why) => why,
+        other => other.to_string(),
+    }
+}
+
 impl Storage {
     /// The latest map that the root has pushed, if the database is spread.
     pub fn map(&self) -> Option<Arc<Map>> {
@@ -59,6 +90,11 @@ impl Storage {
         self.map()?;
         let heard = self.heard(super::inspect::PATIENCE).await.unwrap_or_default();
         self.map().map(|map| Spread::new(&map, |server| heard.condition(server)))
+    }
+
+    /// Has the server's seats moved to the others, and does not wait for that. An error is for the operator.
+    pub async fn drain(&self, server: ServerId) -> Result<(), String> {
+        self.fan.amend(Amendment::Drain(server)).await
     }
 
     async fn heard(&self, patience: Duration) -> Option<Heard> {

@@ -70,7 +70,7 @@ fn is_half_renamed(all: &[(&String, Report)]) -> bool {
 }
 
 /// Binds `link` to the one database that its addresses lead to.
-pub(super) async fn find_database(link: &Link) -> Result<(), ConnectError> {
+pub async fn find_database(link: &Link) -> Result<(), ConnectError> {
     let mut reports = reports(link).await?;
     if is_half_renamed(&reports) {
         return Err(ConnectError::Empty);

@@ -240,7 +240,8 @@ impl Driver {
                 let address = addresses.get(choice)?;
                 let attempt = link.connect(*seat, address, *purpose).await;
                 let is_refused = attempt.as_ref().is_err_and(ConnectError::is_permanent);
-                let is_watcher = matches!(purpose, Purpose::Membership | Purpose::Agreement);
+                let is_watcher =
+                    matches!(purpose, Purpose::Membership | Purpose::Agreement | Purpose::CheckIn);
                 if (is_watcher || is_refused) && (choice == 0 || attempt.is_ok()) {
                     link.report(*seat, address, attempt.as_ref().err());
                 }

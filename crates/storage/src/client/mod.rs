@@ -29,6 +29,7 @@ use crate::{Contact, Error, Joiner, Roster, Swap};
 pub use abandon::AbandonError;
 pub use chart::Destination;
 pub use discovery::Fingerprint;
+pub(crate) use discovery::find_database;
 pub use follower::{Cut, Follower};
 pub use link::ConnectError;
 pub(crate) use link::{Known, Link};

@@ -11,6 +11,8 @@ mod amend;
 mod plan;
 mod slices;
 
+use std::collections::BTreeSet;
+
 use baton_model::{BlockId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
@@ -179,6 +181,17 @@ impl Map {
         let chosen = Vec::from_iter(self.teams.iter().map(chosen));
         let slices = (0..).map(SliceId).zip(&self.slices);
         slices.filter(|&(_, &team)| chosen[usize::from(team)]).map(|(slice, _)| slice).collect()
+    }
+
+    /// The other servers that hold any slice which `id` must keep.
+    pub fn sources_of(&self, id: ServerId) -> Vec<ServerId> {
+        let holders = self.teams.iter().filter(|team| team.involves(id)).flat_map(Team::holders);
+        Vec::from_iter(BTreeSet::from_iter(holders.filter(|&holder| holder != id)))
+    }
+
+    /// The slices that `source` holds and `id` must keep.
+    pub fn slices_from(&self, source: ServerId, id: ServerId) -> SliceSet {
+        self.slices_where(|team| team.involves(id) && team.holders().any(|it| it == source))
     }
 
     /// The slices of the team with this index.

@@ -53,14 +53,9 @@ impl Service {
             ForBackup::Occupied => Answer::Ranges(self.blocks.occupied()),
             ForBackup::ReadRange(range) => {
                 let seat = self.record.lock().place.seat.expect("a mirror that votes has a seat");
-                let found = self.blocks.read_range(range).await?.into_iter();
-                Answer::Range(seat, found.map(|(id, page)| (id, page.ok())).collect())
+                self.blocks.range_pages(seat, range).await?
             }
-            ForBackup::RangeVersions(range) => {
-                let found = self.blocks.read_range(range).await?.into_iter();
-                let versions = found.map(|(id, page)| (id, page.ok().map(|page| page.version)));
-                Answer::RangeVersions(versions.collect())
-            }
+            ForBackup::RangeVersions(range) => self.blocks.range_versions(range).await?,
             ForBackup::ReadBlock(id) => Answer::Block(self.blocks.read(id).await?),
         })
     }

@@ -18,6 +18,9 @@ use crate::protocol::{Answer, Greeting, Purpose, SILENT_BEATS, ToClient};
 use crate::seats::{Incarnation, Seats};
 use crate::{Contact, Error, Joiner};
 
+/// A client that leaves this much unread is not listened to until it catches up.
+const MAX_BACKLOG: usize = 32 << 20;
+
 /// The sending side of one connection.
 pub struct Client {
     pub id: u64,
@@ -31,6 +34,12 @@ pub struct Client {
 impl Client {
     pub fn send(&self, message: &ToClient) {
         self.sender.send(&(self.health.progress(), message));
+    }
+
+    pub async fn until_it_reads(&self) {
+        if self.sender.backlog() > MAX_BACKLOG {
+            self.sender.drained(MAX_BACKLOG / 2).await;
+        }
     }
 
     fn tell_if_fenced(&self, decree: &Decree) {
@@ -90,6 +99,11 @@ pub struct Clients {
 }
 
 impl Clients {
+    /// Those of a block server, which has no part in the view.
+    pub fn of_block_server(incarnation: Incarnation) -> Self {
+        Self { incarnation, is_seated: true, ..Self::default() }
+    }
+
     pub fn decree(&self) -> &Arc<Decree> {
         &self.decree
     }

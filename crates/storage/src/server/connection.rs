@@ -8,7 +8,7 @@ use baton_model::{LifeId, Version};
 use baton_wire::Receiver;
 use futures::future::join_all;
 
-use super::blocks::Author;
+use super::blocks::{Author, Blocks};
 use super::clients::{Client, Replier};
 use super::clock::Clock;
 use super::service::Service;
@@ -18,10 +18,8 @@ use crate::protocol::{
     ToServer,
 };
 
-/// A client that leaves this much unread is not listened to until it catches up.
-const MAX_BACKLOG: usize = 32 << 20;
 /// How many blocks one step of a scan reads.
-const SCAN_STEP: u64 = 512;
+pub const SCAN_STEP: u64 = 512;
 /// How long a block write may wait for the logs that it depends on, and hold up those behind it.
 const LOG_PATIENCE: Duration = Duration::from_millis(50);
 
@@ -43,7 +41,7 @@ impl Connection {
                     let request = self.take_witnesses(request);
                     let replier = Replier::Client { client: client.clone(), call };
                     match client.purpose.life() {
-                        _ if !self.is_within_limits(&request) => {
+                        _ if !Self::is_within_limits(&request, &service.blocks) => {
                             refuse(replier, "it is past a limit")
                         }
                         _ if !self.may_answer(&request) => replier.reply(Err(Error::Behind)),
@@ -55,9 +53,7 @@ impl Connection {
                     }
                 }
             }
-            if client.sender.backlog() > MAX_BACKLOG {
-                let _ = client.sender.drained(MAX_BACKLOG / 2).await;
-            }
+            client.until_it_reads().await;
             client.is_listened_to.store(true, Relaxed);
         }
     }
@@ -70,7 +66,7 @@ impl Connection {
         both.1
     }
 
-    fn is_within_limits(&self, request: &Request) -> bool {
+    pub fn is_within_limits(request: &Request, blocks: &Blocks) -> bool {
         match request {
             Request::Tick(count) => (1..=MAX_TICKS).contains(count),
             Request::Append(_, bytes) => (1..=MAX_APPEND).contains(&bytes.len()),
@@ -79,10 +75,10 @@ impl Connection {
             Request::Reserve { blocks, .. } => {
                 blocks.end.0.saturating_sub(blocks.start.0) <= MAX_RESERVED
             }
-            Request::FetchBlocks(ids) => ids.len() <= MAX_WRITE,
+            Request::FetchBlocks(ids) | Request::FetchInBulk(ids) => ids.len() <= MAX_WRITE,
             Request::Backup(request) => request.is_within_limits(),
             Request::WriteBlocks(pages, _) => {
-                pages.len() <= MAX_WRITE && pages.iter().all(|page| self.service.blocks.fits(page))
+                pages.len() <= MAX_WRITE && pages.iter().all(|page| blocks.fits(page))
             }
             _ => true,
         }
@@ -214,7 +210,8 @@ impl Connection {
                 }
             }
             Request::Reserve { blocks, is_urgent } => self.later(replier, async move |service| {
-                service.reserve(blocks, is_urgent).await.map(|()| Answer::Done)
+                let make_room = async || service.logs.drop_spare_segments().await;
+                service.blocks.reserve(blocks, is_urgent, make_room).await.map(|()| Answer::Done)
             }),
             request => self.for_anyone(request, replier),
         }

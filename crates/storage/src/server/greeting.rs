@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{TcpStream, until_true};
-use baton_wire::{Secret, Stranger, WireError};
+use baton_model::Levels;
+use baton_wire::{Receiver, Secret, Sender, Stranger, WireError};
 
 use super::clients::Client;
 use super::connection::Connection;
@@ -14,22 +15,33 @@ use crate::protocol::{BEAT, Greeting, Hello, Opening, Purpose, Refusal, ToServer
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Greets a client, and serves it on a worker that suits its purpose.
-pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, Stranger), id: u64) {
-    let (stream, stranger) = caller;
+/// Has a caller prove the secret, and reads its first message.
+pub async fn hear_hello(
+    (stream, stranger): (TcpStream, Stranger),
+    secret: &Secret,
+    levels: Levels,
+) -> Option<(Sender, Receiver, Hello)> {
     let handshake = async {
-        // A program that is too old for the view could not be relied on to read what follows.
-        let protocol = protocol(service.link.levels.since(service.decree().view.level));
-        let (sender, mut receiver) = baton_wire::accept(stream, &secret, protocol).await?;
+        let (sender, mut receiver) = baton_wire::accept(stream, secret, protocol(levels)).await?;
         let hello = receiver.recv::<Hello>().await?;
         Ok::<_, WireError>((sender, receiver, hello))
     };
-    let (sender, mut receiver, hello) = match baton_host::timeout(HELLO_TIMEOUT, handshake).await {
-        Ok(Ok(opened)) => opened,
-        Ok(Err(error)) if error.is_permanent() => return stranger.log_refusal(error),
-        Ok(Err(_)) | Err(_) => return,
-    };
-    drop(stranger);
+    let opened = baton_host::timeout(HELLO_TIMEOUT, handshake).await.ok()?;
+    opened.map_err(|error| error.is_permanent().then(|| stranger.log_refusal(error))).ok()
+}
+
+/// Ends a connection, once its caller has had time to read what it was sent.
+pub async fn turn_away(sender: &Sender, mut receiver: Receiver, refusal: Option<Refusal>) {
+    refusal.inspect(|&refusal| sender.send(&Greeting::Err(refusal)));
+    // The client closes the connection once it has read the message.
+    let _ = baton_host::timeout(BEAT, receiver.recv::<ToServer>()).await;
+}
+
+/// Greets a client, and serves it on a worker that suits its purpose.
+pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, Stranger), id: u64) {
+    // A program that is too old for the view could not be relied on to read what follows.
+    let levels = service.link.levels.since(service.decree().view.level);
+    let Some((sender, receiver, hello)) = hear_hello(caller, &secret, levels).await else { return };
     let verdict = match hello {
         Hello::Survey => {
             sender.send(&service.report());
@@ -57,12 +69,7 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
     };
     let purpose = match verdict {
         Ok(purpose) => purpose,
-        Err(refusal) => {
-            refusal.inspect(|&refusal| sender.send(&Greeting::Err(refusal)));
-            // The client closes the connection once it has read the message.
-            let _ = baton_host::timeout(BEAT, receiver.recv::<ToServer>()).await;
-            return;
-        }
+        Err(refusal) => return turn_away(&sender, receiver, refusal).await,
     };
 
     let client = Arc::new(Client {

@@ -19,9 +19,9 @@ mod health;
 mod holds;
 mod logs;
 mod mirror;
-mod room;
 mod seed;
 mod service;
+mod slices;
 mod views;
 
 use std::collections::BTreeSet;
@@ -36,15 +36,19 @@ use baton_host::{Task, TcpListener};
 use baton_model::Levels;
 use baton_wire::Secret;
 use futures::future::{Either, select};
+use parking_lot::Mutex;
 
 use crate::map::Map;
 use crate::protocol::BEAT;
 use crate::seats::MAX_MIRRORS;
+use clients::Clients;
+use health::Health;
 use mirror::Dependencies;
 use service::Service;
 
 pub use health::ServerError;
 pub use seed::Seed;
+pub use slices::{BlockServer, BlockServerConfig, BlockServerFigures};
 
 const SEGMENT_SIZE: u64 = 16 << 20;
 
@@ -184,10 +188,7 @@ impl Server {
             return Err(ServerError::BlockSize(config.block_size));
         }
         assert!(config.segment_size > 0 && config.segment_size.is_multiple_of(ALIGNMENT as u64));
-        let cannot_listen = |cause| ServerError::Listen(config.listen.clone(), cause);
-        let address = baton_host::resolve(&config.listen).await.map_err(cannot_listen)?[0];
-        let listener = baton_host::listen(address).map_err(cannot_listen)?;
-
+        let listener = bind(&config.listen).await?;
         let address = listener.local_addr();
         let own_address = config.own_address(address).await?;
         // Several machines may share options that list one server, and only that one is to create.
@@ -237,6 +238,12 @@ impl Server {
     }
 }
 
+async fn bind(address: &str) -> Result<TcpListener, ServerError> {
+    let cannot_listen = |cause| ServerError::Listen(address.to_owned(), cause);
+    baton_host::listen(baton_host::resolve(address).await.map_err(cannot_listen)?[0])
+        .map_err(cannot_listen)
+}
+
 async fn listen(listener: TcpListener, service: Arc<Service>, secret: Secret) {
     let lobby = baton_wire::Lobby::new("storage");
     for id in 0.. {
@@ -245,18 +252,23 @@ async fn listen(listener: TcpListener, service: Arc<Service>, secret: Secret) {
     }
 }
 
+/// Waits until a beat is due, and sends it.
+async fn next_beat(clients: &Mutex<Clients>, health: &Health) {
+    // The journal has little room left when it reports a full disk, so nodes hear at once.
+    let announce = async {
+        loop {
+            health.fullness_changed.notified().await;
+            clients.lock().announce(health.is_disk_full());
+        }
+    };
+    let _ = baton_host::timeout(BEAT, announce).await;
+    clients.lock().beat(health.is_disk_full());
+    health.restore_ballast();
+}
+
 async fn beat(service: Arc<Service>, hold_bytes: u64) {
     loop {
-        // The journal has little room left when it reports a full disk, so nodes hear at once.
-        let announce = async {
-            loop {
-                service.health.fullness_changed.notified().await;
-                service.clients.lock().announce(service.health.is_disk_full());
-            }
-        };
-        let _ = baton_host::timeout(BEAT, announce).await;
-        service.clients.lock().beat(service.health.is_disk_full());
-        service.health.restore_ballast();
+        next_beat(&service.clients, &service.health).await;
         service.review_holds(hold_bytes);
         service.save_after_blocks();
     }

@@ -1,7 +1,7 @@
 //! Makes the folder of a new database that starts with given blocks, as a restore does.
 //!
 //! The folder is marked as unfinished until its control record is saved, and a server refuses it
-//! meanwhile. It is that of a server on its own, which two empty mirrors can join.
+//! meanwhile. It is that of a server on its own, which two empty mirrors can join, or of a block server.
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
@@ -9,16 +9,18 @@ use std::sync::Arc;
 
 use baton_host::blocking;
 use baton_host::disk::{self, ALIGNMENT};
-use baton_model::{BlockId, Level, Levels, LifeId, Page, Timestamp, Version, View};
+use baton_model::{BlockId, Level, LifeId, Page, Timestamp, Version, View};
 use futures::future::LocalBoxFuture;
 use parking_lot::Mutex;
 
 use super::ServerError;
-use super::blocks::{BlockFiles, FirstTable, end_of_file};
+use super::blocks::{BlockFiles, FirstTable, remove_block_files};
 use super::control::{ControlFiles, Record};
 use super::file::{File, sync_folder};
 use super::mirror::Place;
+use super::slices::Identity;
 use crate::agreement::Decree;
+use crate::map::{Map, ServerId};
 use crate::seats::MAX_MIRRORS;
 
 const UNFINISHED: &str = "restore-unfinished";
@@ -43,7 +45,29 @@ impl Seed {
         block_size: usize,
         max_in_flight: usize,
     ) -> Result<Self, ServerError> {
-        let folder = Arc::new(blocking(move || Folder::create(dir, block_size)).await?);
+        Self::begin(dir, block_size, max_in_flight, None).await
+    }
+
+    /// The same for one server of a seeded map. It must be given all blocks of its slices, and is ended
+    /// by [`Self::finish_block_server`].
+    pub async fn of_block_server(
+        dir: PathBuf,
+        block_size: usize,
+        max_in_flight: usize,
+        map: &Map,
+        server: ServerId,
+    ) -> Result<Self, ServerError> {
+        let identity = Identity { folder: map.server(server).folder, extent_size: map.extent_size };
+        Self::begin(dir, block_size, max_in_flight, Some(identity)).await
+    }
+
+    async fn begin(
+        dir: PathBuf,
+        block_size: usize,
+        max_in_flight: usize,
+        identity: Option<Identity>,
+    ) -> Result<Self, ServerError> {
+        let folder = Arc::new(blocking(move || Folder::create(dir, block_size, identity)).await?);
         Ok(Self { folder, in_flight: VecDeque::new(), max_in_flight, blocks: 0 })
     }
 
@@ -63,24 +87,36 @@ impl Seed {
     pub async fn discard(self) {
         futures::future::join_all(self.in_flight).await;
         // The error that led here says more, and the folder is refused either way.
-        let _ = blocking(move || remove_blocks(&self.folder.dir)).await;
+        let _ = blocking(move || remove_block_files(&self.folder.dir)).await;
     }
 
     /// Makes the database, in which all lives up to `last_life` are fenced and retired, and all
     /// timestamps below `clock` have been issued. Its blocks were written at `level` or below. Returns
     /// their number.
     pub async fn finish(
-        mut self,
+        self,
         last_life: LifeId,
         clock: Timestamp,
         level: Level,
+    ) -> Result<u64, ServerError> {
+        self.end(move |folder| folder.finish(last_life, clock, level)).await
+    }
+
+    /// Returns the number of its blocks.
+    pub async fn finish_block_server(self) -> Result<u64, ServerError> {
+        self.end(Folder::finish_block_server).await
+    }
+
+    async fn end(
+        mut self,
+        finish: impl FnOnce(&Folder) -> Result<(), ServerError> + Send + 'static,
     ) -> Result<u64, ServerError> {
         if let Err(error) = self.wait_for_all_but(0).await {
             self.discard().await;
             return Err(error);
         }
         let folder = self.folder;
-        blocking(move || folder.finish(last_life, clock, level)).await.map(|()| self.blocks)
+        blocking(move || finish(&folder)).await.map(|()| self.blocks)
     }
 
     pub(super) fn refuse_unfinished(dir: &Path) -> Result<(), ServerError> {
@@ -103,13 +139,19 @@ impl Seed {
 /// Every call blocks.
 struct Folder {
     dir: PathBuf,
+    /// Set for a block server.
+    identity: Option<Identity>,
     files: BlockFiles,
     table: Mutex<FirstTable>,
     _lock: disk::File,
 }
 
 impl Folder {
-    fn create(dir: PathBuf, block_size: usize) -> Result<Self, ServerError> {
+    fn create(
+        dir: PathBuf,
+        block_size: usize,
+        identity: Option<Identity>,
+    ) -> Result<Self, ServerError> {
         disk::create_dir_all(&dir).map_err(ServerError::io(&dir))?;
         let check = || {
             let mut names = disk::list(&dir).map_err(ServerError::io(&dir))?;
@@ -122,16 +164,16 @@ impl Folder {
         check()?;
         File::open(dir.join(UNFINISHED), ALIGNMENT)?;
         sync_folder(&dir)?;
-        remove_blocks(&dir)?;
-        let files = BlockFiles::open(dir.join("blocks"), block_size, 0)?;
+        remove_block_files(&dir)?;
+        let files = BlockFiles::open(&dir, block_size, identity.map(|it| it.extent_size), 0)?;
         let table = Mutex::new(FirstTable::create(&dir)?);
-        Ok(Self { dir, files, table, _lock: lock })
+        Ok(Self { dir, identity, files, table, _lock: lock })
     }
 
     /// Durably.
     fn write(&self, pages: &[Page]) -> Written {
         // Each life has a file of its own, so there may be more than can be open at once.
-        for pages in pages.chunk_by(|a, b| end_of_file(a.id) == end_of_file(b.id)) {
+        for pages in pages.chunk_by(|a, b| self.files.end_of_run(a.id) > b.id) {
             let extents = self.files.extents(pages)?;
             extents.iter().try_for_each(|extent| self.files.write(extent))?;
             extents[0].file.sync()?;
@@ -148,18 +190,22 @@ impl Folder {
         record.ceiling = clock.0.div_ceil(MAX_MIRRORS as u64);
         record.block_files = self.files.count();
         record.versions = Some(self.table.lock().finish()?);
-        ControlFiles::open(&self.dir, Levels::SUPPORTED)?.0.overwrite(&record.seal(0))?;
+        self.save(&record.seal(0))
+    }
+
+    fn finish_block_server(&self) -> Result<(), ServerError> {
+        let identity = self.identity.expect("it was begun as a block server's");
+        let mut record = identity.first_record(self.files.block_size);
+        (record.block_files, record.versions) = (self.files.count(), self.table.lock().finish()?);
+        record.is_enrolled = true;
+        self.save(&record.seal(0))
+    }
+
+    /// Saves the first control record, in place of any that an unfinished restore left.
+    fn save(&self, frame: &[u8]) -> Result<(), ServerError> {
+        ControlFiles::open_with(&self.dir, |_, _| Ok(()))?.0.overwrite(frame)?;
         let mark = self.dir.join(UNFINISHED);
         disk::remove(&mark).map_err(ServerError::io(&mark))?;
         sync_folder(&self.dir)
     }
-}
-
-fn remove_blocks(dir: &Path) -> Result<(), ServerError> {
-    let folder = dir.join("blocks");
-    for number in super::file::list_numbered(&folder)? {
-        let path = super::file::numbered(&folder, number);
-        disk::remove(&path).map_err(ServerError::io(&path))?;
-    }
-    sync_folder(&folder)
 }

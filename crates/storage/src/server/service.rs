@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 
 use super::amending::Amendments;
 use super::ballast::Ballast;
-use super::blocks::Blocks;
+use super::blocks::{Blocks, Settings};
 use super::check_ins::CheckIns;
 use super::clients::Clients;
 use super::clock::Clock;
@@ -104,7 +104,7 @@ impl Service {
             Arc::new(Health::new(record.history.folder(), record.progress.control, ballast));
         let fence = Arc::new(RwLock::new(record.acceptor.clone()));
         let logs = Logs::open(config, &record, &fence, &health)?;
-        let blocks = Blocks::open(config, &record, &fence, &health)?;
+        let blocks = Blocks::open(&Settings::of_mirror(config, &record), fence.clone(), &health)?;
         if is_new && (logs.disk_use() > 0 || blocks.file_count() > 0) {
             return Err(ServerError::damaged(folder, "it holds data, but no control record"));
         }

@@ -21,6 +21,7 @@ mod renames;
 mod rig;
 mod rollbacks;
 mod siblings;
+mod slices;
 mod stuck_mirrors;
 mod views;
 mod vouched_folders;

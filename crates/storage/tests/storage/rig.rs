@@ -3,10 +3,12 @@
 use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{BLOCK_HEADER, BlockId, LifeId, Member, NodeId, Page, Slot, Version, View};
 use baton_simhost::{DiskImage, Machine};
+use baton_storage::map::Map;
 use baton_storage::{MirrorState, Server, ServerConfig, Session, Storage, Swap};
 use baton_wire::Secret;
 
@@ -28,6 +30,7 @@ pub struct Rig {
     /// Its `--mirrors`.
     pub mirrors: Vec<String>,
     pub create: bool,
+    pub first_map: Option<Arc<Map>>,
     pub sole_survivor: bool,
     pub hold_bytes: u64,
     /// How often the server has been started.
@@ -41,6 +44,7 @@ impl Rig {
             machine: Machine::new(name),
             mirrors: Vec::new(),
             create: true,
+            first_map: None,
             sole_survivor: false,
             hold_bytes: u64::MAX,
             starts: Rc::default(),
@@ -68,6 +72,7 @@ impl Rig {
         let config = ServerConfig {
             mirrors: self.mirrors.clone(),
             create: self.create,
+            first_map: self.first_map.clone(),
             sole_survivor: self.sole_survivor,
             hold_bytes: self.hold_bytes,
             ..ServerConfig::tiny(FOLDER, self.address(), secret(), BLOCK_SIZE)

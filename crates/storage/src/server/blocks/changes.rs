@@ -5,6 +5,8 @@
 //! has been reused, torn or never written is told from the one that is asked for. The ring follows the
 //! slots in the staging file, so that one sync makes a batch durable in both.
 
+use std::ops::Range;
+
 use baton_host::disk::{ALIGNMENT, AlignedBuffer};
 use baton_model::{BlockId, Version};
 
@@ -25,6 +27,8 @@ pub type Written = Vec<(BlockId, Version)>;
 pub struct Change {
     pub tally: Tally,
     pub written: Written,
+    /// Blocks that were forgotten first.
+    pub freed: Vec<Range<BlockId>>,
 }
 
 /// Every call blocks.
@@ -44,7 +48,11 @@ impl ChangeList {
     /// The caller syncs the file.
     pub fn record(&self, run: u32, change: &Change) -> Result<(), ServerError> {
         let Tally { batch, digest } = change.tally;
-        let payload = postcard::to_stdvec(&(&change.written, digest)).expect("IDs can be encoded");
+        let mut payload = Vec::new();
+        baton_wire::encode(&(&change.written, digest), &mut payload);
+        if !change.freed.is_empty() {
+            baton_wire::encode(&change.freed, &mut payload);
+        }
         let frame = frame::seal(Stamp { run, place: batch }, &payload);
         assert_eq!(frame.len(), ALIGNMENT, "a batch's list fills one place");
         self.make_room(batch)?;
@@ -66,8 +74,10 @@ impl ChangeList {
         let decode = |(place, batch): (&[u8], u64)| {
             let (_, payload) =
                 frame::unseal(place).ok().filter(|(stamp, _)| stamp.place == batch)?;
-            let (written, digest) = postcard::from_bytes(&payload).ok()?;
-            Some(Change { tally: Tally { batch, digest }, written })
+            let ((written, digest), rest) = postcard::take_from_bytes(&payload).ok()?;
+            let freed =
+                if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
+            Some(Change { tally: Tally { batch, digest }, written, freed })
         };
         Ok(bytes.chunks(ALIGNMENT).zip(first..).map(decode).collect())
     }

@@ -1,8 +1,10 @@
-//! Blocks in their places: sparse files, each of which covers one run of block IDs.
+//! Blocks in their places: numbered files, each of which covers one run of *addresses*.
+//!
+//! On a mirror a block's address is its ID, and the files are sparse. A block server packs its extents.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use baton_host::disk::AlignedBuffer;
 use baton_model::{BlockId, DamagedBlock, Page};
@@ -10,11 +12,15 @@ use foldhash::fast::FixedState;
 use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 
+use super::places::Places;
+use crate::map::ExtentSize;
 use crate::server::ServerError;
 use crate::server::file::{File, list_numbered, numbered, sync_folder};
 
 /// 1 GiB of 8 KiB blocks.
 const BLOCKS_PER_FILE: u64 = 1 << 17;
+/// 64 GiB. A round of writes syncs each file that it touches.
+const BLOCKS_PER_PACKED_FILE: u64 = 1 << 23;
 /// How many are kept open, unless the process is known to have room for more.
 pub const FEW_OPEN_FILES: usize = 256;
 
@@ -22,6 +28,8 @@ pub const FEW_OPEN_FILES: usize = 256;
 pub struct BlockFiles {
     folder: PathBuf,
     pub block_size: usize,
+    blocks_per_file: u64,
+    pub(super) places: Option<Places>,
     /// The files whose creation is durable, and how many places each covers.
     existing: Mutex<BTreeMap<u64, u64>>,
     open: Mutex<LruCache<u64, File, FixedState>>,
@@ -33,12 +41,19 @@ pub struct BlockFiles {
 /// Blocks that lie next to each other in one file.
 pub struct Extent {
     pub file: File,
-    offset: u64,
+    address: u64,
     pages: Vec<Page>,
 }
 
 impl BlockFiles {
-    pub fn open(folder: PathBuf, block_size: usize, expected: usize) -> Result<Self, ServerError> {
+    /// Opens those in `dir`, which pack extents if these have a size.
+    pub fn open(
+        dir: &Path,
+        block_size: usize,
+        extent_size: Option<ExtentSize>,
+        expected: usize,
+    ) -> Result<Self, ServerError> {
+        let folder = dir.join("blocks");
         let mut existing = BTreeMap::new();
         for number in list_numbered(&folder)? {
             let size = File::open(numbered(&folder, number), block_size)?.size()?;
@@ -51,6 +66,9 @@ impl BlockFiles {
         Ok(Self {
             folder,
             block_size,
+            blocks_per_file: extent_size
+                .map_or(BLOCKS_PER_FILE, |size| BLOCKS_PER_PACKED_FILE.next_multiple_of(size.0)),
+            places: extent_size.map(|size| Places::open(dir, size)).transpose()?,
             existing: Mutex::new(existing),
             open: Mutex::new(LruCache::unbounded_with_hasher(FixedState::default())),
             most_open: FEW_OPEN_FILES,
@@ -66,23 +84,73 @@ impl BlockFiles {
         self.existing.lock().len()
     }
 
-    /// How many places the files cover, below `limit`.
-    pub fn span_below(&self, limit: BlockId) -> u64 {
+    /// How many addresses the files cover, below `limit`.
+    fn span_below(&self, limit: u64) -> u64 {
         let span = |(number, span): (&u64, &u64)| {
-            limit.0.saturating_sub(number * BLOCKS_PER_FILE).min(*span)
+            limit.saturating_sub(number * self.blocks_per_file).min(*span)
         };
         self.existing.lock().iter().map(span).sum()
     }
 
-    /// How far a pass over all files has got when it reaches `limit`. It stays under 100.
-    pub fn percent_below(&self, limit: BlockId) -> u8 {
-        (100 * self.span_below(limit) / (self.span_below(BlockId(u64::MAX)) + 1)) as u8
+    /// How many blocks have room, or lie in a file's holes.
+    pub fn span(&self) -> u64 {
+        let packed = self.places.as_ref().map(|places| places.count() * places.size.0);
+        packed.unwrap_or_else(|| self.span_below(u64::MAX))
     }
 
-    /// The file and offset of a block. Creates the file if it is missing.
-    fn locate(&self, id: BlockId) -> Result<(File, u64), ServerError> {
-        let (number, offset) =
-            (id.0 / BLOCKS_PER_FILE, id.0 % BLOCKS_PER_FILE * self.block_size as u64);
+    /// The first address past the files.
+    pub fn end(&self) -> u64 {
+        let end = |(number, span): (&u64, &u64)| number * self.blocks_per_file + span;
+        self.existing.lock().last_key_value().map_or(0, end)
+    }
+
+    /// How far a pass over all files has got when it reaches `limit`. It stays under 100.
+    pub fn percent_below(&self, limit: BlockId) -> u8 {
+        match &self.places {
+            Some(places) => places.percent_below(limit),
+            None => (100 * self.span_below(limit.0) / (self.span() + 1)) as u8,
+        }
+    }
+
+    /// The first block after `id` that may not lie next to the one before it.
+    pub fn end_of_run(&self, id: BlockId) -> BlockId {
+        match &self.places {
+            Some(Places { size, .. }) => size.blocks_of(size.extent_of(id)).end,
+            None => BlockId((id.0 | (BLOCKS_PER_FILE - 1)).saturating_add(1)),
+        }
+    }
+
+    /// Divides blocks into runs that each lie together, as the first and the count.
+    fn runs(&self, blocks: Range<BlockId>) -> impl Iterator<Item = (BlockId, u64)> {
+        let firsts = std::iter::successors(Some(blocks.start), |&id| Some(self.end_of_run(id)));
+        let firsts = firsts.take_while(move |&first| first < blocks.end);
+        firsts.map(move |first| (first, self.end_of_run(first).min(blocks.end).0 - first.0))
+    }
+
+    /// None if the block's extent has no place.
+    fn address(&self, id: BlockId) -> Option<u64> {
+        let Some(places) = &self.places else { return Some(id.0) };
+        Some(places.place_of(places.size.extent_of(id))? * places.size.0 + id.0 % places.size.0)
+    }
+
+    /// An extent that gets a place also gets room for all of its blocks.
+    fn address_to_write(&self, id: BlockId) -> Result<u64, ServerError> {
+        if let Some(address) = self.address(id) {
+            return Ok(address);
+        }
+        let places = self.places.as_ref().expect("only packed blocks lack an address");
+        let make_room = |place| self.allocate_at(place * places.size.0, places.size.0);
+        places.assign(places.size.extent_of(id), make_room)?;
+        self.address_to_write(id)
+    }
+
+    fn offset(&self, address: u64) -> u64 {
+        address % self.blocks_per_file * self.block_size as u64
+    }
+
+    /// The file and offset of an address. Creates the file if it is missing.
+    fn locate(&self, address: u64) -> Result<(File, u64), ServerError> {
+        let (number, offset) = (address / self.blocks_per_file, self.offset(address));
         if let Some(file) = self.open.lock().get(&number) {
             return Ok((file.clone(), offset));
         }
@@ -100,25 +168,44 @@ impl BlockFiles {
     }
 
     /// Reserves room for these blocks.
-    pub fn allocate(&self, Range { mut start, end }: Range<BlockId>) -> Result<(), ServerError> {
-        while start < end {
-            let count = (end.0 - start.0).min(BLOCKS_PER_FILE - start.0 % BLOCKS_PER_FILE);
-            let (file, offset) = self.locate(start)?;
-            file.allocate(offset, count * self.block_size as u64, &self.writers)?;
-            start.0 += count;
-        }
-        Ok(())
+    pub fn allocate(&self, blocks: Range<BlockId>) -> Result<(), ServerError> {
+        let allocate = |(first, count)| self.allocate_at(self.address_to_write(first)?, count);
+        self.runs(blocks).try_for_each(allocate)
     }
 
-    /// Reads `count` blocks from one file. A place that holds only zeros is `None`.
+    fn allocate_at(&self, address: u64, count: u64) -> Result<(), ServerError> {
+        let (file, offset) = self.locate(address)?;
+        file.allocate(offset, count * self.block_size as u64, &self.writers)
+    }
+
+    /// Reads `count` blocks. A place that holds only zeros is `None`.
     pub fn read(&self, first: BlockId, count: u64) -> Result<Vec<Stored>, ServerError> {
+        let mut all = Vec::new();
+        for (first, count) in self.runs(first..BlockId(first.0.saturating_add(count))) {
+            let bytes = self.read_bytes(self.address(first), count)?;
+            let blocks = bytes.chunks(self.block_size).zip(first.0..=u64::MAX);
+            all.extend(blocks.map(|(block, id)| decode(BlockId(id), block)));
+        }
+        Ok(all)
+    }
+
+    /// The sound pages at some addresses, whichever blocks they are of.
+    pub fn read_any(&self, address: u64, count: u64) -> Result<Vec<Page>, ServerError> {
+        let bytes = self.read_bytes(Some(address), count)?;
+        Ok(bytes
+            .chunks(self.block_size)
+            .flat_map(|block| Page::decode(BlockId(0), block))
+            .collect())
+    }
+
+    fn read_bytes(&self, address: Option<u64>, count: u64) -> Result<AlignedBuffer, ServerError> {
         let mut bytes = AlignedBuffer::zeroed(count as usize * self.block_size);
-        if self.existing.lock().contains_key(&(first.0 / BLOCKS_PER_FILE)) {
-            let (file, offset) = self.locate(first)?;
+        let has_file = |at: &u64| self.existing.lock().contains_key(&(at / self.blocks_per_file));
+        if let Some(address) = address.filter(has_file) {
+            let (file, offset) = self.locate(address)?;
             file.read(&mut bytes, offset)?;
         }
-        let blocks = bytes.chunks(self.block_size).zip(first.0..=u64::MAX);
-        Ok(blocks.map(|(block, id)| decode(BlockId(id), block)).collect())
+        Ok(bytes)
     }
 
     /// The first run of at most `limit` blocks from `from` on that lies inside a file.
@@ -127,11 +214,16 @@ impl BlockFiles {
         from: BlockId,
         limit: u64,
     ) -> Result<Option<(BlockId, u64)>, ServerError> {
+        if let Some(places) = &self.places {
+            let extent = places.next(places.size.extent_of(from), |_| true);
+            let first = extent.map(|extent| places.size.blocks_of(extent).start.max(from));
+            return Ok(first.map(|first| (first, limit.min(self.end_of_run(first).0 - first.0))));
+        }
         let numbers =
             Vec::from_iter(self.existing.lock().range(from.0 / BLOCKS_PER_FILE..).map(|(&n, _)| n));
         for number in numbers {
             let first = from.max(BlockId(number * BLOCKS_PER_FILE));
-            let (file, offset) = self.locate(first)?;
+            let (file, offset) = self.locate(first.0)?;
             let left = file.size()?.saturating_sub(offset).div_ceil(self.block_size as u64);
             if left > 0 {
                 return Ok(Some((first, left.min(limit))));
@@ -140,18 +232,21 @@ impl BlockFiles {
         Ok(None)
     }
 
-    /// Divides pages, which are in order of ID, into the fewest writes.
+    /// Divides pages, which are in order of ID, into the fewest writes, in order of address.
     pub fn extents(&self, pages: &[Page]) -> Result<Vec<Extent>, ServerError> {
-        let adjacent =
-            |a: &Page, b: &Page| a.id.next() == b.id && !b.id.0.is_multiple_of(BLOCKS_PER_FILE);
+        let adjacent = |a: &Page, b: &Page| a.id.next() == b.id && b.id < self.end_of_run(a.id);
         let extent = |pages: &[Page]| {
-            let (file, offset) = self.locate(pages[0].id)?;
+            let address = self.address_to_write(pages[0].id)?;
+            let (file, _) = self.locate(address)?;
             let mut existing = self.existing.lock();
-            let span = existing.entry(pages[0].id.0 / BLOCKS_PER_FILE).or_default();
-            *span = (pages[0].id.0 % BLOCKS_PER_FILE + pages.len() as u64).max(*span);
-            Ok(Extent { file, offset, pages: pages.to_vec() })
+            let span = existing.entry(address / self.blocks_per_file).or_default();
+            *span = (address % self.blocks_per_file + pages.len() as u64).max(*span);
+            Ok(Extent { file, address, pages: pages.to_vec() })
         };
-        pages.chunk_by(adjacent).map(extent).collect()
+        let mut all =
+            pages.chunk_by(adjacent).map(extent).collect::<Result<Vec<_>, ServerError>>()?;
+        all.sort_unstable_by_key(|extent| extent.address);
+        Ok(all)
     }
 
     pub fn write(&self, extent: &Extent) -> Result<(), ServerError> {
@@ -160,13 +255,8 @@ impl BlockFiles {
             page.encode(block);
         }
         let _shared = self.writers.read();
-        extent.file.write(&bytes, extent.offset)
+        extent.file.write(&bytes, self.offset(extent.address))
     }
-}
-
-/// The first ID past the file that holds `id`.
-pub fn end_of_file(id: BlockId) -> BlockId {
-    BlockId((id.0 | (BLOCKS_PER_FILE - 1)).saturating_add(1))
 }
 
 pub type Stored = Result<Option<Page>, DamagedBlock>;

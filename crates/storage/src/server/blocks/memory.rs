@@ -51,6 +51,10 @@ impl Memory {
         }
     }
 
+    pub fn forget(&mut self, id: BlockId) {
+        self.pages.pop(&id);
+    }
+
     pub fn staged(&mut self, pages: &[Page]) {
         for page in pages {
             self.remember(page);

@@ -6,15 +6,20 @@
 mod changes;
 mod damage;
 mod disk_threads;
+mod extents;
 mod files;
 mod memory;
+mod places;
 mod ranges;
 mod restart;
+mod room;
+mod settings;
 mod staging;
 mod table;
 mod writer;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -23,18 +28,18 @@ use baton_model::{BLOCK_HEADER, BlockId, DamagedBlock, LifeId, Page, Version};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
+use super::ServerError;
 use super::clients::Replier;
-use super::control::Record;
+use super::file::{list_numbered, numbered, remove_if_present, sync_folder};
 use super::health::Health;
-use super::service::Fence;
-use super::{ServerConfig, ServerError};
 use crate::Error;
 use changes::{Change, Written};
 use damage::Damage;
 use disk_threads::DiskThreads;
-pub use files::{BlockFiles, FEW_OPEN_FILES, end_of_file};
+pub use files::{BlockFiles, FEW_OPEN_FILES};
 use memory::Memory;
-use staging::{Batch, MAX_BATCH, SLOTS, Staging};
+pub use settings::{Authority, Basis, Layout, Settings, Versions};
+use staging::{Batch, MAX_BATCH, Staging};
 use table::UNKNOWN;
 pub use table::{FirstTable, Root, Table, Tally};
 use writer::Staged;
@@ -52,7 +57,9 @@ pub struct Blocks {
     /// The last batch that is in place and listed.
     placed: AtomicU64,
     pub damage: Damage,
-    fence: Fence,
+    /// That of the last batch that the slots held at start-up.
+    pub found_basis: Option<Basis>,
+    authority: Arc<dyn Authority>,
     health: Arc<Health>,
     memory: Mutex<Memory>,
     readers: DiskThreads,
@@ -94,48 +101,53 @@ pub enum Author {
 struct Write {
     author: Author,
     pages: Vec<Page>,
+    /// Blocks that are to be forgotten.
+    freed: Vec<Range<BlockId>>,
     replier: Replier,
 }
 
 impl Blocks {
     /// Call it once the journal has been read. Blocks on the disk.
     pub fn open(
-        config: &ServerConfig,
-        record: &Record,
-        fence: &Fence,
+        settings: &Settings,
+        authority: Arc<dyn Authority>,
         health: &Arc<Health>,
     ) -> Result<Self, ServerError> {
+        let Settings { dir, layout, .. } = settings;
         let files =
-            BlockFiles::open(config.dir.join("blocks"), record.block_size, record.block_files)?
-                .keeping_open(config.open_files);
-        let (staging, found) = Staging::open(config.dir.join("staging"), record)?;
+            BlockFiles::open(dir, layout.block_size, layout.extent_size, settings.block_files)?
+                .keeping_open(settings.open_files);
+        let (staging, found) = Staging::open(dir.join(staging::FILE), layout)?;
         // A block would otherwise show part of a transaction whose log is gone.
         let is_ahead = |batch: &Batch| batch.follows > health.journal.load(SeqCst);
         if found.batches.values().any(is_ahead) && !planted!("blocks-may-be-ahead-of-the-journal") {
             let cause = "it has been rolled back, and is older than the blocks";
-            return Err(ServerError::damaged(&config.dir.join("journal"), cause));
+            return Err(ServerError::damaged(&dir.join("journal"), cause));
         }
-        let table = match record.versions {
-            Some(root) => restart::recover(&config.dir, root, &files, &staging.changes, &found)?,
-            None => restart::migrate(&config.dir, record.progress.blocks, &files, &found)?,
+        let table = match settings.versions {
+            Versions::Saved(root) => restart::recover(dir, root, &files, &staging.changes, &found)?,
+            Versions::ToBeMade(recorded) => restart::migrate(dir, recorded, &files, &found)?,
         };
+        restart::find_unlisted_extents(&table, &files)?;
+        let found_basis =
+            found.batches.get(&table.root().tally.batch).and_then(|it| it.basis.clone());
         let number = table.root().tally.batch;
         health.blocks.store(number, SeqCst);
-        let unlisted = found.batches.values().filter(|batch| batch.number + SLOTS > number);
+        let unlisted = found.batches.values().filter(|batch| batch.number + layout.slots > number);
         let unlisted = unlisted.filter_map(Batch::change).collect();
         // Writing any other page in its place could take that block back.
         let mut pages = Vec::from_iter(found.batches.into_values().flat_map(|batch| batch.pages));
         pages.retain(|page| {
             page.version == table.version(page.id) && !planted!("rule-3-no-torn-block-repair")
         });
-        let mut memory = Memory::new(config.cache_bytes, record.block_size);
+        let mut memory = Memory::new(settings.cache_bytes, layout.block_size);
         memory.make_room_for(table.size());
         memory.staged(&pages);
-        let batches = vec![Batch { number, pages, digest: None, follows: 0 }];
+        let batches = vec![Batch { number, pages, ..Batch::default() }];
         Ok(Self {
             readers: DiskThreads::default(),
             placers: DiskThreads::default(),
-            most_queued: (config.queued_block_bytes / record.block_size).max(2 * MAX_BATCH),
+            most_queued: (settings.queued_bytes / layout.block_size).max(2 * MAX_BATCH),
             files: Arc::new(files),
             staging,
             staged: Mutex::new(Staged { batches, repliers: Vec::new() }),
@@ -143,7 +155,8 @@ impl Blocks {
             unlisted,
             placed: AtomicU64::new(0),
             damage: Damage::default(),
-            fence: fence.clone(),
+            found_basis,
+            authority,
             health: health.clone(),
             memory: Mutex::new(memory),
             writes: Mutex::default(),
@@ -157,16 +170,6 @@ impl Blocks {
         self.files.block_size
     }
 
-    /// Blocks on the disk.
-    pub fn allocate(&self, blocks: std::ops::Range<BlockId>) -> Result<(), ServerError> {
-        self.files.allocate(blocks)
-    }
-
-    /// How much the list of writes has yet to grow. Blocks on the disk.
-    pub fn growth_to_come(&self) -> Result<u64, ServerError> {
-        self.staging.changes.growth_to_come()
-    }
-
     pub fn file_count(&self) -> usize {
         self.files.count()
     }
@@ -177,7 +180,7 @@ impl Blocks {
     }
 
     pub fn disk_use(&self) -> u64 {
-        self.files.span_below(BlockId(u64::MAX)) * self.block_size() as u64
+        self.files.span() * self.block_size() as u64
     }
 
     pub fn fits(&self, page: &Page) -> bool {
@@ -221,6 +224,10 @@ impl Blocks {
                 return refuse_lost(newer);
             }
             let recorded = self.recorded(id)?;
+            if recorded == Version(0) {
+                rare!("storage-read-meets-a-freed-block");
+                return Ok(Page::blank(id, self.block_size()));
+            }
             let page = read.and_then(|page| refuse_older(page, recorded)).and_then(refuse_lost);
             let page = page.inspect_err(|error| self.note_damage(id, error))?;
             if page.version <= recorded {
@@ -263,20 +270,28 @@ impl Blocks {
 
     /// Queues a write, and has it answered once it is durable.
     pub async fn write(&self, author: Author, pages: Vec<Page>, replier: Replier) {
+        self.queue(Write { author, pages, freed: Vec::new(), replier }).await;
+    }
+
+    async fn queue(&self, write: Write) {
         let mut writes = baton_host::until(&self.changed, || {
             Some(self.writes.lock()).filter(|writes| writes.has_room(self.most_queued))
         })
         .await;
-        if self.allows(author) {
-            writes.queue.push_back(Write { author, pages, replier });
+        if self.allows(write.author) {
+            writes.queue.push_back(write);
             self.work.notify_one();
         }
     }
 
     /// Writes pages for this server itself.
     pub async fn store(&self, author: Author, pages: Vec<Page>) -> Result<(), Error> {
+        self.carry_out(|replier| Write { author, pages, freed: Vec::new(), replier }).await
+    }
+
+    async fn carry_out(&self, write: impl FnOnce(Replier) -> Write) -> Result<(), Error> {
         let (done, result) = oneshot::channel();
-        self.write(author, pages, Replier::Own(done)).await;
+        self.queue(write(Replier::Own(done))).await;
         match result.await {
             Ok(result) => result.map(drop),
             // The process is ending.
@@ -286,7 +301,7 @@ impl Blocks {
 
     fn allows(&self, author: Author) -> bool {
         match author {
-            Author::Life(life) => self.fence.read().serves(life),
+            Author::Life(life) => self.authority.serves(life),
             Author::Copy | Author::Repair => true,
         }
     }
@@ -315,6 +330,10 @@ impl Blocks {
         self.table.root().tally.batch
     }
 
+    pub async fn until_staged(&self, batch: u64) {
+        baton_host::until_true(&self.changed, || self.health.blocks.load(SeqCst) >= batch).await;
+    }
+
     /// Waits until every block that has been reported is in place, and returns the last batch.
     pub async fn all_placed(&self) -> u64 {
         let staged = self.health.blocks.load(SeqCst);
@@ -330,6 +349,16 @@ impl Blocks {
         let changes = self.staging.changes.clone();
         baton_host::blocking(move || changes.after(known, newest)).await
     }
+}
+
+/// Removes all files that hold or describe blocks, durably. Blocks.
+pub fn remove_block_files(dir: &std::path::Path) -> Result<(), ServerError> {
+    let folder = dir.join("blocks");
+    let paths = list_numbered(&folder)?.into_iter().map(|number| numbered(&folder, number));
+    paths
+        .chain([places::FILE, table::FILE, staging::FILE].map(|name| dir.join(name)))
+        .try_for_each(|path| remove_if_present(&path))?;
+    sync_folder(&folder).and_then(|()| sync_folder(dir))
 }
 
 fn read_one(files: &BlockFiles, id: BlockId) -> Result<Page, Error> {

@@ -3,6 +3,7 @@
 //! The file and the list of writes are normally enough. If the disk has lost some of either, the
 //! blocks themselves fill the gap. A folder of format 2 gets its first table in the same way.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use baton_host::{planted, rare};
@@ -11,7 +12,7 @@ use baton_model::{BlockId, Version};
 use super::changes::ChangeList;
 use super::files::BlockFiles;
 use super::staging::{Batch, Leftovers};
-use super::table::{Root, Table, Tally, UNKNOWN};
+use super::table::{FILE, Root, Table, Tally, UNKNOWN};
 use crate::server::ServerError;
 use crate::server::file::remove_if_present;
 
@@ -31,7 +32,7 @@ pub fn recover(
     let newest = staged.newest.max(root.tally.batch);
     // A place in the list is reused only once the file has its writes.
     let mut known = root.filed.max(newest.saturating_sub(list.places));
-    let table = Table::open(folder, known)?;
+    let table = Table::open(folder.join(FILE), known)?;
     let mut expected = root.tally;
     while known < newest {
         for listed in list.read(known, newest)? {
@@ -39,6 +40,9 @@ pub fn recover(
             // A crash can keep a batch's slot and lose its place in the list.
             let change = staged.batches.get(&known).and_then(Batch::change).or(listed);
             if let Some(change) = change {
+                if !planted!("versions-forget-a-freeing") {
+                    table.apply(known, &table.erasure(&change.freed));
+                }
                 table.apply(known, &change.written);
                 expected = if known > expected.batch { change.tally } else { expected };
             }
@@ -53,6 +57,7 @@ pub fn recover(
     tracing::warn!("the table of block versions is damaged, so every block is read to rebuild it");
     // The file may have had a batch that is not yet in place, and then only its slot has it now.
     for batch in staged.batches.values() {
+        table.apply(expected.batch, &table.erasure(&batch.freed));
         let mut written = batch.written();
         written.retain(|&(id, version)| version > table.version(id));
         table.apply(expected.batch, &written);
@@ -83,6 +88,35 @@ pub fn migrate(
     table.write_out()?;
     remove_if_present(&folder.join(OLD_LIST))?;
     Ok(table)
+}
+
+/// Looks in the unused places for any extent that has blocks but no place, because the disk has lost part
+/// of their list. The blocks of one that is not found read as damaged. Blocks.
+pub fn find_unlisted_extents(table: &Table, files: &BlockFiles) -> Result<(), ServerError> {
+    let Some(places) = &files.places else { return Ok(()) };
+    let extent_from =
+        |from| Some(places.size.extent_of(table.list(from..BlockId(u64::MAX), 1).pop()?.0));
+    let next = |&last: &u64| extent_from(places.size.blocks_of(last).end);
+    let (mut used, mut missing) = (BTreeSet::new(), BTreeSet::new());
+    for extent in std::iter::successors(extent_from(BlockId(0)), next) {
+        match places.place_of(extent) {
+            Some(place) => used.insert(place),
+            None => missing.insert(extent),
+        };
+    }
+    if missing.is_empty() {
+        return Ok(());
+    }
+    rare!("slices-looks-for-extents");
+    tracing::warn!(count = missing.len(), "the list of extents is damaged, so they are looked for");
+    for place in (0..files.end().div_ceil(places.size.0)).filter(|place| !used.contains(place)) {
+        let mut pages = files.read_any(place * places.size.0, places.size.0)?;
+        pages.retain(|page| page.version == table.version(page.id));
+        let found =
+            pages.iter().map(|it| places.size.extent_of(it.id)).find(|it| missing.remove(it));
+        found.map_or(Ok(()), |extent| places.restore(extent, place))?;
+    }
+    Ok(())
 }
 
 /// Raises each entry to the version that the block's place holds. A damaged block that has no entry

@@ -8,26 +8,25 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use baton_host::disk::{ALIGNMENT, AlignedBuffer};
-use baton_model::Page;
+use baton_model::{BlockId, Page};
 
 use super::changes::{Change, ChangeList, Written};
+use super::settings::{Basis, Layout};
 use super::table::Tally;
 use crate::protocol::MAX_WRITE;
 use crate::server::ServerError;
-use crate::server::control::Record;
 use crate::server::file::{File, sync_folder};
 use crate::server::frame::{self, Flaw, Stamp};
 
+pub const FILE: &str = "staging";
 /// The most pages in a batch. A fence may have to wait while one is staged.
 pub const MAX_BATCH: usize = 2 * MAX_WRITE;
-/// How many batches may be staged and not yet in place.
-pub const SLOTS: u64 = 4;
 /// A frame that is no longer than this is written in one part.
 const LEAST_PART: usize = 64 << 10;
-/// The list of writes has a place for each this many bytes of a journal segment.
-const SEGMENT_BYTES_PER_CHANGE: u64 = 512;
+/// A block server's slots have this much more room, for the freed extents and the basis.
+const TRAILER: usize = 4096;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Batch {
     /// From 1.
     pub number: u64,
@@ -37,6 +36,10 @@ pub struct Batch {
     pub digest: Option<u64>,
     /// The journal was durable up to here before it. Formats 2 and 3 say zero.
     pub follows: u64,
+    /// Blocks that it forgets, before it writes its pages. Only a batch with a basis has any.
+    pub freed: Vec<Range<BlockId>>,
+    /// Set on a block server.
+    pub basis: Option<Basis>,
 }
 
 impl Batch {
@@ -46,7 +49,7 @@ impl Batch {
 
     pub fn change(&self) -> Option<Change> {
         let tally = Tally { batch: self.number, digest: self.digest? };
-        Some(Change { tally, written: self.written() })
+        Some(Change { tally, written: self.written(), freed: self.freed.clone() })
     }
 }
 
@@ -64,15 +67,17 @@ pub struct Leftovers {
 pub struct Staging {
     file: File,
     slot_size: usize,
+    pub slots: u64,
     pub changes: ChangeList,
 }
 
 impl Staging {
-    pub fn open(path: PathBuf, record: &Record) -> Result<(Self, Leftovers), ServerError> {
+    pub fn open(path: PathBuf, layout: &Layout) -> Result<(Self, Leftovers), ServerError> {
         let file = File::open(path, ALIGNMENT)?;
         // An encoded page is shorter than its block, which leaves room for the count and what follows.
-        let slot_size = frame::size(MAX_BATCH * record.block_size + 16);
-        let mut bytes = AlignedBuffer::zeroed(SLOTS as usize * slot_size);
+        let trailer = if layout.extent_size.is_some() { TRAILER } else { 0 };
+        let slot_size = frame::size(MAX_BATCH * layout.block_size + 16 + trailer);
+        let mut bytes = AlignedBuffer::zeroed(layout.slots as usize * slot_size);
         file.fill_to(bytes.len() as u64)?;
         sync_folder(file.path().parent().expect("the file is in the folder"))?;
         file.read(&mut bytes, 0)?;
@@ -93,15 +98,17 @@ impl Staging {
             };
             found.newest = found.newest.max(reported);
         }
-        let places = record.segment_size / SEGMENT_BYTES_PER_CHANGE;
-        let changes = ChangeList::new(file.clone(), bytes.len() as u64, places);
-        Ok((Self { file, slot_size, changes }, found))
+        let changes = ChangeList::new(file.clone(), bytes.len() as u64, layout.listed_batches);
+        Ok((Self { file, slot_size, slots: layout.slots, changes }, found))
     }
 
     pub fn seal(batch: &Batch, run: u32, block_size: usize) -> AlignedBuffer {
-        let payload = Vec::with_capacity(batch.pages.len() * block_size + 16);
-        let payload = postcard::to_extend(&(&batch.pages, batch.digest, batch.follows), payload);
-        frame::seal(Stamp { run, place: batch.number }, &payload.expect("pages can be encoded"))
+        let mut payload = Vec::with_capacity(batch.pages.len() * block_size + TRAILER);
+        baton_wire::encode(&(&batch.pages, batch.digest, batch.follows), &mut payload);
+        if let Some(basis) = &batch.basis {
+            baton_wire::encode(&(&batch.freed, Some(basis)), &mut payload);
+        }
+        frame::seal(Stamp { run, place: batch.number }, &payload)
     }
 
     /// The parts of a frame that may be written side by side. More would put more ahead of a log's sync.
@@ -112,7 +119,7 @@ impl Staging {
     }
 
     pub fn write(&self, number: u64, frame: &[u8], part: Range<usize>) -> Result<(), ServerError> {
-        let offset = number % SLOTS * self.slot_size as u64 + part.start as u64;
+        let offset = number % self.slots * self.slot_size as u64 + part.start as u64;
         self.file.write_in_pieces(&frame[part], offset)
     }
 
@@ -125,6 +132,9 @@ fn decode(number: u64, payload: &[u8]) -> postcard::Result<Batch> {
     let (pages, rest) = postcard::take_from_bytes(payload)?;
     let (digest, rest) =
         if rest.is_empty() { (None, rest) } else { postcard::take_from_bytes(rest)? };
-    let follows = if rest.is_empty() { 0 } else { postcard::from_bytes(rest)? };
-    Ok(Batch { number, pages, digest, follows })
+    let (follows, rest) =
+        if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest)? };
+    let (freed, basis) =
+        if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest)? };
+    Ok(Batch { number, pages, digest, follows, freed, basis })
 }

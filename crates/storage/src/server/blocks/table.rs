@@ -11,7 +11,7 @@ mod first;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use baton_host::disk::{ALIGNMENT, AlignedBuffer};
 use baton_model::{BlockId, Version};
@@ -57,26 +57,28 @@ pub struct Table {
 
 #[derive(Default)]
 struct Entries {
-    /// In the order of the file, which is that of their first use.
+    /// In the order of the file.
     pages: Vec<TablePage>,
     /// Where each run of block IDs is among the pages.
     positions: BTreeMap<u64, usize>,
     /// The positions at which the file is behind.
     dirty: BTreeSet<usize>,
+    /// The positions that hold no run.
+    vacant: BTreeSet<usize>,
     root: Root,
 }
 
 struct TablePage {
     run: u64,
-    /// Empty if the file had no readable page here.
+    /// Empty if the file had no readable page here, or all of the run's blocks have been freed.
     versions: Box<[Version]>,
 }
 
 impl Table {
     /// Reads the file, which holds every change up to the batch `filed`. Any page that can't be read
     /// is left out, and the digest shows whether that matters.
-    pub fn open(folder: &Path, filed: u64) -> Result<Self, ServerError> {
-        let table = Self::unread(folder)?;
+    pub fn open(path: PathBuf, filed: u64) -> Result<Self, ServerError> {
+        let table = Self::unread(path)?;
         let mut entries = table.entries.write();
         entries.root.filed = filed;
         let pages = table.file.size()? as usize / ALIGNMENT;
@@ -93,14 +95,14 @@ impl Table {
 
     /// An empty table, in place of whatever the file held.
     pub fn create(folder: &Path) -> Result<Self, ServerError> {
-        let table = Self::unread(folder)?;
+        let table = Self::unread(folder.join(FILE))?;
         table.file.empty()?;
         Ok(table)
     }
 
-    fn unread(folder: &Path) -> Result<Self, ServerError> {
-        let file = File::open(folder.join(FILE), ALIGNMENT)?;
-        sync_folder(folder)?;
+    fn unread(path: PathBuf) -> Result<Self, ServerError> {
+        let file = File::open(path, ALIGNMENT)?;
+        sync_folder(file.path().parent().expect("the file is in the folder"))?;
         Ok(Self { file, entries: RwLock::default() })
     }
 
@@ -131,6 +133,17 @@ impl Table {
         let mut entries = self.entries.write();
         written.iter().for_each(|&(id, version)| entries.set(id, version));
         entries.root.tally.batch = batch;
+        let erased = written.iter().filter(|(_, version)| *version == Version(0));
+        let mut runs = Vec::from_iter(erased.map(|(id, _)| id.0 / RUN));
+        runs.dedup();
+        runs.into_iter().for_each(|run| entries.vacate_if_blank(run));
+    }
+
+    /// The writes that make these blocks as if they had never been written.
+    pub fn erasure(&self, freed: &[Range<BlockId>]) -> Vec<(BlockId, Version)> {
+        let entries = self.entries.read();
+        let written = freed.iter().flat_map(|range| entries.within(range.clone()));
+        written.map(|(id, _)| (id, Version(0))).collect()
     }
 
     /// The first `limit` blocks in `range` that have been written.
@@ -180,8 +193,13 @@ impl Entries {
     fn set(&mut self, id: BlockId, version: Version) {
         let run = id.0 / RUN;
         let position = *self.positions.entry(run).or_insert_with(|| {
-            self.pages.push(TablePage { run, versions: [Version(0); RUN as usize].into() });
-            self.pages.len() - 1
+            let page = TablePage { run, versions: [Version(0); RUN as usize].into() };
+            let position = self.vacant.pop_first().unwrap_or(self.pages.len());
+            match self.pages.get_mut(position) {
+                Some(vacant) => *vacant = page,
+                None => self.pages.push(page),
+            }
+            position
         });
         let entry = &mut self.pages[position].versions[(id.0 % RUN) as usize];
         let digest = &mut self.root.tally.digest;
@@ -189,17 +207,36 @@ impl Entries {
         self.dirty.insert(position);
     }
 
-    /// Adds the file's next page. A run that was given a new place is found there last.
-    fn load(&mut self, page: TablePage) {
-        let digest = &mut self.root.tally.digest;
-        *digest = digest.wrapping_add(page.digest());
-        if !page.versions.is_empty()
-            && let Some(earlier) = self.positions.insert(page.run, self.pages.len())
+    fn vacate_if_blank(&mut self, run: u64) {
+        if let Some(&position) = self.positions.get(&run)
+            && self.pages[position].versions.iter().all(|&version| version == Version(0))
         {
-            *digest = digest.wrapping_sub(self.pages[earlier].digest());
-            self.pages[earlier].versions = Box::default();
+            self.positions.remove(&run);
+            self.vacate(position);
         }
+    }
+
+    /// The file's page is overwritten too, so that it never passes for a later place of its run.
+    fn vacate(&mut self, position: usize) {
+        self.pages[position].versions = Box::default();
+        self.vacant.insert(position);
+        self.dirty.insert(position);
+    }
+
+    /// Adds the file's next page. A crash can leave a run in two places, and then either will do, since
+    /// the list of writes has all that came between them.
+    fn load(&mut self, page: TablePage) {
+        let (position, digest) = (self.pages.len(), &mut self.root.tally.digest);
+        *digest = digest.wrapping_add(page.digest());
+        let void = match page.versions.is_empty() {
+            true => Some(position),
+            false => self.positions.insert(page.run, position),
+        };
         self.pages.push(page);
+        if let Some(void) = void {
+            *digest = digest.wrapping_sub(self.pages[void].digest());
+            self.vacate(void);
+        }
     }
 
     fn within(&self, range: Range<BlockId>) -> impl DoubleEndedIterator<Item = (BlockId, Version)> {

@@ -6,6 +6,7 @@
 //! versions is written out in the background, twice in each lap of the list of writes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -13,7 +14,7 @@ use baton_host::{observe, planted, rare, until_true};
 use baton_model::{BlockId, Page};
 use futures::future::join_all;
 
-use super::staging::{Batch, MAX_BATCH, SLOTS, Staging};
+use super::staging::{Batch, MAX_BATCH, Staging};
 use super::{Author, Blocks, Write};
 use crate::Error;
 use crate::protocol::Answer;
@@ -49,7 +50,8 @@ impl Blocks {
         // Nothing else could repair them, once a crash had torn another slot.
         self.all_placed().await;
         loop {
-            let has_slot = || self.health.blocks.load(SeqCst) < self.placed.load(SeqCst) + SLOTS;
+            let has_slot =
+                || self.health.blocks.load(SeqCst) < self.placed.load(SeqCst) + self.staging.slots;
             let has_place = || self.batches_not_filed() < self.staging.changes.places;
             until_true(&self.changed, || has_slot() && has_place()).await;
             if self.writes.lock().queue.is_empty() {
@@ -85,10 +87,11 @@ impl Blocks {
     fn take_batch(&self) -> Vec<Write> {
         let mut writes = self.writes.lock();
         let (mut batch, mut pages) = (Vec::new(), 0);
-        while let Some(write) =
-            writes.queue.pop_front_if(|write| pages + write.pages.len() <= MAX_BATCH)
+        while let Some(write) = writes
+            .queue
+            .pop_front_if(|write| pages + write.pages.len() + write.freed.len() <= MAX_BATCH)
         {
-            pages += write.pages.len();
+            pages += write.pages.len() + write.freed.len();
             if let Author::Life(life) = write.author {
                 writes.staging.push(life);
             }
@@ -98,10 +101,11 @@ impl Blocks {
     }
 
     async fn stage(&self, writes: Vec<Write>) {
+        let freed = Vec::from_iter(writes.iter().flat_map(|write| write.freed.clone()));
         let (pages, mut repliers) = self.newer_than_stored(writes);
-        let batch = match pages.is_empty() {
+        let batch = match pages.is_empty() && freed.is_empty() {
             true => None,
-            false => Some(self.stage_pages(pages, &mut repliers).await),
+            false => Some(self.stage_pages(pages, freed, &mut repliers).await),
         };
         for life in self.writes.lock().staging.drain(..) {
             observe!("life-served", life.0.into(), self.health.folder);
@@ -113,11 +117,19 @@ impl Blocks {
         self.staged_more.notify_one();
     }
 
-    async fn stage_pages(&self, pages: Vec<Page>, repliers: &mut Vec<Replier>) -> Batch {
+    async fn stage_pages(
+        &self,
+        pages: Vec<Page>,
+        freed: Vec<Range<BlockId>>,
+        repliers: &mut Vec<Replier>,
+    ) -> Batch {
         let (number, run) = (self.health.blocks.load(SeqCst) + 1, self.health.run);
         let follows = self.health.journal.load(SeqCst);
-        let mut batch = Batch { number, pages, digest: None, follows };
-        batch.digest = Some(self.table.digest_after(&batch.written()));
+        let basis = self.authority.begin_batch(number, &pages);
+        let mut batch = Batch { number, pages, digest: None, follows, freed, basis };
+        let erased = self.table.erasure(&batch.freed);
+        let entries = [&erased[..], &batch.written()].concat();
+        batch.digest = Some(self.table.digest_after(&entries));
         let change = Arc::new(batch.change().expect("it has a digest"));
         let frame = Arc::new(Staging::seal(&batch, run, self.block_size()));
         let write = async || {
@@ -136,8 +148,12 @@ impl Blocks {
 
         let mut memory = self.memory.lock();
         self.health.blocks.store(number, SeqCst);
-        self.table.apply(number, &change.written);
-        self.damage.replaced(batch.pages.iter().map(|page| page.id));
+        self.table.apply(number, &entries);
+        self.damage.replaced(entries.iter().map(|&(id, _)| id));
+        for (id, _) in erased {
+            observe!("block-lost", id.0, self.health.folder);
+            memory.forget(id);
+        }
         batch
             .pages
             .iter()
@@ -160,7 +176,7 @@ impl Blocks {
     fn newer_than_stored(&self, batch: Vec<Write>) -> (Vec<Page>, Vec<Replier>) {
         let mut newest = BTreeMap::<BlockId, Page>::new();
         let mut repliers = Vec::new();
-        for Write { author, pages, replier } in batch {
+        for Write { author, pages, replier, .. } in batch {
             let mut failure = None;
             for page in pages {
                 let replaces = match newest.get(&page.id) {

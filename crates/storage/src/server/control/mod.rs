@@ -7,7 +7,7 @@
 //! last save, and so does each group of the journal. A record that is older than either is refused.
 
 mod legacy;
-mod messages;
+pub(super) mod messages;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -39,6 +39,8 @@ use messages::StoredRecord;
 
 /// The format of the whole folder. The record begins with it, in one byte.
 const FORMAT: u8 = 7;
+/// That of a block server's folder. Their formats count from here.
+pub const BLOCK_SERVER_FORMAT: u8 = 128;
 /// Written ahead of need, so that a full disk cannot stop a change of view.
 const RESERVED: u64 = 128 << 10;
 
@@ -129,15 +131,7 @@ impl Record {
         witness: &str,
         folder: &Path,
     ) -> Result<(), ServerError> {
-        let found = self.progress.control;
-        if found >= number {
-            return Ok(());
-        }
-        let cause = format!(
-            "both control files have been rolled back, to save {found}, and {witness} knows of save \
-             {number}"
-        );
-        Err(ServerError::damaged(folder, cause))
+        require_save(self.progress.control, number, witness, folder)
     }
 
     pub fn seal(&self, run: u32) -> AlignedBuffer {
@@ -145,6 +139,17 @@ impl Record {
         baton_format::encode::<StoredRecord, _>(self, &mut payload);
         frame::seal(Stamp { run, place: self.progress.control }, &payload)
     }
+}
+
+fn require_save(found: u64, number: u64, witness: &str, folder: &Path) -> Result<(), ServerError> {
+    if found >= number {
+        return Ok(());
+    }
+    let cause = format!(
+        "both control files have been rolled back, to save {found}, and {witness} knows of save \
+         {number}"
+    );
+    Err(ServerError::damaged(folder, cause))
 }
 
 pub struct ControlFiles {
@@ -157,6 +162,14 @@ pub struct ControlFiles {
 impl ControlFiles {
     /// Returns the newest record, or none if no record was ever saved. Blocks.
     pub fn open(folder: &Path, levels: Levels) -> Result<(Self, Option<Record>), ServerError> {
+        Self::open_with(folder, |path, payload| decode(path, payload, levels))
+    }
+
+    /// The same, for any kind of record. Its frame is stamped with the number of its save.
+    pub fn open_with<R>(
+        folder: &Path,
+        decode: impl FnOnce(&Path, &[u8]) -> Result<R, ServerError>,
+    ) -> Result<(Self, Option<R>), ServerError> {
         let open = |name| {
             let file = File::open(folder.join(name), ALIGNMENT)?;
             file.fill_to(RESERVED)?;
@@ -174,16 +187,16 @@ impl ControlFiles {
         copies.sort_by_key(|(_, copy)| copy.as_ref().ok().map(|(stamp, _)| stamp.place));
         let [(spare, worst), (file, best)] = copies;
         let record = match (best, worst) {
-            (Ok((_, payload)), _) => Some(decode(file.path(), &payload, levels)?),
+            (Ok((stamp, payload)), _) => Some((stamp.place, decode(file.path(), &payload)?)),
             (Err(Flaw::Torn), Err(Flaw::Torn)) => None,
             _ => return Err(ServerError::damaged(folder, "neither control file can be read")),
         };
-        if let (Some(record), Ok((last, _))) = (&record, frame::unseal(&saves.read_all()?))
+        if let (Some((found, _)), Ok((last, _))) = (&record, frame::unseal(&saves.read_all()?))
             && !planted!("control-ignores-the-count-of-saves")
         {
-            record.require_save(last.place, "`saves`", folder)?;
+            require_save(*found, last.place, "`saves`", folder)?;
         }
-        Ok((Self { copies: [spare, file], saves }, record))
+        Ok((Self { copies: [spare, file], saves }, record.map(|(_, record)| record)))
     }
 
     /// Like [`Self::save`], for a folder that no server has run on. Blocks.
@@ -191,9 +204,13 @@ impl ControlFiles {
         self.copies.iter().try_for_each(|file| file.write(frame, 0).and_then(|()| file.sync()))
     }
 
+    pub async fn save(&self, record: &Record, health: &Health) {
+        self.save_frame(record.seal(health.run), record.progress.control, health).await;
+    }
+
     /// Replaces one copy and then the other. Each is tried again until it is whole, because a
     /// failed write may have torn it.
-    pub async fn save(&self, record: &Record, health: &Health) {
+    pub async fn save_frame(&self, frame: AlignedBuffer, number: u64, health: &Health) {
         let replace = async |file: &File, frame: &Arc<AlignedBuffer>| {
             let write = || {
                 let (file, frame) = (file.clone(), frame.clone());
@@ -201,8 +218,8 @@ impl ControlFiles {
             };
             health.persist(write, || ()).await;
         };
-        let frame = Arc::new(record.seal(health.run));
-        let count = frame::seal(Stamp { run: health.run, place: record.progress.control }, &[0]);
+        let frame = Arc::new(frame);
+        let count = frame::seal(Stamp { run: health.run, place: number }, &[0]);
         replace(&self.copies[0], &frame).await;
         // The count never runs ahead of both copies, and a change of view waits for no further sync.
         join(replace(&self.copies[1], &frame), replace(&self.saves, &Arc::new(count))).await;
@@ -222,6 +239,10 @@ fn decode(path: &Path, payload: &[u8], levels: Levels) -> Result<Record, ServerE
         (&format, record) if legacy::FORMATS.contains(&format) => {
             levels.require(Level::FIRST, "the folder")?;
             legacy::read(format, record)
+        }
+        (BLOCK_SERVER_FORMAT.., _) => {
+            let (is, command) = ("a block server", "baton blocks");
+            return Err(ServerError::OtherKind { is, command });
         }
         (&found, _) => return Err(ServerError::Format { found, known: FORMAT }),
     };

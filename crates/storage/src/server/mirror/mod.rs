@@ -201,7 +201,7 @@ impl Service {
             baton_host::spawn(service.clone().review_awaited_blocks(for_blocks.clone()));
             baton_host::spawn(service.clone().repair_blocks(for_blocks));
             baton_host::spawn(service.clone().retry_slow_sectors());
-            service.scrub(scrub_pause).await;
+            service.blocks.clone().scrub(scrub_pause).await;
         });
     }
 

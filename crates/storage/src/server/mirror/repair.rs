@@ -1,4 +1,4 @@
-//! Finding damaged blocks before a reader does, and rewriting them from the other mirrors.
+//! Rewriting damaged blocks from the other mirrors.
 //!
 //! The table of versions says what was lost, so one other mirror that has as much is enough. If none
 //! has, the block is a small lost disk. It is then repaired in the same way, by a new incarnation that
@@ -20,23 +20,8 @@ use crate::server::service::Service;
 
 /// The least time between two repairs, each of which may interrupt this mirror's connections.
 const REPAIR_PAUSE: Duration = Duration::from_secs(1);
-/// How many blocks the scrub reads at a time.
-const SCRUB_STEP: u64 = 64;
-/// How many steps' worth of pauses lie between one scrub and the next.
-const SCRUB_REST: u32 = 600;
 
 impl Service {
-    pub(super) async fn scrub(&self, pause: Duration) {
-        loop {
-            baton_host::sleep(pause * SCRUB_REST).await;
-            let mut from = BlockId(0);
-            while let Ok(Some(scan)) = self.blocks.scan(from, SCRUB_STEP).await {
-                from = scan.next;
-                baton_host::sleep(pause).await;
-            }
-        }
-    }
-
     pub(super) async fn repair_blocks(self: Arc<Self>, fan: Fan) {
         loop {
             self.blocks.damage.until_any().await;

@@ -9,20 +9,21 @@ use std::sync::Arc;
 use baton_host::{blocking, rare};
 use baton_model::BlockId;
 
-use super::ServerError;
-use super::service::Service;
+use super::Blocks;
 use crate::Error;
+use crate::server::ServerError;
 
-impl Service {
+impl Blocks {
     /// An urgent request, which may be what frees space, can have the first half of the ballast.
     pub async fn reserve(
         self: &Arc<Self>,
         blocks: Range<BlockId>,
         is_urgent: bool,
+        make_room: impl AsyncFnOnce(),
     ) -> Result<(), Error> {
         let attempt = || {
-            let (service, blocks) = (self.clone(), blocks.clone());
-            blocking(move || service.allocate(blocks, is_urgent))
+            let (this, blocks) = (self.clone(), blocks.clone());
+            blocking(move || this.allocate(blocks, is_urgent))
         };
         let mut result = attempt().await;
         if result.as_ref().is_err_and(ServerError::is_disk_full) {
@@ -30,7 +31,7 @@ impl Service {
             if !self.health.set_tight(true) {
                 tracing::error!("the disk is full: refusing whatever needs new blocks");
             }
-            self.logs.drop_spare_segments().await;
+            make_room().await;
             result = attempt().await;
         } else if !is_urgent && self.health.set_tight(false) {
             tracing::info!("the disk has room for new blocks again");
@@ -48,12 +49,12 @@ impl Service {
     fn allocate(&self, blocks: Range<BlockId>, is_urgent: bool) -> Result<(), ServerError> {
         let ballast = &self.health.ballast;
         // A tiny database is spared most of this, since dropping its tables would free little.
-        ballast.keep_also(self.blocks.growth_to_come()?.min(4 * self.blocks.disk_use()));
+        ballast.keep_also(self.staging.changes.growth_to_come()?.min(4 * self.disk_use()));
         if !is_urgent {
             ballast.restore()?;
         }
         loop {
-            match self.blocks.allocate(blocks.clone()) {
+            match self.files.allocate(blocks.clone()) {
                 Err(error) if is_urgent && error.is_disk_full() && ballast.has_some_to_spare() => {
                     ballast.give()?;
                 }

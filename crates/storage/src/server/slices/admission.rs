@@ -1,0 +1,241 @@
+//! How a block server finds out, at its start, what its folder is worth.
+//!
+//! A folder can't tell by itself that it has been swapped or rolled back, and the root can't either. So
+//! each shows the other how far it has seen it get. A folder that reaches the root's record keeps its
+//! seats. An empty or older one becomes a new server, to which the seats move from the other copies. The
+//! old server stays in the map until then, so its right folder can still come back and vote.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::{blocking, planted, rare, sleep, timeout};
+use futures::future::join_all;
+
+use super::BlockServerConfig;
+use super::folder::{Folder, Taken};
+use super::liaison::{Liaison, Root};
+use super::record::{Identity, Record};
+use crate::client::{Link, Servers, find_database};
+use crate::map::{Amendment, Enrolment, Map, ServerId, Standing};
+use crate::protocol::{Purpose, Request};
+use crate::seats::Incarnation;
+use crate::server::ServerError;
+use crate::{Condition, ConnectError};
+
+const RETRY: Duration = Duration::from_millis(100);
+/// How long the other block servers get to answer, before the operator is told of the wait.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+pub enum NotAdmitted {
+    #[error(
+        "nobody could reach this server at {0}: give --advertise, or --listen with this machine's address"
+    )]
+    NoAddress(SocketAddr),
+    #[error("cannot use the root: {0}")]
+    Root(#[from] ConnectError),
+    #[error("{0}")]
+    Refused(String),
+    #[error(
+        "the database at --storage doesn't know this folder, so the folder is another database's: correct \
+         --storage or --dir, or start on an empty folder"
+    )]
+    OtherDatabase,
+    #[error("--replaces names {0}, and no block server is there: `baton status` lists them")]
+    NobodyToReplace(String),
+    #[error(
+        "this folder is {0}, and the server at {1} had blocks that can't be rebuilt from the others: \
+         check that its disk is mounted and start on its latest folder, or restore a backup"
+    )]
+    NoOtherCopies(&'static str, String),
+    #[error(
+        "this is an older copy of the folder of the block server at {0}: start on an empty folder, and \
+         give --replaces if it is to take that server's place"
+    )]
+    OlderElsewhere(String),
+    #[error(
+        "a copy of this folder has been started since, and has taken its place: don't use this one again"
+    )]
+    Superseded,
+}
+
+pub struct Admitted {
+    pub id: ServerId,
+    pub incarnation: Incarnation,
+    pub enrolment: Enrolment,
+    pub folder: Folder,
+    pub root: Root,
+}
+
+struct Candidate<'a> {
+    config: &'a BlockServerConfig,
+    address: String,
+    liaison: Arc<Liaison>,
+}
+
+/// The others reach this server at `address`.
+pub async fn admit(config: &BlockServerConfig, address: String) -> Result<Admitted, ServerError> {
+    loop {
+        match attempt(config, address.clone()).await? {
+            Some(admitted) => return Ok(admitted),
+            // The root that it met may have been an older copy, so it forgets all that that one said.
+            None => tracing::warn!("waiting for a majority of the root"),
+        }
+    }
+}
+
+/// None if the root stops answering.
+async fn attempt(
+    config: &BlockServerConfig,
+    address: String,
+) -> Result<Option<Admitted>, ServerError> {
+    let opening = config.clone();
+    let (taken, record) = blocking(move || Taken::new(&opening)).await?;
+    let seeds = config.root.split(',').map(str::to_owned).collect();
+    let link = Arc::new(Link::new(seeds, &config.secret, config.levels));
+    find_root(&link).await?;
+    let candidate = Candidate { config, address, liaison: Arc::new(Liaison::new(link)) };
+
+    // Another database's folder must not show its witnesses, or the root would take itself for older.
+    let Some(map) = Root::open(&candidate.liaison).newest_map().await? else { return Ok(None) };
+    let (mut folder, mut replaces) = match record {
+        Some(record) if map.with_folder(record.history.folder()).is_some() => {
+            (candidate.open(taken, record, false).await?, None)
+        }
+        Some(record) if record.is_enrolled => return Err(NotAdmitted::OtherDatabase.into()),
+        record => {
+            let predecessor = candidate.predecessor(&map, "empty")?;
+            let saves = record.map_or(0, |record| record.saves);
+            (candidate.begin_anew(taken, saves, &map).await?, predecessor)
+        }
+    };
+    candidate.liaison.resume_from(folder.record.lock().basis.clone());
+    let root = Root::open(&candidate.liaison);
+    loop {
+        let Some(map) = root.newest_map().await? else { return Ok(None) };
+        let (address, zone) = (candidate.address.clone(), config.zone.clone());
+        let mut enrolment = Enrolment { folder: folder.history.folder(), address, zone, replaces };
+        let Some(id) = map.with_folder(enrolment.folder) else {
+            root.amend(Amendment::Enrol(enrolment)).await?;
+            continue;
+        };
+        let here = map.at_address(&candidate.address);
+        let standing = map.server(id).standing;
+        let was_replaced_here = standing == Standing::Gone && here.is_some();
+        if !was_replaced_here && let Some(incarnation) = claim(&root, id, &folder).await? {
+            enrolment.replaces = here.filter(|_| standing == Standing::Leaving { heir: here });
+            root.amend(Amendment::Enrol(enrolment.clone())).await?;
+            enrolment.replaces = None;
+            return Ok(Some(Admitted { id, incarnation, enrolment, folder, root }));
+        }
+
+        rare!("slices-folder-is-older");
+        let elsewhere = || NotAdmitted::OlderElsewhere(map.server(id).address.clone());
+        let predecessor = candidate.predecessor(&map, "an older copy")?.ok_or_else(elsewhere)?;
+        // It may be all that is left, as when the operator has rolled back everything but the root.
+        if candidate.do_the_others_answer(&map, predecessor).await {
+            tracing::warn!(
+                "this folder is an older copy, so it is emptied and rebuilt from the other servers"
+            );
+            let saves = folder.record.lock().saves;
+            (folder, replaces) =
+                (candidate.begin_anew(folder.close(), saves, &map).await?, Some(predecessor));
+        } else {
+            tracing::warn!(
+                "this folder is an older copy, and is left alone until the other servers can rebuild it"
+            );
+            sleep(PATIENCE).await;
+        }
+    }
+}
+
+async fn find_root(link: &Link) -> Result<(), NotAdmitted> {
+    let mut told = String::new();
+    while let Err(error) = find_database(link).await {
+        if error.is_permanent() {
+            return Err(error.into());
+        } else if std::mem::replace(&mut told, error.to_string()) != told {
+            tracing::warn!(%error, "waiting for the root");
+        }
+        sleep(RETRY).await;
+    }
+    Ok(())
+}
+
+/// Begins an incarnation, unless the folder falls short of the root's record (rule 3). The record is read
+/// before the claim too, so that an older copy does not stop a server that runs on the right folder.
+async fn claim(
+    root: &Root,
+    id: ServerId,
+    folder: &Folder,
+) -> Result<Option<Incarnation>, ServerError> {
+    let mut incarnation = Incarnation::default();
+    loop {
+        let condition = Condition::starting(root.liaison.link.levels);
+        let record = root.check_in(id, incarnation, None, condition).await?;
+        let is_whole =
+            record.reached.is_none_or(|it| folder.history.contains(&it, folder.health.progress()));
+        if !is_whole && !planted!("slices-trust-an-older-folder") {
+            return Ok(None);
+        } else if record.claimed == incarnation && incarnation != Incarnation::default() {
+            return Ok(Some(incarnation));
+        }
+        incarnation = record.claimed.successor(baton_host::random_u64() as u32);
+    }
+}
+
+impl Candidate<'_> {
+    async fn open(
+        &self,
+        mut taken: Taken,
+        record: Record,
+        is_new: bool,
+    ) -> Result<Folder, ServerError> {
+        let (config, liaison) = (self.config.clone(), self.liaison.clone());
+        blocking(move || {
+            if is_new {
+                taken.begin_anew(&record)?;
+            }
+            Folder::open(&config, taken, record, liaison)
+        })
+        .await
+    }
+
+    async fn begin_anew(&self, taken: Taken, saves: u64, map: &Map) -> Result<Folder, ServerError> {
+        let identity = Identity { folder: baton_host::random_u64(), extent_size: map.extent_size };
+        let record = identity.first_record(self.liaison.link.known().block_size);
+        self.open(taken, Record { saves: saves + 1, ..record }, true).await
+    }
+
+    /// The server whose seats a new folder takes. `what` says why the folder is new.
+    fn predecessor(&self, map: &Map, what: &'static str) -> Result<Option<ServerId>, NotAdmitted> {
+        match (map.at_address(&self.address), &self.config.replaces) {
+            (Some(here), _) if can_do_without(map, here, |_| true) => Ok(Some(here)),
+            (Some(_), _) => Err(NotAdmitted::NoOtherCopies(what, self.address.clone())),
+            (None, Some(named)) => map
+                .at_address(named)
+                .map(Some)
+                .ok_or_else(|| NotAdmitted::NobodyToReplace(named.clone())),
+            (None, None) => Ok(None),
+        }
+    }
+
+    async fn do_the_others_answer(&self, map: &Map, lost: ServerId) -> bool {
+        let servers = Servers::new(None, &self.liaison.link, Purpose::Copying);
+        let answers = async |other| {
+            let answer =
+                timeout(PATIENCE, servers.ask(other, Request::FetchBlocks(Vec::new()))).await;
+            matches!(answer, Ok(Ok(_))).then_some(other)
+        };
+        let answered = join_all(map.sources_of(lost).into_iter().map(answers)).await;
+        can_do_without(map, lost, |other| answered.contains(&Some(other)))
+    }
+}
+
+/// Whether each of a server's teams has a majority of other holders that are `present`.
+fn can_do_without(map: &Map, lost: ServerId, present: impl Fn(ServerId) -> bool) -> bool {
+    let mut teams = map.teams.iter().filter(|team| team.holders().any(|it| it == lost));
+    teams
+        .all(|team| team.holders().filter(|&it| it != lost && present(it)).count() >= team.quorum())
+}

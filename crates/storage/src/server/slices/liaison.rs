@@ -1,0 +1,258 @@
+//! What a block server knows from the root, and what it waits to hear (rules 1 to 3).
+//!
+//! One check-in is under way at a time. It is the permit of every write that arrived before it was sent,
+//! and the record of every batch that was staged by then.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::{Instant, planted, rare, until_true};
+use baton_model::{BlockId, Level, LifeId, Page, ViewNumber};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::NotAdmitted;
+use crate::check_in::{CheckIn, CheckedIn, FolderRecord};
+use crate::client::{Fan, Link};
+use crate::history::Witness;
+use crate::map::{Amendment, Map, ServerId};
+use crate::protocol::{Answer, Purpose, Request};
+use crate::seats::Incarnation;
+use crate::server::ServerError;
+use crate::server::blocks::{Authority, Basis};
+use crate::{Condition, Error, Frontier};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Liaison {
+    pub link: Arc<Link>,
+    state: Mutex<State>,
+    /// Wakes the task that checks in.
+    pub is_wanted: Notify,
+    answered: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// How many check-ins have been sent, and how many answered.
+    sent: u64,
+    answered: u64,
+    answered_at: Instant,
+    /// It covers every write that has arrived.
+    frontier: Frontier,
+    grant: Grant,
+    /// The newest view that anyone has named. A grant from before it is void.
+    newest_view: ViewNumber,
+    /// The root has recorded the batches up to this one.
+    recorded: u64,
+    /// The later batches, each with its blocks in order.
+    unrecorded: VecDeque<(u64, Vec<BlockId>)>,
+    /// That of the last batch.
+    basis: Basis,
+}
+
+/// What the last check-in found.
+#[derive(Default)]
+struct Grant {
+    view: ViewNumber,
+    level: Level,
+    last_life: LifeId,
+    members: Vec<LifeId>,
+    /// The lives that a whole majority served.
+    serves: Vec<LifeId>,
+    /// That majority held this.
+    frontier: Frontier,
+}
+
+impl Grant {
+    fn fences(&self, life: LifeId) -> bool {
+        life <= self.last_life && !self.members.contains(&life)
+    }
+}
+
+impl Liaison {
+    pub fn new(link: Arc<Link>) -> Self {
+        let (state, is_wanted, answered) = Default::default();
+        Self { link, state, is_wanted, answered }
+    }
+
+    /// Has new connections show the root what the folder saw of it, so that an older root is found out.
+    pub fn resume_from(&self, basis: Basis) {
+        if planted!("slices-trust-an-older-root") {
+            return;
+        }
+        for (mirror, seen) in self.link.known().mirrors.iter_mut().zip(basis.witnesses) {
+            mirror.witness = seen;
+        }
+        let state = &mut *self.state.lock();
+        (state.frontier, state.basis) = (basis.frontier.clone(), basis);
+    }
+
+    pub fn basis(&self) -> Basis {
+        self.state.lock().basis.clone()
+    }
+
+    pub fn level(&self) -> Level {
+        self.state.lock().grant.level
+    }
+
+    pub fn recorded(&self) -> u64 {
+        self.state.lock().recorded
+    }
+
+    /// How many check-ins have been answered, and when the last was.
+    pub fn check_ins(&self) -> (u64, Instant) {
+        let state = self.state.lock();
+        (state.answered, state.answered_at)
+    }
+
+    pub fn map(&self) -> Arc<Map> {
+        self.link.chart.layout().expect("a server asks for the map first of all").map.clone()
+    }
+
+    /// Waits for the map of this number, or a later one.
+    pub async fn map_from(&self, number: u64) -> Arc<Map> {
+        self.link.chart.until_number(number).await;
+        self.map()
+    }
+
+    /// Waits for a check-in that is sent after this call, and finds the root's logs at `frontier`.
+    pub async fn fresh_check_in(&self, frontier: &Frontier) {
+        let next = {
+            let mut state = self.state.lock();
+            state.frontier.include(frontier);
+            state.sent + 1
+        };
+        self.is_wanted.notify_one();
+        until_true(&self.answered, || self.state.lock().answered >= next).await;
+    }
+
+    /// What the last check-in says to a write of this life. A seal may yet be lifted.
+    pub fn verdict(&self, life: LifeId) -> Result<(), Error> {
+        match &self.state.lock().grant {
+            grant if grant.serves.contains(&life) => Ok(()),
+            grant if grant.fences(life) => Err(Error::Fenced),
+            _ => Err(Error::Behind),
+        }
+    }
+
+    /// Voids the permits from before this view, including any that is on its way.
+    pub fn hear_of(&self, view: ViewNumber) {
+        let mut state = self.state.lock();
+        state.newest_view = state.newest_view.max(view);
+    }
+
+    /// The last batch up to `staged` that has one of these blocks, if the root has yet to record it.
+    pub fn unrecorded_with(&self, blocks: &[BlockId], staged: u64) -> Option<u64> {
+        let state = self.state.lock();
+        let mut batches = state.unrecorded.iter().rev().filter(|(number, _)| *number <= staged);
+        let found = batches.find(|(_, its)| blocks.iter().any(|id| its.binary_search(id).is_ok()));
+        found.map(|&(number, _)| number)
+    }
+
+    pub async fn until_recorded(&self, batch: u64) {
+        if self.recorded() < batch && !planted!("slices-confirm-before-the-record") {
+            rare!("slices-answer-waits-for-the-record");
+            until_true(&self.answered, || self.recorded() >= batch).await;
+        }
+    }
+
+    /// Takes in a majority's answers to `sent`, and returns their record.
+    fn take_in(&self, sent: CheckIn, answers: &[&CheckedIn]) -> FolderRecord {
+        let mut record = FolderRecord::default();
+        answers.iter().for_each(|answer| record.merge(&answer.record));
+        if record.claimed > sent.incarnation && !planted!("slices-outlive-their-incarnation") {
+            return record;
+        }
+        answers.iter().flat_map(|answer| &answer.map).for_each(|map| self.link.chart.learn(map));
+        let newest = answers.iter().max_by_key(|answer| answer.view).expect("a majority answered");
+        let CheckedIn { view, level, last_life, members, mut serves, .. } = (*newest).clone();
+        serves.retain(|life| answers.iter().all(|answer| answer.serves.contains(life)));
+
+        let state = &mut *self.state.lock();
+        state.grant = Grant { view, level, last_life, members, serves, frontier: sent.frontier };
+        state.newest_view = state.newest_view.max(view);
+        if state.frontier.logs.extract_if(.., |(life, _)| state.grant.fences(*life)).count() > 0 {
+            // The view stands for the logs of the dead.
+            state.frontier.view = state.frontier.view.max(view);
+        }
+        state.recorded = sent.reached.map_or(0, |reached| reached.progress.blocks);
+        state.unrecorded.retain(|&(number, _)| number > state.recorded);
+        (state.answered, state.answered_at) = (state.sent, baton_host::now());
+        self.answered.notify_waiters();
+        record
+    }
+}
+
+impl Authority for Liaison {
+    fn serves(&self, life: LifeId) -> bool {
+        let State { grant, newest_view, .. } = &*self.state.lock();
+        grant.view >= *newest_view && grant.serves.contains(&life)
+    }
+
+    fn begin_batch(&self, number: u64, pages: &[Page]) -> Option<Basis> {
+        let witnesses = self.link.witnesses();
+        let state = &mut *self.state.lock();
+        state.unrecorded.push_back((number, pages.iter().map(|page| page.id).collect()));
+        state.basis = Basis { witnesses, frontier: state.grant.frontier.clone() };
+        Some(state.basis.clone())
+    }
+}
+
+/// The connections to the root.
+pub struct Root {
+    pub liaison: Arc<Liaison>,
+    fan: Fan,
+}
+
+impl Root {
+    pub fn open(liaison: &Arc<Liaison>) -> Self {
+        Self { liaison: liaison.clone(), fan: Fan::open(None, &liaison.link, Purpose::CheckIn) }
+    }
+
+    /// At least as new as any that was decided before this call. None if no majority answers.
+    pub async fn newest_map(&self) -> Result<Option<Arc<Map>>, NotAdmitted> {
+        let settled = baton_host::timeout(PATIENCE, self.fan.settle_map()).await.ok();
+        Ok(settled.transpose().map_err(NotAdmitted::Refused)?.map(|()| self.liaison.map()))
+    }
+
+    pub async fn amend(&self, amendment: Amendment) -> Result<(), NotAdmitted> {
+        self.fan.amend(amendment).await.map_err(NotAdmitted::Refused)
+    }
+
+    pub async fn check_in(
+        &self,
+        server: ServerId,
+        incarnation: Incarnation,
+        reached: Option<Witness>,
+        condition: Condition,
+    ) -> Result<FolderRecord, ServerError> {
+        let liaison = &self.liaison;
+        let frontier = {
+            let mut state = liaison.state.lock();
+            state.sent += 1;
+            state.frontier.clone()
+        };
+        let sent = CheckIn {
+            server,
+            incarnation,
+            reached,
+            frontier,
+            map: liaison.map().number,
+            condition,
+        };
+        let round = self
+            .fan
+            .on_majority(Request::CheckIn(Box::new(sent.clone())))
+            .await
+            .map_err(ServerError::Log)?;
+        let answers = round.answers().map(|(_, answer)| match answer {
+            Answer::CheckedIn(answer) => &**answer,
+            other => other.mismatched(),
+        });
+        let answers = Vec::from_iter(answers);
+        answers.iter().try_for_each(|it| liaison.link.levels.require(it.level, "the cluster"))?;
+        Ok(liaison.take_in(sent, &answers))
+    }
+}

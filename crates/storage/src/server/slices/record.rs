@@ -1,0 +1,139 @@
+//! A block server's control record, and the messages that store it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use baton_format::{Malformed, Stores, message};
+use baton_host::disk::AlignedBuffer;
+use baton_model::{Level, Levels};
+use prost::Message;
+
+use crate::Frontier;
+use crate::history::{History, Witness};
+use crate::map::{ExtentSize, SLICES, SliceId, SliceSet};
+use crate::server::ServerError;
+use crate::server::blocks::{Basis, Root};
+use crate::server::control::BLOCK_SERVER_FORMAT;
+use crate::server::control::messages::{
+    StoredHistory, StoredPosition, StoredRoot, StoredSeen, StoredWitness,
+};
+use crate::server::frame::{self, Stamp};
+
+#[derive(Clone)]
+pub struct Record {
+    /// The highest that the folder may have been written at.
+    pub level: Level,
+    /// Numbers this record.
+    pub saves: u64,
+    pub history: History,
+    /// Whether a map is known to list the folder. Until then it holds nothing of use.
+    pub is_enrolled: bool,
+    pub block_size: usize,
+    pub extent_blocks: u64,
+    /// These two are set by the folder's first run.
+    pub slots: u64,
+    pub listed_batches: u64,
+    pub block_files: usize,
+    pub versions: Root,
+    /// It covers the batches that `versions` does. Later ones carry their own.
+    pub basis: Basis,
+    /// By the other server's ID.
+    pub cursors: BTreeMap<usize, Cursor>,
+}
+
+/// This folder has all that another server had of some slices, at one point of that one's history.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Cursor {
+    pub through: Option<Witness>,
+    pub covered: SliceSet,
+}
+
+/// What the map says of a folder.
+#[derive(Clone, Copy)]
+pub struct Identity {
+    pub folder: u64,
+    pub extent_size: ExtentSize,
+}
+
+impl Identity {
+    pub fn first_record(self, block_size: usize) -> Record {
+        Record {
+            level: Level::UNSET,
+            saves: 0,
+            history: History::new(self.folder),
+            is_enrolled: false,
+            block_size,
+            extent_blocks: self.extent_size.0,
+            slots: 0,
+            listed_batches: 0,
+            block_files: 0,
+            versions: Root::default(),
+            basis: Basis::default(),
+            cursors: BTreeMap::new(),
+        }
+    }
+}
+
+impl Record {
+    pub fn seal(&self, run: u32) -> AlignedBuffer {
+        let mut payload = vec![BLOCK_SERVER_FORMAT];
+        baton_format::encode::<StoredFolder, _>(self, &mut payload);
+        frame::seal(Stamp { run, place: self.saves }, &payload)
+    }
+
+    pub fn decode(path: &Path, payload: &[u8], levels: Levels) -> Result<Self, ServerError> {
+        match payload.split_first().expect("no frame is empty") {
+            (&BLOCK_SERVER_FORMAT, record) => {
+                let stored =
+                    StoredFolder::decode(record).map_err(|it| ServerError::damaged(path, it))?;
+                levels.require(Level(stored.level), "the folder")?;
+                stored.load().map_err(|error| ServerError::damaged(path, error))
+            }
+            (..BLOCK_SERVER_FORMAT, _) => {
+                Err(ServerError::OtherKind { is: "a storage server", command: "baton storage" })
+            }
+            (&found, _) => Err(ServerError::Format { found, known: BLOCK_SERVER_FORMAT }),
+        }
+    }
+}
+
+impl Stores<SliceSet> for Vec<u32> {
+    fn store(slices: &SliceSet) -> Self {
+        slices.iter().map(|slice| slice.0.into()).collect()
+    }
+
+    fn load(self) -> Result<SliceSet, Malformed> {
+        let slice = |number| ((number as usize) < SLICES).then_some(SliceId(number as u16));
+        self.into_iter()
+            .map(slice)
+            .collect::<Option<_>>()
+            .ok_or_else(|| Malformed::new("an unknown slice"))
+    }
+}
+
+message! {
+    StoredFolder for Record {
+        #[prost(uint32, tag = 1)] level: u32,
+        #[prost(uint64, tag = 2)] saves: u64,
+        #[prost(message, required, tag = 3)] history: StoredHistory,
+        #[prost(bool, tag = 4)] is_enrolled: bool,
+        #[prost(uint64, tag = 5)] block_size: u64,
+        #[prost(uint64, tag = 6)] extent_blocks: u64,
+        #[prost(uint64, tag = 7)] slots: u64,
+        #[prost(uint64, tag = 8)] listed_batches: u64,
+        #[prost(uint64, tag = 9)] block_files: u64,
+        #[prost(message, required, tag = 10)] versions: StoredRoot,
+        #[prost(message, required, tag = 11)] basis: StoredBasis,
+        #[prost(message, repeated, tag = 12)] cursors: Vec<StoredCursor>,
+    }
+    StoredBasis for Basis [Basis { witnesses, frontier: Frontier { view, logs } }] {
+        #[prost(message, repeated, tag = 1)] witnesses: Vec<StoredSeen>,
+        #[prost(uint32, tag = 2)] view: u32,
+        #[prost(message, repeated, tag = 3)] logs: Vec<StoredPosition>,
+    }
+    StoredCursor for (usize, Cursor) [(server, Cursor { through, covered })] {
+        #[prost(uint64, tag = 1)] server: u64,
+        #[prost(message, optional, tag = 2)] through: Option<StoredWitness>,
+        #[prost(uint32, repeated, tag = 3)] covered: Vec<u32>,
+    }
+}

@@ -1,0 +1,84 @@
+//! Three copies: catching up, and mending damage.
+
+use std::path::Path;
+
+use baton_simhost::times_reached;
+use baton_storage::Error;
+
+use super::stage::{EXTENT, Holder, Stage, blocks, read, soon};
+use super::tell;
+use crate::rig::{FOLDER, page, pause};
+
+/// Where the first block is stored, at this version.
+fn place(holder: &Holder, version: u64) -> (std::path::PathBuf, u64) {
+    let (path, page) = (Path::new(FOLDER).join("blocks/0000000000000000"), page(EXTENT, version));
+    let offset =
+        holder.machine.disk().read(&path).windows(64).position(|it| it == &page.body()[..64]);
+    (path, offset.expect("the block is in place") as u64)
+}
+
+/// Afterwards neither the caches nor the staging files have the first block, which is at version 1.
+async fn fill(stage: &Stage) {
+    stage.write(1..2).await;
+    for version in 1..12 {
+        let others = (0..32).map(|index| page(2 * EXTENT + index, version));
+        stage.session.write_blocks(others.collect()).await.unwrap();
+    }
+    pause(500).await;
+}
+
+#[test]
+fn a_server_catches_up_after_a_short_absence_and_a_long_one() {
+    tell(&[], async || {
+        let stage = Stage::start(3, 3).await;
+        let absentee = &stage.holders[0];
+        for (versions, outlasts_the_list) in [(1..3, false), (3..80, true)] {
+            pause(3000).await;
+            absentee.machine.cut_power();
+            stage.write(versions).await;
+            absentee.restart();
+            stage.settle().await;
+            assert!(absentee.figures().unwrap().blocks_copied >= blocks().count() as u64);
+            assert_eq!(times_reached("slices-list-has-a-gap") > 0, outlasts_the_list);
+        }
+        place(absentee, 79);
+    });
+}
+
+#[test]
+fn the_scrub_finds_damage_and_the_other_copies_mend_it() {
+    tell(&[], async || {
+        let stage = Stage::start(3, 3).await;
+        fill(&stage).await;
+        let ((path, flipped), (_, spoiled)) =
+            (place(&stage.holders[0], 1), place(&stage.holders[1], 1));
+        stage.holders[0].machine.disk().flip_bit(&path, flipped, 3);
+        stage.holders[1].machine.disk().spoil_sector(&path, spoiled);
+        soon("both are mended", || times_reached("slices-mend-a-block") == 2).await;
+        assert_eq!(stage.storage.verify().await.unwrap().problems, [""; 0]);
+        stage.holders[2].stop();
+        stage.assert_reads(1).await;
+    });
+}
+
+#[test]
+fn a_block_that_is_lost_moves_as_damaged_and_one_that_may_yet_be_read_is_awaited() {
+    tell(&[], async || {
+        let mut stage = Stage::start(1, 1).await;
+        fill(&stage).await;
+        let (leaver, (path, offset)) = (stage.holders[0].clone(), place(&stage.holders[0], 1));
+        leaver.machine.disk().spoil_sector(&path, offset);
+        let heir = Holder { replaces: Some(leaver.address()), ..stage.add() };
+        heir.restart();
+        pause(25_000).await;
+        assert!(!stage.is_settled());
+
+        leaver.machine.disk().flip_bit(&path, offset, 3);
+        leaver.machine.disk().mend_sectors();
+        stage.settle().await;
+        leaver.stop();
+        assert!(matches!(read(&stage.session, EXTENT).await, Err(Error::DamagedBlock(_))));
+        stage.session.write_blocks(vec![page(EXTENT, 1)]).await.unwrap();
+        stage.assert_reads(1).await;
+    });
+}
