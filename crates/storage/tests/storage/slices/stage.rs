@@ -185,7 +185,7 @@ pub async fn read(session: &Session, id: u64) -> Result<u64, Error> {
 pub async fn patiently<T>(operation: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
     loop {
         match operation().await {
-            Err(Error::Outage { .. }) => pause(20).await,
+            Err(Error::Outage) => pause(20).await,
             result => return result,
         }
     }

@@ -35,7 +35,7 @@ impl Ledger {
         loop {
             match self.operate(&session).await {
                 Ok(()) => pause(below(30)).await,
-                Err(Error::Outage { .. } | Error::DiskFull) => pause(50).await,
+                Err(Error::Outage | Error::DiskFull) => pause(50).await,
                 Err(error) => panic!("{error}"),
             }
         }

@@ -1,6 +1,10 @@
 //! Measures the storage service alone, in one process, over loopback and a temporary folder.
 //!
 //! `cargo run --release -p baton-storage --example measure [MIRRORS]`, with `ulimit -n` at 8192 or more
+//!
+//! With `blocks CORES OTHER_CORES` in place of the mirrors, it measures a block server.
+
+mod block_server;
 
 use std::time::Duration;
 
@@ -22,10 +26,19 @@ const BLOCKS: u64 = 1 << 17;
 const FILES: u64 = 1024;
 
 fn main() {
+    let arguments = Vec::from_iter(std::env::args().skip(1));
+    match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
+        ["blocks", cores, others] => baton_host::run(1, block_server::measure(cores, others)),
+        ["serve", dir, root] => baton_host::run(1, block_server::serve(dir, root)),
+        [mirrors, ..] => measure_root(mirrors.parse().expect("1 or 3")),
+        [] => measure_root(1),
+    }
+}
+
+fn measure_root(mirrors: usize) {
     let folder = tempfile::tempdir().expect("a temporary folder");
     let secret = Secret::new("only this process knows it");
     baton_host::run(1, async {
-        let mirrors = std::env::args().nth(1).map_or(1, |count| count.parse().expect("1 or 3"));
         let free_address = |_| {
             let listener = baton_host::listen(([127, 0, 0, 1], 0).into()).expect("a free port");
             listener.local_addr().to_string()
