@@ -6,12 +6,11 @@
 
 **Cause.** Stored text has no implicit casts, and nothing noticed that a comparison had changed between `char` and `text`.
 
-**Fix.** `padding_to_keep` casts the column if one does.
+**First fix.** It compared the expression as bound before and after, and cast the changed column if a comparison had changed. In a matrix of 1,104 answers, that left 44 of 112 differences,
+since PostgreSQL also keeps the cast of the *other* operand: after `a char(6)` becomes `text`, `a = b` reads `a = b::bpchar`.
 
-**Test.** The end of `crates/sql/tests/scripts/retyped_meaning.sql`. A matrix of 22 expressions, each pair of the three types and four rows gave 1,104 answers, of which 112 differed from PostgreSQL's before and 44 after.
-In 42 of those, Baton gives what the check gave before the change, and PostgreSQL doesn't. The other two are `CASE a WHEN b` after `a` became `char`, which Baton compares as both compare `a = b`.
+**Fix.** PostgreSQL prints the expression with its implicit casts, and parses that again. `Expression::string_casts` now does the same for strings: it replays the text with each operand's place, and the casts are written in.
+PostgreSQL prints none in the comparisons of a `CASE`, and an `IN` list has become an array by then. A value that one `IN` or `BETWEEN` reads as two types can't take one cast, and is refused.
 
-**Still open.** Those 44. Each needs a `char` on one side of the change or of the comparison, and a value with trailing spaces. No stored row is lost, and an index holds to its own
-expression. But after `char(6)` becomes `text`, `CHECK (a = b)` with a `varchar` `b` accepts `('x ', 'x')`, as it did before and as PostgreSQL no longer does. A partial unique index with such a
-predicate covers other rows, and so can take a key that PostgreSQL calls a duplicate. PostgreSQL keeps the cast of `b` and drops that of `a`, so a fix must store a cast of the other operand.
-The test is `a_check_minds_trailing_spaces_once_a_char_has_become_text`, which is expected to fail.
+**Test.** `crates/sql/tests/scripts/retyped_meaning.sql`. A matrix of 41 checks, each change among the three types and each type of the other column has 738 cases of four rows.
+Against PostgreSQL 15, 38 differed with the first fix. Now 12 are refused, and the rest agree.

@@ -32,7 +32,7 @@ fn column_name(expr: &ast::Expr, known: Known<'_>) -> Option<(Text, bool)> {
             });
             fields.next().or_else(|| column_name(root))
         }
-        Nested(inner) | Collate(inner, _) => column_name(inner),
+        Nested(inner) | Placed(inner, _) | Collate(inner, _) => column_name(inner),
         Call(call) => strong(&call.name.name),
         Cast(value, ty) => or_weak(Some(value), type_name(ty)),
         Case { otherwise, .. } => or_weak(otherwise.as_deref(), Some(("case".into(), false))),

@@ -41,6 +41,13 @@ pub fn expression(sql: &str) -> Result<ast::Expr> {
     Parser::new(sql)?.whole(Parser::expression)
 }
 
+/// Like [`expression`], with each operand but the literals in an [`ast::Expr::Placed`].
+pub fn placed_expression(sql: &str) -> Result<ast::Expr> {
+    let mut parser = Parser::new(sql)?;
+    parser.places_operands = true;
+    parser.whole(Parser::expression)
+}
+
 /// Reads one query, such as a view's, or one `INSERT`, `UPDATE` or `DELETE`.
 pub fn query(sql: &str) -> Result<ast::Query> {
     Parser::new(sql)?.whole(Parser::query_or_change)

@@ -24,6 +24,8 @@ pub(crate) struct Parser<'s> {
     depth: usize,
     deepest: usize,
     pub queries: usize,
+    /// See [`crate::placed_expression`].
+    pub places_operands: bool,
     /// No parenthesis that opens before this place, and is still to be read, holds just a query.
     pub no_query_before: usize,
 }
@@ -36,6 +38,7 @@ impl<'s> Parser<'s> {
             tokens,
             at: 0,
             repairs: None,
+            places_operands: false,
             depth: 0,
             deepest: 0,
             queries: 0,

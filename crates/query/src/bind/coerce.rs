@@ -57,6 +57,7 @@ impl Binder<'_, '_> {
 
     /// Converts implicitly, to the type that an overload or a common type calls for.
     pub(super) fn coerce(&mut self, expr: Expr, to: Type) -> Result<Expr> {
+        self.note_conversion(&expr, to);
         self.coerce_in(expr, to, CastContext::Implicit)
     }
 

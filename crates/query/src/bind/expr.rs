@@ -99,6 +99,7 @@ impl Binder<'_, '_> {
         match expr {
             Column(_) | Literal(_) | Parameter(_) => self.expr(expr),
             Nested(inner) => self.expr(inner),
+            Placed(inner, span) => self.placed(inner, *span),
             Default => Err(sql_error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")),
             Star(name, _) if let Some((row, _)) = self.row_variable(name)? => Ok(row),
             Star(table, _) => {

@@ -44,6 +44,7 @@ use baton_values::{NO_TYPMOD, Oid, Result, SqlError, Text, Type, sql_error};
 pub use literal::resolve_type;
 pub(crate) use lookups::{Lookups, run};
 use scope::{Level, Place, SlotInfo};
+pub(crate) use stored::strings::StringOperand;
 
 use crate::plan::{Expr, Kind, Node, Plan, Shape, Subquery};
 use crate::{Column, Command, Environment};

@@ -6,6 +6,7 @@
 
 mod legacy;
 mod noting;
+pub(super) mod strings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

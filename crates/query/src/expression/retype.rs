@@ -1,21 +1,61 @@
 //! What a check or an index loses if its text is bound again over a column of another type.
 //!
 //! PostgreSQL keeps an expression's implicit casts through a change of type. Stored text has none,
-//! so where one matters, the text gets a cast of the column in its place.
+//! so where one matters, the text gets an explicit one in its place.
 
-use baton_values::{Cast, CastContext, Type};
+use std::ops::Range;
+use std::sync::Arc;
+
+use baton_catalog::{StoredSql, Table};
+use baton_values::{Cast, CastContext, Result, SqlError, Type};
 
 use super::Expression;
+use crate::Environment;
+use crate::bind::StringOperand;
 use crate::plan::{Expr, Kind, Op, Slot};
 
 impl Expression {
+    /// The casts between string types that an expression over `table` has, each with its operand's
+    /// place. `None` if neither it nor the `changes` have a `char`, whose trailing spaces they decide on.
+    #[expect(clippy::type_complexity)]
+    pub fn string_casts(
+        env: &dyn Environment,
+        table: &Arc<Table>,
+        sql: &StoredSql,
+        changes: &[Cast],
+    ) -> Result<Option<Vec<(Range<usize>, Type)>>> {
+        let strings = changes.iter().filter(|change| StringOperand::has_type(change.from));
+        let mut types: Vec<_> = strings.map(|change| change.to).collect();
+        if types.is_empty() {
+            return Ok(None);
+        }
+        let all_become_text = types.iter().all(|ty| *ty == Type::Text);
+        let operands = StringOperand::all(env, sql, table)?;
+        types.extend(operands.iter().flat_map(|it| it.read_as.iter().chain([&it.ty])));
+        if !types.iter().any(|ty| ty.element().unwrap_or(*ty) == Type::Bpchar) {
+            return Ok(None);
+        }
+        let mut casts = Vec::new();
+        for StringOperand { bytes, ty, read_as, meets_array } in operands {
+            match read_as[..] {
+                // The array would take the value's new type. In PostgreSQL it yields only to `text`.
+                [to] if to != ty || meets_array && !all_become_text => casts.push((bytes, to)),
+                [] | [_] => {}
+                _ => {
+                    let what = "changing a type under an IN or a BETWEEN that compares one value \
+                                both as character and as text";
+                    let hint = "Drop the constraint or the index, and make it again afterwards.";
+                    return Err(SqlError::unsupported(what).with_hint(hint));
+                }
+            }
+        }
+        Ok(Some(casts))
+    }
+
     /// The type that `column` must be cast to for this to compute what it did before the column's
     /// `change`. `now` is the same text bound afterwards, unless that failed.
     pub fn cast_to_keep(&self, now: Option<&Self>, column: usize, change: Cast) -> Option<Type> {
         let (column, now) = (Slot(column), now.map(|now| &now.0));
-        if let Some(ty) = padding_to_keep(&self.0, now, column, change) {
-            return Some(ty);
-        }
         if let Some(ty) = converted_to(&self.0, column, change.from) {
             let count = |expr| uses(expr, column).into_iter().filter(|used| *used == ty).count();
             return now.is_none_or(|now| count(now) < count(&self.0)).then_some(ty);
@@ -39,51 +79,6 @@ impl Expression {
         } else {
             change.from
         })
-    }
-}
-
-/// The cast that keeps a comparison from changing between `char`, which ignores trailing spaces,
-/// and `text`, which doesn't.
-fn padding_to_keep(before: &Expr, now: Option<&Expr>, column: Slot, change: Cast) -> Option<Type> {
-    let padded = |expr, counts: &dyn Fn(&Op, &[Expr]) -> bool| {
-        let mut count = 0;
-        Expr::any(expr, &mut |part| {
-            if let Kind::Apply(op @ (Op::Compare(_) | Op::Quantified { .. }), args) = &part.kind {
-                let is_own = args[0].ty == Type::Bpchar && part.reads(|slot| slot == column);
-                count += usize::from(is_own && counts(op, args));
-            }
-            false
-        });
-        count
-    };
-    match change.from {
-        Type::Varchar => {
-            let read_as = uses(before, column);
-            let is_lost = read_as.contains(&Type::Bpchar)
-                && now.is_none_or(|now| uses(now, column) != read_as);
-            is_lost.then_some(if read_as.contains(&Type::Text) {
-                Type::Varchar
-            } else {
-                Type::Bpchar
-            })
-        }
-        // The other operand was converted to `text`.
-        Type::Text => {
-            (padded(now?, &|_, _| true) > padded(before, &|_, _| true)).then_some(Type::Text)
-        }
-        // The other operand was converted to `char`, or is a list of that type, which a `varchar` yields to.
-        Type::Bpchar => {
-            let is_decided = |op: &Op, args: &[Expr]| {
-                let is_converted = |arg: &Expr| {
-                    matches!(arg.kind, Kind::Apply(Op::Cast(_), _))
-                        && arg.reads(|slot| slot != column)
-                };
-                args.iter().any(is_converted)
-                    || change.to == Type::Varchar && matches!(op, Op::Quantified { .. })
-            };
-            (padded(now?, &is_decided) < padded(before, &is_decided)).then_some(Type::Bpchar)
-        }
-        _ => None,
     }
 }
 

@@ -9,6 +9,8 @@ use std::ops::Range;
 use baton_syntax::ast::Span;
 use baton_values::{Oid, Text, Type, Value, quote_ident};
 
+use crate::bind::StringOperand;
+
 /// Each map goes by a place in the text, because parts of a query are bound twice. A relation is
 /// given by the start of its mark.
 #[derive(Default)]
@@ -32,6 +34,8 @@ pub(crate) struct Notes {
     pub terms: Vec<Term>,
     /// The start of each relation's mark, by the relation's last slot.
     pub relations: BTreeMap<usize, usize>,
+    /// Only [`StringOperand::all`] has these taken.
+    pub strings: Vec<StringOperand>,
 }
 
 /// The name of a relation, before that of a column or for its whole row.

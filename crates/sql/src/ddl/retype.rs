@@ -6,7 +6,7 @@ use baton_syntax::ast::{Expr, TypeName};
 use baton_syntax::{ColumnChange, SequenceOption, TableChange};
 use baton_transactions::TableLock;
 use baton_values::{
-    Cast, CastContext, Oid, Result, SqlError, SqlState, Type, Typmod, Value, sql_error,
+    Cast, CastContext, Category, Oid, Result, SqlError, SqlState, Type, Typmod, Value, sql_error,
 };
 
 use super::column::{admit_type, column_type, require_collatable, require_identity_type};
@@ -174,11 +174,19 @@ impl Draft<'_> {
         purpose: Purpose,
         retypes: &[&Retype<'_>],
     ) -> Result<Expression> {
+        let change = |retype: &&Retype| Cast { from: retype.before.ty, to: retype.to.0 };
+        let mut retypes: Vec<_> = retypes.iter().filter(|it| it.to.0 != it.before.ty).collect();
+        let changes: Vec<_> = retypes.iter().copied().map(change).collect();
+        if let Some(casts) = Expression::string_casts(&**self.env, &old.snapshot(), sql, &changes)?
+        {
+            stored::cast_operands(sql, casts);
+            let is_string = |ty: Type| ty.element().unwrap_or(ty).category() == Category::String;
+            retypes.retain(|retype| !is_string(retype.before.ty));
+        }
         let (before, now) =
             (old.bind(sql, purpose, None).await?, self.bind(sql, purpose, None).await);
-        for retype in retypes.iter().filter(|it| it.to.0 != it.before.ty) {
-            let change = Cast { from: retype.before.ty, to: retype.to.0 };
-            if let Some(ty) = before.cast_to_keep(now.as_ref().ok(), retype.at, change) {
+        for retype in retypes {
+            if let Some(ty) = before.cast_to_keep(now.as_ref().ok(), retype.at, change(retype)) {
                 stored::cast_column(sql, retype.at, ty);
             }
         }

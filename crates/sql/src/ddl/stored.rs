@@ -3,6 +3,8 @@
 //! The binder gives it its meaning (see [`StoredSql`]). What it refers to is then kept from being
 //! dropped until the transaction ends.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use baton_catalog::{Column, Index, Mark, Meaning, Named, Relation, Source, StoredSql, Table};
@@ -143,22 +145,33 @@ pub(super) fn names_column(sql: &StoredSql, columns_used: &[usize], column: usiz
 
 /// Puts a cast around each mention of a column of the expression's table.
 pub(super) fn cast_column(sql: &mut StoredSql, column: usize, ty: Type) {
+    let Some(own) = sql.binding.as_ref().and_then(|it| it.own_table.as_ref()) else { return };
+    let mentions = sql.marks().iter().filter(
+        |mark| matches!(mark.meaning, Meaning::OwnColumn(at) if own.columns[at].position == column),
+    );
+    cast_operands(sql, mentions.map(|mark| (mark.bytes.clone(), ty)).collect());
+}
+
+/// Puts a cast around each of these stretches, of which each comes after those within it.
+pub(super) fn cast_operands(sql: &mut StoredSql, casts: Vec<(Range<usize>, Type)>) {
     let binding = Arc::make_mut(sql.binding.as_mut().expect("it has just been bound"));
-    let Some(own) = &binding.own_table else { return };
-    // A bare `character` would mean a length of one.
-    let name = match (ty, ty.element()) {
-        (Type::Bpchar, _) => "bpchar".to_owned(),
-        (_, Some(Type::Bpchar)) => "bpchar[]".to_owned(),
-        _ => ty.to_string(),
-    };
-    let (cast, mut added) = (format!("::{name})"), 0);
-    for Mark { bytes, meaning } in &mut binding.marks {
-        *bytes = bytes.start + added..bytes.end + added;
-        if matches!(meaning, Meaning::OwnColumn(at) if own.columns[*at].position == column) {
-            sql.text.insert_str(bytes.end, &cast);
-            sql.text.insert(bytes.start, '(');
-            *bytes = bytes.start + 1..bytes.end + 1;
-            added += cast.len() + 1;
+    let mut insertions = BTreeMap::<usize, String>::new();
+    for (bytes, ty) in casts {
+        // A bare `character` would mean a length of one.
+        let name = match (ty, ty.element()) {
+            (Type::Bpchar, _) => "bpchar".to_owned(),
+            (_, Some(Type::Bpchar)) => "bpchar[]".to_owned(),
+            _ => ty.to_string(),
+        };
+        let is_a_name = binding.marks.iter().any(|mark| mark.bytes == bytes);
+        let (open, close) = if is_a_name { ("(", "") } else { ("((", ")") };
+        *insertions.entry(bytes.start).or_default() += open;
+        *insertions.entry(bytes.end).or_default() += &format!("{close}::{name})");
+    }
+    for (at, text) in insertions.into_iter().rev() {
+        sql.text.insert_str(at, &text);
+        for Mark { bytes, .. } in binding.marks.iter_mut().filter(|mark| mark.bytes.start >= at) {
+            *bytes = bytes.start + text.len()..bytes.end + text.len();
         }
     }
 }

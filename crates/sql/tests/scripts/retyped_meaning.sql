@@ -148,3 +148,22 @@ SELECT column_default FROM information_schema.columns WHERE table_name = 'number
 -- => nextval('numbered_id_seq'::regclass)
 ALTER TABLE numbered ALTER id TYPE uuid USING NULL;
 -- => ERROR:  42804
+
+-- The other operand keeps its cast too, whatever it is.
+CREATE TABLE coded (a char(6), b varchar(8), CHECK (a = b), CHECK (coalesce(b, 'x') = a));
+CREATE UNIQUE INDEX ON coded ((1)) WHERE a = b::varchar;
+ALTER TABLE coded ALTER a TYPE text;
+INSERT INTO coded VALUES ('x ', 'x');
+-- => ERROR:  23514
+INSERT INTO coded VALUES ('x ', NULL);
+-- => ERROR:  23514
+INSERT INTO coded VALUES ('x', 'x ');
+-- => INSERT 0 1
+INSERT INTO coded VALUES ('y', 'y ');
+-- => ERROR:  23505
+
+-- The comparisons of a CASE keep none.
+CREATE TABLE branched (a text, b varchar(8), CHECK (CASE a WHEN b THEN true ELSE false END));
+ALTER TABLE branched ALTER a TYPE char(4);
+INSERT INTO branched VALUES ('x', 'x ');
+-- => INSERT 0 1

@@ -34,14 +34,6 @@ fn a_generated_column_may_have_a_cast_that_depends_on_the_zone() {
 
 #[test]
 #[should_panic(expected = "it still differs")]
-fn a_check_minds_trailing_spaces_once_a_char_has_become_text() {
-    let setup =
-        "CREATE TABLE t (a char(6), b varchar(8), CHECK (a = b)); ALTER TABLE t ALTER a TYPE text";
-    check(setup, "INSERT INTO t VALUES ('x ', 'x')", "ERROR:  23514");
-}
-
-#[test]
-#[should_panic(expected = "it still differs")]
 fn a_rollback_to_a_savepoint_takes_no_time_however_much_it_undoes() {
     baton_simhost::run(1, async {
         let cluster = Cluster::new();

@@ -19,6 +19,8 @@ pub enum Expr {
     Default,
     /// In parentheses.
     Nested(Box<Expr>),
+    /// Only [`crate::placed_expression`] makes these.
+    Placed(Box<Expr>, Span),
     Access(Box<Expr>, Vec<Access>),
     Prefix(Text, Box<Expr>),
     Binary(Box<Expr>, Text, Box<Expr>),
@@ -97,7 +99,7 @@ impl Expr {
     /// What stands inside any parentheses.
     pub fn unnested(&self) -> &Expr {
         match self {
-            Expr::Nested(inner) => inner.unnested(),
+            Expr::Nested(inner) | Expr::Placed(inner, _) => inner.unnested(),
             other => other,
         }
     }

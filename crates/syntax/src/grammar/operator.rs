@@ -78,10 +78,18 @@ impl Parser<'_> {
                 {
                     this.enclose(start);
                 }
+                left = this.placed(start, left);
                 (left, last) = (this.operation(start, left, rank, allowed)?, rank);
             }
-            Ok(left)
+            Ok(this.placed(start, left))
         })
+    }
+
+    fn placed(&self, start: usize, expr: Expr) -> Expr {
+        match self.places_operands && !matches!(expr.unnested(), Expr::Literal(_)) {
+            true => Expr::Placed(Box::new(expr), self.span_since(start)),
+            false => expr,
+        }
     }
 
     /// The last operand of an operator of this rank.

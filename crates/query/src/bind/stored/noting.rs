@@ -26,10 +26,18 @@ impl Notes {
         sql: &StoredSql,
         table: &Arc<Table>,
     ) -> Result<Self> {
-        let expr = baton_syntax::expression(&sql.text)?;
+        Self::of_parsed(env, sql, table, &baton_syntax::expression(&sql.text)?)
+    }
+
+    pub(super) fn of_parsed(
+        env: &dyn Environment,
+        sql: &StoredSql,
+        table: &Arc<Table>,
+        expr: &ast::Expr,
+    ) -> Result<Self> {
         Self::taken(env, sql, Vec::new(), |binder| {
             let row = binder.table_slots(table);
-            binder.schema_expr(Some(&row), &expr, Purpose::Transform)
+            binder.schema_expr(Some(&row), expr, Purpose::Transform)
         })
     }
 
