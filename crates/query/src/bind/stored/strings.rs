@@ -7,10 +7,10 @@ use baton_catalog::{StoredSql, Table};
 use baton_syntax::ast::{self, Span};
 use baton_values::{Result, Type, Typmod};
 
+use crate::Environment;
 use crate::bind::Binder;
 use crate::plan::{Expr, Kind, Op};
 use crate::speller::notes::Notes;
-use crate::Environment;
 
 /// A bound expression has no room for its place in the text. So each operand is numbered in its
 /// type modifier, from past the longest length that a string can declare.
