@@ -1,9 +1,9 @@
 //! A node's figures in Prometheus's text format.
 
-use std::fmt::Write;
 use std::time::Duration;
 
 use baton_host::WorkerTimes;
+use baton_http::Exposition;
 use baton_model::waits::Cause;
 use baton_sql::Waits;
 use baton_storage::{BlockServerState, BlockServerStatus, Mirror, MirrorState, Spread};
@@ -52,8 +52,7 @@ pub(crate) fn render(
     ];
     let mut text = Exposition::default();
     for (name, help, value) in figures {
-        text.family(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
-        text.sample(name, "", value as f64);
+        text.figure(name, help, value);
     }
 
     let name = "blocks_sent_to_total";
@@ -87,7 +86,7 @@ pub(crate) fn render(
     for (mirror, used) in mirrors.iter().filter_map(|it| Some((it, it.disk_use?))) {
         text.sample(name, &label(mirror), (used.block_bytes + used.log_bytes) as f64);
     }
-    spread.inspect(|spread| text.block_servers(spread));
+    spread.inspect(|spread| block_servers(&mut text, spread));
 
     let name = "transaction_seconds";
     text.family(name, "histogram", "The time from a transaction's start to its commit");
@@ -128,50 +127,35 @@ pub(crate) fn render(
             }
         }
     }
-    text.0
+    text.into()
 }
 
-#[derive(Default)]
-struct Exposition(String);
-
-impl Exposition {
-    fn block_servers(&mut self, spread: &Spread) {
-        type Figure = fn(&BlockServerStatus) -> Option<u64>;
-        let figures: [(_, _, Figure); 4] = [
-            (
-                "block_server_in_sync",
-                "1 while the root hears the block server, and that is in sync",
-                |it| Some((it.state == BlockServerState::InSync).into()),
-            ),
-            ("block_server_slices", "The slices that it holds", |it| Some(it.slices as u64)),
-            ("block_server_bytes", "The size of its blocks", |it| Some(it.condition?.block_bytes)),
-            ("block_server_free_bytes", "The room on its disk", |it| {
-                Some(it.condition?.free_bytes)
-            }),
-        ];
-        for (name, help, figure) in figures {
-            self.family(name, "gauge", help);
-            for (server, value) in spread.servers.iter().filter_map(|it| Some((it, figure(it)?))) {
-                let BlockServerStatus { id, address, zone, .. } = server;
-                let labels = format!("{{id=\"{}\",address={address:?},zone={zone:?}}}", id.0 + 1);
-                self.sample(name, &labels, value as f64);
-            }
-        }
-        for (name, help, count) in [
-            ("slices_short", "Slices that are short of copies", spread.short.len()),
-            ("slices_unavailable", "Those that have no majority", spread.unavailable.len()),
-            ("slices_moving", "Slices that are on their way to another server", spread.moving),
-        ] {
-            self.family(name, "gauge", help);
-            self.sample(name, "", count as f64);
+fn block_servers(text: &mut Exposition, spread: &Spread) {
+    type Figure = fn(&BlockServerStatus) -> Option<u64>;
+    let figures: [(_, _, Figure); 4] = [
+        (
+            "block_server_in_sync",
+            "1 while the root hears the block server, and that is in sync",
+            |it| Some((it.state == BlockServerState::InSync).into()),
+        ),
+        ("block_server_slices", "The slices that it holds", |it| Some(it.slices as u64)),
+        ("block_server_bytes", "The size of its blocks", |it| Some(it.condition?.block_bytes)),
+        ("block_server_free_bytes", "The room on its disk", |it| Some(it.condition?.free_bytes)),
+    ];
+    for (name, help, figure) in figures {
+        text.family(name, "gauge", help);
+        for (server, value) in spread.servers.iter().filter_map(|it| Some((it, figure(it)?))) {
+            let BlockServerStatus { id, address, zone, .. } = server;
+            let labels = format!("{{id=\"{}\",address={address:?},zone={zone:?}}}", id.0 + 1);
+            text.sample(name, &labels, value as f64);
         }
     }
-
-    fn family(&mut self, name: &str, kind: &str, help: &str) {
-        let _ = writeln!(self.0, "# HELP baton_{name} {help}.\n# TYPE baton_{name} {kind}");
-    }
-
-    fn sample(&mut self, name: &str, suffix: &str, value: f64) {
-        let _ = writeln!(self.0, "baton_{name}{suffix} {value}");
+    for (name, help, count) in [
+        ("slices_short", "Slices that are short of copies", spread.short.len()),
+        ("slices_unavailable", "Those that have no majority", spread.unavailable.len()),
+        ("slices_moving", "Slices that are on their way to another server", spread.moving),
+    ] {
+        text.family(name, "gauge", help);
+        text.sample(name, "", count as f64);
     }
 }
