@@ -9,6 +9,7 @@ mod memory;
 mod options;
 mod progress;
 mod supervisor;
+mod tls;
 mod usage;
 
 use std::process::ExitCode;

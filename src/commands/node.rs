@@ -1,6 +1,5 @@
 //! `baton node`.
 
-use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
@@ -8,8 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use baton_model::NodeId;
 use baton_node::{Config, Node};
-use baton_pgwire::{ProxyCertificates, Tls};
+use baton_pgwire::ProxyCertificates;
 
+use crate::tls::TlsOptions;
 use crate::{machine, memory, options};
 
 #[derive(clap::Args)]
@@ -43,18 +43,8 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", default_value_t = baton_node::DRAIN_SECONDS)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=86_400))]
     drain_seconds: u64,
-    /// Require TLS of clients even though --sql is a loopback address
-    #[arg(long)]
-    tls: bool,
-    /// Let clients log in without TLS even though it is on offer
-    #[arg(long)]
-    allow_plain: bool,
-    /// The certificate chain shown to clients, in PEM [default: a self-signed one]
-    #[arg(long, value_name = "FILE", requires = "tls_key")]
-    tls_cert: Option<PathBuf>,
-    /// The certificate's private key, in PEM
-    #[arg(long, value_name = "FILE", requires = "tls_cert")]
-    tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    tls: TlsOptions,
     /// The certificates of proxies, in PEM, to which their clients may bind their passwords
     #[arg(long, value_name = "FILE")]
     proxy_certs: Option<PathBuf>,
@@ -64,7 +54,7 @@ pub fn run(options: Options) -> Result<()> {
     let cache = options.cache.unwrap_or_else(|| memory::available() / 4);
     let threads =
         options.threads.unwrap_or_else(|| memory::workers_for(baton_host::cores(), cache));
-    let certificate_files = options.tls_cert.clone().zip(options.tls_key.clone());
+    let tls = options.tls.clone();
     let proxy_file = options.proxy_certs.clone();
     let mut config = configure(options)?;
     let proxies = config.clients.proxies.clone();
@@ -78,24 +68,18 @@ pub fn run(options: Options) -> Result<()> {
     memory::prepare(config.cache.capacity_bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());
-        let renewable = config.clients.tls.clone().zip(certificate_files);
-        machine::on_hangup(move || {
-            if let Some(file) = proxy_file.clone() {
-                let proxies = proxies.clone();
+        tls.renew_on_hangup(config.clients.tls.clone());
+        if let Some(file) = proxy_file {
+            machine::on_hangup(move || {
+                let (proxies, file) = (proxies.clone(), file.clone());
                 drop(baton_host::blocking(move || match list_proxies(&proxies, &file) {
                     Ok(()) => tracing::info!("reloaded the proxies' certificates"),
                     Err(error) => {
                         tracing::error!("keeping the proxies' old certificates: {error:#}")
                     }
                 }));
-            }
-            match renewable.clone() {
-                Some((tls, (chain, key))) => {
-                    drop(baton_host::blocking(move || renew(&tls, &chain, &key)))
-                }
-                None => tracing::info!("got SIGHUP, and has no --tls-cert to reload"),
-            }
-        });
+            });
+        }
         let Some(mut node) = machine::unless(&mut stop, Node::start(config)).await.transpose()?
         else {
             return Ok(());
@@ -110,7 +94,7 @@ pub fn run(options: Options) -> Result<()> {
 }
 
 fn configure(options: Options) -> Result<Config> {
-    let tls = tls(&options)?;
+    let clients = options.tls.clients_of(&options.sql)?;
     let (node, secret) = (NodeId(options.id), options::secret()?);
     let mut membership =
         baton_membership::Config::new(node, &options.storage, &options.peer, secret);
@@ -121,40 +105,11 @@ fn configure(options: Options) -> Result<Config> {
     config.http = options.http;
     config.drain_time = Duration::from_secs(options.drain_seconds);
     config.first_password = options::variable(options::PASSWORD);
-    config.clients.tls = tls;
-    config.clients.allow_plain = options.allow_plain;
+    config.clients = clients;
     Ok(config)
-}
-
-/// Clients must use TLS, unless they can only come from this machine.
-fn tls(options: &Options) -> Result<Option<Tls>> {
-    if let Some((certificate, key)) = options.tls_cert.as_ref().zip(options.tls_key.as_ref()) {
-        return read_certificate(certificate, key).map(Some);
-    }
-    let addresses = options.sql.to_socket_addrs();
-    let is_local = addresses.is_ok_and(|mut all| all.all(|address| address.ip().is_loopback()));
-    let is_wanted = options.tls || !is_local || options::encrypts_loopback();
-    Ok(is_wanted.then(Tls::self_signed).transpose()?)
-}
-
-fn read_certificate(chain: &Path, key: &Path) -> Result<Tls> {
-    let read = |path: &Path| {
-        std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
-    };
-    Ok(Tls::from_pem(&read(chain)?, &read(key)?)?)
 }
 
 fn list_proxies(proxies: &ProxyCertificates, file: &Path) -> Result<()> {
     let list = || anyhow::Ok(proxies.set(&std::fs::read(file)?)?);
     list().with_context(|| format!("cannot read {}", file.display()))
-}
-
-fn renew(tls: &Tls, chain: &Path, key: &Path) {
-    match read_certificate(chain, key) {
-        Ok(renewed) => {
-            tls.renew(&renewed);
-            tracing::info!("reloaded the certificate");
-        }
-        Err(error) => tracing::error!("keeping the old certificate: {error:#}"),
-    }
 }
