@@ -34,6 +34,8 @@ enum Command {
     Blocks(commands::blocks::Options),
     /// Run one database node
     Node(commands::node::Options),
+    /// Give clients one address, at which their connections outlast the nodes
+    Proxy(commands::proxy::Options),
     /// Show the members of the cluster
     Status(commands::status::Options),
     /// Verify checksums, trees, indexes and free space on a running cluster
@@ -72,6 +74,7 @@ fn main() -> ExitCode {
         Command::Storage(options) => commands::storage::run(options),
         Command::Blocks(options) => commands::blocks::run(options),
         Command::Node(options) => commands::node::run(options),
+        Command::Proxy(options) => commands::proxy::run(options),
         Command::Status(options) => commands::status::run(&options),
         Command::Check(target) => commands::check::run(&target),
         Command::Backup(options) => commands::backup::run(&options),

@@ -9,6 +9,7 @@ pub mod evict;
 pub mod finalize;
 pub mod generate;
 pub mod node;
+pub mod proxy;
 pub mod reset_password;
 pub mod restore;
 pub mod status;

@@ -23,6 +23,8 @@ use crate::supervisor::Process;
 const STORAGE_OFFSET: u16 = 1000;
 const PEER_OFFSET: u16 = 2000;
 const HTTP_OFFSET: u16 = 3000;
+/// The same, from the first node's.
+const PROXY_OFFSET: u16 = 4000;
 
 const READY_POLL: Duration = Duration::from_millis(20);
 
@@ -62,6 +64,8 @@ struct Plan {
     storage: Vec<String>,
     _running: std::fs::File,
     nodes: Vec<NodePorts>,
+    proxy: SocketAddr,
+    proxy_http: SocketAddr,
     cache: u64,
     threads: usize,
 }
@@ -74,10 +78,12 @@ pub fn run(options: &Options) -> Result<()> {
         let stop = machine::stop_signal();
         let mut processes = plan.start()?;
         let result = unless(stop, supervise(&plan, &mut processes)).await;
-        // Storage goes last, so that the nodes can store their blocks.
-        let (storage, nodes) = processes.split_at_mut(plan.storage.len());
-        join_all(nodes.iter_mut().map(Process::stop)).await;
-        join_all(storage.iter_mut().map(Process::stop)).await;
+        // Each kind needs the next in order to stop well: nodes store their blocks, for one.
+        let (storage, others) = processes.split_at_mut(plan.storage.len());
+        let (nodes, proxy) = others.split_at_mut(plan.nodes.len());
+        for kind in [proxy, nodes, storage] {
+            join_all(kind.iter_mut().map(Process::stop)).await;
+        }
         result.unwrap_or(Ok(()))
     })
 }
@@ -119,6 +125,8 @@ impl Plan {
         let storage = (0..servers).map(|index| spare(options.port, STORAGE_OFFSET + index));
         let storage =
             storage.map(|address| Ok(address?.to_string())).collect::<Result<Vec<_>>>()?;
+        let proxy = spare(options.port, PROXY_OFFSET)?;
+        let proxy_http = spare(options.port, PROXY_OFFSET + 1)?;
         let nodes = (options.port..=last).map(|port| {
             let sql = (Ipv4Addr::LOCALHOST, port).into();
             Ok(NodePorts { sql, peer: spare(port, PEER_OFFSET)?, http: spare(port, HTTP_OFFSET)? })
@@ -133,6 +141,8 @@ impl Plan {
             storage,
             _running,
             nodes: nodes.collect::<Result<_>>()?,
+            proxy,
+            proxy_http,
             cache,
             threads: options
                 .threads
@@ -140,17 +150,17 @@ impl Plan {
         })
     }
 
-    /// Storage first, and then the nodes.
+    /// Storage first, then the nodes, and then the proxy.
     fn start(&self) -> Result<Vec<Process>> {
         let (Self { cache, threads, .. }, storage) = (self, self.storage.join(","));
         let password = self.password.as_deref().unwrap_or_default();
         let mut environment = vec![(SECRET, self.secret.as_str()), (PASSWORD, password)];
         environment.extend(self.folder.is_new().then_some((CREATE, "1")));
-        let start = |name: String, words: String, last: Option<PathBuf>| {
+        let start = |name: String, words: String, last: Option<PathBuf>, environment: &[_]| {
             let words = words.split(' ').map(OsString::from);
             let arguments: Vec<_> = words.chain(last.map(OsString::from)).collect();
             let log = self.folder.path(&format!("{}.log", name.replace(' ', "")));
-            Process::start(name, log, &arguments, &environment)
+            Process::start(name, log, &arguments, environment)
         };
         let mut processes = Vec::new();
         let share = (super::storage::default_cache() / self.storage.len() as u64).max(8 << 20);
@@ -166,16 +176,24 @@ impl Plan {
                 1 => self.folder.database(),
                 _ => self.folder.path(&name.replace(' ', "")),
             };
-            processes.push(start(name, words, Some(data))?);
+            processes.push(start(name, words, Some(data), &environment)?);
         }
         for (id, NodePorts { sql, peer, http }) in (1..).zip(&self.nodes) {
             let words = format!(
                 "node --id {id} --storage {storage} --sql {sql} --peer {peer} --http {http} \
                  --cache {cache} --threads {threads}"
             );
-            processes.push(start(format!("node {id}"), words, None)?);
+            processes.push(start(format!("node {id}"), words, None, &environment)?);
         }
+        let (Self { proxy, proxy_http, .. }, nodes) = (self, self.hosts());
+        let words = format!("proxy --listen {proxy} --nodes {nodes} --http {proxy_http}");
+        // It must not inherit what it has no need to know.
+        processes.push(start("proxy".into(), words, None, &[(SECRET, ""), (PASSWORD, "")])?);
         Ok(processes)
+    }
+
+    fn hosts(&self) -> String {
+        self.nodes.iter().map(|node| node.sql.to_string()).collect::<Vec<_>>().join(",")
     }
 
     fn secret(&self) -> Secret {
@@ -184,7 +202,8 @@ impl Plan {
 
     async fn await_readiness(&self) -> Result<()> {
         loop {
-            let health = join_all(self.nodes.iter().map(|node| is_healthy(node.http))).await;
+            let ports = self.nodes.iter().map(|node| node.http).chain([self.proxy_http]);
+            let health = join_all(ports.map(is_healthy)).await;
             if health.into_iter().all(|health| health.unwrap_or(false)) {
                 return Ok(());
             }
@@ -207,7 +226,6 @@ impl Plan {
     }
 
     fn announce(&self) -> Result<()> {
-        let hosts: Vec<_> = self.nodes.iter().map(|node| node.sql.to_string()).collect();
         let password = match &self.password {
             Some(password) => format!(":{}", utf8_percent_encode(password, NON_ALPHANUMERIC)),
             None => {
@@ -217,10 +235,11 @@ impl Plan {
         };
         let key = baton_node::page_key(&self.secret());
         say(format_args!(
-            "storage: {}\npage: http://{}/#{key}\nready: postgresql://baton{password}@{}/baton",
+            "storage: {}\npage: http://{}/#{key}\nproxy: {}\nready: postgresql://baton{password}@{}/baton",
             self.storage.join(","),
             self.nodes[0].http,
-            hosts.join(",")
+            self.proxy,
+            self.hosts()
         ))
     }
 }

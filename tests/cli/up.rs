@@ -55,7 +55,7 @@ fn it_serves_restarts_what_dies_and_keeps_the_data_for_the_next_run() {
     first[..2].iter().for_each(|&pid| kill_process(pid, Signal::KILL).unwrap());
     eventually("storage and node 1 to be back", || {
         let running = children(&cluster);
-        let is_restarted = running.len() == 4 && running[..2] == first[2..];
+        let is_restarted = running.len() == 5 && running[..3] == first[2..];
         let query = "SELECT count(*) FROM baton_nodes";
         let members = Client::connect(&url, NoTls).ok()?.query_one(query, &[]).ok()?;
         (is_restarted && members.get::<_, i64>(0) == 3).then_some(())

@@ -108,8 +108,8 @@ def nodes_of(url: str) -> list[Node]:
 
 
 def free_ports() -> int:
-    """The first of a run of free ports, below those that the kernel hands out."""
-    for first in range(20_000 + os.getpid() % 500 * 20, 32_000, NODES):
+    """The first of a run of free ports, which leaves `baton up` room below the kernel's own."""
+    for first in range(20_000 + os.getpid() % 400 * 20, 28_700, NODES):
         with ExitStack() as sockets:
             try:
                 for port in range(first, first + NODES):

@@ -3,6 +3,7 @@
 mod exposition;
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{TcpListener, TcpStream, timeout};

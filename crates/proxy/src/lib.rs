@@ -1,0 +1,121 @@
+//! One address for clients, whose connections outlast their nodes. See `docs/proxy.md`.
+//!
+//! The proxy parses no SQL, and holds neither the cluster's secret nor any password. Each client has
+//! one connection to a node, which keeps the proxy told of all that another node would need to carry
+//! on. `baton-continuity` has that protocol and its rules.
+//!
+//! - `session` keeps those rules for one client, without I/O, and `relay` is the task around it.
+//! - `watch` listens to the nodes, and `nodes` decides from that where sessions belong.
+
+mod budget;
+mod cancel;
+mod clients;
+mod http;
+mod link;
+mod login;
+mod nodes;
+mod pipe;
+mod relay;
+mod session;
+mod spares;
+mod trust;
+mod watch;
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_continuity::ProxyKey;
+use baton_host::{Task, TcpListener, spawn_task, timeout};
+use baton_pgwire::Reception;
+use futures::future::{Either, select};
+
+use crate::budget::Budget;
+use crate::nodes::{Node, Nodes};
+pub use crate::trust::Trust;
+
+/// The default of [`Config::hold_time`].
+pub const HOLD_SECONDS: u64 = 30;
+
+pub struct Config {
+    /// The SQL addresses of some nodes, from which the proxy learns of the rest.
+    pub nodes: Vec<String>,
+    pub trust: Trust,
+    pub clients: baton_pgwire::Config,
+    /// How long a client may wait while no node takes its session.
+    pub hold_time: Duration,
+    /// For the large requests and the state that sessions keep for a failover, all together.
+    pub memory_bytes: usize,
+}
+
+/// What the proxy's tasks share.
+struct Shared {
+    key: ProxyKey,
+    trust: Trust,
+    reception: Reception,
+    hold_time: Duration,
+    budget: Arc<Budget>,
+    nodes: Nodes,
+    clients: clients::Clients,
+    targets: cancel::Targets,
+    counts: http::Counts,
+}
+
+impl Shared {
+    /// Gives up on `work` if `node` is lost, since a frozen one would keep it waiting.
+    async fn unless_lost<T>(
+        &self,
+        node: &Node,
+        work: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        match select(pin!(work), pin!(self.nodes.until_lost(node))).await {
+            Either::Left((result, _)) => result,
+            Either::Right(_) => Err(io::Error::other("it was lost")),
+        }
+    }
+}
+
+/// Dropping it stops the proxy from taking new clients.
+pub struct Proxy {
+    shared: Arc<Shared>,
+    accepting: Task<()>,
+    _tasks: Vec<Task<()>>,
+}
+
+impl Proxy {
+    pub fn start(listener: TcpListener, http: Option<TcpListener>, config: Config) -> Self {
+        let Config { nodes: named, trust, clients: mut admission, hold_time, memory_bytes } =
+            config;
+        admission.login_timeout += hold_time;
+        let (nodes, clients, targets, counts) = Default::default();
+        let shared = Arc::new(Shared {
+            key: ProxyKey::generate(),
+            trust,
+            reception: Reception::new(admission.clone()),
+            hold_time,
+            budget: Budget::new(memory_bytes),
+            nodes,
+            clients,
+            targets,
+            counts,
+        });
+        let mut tasks = vec![
+            spawn_task(watch::all(shared.clone(), named)),
+            spawn_task(watch::review(shared.clone())),
+        ];
+        tasks.extend(http.map(|listener| spawn_task(http::serve(shared.clone(), listener))));
+        let server = shared.clone();
+        let serve = move |socket, pass| relay::serve(server, socket, pass);
+        let accepting =
+            spawn_task(async move { baton_pgwire::admit_all(listener, &admission, serve).await });
+        Self { shared, accepting, _tasks: tasks }
+    }
+
+    /// Takes no more clients, and closes each connection once it is between transactions. Says
+    /// whether all were closed within `limit`.
+    pub async fn stop(self, limit: Duration) -> bool {
+        drop(self.accepting);
+        timeout(limit, self.shared.clients.dismiss()).await.is_ok()
+    }
+}

@@ -1,0 +1,117 @@
+//! A connection to a node, until a session takes it over.
+
+use std::io;
+use std::time::Duration;
+
+use baton_continuity::{FromNode, Hello, KIND, MAX_MESSAGE_BYTES, OPTION};
+use baton_host::{Keepalive, timeout};
+use baton_pgwire::{Stream, decode};
+use bytes::{Bytes, BytesMut};
+use postgres_protocol::message::frontend;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::trust::Trust;
+
+/// After this, another node is tried. A node that is flooded with log-ins takes a while.
+pub const PATIENCE: Duration = Duration::from_secs(5);
+/// Finds a connection whose reset was lost.
+const KEEPALIVE: Keepalive = Keepalive {
+    idle: Duration::from_secs(5),
+    interval: Duration::from_secs(5),
+    count: 5,
+    user_timeout: None,
+};
+
+pub struct Link {
+    pub stream: Box<dyn Stream + Send>,
+    pub input: BytesMut,
+    /// The `tls-server-end-point` of the node's certificate, or nothing.
+    pub end_point: Vec<u8>,
+    /// Whether nobody can have stood in for the node.
+    pub is_verified: bool,
+}
+
+impl Link {
+    pub async fn dial(address: &str, trust: &Trust) -> io::Result<Self> {
+        timeout(PATIENCE, Self::secure(address, trust)).await?
+    }
+
+    async fn secure(address: &str, trust: &Trust) -> io::Result<Self> {
+        let (mut socket, mut input) = (baton_host::connect_any(address).await?, BytesMut::new());
+        socket.set_keepalive(KEEPALIVE);
+        let is_local = socket.peer_addr().ip().is_loopback();
+        frontend::ssl_request(&mut input);
+        socket.write_all_buf(&mut input).await?;
+        match socket.read_u8().await? {
+            b'S' => {
+                let (stream, end_point) = trust.connect(address, socket).await?;
+                let is_verified = is_local || trust.verifies();
+                Ok(Self { stream: Box::new(stream), input, end_point, is_verified })
+            }
+            b'N' if trust.allows_plain(is_local) => {
+                let (stream, end_point) = (Box::new(socket), Vec::new());
+                Ok(Self { stream, input, end_point, is_verified: is_local })
+            }
+            b'N' => Err(io::Error::other("it does not offer TLS")),
+            _ => Err(not_a_node()),
+        }
+    }
+
+    pub async fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.stream.write_all(bytes).await?;
+        self.stream.flush().await
+    }
+
+    pub async fn greet(
+        &mut self,
+        hello: &Hello,
+        parameters: &[(String, String)],
+    ) -> io::Result<()> {
+        let (hello, mut packet) = (hello.to_string(), BytesMut::new());
+        let parameters = parameters.iter().map(|(name, value)| (&name[..], &value[..]));
+        frontend::startup_message(parameters.chain([(OPTION, &hello[..])]), &mut packet)?;
+        self.send(&packet).await
+    }
+
+    /// Reads at least one more byte into `input`.
+    pub async fn fill(&mut self) -> io::Result<()> {
+        self.input.reserve(1024);
+        match self.stream.read_buf(&mut self.input).await? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// The type and the body of the next message.
+    pub async fn receive(&mut self) -> io::Result<(u8, Bytes)> {
+        loop {
+            match decode::frame(&mut self.input, |_| Ok(MAX_MESSAGE_BYTES)) {
+                Ok(Some((kind, body))) => return Ok((kind, body.0)),
+                Ok(None) => self.fill().await?,
+                Err(_) => return Err(not_a_node()),
+            }
+        }
+    }
+
+    /// Gives `take` the next message, which must be one for the proxy that `take` expects.
+    pub async fn expect<T>(
+        &mut self,
+        take: impl FnOnce(FromNode<'_>) -> Option<T>,
+    ) -> io::Result<T> {
+        match self.receive().await? {
+            (KIND, body) => baton_continuity::decode(&body).and_then(take).ok_or_else(not_a_node),
+            (b'E', body) => Err(io::Error::other(error_field(&body, b'M'))),
+            _ => Err(not_a_node()),
+        }
+    }
+}
+
+/// One field of an `ErrorResponse`.
+pub fn error_field(body: &[u8], code: u8) -> String {
+    let field = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[code]));
+    String::from_utf8_lossy(field.unwrap_or_default()).into()
+}
+
+pub fn not_a_node() -> io::Error {
+    io::Error::other("it does not answer as the --sql port of a node of this release does")
+}

@@ -1,0 +1,158 @@
+//! Relays a client's log-in. The proxy sees only SCRAM's messages, which don't give away the password.
+//!
+//! A node makes its nonce from the proxy's seed, so every node asks the client the same questions. If
+//! one fails in the middle, the next is given the answers so far, and the client notices nothing.
+
+use std::io;
+use std::net::SocketAddr;
+
+use baton_continuity::Hello;
+use baton_host::{now, rare, timeout_at};
+use baton_pgwire::encode::{self, Authentication};
+use baton_pgwire::{Connection, NoSession, Startup};
+use baton_sql::CancelKey;
+use baton_values::{SqlError, SqlState, sql_error};
+use bytes::Bytes;
+
+use crate::Shared;
+use crate::link::{Link, error_field, not_a_node};
+use crate::nodes::{Node, Place};
+use crate::session::{Event, Session};
+
+/// SCRAM asks two.
+const MOST_QUESTIONS: usize = 2;
+
+pub struct LoggedIn {
+    pub session: Session,
+    pub link: Link,
+    pub key: CancelKey,
+    /// What the node has asked for along with its greeting.
+    pub keepalive: Option<baton_host::Keepalive>,
+}
+
+struct Login<'l> {
+    shared: &'l Shared,
+    client: &'l mut Connection,
+    address: SocketAddr,
+    startup: Startup,
+    seed: [u8; 32],
+    /// Each question of a node's, with the client's answer as a whole message.
+    answered: Vec<(Bytes, Vec<u8>)>,
+}
+
+enum Failure {
+    /// Another node may do better.
+    OfNode(io::Error),
+    Final(NoSession),
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::OfNode(error)
+    }
+}
+
+pub async fn relay(
+    shared: &Shared,
+    client: &mut Connection,
+    address: SocketAddr,
+    mut startup: Startup,
+) -> Result<(LoggedIn, Place), NoSession> {
+    startup.negotiate(client);
+    let mut login = Login { shared, client, address, startup, seed: [0; 32], answered: Vec::new() };
+    baton_host::fill_random(&mut login.seed);
+    let deadline = now() + shared.hold_time;
+    let mut refusal =
+        sql_error!(CANNOT_CONNECT_NOW, "the proxy has found no node that takes sessions");
+    while let Ok(place) = timeout_at(deadline, shared.nodes.place(None)).await {
+        match login.try_node(&place.node).await {
+            Ok(logged_in) => return Ok((logged_in, place)),
+            Err(Failure::Final(no_session)) => return Err(no_session),
+            Err(Failure::OfNode(error)) => {
+                place.node.rest();
+                refusal = refusal.with_detail(format!("Node {}: {error}.", place.node.id));
+            }
+        }
+        if now() >= deadline {
+            break;
+        }
+    }
+    Err(refusal.into())
+}
+
+impl Login<'_> {
+    async fn try_node(&mut self, node: &Node) -> Result<LoggedIn, Failure> {
+        let shared = self.shared;
+        let mut link = shared.unless_lost(node, Link::dial(&node.address, &shared.trust)).await?;
+        // Binding would promise the client that nobody is in the middle, on the whole way.
+        let end_point = self.startup.end_point().filter(|_| link.is_verified).map(Vec::from);
+        let (key, client) = (shared.key.public(), Some(self.address));
+        let hello = Hello::LogIn { key, client, end_point, seed: self.seed };
+        link.greet(&hello, &self.startup.parameters).await?;
+        // The client gets these only with a session, since the next node would send them again.
+        let (mut last_words, mut asked) = (Vec::new(), 0);
+        loop {
+            let (kind, body) = shared.unless_lost(node, link.receive()).await?;
+            let is = |step: Authentication| body.starts_with(&(step as u32).to_be_bytes());
+            match kind {
+                b'E' => return Err(refusal(&body)),
+                b'R' if is(Authentication::SaslFinal) => {
+                    encode::plain(&mut last_words, kind, &body)
+                }
+                b'R' if is(Authentication::Ok) => {
+                    encode::plain(&mut last_words, kind, &body);
+                    let logged_in = shared.unless_lost(node, await_seat(shared, link)).await?;
+                    self.client.output.extend(last_words);
+                    return Ok(logged_in);
+                }
+                b'R' if asked < MOST_QUESTIONS => {
+                    link.send(self.answer(asked, body).await?).await?;
+                    asked += 1;
+                }
+                _ => return Err(not_a_node().into()),
+            }
+        }
+    }
+
+    async fn answer(&mut self, number: usize, question: Bytes) -> Result<&[u8], Failure> {
+        if number == self.answered.len() {
+            encode::plain(&mut self.client.output, b'R', &question);
+            let (body, mut message) = (self.client.sasl_response().await, Vec::new());
+            encode::plain(&mut message, b'p', &body.map_err(Failure::Final)?.0);
+            self.answered.push((question, message));
+        } else if self.answered[number].0 == question {
+            rare!("proxy: a log-in goes on on another node");
+        } else {
+            let error = sql_error!(CANNOT_CONNECT_NOW, "a node was lost during the log-in");
+            return Err(Failure::Final(error.into()));
+        }
+        Ok(&self.answered[number].1)
+    }
+}
+
+fn refusal(body: &[u8]) -> Failure {
+    let field = |code| Some(error_field(body, code)).filter(|text| !text.is_empty());
+    match SqlState::from_code(&error_field(body, b'C')) {
+        None | Some(SqlState::CANNOT_CONNECT_NOW) => {
+            io::Error::other(error_field(body, b'M')).into()
+        }
+        Some(state) => {
+            let mut error = SqlError::new(state, error_field(body, b'M'));
+            (error.detail, error.hint) = (field(b'D'), field(b'H'));
+            Failure::Final(NoSession::Refused(error))
+        }
+    }
+}
+
+async fn await_seat(shared: &Shared, mut link: Link) -> io::Result<LoggedIn> {
+    let (mut session, mut keepalive) = (Session::new(&shared.budget, now()), None);
+    loop {
+        session.receive_replies(&link.input.split());
+        match session.next_event(now()) {
+            Some(Event::Seated(key)) => return Ok(LoggedIn { session, link, key, keepalive }),
+            Some(Event::Keepalive(wanted)) => keepalive = Some(wanted),
+            Some(Event::Leaving | Event::Over(_)) => return Err(io::Error::other("it is leaving")),
+            None => link.fill().await?,
+        }
+    }
+}

@@ -1,0 +1,303 @@
+//! The nodes that the proxy hears from: which may take a session, and which sessions must move.
+//!
+//! The watchers write here, and sessions read. A session looks only at its own node's flags while it
+//! relays, and is woken when they change.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::task::Waker;
+use std::time::Duration;
+
+use baton_continuity::View;
+use baton_host::{Instant, now, planted, rare, timeout, until, until_true};
+use baton_model::{LifeId, NodeId};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::clients::{Tasks, this_task};
+use crate::spares::Spares;
+
+/// How long a node gets no session after it has failed one.
+const REST: Duration = Duration::from_millis(50);
+pub const ROUND: Duration = Duration::from_millis(250);
+/// A node loses its sessions after so many rounds in which it was silent and another was not. The
+/// cluster evicts a failed node much sooner, so this is for one that only the proxy can't reach.
+const SILENT_ROUNDS: usize = 8;
+/// The most sessions that one round moves off a node, since each costs two nodes some work.
+const MOVES_A_ROUND: usize = 128;
+
+#[derive(Default)]
+pub struct Nodes {
+    known: Mutex<Known>,
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct Known {
+    view: Option<View>,
+    nodes: Vec<Arc<Node>>,
+}
+
+/// One life of a node, from when the proxy hears it serve until its sessions must leave.
+pub struct Node {
+    pub id: NodeId,
+    pub life: LifeId,
+    /// Where the proxy has reached it.
+    pub address: String,
+    pub spares: Spares,
+    /// How many watchers hear it say that it takes sessions.
+    witnesses: AtomicUsize,
+    rests_until: Mutex<Instant>,
+    is_lost: AtomicBool,
+    silent_rounds: AtomicUsize,
+    sessions: Tasks,
+    /// How many of its sessions are here for its hot rows. They don't count towards its share.
+    drawn: AtomicUsize,
+    /// How many more of its sessions should move, to even out the shares.
+    surplus: AtomicUsize,
+}
+
+/// A session's place on a node, given up on drop.
+pub struct Place {
+    pub node: Arc<Node>,
+    number: u64,
+    is_drawn: Cell<bool>,
+}
+
+/// Keeps a node open to sessions until it is dropped.
+pub struct Witness(pub Arc<Node>);
+
+fn is_fenced(view: &View, life: LifeId) -> bool {
+    life <= view.last_life && view.nodes.iter().all(|node| node.life != life)
+}
+
+impl Nodes {
+    pub fn all(&self) -> Vec<Arc<Node>> {
+        self.known.lock().nodes.clone()
+    }
+
+    /// The addresses of the members of the newest view.
+    pub fn addresses(&self) -> Vec<String> {
+        let known = self.known.lock();
+        known.view.iter().flat_map(|view| &view.nodes).map(|node| node.sql.clone()).collect()
+    }
+
+    /// Takes a view that came from `address`, and gives a witness if the sender may have sessions.
+    /// Only an address that the operator has named can lead to another database.
+    pub fn hear(&self, address: &str, is_named: bool, view: &View) -> Option<Witness> {
+        let mut known = self.known.lock();
+        // Numbers start again in a new database, and can go back after a disaster.
+        let is_adrift = !known.nodes.iter().any(|node| node.is_open());
+        let may_start_over = is_adrift && view.serving.is_some();
+        match &known.view {
+            Some(old) if old.database != view.database && !(may_start_over && is_named) => {
+                return None;
+            }
+            Some(old) if old.database != view.database => {
+                tracing::warn!(address, "the nodes now serve another database");
+                known.lose(|_| true, "its database is gone");
+                known.view = Some(view.clone());
+            }
+            Some(old) if old.number >= view.number && !may_start_over => {}
+            _ => known.view = Some(view.clone()),
+        }
+        if !planted!("proxy-ignores-views") {
+            known.lose(|node| is_fenced(view, node.life), "it has left the cluster");
+        }
+        let witness = known.admit(address, view).map(Witness::of);
+        drop(known);
+        self.changed.notify_waiters();
+        witness
+    }
+
+    /// Call this once a [`ROUND`].
+    pub fn review(&self) {
+        let mut known = self.known.lock();
+        if known.nodes.iter().any(|node| node.is_open() && node.silent_rounds.load(Relaxed) == 0) {
+            let is_silent = |node: &Node| node.silent_rounds.fetch_add(1, Relaxed) >= SILENT_ROUNDS;
+            known.lose(is_silent, "it is silent");
+        }
+        known.even_out();
+        drop(known);
+        self.changed.notify_waiters();
+    }
+
+    pub fn is_open(&self, life: LifeId) -> bool {
+        self.known.lock().nodes.iter().any(|node| node.life == life && node.is_willing())
+    }
+
+    pub fn has_open(&self) -> bool {
+        self.known.lock().nodes.iter().any(|node| node.is_open())
+    }
+
+    pub async fn until_open(&self) {
+        until_true(&self.changed, || self.has_open()).await;
+    }
+
+    pub async fn until_addresses_differ(&self, from: &[String]) {
+        until_true(&self.changed, || self.addresses() != from).await;
+    }
+
+    pub async fn until_lost(&self, node: &Node) {
+        until_true(&self.changed, || node.is_lost()).await;
+    }
+
+    /// Waits for a node that takes sessions, and gives the calling task a place there. It is the
+    /// `wish` if possible, and else the one with the fewest.
+    pub async fn place(&self, wish: Option<LifeId>) -> Place {
+        let waker = this_task().await;
+        let choose = || {
+            let nodes = &mut self.known.lock().nodes;
+            let willing = (0..nodes.len()).filter(|&at| nodes[at].is_willing());
+            let best =
+                willing.min_by_key(|&at| (Some(nodes[at].life) != wish, nodes[at].load()))?;
+            // It goes to the back, so that equals take turns.
+            nodes[best..].rotate_left(1);
+            nodes.last().map(|node| node.seat(&waker))
+        };
+        loop {
+            self.until_open().await;
+            if let Ok(place) = timeout(REST / 2, until(&self.changed, choose)).await {
+                return place;
+            }
+        }
+    }
+}
+
+impl Known {
+    fn admit(&mut self, address: &str, view: &View) -> Option<&Arc<Node>> {
+        let newest = self.view.as_ref()?;
+        let life = view.serving.filter(|&life| !is_fenced(newest, life))?;
+        if self.nodes.iter().all(|node| node.life != life) {
+            let id = view.nodes.iter().find(|node| node.life == life)?.id;
+            tracing::info!(node = %id, %life, address, "a node takes sessions");
+            self.nodes.push(Arc::new(Node::new(id, life, address)));
+        }
+        self.nodes.iter().find(|node| node.life == life)
+    }
+
+    fn lose(&mut self, is_lost: impl Fn(&Node) -> bool, reason: &str) {
+        for node in self.nodes.extract_if(.., |node| is_lost(node)) {
+            tracing::info!(node = %node.id, sessions = node.sessions(), reason, "leaving a node");
+            node.is_lost.store(true, SeqCst);
+            node.spares.clear();
+            node.sessions.wake();
+        }
+    }
+
+    fn even_out(&self) {
+        self.nodes.iter().for_each(|node| node.surplus.store(0, Relaxed));
+        let willing = self.nodes.iter().filter(|node| node.is_willing());
+        let mut loads: Vec<_> = willing.map(|node| (node.load(), node)).collect();
+        loads.sort_by_key(|&(load, _)| load);
+        let [(least, _), .., (most, _)] = loads[..] else { return };
+        // Sessions come and go, and new ones level small differences by themselves.
+        if most - least <= 1 + most / 16 {
+            return;
+        }
+        let total: usize = loads.iter().map(|&(load, _)| load).sum();
+        for (rank, &(load, node)) in loads.iter().enumerate() {
+            // The fullest keep the remainder.
+            let surplus = load.saturating_sub((total + rank) / loads.len());
+            if surplus > 0 {
+                rare!("proxy: shares are evened out");
+                node.surplus.store(surplus.min(MOVES_A_ROUND), Relaxed);
+                node.sessions.wake();
+            }
+        }
+    }
+}
+
+impl Node {
+    fn new(id: NodeId, life: LifeId, address: &str) -> Self {
+        Self {
+            id,
+            life,
+            address: address.into(),
+            spares: Spares::default(),
+            witnesses: 0.into(),
+            rests_until: Mutex::default(),
+            is_lost: false.into(),
+            silent_rounds: 0.into(),
+            sessions: Tasks::default(),
+            drawn: 0.into(),
+            surplus: 0.into(),
+        }
+    }
+
+    pub fn sessions(&self) -> usize {
+        self.sessions.len()
+    }
+
+    fn load(&self) -> usize {
+        self.sessions().saturating_sub(self.drawn.load(Relaxed))
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.is_lost.load(SeqCst)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.witnesses.load(SeqCst) > 0
+    }
+
+    fn is_willing(&self) -> bool {
+        // The count rises to 1 in every round, until the node is next heard.
+        self.is_open() && self.silent_rounds.load(Relaxed) <= 2 && *self.rests_until.lock() <= now()
+    }
+
+    pub fn note_sign_of_life(&self) {
+        // Every worker comes here, and must not keep taking the cache line from the others.
+        if self.silent_rounds.load(Relaxed) > 0 {
+            self.silent_rounds.store(0, Relaxed);
+        }
+    }
+
+    /// It has refused or dropped a connection.
+    pub fn rest(&self) {
+        *self.rests_until.lock() = now() + REST;
+    }
+
+    /// Whether the caller is one of the sessions that should move.
+    pub fn take_surplus(&self) -> bool {
+        self.surplus.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
+    }
+
+    fn seat(self: &Arc<Self>, waker: &Waker) -> Place {
+        let number = self.sessions.add(waker.clone());
+        Place { node: self.clone(), number, is_drawn: Cell::new(false) }
+    }
+}
+
+impl Place {
+    pub fn set_drawn(&self, is_drawn: bool) {
+        match (self.is_drawn.replace(is_drawn), is_drawn) {
+            (false, true) => drop(self.node.drawn.fetch_add(1, Relaxed)),
+            (true, false) => drop(self.node.drawn.fetch_sub(1, Relaxed)),
+            _ => {}
+        }
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.set_drawn(false);
+        self.node.sessions.remove(self.number);
+    }
+}
+
+impl Witness {
+    fn of(node: &Arc<Node>) -> Self {
+        node.witnesses.fetch_add(1, SeqCst);
+        node.note_sign_of_life();
+        Self(node.clone())
+    }
+}
+
+impl Drop for Witness {
+    fn drop(&mut self) {
+        self.0.witnesses.fetch_sub(1, SeqCst);
+    }
+}

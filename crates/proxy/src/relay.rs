@@ -1,0 +1,340 @@
+//! The task of one client: it carries bytes between a [`Session`] and its two connections, and finds
+//! it a new node when it needs one.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use baton_continuity::Mobility;
+use baton_host::{Instant, Sleep, TcpStream, now, planted, rare, sleep, timeout, timeout_at};
+use baton_model::LifeId;
+use baton_pgwire::{Arrival, Connection, NoSession, Pass};
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
+
+use crate::cancel::{self, Listing};
+use crate::login::{self, LoggedIn};
+use crate::nodes::Place;
+use crate::pipe::Pipe;
+use crate::session::{Ending, Event, Session};
+use crate::{Shared, spares};
+
+/// How many times a session reads and writes before the worker's others get a turn.
+const ROUNDS_A_TURN: usize = 16;
+/// Idle sessions resume at random within this time, after those whose clients are waiting.
+const IDLE_RESUME_MS: std::ops::Range<u64> = 500..2500;
+/// How often a client that is not being read is tested for having hung up.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a node goes untold that a client with unanswered requests has hung up.
+const GRACE: Duration = Duration::from_secs(1);
+/// How long a client has to take its last replies.
+const PARTING_TIME: Duration = Duration::from_secs(30);
+
+struct Relay<'s> {
+    shared: &'s Shared,
+    session: Session,
+    client: Pipe,
+    socket: TcpStream,
+    listing: Listing<'s>,
+    probe: Option<Sleep>,
+    grace: Option<Fuse<Sleep>>,
+    /// Since when the client has been waiting for some node to take its session.
+    held_since: Option<Instant>,
+}
+
+/// Why a session's stay on a node is over.
+enum Departure {
+    Lost,
+    Move(Option<LifeId>),
+    Over(Ending),
+}
+
+pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
+    socket.confine();
+    let log_in = async |client: &mut Connection, arrival, pass: &mut Pass| match arrival {
+        Arrival::Startup(startup) => {
+            let visit = shared.clients.enter().await;
+            let logged_in = login::relay(&shared, client, socket.peer_addr(), startup).await?;
+            pass.take_seat()?;
+            client.flush().await?;
+            Ok((logged_in, visit))
+        }
+        Arrival::Cancel(key) => {
+            cancel::pass_on(&shared, key).await;
+            Err(NoSession::Over)
+        }
+    };
+    // Boxed, as are the other rare steps, so that an idle session doesn't keep their memory.
+    let arrived = Box::pin(shared.reception.run(&socket, &mut pass, log_in)).await;
+    let Some((client, ((logged_in, place), _visit))) = arrived else { return };
+    let LoggedIn { mut session, link, key, keepalive } = logged_in;
+    // It is asked for now, so that it also holds if this process is killed during a commit.
+    socket.reset_on_close(!planted!("proxy-dies-in-good-order"));
+    keepalive.into_iter().for_each(|keepalive| socket.set_keepalive(keepalive));
+    let (client, early) = client.into_stream();
+    session.receive_requests(&{ early }, now());
+    let (client, listing) = (Pipe::new(client), shared.targets.add(key, &place.node));
+    let mut relay = Relay {
+        shared: &shared,
+        session,
+        client,
+        socket,
+        listing,
+        probe: None,
+        grace: None,
+        held_since: None,
+    };
+    let Err(ending) = relay.run(place, Pipe::new({ link }.stream)).await;
+    Box::pin(relay.part(ending)).await;
+}
+
+impl Relay<'_> {
+    async fn run(
+        &mut self,
+        mut place: Place,
+        mut node: Pipe,
+    ) -> Result<std::convert::Infallible, Ending> {
+        loop {
+            let departure = poll_fn(|cx| self.poll_stay(cx, &place, &mut node)).await;
+            let (counts, was_seated) = (&self.shared.counts, self.session.is_seated());
+            self.listing.unseat();
+            let (wish, may_idle) = match departure {
+                Departure::Over(ending) => return Err(ending),
+                Departure::Move(wish) => {
+                    counts.moves.add(was_seated.into());
+                    self.session.detach()?;
+                    (wish, false)
+                }
+                Departure::Lost => {
+                    counts.losses.add(was_seated.into());
+                    place.node.rest();
+                    self.session.lose_node()?;
+                    (None, true)
+                }
+            };
+            drop((place, node));
+            (place, node) = Box::pin(self.find_node(wish, may_idle)).await?;
+        }
+    }
+
+    fn poll_stay(
+        &mut self,
+        cx: &mut Context<'_>,
+        place: &Place,
+        node: &mut Pipe,
+    ) -> Poll<Departure> {
+        for _ in 0..ROUNDS_A_TURN {
+            // Reading comes first, since a node that has gone may have sent its last word before.
+            let session = &mut self.session;
+            let has_heard =
+                session.wants_replies() && node.receive(cx, |bytes| session.receive_replies(bytes));
+            if has_heard {
+                place.node.note_sign_of_life();
+            }
+            if let Some(departure) = self.heed_node(place) {
+                return Poll::Ready(departure);
+            }
+            let has_replied = self.send_replies(cx);
+            if node.has_ended || place.node.is_lost() && !has_heard {
+                return Poll::Ready(Departure::Lost);
+            }
+            // A busy session is free only now, between its replies and its next request.
+            if let Some(departure) = self.wish_to_depart(place) {
+                return Poll::Ready(departure);
+            }
+            let has_asked = self.receive_requests(cx);
+            let sent = node.send(cx, self.session.for_node());
+            self.session.sent_to_node(sent);
+            if self.client.has_ended && self.is_hang_up_due(cx) {
+                node.finish(cx);
+            }
+            if !(has_heard || has_replied || has_asked || sent > 0) {
+                return Poll::Pending;
+            }
+        }
+        let _pending = pin!(baton_host::yield_now()).poll(cx);
+        Poll::Pending
+    }
+
+    /// A client that has closed only its sending half may still await replies, whose commits need echoes.
+    fn is_hang_up_due(&mut self, cx: &mut Context<'_>) -> bool {
+        let grace = self.grace.get_or_insert_with(|| sleep(GRACE).fuse());
+        !self.session.is_owed_replies() || grace.is_terminated() || grace.poll_unpin(cx).is_ready()
+    }
+
+    fn heed_node(&mut self, place: &Place) -> Option<Departure> {
+        self.heed_cancel();
+        while self.session.has_unread_replies() {
+            match self.session.next_event(now())? {
+                Event::Seated(key) => {
+                    self.listing.seat(&place.node, key);
+                    self.held_since = None;
+                }
+                Event::Keepalive(keepalive) => self.socket.set_keepalive(keepalive),
+                Event::Leaving => {
+                    place.node.rest();
+                    return Some(Departure::Move(None));
+                }
+                Event::Over(ending) => return Some(Departure::Over(ending)),
+            }
+        }
+        None
+    }
+
+    /// Call this before the session is told anything else, so that it knows what the cancel was for.
+    fn heed_cancel(&mut self) {
+        if self.listing.take_cancel() {
+            self.session.cancel();
+        }
+    }
+
+    fn wish_to_depart(&self, place: &Place) -> Option<Departure> {
+        if let Some(ending) = self.ending() {
+            return Some(Departure::Over(ending));
+        }
+        match self.session.mobility() {
+            Mobility::Pinned => None,
+            Mobility::Free => {
+                place.set_drawn(false);
+                place.node.take_surplus().then_some(Departure::Move(None))
+            }
+            Mobility::Near(life) => {
+                place.set_drawn(true);
+                let goes = life != place.node.life && self.shared.nodes.is_open(life);
+                goes.then_some(Departure::Move(Some(life)))
+            }
+        }
+    }
+
+    /// How the session must end now, if the reason is not a node's.
+    fn ending(&self) -> Option<Ending> {
+        if self.client.is_broken {
+            return Some(Ending::Reset);
+        }
+        (self.shared.clients.are_dismissed() && self.session.is_at_rest()).then_some(Ending::Close)
+    }
+
+    fn send_replies(&mut self, cx: &mut Context<'_>) -> bool {
+        let sent = self.client.send(cx, self.session.for_client());
+        self.session.sent_to_client(sent);
+        sent > 0
+    }
+
+    fn receive_requests(&mut self, cx: &mut Context<'_>) -> bool {
+        let Self { client, session, listing, probe, .. } = self;
+        if session.wants_requests() {
+            *probe = None;
+            return client.receive(cx, |bytes| {
+                if listing.take_cancel() {
+                    session.cancel();
+                }
+                session.receive_requests(bytes, now());
+            });
+        }
+        // The end of the client's stream waits behind what is not being read, but a write finds it.
+        let is_due = probe.get_or_insert_with(|| sleep(PROBE_INTERVAL)).poll_unpin(cx).is_ready();
+        if is_due {
+            *probe = None;
+            session.probe();
+        }
+        is_due
+    }
+
+    /// Has the session ask another node to take it. That node may yet refuse.
+    async fn find_node(
+        &mut self,
+        wish: Option<LifeId>,
+        may_idle: bool,
+    ) -> Result<(Place, Pipe), Ending> {
+        let shared = self.shared;
+        if may_idle && !self.session.is_waiting() {
+            let spread = IDLE_RESUME_MS.end - IDLE_RESUME_MS.start;
+            let delay = IDLE_RESUME_MS.start + baton_host::random_u64() % spread;
+            let turn = shared.nodes.until_open().then(|()| sleep(Duration::from_millis(delay)));
+            self.while_idle(pin!(turn)).await?;
+        }
+        let mut search = pin!(async {
+            loop {
+                let place = shared.nodes.place(wish).await;
+                let node = &place.node;
+                match shared.unless_lost(node, spares::take_or_open(shared, node)).await {
+                    Ok(opened) => return (place, opened),
+                    Err(_) => node.rest(),
+                }
+            }
+        });
+        let (place, opened) = match self.while_idle(&mut search).await? {
+            Some(found) => found,
+            None => self.hold(search).await?,
+        };
+        self.heed_cancel();
+        self.session.resume(&opened.proof, now());
+        Ok((place, Pipe::new(opened.link.stream)))
+    }
+
+    /// Waits for `work` only as long as the client wants nothing.
+    async fn while_idle<T>(
+        &mut self,
+        mut work: impl Future<Output = T> + Unpin,
+    ) -> Result<Option<T>, Ending> {
+        poll_fn(|cx| {
+            self.tend_client(cx)?;
+            match self.session.is_waiting() {
+                true => Poll::Ready(Ok(None)),
+                false => work.poll_unpin(cx).map(|output| Ok(Some(output))),
+            }
+        })
+        .await
+    }
+
+    /// Keeps a waiting client waiting for `work`, but not for ever.
+    async fn hold<T>(&mut self, mut work: impl Future<Output = T> + Unpin) -> Result<T, Ending> {
+        let deadline = *self.held_since.get_or_insert_with(now) + self.shared.hold_time;
+        let held = poll_fn(|cx| {
+            self.tend_client(cx)?;
+            work.poll_unpin(cx).map(Ok)
+        });
+        match timeout_at(deadline, held).await {
+            Ok(output) if now() < deadline => output,
+            _ => {
+                rare!("proxy: a client has waited too long for a node");
+                Err(Ending::Reset)
+            }
+        }
+    }
+
+    /// Sees to the client while the session has no node.
+    fn tend_client(&mut self, cx: &mut Context<'_>) -> Result<(), Ending> {
+        while self.send_replies(cx) | self.receive_requests(cx) {}
+        // Nothing runs again for a client that has given up, and may be paying by other means.
+        self.ending().or(self.client.has_ended.then_some(Ending::Reset)).map_or(Ok(()), Err)
+    }
+
+    async fn part(mut self, ending: Ending) {
+        let flush = poll_fn(|cx| {
+            while self.send_replies(cx) {}
+            let is_done = self.session.for_client().is_empty() && !self.client.needs_flush;
+            if is_done { Poll::Ready(()) } else { Poll::Pending }
+        });
+        if timeout(PARTING_TIME, flush).await.is_err() || self.client.is_broken {
+            return;
+        }
+        let client = Connection::new(self.client.stream);
+        match ending {
+            Ending::Close => {
+                self.socket.reset_on_close(false);
+                client.linger().await;
+            }
+            Ending::Reset if self.client.has_ended => {}
+            Ending::Reset => {
+                self.shared.counts.resets.add(1);
+                // A probe in the middle of a row would pass for the rest of it.
+                if self.session.is_between_replies() {
+                    client.await_path(&self.socket).await;
+                }
+            }
+        }
+    }
+}

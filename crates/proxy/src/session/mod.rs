@@ -1,0 +1,288 @@
+//! One client's session from its log-in on, as a machine without I/O. It keeps the proxy's side of
+//! the rules in `baton-continuity`.
+//!
+//! Bytes from the client and from the node go in, and bytes for each come out. Its owner says when
+//! the node is lost, and when there is another.
+
+mod buffer;
+mod replies;
+mod requests;
+mod state;
+#[cfg(test)]
+mod tests;
+mod unanswered;
+
+use std::sync::Arc;
+
+use baton_continuity::{Blob, Claim, FromNode, FromProxy, Mobility, Note, Resume, encode};
+use baton_host::{Instant, Keepalive, planted, rare};
+use baton_sql::CancelKey;
+
+use crate::budget::Budget;
+use buffer::{Buffer, HEADER};
+use replies::{Next, Replies};
+use requests::Requests;
+use state::State;
+
+/// A request may be what kills nodes, so it does not run again once it has lost this many.
+const MOST_LOSSES: u8 = 3;
+
+pub struct Session {
+    requests: Requests,
+    replies: Replies,
+    state: State,
+    /// What the node has sent, and has not been looked at.
+    from_node: Buffer,
+    node: Attachment,
+    is_busy: bool,
+    mobility: Mobility,
+    waiting_since: Instant,
+    is_cancelled: bool,
+    /// How many nodes have been lost while they had the first unanswered request.
+    losses: u8,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Attachment {
+    None,
+    /// A node has been asked to take the session.
+    Asked,
+    Seated,
+}
+
+/// What the session's owner must see to.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The node has taken the session, under this key.
+    Seated(CancelKey),
+    Keepalive(Keepalive),
+    /// The node takes no more sessions, and this one should go elsewhere.
+    Leaving,
+    Over(Ending),
+}
+
+/// How the client's connection is to end, once it has been sent what there is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// In good order, which drivers take to mean that no unanswered request has committed.
+    Close,
+    Reset,
+}
+
+impl Session {
+    /// The node is about to send what follows `AuthenticationOk`.
+    pub fn new(budget: &Arc<Budget>, now: Instant) -> Self {
+        Self {
+            requests: Requests::new(budget.share()),
+            replies: Replies::default(),
+            state: State::new(budget.share()),
+            from_node: Buffer::default(),
+            node: Attachment::Asked,
+            is_busy: false,
+            mobility: Mobility::Pinned,
+            waiting_since: now,
+            is_cancelled: false,
+            losses: 0,
+        }
+    }
+
+    pub fn wants_requests(&self) -> bool {
+        !self.requests.is_full()
+    }
+
+    pub fn wants_replies(&self) -> bool {
+        !self.replies.is_full()
+    }
+
+    pub fn receive_requests(&mut self, bytes: &[u8], now: Instant) {
+        if !self.is_waiting() {
+            self.waiting_since = now;
+        }
+        self.requests.push(bytes);
+        self.advance();
+    }
+
+    /// Call [`Self::next_event`] afterwards, until it gives none.
+    pub fn receive_replies(&mut self, bytes: &[u8]) {
+        self.from_node.push(bytes);
+    }
+
+    pub fn has_unread_replies(&self) -> bool {
+        !self.from_node.is_empty()
+    }
+
+    pub fn for_node(&self) -> &[u8] {
+        &self.requests.output
+    }
+
+    pub fn sent_to_node(&mut self, count: usize) {
+        self.requests.output.consume(count);
+    }
+
+    pub fn for_client(&self) -> &[u8] {
+        self.replies.released()
+    }
+
+    pub fn sent_to_client(&mut self, count: usize) {
+        self.replies.consume(count);
+    }
+
+    /// Works through what the node has sent, up to the next thing that concerns the owner.
+    pub fn next_event(&mut self, now: Instant) -> Option<Event> {
+        let (mut input, mut at, mut event) = (std::mem::take(&mut self.from_node), 0, None);
+        while event.is_none() {
+            match self.replies.next(&input[at..]) {
+                Next::Reply(count) => at += count,
+                Next::Own(body) => {
+                    at += HEADER + body.len();
+                    event = self.heed(baton_continuity::decode(body), now);
+                }
+                Next::Malformed => event = self.heed(None, now),
+                Next::Incomplete => break,
+            }
+        }
+        input.consume(at);
+        self.from_node = input;
+        event
+    }
+
+    fn heed(&mut self, message: Option<FromNode<'_>>, now: Instant) -> Option<Event> {
+        let answered = self.requests.unanswered.start;
+        match message {
+            Some(FromNode::Note(note))
+                if self.requests.unanswered.answer(note.answered).is_some() =>
+            {
+                self.take_note(&note, note.answered > answered, now);
+                note.seat
+                    .map(|seat| Event::Seated(CancelKey { pid: seat.pid, secret: seat.secret }))
+            }
+            Some(FromNode::Promise(id)) => {
+                self.requests.promise(id, true);
+                self.advance();
+                None
+            }
+            Some(FromNode::Taken(position)) => {
+                self.requests.taken = position;
+                self.advance();
+                None
+            }
+            Some(FromNode::End { .. }) if planted!("proxy-resumes-an-ended-session") => None,
+            Some(FromNode::End { reset }) => {
+                self.replies.release();
+                if let Some(error) = self.requests.complaint.as_ref().filter(|_| !reset) {
+                    self.replies.say_fatal(error);
+                }
+                Some(Event::Over(if reset { Ending::Reset } else { Ending::Close }))
+            }
+            Some(FromNode::Leaving) => Some(Event::Leaving),
+            Some(FromNode::Keepalive(keepalive)) => Some(Event::Keepalive(keepalive)),
+            Some(FromNode::Probe) => None,
+            _ => {
+                tracing::error!("a node broke the protocol, so its client is reset");
+                Some(Event::Over(Ending::Reset))
+            }
+        }
+    }
+
+    fn take_note(&mut self, note: &Note<'_>, has_advanced: bool, now: Instant) {
+        self.replies.release();
+        self.state.apply(note);
+        // The note that seats a session may say nothing new of the requests that came with it.
+        if has_advanced || note.seat.is_none() {
+            self.waiting_since = now;
+        }
+        if !note.is_busy && (has_advanced || self.is_busy) {
+            (self.is_cancelled, self.losses) = (false, 0);
+        }
+        (self.node, self.is_busy, self.mobility) =
+            (Attachment::Seated, note.is_busy, note.mobility);
+        self.requests.promise(note.promise, self.is_owed_replies());
+        self.advance();
+    }
+
+    fn advance(&mut self) {
+        if self.node != Attachment::None {
+            self.requests.advance();
+        }
+    }
+
+    pub fn is_owed_replies(&self) -> bool {
+        self.is_busy || !self.requests.unanswered.is_empty()
+    }
+
+    /// Whether the client needs a node now.
+    pub fn is_waiting(&self) -> bool {
+        self.is_owed_replies() || self.requests.has_unsent()
+    }
+
+    /// Whether the client has all its replies, and no transaction.
+    pub fn is_at_rest(&self) -> bool {
+        !self.is_owed_replies() && self.replies.is_empty() && !self.replies.shown.is_in_transaction
+    }
+
+    pub fn is_between_replies(&self) -> bool {
+        !self.replies.is_ahead_of_note
+    }
+
+    pub fn is_seated(&self) -> bool {
+        self.node == Attachment::Seated
+    }
+
+    /// Whether the session could move right now without its client's noticing.
+    pub fn mobility(&self) -> Mobility {
+        let is_free = self.is_seated() && !self.is_owed_replies() && self.state.is_whole();
+        if is_free { self.mobility } else { Mobility::Pinned }
+    }
+
+    /// The client has sent a cancel request, which must hold on the next node too.
+    pub fn cancel(&mut self) {
+        self.is_cancelled = self.is_waiting() && !planted!("proxy-forgets-a-cancel");
+    }
+
+    /// Has something written to the client, which fails if it has hung up.
+    pub fn probe(&mut self) {
+        self.replies.probe();
+    }
+
+    /// The session leaves its node by choice, the node's or the proxy's. It fails if no other node
+    /// could take over, and the client must then be reset.
+    pub fn detach(&mut self) -> Result<(), Ending> {
+        self.node = Attachment::None;
+        self.from_node.truncate(0);
+        self.replies.lose_node();
+        self.requests.lose_node(self.losses < MOST_LOSSES);
+        let is_known = !self.replies.is_ahead_of_note || planted!("proxy-resumes-within-a-reply");
+        let can_go_on =
+            is_known && self.state.is_whole() && self.requests.unanswered.can_be_repeated();
+        if can_go_on { Ok(()) } else { Err(Ending::Reset) }
+    }
+
+    /// The same, if the node has failed.
+    pub fn lose_node(&mut self) -> Result<(), Ending> {
+        if self.is_seated() && !self.requests.unanswered.is_empty() {
+            rare!("proxy: a node is lost with requests");
+            self.losses = self.losses.saturating_add(1);
+        }
+        self.detach()
+    }
+
+    /// Asks a new node to take the session. `proof` answers its challenge.
+    pub fn resume(&mut self, proof: &[u8], now: Instant) {
+        let Requests { output, unanswered, echoed, .. } = &mut self.requests;
+        let claim = Claim { ticket: Blob(&self.state.ticket), proof: Blob(proof) };
+        let resume = Resume {
+            answered: unanswered.start,
+            mark: Blob(&self.state.mark),
+            state: self.state.entries(),
+            echoed: echoed.filter(|_| !planted!("proxy-forgets-its-echo")),
+            has_sent: !unanswered.is_empty(),
+            is_cancelled: self.is_cancelled,
+            waited: now - self.waiting_since,
+        };
+        encode(&FromProxy::Claim(claim), output.tail());
+        encode(&FromProxy::Resume(resume), output.tail());
+        unanswered.repeat(output.tail());
+        self.node = Attachment::Asked;
+        self.advance();
+    }
+}

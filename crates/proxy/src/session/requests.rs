@@ -1,0 +1,135 @@
+//! From the client to the node: which requests go when, and the echoes between them.
+
+use baton_continuity::{FromProxy, WINDOW_BYTES, encode};
+use baton_host::planted;
+use baton_pgwire::decode;
+use baton_values::SqlError;
+
+use super::buffer::{Buffer, HEADER};
+use super::unanswered::Unanswered;
+use crate::budget::Share;
+
+/// A message up to this size goes only once it is whole, so that a client which pauses in the
+/// middle of one holds up no echo. A longer one streams through.
+const WHOLE_BYTES: usize = 32 << 10;
+/// With this much waiting, no more is read from the client.
+const FULL: usize = 2 * WHOLE_BYTES;
+const TERMINATE: &[u8] = b"X\0\0\0\x04";
+
+pub struct Requests {
+    /// What no node has been sent yet.
+    input: Buffer,
+    pub output: Buffer,
+    pub unanswered: Unanswered,
+    /// How much of the last request is still to pass, and what becomes of it.
+    rest: (usize, Fate),
+    /// How far the node has said that it has read.
+    pub taken: u64,
+    /// What was wrong with the client's last message.
+    pub complaint: Option<SqlError>,
+    /// The last ID that any node may have seen echoed.
+    pub echoed: Option<u64>,
+    /// An ID that is yet to be echoed, and whether the node may be waiting for that.
+    owed: Option<(u64, bool)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Kept,
+    Forwarded,
+    /// The node has been sent a gap in its place.
+    Dropped,
+}
+
+impl Requests {
+    pub fn new(share: Share) -> Self {
+        Self {
+            input: Buffer::default(),
+            output: Buffer::default(),
+            unanswered: Unanswered::new(share),
+            rest: (0, Fate::Kept),
+            taken: 0,
+            complaint: None,
+            echoed: None,
+            owed: None,
+        }
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.input.push(bytes);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.input.len() + self.output.len() >= FULL || self.complaint.is_some()
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.input.is_empty()
+    }
+
+    fn is_window_full(&self) -> bool {
+        self.unanswered.end > self.taken.max(self.unanswered.start).saturating_add(WINDOW_BYTES)
+    }
+
+    /// Moves all that may go to the output.
+    pub fn advance(&mut self) {
+        loop {
+            let (left, fate) = self.rest;
+            let part = &self.input[..left.min(self.input.len())];
+            if fate == Fate::Kept {
+                self.unanswered.keep(part);
+            }
+            if fate != Fate::Dropped {
+                self.output.push(part);
+            }
+            self.rest.0 -= part.len();
+            self.input.consume(part.len());
+            if self.rest.0 > 0 {
+                return;
+            }
+            if self.owed.is_some_and(|(_, is_awaited)| is_awaited) {
+                self.echo();
+            }
+            let (kind, size) = match decode::header(&self.input, decode::session_limit) {
+                Ok(Some((kind, body))) => (kind, HEADER + body),
+                Ok(None) => return,
+                // The node ends the session in its turn, since the requests before may commit.
+                Err(error) => {
+                    self.input.truncate(0);
+                    self.input.push(TERMINATE);
+                    self.complaint = Some(error);
+                    continue;
+                }
+            };
+            if self.input.len() < size && size <= WHOLE_BYTES || self.is_window_full() {
+                return;
+            }
+            self.echo();
+            let is_kept = self.unanswered.add(kind, size);
+            self.rest = (size, if is_kept { Fate::Kept } else { Fate::Forwarded });
+        }
+    }
+
+    pub fn promise(&mut self, id: u64, is_awaited: bool) {
+        self.owed = (self.echoed != Some(id)).then_some((id, is_awaited));
+    }
+
+    fn echo(&mut self) {
+        if let Some((id, _)) = self.owed.take() {
+            encode(&FromProxy::Echo(id), self.output.tail());
+            self.echoed = Some(id);
+        }
+    }
+
+    /// Unless they `may_rerun`, the unanswered requests become gaps.
+    pub fn lose_node(&mut self, may_rerun: bool) {
+        self.output.truncate(0);
+        (self.owed, self.taken) = (None, 0);
+        if !may_rerun || planted!("proxy-keeps-no-requests") {
+            self.unanswered.give_up();
+            self.rest.1 = Fate::Dropped;
+        } else if self.rest.1 == Fate::Forwarded {
+            self.rest.1 = Fate::Dropped;
+        }
+    }
+}

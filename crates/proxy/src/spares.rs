@@ -1,0 +1,81 @@
+//! Connections on which a session can resume, made ahead of a node's death. A TLS handshake and a
+//! signature for each of its sessions would otherwise all fall into the pause.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use baton_continuity::{FromNode, Hello};
+use baton_host::{Instant, now, timeout};
+use parking_lot::Mutex;
+
+use crate::Shared;
+use crate::link::{Link, PATIENCE};
+use crate::nodes::Node;
+
+/// A node closes a connection that has not logged in after a minute.
+const SHELF_LIFE: Duration = Duration::from_secs(45);
+/// For one node, where they take the places of strangers.
+const MOST: usize = 256;
+
+/// A connection whose node waits for a claim.
+pub struct Opened {
+    pub link: Link,
+    /// The answer to the node's challenge.
+    pub proof: Vec<u8>,
+}
+
+#[derive(Default)]
+pub struct Spares {
+    stock: Mutex<VecDeque<(Instant, Opened)>>,
+    /// A node that is known by two addresses has two watchers, which take turns.
+    restocking: tokio::sync::Mutex<()>,
+}
+
+impl Spares {
+    pub fn len(&self) -> usize {
+        self.stock.lock().len()
+    }
+
+    pub fn clear(&self) {
+        self.stock.lock().clear();
+    }
+
+    fn discard_stale(&self) {
+        self.stock.lock().retain(|(made, _)| made.elapsed() < SHELF_LIFE);
+    }
+}
+
+pub async fn take_or_open(shared: &Shared, node: &Node) -> io::Result<Opened> {
+    let spare =
+        node.spares.stock.lock().pop_front().filter(|(made, _)| made.elapsed() < SHELF_LIFE);
+    match spare {
+        Some((_, opened)) => Ok(opened),
+        None => open(shared, node).await,
+    }
+}
+
+async fn open(shared: &Shared, node: &Node) -> io::Result<Opened> {
+    let mut link = Link::dial(&node.address, &shared.trust).await?;
+    link.greet(&Hello::Resume, &[]).await?;
+    let challenge = link.expect(|message| match message {
+        FromNode::Challenge(challenge) => Some(challenge),
+        _ => None,
+    });
+    let proof = shared.key.prove(timeout(PATIENCE, challenge).await??, &link.end_point);
+    Ok(Opened { link, proof })
+}
+
+/// Gives `node` enough for its part of the sessions of any one other node, one at a time.
+pub async fn restock(shared: &Shared, node: &Node) -> io::Result<()> {
+    let _turn = node.spares.restocking.lock().await;
+    let all = shared.nodes.all();
+    let others = all.iter().filter(|other| other.life != node.life);
+    let wanted = others.map(|other| other.sessions().div_ceil(all.len().max(2) - 1)).max();
+    node.spares.discard_stale();
+    for _ in node.spares.len()..wanted.unwrap_or(0).min(MOST) {
+        let spare = (now(), open(shared, node).await?);
+        node.spares.stock.lock().push_back(spare);
+    }
+    Ok(())
+}

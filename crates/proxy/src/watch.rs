@@ -1,0 +1,97 @@
+//! Listens to every node, each of which pushes its view and says whether it takes sessions.
+//!
+//! A frozen node closes nothing. The others' view is how its sessions learn, at once, that it is fenced.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_continuity::{FromNode, Hello};
+use baton_host::{now, sleep, spawn_task, timeout};
+
+use crate::link::Link;
+use crate::nodes::{Node, ROUND, Witness};
+use crate::{Shared, spares};
+
+/// A connection that has been silent for this long is made anew, since TCP would take ever longer to
+/// find that its path is back.
+const SILENCE: Duration = Duration::from_secs(2);
+/// The wait before the next try is a sixteenth of the time for which an address has failed, within these.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+/// Keeps a watcher on each address that the operator has named, and on each member's.
+pub async fn all(shared: Arc<Shared>, named: Vec<String>) {
+    let mut watchers = BTreeMap::new();
+    loop {
+        let learned = shared.nodes.addresses();
+        watchers.retain(|address, _| named.contains(address) || learned.contains(address));
+        for address in named.iter().chain(&learned) {
+            let watch = || one(shared.clone(), address.clone(), named.contains(address));
+            watchers.entry(address.clone()).or_insert_with(|| spawn_task(watch()));
+        }
+        shared.nodes.until_addresses_differ(&learned).await;
+    }
+}
+
+pub async fn review(shared: Arc<Shared>) {
+    loop {
+        sleep(ROUND).await;
+        shared.nodes.review();
+    }
+}
+
+async fn one(shared: Arc<Shared>, address: String, is_named: bool) {
+    let (mut failing_since, mut logged) = (now(), String::new());
+    loop {
+        let mut has_answered = false;
+        let Err(error) = listen(&shared, &address, is_named, &mut has_answered).await;
+        if has_answered {
+            (failing_since, logged) = (now(), String::new());
+        } else if logged != error.to_string() {
+            logged = error.to_string();
+            tracing::warn!(address, error = logged, "cannot reach a node");
+        }
+        sleep((failing_since.elapsed() / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+    }
+}
+
+async fn listen(
+    shared: &Arc<Shared>,
+    address: &str,
+    is_named: bool,
+    has_answered: &mut bool,
+) -> io::Result<std::convert::Infallible> {
+    let mut link = timeout(SILENCE, Link::dial(address, &shared.trust)).await??;
+    link.greet(&Hello::Watch, &[]).await?;
+    let (mut view, mut witness, mut _restocking) = (None, None::<Witness>, None);
+    loop {
+        let next = link.expect(|message| match message {
+            FromNode::View(view) => Some(Some(view)),
+            FromNode::Probe => Some(None),
+            _ => None,
+        });
+        let news = timeout(SILENCE, next).await??;
+        *has_answered = true;
+        match &witness {
+            Some(Witness(node)) if news.is_none() && !node.is_lost() => node.note_sign_of_life(),
+            _ => {
+                view = news.or(view);
+                witness = view.as_ref().and_then(|view| shared.nodes.hear(address, is_named, view));
+                let restock = |it: &Witness| spawn_task(keep_stocked(shared.clone(), it.0.clone()));
+                _restocking = witness.as_ref().map(restock);
+            }
+        }
+    }
+}
+
+async fn keep_stocked(shared: Arc<Shared>, node: Arc<Node>) {
+    loop {
+        // A new view starts this anew, so that spares are not made in the midst of a recovery.
+        sleep(4 * ROUND).await;
+        if let Err(error) = spares::restock(&shared, &node).await {
+            tracing::debug!(node = %node.id, %error, "cannot make a spare connection");
+        }
+    }
+}

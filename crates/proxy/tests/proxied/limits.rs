@@ -1,0 +1,105 @@
+//! Messages that are malformed or large, and clients that hang up.
+
+use tokio::io::AsyncWriteExt;
+
+use crate::raw::{Raw, extended, query, sync};
+use crate::stage::{MEMORY, millis, tell, within};
+
+fn payment(bytes: usize) -> Vec<u8> {
+    query(&format!("INSERT INTO paid VALUES (length('{}'))", "x".repeat(bytes)))
+}
+
+#[test]
+fn a_bad_header_gets_an_error_after_the_answers_to_what_came_before() {
+    tell(async |stage| {
+        for (header, code) in [
+            (b"?\0\0\0\x04", "08P01"),
+            (b"Q\0\0\0\x03", "08P01"),
+            (b"Q\x7f\xff\xff\xff", "54000"),
+            (b"S\0\x01\0\0", "54000"),
+        ] {
+            let mut client = stage.client().await;
+            assert_eq!(client.ask(&[&payment(1)[..], header].concat()).await, "C Z(I)");
+            assert_eq!(client.replies().await, format!("E({code}) closed"));
+        }
+        assert_eq!(stage.call().await.ask(b"GET / HTTP/1.1\r\n\r\n").await, "E(08P01) closed");
+        assert_eq!(stage.invoices().await, "1,1,1,1");
+    });
+}
+
+#[test]
+fn messages_larger_than_all_its_memory_stream_through() {
+    tell(async |stage| {
+        let (mut client, text) = (stage.client().await, "0123456789".repeat(MEMORY / 4));
+        assert!(client.value(&format!("SELECT '{text}'")).await == text);
+        assert_eq!(client.say("DROP TABLE IF EXISTS missing").await, "N C Z(I)");
+        assert_eq!(stage.metric("kept_bytes").await, 0);
+    });
+}
+
+#[test]
+fn a_large_request_runs_again_if_it_could_be_kept_and_otherwise_gets_40001() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        // Each node dies while the client is still sending.
+        stage.lose_requests(&mut client, &payment(MEMORY / 2)).await;
+        assert_eq!(client.replies().await, "C Z(I)");
+        stage.lose_requests(&mut client, &payment(2 * MEMORY)).await;
+        assert_eq!(client.replies().await, "E(40001) Z(I)");
+        assert_eq!(client.value("SELECT sum(invoice) FROM paid").await, (MEMORY / 2).to_string());
+    });
+}
+
+#[test]
+fn a_request_that_could_not_be_kept_still_gets_the_reply_to_its_commit() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        stage.lose_replies(&mut client, &payment(2 * MEMORY)).await;
+        assert_eq!(client.replies().await, "C Z(I)");
+        assert_eq!(stage.invoices().await, (2 * MEMORY).to_string());
+    });
+}
+
+#[test]
+fn a_pipeline_far_longer_than_the_window_is_answered_whole() {
+    tell(async |stage| {
+        let (mut client, count) = (stage.client().await, 800);
+        let sql = format!("INSERT INTO paid VALUES (length('{}'))", "x".repeat(10_000));
+        let (mut sender, all) =
+            (Raw(client.0.clone()), [extended(&sql), sync()].concat().repeat(count));
+        let read = async {
+            for _ in 0..count {
+                assert_eq!(client.replies().await.replace("S ", ""), "1 2 C Z(I)");
+            }
+        };
+        futures::join!(sender.send(&all), read);
+    });
+}
+
+#[test]
+fn a_client_that_closes_its_sending_half_gets_all_its_answers() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.send(&[payment(1), payment(2)].concat()).await;
+        client.0.shutdown().await.unwrap();
+        for expected in ["C Z(I)", "C Z(I)", "closed"] {
+            assert_eq!(client.replies().await, expected);
+        }
+    });
+}
+
+#[test]
+fn a_client_that_hangs_up_frees_its_locks_even_behind_a_backlog() {
+    tell(async |stage| {
+        for backlog in [0, 4 * MEMORY] {
+            let mut client = stage.client().await;
+            client.send(&query("SELECT pg_advisory_lock(1), pg_sleep(1000)")).await;
+            let more = query(&"-".repeat(1000)).repeat(backlog / 1000);
+            let _stuck =
+                baton_host::timeout(std::time::Duration::from_secs(1), client.send(&more)).await;
+            millis(100).await;
+            drop(client);
+            within(5000, stage.direct().await.say("SELECT pg_advisory_xact_lock(1)")).await;
+        }
+    });
+}

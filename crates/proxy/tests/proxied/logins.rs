@@ -1,0 +1,99 @@
+//! Log-ins and cancel requests.
+
+use postgres_protocol::authentication::sasl::{ChannelBinding, ScramSha256};
+
+use crate::PASSWORD;
+use crate::raw::{Raw, message, opening, query, startup};
+use crate::stage::{HOLD_MS, Stage, millis, tell, tell_against, within};
+
+/// Logs in, with `pause` before the proof of the password, and returns the key for cancels.
+async fn log_in(stage: &Stage, pause: impl Future<Output = ()>) -> (Raw, Vec<u8>) {
+    let mut client = stage.call().await;
+    let mut scram = ScramSha256::new(PASSWORD.as_bytes(), ChannelBinding::unsupported());
+    client.send(&startup("baton")).await;
+    client.receive().await.unwrap();
+    let length = (scram.message().len() as u32).to_be_bytes();
+    client.send(&message(b'p', &[b"SCRAM-SHA-256\0", &length[..], scram.message()].concat())).await;
+    scram.update(&client.receive().await.unwrap().1[4..]).unwrap();
+    pause.await;
+    client.send(&message(b'p', scram.message())).await;
+    scram.finish(&client.receive().await.unwrap().1[4..]).unwrap();
+    loop {
+        if let (b'K', key) = client.receive().await.unwrap() {
+            assert!(client.replies().await.ends_with("Z(I)"));
+            return (client, key);
+        }
+    }
+}
+
+async fn cancel(stage: &Stage, key: &[u8]) {
+    assert_eq!(stage.call().await.ask(&opening(80_877_102, key)).await, "closed");
+}
+
+#[test]
+fn a_wrong_password_gets_the_nodes_error() {
+    tell(async |stage| assert_eq!(stage.call().await.log_in("baton", "?", None).await, "E(28P01)"));
+}
+
+#[test]
+fn a_log_in_outlasts_the_node_that_began_it() {
+    tell(async |stage| {
+        let restart = async {
+            stage.nodes.iter().for_each(|node| node.machine.kill());
+            (0..3).for_each(|node| stage.start_node(node));
+        };
+        assert_eq!(log_in(stage, restart).await.0.value("SELECT current_user").await, "baton");
+    });
+}
+
+#[test]
+fn a_log_in_waits_for_a_node_and_is_then_told_to_try_elsewhere() {
+    tell(async |stage| {
+        stage.nodes.iter().for_each(|node| node.machine.kill());
+        let began = baton_host::now();
+        assert_eq!(stage.call().await.ask(&startup("baton")).await, "E(57P03) closed");
+        assert!(began.elapsed().as_millis() >= HOLD_MS.into());
+    });
+}
+
+#[test]
+fn a_client_cannot_speak_as_a_proxy_through_one() {
+    tell(async |stage| {
+        let (mut client, hello) = (stage.call().await, baton_continuity::Hello::Watch);
+        let parameters = format!("user\0baton\0{}\0{hello}\0\0", baton_continuity::OPTION);
+        client.send(&opening(3 << 16, parameters.as_bytes())).await;
+        assert_eq!(client.receive().await.unwrap().0, b'v');
+        assert!(client.prove(PASSWORD, None).await.ends_with("Z(I)"));
+        assert_eq!(client.ask(&message(baton_continuity::KIND, &[0, 1])).await, "E(08P01) closed");
+    });
+}
+
+#[test]
+fn the_first_key_cancels_on_every_later_node_and_no_other_does() {
+    tell(async |stage| {
+        let (mut client, key) = log_in(stage, async {}).await;
+        stage.lose_requests(&mut client, &query("SELECT 1 FROM pg_sleep(1)")).await;
+        cancel(stage, &[&key[..4], &[0; 4]].concat()).await;
+        assert_eq!(client.replies().await, "T D(1) C Z(I)");
+        client.send(&query("SELECT pg_sleep(100)")).await;
+        millis(10).await;
+        cancel(stage, &key).await;
+        assert!(within(100, client.replies()).await.ends_with("E(57014) Z(I)"));
+    });
+}
+
+#[test]
+fn a_cancel_that_is_lost_with_its_node_stops_the_rerun_and_nothing_later() {
+    tell_against(&["proxy-forgets-a-cancel"], async |stage| {
+        let (mut client, key) = log_in(stage, async {}).await;
+        let node = stage.node_of(&mut client).await;
+        client.send(&query("SELECT pg_sleep(100)")).await;
+        millis(10).await;
+        node.pause();
+        within(500, cancel(stage, &key)).await;
+        assert!(within(500, client.replies()).await.ends_with("E(57014) Z(I)"));
+        cancel(stage, &key).await;
+        stage.lose_requests(&mut client, &query("SELECT 1 FROM pg_sleep(1)")).await;
+        assert_eq!(client.replies().await, "T D(1) C Z(I)");
+    });
+}

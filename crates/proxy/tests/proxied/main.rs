@@ -1,0 +1,12 @@
+//! What a client of the proxy sees, byte for byte, while simulated nodes fail at chosen moments.
+
+mod failover;
+mod limits;
+mod logins;
+mod moves;
+#[allow(dead_code, reason = "these tests need only a part of it")]
+#[path = "../../../pgwire/tests/protocol/raw.rs"]
+mod raw;
+mod stage;
+
+const PASSWORD: &str = "for the stories";

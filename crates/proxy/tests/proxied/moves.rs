@@ -1,0 +1,92 @@
+//! Sessions that leave a node, or the proxy, by plan.
+
+use std::cell::Cell;
+
+use futures::future::join_all;
+
+use crate::raw::Raw;
+use crate::stage::{millis, tell, within};
+
+async fn shares(clients: &mut [Raw]) -> [usize; 3] {
+    let nodes = join_all(clients.iter_mut().map(Raw::node)).await;
+    [0, 1, 2].map(|node| nodes.iter().filter(|&&it| it == node).count())
+}
+
+#[test]
+fn a_rolling_restart_fails_no_transaction() {
+    tell(async |stage| {
+        let is_over = Cell::new(false);
+        let pay = async |_| {
+            let (mut client, mut paid) = (stage.client().await, 0);
+            while !is_over.get() {
+                assert_eq!(client.say("BEGIN").await, "C Z(T)");
+                millis(20).await;
+                assert_eq!(client.say("INSERT INTO paid VALUES (1)").await, "C Z(T)");
+                assert_eq!(client.say("COMMIT").await, "C Z(I)");
+                paid += 1;
+            }
+            paid
+        };
+        let roll = async {
+            for node in 0..3 {
+                millis(1500).await;
+                stage.nodes[node].stop().await;
+                stage.start_node(node);
+            }
+            is_over.set(true);
+        };
+        let paid: usize = futures::join!(join_all((0..6).map(pay)), roll).0.into_iter().sum();
+        assert_eq!(stage.direct().await.value("SELECT count(*) FROM paid").await, paid.to_string());
+    });
+}
+
+#[test]
+fn a_node_that_joins_gets_its_share_but_no_session_that_holds_something() {
+    tell(async |stage| {
+        stage.nodes[2].stop().await;
+        let mut clients = join_all((0..30).map(|_| stage.client())).await;
+        let holds =
+            ["BEGIN; SELECT 1", "SELECT pg_advisory_lock(1)", "SELECT baton_next_xact_id()"];
+        for (client, sql) in clients.iter_mut().zip(holds) {
+            client.say(sql).await;
+        }
+        assert_eq!(shares(&mut clients).await, [15, 15, 0]);
+        let held = shares(&mut clients[..3]).await;
+        stage.start_node(2);
+        millis(5000).await;
+        assert_eq!(shares(&mut clients).await, [10, 10, 10]);
+        assert_eq!(shares(&mut clients[..3]).await, held);
+        assert_eq!(stage.metric("moves_total").await, 10);
+    });
+}
+
+#[test]
+fn each_node_has_spare_connections_for_its_part_of_anothers_sessions() {
+    tell(async |stage| {
+        let mut clients = join_all((0..12).map(|_| stage.client())).await;
+        // By then the nodes have closed the first ones.
+        millis(70_000).await;
+        assert_eq!(stage.metric("spare_connections").await, 6);
+        stage.nodes[0].machine.kill();
+        assert_eq!(within(200, shares(&mut clients)).await, [0, 6, 6]);
+        assert_eq!(stage.metric("spare_connections").await, 0);
+    });
+}
+
+#[test]
+fn a_proxy_that_stops_lets_transactions_finish_and_resets_those_that_do_not() {
+    tell(async |stage| {
+        let (mut idle, mut quick, mut slow) =
+            futures::join!(stage.client(), stage.client(), stage.client());
+        quick.say("BEGIN; INSERT INTO paid VALUES (1)").await;
+        slow.say("BEGIN; INSERT INTO paid VALUES (2)").await;
+        let exit = stage.proxy.stop();
+        assert!(!within(10, idle.is_reset()).await);
+        assert!(stage.get("/health").await.starts_with("HTTP/1.1 503"));
+        assert_eq!(quick.say("COMMIT").await, "C Z(I)");
+        assert!(!quick.is_reset().await);
+        exit.await;
+        assert!(slow.is_reset().await);
+        assert_eq!(stage.invoices().await, "1");
+    });
+}

@@ -1,0 +1,210 @@
+//! Three whole nodes and a proxy, each on a simulated machine.
+
+use std::panic::catch_unwind;
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_host::{listen, sleep, timeout};
+use baton_model::NodeId;
+use baton_proxy::{Config, Proxy, Trust};
+use baton_simhost::Machine;
+use tokio::io::AsyncReadExt;
+use tokio::sync::Notify;
+
+use crate::PASSWORD;
+use crate::raw::{Raw, query};
+
+const SQL: u16 = 5432;
+const HTTP: u16 = 8432;
+pub const HOLD_MS: u64 = 30_000;
+pub const MEMORY: usize = 2 << 20;
+
+pub struct Stage {
+    pub cluster: baton_testbed::Cluster,
+    pub nodes: [Process; 3],
+    pub proxy: Process,
+}
+
+pub struct Process {
+    pub machine: Machine,
+    stop: Rc<Notify>,
+}
+
+pub fn tell(story: impl AsyncFn(&Stage) + Copy + 'static) {
+    (0..3).for_each(|seed| tell_once(seed, None, story));
+}
+
+/// Tells the story, and requires that it fails with each of these planted bugs.
+pub fn tell_against(
+    bugs: &[&str],
+    story: impl AsyncFn(&Stage) + Copy + std::panic::UnwindSafe + 'static,
+) {
+    tell(story);
+    for &bug in bugs {
+        let told = catch_unwind(move || tell_once(0, Some(bug), story));
+        assert!(told.is_err(), "{bug} went unnoticed");
+    }
+}
+
+fn tell_once(seed: u64, bug: Option<&str>, story: impl AsyncFn(&Stage) + 'static) {
+    let host = baton_simhost::Config::new(seed);
+    baton_simhost::run_with(
+        baton_simhost::Config { planted: bug.map(Into::into), ..host },
+        async move {
+            let stage = Stage {
+                cluster: baton_testbed::Cluster::new(8192, Default::default()),
+                nodes: ["node1", "node2", "node3"].map(Process::new),
+                proxy: Process::new("proxy"),
+            };
+            (0..3).for_each(|node| stage.start_node(node));
+            stage.start_proxy();
+            millis(3000).await;
+            let table = "CREATE TABLE paid (invoice int, memo text)";
+            assert_eq!(stage.direct().await.say(table).await, "C Z(I)");
+            timeout(Duration::from_secs(600), story(&stage)).await.expect("the story is stuck");
+        },
+    );
+}
+
+pub async fn millis(count: u64) {
+    sleep(Duration::from_millis(count)).await;
+}
+
+pub async fn within<T>(millis: u64, work: impl Future<Output = T>) -> T {
+    timeout(Duration::from_millis(millis), work).await.expect("it is in time")
+}
+
+impl Process {
+    fn new(name: &str) -> Self {
+        Self { machine: Machine::new(name), stop: Rc::default() }
+    }
+
+    /// Sends it `SIGTERM`, and gives a future for its exit.
+    pub fn stop(&self) -> impl Future<Output = ()> {
+        self.stop.notify_waiters();
+        async {
+            while self.machine.is_running() {
+                millis(5).await;
+            }
+        }
+    }
+}
+
+impl Stage {
+    pub fn start_node(&self, node: usize) {
+        let (machine, stop) = (self.nodes[node].machine, self.nodes[node].stop.clone());
+        let (id, peer) = (NodeId(node as u16 + 1), machine.address(7432).to_string());
+        let (storage, secret) = (self.cluster.storage_address(), baton_testbed::secret());
+        let mut config = baton_node::Config::new(baton_membership::Config {
+            sql: machine.address(SQL).to_string(),
+            buckets: baton_testbed::BUCKETS,
+            ..baton_membership::Config::new(id, &storage, &peer, secret)
+        });
+        config.first_password = Some(PASSWORD.into());
+        machine.start(2, async move {
+            let node = baton_node::Node::start(config).await.unwrap();
+            stop.notified().await;
+            node.leave().await;
+        });
+    }
+
+    /// It is told of only the first node.
+    pub fn start_proxy(&self) {
+        let (machine, stop) = (self.proxy.machine, self.proxy.stop.clone());
+        let config = Config {
+            nodes: vec![format!("node1:{SQL}")],
+            trust: Trust::in_the_network(),
+            clients: Default::default(),
+            hold_time: Duration::from_millis(HOLD_MS),
+            memory_bytes: MEMORY,
+        };
+        machine.start(2, async move {
+            let [clients, http] = [SQL, HTTP].map(|port| listen(machine.address(port)).unwrap());
+            let proxy = Proxy::start(clients, Some(http), config);
+            stop.notified().await;
+            proxy.stop(Duration::from_secs(2)).await;
+        });
+    }
+
+    /// A connection to the proxy that has sent nothing.
+    pub async fn call(&self) -> Raw {
+        Raw::connect(self.proxy.machine.address(SQL)).await
+    }
+
+    pub async fn client(&self) -> Raw {
+        Raw::session(self.proxy.machine.address(SQL)).await
+    }
+
+    /// A session that bypasses the proxy.
+    pub async fn direct(&self) -> Raw {
+        let mut machines = self.nodes.iter().map(|node| node.machine);
+        let machine = machines.find(|it| it.is_running() && !it.is_paused()).unwrap();
+        Raw::session(machine.address(SQL)).await
+    }
+
+    pub async fn node_of(&self, client: &mut Raw) -> Machine {
+        self.nodes[client.node().await].machine
+    }
+
+    /// Lets the client's node work on `requests`, and kills it before any reply has reached the proxy.
+    pub async fn lose_replies(&self, client: &mut Raw, requests: &[u8]) {
+        let node = self.node_of(client).await;
+        self.lose(node, node.link_to(self.proxy.machine), client, requests).await;
+    }
+
+    /// Kills the client's node while `requests` are on their way to it.
+    pub async fn lose_requests(&self, client: &mut Raw, requests: &[u8]) {
+        let node = self.node_of(client).await;
+        self.lose(node, self.proxy.machine.link_to(node), client, requests).await;
+    }
+
+    async fn lose(&self, node: Machine, link: baton_simhost::Link, client: &mut Raw, bytes: &[u8]) {
+        link.hold();
+        let kill = async {
+            millis(100).await;
+            link.reset_connections();
+            node.kill();
+            link.heal();
+        };
+        futures::join!(client.send(bytes), kill);
+    }
+
+    pub async fn invoices(&self) -> String {
+        let all = "SELECT coalesce(string_agg(invoice::text, ',' ORDER BY invoice), '') FROM paid";
+        self.direct().await.value(all).await
+    }
+
+    pub async fn get(&self, path: &str) -> String {
+        let (mut caller, mut page) =
+            (Raw::connect(self.proxy.machine.address(HTTP)).await, String::new());
+        caller.send(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).await;
+        caller.0.read_to_string(&mut page).await.unwrap();
+        page
+    }
+
+    pub async fn metric(&self, name: &str) -> usize {
+        let (page, name) = (self.get("/metrics").await, format!("baton_proxy_{name} "));
+        page.lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
+    }
+}
+
+impl Raw {
+    pub async fn say(&mut self, sql: &str) -> String {
+        self.ask(&query(sql)).await
+    }
+
+    pub async fn value(&mut self, sql: &str) -> String {
+        let replies = self.say(sql).await;
+        let value = replies.strip_prefix("T D(").and_then(|rest| rest.rsplit_once(") C Z("));
+        value.unwrap_or_else(|| panic!("{sql}: {replies}")).0.into()
+    }
+
+    pub async fn node(&mut self) -> usize {
+        self.value("SELECT baton_node_id()").await.parse::<usize>().unwrap() - 1
+    }
+
+    /// Reads to the end of the connection, and says whether that is a reset.
+    pub async fn is_reset(&mut self) -> bool {
+        self.0.read_to_end(&mut Vec::new()).await.is_err()
+    }
+}

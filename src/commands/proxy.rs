@@ -1,0 +1,86 @@
+//! `baton proxy`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use baton_host::TcpListener;
+use baton_proxy::{Config, Proxy, Trust};
+use futures::future::OptionFuture;
+
+use crate::tls::{self, TlsOptions};
+use crate::{machine, memory, options};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Where clients connect
+    #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
+    listen: String,
+    /// The --sql addresses of some nodes, from which it learns of the rest
+    #[arg(long, value_name = "HOST:PORT,...", value_parser = options::addresses)]
+    nodes: String,
+    /// Where to serve /health and /metrics
+    #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
+    http: Option<String>,
+    /// Memory for the large requests and the state that sessions keep for a failover [default: an eighth of the memory]
+    #[arg(long, value_name = "SIZE", value_parser = options::size::<1>)]
+    memory: Option<u64>,
+    /// Worker threads [default: one for every four cores, up to 8]
+    #[arg(long, value_name = "N", value_parser = options::threads)]
+    threads: Option<usize>,
+    /// How long a client may wait while no node takes its session
+    #[arg(long, value_name = "SECONDS", default_value_t = baton_proxy::HOLD_SECONDS)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    hold_seconds: u64,
+    /// How long open transactions get to finish when the proxy is stopped
+    #[arg(long, value_name = "SECONDS", default_value_t = baton_node::DRAIN_SECONDS)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    drain_seconds: u64,
+    #[command(flatten)]
+    tls: TlsOptions,
+    /// The authorities, in PEM, that sign the nodes' certificates [default: any certificate will do]
+    #[arg(long, value_name = "FILE")]
+    node_ca: Option<PathBuf>,
+}
+
+pub fn run(options: Options) -> Result<()> {
+    let mut config = configure(&options)?;
+    machine::become_server()?;
+    // Each client needs a second file, for its node.
+    config.clients.fit_to_files(machine::most_files() / 2);
+    let threads = options.threads.unwrap_or_else(|| baton_host::cores().div_ceil(4).min(8));
+    baton_host::run(threads, async {
+        let stop = machine::stop_signal();
+        options.tls.renew_on_hangup(config.clients.tls.clone());
+        let http = OptionFuture::from(options.http.as_deref().map(|at| listen("--http", at)));
+        let (clients, http) = (listen("--listen", &options.listen).await?, http.await.transpose()?);
+        tracing::info!(address = %clients.local_addr(), "serving clients");
+        let proxy = Proxy::start(clients, http, config);
+        stop.await;
+        tracing::info!("letting open transactions finish; signal again to stop at once");
+        let stopping = proxy.stop(Duration::from_secs(options.drain_seconds));
+        if machine::unless(machine::stop_signal(), stopping).await != Some(true) {
+            tracing::warn!("some clients were still busy, and were reset");
+        }
+        Ok(())
+    })
+}
+
+fn configure(options: &Options) -> Result<Config> {
+    let trust = match &options.node_ca {
+        Some(path) => Trust::in_authorities(&tls::read(path)?).context("cannot use --node-ca")?,
+        None => Trust::in_any_certificate(),
+    };
+    Ok(Config {
+        nodes: options.nodes.split(',').map(String::from).collect(),
+        trust,
+        clients: options.tls.clients_of(&options.listen)?,
+        hold_time: Duration::from_secs(options.hold_seconds),
+        memory_bytes: options.memory.unwrap_or_else(|| memory::available() / 8) as usize,
+    })
+}
+
+async fn listen(flag: &str, address: &str) -> Result<TcpListener> {
+    let advice = || format!("cannot listen on {address}; choose another {flag} address");
+    baton_host::listen_any(address).await.with_context(advice)
+}
