@@ -49,6 +49,7 @@ pub async fn on_node<T: 'static>(
         Ok(output) => Some(output),
         Err(CacheError::Evicted(_)) => None,
         Err(CacheError::DiskFull) if cluster.disk_has_been_full.get() => None,
+        Err(CacheError::Outage) if cluster.scenario.spreading.is_some() => None,
         Err(error) => {
             cluster.report(Checker::Interface.violation(format!("node {}: {error}", node + 1)));
             None

@@ -16,6 +16,7 @@ use baton_simhost::{Link, Machine};
 use baton_storage::Storage;
 use tokio::sync::{Notify, SetOnce};
 
+use crate::block_servers::BlockMachine;
 use crate::checks::Violation;
 use crate::history::History;
 use crate::pace::Pace;
@@ -32,6 +33,7 @@ pub struct Cluster {
     /// The first storage machine, which is the only one unless the scenario has mirrors.
     pub storage: Machine,
     pub(crate) mirrors: RefCell<Vec<Machine>>,
+    pub(crate) block_servers: RefCell<Vec<Rc<BlockMachine>>>,
     pub(crate) nodes: Vec<NodeMachine>,
     pub(crate) twin: NodeMachine,
     pub(crate) pace: Pace,
@@ -98,6 +100,7 @@ impl Cluster {
         Rc::new(Self {
             storage: mirrors[0],
             mirrors: RefCell::new(mirrors),
+            block_servers: RefCell::default(),
             may_be_rotten: Cell::new(false),
             majority_was_unreadable: Cell::new(false),
             lacks_files: Cell::new(None),
@@ -123,8 +126,14 @@ impl Cluster {
 
     /// Starts every process, and waits until all the nodes serve.
     pub(crate) async fn boot(self: &Rc<Self>) {
+        for _ in 0..self.scenario.spreading.map_or(0, |it| it.servers) {
+            self.add_block_server(None);
+        }
         self.heal();
         self.connect_observer().await;
+        if self.scenario.spreading.is_some() && self.scenario.faults > 0 {
+            baton_host::spawn(self.clone().vouch_for_the_root());
+        }
         self.whole().await;
     }
 
@@ -163,7 +172,7 @@ impl Cluster {
 
     /// The machines of the nodes and of storage.
     pub fn servers(&self) -> Vec<Machine> {
-        [self.machines(), self.mirrors()].concat()
+        [self.machines(), self.storage_machines()].concat()
     }
 
     pub fn node_id(node: usize) -> NodeId {
@@ -246,7 +255,7 @@ impl Cluster {
     /// Cuts `side` off from the other nodes, and perhaps from storage. Returns the links cut.
     pub fn partition(&self, side: &[usize], from_storage: bool) -> Vec<Link> {
         let others = (0..self.nodes.len()).filter(|node| !side.contains(node));
-        let storage = self.mirrors().into_iter().filter(|_| from_storage);
+        let storage = self.storage_machines().into_iter().filter(|_| from_storage);
         let others = others.map(|node| self.machine(node)).chain(storage);
         let links = others
             .flat_map(|other| side.iter().map(move |&node| other.link_to(self.machine(node))));

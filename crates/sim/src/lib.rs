@@ -6,6 +6,7 @@
 //! story that a test tells.
 
 mod ailment;
+mod block_servers;
 pub mod blocks;
 pub mod checks;
 mod cluster;
@@ -29,5 +30,5 @@ pub use copies::Replica;
 pub use logs::print_logs;
 pub use process::secret;
 pub use run::{Run, random_run, simulate, simulate_seed};
-pub use scenario::{Scenario, Stack, Weather, Workload};
+pub use scenario::{Scenario, Spreading, Stack, Weather, Workload};
 pub use sweep::{Summary, Sweep};

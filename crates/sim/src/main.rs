@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use baton_sim::{Scenario, Stack, Sweep, Workload, marks};
+use baton_sim::{Stack, Sweep, Workload, marks};
 use clap::Parser;
 use tracing_subscriber::filter::Targets;
 
@@ -25,6 +25,9 @@ struct Options {
     /// Runs only those of the seeds that have this many storage servers: 1 or 3.
     #[arg(long, value_name = "N")]
     storage_servers: Option<usize>,
+    /// Spreads each seed's database over block servers, and adds their faults.
+    #[arg(long)]
+    block_servers: bool,
     #[arg(long, default_value_t = baton_host::cores())]
     threads: usize,
     /// Switches on a planted bug, which should make seeds fail.
@@ -53,19 +56,20 @@ fn main() -> ExitCode {
         return ExitCode::from(2);
     }
     let first = options.seed.unwrap_or_else(|| baton_host::random_u64() >> 24);
-    if let Some(filter) = options.log {
-        println!("{:#?}", Scenario::draw(options.stack, first).with_workload(options.workload));
-        baton_sim::print_logs(filter);
-    }
     let sweep = Sweep {
         stack: options.stack,
         workload: options.workload,
         seeds: first..first + options.count,
         storage_servers: options.storage_servers,
+        is_spread: options.block_servers,
         bug: options.plant,
         threads: options.threads,
         most_failures: options.failures,
     };
+    if let Some(filter) = options.log {
+        println!("{:#?}", sweep.scenario(first));
+        baton_sim::print_logs(filter);
+    }
     let began = baton_host::now();
     let summary = sweep.run(|seed, violation, so_far| {
         if let Some(violation) = violation {

@@ -36,17 +36,22 @@ impl Cluster {
 
     /// Starts every storage server that is not running.
     pub fn start_storage(self: &Rc<Self>) {
-        self.mirrors().into_iter().for_each(|mirror| self.start_mirror(mirror));
+        self.storage_machines().into_iter().for_each(|mirror| self.start_mirror(mirror));
     }
 
+    /// It may also be a block server.
     pub fn start_mirror(self: &Rc<Self>, mirror: Machine) {
-        if !mirror.is_running() && self.mirrors().contains(&mirror) {
+        if !mirror.is_running() && self.storage_machines().contains(&mirror) {
+            self.block_machine(mirror).inspect(|server| server.is_admitted.set(false));
             mirror.start(self.scenario.workers + 1, process::storage(self.clone(), mirror));
         }
     }
 
     /// Gives a mirror's place to a new machine, which is not started yet.
     pub fn reseat(&self, old: Machine) -> Machine {
+        if self.block_machine(old).is_some() {
+            return self.add_block_server(Some(old));
+        }
         let (new, mut mirrors) = (new_machine(), self.mirrors.borrow_mut());
         *mirrors.iter_mut().find(|mirror| **mirror == old).expect("it is a mirror") = new;
         new
@@ -66,6 +71,7 @@ impl Cluster {
             let in_sync = states.iter().filter(|mirror| mirror.state == MirrorState::InSync);
             let in_sync: Vec<_> = in_sync.map(|mirror| &mirror.address).collect();
             if self.storage_addresses().iter().all(|address| in_sync.contains(&address))
+                && self.are_block_servers_whole().await
                 && (!self.may_be_rotten.get() || self.has_no_damage().await)
             {
                 return self.may_be_rotten.set(false);
@@ -113,7 +119,7 @@ impl Cluster {
     }
 
     pub fn mend_disks(&self) {
-        for mirror in self.mirrors() {
+        for mirror in self.storage_machines() {
             mirror.disk().set_full(false);
             mirror.disk().set_syncs_fail(false);
         }

@@ -56,7 +56,11 @@ pub async fn storage(cluster: Rc<Cluster>, machine: Machine) {
     let mut config = storage_config(&cluster, machine, cluster.storage_addresses());
     config.sole_survivor = cluster.sole_survivor.get();
     config.accept_older = cluster.accept_older.take();
-    let error = run_storage(config).await;
+    config.first_map = cluster.first_map();
+    let error = match cluster.block_machine(machine) {
+        Some(server) => cluster.run_block_server(&server).await,
+        None => run_storage(config).await,
+    };
     if cluster.folder_is_older.get() && matches!(error, ServerError::Older)
         || cluster.sole_survivor.get() && matches!(error, ServerError::Incomplete)
     {
@@ -65,9 +69,11 @@ pub async fn storage(cluster: Rc<Cluster>, machine: Machine) {
     if cluster.lacks_files.get() == Some(machine) && matches!(error, ServerError::Damaged { .. }) {
         return;
     }
+    let is_superseded =
+        machine.name().starts_with("blocks") && cluster.block_machine(machine).is_none();
     if cluster.disk_has_failed.get() || cluster.disk_has_been_full.get() {
         supervise(&cluster, move |cluster| cluster.start_mirror(machine));
-    } else if machine.is_running() {
+    } else if machine.is_running() && !is_superseded {
         cluster.report(Checker::Progress.violation(format!("storage stopped: {error}")));
     }
 }

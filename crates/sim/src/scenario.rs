@@ -43,6 +43,16 @@ pub enum Workload {
     FillingMirrors,
 }
 
+/// The block servers that a database starts with.
+#[derive(Clone, Copy, Debug)]
+pub struct Spreading {
+    pub servers: usize,
+    pub copies: usize,
+    /// Whether they are dealt into three zones. If not, each is a zone of its own.
+    pub has_zones: bool,
+    pub extent_blocks: u64,
+}
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub stack: Stack,
@@ -51,6 +61,7 @@ pub struct Scenario {
     pub storage_servers: usize,
     /// Storage starts as one server, and gets its mirrors during the run.
     pub grows: bool,
+    pub spreading: Option<Spreading>,
     pub nodes: usize,
     pub workers: usize,
     pub block_size: usize,
@@ -110,6 +121,7 @@ impl Scenario {
         Self {
             storage_servers: if seed.is_multiple_of(2) { 1 } else { 3 },
             grows: seed % 14 == 7,
+            spreading: None,
             short_append_queue: !is_slow(&host) && seed.is_multiple_of(5),
             cache_overdraws: stack == Stack::Sql && overdraws,
             stack,
@@ -151,6 +163,7 @@ impl Scenario {
             cache_blocks: 4096,
             cache_overdraws: false,
             storage_servers: 1,
+            spreading: None,
             grows: false,
             lock_limit: 1 << 20,
             buckets: 16,
@@ -209,6 +222,21 @@ impl Scenario {
                 ..single(Weather::FillingMirrors)
             },
         }
+    }
+
+    /// Adds block servers, whose shape the seed draws too.
+    pub fn spread(self) -> Self {
+        let mut rng = Rng::with_seed(!self.host.seed);
+        let copies = if rng.u8(..3) == 0 { 1 } else { 3 };
+        let (servers, extent_blocks) = (copies + rng.u32(..4) as usize, 1 << rng.u32(1..4));
+        let spreading = Spreading { servers, copies, has_zones: rng.bool(), extent_blocks };
+        // A spread database refuses the overrides that get past a disaster.
+        Self { spreading: Some(spreading), ends_in_disaster: false, ..self }
+    }
+
+    /// Whether each slice has a copy to spare.
+    pub fn has_three_copies(&self) -> bool {
+        self.spreading.is_some_and(|it| it.copies > 1)
     }
 
     pub fn with_bug(mut self, bug: Option<&str>) -> Self {

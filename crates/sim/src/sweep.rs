@@ -25,6 +25,8 @@ pub struct Sweep {
     pub seeds: Range<u64>,
     /// Skips the seeds that have another number of storage servers.
     pub storage_servers: Option<usize>,
+    /// Gives every seed block servers.
+    pub is_spread: bool,
     pub bug: Option<String>,
     pub threads: usize,
     /// No more seeds are started after this many have failed.
@@ -49,6 +51,7 @@ impl Sweep {
             workload: Workload::Usual,
             seeds,
             storage_servers: None,
+            is_spread: false,
             bug: None,
             threads: baton_host::cores().min(8),
             most_failures: 1,
@@ -78,11 +81,14 @@ impl Sweep {
         summary.into_inner()
     }
 
+    pub fn scenario(&self, seed: u64) -> Scenario {
+        let scenario = Scenario::draw(self.stack, seed).with_workload(self.workload);
+        if self.is_spread { scenario.spread() } else { scenario }.with_bug(self.bug.as_deref())
+    }
+
     /// On a fresh thread, so that no thread-local state carries over, and a panic names its seed.
     fn run_seed(&self, seed: u64) -> Run<Tally> {
-        let scenario = Scenario::draw(self.stack, seed).with_workload(self.workload);
-        let (scenario, (sender, result)) =
-            (scenario.with_bug(self.bug.as_deref()), mpsc::channel());
+        let (scenario, (sender, result)) = (self.scenario(seed), mpsc::channel());
         let thread = std::thread::Builder::new().name(format!("seed {seed}")).stack_size(16 << 20);
         let run = move || drop(sender.send(simulate(scenario, random_run)));
         thread.spawn(run).expect("a thread starts");
@@ -97,7 +103,8 @@ impl Sweep {
             self.workload.to_possible_value().filter(|_| self.workload != Workload::Usual);
         let workload =
             workload.map_or(String::new(), |it| format!(" --workload {}", it.get_name()));
-        let options = format!("--seed {seed}{stack}{workload}{bug}");
+        let spread = if self.is_spread { " --block-servers" } else { "" };
+        let options = format!("--seed {seed}{stack}{workload}{spread}{bug}");
         format!("cargo run --profile sim -p baton-sim -- {options} --log info")
     }
 }

@@ -98,6 +98,8 @@ struct Rules {
     mirrors: usize,
     /// Whether a fault has given an older folder to the machine that is being observed.
     speaker_was_rolled_back: bool,
+    /// If that machine is a block server, how many copies its blocks have.
+    speakers_copies: Option<usize>,
     view: View,
     next_view: View,
     logs: HashMap<u64, Log>,
@@ -116,6 +118,10 @@ pub(crate) fn watch(cluster: &Rc<Cluster>) {
             return;
         }
         rules.speaker_was_rolled_back = cluster.rolled_back.get() == Some(Machine::current());
+        let spreading = cluster.scenario.spreading;
+        rules.speakers_copies = spreading
+            .filter(|_| Machine::current().name().starts_with("blocks"))
+            .map(|it| it.copies);
         if let Err(violation) = rules.observe(name, numbers) {
             cluster.report(violation);
         }
@@ -129,6 +135,8 @@ impl Rules {
             ("view-unretired", &[life, end]) => drop(self.next_view.unretired.insert(life, end)),
             ("view", &[decree, last_life]) => self.install(decree, last_life)?,
             ("mirrors", &[count]) => self.mirrors = self.mirrors.max(count as usize),
+            // A block server may finish a write that had its permit before the fence.
+            ("life-served", _) if self.speakers_copies.is_some() => {}
             ("life-served", &[life, folder]) => self.serve(life, folder)?,
             ("log-durable", &[life, end, folder]) => {
                 let (quorum, log) = (self.quorum(), self.logs.entry(life).or_default());
@@ -159,7 +167,7 @@ impl Rules {
     }
 
     fn quorum(&self) -> usize {
-        self.mirrors / 2 + 1
+        self.speakers_copies.unwrap_or(self.mirrors) / 2 + 1
     }
 
     fn confirm(&mut self, life: u64, end: u64) -> Verdict {
@@ -269,8 +277,8 @@ impl Rules {
         block.stored.reach(folder, version, quorum, self.speaker_was_rolled_back);
         // Between two runs, a mirror's folder may have been replaced by an older copy.
         let last = block.last_write.insert(folder, (run, version));
-        let before =
-            last.filter(|&(by, _)| by == run || quorum == 1).map_or(0, |(_, before)| before);
+        let is_lone = quorum == 1 && self.speakers_copies.is_none();
+        let before = last.filter(|&(by, _)| by == run || is_lone).map_or(0, |(_, before)| before);
         require!(
             Checker::Rule(2),
             before <= version,

@@ -53,9 +53,9 @@ impl Injector {
         cluster.whole().await;
         cluster.mirrors_whole().await;
         cluster.pace.rush(self.rush).await;
-        let bad = if one_in(4) { self.some_mirrors() } else { vec![self.any_mirror()] };
+        let bad = if one_in(4) { self.some_storage() } else { vec![self.any_storage()] };
         bad.iter().for_each(|&mirror| harm(mirror));
-        let has_majority = cluster.is_mirrored() && bad.len() == 1;
+        let has_majority = cluster.redundant_machines().contains(&bad[0]) && bad.len() == 1;
         let go_on = async |after: &str| {
             cluster.pace.hurry(self.rush);
             let write = cluster.write_through(0, 0..1);
@@ -68,7 +68,7 @@ impl Injector {
         };
         go_on("by itself").await;
         if one_in(2) && (may_restart || has_majority) {
-            let mut mirrors = cluster.mirrors();
+            let mut mirrors = cluster.storage_machines();
             mirrors.retain(|mirror| may_restart || !bad.contains(mirror));
             crash(pick(&mirrors));
             cluster.start_storage();

@@ -34,12 +34,16 @@ impl Injector {
 
     /// Calls `harm` with a mirror, once the set can spare its disk. Otherwise `fault` does not count.
     async fn harm_a_disk(&self, fault: &'static str, harm: impl AsyncFnOnce(Machine)) {
+        self.once_whole(fault, async || harm(pick(&self.cluster.redundant_machines())).await).await;
+    }
+
+    pub(super) async fn once_whole(&self, fault: &'static str, change: impl AsyncFnOnce()) {
         if self.disk_at_risk.replace(true) {
             return self.count(fault, -1);
         }
         if timeout(PATIENCE, self.cluster.mirrors_whole()).await.is_ok() {
             self.cluster.pace.rush(self.rush / 2).await;
-            harm(self.any_mirror()).await;
+            change().await;
         } else {
             self.count(fault, -1);
         }

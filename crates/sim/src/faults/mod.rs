@@ -1,6 +1,7 @@
 //! The faults of a random run. Each one strikes in the midst of a rush, lasts a while, and heals.
 
 mod bad_disks;
+mod block_servers;
 mod disks;
 mod filling;
 mod long_logs;
@@ -55,11 +56,17 @@ const OF_EVERYTHING: &[Fault] = faults![
     hold_link: 2, slow_link: 1, reset_connections: 2, crash_storage: 2, pause_storage: 1,
     fail_syncs: 1, fill_disk: 1, start_copy: 2,
 ];
+/// These strike block servers too.
 const OF_MIRRORS: &[Fault] = faults![
     crash_mirror_and_node: 2, crash_several_mirrors: 2, cut_off_mirror: 3, slow_mirror: 1,
     wipe_mirror: 4, move_mirror: 2, flip_bits: 2, lose_blocks: 3, lose_versions: 1, lose_file: 1,
     roll_back_control: 1,
 ];
+const OF_BLOCK_SERVERS: &[Fault] = faults![
+    crash_block_servers: 3, crash_zone: 2, cut_from_block_servers: 2, crash_ahead_of_writes: 3,
+    add_block_server: 2, drain_block_server: 2, copy_block_server: 2,
+];
+const BLOCK_SERVER_OUTAGES: &[Fault] = faults![zone_outage: 6, slice_outage: 6];
 const OUTAGES: &[Fault] = faults![node_outage: 3, sick_node_outage: 3, slow_disks_outage: 1];
 const MIRROR_OUTAGES: &[Fault] =
     faults![mirror_outage: 3, mirror_and_node_outage: 6, majority_outage: 3];
@@ -83,11 +90,13 @@ pub async fn inject(cluster: &Rc<Cluster>) -> Tally {
         if scenario.grows && turn == grows_at && scenario.weather != Weather::FillingMirrors {
             injector.suffer(grow).await;
         }
-        let choose = |plain: &[&[Fault]], mirrored| {
-            draw(plain.iter().copied().chain(cluster.is_mirrored().then_some(mirrored)))
+        let is_redundant = !cluster.redundant_machines().is_empty();
+        let choose = |plain: &[&[Fault]], mirrored: Option<_>, spread| {
+            draw(plain.iter().copied().chain(mirrored).chain(scenario.spreading.and(Some(spread))))
         };
         if scenario.weather == Weather::Outages {
-            injector.suffer(choose(&[OUTAGES], MIRROR_OUTAGES)).await;
+            let mirrored = cluster.is_mirrored().then_some(MIRROR_OUTAGES);
+            injector.suffer(choose(&[OUTAGES], mirrored, BLOCK_SERVER_OUTAGES)).await;
         } else if scenario.weather == Weather::BadDisks {
             injector.suffer(draw([BAD_DISKS])).await;
         } else if scenario.weather == Weather::LongLogs {
@@ -95,13 +104,19 @@ pub async fn inject(cluster: &Rc<Cluster>) -> Tally {
         } else if scenario.weather == Weather::FillingMirrors {
             let faults = if cluster.is_mirrored() { FILLING_MIRRORS } else { GROWTH };
             injector.suffer(draw([faults])).await;
-        } else if cluster.is_mirrored() && one_in(16) {
+        } else if is_redundant && one_in(16) {
             join_all(under_way.drain(..)).await;
             injector.suffer(roll_back_mirror).await;
         } else {
             cluster.pace.rush(injector.rush).await;
-            let (fault, injector) =
-                (choose(&[OF_NODES, OF_EVERYTHING], OF_MIRRORS), injector.clone());
+            let (fault, injector) = (
+                choose(
+                    &[OF_NODES, OF_EVERYTHING],
+                    is_redundant.then_some(OF_MIRRORS),
+                    OF_BLOCK_SERVERS,
+                ),
+                injector.clone(),
+            );
             under_way.push(spawn_task(async move { injector.suffer(fault).await }));
         }
         if one_in(2) {
@@ -126,6 +141,11 @@ fn crash(machine: Machine) {
 /// `count` different ones, in any order.
 fn some_of<T>(mut all: Vec<T>, count: usize) -> Vec<T> {
     (0..count.min(all.len())).map(|_| all.swap_remove(below(all.len()))).collect()
+}
+
+fn at_least_one_of<T>(all: Vec<T>) -> Vec<T> {
+    let count = 1 + below(all.len());
+    some_of(all, count)
 }
 
 struct Injector {
@@ -189,11 +209,17 @@ impl Injector {
         pick(&self.cluster.mirrors())
     }
 
-    /// At least one.
+    /// A mirror, or a block server.
+    fn any_storage(&self) -> Machine {
+        pick(&self.cluster.storage_machines())
+    }
+
     fn some_mirrors(&self) -> Vec<Machine> {
-        let mirrors = self.cluster.mirrors();
-        let count = 1 + below(mirrors.len());
-        some_of(mirrors, count)
+        at_least_one_of(self.cluster.mirrors())
+    }
+
+    fn some_storage(&self) -> Vec<Machine> {
+        at_least_one_of(self.cluster.storage_machines())
     }
 
     /// Starts the nodes that are not running, one by one.

@@ -7,7 +7,7 @@ use baton_simhost::{Delay, Link, Machine};
 use super::{Injector, some_of};
 
 /// One way, the other, or both.
-fn some_ways(link: Link) -> Vec<Link> {
+pub(super) fn some_ways(link: Link) -> Vec<Link> {
     pick(&[vec![link], vec![link.reverse()], vec![link, link.reverse()]])
 }
 
@@ -22,7 +22,7 @@ impl Injector {
         ends[0].link_to(ends[1])
     }
 
-    async fn harm(&self, links: Vec<Link>, harm: fn(Link)) {
+    pub(super) async fn harm(&self, links: Vec<Link>, harm: fn(Link)) {
         for &link in &links {
             tracing::info!(from = link.from.name(), to = link.to.name(), "a link is harmed");
             harm(link);
@@ -79,14 +79,14 @@ impl Injector {
 
     /// A mirror loses touch with every server, or with the other mirrors, or with some of each.
     pub async fn cut_off_mirror(&self) {
-        let (mirror, servers) = (self.any_mirror(), self.cluster.servers());
+        let (mirror, servers) = (self.any_storage(), self.cluster.servers());
         let some = some_of(servers.clone(), servers.len() / 2);
-        let links = links_between(mirror, &pick(&[servers, self.cluster.mirrors(), some]));
+        let links = links_between(mirror, &pick(&[servers, self.cluster.storage_machines(), some]));
         self.harm(links, pick(&[Link::cut, Link::cut, Link::hold])).await;
     }
 
     pub async fn slow_mirror(&self) {
-        self.harm(links_between(self.any_mirror(), &self.cluster.servers()), slow_down).await;
+        self.harm(links_between(self.any_storage(), &self.cluster.servers()), slow_down).await;
     }
 }
 

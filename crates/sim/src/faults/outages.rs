@@ -3,30 +3,52 @@
 use std::time::Duration;
 
 use baton_host::{now, sleep};
-use baton_simhost::random::{below, one_in};
+use baton_simhost::random::{below, one_in, pick};
 use baton_simhost::{Link, Machine};
 
 use super::network::links_between;
-use super::{Injector, crash, some_of};
+use super::{Injector, at_least_one_of, crash, some_of};
 use crate::checks::LONGEST_STALL;
 use crate::history::Outage;
 
 impl Injector {
     pub async fn node_outage(&self) {
-        self.outage(self.a_minority(), 0).await;
+        self.outage(self.a_minority(), 0, &[]).await;
     }
 
     pub async fn mirror_outage(&self) {
-        self.outage(Vec::new(), 1).await;
+        self.outage(Vec::new(), 1, &[]).await;
     }
 
     pub async fn mirror_and_node_outage(&self) {
-        self.outage(self.a_minority(), 1).await;
+        self.outage(self.a_minority(), 1, &[]).await;
+    }
+
+    /// A minority of the nodes, and whatever storage can spare.
+    pub async fn zone_outage(&self) {
+        let cluster = &self.cluster;
+        let mut zone = cluster.zone_of(pick(&cluster.block_servers()));
+        zone.retain(|_| cluster.scenario.has_three_copies());
+        self.outage(self.a_minority(), cluster.is_mirrored().into(), &zone).await;
+    }
+
+    /// Some slices may be without a majority, which is no node's fault.
+    pub async fn slice_outage(&self) {
+        let (lives, servers) = (self.settled_lives().await, self.cluster.block_servers());
+        self.take_out(&[], 0, &at_least_one_of(servers)).await;
+        for _ in 0..2 {
+            self.cluster.pace.hurry(self.rush);
+            sleep(LONGEST_STALL).await;
+        }
+        if let Err(violation) = self.all_are_members(&lives, "a slice's outage").await {
+            self.cluster.report(violation);
+        }
+        self.cluster.heal();
     }
 
     /// With two mirrors down, nothing may be answered.
     pub async fn majority_outage(&self) {
-        self.take_out(&[], 2).await;
+        self.take_out(&[], 2, &[]).await;
         let began = now();
         sleep(LONGEST_STALL).await;
         self.cluster.history().blackouts.push(began..now());
@@ -37,7 +59,7 @@ impl Injector {
         self.some_nodes(1 + below((self.cluster.scenario.nodes - 1) / 2))
     }
 
-    async fn take_out(&self, victims: &[usize], mirrors: usize) {
+    async fn take_out(&self, victims: &[usize], mirrors: usize, block_servers: &[Machine]) {
         let cluster = &self.cluster;
         cluster.whole().await;
         cluster.mirrors_whole().await;
@@ -49,7 +71,7 @@ impl Injector {
             2 => machines.for_each(Machine::pause),
             _ => drop(cluster.partition(victims, one_in(2))),
         }
-        for mirror in some_of(cluster.mirrors(), mirrors) {
+        for mirror in [&some_of(cluster.mirrors(), mirrors), block_servers].concat() {
             tracing::info!(machine = mirror.name(), "is out");
             match below(3) {
                 0 => crash(mirror),
@@ -60,9 +82,9 @@ impl Injector {
     }
 
     /// The other nodes must go on serving.
-    async fn outage(&self, victims: Vec<usize>, mirrors: usize) {
+    async fn outage(&self, victims: Vec<usize>, mirrors: usize, block_servers: &[Machine]) {
         let cluster = &self.cluster;
-        self.take_out(&victims, mirrors).await;
+        self.take_out(&victims, mirrors, block_servers).await;
         let began = now();
         sleep(LONGEST_STALL).await;
         let survivor = (0..).find(|node| !victims.contains(node)).expect("a majority is left");

@@ -75,7 +75,7 @@ impl Injector {
 
     /// Every disk takes tenths of a second over each sync, and now and then seconds, which is no node's fault.
     pub async fn slow_disks_outage(&self) {
-        let (lives, mirrors) = (self.settled_lives().await, self.cluster.mirrors());
+        let (lives, mirrors) = (self.settled_lives().await, self.cluster.storage_machines());
         let delay = Delay::micros(50_000, within(100_000..=400_000));
         let set = |delay| mirrors.iter().for_each(|it: &Machine| it.disk().set_delay(delay));
         set(Some(delay));
@@ -89,7 +89,7 @@ impl Injector {
     }
 
     /// Each node's life, once the cluster has forgotten the last fault and is in a rush.
-    async fn settled_lives(&self) -> Vec<LifeId> {
+    pub(super) async fn settled_lives(&self) -> Vec<LifeId> {
         let cluster = &self.cluster;
         cluster.whole().await;
         cluster.mirrors_whole().await;
@@ -100,7 +100,11 @@ impl Injector {
         (0..cluster.scenario.nodes).map(life).collect()
     }
 
-    async fn all_are_members(&self, lives: &[LifeId], fault: impl std::fmt::Debug) -> Verdict {
+    pub(super) async fn all_are_members(
+        &self,
+        lives: &[LifeId],
+        fault: impl std::fmt::Debug,
+    ) -> Verdict {
         let view = self.cluster.view().await;
         let evicted: Vec<_> = lives.iter().filter(|&&life| !view.has(life)).collect();
         require!(Checker::Eviction, evicted.is_empty(), "{fault:?} cost the healthy {evicted:?}");

@@ -23,13 +23,13 @@ pub(super) async fn crash_mirror(mirror: Machine) {
 }
 
 impl Injector {
-    async fn last_and_restart_storage(&self) {
+    pub(super) async fn last_and_restart_storage(&self) {
         self.last().await;
         self.cluster.start_storage();
     }
 
     pub async fn crash_storage(&self) {
-        crash_mirror(self.any_mirror()).await;
+        crash_mirror(self.any_storage()).await;
         self.last_and_restart_storage().await;
     }
 
@@ -74,16 +74,16 @@ impl Injector {
     }
 
     pub async fn pause_storage(&self) {
-        self.pause(self.any_mirror()).await;
+        self.pause(self.any_storage()).await;
     }
 
     pub async fn fail_syncs(&self) {
-        self.cluster.fail_syncs(self.any_mirror());
+        self.cluster.fail_syncs(self.any_storage());
         self.last_and_mend().await;
     }
 
     pub async fn fill_disk(&self) {
-        self.some_mirrors().into_iter().for_each(|mirror| self.cluster.fill_disk(mirror));
+        self.some_storage().into_iter().for_each(|mirror| self.cluster.fill_disk(mirror));
         self.last_and_mend().await;
     }
 
