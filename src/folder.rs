@@ -8,13 +8,16 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use baton_wire::Secret;
 
-use crate::options;
+use crate::options::{self, Spreading};
 
 pub const DEFAULT_FOLDER: &str = "baton-data";
+pub const PASSWORD_BYTES: usize = 12;
 
 /// This file is there from the first run until the database has been made.
 const NEW: &str = "new";
 const STORAGE_ADDRESS: &str = "storage-address";
+const BLOCK_SERVERS: &str = "block-servers";
+const COPIES: &str = "copies";
 
 pub struct Folder(PathBuf);
 
@@ -47,17 +50,35 @@ impl Folder {
         if is_storage_folder(&self.0) && !inner.exists() { self.0.clone() } else { inner }
     }
 
+    /// The folder of a block server. They are numbered from 1.
+    pub fn block_server(&self, number: usize) -> PathBuf {
+        self.path(&format!("blocks{number}"))
+    }
+
+    /// What is `given`, and for the rest what was kept here.
+    pub fn spreading(&self, given: Spreading) -> Spreading {
+        let kept = |name| self.read(name)?.parse().ok();
+        Spreading {
+            block_servers: given.block_servers.or_else(|| kept(BLOCK_SERVERS)),
+            copies: given.copies.or_else(|| kept(COPIES)),
+        }
+    }
+
+    pub fn keep_spreading(&self, (copies, servers): (usize, usize)) -> Result<()> {
+        self.write(COPIES, &copies.to_string())?;
+        self.write(BLOCK_SERVERS, &servers.to_string())
+    }
+
     /// The superuser's password. It is made up only for a new database, since another has its own.
     pub fn password(&self) -> Result<Option<String>> {
         match self.known(options::PASSWORD, "password") {
             None if is_storage_folder(&self.database()) => Ok(None),
-            _ => self.new_password().map(Some),
+            _ => self.credential(options::PASSWORD, "password", PASSWORD_BYTES).map(Some),
         }
     }
 
-    /// The password to give a database that is being made here.
-    pub fn new_password(&self) -> Result<String> {
-        self.credential(options::PASSWORD, "password", 12)
+    pub fn keep_password(&self, password: &str) -> Result<()> {
+        self.write("password", password)
     }
 
     /// Creates the folder if need be, and holds it until the returned file is closed.
@@ -115,9 +136,7 @@ impl Folder {
         if let Some(known) = self.known(variable, name) {
             return Ok(known);
         }
-        let mut random = vec![0; bytes];
-        baton_host::fill_random(&mut random);
-        let fresh: String = random.iter().map(|byte| format!("{byte:02x}")).collect();
+        let fresh = random_text(bytes);
         self.write(name, &fresh)?;
         Ok(fresh)
     }
@@ -135,13 +154,23 @@ impl Folder {
     fn write(&self, name: &str, line: &str) -> Result<()> {
         let path = self.path(name);
         let write = || {
-            let mut options = OpenOptions::new();
-            let mut file =
-                options.write(true).create(true).truncate(true).mode(0o600).open(&path)?;
-            writeln!(file, "{line}")?;
-            file.sync_all()?;
+            write_privately(&path, format!("{line}\n").as_bytes())?;
             File::open(&self.0)?.sync_all()
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+pub fn random_text(bytes: usize) -> String {
+    let mut random = vec![0; bytes];
+    baton_host::fill_random(&mut random);
+    random.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// Writes and syncs a file that only its owner may read.
+pub fn write_privately(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    let mut file =
+        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    file.write_all(bytes)?;
+    file.sync_all()
 }

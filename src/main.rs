@@ -8,6 +8,7 @@ mod machine;
 mod memory;
 mod options;
 mod progress;
+mod seeding;
 mod supervisor;
 mod tls;
 mod usage;

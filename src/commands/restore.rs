@@ -1,46 +1,46 @@
 //! `baton restore`.
 
-use std::path::PathBuf;
-
-use anyhow::Result;
-use baton_backup::{Backup, Location};
+use anyhow::{Result, ensure};
+use baton_backup::{Backup, Location, Manifest};
 use indicatif::HumanBytes;
 
 use super::say;
-use crate::folder::Folder;
 use crate::progress::Bar;
+use crate::seeding::Destination;
 
 #[derive(clap::Args)]
+#[command(mut_arg("dir", |dir| dir.required_unless_present_any(["plan", "verify_only"])))]
 pub struct Options {
     /// The backup: a folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     from: Location,
-    /// An empty or missing folder for the new database, to give to `baton up` or `baton storage`
-    #[arg(long, required_unless_present = "verify_only")]
-    dir: Option<PathBuf>,
+    #[command(flatten)]
+    to: Destination,
     /// Read and check the whole backup, and write nothing
-    #[arg(long, conflicts_with = "dir")]
+    #[arg(long, conflicts_with_all = ["dir", "plan", "block_servers", "copies"])]
     verify_only: bool,
 }
 
-pub fn run(Options { from, dir, verify_only }: &Options) -> Result<()> {
-    let (blocks, manifest) = baton_host::run(1, async {
+pub fn run(Options { from, to, verify_only }: &Options) -> Result<()> {
+    baton_host::run(1, async {
         let backup = Backup::open(from.open()?).await?;
-        let bar = Bar::new(if *verify_only { "verifying" } else { "restoring" });
-        let progress = |done, total| bar.show(done, total);
-        let blocks = match dir {
-            Some(dir) => {
-                Folder::at(dir).create()?;
-                backup.restore(dir, &progress).await?
-            }
-            None => backup.verify(&progress).await?,
-        };
-        anyhow::Ok((blocks, backup.manifest))
-    })?;
-    let size = HumanBytes(blocks * manifest.block_size as u64);
-    let what = format!("the database as of {}, {size}", manifest.taken_at);
-    match dir {
-        Some(dir) => say(format_args!("restored to {}: {what}", dir.display())),
-        None => say(format_args!("{from} is sound: {what}")),
-    }
+        let Manifest { id, taken_at, block_size, .. } = &backup.manifest;
+        let describe =
+            |blocks| format!("as of {taken_at}, {}", HumanBytes(blocks * *block_size as u64));
+        if *verify_only {
+            let bar = Bar::new("verifying");
+            let blocks = backup.verify(&|done, total| bar.show(done, total)).await?;
+            drop(bar);
+            return say(format_args!("{from} is sound: the database {}", describe(blocks)));
+        }
+        let prepared = to.prepare(async || Ok(id.clone())).await?;
+        let Some(((seeding, planned), dir)) = prepared.zip(to.dir.as_ref()) else { return Ok(()) };
+        ensure!(planned == *id, "the plan was written for another backup");
+        let bar = Bar::new("restoring");
+        let blocks = backup.restore_to(&seeding, &|done, total| bar.show(done, total)).await?;
+        drop(bar);
+        to.finish()?;
+        let what = to.whole().map_or("a part of the database", |_| "the database");
+        say(format_args!("restored to {}: {what} {}", dir.display(), describe(blocks)))
+    })
 }

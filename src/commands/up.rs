@@ -16,11 +16,12 @@ use super::{remark, say};
 use crate::folder::{DEFAULT_FOLDER, Folder};
 use crate::machine::{self, unless};
 use crate::memory;
-use crate::options::{self, CREATE, PASSWORD, SECRET};
+use crate::options::{self, CREATE, PASSWORD, SECRET, Spreading};
 use crate::supervisor::Process;
 
 /// Where the other ports are, if they are free, counted from each node's SQL port.
 const STORAGE_OFFSET: u16 = 1000;
+const BLOCKS_OFFSET: u16 = STORAGE_OFFSET + 3;
 const PEER_OFFSET: u16 = 2000;
 const HTTP_OFFSET: u16 = 3000;
 /// The same, from the first node's.
@@ -43,6 +44,8 @@ pub struct Options {
     /// How many storage servers to run: 1, or 3 mirrors [default: as many as before, or 1]
     #[arg(long, value_name = "N")]
     storage_servers: Option<u16>,
+    #[command(flatten)]
+    spreading: Spreading,
     /// Each node's memory for blocks [default: an even share of a quarter of the memory]
     #[arg(long, value_name = "SIZE", value_parser = options::size::<1>)]
     cache: Option<u64>,
@@ -62,6 +65,8 @@ struct Plan {
     secret: String,
     password: Option<String>,
     storage: Vec<String>,
+    copies: usize,
+    block_servers: Vec<SocketAddr>,
     _running: std::fs::File,
     nodes: Vec<NodePorts>,
     proxy: SocketAddr,
@@ -74,12 +79,17 @@ pub fn run(options: &Options) -> Result<()> {
     let folder = Folder::at(&options.dir);
     let _lock = folder.take()?;
     let plan = Plan::new(options, folder)?;
+    if !plan.folder.database().exists() {
+        // An existing database may yet refuse the options.
+        plan.keep_spreading()?;
+    }
     baton_host::run(1, async {
         let stop = machine::stop_signal();
         let mut processes = plan.start()?;
         let result = unless(stop, supervise(&plan, &mut processes)).await;
         // Each kind needs the next in order to stop well: nodes store their blocks, for one.
-        let (storage, others) = processes.split_at_mut(plan.storage.len());
+        let (storage, others) =
+            processes.split_at_mut(plan.storage.len() + plan.block_servers.len());
         let (nodes, proxy) = others.split_at_mut(plan.nodes.len());
         for kind in [proxy, nodes, storage] {
             join_all(kind.iter_mut().map(Process::stop)).await;
@@ -93,6 +103,7 @@ async fn supervise(plan: &Plan, processes: &mut [Process]) -> Result<()> {
     let first_death = async { bail!(deaths.await.0) };
     let ready = async {
         plan.await_readiness().await?;
+        plan.keep_spreading()?;
         plan.folder.mark_as_used()?;
         plan.announce()
     };
@@ -125,6 +136,17 @@ impl Plan {
         let storage = (0..servers).map(|index| spare(options.port, STORAGE_OFFSET + index));
         let storage =
             storage.map(|address| Ok(address?.to_string())).collect::<Result<Vec<_>>>()?;
+        let (copies, count) = folder.spreading(options.spreading).shape()?.unwrap_or((1, 0));
+        let next = folder.block_server(count + 1);
+        ensure!(
+            !next.exists(),
+            "this database has more block servers: leave out --block-servers, or first drain that \
+             of {} and remove its folder",
+            next.display()
+        );
+        let block_servers =
+            (0..count as u16).map(|index| spare(options.port, BLOCKS_OFFSET + index));
+        let block_servers = block_servers.collect::<Result<_>>()?;
         let proxy = spare(options.port, PROXY_OFFSET)?;
         let proxy_http = spare(options.port, PROXY_OFFSET + 1)?;
         let nodes = (options.port..=last).map(|port| {
@@ -139,6 +161,8 @@ impl Plan {
             password: folder.password()?,
             folder,
             storage,
+            copies,
+            block_servers,
             _running,
             nodes: nodes.collect::<Result<_>>()?,
             proxy,
@@ -148,6 +172,13 @@ impl Plan {
                 .threads
                 .unwrap_or_else(|| memory::workers_for(baton_host::cores() * 3 / 5 / count, cache)),
         })
+    }
+
+    fn keep_spreading(&self) -> Result<()> {
+        match self.block_servers.len() {
+            0 => Ok(()),
+            count => self.folder.keep_spreading((self.copies, count)),
+        }
     }
 
     /// Storage first, then the nodes, and then the proxy.
@@ -163,7 +194,12 @@ impl Plan {
             Process::start(name, log, &arguments, environment)
         };
         let mut processes = Vec::new();
-        let share = (super::storage::default_cache() / self.storage.len() as u64).max(8 << 20);
+        let servers = self.storage.len() + self.block_servers.len();
+        let share = (super::storage::default_cache() / servers as u64).max(8 << 20);
+        let spreading = match self.block_servers.len() {
+            0 => String::new(),
+            count => format!(" --block-servers {count} --copies {}", self.copies),
+        };
         for (number, address) in (1..).zip(&self.storage) {
             // The first keeps its name, so that a database with one server can grow.
             let name = if number == 1 { "storage".into() } else { format!("storage {number}") };
@@ -171,12 +207,20 @@ impl Plan {
                 1 => String::new(),
                 _ => format!(" --mirrors {storage}"),
             };
-            let words = format!("storage --listen {address}{mirrors} --cache {share} --dir");
+            let words =
+                format!("storage --listen {address}{mirrors}{spreading} --cache {share} --dir");
             let data = match number {
                 1 => self.folder.database(),
                 _ => self.folder.path(&name.replace(' ', "")),
             };
             processes.push(start(name, words, Some(data), &environment)?);
+        }
+        for (number, address) in (1..).zip(&self.block_servers) {
+            let words = format!(
+                "blocks --listen {address} --storage {storage} --cache {share} --threads 1 --dir"
+            );
+            let data = self.folder.block_server(number);
+            processes.push(start(format!("blocks {number}"), words, Some(data), &environment)?);
         }
         for (id, NodePorts { sql, peer, http }) in (1..).zip(&self.nodes) {
             let words = format!(

@@ -144,20 +144,32 @@ impl<'a> Merge<'a> {
 
     /// Brings `page` up to the cut. No lower block may have changes left.
     pub async fn replay(&mut self, page: &mut Page) -> Result<()> {
-        while self.next_block() == Some(page.id) {
+        let id = page.id;
+        let apply = |change: Change<'_>| match page.version.next() {
+            wanted if change.version > wanted => {
+                Err(Error::damaged(format!("it lacks version {wanted} of block {id}")))
+            }
+            wanted if change.version == wanted => change.apply(page).map_err(Error::damaged),
+            _ => Ok(()),
+        };
+        self.take(id, apply).await
+    }
+
+    /// Passes over a block's changes.
+    pub async fn skip(&mut self, block: BlockId) -> Result<()> {
+        self.take(block, |_| Ok(())).await
+    }
+
+    async fn take(
+        &mut self,
+        block: BlockId,
+        mut each: impl FnMut(Change<'_>) -> Result<()>,
+    ) -> Result<()> {
+        while self.next_block() == Some(block) {
             let Reverse((_, run)) = self.next.pop().expect("it was just seen");
             let changes = &mut self.runs[run].changes;
             let mut rest = &changes[..];
-            let change = Change::decode(&mut rest).map_err(Error::damaged)?;
-            let wanted = page.version.next();
-            if change.version > wanted {
-                return Err(Error::damaged(format!(
-                    "it lacks version {wanted} of block {}",
-                    page.id
-                )));
-            } else if change.version == wanted {
-                change.apply(page).map_err(Error::damaged)?;
-            }
+            each(Change::decode(&mut rest).map_err(Error::damaged)?)?;
             let length = changes.len() - rest.len();
             bytes::Buf::advance(changes, length);
             self.queue(run).await?;

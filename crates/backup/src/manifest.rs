@@ -1,6 +1,8 @@
 //! `manifest.json`, which lists a backup's objects. It is written last, so only a whole backup has one.
 
-use baton_model::{Level, Levels, LifeId, Timestamp, checksum};
+use std::ops::Range;
+
+use baton_model::{BlockId, Level, Levels, LifeId, Timestamp, checksum};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -26,6 +28,9 @@ pub struct Manifest {
     pub level: Option<Level>,
     /// The length of each object of blocks. The blocks are in order of ID throughout.
     pub blocks: Vec<u64>,
+    /// No block of each of those objects lies below this. Backups of releases up to 0.6 have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub starts: Vec<BlockId>,
     /// The length of each object of changes. Each is in order of block, then version.
     pub changes: Vec<u64>,
 }
@@ -59,6 +64,12 @@ impl Manifest {
     /// Each object's name and length.
     pub(crate) fn block_objects(&self) -> impl Iterator<Item = (String, u64)> {
         (0..).map(|number| blocks_name(&self.id, number)).zip(self.blocks.iter().copied())
+    }
+
+    /// A range that covers the blocks of one object.
+    pub(crate) fn span(&self, number: usize) -> Range<BlockId> {
+        let start_of = |number| self.starts.get(number).copied();
+        start_of(number).unwrap_or_default()..start_of(number + 1).unwrap_or(BlockId(u64::MAX))
     }
 
     pub(crate) fn change_objects(&self) -> impl Iterator<Item = (String, u64)> {

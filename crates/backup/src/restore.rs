@@ -4,11 +4,12 @@
 //! transaction is committed there exactly if its commit record came before the cut (rule 19).
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::path::Path;
 
 use baton_host::{blocking, spawn_task};
 use baton_model::{BlockId, Page};
-use baton_storage::Seed;
+use baton_storage::{Seeding, Seeds};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::changes::Merge;
@@ -52,34 +53,53 @@ impl Backup {
     /// Makes the folder of a storage server in `dir`, which must be empty or missing. Until this
     /// succeeds, a server refuses the folder. Returns the number of blocks.
     pub async fn restore(&self, dir: &Path, progress: Progress<'_>) -> Result<u64> {
+        self.restore_to(&Seeding::whole(dir), progress).await
+    }
+
+    /// The same for any folders of a database. It reads only the objects that those need.
+    pub async fn restore_to(&self, seeding: &Seeding, progress: Progress<'_>) -> Result<u64> {
         let Manifest { block_size, last_life, clock, .. } = self.manifest;
         let last_life =
             last_life.skip_for_restore(baton_host::random_u64()).ok_or(Error::OutOfLives)?;
-        let mut seed = Seed::create(dir.to_owned(), block_size, WRITES_IN_FLIGHT).await?;
-        let write = async |pages: Vec<Page>| Ok(seed.write(move || pages).await?);
-        if let Err(error) = self.rebuild(progress, write).await {
-            seed.discard().await;
-            return Err(error);
+        let mut seeds = Seeds::create(seeding.clone(), block_size, WRITES_IN_FLIGHT).await?;
+        let write = async |pages| Ok(seeds.write(pages).await?);
+        let rebuilt = self.rebuild_some(|blocks| seeding.wants(blocks), progress, write).await;
+        match rebuilt {
+            Ok(_) => drop(seeds.finish(last_life, clock, self.manifest.level()).await?),
+            Err(_) => seeds.discard().await,
         }
-        Ok(seed.finish(last_life, clock, self.manifest.level()).await?)
+        rebuilt
     }
 
     /// Gives `output` every block as it was at the cut, in order.
     pub async fn rebuild(
         &self,
         progress: Progress<'_>,
+        output: impl AsyncFnMut(Vec<Page>) -> Result<()>,
+    ) -> Result<u64> {
+        self.rebuild_some(|_| true, progress, output).await
+    }
+
+    async fn rebuild_some(
+        &self,
+        wants: impl Fn(Range<BlockId>) -> bool,
+        progress: Progress<'_>,
         mut output: impl AsyncFnMut(Vec<Page>) -> Result<()>,
     ) -> Result<u64> {
         let (Self { store, manifest }, read) = (self, Cell::new(0));
-        let (block_size, total) = (manifest.block_size, manifest.bytes());
+        let objects = manifest.block_objects().enumerate();
+        let objects = objects.filter_map(|(number, it)| wants(manifest.span(number)).then_some(it));
+        let (block_size, objects) = (manifest.block_size, Vec::from_iter(objects));
+        let total = objects.iter().map(|(_, length)| length).chain(&manifest.changes).sum();
         let mut changes = Merge::open(store, manifest, &read).await?;
-        let parts = stream::iter(manifest.block_objects()).map(|(name, length)| {
+        let parts = stream::iter(objects).map(|(name, length)| {
             let (pages, read) = (spawn_task(part(store.clone(), name, length, block_size)), &read);
             async move { pages.await.inspect(|_| read.set(read.get() + length)) }
         });
         let parts = parts.buffered(READS_IN_FLIGHT);
-        let mut copied =
-            parts.map_ok(|pages| stream::iter(pages).map(Ok::<_, Error>)).try_flatten();
+        let is_wanted = |page: &Page| wants(page.id..page.id.next());
+        let wanted = |pages: Vec<Page>| stream::iter(pages.into_iter().filter(is_wanted));
+        let mut copied = parts.map_ok(|pages| wanted(pages).map(Ok::<_, Error>)).try_flatten();
 
         let (mut next_copy, mut batch, mut count) = (copied.try_next().await?, Vec::new(), 0);
         let mut last = None;
@@ -90,6 +110,10 @@ impl Backup {
                 (Some(copy), _) => {
                     next_copy = copied.try_next().await?;
                     copy
+                }
+                (None, Some(id)) if !wants(id..id.next()) => {
+                    changes.skip(id).await?;
+                    continue;
                 }
                 (None, Some(id)) => Page::blank(id, block_size),
                 (None, None) => break,

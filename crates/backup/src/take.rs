@@ -76,12 +76,22 @@ async fn copy_all(
     let mut tail = Tail::start(follower, store, &id, sizes).await?;
     let copy = Copy { follower, store, id: &id, sizes, block_size };
     let copy = async { copy.all(progress).await.inspect(|_| is_copied.set(true)) };
-    let (blocks, ()) = futures::try_join!(copy, tail.follow(&is_copied))?;
+    let ((starts, blocks), ()) = futures::try_join!(copy, tail.follow(&is_copied))?;
 
     let taken_at = humantime::format_rfc3339_seconds(baton_host::wall_clock()).to_string();
     let (cut, changes) = tail.finish().await?;
     let (last_life, clock) = (cut.last_life, cut.clock);
-    Ok(Manifest { id, taken_at, block_size, last_life, clock, level: None, blocks, changes })
+    Ok(Manifest {
+        id,
+        taken_at,
+        block_size,
+        last_life,
+        clock,
+        level: None,
+        blocks,
+        starts,
+        changes,
+    })
 }
 
 /// The copy of the blocks.
@@ -94,18 +104,18 @@ struct Copy<'a> {
 }
 
 impl Copy<'_> {
-    /// Returns the length of each object. A block that is first stored later is left to the logs.
-    async fn all(&self, progress: Progress<'_>) -> Result<Vec<u64>> {
+    /// Returns the start and the length of each object. A block that is first stored later is left to the logs.
+    async fn all(&self, progress: Progress<'_>) -> Result<(Vec<BlockId>, Vec<u64>)> {
         let occupied = self.follower.occupied().await?;
         let bytes = |ranges: &[Range<BlockId>]| {
             ranges.iter().map(|range| (range.end.0 - range.start.0) * self.block_size as u64).sum()
         };
         let (done, total) = (Cell::new(0), bytes(&occupied));
-        let copy = async |(number, ranges): (usize, Vec<_>)| {
+        let copy = async |(number, ranges): (usize, Vec<Range<BlockId>>)| {
             let length = self.part(blocks_name(self.id, number), &ranges).await?;
             done.set(done.get() + bytes(&ranges));
             progress(done.get(), total);
-            Ok(length)
+            Ok((ranges[0].start, length))
         };
         progress(0, total);
         let parts = stream::iter(divide(occupied, self.sizes.part_blocks)).enumerate();

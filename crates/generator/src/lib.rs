@@ -15,14 +15,15 @@ use std::sync::Arc;
 use anyhow::Result;
 use baton_catalog::Table;
 use baton_model::{BlockId, Page};
-use baton_storage::Seed;
+use baton_storage::Seeds;
+use baton_storage::map::ExtentSize;
 use baton_tree::PackedTree;
 
 use entries::Contents;
 pub use template::{BLOCK_SIZE, Template};
 
 /// How many consecutive blocks are built and written together.
-pub const EXTENT: u64 = 1024;
+pub const EXTENT: u64 = ExtentSize::STANDARD.0;
 
 pub struct Generator {
     /// Its pool has given the trees their blocks.
@@ -71,19 +72,23 @@ impl Generator {
         pages.into_values().collect()
     }
 
-    /// Writes the whole database. `progress` is told how many bytes are done, and of how many.
-    pub async fn write(self, mut seed: Seed, progress: impl Fn(u64, u64)) -> Result<u64> {
+    /// Writes the folders. `progress` is told how many bytes are done, and of how many.
+    pub async fn write(self, mut seeds: Seeds, progress: impl Fn(u64, u64)) -> Result<u64> {
         let (this, extent_bytes) = (Arc::new(self), EXTENT * BLOCK_SIZE as u64);
-        let total = this.extents().count() as u64 * extent_bytes;
-        for (number, done) in this.extents().zip(0..) {
+        let blocks = |number| ExtentSize::STANDARD.blocks_of(number);
+        let extents = Vec::from_iter(this.extents().filter(|&it| seeds.seeding.wants(blocks(it))));
+        let total = extents.len() as u64 * extent_bytes;
+        for (number, done) in extents.into_iter().zip(0..) {
             let generator = this.clone();
-            if let Err(error) = seed.write(move || generator.extent(number)).await {
-                seed.discard().await;
+            if let Err(error) =
+                seeds.write_extent(blocks(number).start, move || generator.extent(number)).await
+            {
+                seeds.discard().await;
                 return Err(error.into());
             }
             progress(done * extent_bytes, total);
         }
         let Template { last_life, clock, level, .. } = this.template;
-        Ok(seed.finish(last_life, clock, level).await? * BLOCK_SIZE as u64)
+        Ok(seeds.finish(last_life, clock, level).await? * BLOCK_SIZE as u64)
     }
 }

@@ -27,7 +27,7 @@ const START_TIME: Duration = Duration::from_secs(60);
 /// All that machines must share to build parts of one database.
 #[derive(Serialize, Deserialize)]
 pub struct Template {
-    pub(crate) size: Size,
+    pub size: Size,
     pub(crate) pages: BTreeMap<BlockId, Page>,
     pub(crate) last_life: LifeId,
     pub(crate) level: Level,

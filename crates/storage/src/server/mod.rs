@@ -20,6 +20,7 @@ mod holds;
 mod logs;
 mod mirror;
 mod seed;
+mod seeds;
 mod service;
 mod slices;
 mod views;
@@ -48,6 +49,7 @@ use service::Service;
 
 pub use health::ServerError;
 pub use seed::Seed;
+pub use seeds::{Part, Seeding, Seeds};
 pub use slices::{BlockServer, BlockServerConfig, BlockServerFigures};
 
 const SEGMENT_SIZE: u64 = 16 << 20;

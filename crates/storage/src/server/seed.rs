@@ -98,8 +98,9 @@ impl Seed {
         last_life: LifeId,
         clock: Timestamp,
         level: Level,
+        map: Option<Arc<Map>>,
     ) -> Result<u64, ServerError> {
-        self.end(move |folder| folder.finish(last_life, clock, level)).await
+        self.end(move |folder| folder.finish(last_life, clock, level, map)).await
     }
 
     /// Returns the number of its blocks.
@@ -125,7 +126,7 @@ impl Seed {
         if is_unfinished { Err(ServerError::Unfinished(dir.to_owned())) } else { Ok(()) }
     }
 
-    async fn wait_for_all_but(&mut self, count: usize) -> Result<(), ServerError> {
+    pub(super) async fn wait_for_all_but(&mut self, count: usize) -> Result<(), ServerError> {
         while self.in_flight.len() > count {
             let written = self.in_flight.pop_front().expect("a batch is in flight").await?;
             self.blocks += written.len() as u64;
@@ -181,12 +182,18 @@ impl Folder {
         Ok(pages.iter().map(|page| (page.id, page.version)).collect())
     }
 
-    fn finish(&self, last_life: LifeId, clock: Timestamp, level: Level) -> Result<(), ServerError> {
+    fn finish(
+        &self,
+        last_life: LifeId,
+        clock: Timestamp,
+        level: Level,
+        map: Option<Arc<Map>>,
+    ) -> Result<(), ServerError> {
         let mut record = Record::new(self.files.block_size, super::SEGMENT_SIZE);
         let database = Some(baton_host::random_u64());
         record.place = Place { database, seat: Some(0), is_whole: true, ..Place::default() };
         let view = Arc::new(View { last_life, level, ..View::default() });
-        record.acceptor.decree = Arc::new(Decree { number: 1, view, ..Decree::default() });
+        record.acceptor.decree = Arc::new(Decree { number: 1, view, map, ..Decree::default() });
         record.ceiling = clock.0.div_ceil(MAX_MIRRORS as u64);
         record.block_files = self.files.count();
         record.versions = Some(self.table.lock().finish()?);

@@ -106,7 +106,7 @@ fn a_restore_keeps_few_files_open_though_each_block_has_its_own() {
         let mut seed = Seed::create("/restored".into(), BLOCK_SIZE, 1).await.unwrap();
         seed.write(|| Vec::from_iter((0..1024).map(|life| page(life << 17, 1)))).await.unwrap();
         assert_eq!(
-            seed.finish(<_>::default(), <_>::default(), <_>::default()).await.unwrap(),
+            seed.finish(<_>::default(), <_>::default(), <_>::default(), None).await.unwrap(),
             1024
         );
         let most = Machine::current().disk().most_open();
