@@ -53,6 +53,7 @@ pub struct State {
     pub reserved: RefCell<Option<Arc<Writer>>>,
     /// The last ID that `next_xid` has returned.
     shown: Cell<Option<Xid>>,
+    pub rivals: RefCell<crate::Rivals>,
     pub leaves: RefCell<Leaves>,
     pub table_cells: RefCell<TableCells>,
     /// For encoding cells.
@@ -99,6 +100,7 @@ impl Connection {
             advisory: RefCell::default(),
             reserved: RefCell::default(),
             shown: Cell::new(None),
+            rivals: RefCell::default(),
             leaves: RefCell::default(),
             table_cells: RefCell::default(),
             buffer: RefCell::default(),
@@ -129,6 +131,7 @@ impl Connection {
     pub fn begin(&self, isolation: Isolation) -> Transaction {
         self.require_new_proof();
         self.open_block();
+        self.0.rivals.borrow_mut().clear();
         Transaction::new(self.clone(), isolation)
     }
 

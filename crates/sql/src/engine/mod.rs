@@ -1,5 +1,6 @@
 //! What a process's sessions share, and how it passes from one life of the node to the next.
 
+mod crowds;
 mod peers;
 mod registry;
 mod statistics;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::crowds::{Crowd, Crowds};
 use super::registry::may_have_pid;
 use super::{Activity, Registry, Signal, WaitTable, Waits, Which};
 use crate::CancelKey;
@@ -41,6 +42,7 @@ pub(crate) enum Question {
         pid: i32,
         connection: u64,
     },
+    Crowd,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,6 +58,7 @@ pub(crate) enum Answer {
     Failed(String),
     /// The session to interrupt is not here, or the one to release is over.
     Gone,
+    Crowd(Crowd),
 }
 
 impl Answer {
@@ -81,7 +84,8 @@ enum Message {
 }
 
 pub(crate) struct Peers {
-    life: Arc<Life>,
+    pub(super) life: Arc<Life>,
+    pub(super) crowds: Crowds,
     cache: Cache,
     database: Database,
     sessions: Arc<Registry>,
@@ -106,6 +110,7 @@ impl Peers {
         let (cache, sessions, asked) = (cache.clone(), sessions.clone(), Mutex::default());
         let peers = Arc::new(Self {
             life: life.clone(),
+            crowds: Crowds::default(),
             cache,
             database: database.clone(),
             sessions,
@@ -196,6 +201,7 @@ impl Peers {
             Question::OpenTransactions => {
                 Answer::OpenTransactions(self.database.open_transactions())
             }
+            Question::Crowd => Answer::Crowd(self.crowds.own(self.database.contests())),
             Question::HotBlocks => Answer::HotBlocks(self.cache.hot_blocks()),
             Question::HotRows => Answer::HotRows(self.database.hot_rows()),
             Question::Waits => Answer::Waits(self.waits.total().into()),

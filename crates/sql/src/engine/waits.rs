@@ -39,6 +39,10 @@ impl Stopwatch {
         self.0[cause as usize].update(|sum| sum + waited.as_micros() as u64);
     }
 
+    pub fn sum(&self, causes: &[Cause]) -> Duration {
+        Duration::from_micros(causes.iter().map(|&cause| self.0[cause as usize].get()).sum())
+    }
+
     pub fn take(&self) -> [u64; CAUSES] {
         self.0.each_ref().map(Cell::take)
     }

@@ -273,6 +273,9 @@ impl Conversation<'_> {
 
     async fn ready(&mut self) -> Outcome {
         let Runner { env, block } = self.runner;
+        if let Some(notes) = &mut self.link.notes {
+            notes.affinity.observe(env, block.is_idle());
+        }
         if block.is_idle() {
             env.local.engine.waits.enter(&env.local.stopwatch, false);
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_model::LifeId;
 use baton_transactions::Xid;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,8 @@ pub(super) struct Standing {
     pub is_tied: bool,
     /// The client was last told of other settings than the session will have on the next node.
     pub has_unreported_settings: bool,
+    /// The life that its hot rows draw it to.
+    pub home: Option<LifeId>,
     /// How long it had been idle already, on other nodes.
     pub idle_time: Duration,
 }

@@ -7,7 +7,9 @@
 //! - `changes`: its state, as the proxy keeps it.
 //! - `notes`: telling the proxy of both, and keeping the reply of each commit.
 //! - `resume`: going on from there.
+//! - `affinity`: the node that it would do best on.
 
+mod affinity;
 mod changes;
 mod mark;
 mod notes;

@@ -14,6 +14,7 @@ use baton_values::Text;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
+use super::affinity::Affinity;
 use super::changes::{Change, Noted};
 use super::mark::{Mark, Stage, Standing, Work};
 use crate::engine::Signal;
@@ -41,6 +42,7 @@ pub(crate) struct Notes {
     promised: Promised,
     pub(super) noted: Noted,
     pub carried: Carried,
+    pub affinity: Affinity,
     /// What the next commit will be answered with, if that is known before it.
     pub sequel: Option<Sequel>,
     /// The last statement began a block, which had run nothing before.
@@ -108,6 +110,7 @@ impl Notes {
             promised: Promised { promise: 0, xid, since, is_echoed: false },
             noted: Noted::default(),
             carried: Carried::default(),
+            affinity: Affinity::default(),
             sequel: None,
             has_only_begun: false,
             buffer: Vec::new(),
@@ -199,6 +202,7 @@ impl Link<'_> {
             has_shown_id: env.connection.has_shown_next_xid(),
             is_tied,
             has_unreported_settings: !is_reported,
+            home: self.notes().affinity.home(),
             idle_time: self.notes().carried.idle_time,
         }
     }
@@ -241,7 +245,7 @@ impl Link<'_> {
             mobility: if is_busy || !standing.is_free() {
                 Mobility::Pinned
             } else {
-                Mobility::Free
+                standing.home.map_or(Mobility::Free, Mobility::Near)
             },
             mark: Blob(&notes.buffer),
             changes: changes.iter().map(Change::entry).collect(),

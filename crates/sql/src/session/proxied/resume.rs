@@ -248,6 +248,10 @@ impl Conversation<'_> {
         if standing.has_shown_id {
             env.connection.fail_next_write();
         }
+        if standing.home == Some(env.service.life.id()) {
+            rare!("proxy: a session has moved to its hot rows");
+            self.link.notes().affinity.settle_on(env.service.life.id());
+        }
         match work {
             Work::Nothing | Work::Implicit => {}
             Work::Begun(modes) => {

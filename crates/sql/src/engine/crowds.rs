@@ -1,0 +1,134 @@
+//! Finds the node on which sessions that contend for rows should meet. No answer depends on it.
+//!
+//! A session goes to the rival whose node has the most contention, if that is more than its own has.
+//! So a crowd grows wherever it began, and sessions that share no rows have no reason to share a node.
+//! A node that is busy takes no more (journal/moving-sessions.md).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_host::Instant;
+use baton_model::LifeId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Peers, Question};
+
+/// How often members are asked about their crowds, while any session here wants to know.
+const PERIOD: Duration = Duration::from_millis(100);
+/// What was heard longer ago is not acted on.
+const STALE: Duration = Duration::from_millis(500);
+/// The share of their time for which a node's workers may be busy, and it still draws sessions.
+const MOST_BUSY: f32 = 0.7;
+/// How many sessions a node sends off in one period, so that their load shows before more follow.
+const MOVES_A_PERIOD: usize = 8;
+
+/// What one member has lately been doing.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Crowd {
+    /// Transactions a second that have met a rival.
+    contests: f32,
+    busy: f32,
+}
+
+#[derive(Default)]
+pub(crate) struct Crowds {
+    meter: Mutex<Meter>,
+    survey: Mutex<Survey>,
+}
+
+/// This node's totals at the last reading, and what that reading gave.
+#[derive(Default)]
+struct Meter {
+    at: Instant,
+    contests: u64,
+    worked: Duration,
+    crowd: Crowd,
+}
+
+#[derive(Default)]
+struct Survey {
+    asked: Instant,
+    answered: Instant,
+    crowds: Vec<(LifeId, Crowd)>,
+    moves_left: usize,
+}
+
+impl Crowds {
+    pub(super) fn own(&self, contests: u64) -> Crowd {
+        let mut meter = self.meter.lock();
+        let elapsed = meter.at.elapsed();
+        if elapsed >= PERIOD {
+            let workers = baton_host::workers_for_clients();
+            let times = workers.clone().map(|worker| baton_host::worker_times(worker).working);
+            let worked = times.sum::<Duration>() / workers.len() as u32;
+            let rate = contests.saturating_sub(meter.contests) as f32 / elapsed.as_secs_f32();
+            let crowd = Crowd {
+                contests: meter.crowd.contests.midpoint(rate),
+                busy: worked.saturating_sub(meter.worked).div_duration_f32(elapsed),
+            };
+            *meter = Meter { at: baton_host::now(), contests, worked, crowd };
+        }
+        meter.crowd
+    }
+}
+
+impl Survey {
+    fn choose(&mut self, own: LifeId, rivals: &[LifeId]) -> Option<LifeId> {
+        let may_take = |&&(life, crowd): &&(LifeId, Crowd)| {
+            life == own || rivals.contains(&life) && crowd.busy < MOST_BUSY
+        };
+        let candidates = self.crowds.iter().filter(may_take);
+        let &(best, _) = candidates.max_by(|a, b| a.1.contests.total_cmp(&b.1.contests))?;
+        (best != own).then_some(())?;
+        self.moves_left = self.moves_left.checked_sub(1)?;
+        Some(best)
+    }
+}
+
+impl Peers {
+    /// The other member, if any, that a session with these rivals should move to now.
+    pub fn meeting_place(self: &Arc<Self>, rivals: &[LifeId]) -> Option<LifeId> {
+        let (own, mut survey) = (self.life.id(), self.crowds.survey.lock());
+        if survey.asked.elapsed() >= PERIOD && rivals.iter().any(|&life| life != own) {
+            survey.asked = baton_host::now();
+            self.life.spawn(self.clone().survey_crowds());
+        }
+        (survey.answered.elapsed() < STALE).then(|| survey.choose(own, rivals))?
+    }
+
+    async fn survey_crowds(self: Arc<Self>) {
+        let Ok(answers) = self.ask_all(Question::Crowd).await else { return };
+        let crowds = answers.into_iter().filter_map(|(member, answer)| match answer {
+            Answer::Crowd(crowd) => Some((member.life, crowd)),
+            _ => None,
+        });
+        let mut survey = self.crowds.survey.lock();
+        survey.crowds = crowds.collect();
+        (survey.answered, survey.moves_left) = (baton_host::now(), MOVES_A_PERIOD);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Where a session of life 1 goes.
+    fn choice(crowds: &[(f32, f32)], rivals: &[u32]) -> Option<u32> {
+        let crowds = crowds.iter().map(|&(contests, busy)| Crowd { contests, busy });
+        let crowds = (1..).map(LifeId).zip(crowds).collect();
+        let mut survey = Survey { crowds, moves_left: 1, ..Survey::default() };
+        let rivals = Vec::from_iter(rivals.iter().copied().map(LifeId));
+        let chosen = survey.choose(LifeId(1), &rivals);
+        assert_eq!(survey.choose(LifeId(1), &rivals), None);
+        chosen.map(|life| life.0)
+    }
+
+    #[test]
+    fn a_session_joins_the_largest_crowd_of_its_rivals_that_has_room() {
+        let crowds = [(10.0, 0.1), (5.0, 0.1), (20.0, 0.1), (30.0, 0.1), (90.0, 0.8)];
+        assert_eq!(choice(&crowds, &[2, 3, 4, 5]), Some(4));
+        assert_eq!(choice(&crowds, &[2, 3]), Some(3));
+        assert_eq!(choice(&crowds, &[2, 5]), None);
+    }
+}
