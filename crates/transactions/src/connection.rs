@@ -258,6 +258,7 @@ impl Connection {
     /// The ID for a transaction that is about to write. One that was promised may have been
     /// aborted, and the transaction that it names must then stay so.
     pub(crate) fn take_writer(&self) -> Arc<Writer> {
+        self.0.session.spare_xid.store(0, Ordering::Relaxed);
         self.0.reserved.take().unwrap_or_else(|| self.node().writers.begin(self.0.session.id))
     }
 }

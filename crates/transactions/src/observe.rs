@@ -196,6 +196,10 @@ impl Database {
     /// that holds an advisory lock is listed with each of its members' connections.
     pub fn open_transactions(&self) -> Vec<(Xid, u64)> {
         let writers = self.0.writers.all().into_iter().filter(|it| it.session != SessionId::NONE);
+        let spare_of = |id| {
+            Some(self.0.sessions.get(id)?.spare_xid.load(std::sync::atomic::Ordering::Relaxed))
+        };
+        let writers = writers.filter(|it| spare_of(it.session) != Some(it.xid.0));
         let mut open = Vec::from_iter(writers.map(|writer| (writer.xid, writer.session.0)));
         for group in self.0.groups.all().iter().filter(|group| group.row.tree == ADVISORY_LOCKS) {
             open.extend(group.sessions().into_iter().map(|session| (group.xid(), session.0)));

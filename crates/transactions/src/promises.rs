@@ -9,6 +9,7 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_host::Instant;
@@ -76,7 +77,12 @@ impl Promises {
     /// Promises the ID of the next commit, which is that of the open transaction if it has one.
     pub fn promise(&self, open: Option<&Transaction>) -> Xid {
         let own = open.and_then(Transaction::writer_if_assigned).cloned();
-        self.last.borrow_mut().insert(own.unwrap_or_else(|| self.connection.reserve())).xid
+        let next = own.unwrap_or_else(|| {
+            let spare = self.connection.reserve();
+            self.connection.0.session.spare_xid.store(spare.xid.0, Relaxed);
+            spare
+        });
+        self.last.borrow_mut().insert(next).xid
     }
 
     /// Whether the last promised ID has committed, or is sure to unless the life ends.

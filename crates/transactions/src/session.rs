@@ -28,6 +28,8 @@ pub struct Session {
     pub user: AtomicU32,
     /// The number of the last errand that it has run, or zero.
     pub errand: AtomicU64,
+    /// An ID that its proxy has been promised, and that no transaction has taken. Or zero.
+    pub spare_xid: AtomicU64,
     pub canceled: AtomicBool,
     /// Notified on a cancel, and when the life ends.
     pub interrupted: Notify,
@@ -43,9 +45,19 @@ pub struct Sessions(Mutex<HashMap<SessionId, Arc<Session>>>);
 
 impl Sessions {
     pub fn open(&self, id: SessionId) -> Arc<Session> {
-        let (user, errand, canceled, interrupted, tables, waiting, wanted) = Default::default();
-        let session =
-            Arc::new(Session { id, user, errand, canceled, interrupted, tables, waiting, wanted });
+        let (user, errand, spare_xid, canceled, interrupted, tables, waiting, wanted) =
+            Default::default();
+        let session = Arc::new(Session {
+            id,
+            user,
+            errand,
+            spare_xid,
+            canceled,
+            interrupted,
+            tables,
+            waiting,
+            wanted,
+        });
         self.0.lock().insert(id, session.clone());
         session
     }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use baton_continuity::{Hello, PublicKey};
 use baton_host::TcpStream;
 use baton_pgwire::{Config, Tls};
 use tokio::io::AsyncReadExt;
@@ -10,6 +11,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
+use crate::proxies::hello;
 use crate::raw::{Raw, SSL_REQUEST, message, opening, query, startup};
 use crate::{PASSWORD, with_server};
 
@@ -148,6 +150,33 @@ fn the_password_is_bound_to_the_certificate() {
         }
         let mut intercepted = encrypted(address, &certificate).await;
         assert_eq!(intercepted.log_in("baton", PASSWORD, Some(&[7; 32])).await, "E(28000)");
+    });
+}
+
+#[test]
+fn a_password_is_bound_to_a_proxys_certificate_only_if_that_is_listed() {
+    let made = || rcgen::generate_simple_self_signed(["proxy".into()]).unwrap().cert;
+    let (listed, impostor, config) = (made(), made(), Config::default());
+    config.proxies.set(listed.pem().as_bytes()).unwrap();
+    let [listed, impostor] =
+        [listed, impostor].map(|it| baton_pgwire::end_point_of(it.der()).unwrap());
+    with_server(config, async move |address| {
+        for (claimed, seen, ending) in [
+            (listed, listed, "Z(I)"),
+            (impostor, impostor, "E(08P01)"),
+            (listed, impostor, "E(28000)"),
+        ] {
+            let (key, end_point) = (PublicKey([0; 32]), Some(claimed.as_ref().into()));
+            let mut client = Raw::connect(address).await;
+            client
+                .send(&hello(
+                    "baton",
+                    &Hello::LogIn { key, seed: [0; 32], client: None, end_point },
+                ))
+                .await;
+            let greeting = client.prove(PASSWORD, Some(seen.as_ref())).await;
+            assert!(greeting.ends_with(ending), "{greeting}");
+        }
     });
 }
 

@@ -5,6 +5,7 @@ mod driver;
 mod fuzz;
 mod login;
 mod messages;
+mod proxies;
 mod raw;
 
 use std::net::SocketAddr;

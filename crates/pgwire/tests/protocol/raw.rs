@@ -40,7 +40,7 @@ pub fn sync() -> Vec<u8> {
 
 /// A message as a word: its type, with the code of an error, the text of a one-column row or the
 /// status of a `ReadyForQuery`.
-fn word(kind: u8, body: &[u8]) -> String {
+pub fn word(kind: u8, body: &[u8]) -> String {
     let detail = match kind {
         b'E' => &body.split(|&byte| byte == 0).find(|field| field[0] == b'C').unwrap()[1..],
         b'D' => &body[6..],
@@ -101,6 +101,17 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Raw<S> {
 
     /// Goes on from the startup packet.
     pub async fn prove(&mut self, password: &str, end_point: Option<&[u8]>) -> String {
+        match self.authenticate(password, end_point).await {
+            Ok(()) => self.replies().await,
+            Err(refusal) => refusal,
+        }
+    }
+
+    pub async fn authenticate(
+        &mut self,
+        password: &str,
+        end_point: Option<&[u8]>,
+    ) -> Result<(), String> {
         assert_eq!(self.receive().await.unwrap().0, b'R');
         let (name, binding) = match end_point {
             Some(hash) => ("SCRAM-SHA-256-PLUS", ChannelBinding::tls_server_end_point(hash.into())),
@@ -109,12 +120,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Raw<S> {
         let mut scram = ScramSha256::new(password.as_bytes(), binding);
         let len = (scram.message().len() as u32).to_be_bytes();
         self.send(&message(b'p', &[name.as_bytes(), &[0], &len, scram.message()].concat())).await;
-        scram.update(&self.receive().await.unwrap().1[4..]).unwrap();
+        scram.update(&self.sasl_step().await?).unwrap();
         self.send(&message(b'p', scram.message())).await;
+        scram.finish(&self.sasl_step().await?).unwrap();
+        Ok(())
+    }
+
+    async fn sasl_step(&mut self) -> Result<Vec<u8>, String> {
         match self.receive().await.unwrap() {
-            (b'R', signature) => scram.finish(&signature[4..]).unwrap(),
-            (kind, body) => return word(kind, &body),
+            (b'R', body) => Ok(body[4..].into()),
+            (kind, body) => Err(word(kind, &body)),
         }
-        self.replies().await
     }
 }

@@ -1,0 +1,265 @@
+//! Any client can speak as a proxy. It must gain nothing by that, whatever it says.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use baton_continuity::{
+    Blob, Claim, Entry, FromNode, FromProxy, Hello, KIND, MAX_MESSAGE_BYTES, OPTION, ProxyKey,
+    Resume, WINDOW_BYTES, decode,
+};
+use baton_pgwire::Config;
+
+use crate::raw::{Raw, message, opening, query, word};
+use crate::{PASSWORD, with_server};
+
+/// What a proxy keeps of a session.
+#[derive(Clone, Default)]
+struct Kept {
+    ticket: Vec<u8>,
+    mark: Vec<u8>,
+    state: BTreeMap<Vec<u8>, Vec<u8>>,
+    answered: u64,
+    promise: u64,
+}
+
+struct Session {
+    node: Raw,
+    kept: Kept,
+}
+
+pub fn hello(user: &str, hello: &Hello) -> Vec<u8> {
+    opening(3 << 16, format!("user\0{user}\0database\0baton\0{OPTION}\0{hello}\0\0").as_bytes())
+}
+
+fn encoded(message: &FromProxy<'_>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    baton_continuity::encode(message, &mut bytes);
+    bytes
+}
+
+impl Session {
+    async fn log_in(address: SocketAddr, key: &ProxyKey, user: &str) -> Self {
+        let mut node = Raw::connect(address).await;
+        let log_in =
+            Hello::LogIn { key: key.public(), seed: [1; 32], client: None, end_point: None };
+        node.send(&hello(user, &log_in)).await;
+        node.authenticate(PASSWORD, None).await.unwrap();
+        let mut session = Self { node, kept: Kept::default() };
+        assert!(session.replies().await.ends_with("Z(I)"));
+        session
+    }
+
+    async fn claim(address: SocketAddr, key: &ProxyKey, kept: &Kept) -> Self {
+        let mut node = Raw::connect(address).await;
+        node.send(&hello("", &Hello::Resume)).await;
+        let body = node.receive().await.unwrap().1;
+        let Some(FromNode::Challenge(challenge)) = decode(&body) else { panic!("{body:?}") };
+        let claim = Claim { ticket: Blob(&kept.ticket), proof: Blob(&key.prove(challenge, b"")) };
+        node.send(&encoded(&FromProxy::Claim(claim))).await;
+        Self { node, kept: kept.clone() }
+    }
+
+    /// Resumes with these unanswered requests, and returns the first replies.
+    async fn resume(&mut self, requests: &[u8]) -> String {
+        let Kept { mark, state, answered, promise, .. } = &self.kept;
+        let resume = Resume {
+            answered: *answered,
+            mark: Blob(mark),
+            state: state.iter().map(|it| Entry { key: Blob(it.0), value: Blob(it.1) }).collect(),
+            echoed: Some(*promise),
+            has_sent: !requests.is_empty(),
+            is_cancelled: false,
+            waited: Duration::ZERO,
+        };
+        self.node.send(&[&encoded(&FromProxy::Resume(resume)), requests].concat()).await;
+        self.replies().await
+    }
+
+    /// Up to the next note, or the end of the session.
+    async fn replies(&mut self) -> String {
+        let mut words = Vec::new();
+        while let Some((kind, body)) = self.node.receive().await {
+            match decode(&body).filter(|_| kind == KIND) {
+                Some(FromNode::Note(note)) => {
+                    let kept = &mut self.kept;
+                    (kept.answered, kept.promise) = (note.answered, note.promise);
+                    kept.mark = note.mark.0.into();
+                    kept.state
+                        .extend(note.changes.iter().map(|it| (it.key.0.into(), it.value.0.into())));
+                    note.seat.inspect(|seat| kept.ticket = seat.ticket.0.into());
+                    break;
+                }
+                Some(FromNode::End { reset }) => {
+                    words.push(if reset { "reset" } else { "end" }.into())
+                }
+                Some(_) => {}
+                None => words.push(word(kind, &body)),
+            }
+        }
+        words.join(" ")
+    }
+
+    async fn say(&mut self, sql: &str) -> String {
+        self.node.send(&[encoded(&FromProxy::Echo(self.kept.promise)), query(sql)].concat()).await;
+        self.replies().await
+    }
+}
+
+/// Runs a test with a superuser's direct session, and the ordinary user `app`.
+fn with_app(test: impl AsyncFnOnce(SocketAddr, &ProxyKey, Raw) + 'static) {
+    with_server(Config::default(), async |address| {
+        let mut operator = Raw::session(address).await;
+        let schema =
+            format!("CREATE USER app PASSWORD '{PASSWORD}'; CREATE TABLE secret (it text)");
+        operator.ask(&query(&schema)).await;
+        test(address, &ProxyKey::generate(), operator).await;
+    });
+}
+
+#[test]
+fn a_ticket_needs_its_seal_and_its_key_and_ends_the_session_that_it_resumes() {
+    with_app(async |address, key, _| {
+        let mut first = Session::log_in(address, key, "app").await;
+        let mut forged = first.kept.clone();
+        forged.ticket[40] ^= 1;
+        for (key, kept) in [(&ProxyKey::generate(), &first.kept), (key, &forged)] {
+            assert_eq!(Session::claim(address, key, kept).await.resume(b"").await, "E(28P01)");
+        }
+        assert_eq!(first.say("SELECT 1").await, "T D(1) C Z(I)");
+
+        let mut second = Session::claim(address, key, &first.kept).await;
+        assert_eq!(second.resume(b"").await, "");
+        assert_eq!(first.node.replies().await, "closed");
+        assert_eq!(second.say("SELECT session_user").await, "T D(app) C Z(I)");
+    });
+}
+
+#[test]
+fn a_ticket_is_void_once_its_password_would_be() {
+    for change in [
+        "ALTER ROLE app PASSWORD 'new'",
+        "ALTER ROLE app NOLOGIN",
+        "DROP ROLE app; CREATE USER app PASSWORD 'correct horse'",
+    ] {
+        with_app(async move |address, key, mut operator| {
+            let kept = Session::log_in(address, key, "app").await.kept;
+            assert!(operator.ask(&query(change)).await.ends_with("C Z(I)"));
+            // Nobody looks up what was in flight, so its client must hear no error.
+            for (requests, ending) in [(Vec::new(), "E(57P01) end"), (query("SELECT 1"), "reset")] {
+                let mut session = Session::claim(address, key, &kept).await;
+                assert_eq!(session.resume(&requests).await, ending);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_terminated_session_is_not_resumed_even_if_its_proxy_has_not_heard() {
+    with_app(async |address, key, mut operator| {
+        let session = Session::log_in(address, key, "app").await;
+        let end = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'app'";
+        assert_eq!(operator.ask(&query(end)).await, "T D(t) C Z(I)");
+        let mut again = Session::claim(address, key, &session.kept).await;
+        assert_eq!(again.resume(b"").await, "E(57P01) end");
+    });
+}
+
+#[test]
+fn state_that_is_made_up_gives_no_rights() {
+    with_app(async |address, key, mut operator| {
+        operator.ask(&query("CREATE ROLE boss; GRANT boss TO app")).await;
+        let mut app = Session::log_in(address, key, "app").await;
+        let superuser = Session::log_in(address, key, "baton").await;
+        let borrowed = Kept { state: superuser.kept.state, ..app.kept.clone() };
+        assert_eq!(Session::claim(address, key, &borrowed).await.resume(b"").await, "E(57P01) end");
+
+        app = Session::log_in(address, key, "app").await;
+        app.say("SET ROLE boss").await;
+        operator.ask(&query("REVOKE boss FROM app; ALTER ROLE app SUPERUSER")).await;
+        assert_eq!(Session::claim(address, key, &app.kept).await.resume(b"").await, "E(57P01) end");
+
+        app = Session::log_in(address, key, "app").await;
+        assert_eq!(app.say("SET deadlock_timeout = '1h'").await, "C Z(I)");
+        operator.ask(&query("ALTER ROLE app NOSUPERUSER")).await;
+        app = Session::claim(address, key, &app.kept).await;
+        app.resume(b"").await;
+        assert_eq!(app.say("SHOW deadlock_timeout").await, "T D(1s) C Z(I)");
+        assert_eq!(app.say("SHOW is_superuser").await, "T D(off) C Z(I)");
+    });
+}
+
+#[test]
+fn anothers_id_gives_neither_its_reply_nor_the_power_to_abort_it() {
+    with_app(async |address, key, _| {
+        let app = Session::log_in(address, key, "app").await.kept;
+        // By then its place for receipts goes to the next session.
+        baton_host::sleep(Duration::from_secs(120)).await;
+        let mut victim = Session::log_in(address, key, "baton").await;
+        let forged = Kept { mark: victim.kept.mark.clone(), promise: victim.kept.promise, ..app };
+        let (kept, store) =
+            (victim.kept.clone(), "INSERT INTO secret SELECT 'pin' FROM pg_sleep(1) RETURNING it");
+        let attack = async {
+            baton_host::sleep(Duration::from_millis(500)).await;
+            Session::claim(address, key, &forged).await.resume(&query(store)).await
+        };
+        let (stored, stolen) = futures::join!(victim.say(store), attack);
+        assert_eq!([&stored, &stolen], ["T D(pin) C Z(I)", "reset"]);
+        assert_eq!(Session::claim(address, key, &kept).await.resume(&query(store)).await, stored);
+    });
+}
+
+#[test]
+fn bad_messages_get_an_error_before_they_take_memory() {
+    with_app(async |address, key, mut operator| {
+        let header = |length: usize| [&[KIND][..], &(length as u32 + 5).to_be_bytes()].concat();
+        let unreadable = opening(3 << 16, format!("user\0app\0{OPTION}\0on\0\0").as_bytes());
+        assert_eq!(Raw::connect(address).await.ask(&unreadable).await, "E(08P01) closed");
+        let claim = [hello("", &Hello::Resume), header(10_000)].concat();
+        assert_eq!(Raw::connect(address).await.ask(&claim).await, "! E(54000) closed");
+
+        let kept = Session::log_in(address, key, "app").await.kept;
+        for (bytes, error) in
+            [(header(MAX_MESSAGE_BYTES), "E(54000)"), (message(KIND, &[9]), "E(08P01)")]
+        {
+            let mut session = Session::claim(address, key, &kept).await;
+            session.node.send(&bytes).await;
+            assert_eq!(session.replies().await, error);
+            session = Session::log_in(address, key, "app").await;
+            session.node.send(&bytes).await;
+            assert_eq!(session.replies().await, format!("{error} end"));
+        }
+
+        let mut silent = Session::log_in(address, key, "baton").await;
+        let flood = query(&" ".repeat(1 << 16)).repeat(3 * WINDOW_BYTES as usize >> 16);
+        silent.node.send(&[query("INSERT INTO secret VALUES ('')"), flood].concat()).await;
+        assert_eq!(silent.replies().await, "E(08P01) end");
+        assert_eq!(operator.ask(&query("TABLE secret")).await, "T C Z(I)");
+        assert_eq!(operator.ask(&encoded(&FromProxy::Echo(2))).await, "E(08P01) closed");
+    });
+}
+
+#[test]
+fn a_damaged_mark_or_state_meets_no_bug() {
+    with_app(async |address, key, _| {
+        let mut session = Session::log_in(address, key, "app").await;
+        session.say("SET tcp_keepalives_count = 4; PREPARE p(int) AS SELECT $1").await;
+        session.say("BEGIN").await;
+        let random = |below: usize| baton_host::random_u64() as usize % below;
+        for _ in 0..1000 {
+            let mut kept = session.kept.clone();
+            let mut parts = Vec::from_iter(kept.state.values_mut().chain([&mut kept.mark]));
+            let part = parts.swap_remove(random(parts.len()));
+            for _ in 0..=random(3) {
+                let at = random(part.len());
+                part[at] = random([2, 6, 256][random(3)]) as u8;
+            }
+            let mut resumed = Session::claim(address, key, &kept).await;
+            let mut replies = resumed.resume(&query("EXECUTE p(1); SELECT current_user")).await;
+            if resumed.kept.ticket != kept.ticket {
+                replies += &resumed.say("").await;
+            }
+            assert!(!replies.contains("XX000") && !replies.contains("D(baton)"), "{replies}");
+        }
+    });
+}
