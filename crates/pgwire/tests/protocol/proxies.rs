@@ -10,7 +10,7 @@ use baton_continuity::{
 };
 use baton_pgwire::Config;
 
-use crate::raw::{Raw, message, opening, query, word};
+use crate::raw::{Raw, message, opening, query, sync, word};
 use crate::{PASSWORD, with_server};
 
 /// What a proxy keeps of a session.
@@ -176,9 +176,10 @@ fn state_that_is_made_up_gives_no_rights() {
 
         app = Session::log_in(address, key, "app").await;
         app.say("SET ROLE boss").await;
-        operator.ask(&query("REVOKE boss FROM app; ALTER ROLE app SUPERUSER")).await;
+        operator.ask(&query("REVOKE boss FROM app")).await;
         assert_eq!(Session::claim(address, key, &app.kept).await.resume(b"").await, "E(57P01) end");
 
+        operator.ask(&query("ALTER ROLE app SUPERUSER")).await;
         app = Session::log_in(address, key, "app").await;
         assert_eq!(app.say("SET deadlock_timeout = '1h'").await, "C Z(I)");
         operator.ask(&query("ALTER ROLE app NOSUPERUSER")).await;
@@ -231,7 +232,7 @@ fn bad_messages_get_an_error_before_they_take_memory() {
         }
 
         let mut silent = Session::log_in(address, key, "baton").await;
-        let flood = query(&" ".repeat(1 << 16)).repeat(3 * WINDOW_BYTES as usize >> 16);
+        let flood = query(&" ".repeat(1 << 16)).repeat((3 * WINDOW_BYTES as usize) >> 16);
         silent.node.send(&[query("INSERT INTO secret VALUES ('')"), flood].concat()).await;
         assert_eq!(silent.replies().await, "E(08P01) end");
         assert_eq!(operator.ask(&query("TABLE secret")).await, "T C Z(I)");
@@ -255,7 +256,8 @@ fn a_damaged_mark_or_state_meets_no_bug() {
                 part[at] = random([2, 6, 256][random(3)]) as u8;
             }
             let mut resumed = Session::claim(address, key, &kept).await;
-            let mut replies = resumed.resume(&query("EXECUTE p(1); SELECT current_user")).await;
+            let requests = [query("EXECUTE p(1); SELECT current_user"), sync()].concat();
+            let mut replies = resumed.resume(&requests).await;
             if resumed.kept.ticket != kept.ticket {
                 replies += &resumed.say("").await;
             }

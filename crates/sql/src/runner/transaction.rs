@@ -111,6 +111,11 @@ impl Block {
         self.loss.borrow().error.clone()
     }
 
+    /// If so, its `ROLLBACK` will end the session.
+    pub fn has_failed_clean_up(&self) -> bool {
+        self.loss.borrow().has_failed_clean_up
+    }
+
     /// Starts out within a block whose transaction was lost on another node.
     pub fn enter_lost(&self, error: SqlError) {
         self.status.set(Failed);
@@ -212,7 +217,7 @@ impl Block {
                 Box::pin(self.end_block(caller, false, false)).await.and(Err(error.into()))
             }
             // After a mere error here, some drivers would take the block to be open still.
-            Control::Rollback { .. } if self.loss.borrow().has_failed_clean_up => {
+            Control::Rollback { .. } if self.has_failed_clean_up() => {
                 Err(Stop::Fatal(terminated("a clean-up in its transaction has failed")))
             }
             Control::Commit { chain } | Control::Rollback { chain } => {

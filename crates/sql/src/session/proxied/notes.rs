@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_catalog::OrSqlError;
 use baton_continuity::{Blob, FromNode, Mobility, Note, Seat};
-use baton_host::{Instant, rare};
+use baton_host::{Instant, planted, rare};
 use baton_model::waits::Cause;
 use baton_transactions::{Promises, Xid};
 use baton_values::Text;
@@ -189,6 +189,7 @@ impl Link<'_> {
         let Runner { env, block } = self.runner;
         let is_tied = env.connection.holds_advisory_locks()
             || block.portals.has_lasting_cursors(false)
+            || block.has_failed_clean_up()
             || env.local.handle.has(Signal::Terminate)
             || !self.notes().noted.is_complete()
             // A cursor is out of sight while it is read.
@@ -258,7 +259,9 @@ impl Link<'_> {
     pub(super) async fn await_echo(&mut self) -> Outcome {
         let (env, promise, mut timer) = (&self.runner.env, self.notes().promised.promise, None);
         let echo = poll_fn(|cx| {
-            if self.proxy().poll_echo(cx, promise)?.is_ready() {
+            if planted!("proxy-commit-before-its-echo")
+                || self.proxy().poll_echo(cx, promise)?.is_ready()
+            {
                 return Poll::Ready(Ok(()));
             }
             env.local.handle.waker.register(cx.waker());

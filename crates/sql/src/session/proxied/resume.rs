@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_catalog::{Directory, ScramVerifier};
 use baton_continuity::{MAX_STATE_BYTES, Resume};
-use baton_host::rare;
+use baton_host::{planted, rare};
 use baton_model::LifeId;
 use baton_transactions::Settlement;
 use baton_values::{Oid, Result, SqlError, sql_error};
@@ -156,7 +156,7 @@ impl Conversation<'_> {
         let may_resume = releasing.await.map_err(|_| Stop::Evicted)?;
 
         let settlement = match kept.doubt {
-            Doubt::Only(xid) => {
+            Doubt::Only(xid) if !planted!("proxy-rerun-without-settling") => {
                 env.connection.settle(xid, identity.place).await.map_err(|_| Stop::Evicted)?
             }
             Doubt::Several => Settlement::Committed(None),
@@ -245,7 +245,7 @@ impl Conversation<'_> {
         }
         self.link.replies.note_completion();
         self.link.adopt_settings(!standing.has_unreported_settings);
-        if standing.has_shown_id {
+        if standing.has_shown_id && !planted!("proxy-rerun-under-another-id") {
             env.connection.fail_next_write();
         }
         if standing.home == Some(env.service.life.id()) {
