@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 
 use crate::commit::outcomes::Verdict;
 use crate::commit::writers::{Phase, Writer};
-use crate::errands::Stub;
 use crate::errands::receipts::FIRST_SESSION_PLACE;
 use crate::{Connection, Result, Status, Transaction, Xid};
 
@@ -44,7 +43,7 @@ impl SessionPlaces {
             return place;
         }
         unused.count += 1;
-        FIRST_SESSION_PLACE + unused.count - 1
+        FIRST_SESSION_PLACE + 2 * (unused.count - 1)
     }
 }
 
@@ -101,11 +100,7 @@ impl Promises {
 
     /// Call this just before the commit.
     pub async fn keep_reply(&self, transaction: &Transaction, reply: &[u8]) -> Result<()> {
-        let stub = Stub { place: self.place, promised: transaction.xid_if_assigned() };
-        self.connection
-            .node()
-            .write_receipt(transaction, transaction.node().id, stub, 0, reply)
-            .await
+        self.connection.node().keep_reply(transaction, self.place, reply).await
     }
 }
 

@@ -2,13 +2,14 @@
 //!
 //! A session goes to the rival whose node has the most contention, if that is more than its own has.
 //! So a crowd grows wherever it began, and sessions that share no rows have no reason to share a node.
-//! A node that is busy takes no more (journal/moving-sessions.md).
+//! A node that is full takes no more (journal/moving-sessions.md).
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::Instant;
 use baton_model::LifeId;
+use baton_transactions::Load;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,8 @@ use super::{Answer, Peers, Question};
 const PERIOD: Duration = Duration::from_millis(100);
 /// What was heard longer ago is not acted on.
 const STALE: Duration = Duration::from_millis(500);
-/// The share of their time for which a node's workers may be busy, and it still draws sessions.
+/// A node is full if its workers are busy for this share of their time, and its transactions wait
+/// longer for them than for rows and blocks. Busy alone says little, since a fuller node batches more.
 const MOST_BUSY: f32 = 0.7;
 /// How many sessions a node sends off in one period, so that their load shows before more follow.
 const MOVES_A_PERIOD: usize = 8;
@@ -28,7 +30,7 @@ const MOVES_A_PERIOD: usize = 8;
 pub(crate) struct Crowd {
     /// Transactions a second that have met a rival.
     contests: f32,
-    busy: f32,
+    is_full: bool,
 }
 
 #[derive(Default)]
@@ -43,6 +45,7 @@ struct Meter {
     at: Instant,
     contests: u64,
     worked: Duration,
+    load: Load,
     crowd: Crowd,
 }
 
@@ -55,7 +58,7 @@ struct Survey {
 }
 
 impl Crowds {
-    pub(super) fn own(&self, contests: u64) -> Crowd {
+    pub(super) fn own(&self, contests: u64, load: Load) -> Crowd {
         let mut meter = self.meter.lock();
         let elapsed = meter.at.elapsed();
         if elapsed >= PERIOD {
@@ -63,11 +66,13 @@ impl Crowds {
             let times = workers.clone().map(|worker| baton_host::worker_times(worker).working);
             let worked = times.sum::<Duration>() / workers.len() as u32;
             let rate = contests.saturating_sub(meter.contests) as f32 / elapsed.as_secs_f32();
+            let (busy, waits) = (worked.saturating_sub(meter.worked), load.since(meter.load));
             let crowd = Crowd {
                 contests: meter.crowd.contests.midpoint(rate),
-                busy: worked.saturating_sub(meter.worked).div_duration_f32(elapsed),
+                is_full: busy > elapsed.mul_f32(MOST_BUSY)
+                    && waits.admission > waits.locks + waits.blocks,
             };
-            *meter = Meter { at: baton_host::now(), contests, worked, crowd };
+            *meter = Meter { at: baton_host::now(), contests, worked, load, crowd };
         }
         meter.crowd
     }
@@ -76,7 +81,7 @@ impl Crowds {
 impl Survey {
     fn choose(&mut self, own: LifeId, rivals: &[LifeId]) -> Option<LifeId> {
         let may_take = |&&(life, crowd): &&(LifeId, Crowd)| {
-            life == own || rivals.contains(&life) && crowd.busy < MOST_BUSY
+            life == own || rivals.contains(&life) && !crowd.is_full
         };
         let candidates = self.crowds.iter().filter(may_take);
         let &(best, _) = candidates.max_by(|a, b| a.1.contests.total_cmp(&b.1.contests))?;
@@ -114,8 +119,8 @@ mod tests {
     use super::*;
 
     /// Where a session of life 1 goes.
-    fn choice(crowds: &[(f32, f32)], rivals: &[u32]) -> Option<u32> {
-        let crowds = crowds.iter().map(|&(contests, busy)| Crowd { contests, busy });
+    fn choice(crowds: &[(f32, bool)], rivals: &[u32]) -> Option<u32> {
+        let crowds = crowds.iter().map(|&(contests, is_full)| Crowd { contests, is_full });
         let crowds = (1..).map(LifeId).zip(crowds).collect();
         let mut survey = Survey { crowds, moves_left: 1, ..Survey::default() };
         let rivals = Vec::from_iter(rivals.iter().copied().map(LifeId));
@@ -126,7 +131,7 @@ mod tests {
 
     #[test]
     fn a_session_joins_the_largest_crowd_of_its_rivals_that_has_room() {
-        let crowds = [(10.0, 0.1), (5.0, 0.1), (20.0, 0.1), (30.0, 0.1), (90.0, 0.8)];
+        let crowds = [(10.0, false), (5.0, false), (20.0, false), (30.0, false), (90.0, true)];
         assert_eq!(choice(&crowds, &[2, 3, 4, 5]), Some(4));
         assert_eq!(choice(&crowds, &[2, 3]), Some(3));
         assert_eq!(choice(&crowds, &[2, 5]), None);

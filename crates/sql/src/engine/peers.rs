@@ -201,7 +201,9 @@ impl Peers {
             Question::OpenTransactions => {
                 Answer::OpenTransactions(self.database.open_transactions())
             }
-            Question::Crowd => Answer::Crowd(self.crowds.own(self.database.contests())),
+            Question::Crowd => {
+                Answer::Crowd(self.crowds.own(self.database.contests(), self.waits.total().load()))
+            }
             Question::HotBlocks => Answer::HotBlocks(self.cache.hot_blocks()),
             Question::HotRows => Answer::HotRows(self.database.hot_rows()),
             Question::Waits => Answer::Waits(self.waits.total().into()),

@@ -33,7 +33,7 @@ impl Environment {
             Some(Value::Int(oid)) => self.sequence(*oid as Oid).await?,
             Some(text) => self.sequence_named(text.as_str()).await?,
             None => {
-                let last = self.session.drawn.borrow().last_sequence;
+                let last = self.session.drawn.borrow().last_sequence();
                 let last = last.ok_or_else(|| not_yet_defined("lastval"))?;
                 let found = self.access.by_oid(last, TableLock::RowExclusive, Wait::Block).await?;
                 as_sequence(found.ok_or_else(|| not_yet_defined("lastval"))?)?
@@ -59,7 +59,7 @@ impl Environment {
                 self.set_value(&sequence, args[1].as_int(), is_called).await?
             }
             _ => {
-                let drawn = self.session.drawn.borrow().by_sequence.get(&sequence.oid).copied();
+                let drawn = self.session.drawn.borrow().current(sequence.oid);
                 let what = || format!("currval of sequence \"{}\"", sequence.name);
                 drawn.ok_or_else(|| not_yet_defined(&what()))?
             }
@@ -108,9 +108,7 @@ impl Environment {
                 other => to_sql_error(other),
             }
         })?;
-        let mut drawn = self.session.drawn.borrow_mut();
-        drawn.by_sequence.insert(sequence.oid, value);
-        drawn.last_sequence = Some(sequence.oid);
+        self.session.drawn.borrow_mut().draw(sequence.oid, value);
         Ok(value)
     }
 
@@ -136,7 +134,7 @@ impl Environment {
         let state = SequenceState { last_value, is_called };
         self.connection.set_value(&sequence.counter(), state).await.or_sql()?;
         if is_called {
-            self.session.drawn.borrow_mut().by_sequence.insert(sequence.oid, last_value);
+            self.session.drawn.borrow_mut().set(sequence.oid, last_value);
         }
         Ok(last_value)
     }

@@ -26,10 +26,13 @@ pub(crate) struct SessionState {
 }
 
 /// What `currval` and `lastval` answer.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Drawn {
-    pub(super) by_sequence: BTreeMap<Oid, i64>,
-    pub(super) last_sequence: Option<Oid>,
+    by_sequence: BTreeMap<Oid, i64>,
+    last_sequence: Option<Oid>,
+    /// It has not changed since its proxy was told of it.
+    #[serde(skip)]
+    pub is_noted: bool,
 }
 
 /// The session's place on this node, and what it notes there while it runs a request.
@@ -61,7 +64,26 @@ impl SessionState {
 }
 
 impl Drawn {
+    pub(super) fn current(&self, sequence: Oid) -> Option<i64> {
+        self.by_sequence.get(&sequence).copied()
+    }
+
+    pub(super) fn last_sequence(&self) -> Option<Oid> {
+        self.last_sequence
+    }
+
+    pub(super) fn set(&mut self, sequence: Oid, value: i64) {
+        self.by_sequence.insert(sequence, value);
+        self.is_noted = false;
+    }
+
+    pub(super) fn draw(&mut self, sequence: Oid, value: i64) {
+        self.set(sequence, value);
+        self.last_sequence = Some(sequence);
+    }
+
     pub fn absorb(&mut self, later: Self) {
+        self.is_noted &= later.by_sequence.is_empty();
         self.by_sequence.extend(later.by_sequence);
         self.last_sequence = later.last_sequence.or(self.last_sequence);
     }

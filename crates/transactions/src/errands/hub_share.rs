@@ -35,7 +35,8 @@ pub struct Load {
 }
 
 impl Load {
-    pub(super) fn since(self, earlier: Self) -> Self {
+    #[must_use]
+    pub fn since(self, earlier: Self) -> Self {
         Self {
             admission: self.admission.saturating_sub(earlier.admission),
             blocks: self.blocks.saturating_sub(earlier.blocks),

@@ -26,13 +26,16 @@ use super::Stub;
 use crate::database::NodeState;
 use crate::database::system::RECEIPT_TREES;
 use crate::peers::{Answer, Question};
+use crate::row::fit::max_inline;
 use crate::{
     Approach, Change, CommitError, Current, Database, Direction, Error, Isolation, Result, RowLock,
-    Sight, Statement, Transaction, Wait, Xid,
+    Sight, Statement, Transaction, Wait, Xid, encode_loaded_row,
 };
 
-/// The places below this one are shared by an origin's errands.
+/// The places below this one are shared by an origin's errands. From here on, each session has two.
 pub(crate) const FIRST_SESSION_PLACE: u32 = 1 << 31;
+/// What comes before the reply.
+const HEADER: usize = 16;
 const CONCURRENT_HONOURS: usize = 64;
 
 #[derive(Default)]
@@ -46,6 +49,10 @@ pub struct Receipts {
 
 fn key(origin: LifeId, place: u32) -> [u8; 8] {
     (u64::from(origin.0) << 32 | u64::from(place)).to_be_bytes()
+}
+
+fn receipt(number: u64, promised: Option<Xid>, reply: &[u8]) -> Vec<u8> {
+    [&number.to_le_bytes(), &promised.map_or(0, |xid| xid.0).to_le_bytes(), reply].concat()
 }
 
 /// The number, the promised ID and the reply.
@@ -82,7 +89,35 @@ impl NodeState {
         commit(&statement).await.map(|()| tree)
     }
 
-    pub(crate) async fn write_receipt(
+    async fn own_receipts(self: &Arc<Self>) -> Result<Tree> {
+        self.errands.receipts.own.get_or_try_init(|| Box::pin(self.plant_receipts())).await.copied()
+    }
+
+    /// Keeps the reply to a transaction of a session's own, under its ID as the number.
+    ///
+    /// That ID's commit record decides, and comes later in the same log. So a short reply needs no
+    /// version and no stamp, and is simply written over the last (journal/resuming.md). A long one
+    /// needs a transaction to free its predecessor, and has the session's second place.
+    pub(crate) async fn keep_reply(
+        self: &Arc<Self>,
+        transaction: &Transaction,
+        place: u32,
+        reply: &[u8],
+    ) -> Result<()> {
+        let (forest, number) = (self.forest(), transaction.xid()?.0);
+        if HEADER + reply.len() > max_inline(forest.limits()) {
+            let stub = Stub { place: place + 1, promised: None };
+            return Box::pin(self.write_receipt(transaction, self.id, stub, number, reply)).await;
+        }
+        let (tree, mut cell) = (self.own_receipts().await?, Vec::with_capacity(reply.len() + 32));
+        encode_loaded_row(&receipt(number, None, reply), &mut cell);
+        Ok(transaction
+            .connection()
+            .interruptible(forest.put(tree, &key(self.id, place), &cell))
+            .await??)
+    }
+
+    pub(super) async fn write_receipt(
         self: &Arc<Self>,
         transaction: &Transaction,
         origin: LifeId,
@@ -90,10 +125,8 @@ impl NodeState {
         number: u64,
         reply: &[u8],
     ) -> Result<()> {
-        let tree = self.errands.receipts.own.get_or_try_init(|| Box::pin(self.plant_receipts()));
-        let promised = stub.promised.map_or(0, |xid| xid.0).to_le_bytes();
-        let receipt = [&number.to_le_bytes(), &promised, reply].concat();
-        transaction.put(*tree.await?, &key(origin, stub.place), &receipt).await
+        let receipt = receipt(number, stub.promised, reply);
+        transaction.put(self.own_receipts().await?, &key(origin, stub.place), &receipt).await
     }
 
     /// The reply to one of this life's errands, if a home that is now dead committed it.
@@ -125,13 +158,13 @@ impl NodeState {
         xid: Xid,
         place: u32,
     ) -> Result<Option<Bytes>> {
-        let look_in = async |tree| match self
+        let look_in = async |(tree, place)| match self
             .own_statement()
             .get(tree, &key(xid.life(), place), Sight::Latest)
             .await
         {
-            Ok(Some(receipt)) => parse(&receipt.value).map(|(_, promised, reply)| {
-                (promised == Some(xid)).then(|| Bytes::copy_from_slice(reply))
+            Ok(Some(receipt)) => parse(&receipt.value).map(|(number, promised, reply)| {
+                (promised.unwrap_or(Xid(number)) == xid).then(|| Bytes::copy_from_slice(reply))
             }),
             Ok(None) | Err(Error::TreeDropped) => Ok(None),
             Err(error) => Err(error),
@@ -139,7 +172,8 @@ impl NodeState {
         let (own, others): (Vec<_>, Vec<_>) =
             self.receipt_trees().await?.into_iter().partition(|&(home, _)| home == xid.life());
         for trees in [own, others] {
-            let found = try_join_all(trees.into_iter().map(|(_, tree)| look_in(tree))).await?;
+            let places = trees.into_iter().flat_map(|(_, tree)| [(tree, place), (tree, place + 1)]);
+            let found = try_join_all(places.map(look_in)).await?;
             if let Some(reply) = found.into_iter().flatten().next() {
                 return Ok(Some(reply));
             }

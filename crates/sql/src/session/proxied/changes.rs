@@ -13,7 +13,7 @@ use baton_values::{Result, sql_error};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::environment::{Drawn, SessionState};
+use crate::environment::SessionState;
 use crate::runner::Kept;
 use crate::settings::Settings;
 
@@ -40,7 +40,8 @@ pub(super) struct Change {
 #[derive(Default)]
 pub(super) struct Noted {
     settings: Option<Settings>,
-    drawn: Drawn,
+    /// Nearly every payment draws, so that entry's size is kept apart from the others.
+    drawn_size: usize,
     sizes: HashMap<Bytes, usize>,
     total: usize,
     /// The keys whose values it lacks.
@@ -49,7 +50,7 @@ pub(super) struct Noted {
 
 impl Change {
     fn encoded(key: &'static [u8], encode: impl FnOnce(&mut Vec<u8>)) -> Self {
-        let mut value = Vec::new();
+        let mut value = Vec::with_capacity(32);
         encode(&mut value);
         Self { key: key.into(), value: Some(value.into()) }
     }
@@ -76,7 +77,7 @@ impl Noted {
         if !self.settings.as_ref().is_some_and(|noted| noted.lasts_as(settings)) {
             changes.push(Change::encoded(&[SETTINGS], |out| settings.encode_lasting(out)));
         }
-        if *drawn != self.drawn {
+        if !drawn.is_noted {
             changes.push(Change::encoded(&[DRAWN], |out| baton_wire::encode(&*drawn, out)));
         }
         state.statements.for_each_change(|name, kept| {
@@ -92,24 +93,30 @@ impl Noted {
     pub fn record(&mut self, changes: &mut [Change], state: &SessionState, settings: Settings) {
         self.settings = Some(settings);
         state.statements.track_changes();
+        state.drawn.borrow_mut().is_noted = true;
         for Change { key, value } in changes {
-            if key[..] == [DRAWN] {
-                self.drawn.clone_from(&state.drawn.borrow());
-            }
-            self.total -= self.sizes.remove(key).unwrap_or(0);
+            self.total -= self.replace_size(key, 0);
             self.missing.remove(key);
             let size = |value: &Bytes| key.len() + value.len() + ENTRY_BYTES;
             match value {
                 Some(value) if value.is_empty() => {}
                 Some(value) if self.total + size(value) <= MAX_STATE_BYTES => {
                     self.total += size(value);
-                    self.sizes.insert(key.clone(), size(value));
+                    self.replace_size(key, size(value));
                 }
                 _ => {
                     *value = None;
                     self.missing.insert(key.clone());
                 }
             }
+        }
+    }
+
+    fn replace_size(&mut self, key: &Bytes, size: usize) -> usize {
+        match size {
+            _ if key[..] == [DRAWN] => std::mem::replace(&mut self.drawn_size, size),
+            0 => self.sizes.remove(key).unwrap_or(0),
+            _ => self.sizes.insert(key.clone(), size).unwrap_or(0),
         }
     }
 
