@@ -1,8 +1,8 @@
 //! Promises: how a session's commit, and its reply, are found from another node.
 //!
 //! A session behind a proxy names the ID of each commit beforehand, and the commit keeps its reply in
-//! a receipt. The session has one place for receipts, which is the same on its own node and at each
-//! home of its errands. A receipt replaces the last one, which the proxy no longer needs by then.
+//! a receipt. The session has two places for receipts, which are the same on its own node and at each
+//! home of its errands. A receipt replaces an earlier one, which the proxy no longer needs by then.
 //!
 //! The ID's outcome alone decides (rule 19), so a missing receipt never means an abort.
 
@@ -24,6 +24,9 @@ use crate::{Connection, Result, Status, Transaction, Xid};
 /// How long a place stays unused after its session has ended, since that may yet be resumed.
 const QUARANTINE: Duration = Duration::from_secs(60);
 
+/// The ID of the last errand that was given each of a session's two places.
+type LastErrands = [Option<Arc<Writer>>; 2];
+
 /// One life's places for the receipts of its sessions.
 #[derive(Default)]
 pub struct SessionPlaces(Mutex<Unused>);
@@ -31,19 +34,21 @@ pub struct SessionPlaces(Mutex<Unused>);
 #[derive(Default)]
 struct Unused {
     /// Oldest first.
-    freed: VecDeque<(Instant, u32)>,
+    freed: VecDeque<(Instant, u32, LastErrands)>,
     /// How many have ever been used.
     count: u32,
 }
 
 impl SessionPlaces {
-    fn take(&self) -> u32 {
+    fn take(&self) -> (u32, LastErrands) {
         let mut unused = self.0.lock();
-        if let Some((_, place)) = unused.freed.pop_front_if(|it| it.0.elapsed() > QUARANTINE) {
-            return place;
+        if let Some((_, place, errands)) =
+            unused.freed.pop_front_if(|it| it.0.elapsed() > QUARANTINE)
+        {
+            return (place, errands);
         }
         unused.count += 1;
-        FIRST_SESSION_PLACE + 2 * (unused.count - 1)
+        (FIRST_SESSION_PLACE + 2 * (unused.count - 1), LastErrands::default())
     }
 }
 
@@ -52,6 +57,7 @@ pub struct Promises {
     connection: Connection,
     place: u32,
     last: RefCell<Option<Arc<Writer>>>,
+    errands: RefCell<LastErrands>,
 }
 
 /// What became of a promised ID.
@@ -64,8 +70,13 @@ pub enum Settlement {
 
 impl Promises {
     pub fn new(connection: &Connection) -> Self {
-        let place = connection.node().errands.session_places.take();
-        Self { connection: connection.clone(), place, last: RefCell::default() }
+        let (place, errands) = connection.node().errands.session_places.take();
+        Self {
+            connection: connection.clone(),
+            place,
+            last: RefCell::default(),
+            errands: errands.into(),
+        }
     }
 
     /// What [`Connection::settle`] needs to find this session's receipts.
@@ -91,6 +102,22 @@ impl Promises {
         })
     }
 
+    /// The place for the receipt of the next errand. An earlier receipt may still stand in for its
+    /// ID's commit record (rule 19), and if both do, this waits.
+    pub(crate) async fn place_for_errand(&self) -> Result<u32> {
+        loop {
+            let errands = self.errands.borrow().clone();
+            if let Some(at) = errands.iter().position(|it| !is_being_recorded(it)) {
+                self.errands.borrow_mut()[at] = Some(self.connection.reserve());
+                return Ok(self.place + at as u32);
+            }
+            let older = errands.into_iter().flatten().min_by_key(|it| it.xid).expect("it has two");
+            let recorded =
+                older.progress.until(|it| matches!(it.phase, Phase::Ended(_)).then_some(()));
+            self.connection.interruptible(recorded).await?;
+        }
+    }
+
     /// An ID that was promised long ago may lie in an outcome block that has left the cache, and all
     /// of the node's commits would wait for that block behind its own.
     pub async fn fetch_outcome_block(&self, xid: Xid) -> Result<()> {
@@ -104,10 +131,15 @@ impl Promises {
     }
 }
 
+fn is_being_recorded(errand: &Option<Arc<Writer>>) -> bool {
+    errand.as_ref().is_some_and(|it| !matches!(it.phase(), Phase::Running | Phase::Ended(_)))
+        && !baton_host::planted!("proxy-errand-receipt-replaced-early")
+}
+
 impl Drop for Promises {
     fn drop(&mut self) {
         let mut unused = self.connection.node().errands.session_places.0.lock();
-        unused.freed.push_back((baton_host::now(), self.place));
+        unused.freed.push_back((baton_host::now(), self.place, self.errands.take()));
     }
 }
 

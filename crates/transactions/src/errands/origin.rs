@@ -11,7 +11,7 @@ use std::time::Duration;
 use baton_model::waits::Cause;
 use baton_model::{HashMap, LifeId};
 use bytes::Bytes;
-use futures::future::{Either, select};
+use futures::future::{Either, OptionFuture, select};
 
 use super::{Delivery, Dispatch, Stub};
 use crate::commit::writers::{Phase, Writer};
@@ -112,7 +112,7 @@ impl Connection {
 
     /// Has another node run a transaction for this connection, which has none open. A cancel
     /// or a timeout is passed on, but if it `writes`, the wait lasts until the outcome is known, and
-    /// the future must be run to its end. The receipt goes to the place of the `promises`, if any.
+    /// the future must be run to its end. The receipt goes to a place of the `promises`, if any.
     pub async fn send_errand(
         &self,
         home: LifeId,
@@ -164,6 +164,8 @@ impl Connection {
         if !writes {
             return Ok(deliver(None).await.unwrap_or(declined));
         }
+        let own_place = OptionFuture::from(promises.map(Promises::place_for_errand));
+        let Ok(own_place) = own_place.await.transpose() else { return Ok(declined) };
         let Some(place) = node.take_place(home).filter(|_| !node.life.is_ended()) else {
             return Ok(declined);
         };
@@ -177,7 +179,7 @@ impl Connection {
             return Ok(declined);
         }
         let stub = Stub {
-            place: promises.map_or(place, Promises::place),
+            place: own_place.unwrap_or(place),
             promised: promised.as_ref().map(|writer| writer.xid),
         };
         let sent = baton_host::now();
