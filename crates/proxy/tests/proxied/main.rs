@@ -1,6 +1,7 @@
 //! What a client of the proxy sees, byte for byte, while simulated nodes fail at chosen moments.
 
 mod failover;
+mod hot_rows;
 mod limits;
 mod logins;
 mod moves;
@@ -8,5 +9,6 @@ mod moves;
 #[path = "../../../pgwire/tests/protocol/raw.rs"]
 mod raw;
 mod stage;
+mod standing;
 
 const PASSWORD: &str = "for the stories";

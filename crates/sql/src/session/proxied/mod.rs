@@ -53,7 +53,7 @@ impl Conversation<'_> {
         match self.link.requests.front() {
             Some(Request::Bind(bind)) => {
                 let prepared = self.runner.env.session.statements.find(&bind.statement);
-                prepared.and_then(|it| it.last_plan()).is_none_or(|plan| plan.prepared.writes())
+                prepared.and_then(|it| it.last_plan()).is_none_or(|plan| plan.prepared.may_write())
             }
             next => matches!(next, Some(Request::Query(_) | Request::Parse { .. })),
         }

@@ -1,0 +1,115 @@
+//! Sessions that meet hot rows: their errands, and their moves.
+
+use futures::future::join_all;
+
+use crate::raw::{Raw, extended};
+use crate::stage::{Stage, millis, tell, tell_against};
+use crate::standing::{call, parse, synced};
+
+const ADD: &str = "UPDATE account SET balance = balance + 1 WHERE id = 1 RETURNING balance";
+const ENTER: &str = "INSERT INTO entry DEFAULT VALUES";
+
+async fn open_accounts(stage: &Stage, clients: usize) -> Vec<Raw> {
+    let schema = "CREATE TABLE account (id int PRIMARY KEY, balance int); \
+                  CREATE TABLE entry (id bigserial); INSERT INTO account VALUES (1, 0)";
+    stage.direct().await.say(schema).await;
+    join_all((0..clients).map(|_| stage.client())).await
+}
+
+async fn nodes_of(clients: &mut [Raw]) -> Vec<usize> {
+    let mut nodes = join_all(clients.iter_mut().map(Raw::node)).await;
+    nodes.sort_unstable();
+    nodes
+}
+
+fn payment() -> Vec<u8> {
+    synced(&[extended("BEGIN"), call("add"), extended(ENTER), extended("END")])
+}
+
+/// A client whose payments go as errands, and how many payments there have been.
+async fn sender_of_errands(stage: &Stage) -> (Raw, usize) {
+    let mut clients = open_accounts(stage, 3).await;
+    for client in &mut clients {
+        client.ask(&synced(&[parse("add", ADD)])).await;
+    }
+    for turn in 0..300 {
+        clients[turn % 3].ask(&payment()).await;
+    }
+    millis(750).await;
+    let errands = "SELECT sum(transactions) FROM baton_waits WHERE is_errand";
+    let mut observer = stage.direct().await;
+    for (mut client, payments) in clients.into_iter().zip(301..) {
+        let before = observer.say(errands).await;
+        client.ask(&payment()).await;
+        if observer.say(errands).await != before {
+            return (client, payments);
+        }
+    }
+    panic!("no session sends errands");
+}
+
+#[test]
+fn an_errand_whose_origin_is_lost_is_answered_from_its_homes_receipt() {
+    tell(async |stage| {
+        let (mut client, before) = sender_of_errands(stage).await;
+        stage.lose_replies(&mut client, &payment()).await;
+        let count = before + 1;
+        assert_eq!(client.replies().await, format!("1 2 C 2 T D({count}) C 1 2 C 1 2 C Z(I)"));
+        let books = "SELECT concat(count(*), max(id) = lastval()) FROM entry";
+        assert_eq!(client.value(books).await, format!("{count}t"));
+    });
+}
+
+#[test]
+fn an_errands_receipt_stays_until_its_origin_has_recorded_its_id() {
+    tell_against(&["proxy-errand-receipt-replaced-early"], async |stage| {
+        let (mut client, _) = sender_of_errands(stage).await;
+        let (origin, mut paid) = (stage.node_of(&mut client).await, Vec::new());
+        // Its ticks pass, and its appends don't.
+        origin.link_to(stage.cluster.storage).hold_large_writes(64);
+        let pay = async {
+            for _ in 0..4 {
+                let id = client.value("SELECT baton_next_xact_id()").await;
+                paid.extend(client.ask(&payment()).await.ends_with("C Z(I)").then_some(id));
+                client.say("ROLLBACK").await;
+            }
+        };
+        let crash = async {
+            millis(100).await;
+            origin.cut_power();
+        };
+        futures::join!(pay, crash);
+        assert!(paid.len() >= 2);
+        for id in paid {
+            assert_eq!(client.value(&format!("SELECT baton_outcome('{id}')")).await, "committed");
+        }
+    });
+}
+
+#[test]
+fn sessions_that_queue_for_a_row_meet_on_one_node_and_part_when_it_cools() {
+    tell(async |stage| {
+        let mut clients = open_accounts(stage, 12).await;
+        let (rivals, bystanders) = clients.split_at_mut(6);
+        assert!(nodes_of(rivals).await.windows(2).any(|pair| pair[0] != pair[1]));
+        let pay = async |client: &mut Raw| {
+            for _ in 0..100 {
+                assert_eq!(client.say("BEGIN").await, "C Z(T)");
+                client.value(ADD).await;
+                millis(5).await;
+                assert_eq!(client.say("COMMIT").await, "C Z(I)");
+            }
+        };
+        join_all(rivals.iter_mut().map(pay)).await;
+        let met = nodes_of(rivals).await;
+        assert_eq!(met, [met[0]; 6]);
+        assert_eq!(nodes_of(bystanders).await, [0, 0, 1, 1, 2, 2]);
+        assert_eq!(rivals[0].value("SELECT balance FROM account").await, "600");
+
+        for _ in 0..10 {
+            nodes_of(&mut clients).await;
+            millis(1000).await;
+        }
+        assert_eq!(nodes_of(&mut clients).await, [[0; 4], [1; 4], [2; 4]].concat());
+    });
+}
