@@ -33,6 +33,8 @@ struct Process(Child);
 impl Process {
     fn start(cores: &str, dir: &Path, root: &str) -> Self {
         let mut command = Command::new("taskset");
+        // As in `baton`, the allocator keeps what is freed.
+        command.env("MIMALLOC_PURGE_DELAY", "-1");
         command.args(["-c", cores]).arg(std::env::current_exe().expect("this program"));
         Self(command.arg("serve").arg(dir).arg(root).spawn().expect("a process"))
     }
