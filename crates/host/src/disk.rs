@@ -8,6 +8,8 @@ use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::sync::Arc;
 
+use tokio::sync::oneshot;
+
 use crate::platform::with;
 
 /// What direct I/O needs offsets, lengths and buffer addresses to be multiples of.
@@ -23,6 +25,12 @@ pub struct OpenOptions {
     pub sync_writes: bool,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub enum Direction {
+    Read,
+    Write,
+}
+
 /// An open file, for reading and writing.
 pub type File = Arc<dyn FileOps>;
 
@@ -31,6 +39,17 @@ pub trait FileOps: Send + Sync {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
     /// Writes all of `bytes`. After an error, any part of them may have been written.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// Starts a read or write that needs no thread, and sends the buffer back if all of it was transferred.
+    /// Otherwise the caller must repeat it by a blocking call, which gives the reason. Only a task may call
+    /// this. A read never holds up its loop, and a write may.
+    fn transfer(
+        &self,
+        _: Direction,
+        _: AlignedBuffer,
+        _offset: u64,
+        _done: oneshot::Sender<AlignedBuffer>,
+    ) {
+    }
     /// Makes the contents and the size durable.
     fn sync(&self) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;

@@ -159,3 +159,35 @@ fn workers_share_the_threads_for_blocking_work() {
     threads.dedup();
     assert!(threads.len() < WORKERS, "no thread served two workers");
 }
+
+#[test]
+fn a_transfer_is_whole_or_left_to_the_caller() {
+    use baton_host::disk::{ALIGNMENT, AlignedBuffer, Direction, OpenOptions, open};
+
+    let folder = tempfile::tempdir().unwrap();
+    baton_host::run(1, async {
+        let options = OpenOptions { create: true, direct: true, sync_writes: false };
+        let file = open(&folder.path().join("file"), options).unwrap();
+        let transfer = async |direction, index: u8, fill| {
+            let (mut buffer, (done, outcome)) =
+                (AlignedBuffer::zeroed(ALIGNMENT), tokio::sync::oneshot::channel());
+            buffer.fill(fill);
+            file.transfer(direction, buffer, u64::from(index) * ALIGNMENT as u64, done);
+            outcome.await.ok()
+        };
+        // These are more than the kernel is given at a time.
+        let writes =
+            futures::future::join_all((0..200).map(|it| transfer(Direction::Write, it, it)));
+        assert!(writes.await.iter().all(Option::is_some));
+        let mut all = AlignedBuffer::zeroed(200 * ALIGNMENT);
+        file.read_at(&mut all, 0).unwrap();
+        let reads =
+            futures::future::join_all((0..200).map(|it| transfer(Direction::Read, it, 255)));
+        for ((index, stored), read) in (0..).zip(all.chunks(ALIGNMENT)).zip(reads.await) {
+            assert_eq!(stored, [index; ALIGNMENT]);
+            // A file system may be unable to read without waiting.
+            assert!(read.is_none_or(|read| *read == *stored));
+        }
+        assert!(transfer(Direction::Read, 200, 255).await.is_none());
+    });
+}

@@ -8,8 +8,10 @@ use std::sync::Arc;
 
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::{Errno, retry_on_intr};
+use tokio::sync::oneshot;
 
-use crate::disk::{ALIGNMENT, Disk, File, FileOps, OpenOptions};
+use super::transfers::{self, Transfer};
+use crate::disk::{ALIGNMENT, AlignedBuffer, Direction, Disk, File, FileOps, OpenOptions};
 
 pub struct OsDisk;
 
@@ -35,7 +37,7 @@ impl Disk for OsDisk {
                 if file.metadata()?.permissions().mode() & 0o077 != 0 {
                     let _refused = file.set_permissions(fs::Permissions::from_mode(0o600));
                 }
-                Ok(Arc::new(OsFile { file, direct: options.direct }))
+                Ok(Arc::new(OsFile { file: Arc::new(file), direct: options.direct }))
             }
         }
     }
@@ -69,7 +71,7 @@ impl Disk for OsDisk {
 }
 
 struct OsFile {
-    file: fs::File,
+    file: Arc<fs::File>,
     direct: bool,
 }
 
@@ -90,6 +92,16 @@ impl FileOps for OsFile {
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(bytes, offset)
+    }
+
+    fn transfer(
+        &self,
+        direction: Direction,
+        buffer: AlignedBuffer,
+        offset: u64,
+        done: oneshot::Sender<AlignedBuffer>,
+    ) {
+        transfers::start(Transfer { file: self.file.clone(), direction, buffer, offset, done });
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -6,6 +6,7 @@ mod names;
 mod net;
 mod progress;
 mod threads;
+mod transfers;
 mod vigil;
 
 use std::io;

@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use baton_host::disk::{self, ALIGNMENT, AlignedBuffer, OpenOptions};
+use baton_host::disk::{self, ALIGNMENT, AlignedBuffer, Direction, OpenOptions};
 use parking_lot::RwLock;
+use tokio::sync::oneshot;
 
 use super::ServerError;
 
@@ -51,6 +52,18 @@ impl File {
 
     pub fn write(&self, bytes: &[u8], offset: u64) -> Result<(), ServerError> {
         self.file.write_at(bytes, offset).map_err(ServerError::io(&self.path))
+    }
+
+    /// See [`disk::FileOps::transfer`]. Unlike the other calls, it does not block.
+    pub fn transfer(
+        &self,
+        direction: Direction,
+        buffer: AlignedBuffer,
+        offset: u64,
+    ) -> oneshot::Receiver<AlignedBuffer> {
+        let (done, outcome) = oneshot::channel();
+        self.file.transfer(direction, buffer, offset, done);
+        outcome
     }
 
     pub fn write_in_pieces(&self, bytes: &[u8], offset: u64) -> Result<(), ServerError> {

@@ -6,9 +6,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use baton_host::disk::AlignedBuffer;
+use baton_host::disk::{AlignedBuffer, Direction};
 use baton_model::{BlockId, DamagedBlock, Page};
 use foldhash::fast::FixedState;
+use futures::future::ready;
+use futures::{StreamExt, stream};
 use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 
@@ -21,6 +23,8 @@ use crate::server::file::{File, list_numbered, numbered, sync_folder};
 const BLOCKS_PER_FILE: u64 = 1 << 17;
 /// 64 GiB. A round of writes syncs each file that it touches.
 const BLOCKS_PER_PACKED_FILE: u64 = 1 << 23;
+/// Their buffers stay in the processor's cache.
+const WRITES_AT_ONCE: usize = 64;
 /// How many are kept open, unless the process is known to have room for more.
 pub const FEW_OPEN_FILES: usize = 256;
 
@@ -250,12 +254,49 @@ impl BlockFiles {
     }
 
     pub fn write(&self, extent: &Extent) -> Result<(), ServerError> {
+        let (bytes, _shared) = (self.encode(extent), self.writers.read());
+        extent.file.write(&bytes, self.offset(extent.address))
+    }
+
+    /// Writes what it can without further threads, and returns the rest. It may block. A mirror returns them
+    /// all, since the syncs of its journal would wait behind so deep a queue.
+    #[expect(clippy::await_holding_lock, reason = "no other task of this thread takes the lock")]
+    pub async fn write_unaided(&self, extents: Vec<Extent>) -> Vec<Extent> {
+        if self.places.is_none() {
+            return extents;
+        }
+        let _shared = self.writers.read();
+        let write = async |it: Extent| {
+            let outcome =
+                it.file.transfer(Direction::Write, self.encode(&it), self.offset(it.address));
+            outcome.await.is_err().then_some(it)
+        };
+        stream::iter(extents)
+            .map(write)
+            .buffer_unordered(WRITES_AT_ONCE)
+            .filter_map(ready)
+            .collect()
+            .await
+    }
+
+    /// Reads a block server's block without a thread, if it can. It never blocks.
+    pub async fn read_unaided(&self, id: BlockId) -> Option<Stored> {
+        let address = self.places.as_ref().and_then(|_| self.address(id))?;
+        let file = self.open.lock().get(&(address / self.blocks_per_file))?.clone();
+        let bytes = file.transfer(
+            Direction::Read,
+            AlignedBuffer::zeroed(self.block_size),
+            self.offset(address),
+        );
+        Some(decode(id, &bytes.await.ok()?))
+    }
+
+    fn encode(&self, extent: &Extent) -> AlignedBuffer {
         let mut bytes = AlignedBuffer::zeroed(extent.pages.len() * self.block_size);
         for (page, block) in extent.pages.iter().zip(bytes.chunks_mut(self.block_size)) {
             page.encode(block);
         }
-        let _shared = self.writers.read();
-        extent.file.write(&bytes, self.offset(extent.address))
+        bytes
     }
 }
 

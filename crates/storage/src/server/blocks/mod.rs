@@ -214,8 +214,7 @@ impl Blocks {
     /// Reads a block from disk, unless a write of it gets in the way.
     async fn read_place(&self, id: BlockId) -> Result<Page, Error> {
         self.memory.lock().begin_read(id);
-        let files = self.files.clone();
-        let read = self.readers.run(move || read_one(&files, id)).await;
+        let read = self.read_one(id).await;
         let unrecorded = {
             // Batches reach the table under this lock, so none can come between the two checks.
             let mut memory = self.memory.lock();
@@ -241,6 +240,18 @@ impl Blocks {
         // know of this version before anyone else does.
         rare!("storage-block-newer-than-recorded");
         self.store(Author::Copy, vec![unrecorded.clone()]).await.map(|()| unrecorded)
+    }
+
+    async fn read_one(&self, id: BlockId) -> Result<Page, Error> {
+        let stored = match self.files.read_unaided(id).await {
+            Some(stored) => stored,
+            None => {
+                let files = self.files.clone();
+                let read = self.readers.run(move || files.read(id, 1)).await;
+                read.map_err(|error| Error::ReadFailed(error.to_string()))?.remove(0)
+            }
+        };
+        Ok(stored?.unwrap_or_else(|| Page::blank(id, self.block_size())))
     }
 
     fn note_damage(&self, id: BlockId, error: &Error) {
@@ -359,11 +370,6 @@ pub fn remove_block_files(dir: &std::path::Path) -> Result<(), ServerError> {
         .chain([places::FILE, table::FILE, staging::FILE].map(|name| dir.join(name)))
         .try_for_each(|path| remove_if_present(&path))?;
     sync_folder(&folder).and_then(|()| sync_folder(dir))
-}
-
-fn read_one(files: &BlockFiles, id: BlockId) -> Result<Page, Error> {
-    let mut read = files.read(id, 1).map_err(|error| Error::ReadFailed(error.to_string()))?;
-    Ok(read.remove(0)?.unwrap_or_else(|| Page::blank(id, files.block_size)))
 }
 
 fn refuse_older(page: Page, recorded: Version) -> Result<Page, Error> {

@@ -243,6 +243,7 @@ impl Blocks {
             let files = self.files.clone();
             move || files.write(&extent)
         };
+        let extents = self.files.write_unaided(extents).await;
         self.placers.run_all(extents.into_iter().map(write).collect()).await?;
         // In a large database nearly every block is in a file of its own. The kernel serves all the
         // syncs that are waiting with one flush of the disk.

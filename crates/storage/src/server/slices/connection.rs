@@ -111,7 +111,7 @@ impl Connection {
 
     /// Waits only for a seal, or while a queue is full, which in turn holds up the client.
     async fn take(self: &Arc<Self>, call: u64, stamp: Stamp, request: Request) {
-        let Service { store, root, counts, room_to_write, .. } = &*self.service;
+        let Service { store, root, counts, room_to_read, room_to_write, .. } = &*self.service;
         if !connection::Connection::is_within_limits(&request, &store.blocks) {
             return self.reply(call, Err(invalid("it is past a limit")));
         } else if stamp.map > root.liaison.link.chart.number() {
@@ -127,7 +127,7 @@ impl Connection {
             Request::ReadBlock(_) => {
                 counts.read.fetch_add(1, Relaxed);
                 if at_hand.is_none() {
-                    store.blocks.room_to_read().await;
+                    room = room_to_read.clone().acquire_owned().await.ok();
                 }
             }
             Request::WriteBlocks(pages, _) => {

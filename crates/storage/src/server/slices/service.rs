@@ -33,6 +33,7 @@ const CHECK_IN_SHARE: Duration = Duration::from_micros(200);
 const OUT_OF_TOUCH: Duration = Duration::from_secs(3);
 /// The cursors are saved this often. A restart follows the others' lists again from there.
 const SAVE_PERIOD: Duration = Duration::from_secs(2);
+const READS_IN_FLIGHT: usize = 1024;
 
 pub struct Service {
     pub config: BlockServerConfig,
@@ -45,6 +46,8 @@ pub struct Service {
     pub clients: Mutex<Clients>,
     /// A permit for each block of the nodes' writes. It serves those who wait in turn.
     pub room_to_write: Arc<Semaphore>,
+    /// One for each read from disk.
+    pub room_to_read: Arc<Semaphore>,
     pub cursors: Mutex<Cursors>,
     /// Wakes the task that advances moves.
     pub passed: Notify,
@@ -109,6 +112,7 @@ impl Service {
             root,
             clients: Mutex::new(Clients::of_block_server(incarnation)),
             room_to_write: Arc::new(Semaphore::new(config.writes_in_flight)),
+            room_to_read: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             cursors: Mutex::new(cursors),
             passed: Notify::new(),
             counts: Counts::default(),
