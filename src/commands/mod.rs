@@ -18,7 +18,8 @@ pub mod up;
 
 use std::io::{ErrorKind, Write};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use baton_host::TcpListener;
 use baton_node::OperatorError;
 use baton_storage::Storage;
 
@@ -35,6 +36,11 @@ pub fn say(line: impl std::fmt::Display) -> Result<()> {
 /// Prints a line on standard error. Unlike `eprintln!`, it does not mind if the terminal has gone.
 pub fn remark(line: impl std::fmt::Display) {
     let _ = writeln!(std::io::stderr(), "{line}");
+}
+
+async fn listen(flag: &str, address: &str) -> Result<TcpListener> {
+    let advice = || format!("cannot listen on {address}; choose another {flag} address");
+    baton_host::listen_any(address).await.with_context(advice)
 }
 
 /// Tries each member's peer port in turn, until one finishes.

@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use baton_host::TcpListener;
 use baton_proxy::{Config, Proxy, Trust};
 use futures::future::OptionFuture;
 
+use super::listen;
 use crate::tls::{self, TlsOptions};
 use crate::{machine, memory, options};
 
@@ -78,9 +78,4 @@ fn configure(options: &Options) -> Result<Config> {
         hold_time: Duration::from_secs(options.hold_seconds),
         memory_bytes: options.memory.unwrap_or_else(|| memory::available() / 8) as usize,
     })
-}
-
-async fn listen(flag: &str, address: &str) -> Result<TcpListener> {
-    let advice = || format!("cannot listen on {address}; choose another {flag} address");
-    baton_host::listen_any(address).await.with_context(advice)
 }

@@ -15,6 +15,7 @@ mod leftovers;
 mod long_jobs;
 mod memory;
 mod monitoring;
+mod moves;
 mod nodes;
 mod security;
 mod signals;

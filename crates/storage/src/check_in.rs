@@ -76,7 +76,7 @@ pub struct Condition {
     /// What is left on its disk.
     pub free_bytes: u64,
     pub is_disk_full: bool,
-    /// How many of its slices it has not compared with the other copies in the last few seconds.
+    /// In how many of its slices it may lack a write that was confirmed a few seconds ago.
     pub slices_behind: u16,
     pub damaged_blocks: u32,
     /// What its program supports.

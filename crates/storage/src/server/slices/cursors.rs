@@ -112,12 +112,16 @@ impl Cursors {
         passes.filter(|pass| (slices - pass.slices).is_empty() && counts(pass)).count()
     }
 
-    /// The slices in which `id` may lack what another holder had a moment ago.
+    /// The slices in which `id` may lack a write that was confirmed a moment ago. Any majority has them all.
     pub fn behind(&self, map: &Map, id: ServerId) -> SliceSet {
-        let behind = |source| {
-            let pass = self.sources.get(&source).map(|it| it.pass).filter(Pass::is_fresh);
-            map.slices_from(source, id) - pass.unwrap_or_default().slices
-        };
-        map.sources_of(id).into_iter().map(behind).fold(SliceSet::default(), |all, more| all | more)
+        let mut behind = SliceSet::default();
+        for (index, team) in map.teams.iter().enumerate().filter(|(_, team)| team.involves(id)) {
+            let (slices, own) =
+                (map.slices_of(index).collect(), team.holders().filter(|&it| it == id));
+            if own.count() + self.passes(team.holders(), slices, Pass::is_fresh) < team.quorum() {
+                behind = behind | slices;
+            }
+        }
+        behind
     }
 }

@@ -154,8 +154,8 @@ impl BlockServer {
         self.address
     }
 
-    /// Gives the server's figures each time that it is called, on any thread.
-    pub fn monitor(&self) -> impl Fn() -> BlockServerFigures + Send + Sync + use<> {
+    /// Gives the server's figures each time that it is called.
+    pub fn monitor(&self) -> impl Fn() -> BlockServerFigures + use<> {
         let service = self.service.clone();
         move || service.figures()
     }

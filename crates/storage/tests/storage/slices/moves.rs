@@ -96,6 +96,20 @@ fn a_write_just_before_the_seating_reaches_the_newcomer() {
 }
 
 #[test]
+fn a_move_goes_on_when_its_leaver_returns_at_another_address() {
+    tell(&[], async || {
+        let mut stage = Stage::start(1, 1).await;
+        stage.write(1..2).await;
+        stage.holders[0].stop();
+        let heir = replace_the_first(&mut stage);
+        pause(1000).await;
+        stage.outsider().restart_on(stage.holders[0].machine.disk().image());
+        until_it_has_all(&heir).await;
+        stage.assert_reads(1).await;
+    });
+}
+
+#[test]
 fn a_seat_goes_back_to_its_leaver_if_the_newcomer_dies() {
     tell(&["slices-free-before-the-record"], async || {
         let mut stage = Stage::start(1, 1).await;

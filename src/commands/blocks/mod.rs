@@ -1,5 +1,7 @@
 //! `baton blocks`.
 
+mod http;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -28,6 +30,9 @@ pub struct Options {
     /// Have an empty folder take over all blocks of the server at this address, dead or alive
     #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
     replaces: Option<String>,
+    /// Where to serve /health and /metrics
+    #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
+    http: Option<String>,
     /// How much it copies in a second for a rebuild or a move, while it also serves nodes [default: 48MiB]
     #[arg(long, value_name = "SIZE", value_parser = options::size::<1>)]
     copy_rate: Option<u64>,
@@ -57,7 +62,15 @@ pub fn run(options: Options) -> Result<()> {
     };
     memory::prepare_storage(cache_bytes);
     storage::serve(threads, async {
+        let monitor = http::Monitor::default();
+        if let Some(address) = &options.http {
+            baton_host::spawn(http::serve(
+                super::listen("--http", address).await?,
+                monitor.clone(),
+            ));
+        }
         let server = BlockServer::start(config).await?;
+        monitor.get_or_init(|| Box::new(server.monitor()));
         Ok((server.local_addr(), server.run()))
     })
 }
