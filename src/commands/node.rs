@@ -26,6 +26,12 @@ pub struct Options {
     /// Where other nodes reach this one, over TCP and UDP
     #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
     peer: String,
+    /// The address by which proxies reach --sql, as behind a container's mapped port [default: --sql]
+    #[arg(long, value_name = "HOST:PORT", value_parser = advertised)]
+    advertise_sql: Option<String>,
+    /// The address by which other nodes reach --peer [default: --peer]
+    #[arg(long, value_name = "HOST:PORT", value_parser = advertised)]
+    advertise_peer: Option<String>,
     /// Where to serve /health, /metrics and the cluster page
     #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
     http: Option<String>,
@@ -48,6 +54,13 @@ pub struct Options {
     /// The certificates of proxies, in PEM, to which their clients may bind their passwords
     #[arg(long, value_name = "FILE")]
     proxy_certs: Option<PathBuf>,
+}
+
+fn advertised(text: &str) -> Result<String> {
+    let address = options::address(text).map_err(anyhow::Error::msg)?;
+    let is_any = address.parse().is_ok_and(|it: std::net::SocketAddr| it.ip().is_unspecified());
+    anyhow::ensure!(!is_any && !address.ends_with(":0"), "nobody can call that address");
+    Ok(address)
 }
 
 pub fn run(options: Options) -> Result<()> {
@@ -99,9 +112,11 @@ fn configure(options: Options) -> Result<Config> {
     let mut membership =
         baton_membership::Config::new(node, &options.storage, &options.peer, secret);
     membership.sql = options.sql;
+    membership.advertised_peer = options.advertise_peer;
     membership.timing.silence = Duration::from_millis(options.silence_ms);
 
     let mut config = Config::new(membership);
+    config.advertised_sql = options.advertise_sql;
     config.http = options.http;
     config.drain_time = Duration::from_secs(options.drain_seconds);
     config.first_password = options::variable(options::PASSWORD);

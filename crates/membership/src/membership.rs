@@ -26,6 +26,8 @@ pub struct Config {
     pub storage: String,
     /// Where other nodes reach this one, over TCP and UDP. Port 0 picks a free port.
     pub peer: String,
+    /// What they are told instead, if they reach that port by another address.
+    pub advertised_peer: Option<String>,
     /// Where clients reach this node. Membership only publishes it.
     pub sql: String,
     pub secret: Secret,
@@ -48,6 +50,7 @@ impl Config {
             node,
             storage,
             peer,
+            advertised_peer: None,
             sql,
             secret,
             levels: Levels::SUPPORTED,
@@ -63,7 +66,9 @@ impl Config {
 pub enum StartError {
     #[error("cannot listen on {address}: {cause}; choose another --peer address")]
     Listen { address: String, cause: io::Error },
-    #[error("other nodes cannot reach {0}; give --peer an address of this machine")]
+    #[error(
+        "other nodes cannot reach {0}; give --peer an address of this machine, or add --advertise-peer"
+    )]
     Unspecified(String),
     #[error(transparent)]
     Storage(#[from] ConnectError),
@@ -114,7 +119,7 @@ pub struct Membership {
 impl Membership {
     /// Takes the peer port, and waits for as long as storage is down.
     pub async fn start(mut config: Config) -> Result<Self, StartError> {
-        let (listener, socket) = bind(&mut config.peer).await?;
+        let (listener, socket) = bind(&mut config).await?;
         let (events, inbox) = mpsc::unbounded_channel();
         let (operators, waiting) = mpsc::channel(WAITING_OPERATORS);
         let (view, life, healthy, cut_off, sickness, peers, bytes_received) = Default::default();
@@ -205,15 +210,18 @@ impl Membership {
     }
 }
 
-/// Fills in the port of `peer` if it is 0.
-async fn bind(peer: &mut String) -> Result<(TcpListener, UdpSocket), StartError> {
+/// Leaves the address that other nodes are to use in [`Config::peer`].
+async fn bind(config: &mut Config) -> Result<(TcpListener, UdpSocket), StartError> {
+    let Config { peer, advertised_peer, .. } = config;
     let failed = |cause| StartError::Listen { address: peer.clone(), cause };
     let listener = baton_host::listen_any(peer).await.map_err(failed)?;
-    if listener.local_addr().ip().is_unspecified() {
+    if listener.local_addr().ip().is_unspecified() && advertised_peer.is_none() {
         return Err(StartError::Unspecified(peer.clone()));
     }
     let socket = baton_host::bind_udp(listener.local_addr()).map_err(failed)?;
-    if peer.ends_with(":0") {
+    if let Some(advertised) = advertised_peer {
+        peer.clone_from(advertised);
+    } else if peer.ends_with(":0") {
         *peer = listener.local_addr().to_string();
     }
     Ok((listener, socket))

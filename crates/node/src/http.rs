@@ -1,4 +1,4 @@
-//! The `--http` port: `/health`, `/metrics` and the cluster page. A connection carries one request.
+//! The `--http` port: probes, `/metrics` and the cluster page. A connection carries one request.
 //!
 //! The page's figures need the page key, which is derived from the cluster's secret and opens
 //! nothing else. A node that has a certificate speaks both HTTP and HTTPS here. It gives the page
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use baton_host::{Instant, Task, TcpListener, TcpStream};
 use baton_http::{Request, Response};
+use baton_membership::Sickness;
 use baton_pgwire::Tls;
 use baton_wire::{Secret, Stranger};
 use tokio::io::AsyncReadExt;
@@ -99,6 +100,13 @@ impl Server {
         let state = &self.state;
         match request.path.as_str() {
             "/health" => self.health(),
+            "/live" => match state.sickness() {
+                // Any other trouble passes by itself, or lies outside this process.
+                Some(stuck @ Sickness::StuckWorker(_)) => {
+                    Response::text("503 Service Unavailable", &stuck.to_string())
+                }
+                _ => Response::text("200 OK", "ok"),
+            },
             "/ready" if state.can_commit() => Response::text("200 OK", "ok"),
             // HAProxy takes only this code to mean "no new clients, but keep the present ones".
             "/ready" => Response::text("404 Not Found", "this node cannot commit now"),

@@ -33,6 +33,8 @@ const UNKNOWN_FORMAT: &str = "0A000";
 pub struct Config {
     /// Its `sql` is the address at which this node serves clients.
     pub membership: baton_membership::Config,
+    /// What proxies and operators are told instead, if they reach that port by another address.
+    pub advertised_sql: Option<String>,
     pub http: Option<String>,
     /// The superuser's password, if this node is the one to set up a new database.
     pub first_password: Option<String>,
@@ -50,6 +52,7 @@ impl Config {
         let drain_time = Duration::from_secs(DRAIN_SECONDS);
         Self {
             membership,
+            advertised_sql: None,
             http: None,
             first_password: None,
             cache,
@@ -172,6 +175,7 @@ impl Node {
         });
 
         let listener = ports::listen("--sql", &mut config.membership.sql).await?;
+        config.membership.sql = config.advertised_sql.unwrap_or(config.membership.sql);
         let tls = config.clients.tls.clone();
         let mut tasks =
             vec![baton_host::spawn_task(baton_pgwire::serve(listener, engine, config.clients))];

@@ -168,3 +168,54 @@ fn the_last_recovery_is_still_shown_when_its_node_is_back() {
         assert_eq!(phases().await, before);
     });
 }
+
+#[test]
+fn a_node_is_live_unless_a_restart_would_help() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new(8192, Default::default());
+        let node = start_node(&cluster, 1).await;
+        let probe = async || {
+            baton_host::sleep(Duration::from_secs(30)).await;
+            exchange(node.address(HTTP), b"GET /live HTTP/1.1\r\n\r\n").await[9..12].to_owned()
+        };
+        cluster.storage.pause();
+        assert_eq!(probe().await, "200");
+        cluster.storage.resume();
+        node.set_stuck(1, Some(Stuck::Blocked));
+        assert_eq!(probe().await, "503");
+        node.set_stuck(1, None);
+        assert_eq!(probe().await, "200");
+    });
+}
+
+#[test]
+fn nodes_that_listen_on_every_address_are_known_by_those_that_they_advertise() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new(8192, Default::default());
+        let (storage, secret) = (cluster.storage_address(), baton_testbed::secret());
+        for id in 1..=2 {
+            let mut config = Config::new(baton_membership::Config {
+                sql: format!("0.0.0.0:{SQL}"),
+                advertised_peer: Some(format!("pod{id}:7433")),
+                buckets: baton_testbed::BUCKETS,
+                ..baton_membership::Config::new(
+                    NodeId(id),
+                    &storage,
+                    "0.0.0.0:7433",
+                    secret.clone(),
+                )
+            });
+            config.advertised_sql = Some(format!("outside:{id}"));
+            Machine::new(&format!("pod{id}")).start(2, async move {
+                let _node = Node::start(config).await.unwrap();
+                pending().await
+            });
+            baton_host::sleep(Duration::from_secs(10)).await;
+        }
+        let view = baton_storage::Storage::connect(&storage, &secret).await.unwrap().view().await;
+        let members =
+            Vec::from_iter(view.members.iter().map(|it| format!("{} {}", it.sql, it.peer)));
+        assert_eq!(members, ["outside:1 pod1:7433", "outside:2 pod2:7433"]);
+        assert_eq!(view.last_life.0, 2);
+    });
+}
