@@ -25,7 +25,7 @@ pub enum FromNode<'a> {
     End {
         reset: bool,
     },
-    /// This node is leaving and takes no more sessions. This one should be resumed on another.
+    /// The session should be resumed on another node, since it was recalled or this one is leaving.
     Leaving,
     /// When to give the client up for gone, from now on.
     Keepalive(#[serde(with = "KeepaliveFields")] Keepalive),
@@ -41,6 +41,9 @@ pub enum FromProxy<'a> {
     /// next request only if the note is not busy and has answered all that were sent. The node reads
     /// ahead for it.
     Echo(u64),
+    /// An echo that also asks for the session back, at the next note from which it can move. It is for
+    /// a session that always has some request unanswered.
+    Recall(u64),
     Claim(#[serde(borrow)] Claim<'a>),
     Resume(#[serde(borrow)] Resume<'a>),
     Gap(Gap),

@@ -124,6 +124,10 @@ impl Proxy for Shared<'_> {
         self.0.borrow_mut().output.extend_from_slice(replies);
     }
 
+    fn is_recalled(&self) -> bool {
+        self.0.borrow().proxied.as_ref().is_some_and(|it| it.is_recalled)
+    }
+
     fn hand_over(&mut self) {
         self.0.borrow_mut().hand_over();
     }

@@ -42,6 +42,8 @@ struct Relay<'s> {
     grace: Option<Fuse<Sleep>>,
     /// Since when the client has been waiting for some node to take its session.
     held_since: Option<Instant>,
+    /// The move for which its node has been asked to give it back.
+    recalled_for: Option<Option<LifeId>>,
 }
 
 /// Why a session's stay on a node is over.
@@ -85,6 +87,7 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         probe: None,
         grace: None,
         held_since: None,
+        recalled_for: None,
     };
     let Err(ending) = relay.run(place, Pipe::new({ link }.stream)).await;
     Box::pin(relay.part(ending)).await;
@@ -100,6 +103,7 @@ impl Relay<'_> {
             let departure = poll_fn(|cx| self.poll_stay(cx, &place, &mut node)).await;
             let (counts, was_seated) = (&self.shared.counts, self.session.is_seated());
             self.listing.unseat();
+            self.recalled_for = None;
             let (wish, may_idle) = match departure {
                 Departure::Over(ending) => return Err(ending),
                 Departure::Move(wish) => {
@@ -173,6 +177,9 @@ impl Relay<'_> {
                     self.held_since = None;
                 }
                 Event::Keepalive(keepalive) => self.socket.set_keepalive(keepalive),
+                Event::Leaving if let Some(wish) = self.recalled_for => {
+                    return Some(Departure::Move(wish));
+                }
                 Event::Leaving => {
                     place.node.rest();
                     return Some(Departure::Move(None));
@@ -190,20 +197,35 @@ impl Relay<'_> {
         }
     }
 
-    fn wish_to_depart(&self, place: &Place) -> Option<Departure> {
+    fn wish_to_depart(&mut self, place: &Place) -> Option<Departure> {
         if let Some(ending) = self.ending() {
             return Some(Departure::Over(ending));
         }
-        match self.session.mobility() {
+        let chance = self.session.take_chance();
+        match (self.session.mobility(), self.recalled_for) {
+            (Mobility::Pinned, None) => {
+                self.recalled_for = self.destination(place, chance);
+                self.recalled_for.inspect(|_| self.session.recall());
+                None
+            }
+            (Mobility::Pinned, Some(_)) => None,
+            (now, recalled) => {
+                recalled.or_else(|| self.destination(place, now)).map(Departure::Move)
+            }
+        }
+    }
+
+    /// Whether a session with this mobility should move, and if so to which life in particular.
+    fn destination(&self, place: &Place, mobility: Mobility) -> Option<Option<LifeId>> {
+        match mobility {
             Mobility::Pinned => None,
             Mobility::Free => {
                 place.set_drawn(false);
-                place.node.take_surplus().then_some(Departure::Move(None))
+                place.node.take_surplus().then_some(None)
             }
             Mobility::Near(life) => {
                 place.set_drawn(true);
-                let goes = life != place.node.life && self.shared.nodes.is_open(life);
-                goes.then_some(Departure::Move(Some(life)))
+                (life != place.node.life && self.shared.nodes.is_open(life)).then_some(Some(life))
             }
         }
     }

@@ -197,6 +197,9 @@ pub trait Proxy {
     /// Buffers what [`Proxy::copy_replies`] gave on another connection.
     fn replay(&mut self, replies: &[u8]);
 
+    /// Whether the proxy has asked for the session back.
+    fn is_recalled(&self) -> bool;
+
     /// Says that the session is not over, though it ends on this node.
     fn hand_over(&mut self);
 }

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use crate::commit::outcomes::Verdict;
 use crate::commit::writers::{Phase, Writer};
 use crate::errands::receipts::FIRST_SESSION_PLACE;
-use crate::{Connection, Result, Status, Transaction, Xid};
+use crate::{Connection, Error, Result, Status, Transaction, Xid};
 
 /// How long a place stays unused after its session has ended, since that may yet be resumed.
 const QUARANTINE: Duration = Duration::from_secs(60);
@@ -125,9 +125,18 @@ impl Promises {
         self.connection.interruptible(fetching).await?
     }
 
-    /// Call this just before the commit.
+    /// Call this just before the commit. On a full disk it keeps nothing, since the commit may be the
+    /// one that makes room.
     pub async fn keep_reply(&self, transaction: &Transaction, reply: &[u8]) -> Result<()> {
-        self.connection.node().keep_reply(transaction, self.place, reply).await
+        let node = self.connection.node();
+        if node.cache.is_disk_full() {
+            return Ok(());
+        }
+        match self.connection.interruptible(node.keep_reply(transaction, self.place, reply)).await?
+        {
+            Err(Error::DiskFull) => Ok(()),
+            kept => kept,
+        }
     }
 }
 

@@ -23,13 +23,21 @@ pub struct Proxied {
     echoed: Option<u64>,
     /// How much of the input has been searched for an echo.
     searched: usize,
+    pub is_recalled: bool,
     is_handed_over: bool,
 }
 
 impl Proxied {
     pub fn starting_at(position: u64) -> Box<Self> {
         let (ends, reported) = ([position].into(), position);
-        Box::new(Self { ends, reported, echoed: None, searched: 0, is_handed_over: false })
+        Box::new(Self {
+            ends,
+            reported,
+            echoed: None,
+            searched: 0,
+            is_recalled: false,
+            is_handed_over: false,
+        })
     }
 
     fn decoded(&self) -> u64 {
@@ -53,8 +61,11 @@ impl Proxied {
         let is_new = self.searched == 0;
         self.searched = self.searched.saturating_sub(HEADER + body.len());
         match baton_continuity::decode(body) {
-            Some(FromProxy::Echo(echo)) if is_new => self.echoed = Some(echo),
-            Some(FromProxy::Echo(_)) => {}
+            Some(echo @ (FromProxy::Echo(_) | FromProxy::Recall(_))) => {
+                if is_new {
+                    self.heed_echo(&echo);
+                }
+            }
             Some(FromProxy::Gap(Gap { kind, bytes })) => {
                 let why = "the request was lost with its node";
                 into.push_back(match kind {
@@ -71,6 +82,13 @@ impl Proxied {
         Ok(())
     }
 
+    fn heed_echo(&mut self, message: &FromProxy<'_>) {
+        if let FromProxy::Echo(echo) | FromProxy::Recall(echo) = *message {
+            self.echoed = Some(echo);
+            self.is_recalled |= matches!(message, FromProxy::Recall(_));
+        }
+    }
+
     /// Searches on, and says whether the last echo is now this one.
     fn find_echo(&mut self, input: &[u8], promise: u64) -> Result<bool> {
         while self.echoed != Some(promise) {
@@ -84,10 +102,9 @@ impl Proxied {
                 return baton_values::check_room(input.len()).map(|()| false);
             };
             if kind == KIND
-                && let Some(FromProxy::Echo(echo)) =
-                    baton_continuity::decode(&rest[HEADER..][..length])
+                && let Some(message) = baton_continuity::decode(&rest[HEADER..][..length])
             {
-                self.echoed = Some(echo);
+                self.heed_echo(&message);
             }
             self.searched += HEADER + length;
         }

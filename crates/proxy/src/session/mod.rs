@@ -36,6 +36,8 @@ pub struct Session {
     node: Attachment,
     is_busy: bool,
     mobility: Mobility,
+    /// That of the last note that was not pinned, until it is asked for.
+    chance: Mobility,
     waiting_since: Instant,
     is_cancelled: bool,
     /// How many nodes have been lost while they had the first unanswered request.
@@ -56,7 +58,7 @@ pub enum Event {
     /// The node has taken the session, under this key.
     Seated(CancelKey),
     Keepalive(Keepalive),
-    /// The node takes no more sessions, and this one should go elsewhere.
+    /// The session should go elsewhere, since it was recalled or its node takes no more.
     Leaving,
     Over(Ending),
 }
@@ -80,6 +82,7 @@ impl Session {
             node: Attachment::Asked,
             is_busy: false,
             mobility: Mobility::Pinned,
+            chance: Mobility::Pinned,
             waiting_since: now,
             is_cancelled: false,
             losses: 0,
@@ -196,6 +199,9 @@ impl Session {
         }
         (self.node, self.is_busy, self.mobility) =
             (Attachment::Seated, note.is_busy, note.mobility);
+        if note.mobility != Mobility::Pinned {
+            self.chance = note.mobility;
+        }
         self.requests.promise(note.promise, self.is_owed_replies());
         self.advance();
     }
@@ -232,6 +238,18 @@ impl Session {
     pub fn mobility(&self) -> Mobility {
         let is_free = self.is_seated() && !self.is_owed_replies() && self.state.is_whole();
         if is_free { self.mobility } else { Mobility::Pinned }
+    }
+
+    /// What [`Self::mobility`] could have been at some note since the last call, had the client not
+    /// sent more by then.
+    pub fn take_chance(&mut self) -> Mobility {
+        let chance = std::mem::replace(&mut self.chance, Mobility::Pinned);
+        if self.is_seated() && self.state.is_whole() { chance } else { Mobility::Pinned }
+    }
+
+    /// Asks the node for [`Event::Leaving`] at the next such chance.
+    pub fn recall(&mut self) {
+        self.requests.recalls = true;
     }
 
     /// The client has sent a cancel request, which must hold on the next node too.

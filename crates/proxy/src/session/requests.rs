@@ -29,6 +29,8 @@ pub struct Requests {
     pub complaint: Option<SqlError>,
     /// The last ID that any node may have seen echoed.
     pub echoed: Option<u64>,
+    /// Its echoes ask the node to give the session back.
+    pub recalls: bool,
     /// An ID that is yet to be echoed, and whether the node may be waiting for that.
     owed: Option<(u64, bool)>,
 }
@@ -51,6 +53,7 @@ impl Requests {
             taken: 0,
             complaint: None,
             echoed: None,
+            recalls: false,
             owed: None,
         }
     }
@@ -116,7 +119,8 @@ impl Requests {
 
     fn echo(&mut self) {
         if let Some((id, _)) = self.owed.take() {
-            encode(&FromProxy::Echo(id), self.output.tail());
+            let echo = if self.recalls { FromProxy::Recall } else { FromProxy::Echo };
+            encode(&echo(id), self.output.tail());
             self.echoed = Some(id);
         }
     }
@@ -124,7 +128,7 @@ impl Requests {
     /// Unless they `may_rerun`, the unanswered requests become gaps.
     pub fn lose_node(&mut self, may_rerun: bool) {
         self.output.truncate(0);
-        (self.owed, self.taken) = (None, 0);
+        (self.owed, self.taken, self.recalls) = (None, 0, false);
         if !may_rerun || planted!("proxy-keeps-no-requests") {
             self.unanswered.give_up();
             self.rest.1 = Fate::Dropped;

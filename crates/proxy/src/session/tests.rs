@@ -95,7 +95,7 @@ impl World {
             return assert!(self.requests[at..].starts_with(message));
         }
         match baton_continuity::decode(&message[HEADER..]).unwrap() {
-            FromProxy::Echo(id) => self.seen_echo = Some(id),
+            FromProxy::Echo(id) | FromProxy::Recall(id) => self.seen_echo = Some(id),
             FromProxy::Claim(_) => {}
             FromProxy::Resume(Resume { answered, echoed, .. }) => {
                 assert!(echoed >= self.seen_echo);

@@ -335,3 +335,63 @@ fn statements_that_commit_in_steps_work_and_a_purged_reply_is_never_an_abort() {
         assert_eq!(stage.invoices().await, "1,1,1");
     });
 }
+
+#[test]
+fn every_kind_of_setting_and_parameter_means_the_same_after_a_move() {
+    tell(async |stage| {
+        let defaults =
+            "ALTER DATABASE baton SET lock_timeout = '3s'; CREATE TYPE mood AS ENUM ('ok')";
+        stage.direct().await.say(defaults).await;
+        let mut client = stage.client().await;
+        let settings = r#"SET TIME ZONE -7.5; SET search_path = "a,b", '$user', public;
+            SET IntervalStyle = iso_8601; SET lock_timeout = 1500; SET extra_float_digits = 3;
+            SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE;
+            PREPARE moods(mood[]) AS SELECT $1; ALTER DATABASE baton RESET ALL"#;
+        assert!(!client.say(settings).await.contains('E'));
+        let all = "SELECT string_agg(name || '=' || setting, ' ') FROM pg_settings";
+        let before = client.value(all).await;
+        stage.lose_node(&mut client).await;
+        assert_eq!(client.value(all).await, before);
+        assert_eq!(client.value("EXECUTE moods('{ok}')").await, "{ok}");
+        client.say("RESET ALL").await;
+        assert_eq!(client.value("SHOW lock_timeout").await, "3s");
+    });
+}
+
+#[test]
+fn a_long_reply_is_kept_as_a_short_one_is() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        for length in [30_000, 10, 3000, 20] {
+            let pay = format!("{PAY} RETURNING repeat('x', {length})");
+            stage.lose_replies(&mut client, &query(&pay)).await;
+            assert_eq!(client.replies().await, format!("T D({}) C Z(I)", "x".repeat(length)));
+            stage.restart_the_dead().await;
+        }
+        assert_eq!(stage.invoices().await, "1,1,1,1");
+    });
+}
+
+#[test]
+fn sessions_that_always_hold_an_id_move_to_a_new_node_and_off_a_leaving_one() {
+    tell(async |stage| {
+        stage.nodes[2].machine.kill();
+        let mut clients = futures::future::join_all((0..6).map(|_| stage.client())).await;
+        let mut pay_for = async |rounds| {
+            for _ in 0..rounds {
+                for client in &mut clients {
+                    let payment = [query(PAY), query("SELECT baton_next_xact_id()")].concat();
+                    assert_eq!(client.ask(&payment).await, "C Z(I)");
+                    assert!(client.replies().await.ends_with("C Z(I)"));
+                }
+                millis(50).await;
+            }
+        };
+        pay_for(2).await;
+        stage.start_node(2);
+        pay_for(100).await;
+        let newcomers = "SELECT count(*) FROM pg_stat_activity WHERE pid / 1000000 = 3";
+        assert_eq!(stage.direct().await.value(newcomers).await, "2");
+        futures::join!(stage.nodes[2].stop(), pay_for(100));
+    });
+}

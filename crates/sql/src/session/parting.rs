@@ -47,10 +47,11 @@ impl Conversation<'_> {
             && self.link.notes.as_ref().is_none_or(|notes| notes.is_tied())
     }
 
-    /// Whether the node is leaving, and the session could go on elsewhere from its last note.
+    /// Whether the node is leaving or the proxy wants the session back, and that could go on elsewhere
+    /// from its last note.
     pub(super) fn must_move(&mut self) -> bool {
-        self.runner.env.local.handle.has(Signal::Drain)
-            && self.link.notes.as_ref().is_some_and(|notes| notes.is_free())
+        self.link.notes.as_ref().is_some_and(|notes| notes.is_free())
+            && (self.runner.env.local.handle.has(Signal::Drain) || self.link.proxy().is_recalled())
             && self.link.is_at_note()
     }
 
@@ -106,7 +107,7 @@ impl Conversation<'_> {
         self.runner.block.roll_back();
         let env = &self.runner.env;
         if self.is_handed_over(&stop) {
-            if !env.local.engine.is_serving() {
+            if !env.local.engine.is_serving() || self.link.proxy().is_recalled() {
                 self.link.proxy().interject(&FromNode::Leaving);
             }
             return self.link.proxy().hand_over();

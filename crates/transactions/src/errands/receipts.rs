@@ -111,10 +111,7 @@ impl NodeState {
         }
         let (tree, mut cell) = (self.own_receipts().await?, Vec::with_capacity(reply.len() + 32));
         encode_loaded_row(&receipt(number, None, reply), &mut cell);
-        Ok(transaction
-            .connection()
-            .interruptible(forest.put(tree, &key(self.id, place), &cell))
-            .await??)
+        Ok(forest.put(tree, &key(self.id, place), &cell).await?)
     }
 
     pub(super) async fn write_receipt(

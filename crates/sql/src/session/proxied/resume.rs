@@ -208,6 +208,8 @@ impl Conversation<'_> {
             let carried = &mut self.link.notes().carried;
             carried.is_cancelled = kept.is_cancelled;
             match kept.has_sent {
+                // An echo goes ahead of the first request, so these have been to no node yet.
+                true if kept.doubt == Doubt::Nothing => {}
                 true => env.local.rerun.set(Some(kept.waited)),
                 false => carried.idle_time = kept.waited.saturating_add(standing.idle_time),
             }
