@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use baton_model::{HashMap, Timestamp};
 use baton_transactions::{SchemaVersion, Sight, TableLock, Transaction, Wait};
-use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, RowType, SqlError, Type, sql_error};
+use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, RowType, SqlError, sql_error};
 
 use crate::cache::{Cached, Definitions, Listed};
 use crate::plans::Recording;
@@ -197,13 +197,6 @@ impl Access {
         Ok(vec![schema.oid])
     }
 
-    pub fn enum_named(&self, schema: Option<&str>, name: &str) -> Result<Option<Type>> {
-        let directory = self.directory();
-        let mut schemas = self.schemas_for(schema)?.into_iter();
-        let found = schemas.find_map(|schema| directory.enum_named(schema, name));
-        Ok(found.map(|found| Type::Enum(found.oid)))
-    }
-
     /// Finds and locks a table, view or sequence, or fails with `42P01`.
     pub async fn relation(
         &self,
@@ -333,22 +326,26 @@ impl Access {
             let table = self.catalog.virtual_tables().iter().find(|table| table.oid == oid);
             return Ok(table.cloned().map(Relation::Virtual));
         }
-        let version = self.lock_for_plan(oid.into(), mode, wait).await?;
-        let relation = match self.cached(|cache| cache.relations.get(&oid).cloned()) {
-            Some(cached) if cached.version == version => Some(cached.relation),
-            _ => Box::pin(self.load(oid, version)).await?,
-        };
-        // The wait for the lock may have outlasted a change of an enum that the table uses.
-        if let Some(Relation::Table(table)) = &relation
-            && table.has_enums()
-        {
-            Box::pin(self.refresh()).await?;
-        }
+        let relation = self.only(oid, mode, wait).await?;
         let columns = relation.as_ref().and_then(Relation::row_columns).unwrap_or_default();
-        for inner in columns.iter().filter(|it| !it.dropped).filter_map(|it| it.ty.relation()) {
-            Box::pin(self.find_row_type(inner)).await?;
+        if columns.iter().any(|column| column.declared().object().is_some()) {
+            Box::pin(self.look_up_types(columns)).await?;
         }
         Ok(relation)
+    }
+
+    /// [`Access::by_oid`] for a stored relation, without the types of its columns.
+    pub(crate) async fn only(
+        &self,
+        oid: Oid,
+        mode: TableLock,
+        wait: Wait,
+    ) -> Result<Option<Relation>> {
+        let version = self.lock_for_plan(oid.into(), mode, wait).await?;
+        match self.cached(|cache| cache.relations.get(&oid).cloned()) {
+            Some(cached) if cached.version == version => Ok(Some(cached.relation)),
+            _ => Box::pin(self.load(oid, version)).await,
+        }
     }
 
     async fn load(&self, oid: Oid, version: SchemaVersion) -> Result<Option<Relation>> {

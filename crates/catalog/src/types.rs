@@ -6,11 +6,12 @@
 
 use std::sync::Arc;
 
+use baton_model::HashSet;
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Oid, Result, RowType, SqlError, Type, sql_error};
+use baton_values::{Oid, Result, RowType, SqlError, Type};
 
 use crate::plans::Recording;
-use crate::{Access, Declared, Directory, Named, Relation};
+use crate::{Access, Column, Declared, Directory, Named, Relation};
 
 impl Access {
     /// The enum, domain or row type of this name.
@@ -42,14 +43,33 @@ impl Access {
 
     /// Locks a relation, and those whose rows its columns hold.
     pub async fn row_type(&self, relation: Oid) -> Result<Arc<RowType>> {
-        let oid = Type::Composite(relation).oid();
-        let found = self.find_row_type(relation).await?;
-        found.ok_or_else(|| sql_error!(UNDEFINED_OBJECT, "type with OID {oid} does not exist"))
+        self.find_row_type(relation).await?.ok_or_else(|| RowType::missing(relation))
     }
 
-    pub(crate) async fn find_row_type(&self, relation: Oid) -> Result<Option<Arc<RowType>>> {
+    pub async fn find_row_type(&self, relation: Oid) -> Result<Option<Arc<RowType>>> {
         let found = self.by_oid(relation, TableLock::AccessShare, Wait::Block).await?;
-        let Some(row) = found.and_then(|relation| relation.row_type()) else { return Ok(None) };
+        Ok(found.and_then(|relation| self.note_row_type(&relation)))
+    }
+
+    /// Locks the relations whose rows these columns hold, at any depth.
+    pub(crate) async fn look_up_types(&self, columns: &[Column]) -> Result<()> {
+        let held_by =
+            |columns: &[Column]| Vec::from_iter(columns.iter().filter_map(|it| it.ty.relation()));
+        let (mut pending, mut seen) = (held_by(columns), HashSet::default());
+        while let Some(oid) = pending.pop() {
+            if seen.insert(oid)
+                && let Some(inner) = self.only(oid, TableLock::AccessShare, Wait::Block).await?
+            {
+                self.note_row_type(&inner);
+                pending.extend(held_by(inner.row_columns().unwrap_or_default()));
+            }
+        }
+        // The wait for a lock may have outlasted a change of an enum or a domain.
+        self.refresh().await
+    }
+
+    fn note_row_type(&self, relation: &Relation) -> Option<Arc<RowType>> {
+        let (row, relation) = (relation.row_type()?, relation.oid);
         let row =
             self.known_row_type(relation).filter(|known| **known == row).unwrap_or(row.into());
         self.keep_row_type(&row);
@@ -58,7 +78,7 @@ impl Access {
         {
             row_types.push(row.clone());
         }
-        Ok(Some(row))
+        Some(row)
     }
 
     /// It is up to date if the running statement has looked it up, or its plan has.
@@ -81,6 +101,11 @@ impl Directory {
             Some(found) => Some(Type::Enum(found.oid).into()),
             None => self.declared(self.domain_named(schema, name)?.oid),
         }
+    }
+
+    /// That of a domain or of its array, if the domain was given one.
+    pub fn collation_of(&self, ty: Declared) -> Option<crate::Collation> {
+        self.domain(ty.domain? & !1)?.collation
     }
 
     /// What a type's OID stands for. Unlike [`Type::from_oid`], it knows domains.

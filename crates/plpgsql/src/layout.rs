@@ -17,7 +17,10 @@ pub(crate) struct Layout {
 impl Layout {
     pub fn of_columns(columns: &[Column]) -> Arc<Self> {
         let shape = columns.iter().map(|column| (column.name.clone(), column.ty)).collect();
-        let fields = columns.iter().map(|column| (column.ty, column.typmod).into()).collect();
+        let fields = columns
+            .iter()
+            .map(|column| Declared { ty: column.ty, typmod: column.typmod, domain: column.domain })
+            .collect();
         Arc::new(Self { shape, fields })
     }
 

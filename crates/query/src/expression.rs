@@ -5,7 +5,7 @@ mod retype;
 
 use std::sync::Arc;
 
-use baton_catalog::{Column, StoredSql, Table, Trigger};
+use baton_catalog::{Column, Declared, StoredSql, Table, Trigger};
 use baton_syntax::ast;
 use baton_values::{Cast, Context, Oid, Result, Type, Typmod, Value, Volatility, always_fits};
 
@@ -47,7 +47,7 @@ impl Expression {
         table: Option<&Arc<Table>>,
         expr: &ast::Expr,
         purpose: Purpose,
-        target: Option<(Type, Typmod)>,
+        target: Option<Declared>,
     ) -> Result<Self> {
         let bind = |binder: &mut Binder| binder.stand_alone(table, expr, purpose, target);
         Self::ready(env, bind::run(Lookups::new(env), bind).await?).await
@@ -67,7 +67,7 @@ impl Expression {
         table: Option<&Arc<Table>>,
         text: &str,
         purpose: Purpose,
-        target: Option<(Type, Typmod)>,
+        target: Option<Declared>,
     ) -> Result<StoredSql> {
         let text = baton_syntax::without_parentheses(text)?;
         let expr = baton_syntax::expression(text)?;
@@ -85,9 +85,42 @@ impl Expression {
         table: Option<&Arc<Table>>,
         sql: &StoredSql,
         purpose: Purpose,
-        target: Option<(Type, Typmod)>,
+        target: Option<Declared>,
     ) -> Result<Self> {
         let bind = |binder: &mut Binder| binder.stored_alone(table, sql, purpose, target);
+        Self::ready(env, bind::run(Lookups::new(env), bind).await?).await
+    }
+
+    /// Like [`Expression::define`], for a check of a domain over `base`.
+    pub async fn define_domain_check(
+        env: &dyn Environment,
+        base: Declared,
+        text: &str,
+    ) -> Result<StoredSql> {
+        let text = baton_syntax::without_parentheses(text)?;
+        let condition = baton_syntax::expression(text)?;
+        let bind = |binder: &mut Binder| {
+            binder.recording(text, |it| {
+                it.domain_check(base, &condition, Kind::Element).map(|_| Vec::new())
+            })
+        };
+        bind::run(Lookups::new(env), bind).await
+    }
+
+    /// That check, of the value at this position in a row.
+    pub async fn domain_check(
+        env: &dyn Environment,
+        base: Declared,
+        sql: &StoredSql,
+        position: usize,
+    ) -> Result<Self> {
+        let bind = |binder: &mut Binder| binder.domain_check_in_row(base, sql, position);
+        Self::ready(env, bind::run(Lookups::new(env), bind).await?).await
+    }
+
+    /// The only value of its row, which it fails to give unless that obeys the domains of its type.
+    pub async fn constrained(env: &dyn Environment, ty: Declared) -> Result<Self> {
+        let bind = |binder: &mut Binder| binder.constrain(Expr::slot(Slot(0), ty.ty), ty);
         Self::ready(env, bind::run(Lookups::new(env), bind).await?).await
     }
 
@@ -189,6 +222,14 @@ pub async fn define_trigger_condition(
     let expr = baton_syntax::expression(text)?;
     let bind = |binder: &mut Binder| {
         binder.recording(text, |it| it.check_condition(table, trigger, &expr).map(|()| Vec::new()))
+    };
+    bind::run(Lookups::new(env), bind).await
+}
+
+/// Fails if the condition of one of the table's triggers no longer binds.
+pub async fn check_trigger_conditions(env: &dyn Environment, table: &Arc<Table>) -> Result<()> {
+    let bind = |binder: &mut Binder| {
+        table.triggers.iter().try_for_each(|it| binder.stored_condition(table, it).map(drop))
     };
     bind::run(Lookups::new(env), bind).await
 }

@@ -28,13 +28,13 @@ pub use exec::{
     validate_foreign_key,
 };
 pub use expression::{
-    Expression, Purpose, QueryResults, TableExpressions, define_query, define_trigger_condition,
-    query_results,
+    Expression, Purpose, QueryResults, TableExpressions, check_trigger_conditions, define_query,
+    define_trigger_condition, query_results,
 };
 pub use formula::{Formula, columns_of, prepare_in_body};
 pub use plan::Shape;
 pub use prepared::{Column, Command, Prepared, prepare};
-pub use speller::{Shown, Speller};
+pub use speller::{Definitions, Shown, Speller};
 
 /// Runs one level of a recursion whose frames are large, on a new stack if this one is low.
 pub fn with_stack<T>(level: impl FnOnce() -> T) -> T {

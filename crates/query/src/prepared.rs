@@ -26,6 +26,8 @@ pub struct Column {
     pub name: Text,
     pub ty: Type,
     pub typmod: Typmod,
+    /// Clients are told only `ty`.
+    pub domain: Option<Oid>,
     /// The relation and the position in it, if the column is taken straight from one.
     pub origin: Option<(Oid, usize)>,
 }

@@ -28,6 +28,12 @@ pub struct Shown {
     pub schema: Option<String>,
 }
 
+/// The relations and routines of one moment.
+pub trait Definitions {
+    fn relation(&self, oid: Oid) -> Option<&Relation>;
+    fn routine(&self, oid: Oid) -> Option<&baton_catalog::Routine>;
+}
+
 pub struct Speller<'a> {
     context: &'a dyn Context,
     sql: &'a StoredSql,
@@ -48,36 +54,29 @@ impl<'a> Speller<'a> {
     pub fn expression(
         env: &dyn Environment,
         context: &'a dyn Context,
+        listed: &dyn Definitions,
         sql: &'a StoredSql,
         table: &Table,
     ) -> Result<String> {
         let has_several = |mark: &Mark| matches!(&mark.meaning, Meaning::Constant { readings, .. } if readings.len() > 1);
         let may_need_cast = sql.text.to_ascii_lowercase().contains("nullif");
         let notes = match may_need_cast || sql.marks().iter().any(has_several) {
-            true => unless_broken(Notes::of_expression(env, sql, &Arc::new(table.clone())))?,
+            true => {
+                unless_broken(Notes::of_expression(env, listed, sql, &Arc::new(table.clone())))?
+            }
             false => Notes::default(),
         };
         Ok(Self { context, sql, notes }.finish(sql.spelling_over(context, table)))
     }
 
-    /// A view's query. It takes no lock, and reads the relations that `find` gives.
-    pub fn of_query<'r>(
+    /// A view's query.
+    pub fn of_query(
         env: &dyn Environment,
         context: &'a dyn Context,
+        listed: &dyn Definitions,
         sql: &'a StoredSql,
-        find: impl Fn(Oid) -> Option<&'r Relation>,
     ) -> Result<Self> {
-        let (mut listed, mut pending) = (BTreeMap::new(), sql.sources().collect::<Vec<_>>());
-        while let Some(source) = pending.pop() {
-            if let Some(relation) = find(source.oid)
-                && listed.insert(source.oid, relation.clone()).is_none()
-                && let Relation::View(view) = relation
-                && view.has_records()
-            {
-                pending.extend(view.query.sources());
-            }
-        }
-        let notes = Notes::of_query(env, sql, listed.into_values().collect());
+        let notes = Notes::of_query(env, listed, sql);
         Ok(Self { context, sql, notes: unless_broken(notes)? })
     }
 

@@ -6,8 +6,8 @@ use crate::number::{fit_float, fit_integer, float_to_integer, parse_float};
 use crate::time::{DAY, calendar, timestamp};
 use crate::value::unpadded;
 use crate::{
-    Category, Context, Interval, Jsonb, Numeric, Result, SqlError, Type, Value, Volatility,
-    parse_text, sql_error, to_text,
+    Category, Context, Interval, Jsonb, Numeric, Result, RowType, SqlError, Type, Value,
+    Volatility, parse_text, sql_error, to_text,
 };
 
 /// Each context allows the casts of those before it.
@@ -48,6 +48,7 @@ fn least_context(from: Type, to: Type) -> Option<CastContext> {
     Some(match (from, to) {
         _ if from == to => Implicit,
         (Unknown, _) | (_, Any) => Implicit,
+        (Composite(_), Record) | (Record, Composite(_)) => Implicit,
         (Int2 | Int4 | Int8 | Oid, _) if is_oid(to) => Implicit,
         (_, Oid) if is_oid(from) => Implicit,
         (RegProc, RegProcedure) | (RegProcedure, RegProc) => Implicit,
@@ -102,6 +103,7 @@ impl Cast {
         use Type::*;
         match (self.from, self.to) {
             (Int2, Int4) | (Int2 | Int4, Int8) | (Float4, Float8) | (_, Any) => true,
+            (Composite(_), Record) => true,
             (Unknown | Text | Varchar | Name | Char | NodeTree, Text | Varchar) => true,
             (Array(_), Array(_)) => self.of_elements().is_some_and(|cast| cast.is_identity()),
             (from, to) => from == to || (is_oid(from) && (is_oid(to) || to == Int8)),
@@ -113,7 +115,7 @@ impl Cast {
         // The text forms of these depend on settings, the clock or the catalog.
         let varies = |ty: Type| {
             let is_time = matches!(ty, Date | Timestamp | Timestamptz | Interval);
-            is_time || ty.is_oid_alias() || matches!(ty, Enum(_) | Array(_) | Record)
+            is_time || ty.is_oid_alias() || matches!(ty, Enum(_) | Array(_) | Record | Composite(_))
         };
         let is_text = |ty: Type| matches!(ty.category(), Category::String | Category::Unknown);
         let stable = match (self.from, self.to) {
@@ -197,6 +199,9 @@ impl Cast {
             (Value::Jsonb(json), Json) => json.to_text().into(),
             (Value::Jsonb(json), _) if to.category() != Category::String => {
                 from_jsonb(cx, json, to)?
+            }
+            (Value::Record(record), Composite(relation)) => {
+                RowType::of(cx, relation)?.convert(cx, record)?
             }
             (Value::Array(array), Array(_)) => {
                 let cast = self.of_elements().expect("both are arrays");

@@ -76,9 +76,9 @@ pub struct View {
 }
 
 impl View {
-    /// Whether a column holds records, whose fields only its query can tell.
+    /// Whether a column holds records, whose fields may follow those of a table that it reads.
     pub fn has_records(&self) -> bool {
-        self.columns.iter().any(|column| column.ty == baton_values::Type::Record)
+        self.columns.iter().any(|column| column.ty.is_row())
     }
 }
 

@@ -75,7 +75,7 @@ impl StoredSql {
         let mut spelling = Spelling { text: &self.text, edits: BTreeMap::new() };
         for mark in self.marks() {
             let replacement = match &mark.meaning {
-                Meaning::Enum(oid) => {
+                Meaning::Type(oid) => {
                     Type::from_oid(*oid).map(|ty| format_type(context, ty, NO_TYPMOD))
                 }
                 Meaning::Routine(oid) => context.function_name(*oid),

@@ -29,6 +29,12 @@ pub struct Binding {
     pub bare_names: Vec<String>,
     /// The names that a query gives its own columns.
     pub results: Vec<String>,
+    /// Whether a relation's whole row has its row type. In text from earlier releases it is a `record`.
+    pub has_row_types: bool,
+    /// The relations whose row types it takes apart, with the fields that these had.
+    pub row_types: Vec<Source>,
+    /// Those of which it takes all fields, where no list of them could hide a new one.
+    pub expanded_types: BTreeSet<Oid>,
 }
 
 /// What one stretch of the text stands for.
@@ -52,7 +58,7 @@ pub enum Meaning {
     /// A position in the columns of [`Binding::own_table`].
     OwnColumn(usize),
     /// The name of a user's type, or that of its array type, by the type's own OID.
-    Enum(Oid),
+    Type(Oid),
     /// The name of a user's function. A function's name that has no mark is a built-in one's.
     Routine(Oid),
     /// A quoted literal. It has several readings in `'2030-01-01' BETWEEN day AND moment`.
@@ -127,9 +133,10 @@ impl StoredSql {
         })
     }
 
-    /// Whether a query reads this column of a relation.
+    /// Whether a query reads this column of a relation, or any text this field of its row type.
     pub fn reads(&self, relation: Oid, position: usize) -> bool {
-        let sources = self.sources().filter(|source| source.oid == relation);
+        let row_types = self.binding.iter().flat_map(|binding| &binding.row_types);
+        let sources = self.sources().chain(row_types).filter(|source| source.oid == relation);
         sources.flat_map(|source| &source.columns).any(|it| it.position == position && it.is_read)
     }
 
@@ -148,7 +155,7 @@ impl StoredSql {
         let mut objects = Vec::new();
         for mark in self.marks() {
             match &mark.meaning {
-                Meaning::Enum(oid) => objects.extend(definer(*oid)),
+                Meaning::Type(oid) => objects.extend(definer(*oid)),
                 Meaning::Routine(oid) => objects.push(*oid),
                 Meaning::Constant { readings, .. } => {
                     for (ty, value) in readings {

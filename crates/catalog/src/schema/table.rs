@@ -209,10 +209,6 @@ impl Table {
         self.constraint_comments = kept.chain(text.map(|text| (constraint, text))).collect();
     }
 
-    pub fn has_enums(&self) -> bool {
-        self.columns.iter().any(|column| column.enum_type().is_some())
-    }
-
     pub fn primary_key(&self) -> Option<&Index> {
         self.indexes.iter().find(|index| index.kind == IndexKind::PrimaryKey)
     }
@@ -259,17 +255,15 @@ impl Column {
         }
     }
 
+    /// What keeps the place of the column that was at this position.
+    pub fn dropped(position: usize) -> Self {
+        let name = format!("........pg.dropped.{}........", position + 1);
+        Self { dropped: true, ..Self::new(&name, Type::Int4) }
+    }
+
     pub fn identity(&self) -> Option<Identity> {
         match self.default {
             Some(ColumnDefault::Sequence { identity, .. }) => identity,
-            _ => None,
-        }
-    }
-
-    /// The enum that the column holds, alone or in an array.
-    pub fn enum_type(&self) -> Option<Oid> {
-        match self.ty.element().unwrap_or(self.ty) {
-            Type::Enum(oid) => Some(oid),
             _ => None,
         }
     }

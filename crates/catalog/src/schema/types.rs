@@ -2,7 +2,7 @@
 
 use baton_values::{NO_TYPMOD, Oid, RowField, RowType, Type, Typmod};
 
-use super::{Check, Collation, Column, Header, Relation, StoredSql};
+use super::{Check, Collation, Column, Directory, Header, Relation, StoredSql};
 
 /// A type as a column, a parameter or a variable has it. A domain's values are those of the type at
 /// its bottom, which `ty` and `typmod` give.
@@ -51,6 +51,15 @@ impl Declared {
             (None, Type::Enum(oid) | Type::Composite(oid)) => Some(oid),
             (None, _) => None,
         }
+    }
+
+    /// That of its items, if it is an array.
+    pub fn element(self, directory: &Directory) -> Option<Self> {
+        let mut array = self;
+        while let Some(domain) = array.domain.and_then(|oid| directory.domain(oid)) {
+            array = domain.base;
+        }
+        Some(Self { ty: array.ty.element()?, domain: array.domain.map(|oid| oid & !1), ..array })
     }
 
     /// That of one field of a row type.

@@ -208,6 +208,9 @@ message! {
         #[prost(message, repeated, tag = 2)] marks: Vec<StoredMark>,
         #[prost(string, repeated, tag = 3)] bare_names: Vec<String>,
         #[prost(string, repeated, tag = 4)] results: Vec<String>,
+        #[prost(bool, tag = 5)] has_row_types: bool,
+        #[prost(message, repeated, tag = 6)] row_types: Vec<StoredSource>,
+        #[prost(uint32, repeated, tag = 7)] expanded_types: Vec<u32>,
     }
     StoredMark for Mark [Mark { bytes: Range { start, end }, meaning }] {
         #[prost(uint64, tag = 1)] start: u64,
@@ -297,7 +300,7 @@ oneof! {
         5 => OwnColumn [Meaning::OwnColumn(position)] {
             #[prost(uint64, tag = 1)] position: u64,
         }
-        6 => Enum [Meaning::Enum(oid)] {
+        6 => Enum [Meaning::Type(oid)] {
             #[prost(uint32, tag = 1)] oid: u32,
         }
         7 => Constant [Meaning::Constant { readings, is_cast }] {

@@ -22,7 +22,10 @@ impl Operand {
     pub fn converts_at_once(&self, to: Declared) -> bool {
         to.domain.is_none()
             && to.ty != Type::Record
-            && (self.ty == to.ty || !(to.ty.is_row() || is_regclass(self.ty) || is_regclass(to.ty)))
+            && (self.ty == to.ty
+                || !(to.ty.relation().is_some()
+                    || self.ty.names_listed_objects()
+                    || to.ty.names_listed_objects()))
     }
 
     #[inline]
@@ -44,11 +47,6 @@ impl Operand {
     }
 }
 
-/// Such values can be read and spelled only once the relations' names are loaded.
-pub(super) fn is_regclass(ty: Type) -> bool {
-    ty == Type::RegClass || Some(ty) == Type::RegClass.array()
-}
-
 pub(super) fn not_composite() -> SqlError {
     sql_error!(DATATYPE_MISMATCH, "cannot assign non-composite value to a record variable")
 }
@@ -62,7 +60,7 @@ impl<H: Host> Machine<H> {
     }
 
     async fn convert_slowly(&mut self, host: &H, from: Operand, to: Declared) -> Result<Value> {
-        if is_regclass(from.ty) || is_regclass(to.ty) {
+        if from.ty.names_listed_objects() || to.ty.names_listed_objects() {
             host.env().load_relation_names().await?;
         }
         let value = match (from.value, to.ty) {
@@ -75,7 +73,8 @@ impl<H: Host> Machine<H> {
             }
             (value, _) => Operand { value, ..from }.into_scalar(host.env(), to)?,
         };
-        if to.domain.is_some() {
+        // Only a record has been converted field by field.
+        if to.domain.is_some() || to.ty.relation().is_some() && !from.ty.is_row() {
             host.check_domain(&value, to).await?;
         }
         Ok(value)

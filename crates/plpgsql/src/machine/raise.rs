@@ -4,7 +4,6 @@ use baton_syntax::plpgsql::Level;
 use baton_values::meter::metered;
 use baton_values::{Context, Result, SqlError, SqlState, check_size, sql_error, to_text};
 
-use super::convert::is_regclass;
 use super::{Machine, Operand};
 use crate::Host;
 use crate::program::Raise;
@@ -35,7 +34,7 @@ fn fill(context: &dyn Context, format: &str, values: &[Operand]) -> Result<Strin
 impl<H: Host> Machine<H> {
     pub(super) async fn raise(&mut self, host: &H, raise: &Raise) -> Result<()> {
         let (env, operands) = (host.env(), self.pop_many(raise.values + raise.options.len()));
-        if operands.iter().any(|operand| is_regclass(operand.ty)) {
+        if operands.iter().any(|operand| operand.ty.names_listed_objects()) {
             env.load_relation_names().await?;
         }
         let (severity, usual) = match raise.level {

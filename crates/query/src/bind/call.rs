@@ -1,10 +1,11 @@
 //! Function calls.
 
+use baton_catalog::Declared;
 use baton_syntax::Name;
 use baton_syntax::ast::{self, Call, CallForm};
 use baton_values::{
-    Cast, CastContext, Function, FunctionKind, NO_TYPMOD, Result, SetFunction, SqlError, SqlState,
-    Text, Type, function_kind, parse_type, resolve_overload, sql_error,
+    Cast, CastContext, Function, FunctionKind, Result, SetFunction, SqlError, SqlState, Text, Type,
+    function_kind, parse_type, resolve_overload, sql_error,
 };
 
 use super::coerce::types_of;
@@ -39,8 +40,8 @@ impl Binder<'_, '_> {
             Callee::Routine(routine) => return self.routine_in_expression(routine),
             Callee::BuiltIn(args) => args,
         };
-        if let Some(ty) = self.called_enum(call) {
-            return self.cast_to_enum(call, &ty);
+        if let Some(ty) = self.called_type(call) {
+            return self.cast_to_called(call, &ty);
         }
         let name = function_name(&call.name)?;
         refuse([(!call.within_group.is_empty() && call.over.is_some(), "WITHIN GROUP with OVER")])?;
@@ -55,8 +56,8 @@ impl Binder<'_, '_> {
         }
     }
 
-    /// The enum that a call names, if it has the form of a cast and no function has that name.
-    pub(super) fn called_enum(&self, call: &Call) -> Option<ast::TypeName> {
+    /// The user's type that a call names, if it has the form of a cast and no function has that name.
+    pub(super) fn called_type(&mut self, call: &Call) -> Option<ast::TypeName> {
         let is_function =
             |name| function_kind(name).is_some() || !self.env.functions(name).is_empty();
         let is_plain =
@@ -70,11 +71,13 @@ impl Binder<'_, '_> {
         }
         let base = ast::BaseType::Named(call.name.clone(), call.span);
         let ty = ast::TypeName { base, modifiers: Vec::new(), is_array: false };
-        matches!(self.type_as_recorded(&ty), Ok((Type::Enum(_), _))).then_some(ty)
+        let is_castable = |it: Declared| it.domain.is_some() || matches!(it.ty, Type::Enum(_));
+        self.type_as_recorded(&ty).is_ok_and(is_castable).then_some(ty)
     }
 
-    fn cast_to_enum(&mut self, call: &Call, ty: &ast::TypeName) -> Result<Expr> {
-        let (value, (to, _)) = (self.expr(&call.args[0])?, self.type_as_recorded(ty)?);
+    fn cast_to_called(&mut self, call: &Call, ty: &ast::TypeName) -> Result<Expr> {
+        let (value, Declared { ty: to, .. }) =
+            (self.expr(&call.args[0])?, self.type_as_recorded(ty)?);
         if value.ty != to && Cast::find(value.ty, to, CastContext::Explicit).is_none() {
             return self.scalar_or_cast(function_name(&call.name)?, vec![value]);
         }
@@ -112,7 +115,7 @@ impl Binder<'_, '_> {
             return Err(sql_error!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function"));
         }
         match (name, &args[..]) {
-            ("pg_typeof", [arg]) => Ok(Expr::constant(arg.ty.oid(), Type::RegType)),
+            ("pg_typeof", [arg]) => Ok(Expr::constant(arg.declared().oid(), Type::RegType)),
             _ if function_kind(name) == Some(FunctionKind::Set) => {
                 self.require_place_for_set()?;
                 let (call, row) = self.set_call(name, args)?;
@@ -138,7 +141,8 @@ impl Binder<'_, '_> {
             self.require_like_records(&args)?;
             ty.require_meaningful_order()?;
         }
-        Ok(Expr::apply(op, args, ty).with_typmod(typmod))
+        let domain = super::domains::common_domain(&args);
+        Ok(Expr::apply(op, args, ty).declared_as(Declared { ty, typmod, domain }))
     }
 
     /// The one everyday function that is called with named arguments.
@@ -166,7 +170,7 @@ impl Binder<'_, '_> {
                 || matches!(arg.ty, Type::Enum(_))
                     && Cast::find(arg.ty, *ty, CastContext::Explicit).is_some())
         {
-            return self.cast(args.swap_remove(0), (*ty, NO_TYPMOD));
+            return self.cast(args.swap_remove(0), (*ty).into());
         }
         if let ([arg], None) = (&args[..], function_kind(name))
             && self.env.functions(name).is_empty()
@@ -174,8 +178,8 @@ impl Binder<'_, '_> {
             // This refuses the name of a type that Baton lacks.
             parse_type(name)?;
             // `column(row)` is another way to write `row.column`.
-            if let Some(field) = self.fields(arg).into_iter().flatten().find(|it| it.name == name) {
-                return Ok(field.expr);
+            if let Ok(field) = self.field(arg, name) {
+                return Ok(field);
             }
         }
         self.scalar(name, args)
@@ -204,7 +208,12 @@ impl Binder<'_, '_> {
             function.require_supported()?;
         }
         let (args, result) = (self.coerce_each(args, &function.arg_types)?, function.result);
-        Ok(Expr::apply(Op::Call(Box::new(function)), args, result))
+        let value = Expr::apply(Op::Call(Box::new(function)), args, result);
+        if name.ends_with("_populate_record") {
+            self.constrain(value, result.into())
+        } else {
+            Ok(value)
+        }
     }
 
     /// The functions that are written without parentheses, unless they are given a precision.
@@ -221,7 +230,7 @@ impl Binder<'_, '_> {
             return Ok(value);
         };
         let target = parse_type(&format!("{}({digits})", value.ty.name()))?;
-        self.cast(value, target.expect("a time takes a precision"))
+        self.cast(value, target.expect("a time takes a precision").into())
     }
 
     /// A call of a set-returning function, and a stand-in that has the type of its rows.
@@ -229,6 +238,11 @@ impl Binder<'_, '_> {
         let function = SetFunction::resolve(name, &types_of(&args))?;
         let args = self.coerce_each(args, &function.arg_types)?;
         let mut row = Expr::null(function.result);
+        refuse([(
+            name.ends_with("_populate_recordset")
+                && self.constrain(row.clone(), row.ty.into())? != row,
+            "populating a set of rows whose fields have domains with rules",
+        )])?;
         if function.columns.len() > 1 {
             let columns = function.columns.iter();
             let shape: Shape = columns.map(|(name, ty)| (Text::from(*name), *ty)).collect();

@@ -2,39 +2,26 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Column, Events, Identity, Privileges, Relation, Table, View};
+use baton_catalog::{Column, Declared, Events, Identity, Privileges, Relation, Table, View};
 use baton_syntax::{Name, ast};
 use baton_transactions::TableLock;
 use baton_values::{Result, SET_ELEMENT, SqlError, Type, sql_error};
 
 use super::from::table_item;
 use super::{Binder, Bound, Output, Place, refuse};
-use crate::plan::{Change, Expr, Node, Operator, TableSlots};
+use crate::plan::{Change, Expr, Node, Op, Operator, TableSlots};
 
-/// The position of a column that is assigned to, and the index if only one element is.
-pub(super) fn target_column<'x>(
-    table: &Table,
-    ast::Assignee { column: name, path }: &'x ast::Assignee,
-) -> Result<(usize, Option<&'x ast::Expr>)> {
-    let at = table.column(name).ok_or_else(|| {
+fn target_column(table: &Table, name: &str) -> Result<usize> {
+    table.column(name).ok_or_else(|| {
         let table = &table.name;
         sql_error!(UNDEFINED_COLUMN, "column \"{name}\" of relation \"{table}\" does not exist")
-    })?;
-    match &path[..] {
-        [] => Ok((at, None)),
-        [ast::Access::Index(index)] => Ok((at, Some(index))),
-        [ast::Access::Field(_) | ast::Access::AllFields, ..] => {
-            Err(sql_error!(DATATYPE_MISMATCH, "column \"{name}\" has no fields to assign to"))
-        }
-        [ast::Access::Slice(..)] => Err(SqlError::unsupported("assigning to a slice")),
-        _ => Err(SqlError::unsupported("assigning through more than one subscript")),
-    }
+    })
 }
 
 /// The position of a column in a list, which is assigned to as a whole.
 pub(super) fn whole_column(table: &Table, column: &ast::Assignee) -> Result<usize> {
-    let (at, index) = target_column(table, column)?;
-    refuse([(index.is_some(), "a subscript in a list of columns")]).map(|()| at)
+    let at = target_column(table, &column.column)?;
+    refuse([(!column.path.is_empty(), "a subscript or a field in a list of columns")]).map(|()| at)
 }
 
 fn assigned_twice(column: &Column) -> SqlError {
@@ -141,17 +128,23 @@ impl Binder<'_, '_> {
         let mut has_elements = Vec::new();
         for item in items {
             if let ast::Assignment::One(column, value) = item
-                && let (at, Some(index)) = target_column(table, column)?
+                && !column.path.is_empty()
             {
-                // Several elements of one array may be set, each on top of the one before.
+                let (at, path) = (target_column(table, &column.column)?, &column.path);
+                let column = &table.columns[at];
+                if column.is_generated() {
+                    return Err(only_default(column));
+                }
+                // Several parts of one column may be set, each on top of the one before.
                 let earlier = assignments.iter().position(|(other, _)| *other == at);
-                let array = match earlier {
+                let whole = match earlier {
                     Some(place) if has_elements.contains(&at) => assignments.remove(place).1,
                     Some(_) => return Err(assigned_twice(&table.columns[at])),
                     None => self.target_value(at),
                 };
-                let set =
-                    |binder: &mut Self| binder.set_element(&table.columns[at], array, index, value);
+                let set = |binder: &mut Self| {
+                    binder.set_part(whole.declared_as(column.declared()), path, value, &column.name)
+                };
                 assignments.push((at, self.in_place(Place::Clause("UPDATE"), set)?));
                 has_elements.push(at);
                 self.deepen(has_elements.len())?;
@@ -182,6 +175,9 @@ impl Binder<'_, '_> {
                 }
             }
         }
+        for (at, value) in assignments.iter_mut().filter(|(at, _)| has_elements.contains(at)) {
+            *value = self.constrain_parts(value.take(), table.columns[*at].declared(), true)?;
+        }
         // PostgreSQL computes them in the table's order, which shows if they are volatile.
         assignments.sort_by_key(|(column, _)| *column);
         Ok(assignments)
@@ -196,23 +192,67 @@ impl Binder<'_, '_> {
         value
     }
 
-    fn set_element(
+    /// `whole`, with `value` in the part that `path` leads to. The caller checks `whole`'s domain.
+    fn set_part(
         &mut self,
-        column: &Column,
-        array: Expr,
-        index: &ast::Expr,
-        item: &ast::Expr,
+        whole: Expr,
+        path: &[ast::Access],
+        value: &ast::Expr,
+        column: &str,
     ) -> Result<Expr> {
-        refuse([(column.ty == Type::Jsonb, "assigning to a subscript of jsonb")])?;
-        let Some(element) = column.ty.element() else {
-            return Err(sql_error!(DATATYPE_MISMATCH, "cannot subscript type {}", column.ty));
+        let (step, rest) = path.split_first().expect("there is a part to set");
+        let new_part = |binder: &mut Self, old: Expr| {
+            let ty = old.declared();
+            if rest.is_empty() {
+                return binder.expr(value).and_then(|value| binder.assign(value, ty, column));
+            }
+            let part = binder.nested(|it| it.set_part(old, rest, value, column))?;
+            binder.constrain_parts(part, ty, true)
         };
-        if column.is_generated() {
-            return Err(only_default(column));
+        match (step, whole.ty) {
+            (ast::Access::Field(name), Type::Composite(relation)) => {
+                let row = self.row_type(relation)?;
+                let at =
+                    row.shape.iter().position(|(field, _)| field == name).ok_or_else(|| {
+                        sql_error!(
+                            UNDEFINED_COLUMN,
+                            "type {} has no field \"{name}\" to assign to",
+                            row.name
+                        )
+                    })?;
+                let mut fields = Vec::from_iter(self.fields(&whole)?.into_iter().map(|it| it.expr));
+                fields[at] =
+                    new_part(self, fields[at].take().declared_as(Declared::of_field(&row, at)))?;
+                Ok(Expr::apply(Op::WholeRow(row.shape.clone()), fields, whole.ty))
+            }
+            (ast::Access::Field(_) | ast::Access::AllFields, _) => {
+                Err(sql_error!(DATATYPE_MISMATCH, "column \"{column}\" has no fields to assign to"))
+            }
+            (ast::Access::Slice(..), _) => Err(SqlError::unsupported("assigning to a slice")),
+            (ast::Access::Index(index), ty) => {
+                refuse([
+                    (ty == Type::Jsonb, "assigning to a subscript of jsonb"),
+                    (
+                        matches!(rest, [ast::Access::Index(_) | ast::Access::Slice(..), ..]),
+                        "assigning through more than one subscript",
+                    ),
+                ])?;
+                let item = whole.declared().element(&self.env.access().directory());
+                let item = item
+                    .ok_or_else(|| sql_error!(DATATYPE_MISMATCH, "cannot subscript type {ty}"))?;
+                let mut args = vec![whole, self.array_index(index)?];
+                let old = match rest {
+                    [] => Expr::null(item.ty),
+                    _ => Expr::apply(Op::Subscript, args.clone(), item.ty),
+                };
+                refuse([(
+                    old.is_volatile(),
+                    "a volatile function beside an assignment to a field of an array's item",
+                )])?;
+                args.push(new_part(self, old.declared_as(item))?);
+                self.scalar(SET_ELEMENT, args)
+            }
         }
-        let (index, item) = (self.array_index(index)?, self.expr(item)?);
-        let item = self.assign(item, (element, column.typmod), &column.name)?;
-        self.scalar(SET_ELEMENT, vec![array, index, item])
     }
 
     /// `None` for DEFAULT.
@@ -229,7 +269,7 @@ impl Binder<'_, '_> {
     ) -> Result<Expr> {
         let column = &table.columns[at];
         match value {
-            Some(value) => self.assign(value, (column.ty, column.typmod), &column.name),
+            Some(value) => self.assign(value, column.declared(), &column.name),
             None => self.default_value(table, at),
         }
     }

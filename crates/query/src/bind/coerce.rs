@@ -1,8 +1,9 @@
 //! Conversions between types, and the inference of the types of parameters and literals.
 
+use baton_catalog::Declared;
 use baton_values::{
-    Cast, CastContext, NO_TYPMOD, Result, Type, Typmod, Value, common_type, parse_literal,
-    sql_error,
+    Cast, CastContext, NO_TYPMOD, Result, SqlError, Type, Typmod, Value, common_type, format_type,
+    parse_literal, sql_error,
 };
 
 use super::{Binder, Bound};
@@ -20,7 +21,11 @@ impl Binder<'_, '_> {
             return Ok(Some(expr));
         }
         let Some(cast) = Cast::find(expr.ty, to, context) else { return Ok(None) };
-        Ok(Some(match expr.kind {
+        self.look_up_rows_of(to)?;
+        let converted = match expr.kind {
+            Kind::Apply(Op::Row(_), items) if let Type::Composite(relation) = to => {
+                return self.composite(items, relation, context).map(Some);
+            }
             Kind::Param(at) if expr.ty == Type::Unknown => {
                 self.infer_parameter(at, to)?;
                 Expr::new(Kind::Param(at), to)
@@ -32,7 +37,8 @@ impl Binder<'_, '_> {
             }
             kind if cast.is_identity() => Expr::new(kind, to),
             _ => Expr::apply(Op::Cast(cast), vec![expr], to),
-        }))
+        };
+        self.constrain(converted, to.into()).map(Some)
     }
 
     fn infer_parameter(&mut self, at: usize, ty: Type) -> Result<()> {
@@ -49,16 +55,11 @@ impl Binder<'_, '_> {
         Ok(())
     }
 
-    fn coerce_in(&mut self, expr: Expr, to: Type, context: CastContext) -> Result<Expr> {
-        let from = expr.ty;
-        self.try_coerce(expr, to, context)?
-            .ok_or_else(|| sql_error!(CANNOT_COERCE, "cannot cast type {from} to {to}"))
-    }
-
     /// Converts implicitly, to the type that an overload or a common type calls for.
     pub(super) fn coerce(&mut self, expr: Expr, to: Type) -> Result<Expr> {
         self.note_conversion(&expr, to);
-        self.coerce_in(expr, to, CastContext::Implicit)
+        let from = expr.ty;
+        self.try_coerce(expr, to, CastContext::Implicit)?.ok_or_else(|| self.cannot_cast(from, to))
     }
 
     pub(super) fn coerce_each(&mut self, args: Vec<Expr>, types: &[Type]) -> Result<Vec<Expr>> {
@@ -66,10 +67,38 @@ impl Binder<'_, '_> {
         args.into_iter().zip(types).map(|(arg, ty)| self.coerce(arg, *ty)).collect()
     }
 
-    pub(super) fn cast(&mut self, expr: Expr, (ty, typmod): (Type, Typmod)) -> Result<Expr> {
-        let expr = self.interval_literal(expr, (ty, typmod), CastContext::Explicit)?;
-        let expr = self.coerce_in(expr, ty, CastContext::Explicit)?;
-        Ok(fit(expr, typmod, CastContext::Explicit))
+    pub(super) fn cast(&mut self, expr: Expr, to: Declared) -> Result<Expr> {
+        let from = expr.ty;
+        self.convert(expr, to, CastContext::Explicit)?.ok_or_else(|| self.cannot_cast(from, to.ty))
+    }
+
+    fn cannot_cast(&self, from: Type, to: Type) -> SqlError {
+        sql_error!(
+            CANNOT_COERCE,
+            "cannot cast type {} to {}",
+            self.type_name(from),
+            self.type_name(to)
+        )
+    }
+
+    fn type_name(&self, ty: Type) -> String {
+        format_type(self.env, ty, NO_TYPMOD)
+    }
+
+    /// Like [`Binder::try_coerce`], and then fits the value to `to`'s modifier and domain.
+    pub(super) fn convert(
+        &mut self,
+        expr: Expr,
+        to: Declared,
+        context: CastContext,
+    ) -> Result<Option<Expr>> {
+        if to.domain.is_some() && expr.declared() == to {
+            return Ok(Some(expr));
+        }
+        let expr = self.interval_literal(expr, (to.ty, to.typmod), context)?;
+        let Some(expr) = self.try_coerce(expr, to.ty, context)? else { return Ok(None) };
+        self.constrain_parts(Expr { domain: None, ..fit(expr, to.typmod, context) }, to, true)
+            .map(Some)
     }
 
     /// An interval's modifier steers how a literal is read: `'3'` may be days or seconds.
@@ -93,22 +122,16 @@ impl Binder<'_, '_> {
     }
 
     /// Converts a value that is stored in a column, which `target` describes in an error.
-    pub(super) fn assign(
-        &mut self,
-        expr: Expr,
-        (ty, typmod): (Type, Typmod),
-        target: &str,
-    ) -> Result<Expr> {
-        let expr = self.interval_literal(expr, (ty, typmod), CastContext::Assignment)?;
+    pub(super) fn assign(&mut self, expr: Expr, to: Declared, target: &str) -> Result<Expr> {
         let from = expr.ty;
-        let expr = self.try_coerce(expr, ty, CastContext::Assignment)?.ok_or_else(|| {
+        self.convert(expr, to, CastContext::Assignment)?.ok_or_else(|| {
+            let (ty, from) = (self.type_name(to.ty), self.type_name(from));
             sql_error!(
                 DATATYPE_MISMATCH,
                 "column \"{target}\" is of type {ty} but expression is of type {from}"
             )
             .with_hint("You will need to rewrite or cast the expression.")
-        })?;
-        Ok(fit(expr, typmod, CastContext::Assignment))
+        })
     }
 
     /// Converts the argument of `construct`, such as WHERE or LIMIT, to the type that it takes.

@@ -26,7 +26,7 @@ pub(super) fn all_of(mut terms: Vec<Expr>, op: Op) -> Expr {
 }
 
 fn has_records(ty: Type) -> bool {
-    ty.element().unwrap_or(ty) == Type::Record
+    ty.element().unwrap_or(ty).is_row()
 }
 
 fn apply_operator(function: Function, args: Vec<Expr>) -> Expr {
@@ -64,15 +64,20 @@ impl Binder<'_, '_> {
         let mut shapes = records.into_iter().filter_map(|record| self.shape_of(record));
         let Some(first) = shapes.next() else { return Ok(()) };
         shapes.try_for_each(|shape| {
-            first.iter().zip(&**shape).try_for_each(|(a, b)| a.1.require_like_field(b.1))?;
+            first.iter().zip(&*shape).try_for_each(|(a, b)| a.1.require_like_field(b.1))?;
             (first.len() == shape.len())
                 .then_some(())
                 .ok_or_else(SqlError::records_of_unlike_widths)
         })
     }
 
-    pub(super) fn shape_of(&self, record: &Expr) -> Option<&Shape> {
-        self.shapes.get(usize::try_from(record.typmod).ok().filter(|_| record.ty == Type::Record)?)
+    /// Whatever gives an expression a composite type has looked that up.
+    pub(super) fn shape_of(&self, record: &Expr) -> Option<Shape> {
+        match record.ty {
+            Type::Record => self.shapes.get(usize::try_from(record.typmod).ok()?).cloned(),
+            Type::Composite(relation) => Some(self.env.row_type(relation)?.shape.clone()),
+            _ => None,
+        }
     }
 
     pub(super) fn binary(&mut self, name: &str, left: Expr, right: Expr) -> Result<Expr> {
@@ -261,7 +266,7 @@ impl Binder<'_, '_> {
             |to| types.iter().all(|ty| Cast::find(*ty, to, CastContext::Implicit).is_some());
         let common = common_type("IN", &types).ok().filter(|ty| converts(*ty));
         let mut array = None;
-        if let Some(element) = common.filter(|ty| types.len() > 2 && *ty != Type::Record)
+        if let Some(element) = common.filter(|ty| types.len() > 2 && !ty.is_row())
             && let Some(ty) = element.array()
         {
             let (fixed, spans): (Vec<_>, Vec<_>) =

@@ -1,9 +1,11 @@
 //! Scalar expressions.
 
+use baton_catalog::Declared;
 use baton_syntax::{Name, ast};
 use baton_values::{Category, Result, SqlError, Text, Type, sql_error};
 
 use super::compare::is_row;
+use super::domains::common_domain;
 use super::literal;
 use super::{Binder, MAX_COLUMNS, Output, Place, refuse};
 use crate::plan::{Expr, Op, SubqueryKind};
@@ -48,8 +50,9 @@ impl Binder<'_, '_> {
                 if let [path @ .., ast::Access::AllFields] = &path[..] =>
             {
                 let record = self.access(root, path)?;
+                let fields = self.fields(&record)?;
                 self.note_all_fields(&record);
-                self.fields(&record)?
+                fields
             }
             _ => return Ok(None),
         };
@@ -224,7 +227,8 @@ impl Binder<'_, '_> {
             let (ty, typmod) = binder.unify("CASE", results.collect())?;
             args.push(otherwise);
             binder.no_set_functions(&args, "CASE")?;
-            Ok(Expr::apply(Op::Case, args, ty).with_typmod(typmod))
+            let domain = common_domain(args.iter().skip(1).step_by(2).chain(args.last()));
+            Ok(Expr::apply(Op::Case, args, ty).declared_as(Declared { ty, typmod, domain }))
         })
     }
 
@@ -245,7 +249,7 @@ impl Binder<'_, '_> {
         let mut in_array = false;
         for access in path {
             refuse([(in_array, "an array of more than one dimension")])?;
-            in_array = value.ty.element().is_some() && value.ty.element() != Some(Type::Record);
+            in_array = value.ty.element().is_some_and(|element| !element.is_row());
             value = match access {
                 ast::Access::Field(name) => self.field(&value, name)?,
                 ast::Access::AllFields => {
@@ -257,11 +261,13 @@ impl Binder<'_, '_> {
         Ok(value)
     }
 
-    fn field(&mut self, record: &Expr, name: &Text) -> Result<Expr> {
-        let field = self.fields(record)?.into_iter().find(|field| field.name == *name);
-        field.map(|field| field.expr).ok_or_else(|| {
+    pub(super) fn field(&mut self, record: &Expr, name: &str) -> Result<Expr> {
+        let mut fields = self.fields(record)?;
+        let at = fields.iter().position(|field| field.name == name).ok_or_else(|| {
             sql_error!(UNDEFINED_COLUMN, "could not identify column \"{name}\" in record data type")
-        })
+        })?;
+        self.note_field(record, at);
+        Ok(fields.swap_remove(at).expr)
     }
 
     pub(super) fn array_index(&mut self, index: &ast::Expr) -> Result<Expr> {
@@ -273,8 +279,12 @@ impl Binder<'_, '_> {
         let (ty, typmod) = (base.ty, base.typmod);
         match (subscript, ty.element()) {
             (ast::Access::Index(index), Some(element)) => {
+                let item = base
+                    .declared()
+                    .element(&self.env.access().directory())
+                    .expect("it is an array");
                 let args = vec![base, self.array_index(index)?];
-                Ok(Expr::apply(Op::Subscript, args, element).with_typmod(typmod))
+                Ok(Expr::apply(Op::Subscript, args, element).declared_as(item))
             }
             (ast::Access::Index(index), None) if ty == Type::Jsonb => {
                 let index = self.expr(index)?;
@@ -311,7 +321,7 @@ pub(super) fn names(parts: &[ast::Ident]) -> Vec<Text> {
 
 fn null_test(arg: Expr, null: bool) -> Expr {
     match arg.ty {
-        Type::Record => Expr::test(Op::FieldsNull(null), [arg]),
+        Type::Record | Type::Composite(_) => Expr::test(Op::FieldsNull(null), [arg]),
         _ => Expr::test(Op::IsNull, [arg]).negated_if(!null),
     }
 }

@@ -34,7 +34,7 @@ pub(super) fn rename(columns: &mut [Output], alias: Option<&ast::Alias>) -> Resu
 fn relation_columns(oid: Oid, columns: &[Column], first: Slot) -> Vec<Output> {
     let output = |(at, column): (usize, &Column)| Output {
         name: column.name.as_str().into(),
-        expr: Expr::slot(Slot(first.0 + at), column.ty).with_typmod(column.typmod),
+        expr: Expr::slot(Slot(first.0 + at), column.ty).declared_as(column.declared()),
         origin: Some((oid, at)),
     };
     columns.iter().enumerate().filter(|(_, column)| !column.dropped).map(output).collect()
@@ -96,7 +96,7 @@ impl Binder<'_, '_> {
         TableSlots { table: table.clone(), first }
     }
 
-    fn new_slots(&mut self, count: usize) -> Slot {
+    pub(super) fn new_slots(&mut self, count: usize) -> Slot {
         let first = Slot(self.slots.len());
         (0..count).for_each(|_| _ = self.new_slot(Source::Input));
         first
@@ -125,10 +125,7 @@ impl Binder<'_, '_> {
             return Ok((node, Item::new(Some(written.name.as_str().into()), columns)));
         }
         let recorded = self.recorded_relation(span).map(|source| source.oid);
-        let relation = match self.listed_relation(recorded) {
-            Some(listed) => listed?,
-            None => self.relation(written, recorded, self.table_lock, Privileges::SELECT)?,
-        };
+        let relation = self.relation(written, recorded, self.table_lock, Privileges::SELECT)?;
         let is_noting = self.is_noting();
         let mut computed = |columns: &[Column]| {
             let first = self.new_slots(columns.len());

@@ -67,6 +67,10 @@ impl Binder<'_, '_> {
                 self.one_row(value, own_name, ordinality)
             }
         };
+        // A list of aliases would name other columns if one of these were dropped.
+        for column in columns.iter().take(alias.map_or(0, |alias| alias.columns.len())) {
+            self.note_read(column, false);
+        }
         let mut values = Vec::new();
         for column in &mut columns {
             self.compute(&mut column.expr, Source::Input, &mut values);
@@ -132,7 +136,10 @@ impl Binder<'_, '_> {
     /// The fields of a value of a composite type, or else the value under this name.
     fn columns_of(&mut self, value: &Expr, name: &str) -> Result<Vec<Output>> {
         match value.ty {
-            Type::Composite(_) => self.fields(value),
+            Type::Composite(relation) => {
+                let (row, fields) = (self.row_type(relation)?, self.fields(value)?);
+                Ok(self.known_fields(&row, fields))
+            }
             _ => Ok(vec![plain(name, value.clone())]),
         }
     }
@@ -151,7 +158,7 @@ impl Binder<'_, '_> {
         let targets = self.define_columns(&mut call, defined)?;
         let only_output = call.routine.outputs().find_map(|output| output.name.clone());
         let value = self.typed_call(call, inputs)?;
-        let row = Expr::null(value.ty).with_typmod(value.typmod);
+        let row = Expr::null(value.ty).declared_as(value.declared());
         let (node, mut rows) = self.rows_of(vec![(SetCall::of_routine(value), row)], ordinality);
         if rows[0].ty != Type::Record {
             let columns = self.columns_of(&rows[0], only_output.as_deref().unwrap_or(own_name))?;
@@ -169,7 +176,7 @@ impl Binder<'_, '_> {
         &mut self,
         call: &mut RoutineCall,
         defined: Option<&ast::Alias>,
-    ) -> Result<Vec<(Type, baton_values::Typmod)>> {
+    ) -> Result<Vec<baton_catalog::Declared>> {
         let wrong = |fault| Err(sql_error!(SYNTAX_ERROR, "a column definition list is {fault}"));
         let ast::Alias { columns: names, types, .. } =
             match (defined, call.types.result, &call.types.columns) {
@@ -196,7 +203,7 @@ impl Binder<'_, '_> {
         }
         let targets = types.iter().map(|it| self.written_type(it)).collect::<Result<Vec<_>>>()?;
         call.types.columns =
-            Some(names.iter().cloned().zip(targets.iter().map(|it| it.0)).collect());
+            Some(names.iter().cloned().zip(targets.iter().map(|it| it.ty)).collect());
         Ok(targets)
     }
 }

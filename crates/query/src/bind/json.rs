@@ -42,10 +42,11 @@ impl Binder<'_, '_> {
         for (name, written) in alias.columns.iter().cloned().zip(&alias.types) {
             let target = self.written_type(written)?;
             let key = Expr::constant(name.clone(), Type::Text);
-            let typmod = Expr::constant(target.1, Type::Int4);
-            let args = vec![Expr::slot(slot, ty), key, Expr::null(target.0), typmod];
+            let typmod = Expr::constant(target.typmod, Type::Int4);
+            let args = vec![Expr::slot(slot, ty), key, Expr::null(target.ty), typmod];
             let field = self.scalar(RECORD_FIELD, args)?;
-            columns.push(Output { expr: self.assign(field, target, &name)?, name, origin: None });
+            let fitted = self.assign(field, (target.ty, target.typmod).into(), &name)?;
+            columns.push(Output { expr: self.constrain(fitted, target)?, name, origin: None });
         }
         Ok((node, columns))
     }

@@ -1,55 +1,13 @@
-//! Literals, parameters, array constructors and the names of types.
+//! Literals, parameters, casts and array constructors.
 
+use baton_catalog::Declared;
 use baton_syntax::ast;
-use baton_values::{
-    NO_TYPMOD, Oid, Result, SqlError, Type, Typmod, parse_number_literal, parse_type, sql_error,
-};
+use baton_values::{NO_TYPMOD, Result, SqlError, Type, parse_number_literal, sql_error};
 
 use super::{Binder, refuse};
-use crate::Environment;
 use crate::plan::{Expr, Kind, Op};
 
 const MAX_PARAMETERS: usize = u16::MAX as usize;
-
-/// The type and modifier that a type's name stands for.
-pub fn resolve_type(env: &dyn Environment, name: &ast::TypeName) -> Result<(Type, Typmod)> {
-    resolve_type_or(env, name, None)
-}
-
-/// `known` is the enum or its array type that the name stands for, if that needs no looking up.
-pub(super) fn resolve_type_or(
-    env: &dyn Environment,
-    name: &ast::TypeName,
-    known: Option<Oid>,
-) -> Result<(Type, Typmod)> {
-    let built_in = if known.is_some() { None } else { parse_type(&name.element().to_string())? };
-    let (ty, typmod) = match (built_in, &name.base) {
-        (Some(built_in), _) => built_in,
-        (None, ast::BaseType::Keywords(_)) => {
-            return Err(SqlError::unsupported(format!("type {name}")));
-        }
-        (None, ast::BaseType::Named(named, _)) => {
-            let found = match known {
-                Some(oid) => Type::from_oid(oid),
-                None => {
-                    let find = |name| env.access().enum_named(named.qualifier(), name);
-                    match (find(&named.name)?, named.name.strip_prefix('_')) {
-                        (None, Some(element)) => find(element)?.and_then(Type::array),
-                        (found, _) => found,
-                    }
-                }
-            };
-            let unknown = || sql_error!(UNDEFINED_OBJECT, "type \"{named}\" does not exist");
-            let ty = found.ok_or_else(unknown)?;
-            if !name.modifiers.is_empty() {
-                let message = format_args!("type modifier is not allowed for type \"{named}\"");
-                return Err(sql_error!(SYNTAX_ERROR, "{message}"));
-            }
-            (ty, NO_TYPMOD)
-        }
-    };
-    Ok((if name.is_array { array_of(ty)? } else { ty }, typmod))
-}
 
 pub(super) fn array_of(element: Type) -> Result<Type> {
     match element.array() {
@@ -82,13 +40,17 @@ impl Binder<'_, '_> {
             return Err(sql_error!(UNDEFINED_PARAMETER, "there is no parameter ${number}"));
         };
         types.resize(types.len().max(number), Type::Unknown);
-        Ok(Expr::new(Kind::Param(number - 1), types[number - 1]))
+        let value = Expr::new(Kind::Param(number - 1), types[number - 1]);
+        match self.declared_parameters.get(number - 1) {
+            Some(&Some(declared)) => self.constrain(value, declared),
+            _ => Ok(value),
+        }
     }
 
     pub(super) fn cast_expr(&mut self, expr: &ast::Expr, ty: &ast::TypeName) -> Result<Expr> {
         let target = self.written_type(ty)?;
-        let expr = match (expr.unnested(), target.0) {
-            (ast::Expr::Array(array), Type::Array(_)) => self.array(array, target.0.element())?,
+        let expr = match (expr.unnested(), target.ty) {
+            (ast::Expr::Array(array), Type::Array(_)) => self.array(array, target.ty.element())?,
             _ => self.expr(expr)?,
         };
         self.cast(expr, target)
@@ -102,7 +64,7 @@ impl Binder<'_, '_> {
         let (element, typmod) = match element {
             Some(element) => {
                 for item in &mut items {
-                    *item = self.cast(item.take(), (element, NO_TYPMOD))?;
+                    *item = self.cast(item.take(), element.into())?;
                 }
                 (element, NO_TYPMOD)
             }
@@ -115,6 +77,8 @@ impl Binder<'_, '_> {
             None => self.unify("ARRAY", items.iter_mut().collect())?,
         };
         let typmod = if element == Type::Record { NO_TYPMOD } else { typmod };
-        Ok(Expr::apply(Op::Array, items, array_of(element)?).with_typmod(typmod))
+        let (ty, domain) =
+            (array_of(element)?, super::domains::common_domain(&items).map(|it| it + 1));
+        Ok(Expr::apply(Op::Array, items, ty).declared_as(Declared { ty, typmod, domain }))
     }
 }

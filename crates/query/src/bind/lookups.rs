@@ -3,21 +3,23 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use baton_catalog::{Access, Privileges, Relation, Routine};
+use baton_catalog::{Access, Declared, Privileges, Relation, Routine};
 use baton_syntax::Name;
 use baton_transactions::{TableLock, Wait};
 use baton_values::meter::{metered, spend};
-use baton_values::{Oid, Result, sql_error};
+use baton_values::{Oid, Result, RowType, SqlError, sql_error};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
 use super::Binder;
-use crate::{Environment, Variables};
+use crate::{Definitions, Environment, Variables};
 
 #[derive(Clone, PartialEq)]
 enum Question {
     Relation(Sought, TableLock),
     Routines(Sought),
+    Type(Name),
+    RowType(Oid),
 }
 
 #[derive(Clone, PartialEq)]
@@ -29,17 +31,41 @@ enum Sought {
 /// Its type goes by the kind of question.
 type Answer = Box<dyn Any>;
 
+fn gone(oid: Oid) -> SqlError {
+    sql_error!(UNDEFINED_TABLE, "relation with OID {oid} does not exist")
+}
+
 impl Question {
+    /// Stored text asks for nothing by name.
+    fn answer_from(&self, listed: &dyn Definitions) -> Result<Answer> {
+        Ok(match *self {
+            Question::Relation(Sought::Oid(oid), _) => {
+                Box::new(listed.relation(oid).ok_or_else(|| gone(oid))?.clone())
+            }
+            Question::RowType(oid) => {
+                Box::new(listed.relation(oid).and_then(Relation::row_type).map(Arc::new))
+            }
+            Question::Routines(Sought::Oid(oid)) if let Some(routine) = listed.routine(oid) => {
+                Box::new(vec![Arc::new(routine.clone())])
+            }
+            _ => {
+                return Err(sql_error!(UNDEFINED_OBJECT, "a definition names what does not exist"));
+            }
+        })
+    }
+
     async fn answer(self, access: &Access) -> Result<Answer> {
         Ok(match self {
             Question::Relation(Sought::Name(name), lock) => {
                 Box::new(access.relation(name.qualifier(), &name.name, lock).await?)
             }
             Question::Relation(Sought::Oid(oid), lock) => {
-                let missing =
-                    || sql_error!(UNDEFINED_TABLE, "relation with OID {oid} does not exist");
-                Box::new(access.by_oid(oid, lock, Wait::Block).await?.ok_or_else(missing)?)
+                Box::new(access.by_oid(oid, lock, Wait::Block).await?.ok_or_else(|| gone(oid))?)
             }
+            Question::Type(name) => {
+                Box::new(access.type_named(name.qualifier(), &name.name).await?)
+            }
+            Question::RowType(relation) => Box::new(access.find_row_type(relation).await?),
             Question::Routines(Sought::Name(name)) => {
                 Box::new(access.routines(name.qualifier(), &name.name).await?)
             }
@@ -55,6 +81,8 @@ pub(crate) struct Lookups<'e> {
     /// Those of the routine whose statement this is.
     pub(super) variables: Option<&'e dyn Variables>,
     checks_privileges: bool,
+    /// Where to look in place of the catalog.
+    listed: Option<&'e dyn Definitions>,
     answers: Vec<(Question, Answer)>,
     waiting: Option<(Question, LocalBoxFuture<'e, Result<Answer>>)>,
 }
@@ -67,6 +95,7 @@ impl<'e> Lookups<'e> {
             role,
             variables: None,
             checks_privileges: true,
+            listed: None,
             answers: Vec::new(),
             waiting: None,
         }
@@ -79,6 +108,11 @@ impl<'e> Lookups<'e> {
     /// For binding what won't be run.
     pub fn without_privileges(env: &'e dyn Environment) -> Self {
         Self { checks_privileges: false, ..Self::new(env) }
+    }
+
+    /// For replaying stored text without taking a lock or waiting.
+    pub fn among(env: &'e dyn Environment, listed: &'e dyn Definitions) -> Self {
+        Self { listed: Some(listed), ..Self::without_privileges(env) }
     }
 
     /// For a statement that runs with the rights of the owner of `relation`, and calls it `name`.
@@ -95,7 +129,10 @@ impl<'e> Lookups<'e> {
     fn ask<T: Clone + 'static>(&mut self, question: Question) -> Result<T> {
         spend(self.answers.len());
         let known = self.answers.iter().position(|(asked, _)| *asked == question);
-        if known.is_none() {
+        if let (None, Some(listed)) = (known, self.listed) {
+            let answer = question.answer_from(listed)?;
+            self.answers.push((question, answer));
+        } else if known.is_none() {
             let mut answer = question.clone().answer(self.env.access()).boxed_local();
             let polled = baton_host::not_computing(|| (&mut answer).now_or_never());
             let Some(answer) = polled.transpose()? else {
@@ -140,6 +177,14 @@ impl Binder<'_, '_> {
             self.relations.push(relation.clone());
         }
         Ok(relation)
+    }
+
+    pub(super) fn type_named(&mut self, name: Name) -> Result<Option<Declared>> {
+        self.lookups.ask(Question::Type(name))
+    }
+
+    pub(super) fn find_row_type(&mut self, relation: Oid) -> Result<Option<Arc<RowType>>> {
+        self.lookups.ask(Question::RowType(relation))
     }
 
     pub(super) fn routines_named(&mut self, name: &Name) -> Result<Vec<Arc<Routine>>> {

@@ -9,6 +9,7 @@ mod change;
 mod coerce;
 mod combine;
 mod compare;
+mod domains;
 mod expr;
 mod from;
 mod function_item;
@@ -29,22 +30,23 @@ mod select;
 mod stored;
 mod subquery;
 mod triggers;
+mod types;
 pub(crate) mod variables;
 mod window;
 mod with;
 
 use std::collections::BTreeMap;
 
-use baton_catalog::Relation;
+use baton_catalog::{Declared, Relation};
 use baton_syntax::ast;
 use baton_transactions::TableLock;
 use baton_values::meter::spend;
 use baton_values::{NO_TYPMOD, Oid, Result, SqlError, Text, Type, sql_error};
 
-pub use literal::resolve_type;
 pub(crate) use lookups::{Lookups, run};
 use scope::{Level, Place, SlotInfo};
 pub(crate) use stored::strings::StringOperand;
+pub use types::resolve_type;
 
 use crate::plan::{Expr, Kind, Node, Plan, Shape, Subquery};
 use crate::{Column, Command, Environment};
@@ -63,6 +65,8 @@ pub(crate) struct Binder<'a, 'e> {
     role: Oid,
     /// `Unknown` until inferred. `None` where no parameter may stand.
     parameters: Option<Vec<Type>>,
+    /// Those that the client gave a type.
+    declared_parameters: Vec<Option<Declared>>,
     slots: Vec<SlotInfo>,
     /// The enclosing queries, outermost first.
     levels: Vec<Level>,
@@ -121,6 +125,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             role: lookups.role,
             lookups,
             parameters: None,
+            declared_parameters: Vec::new(),
             slots: Vec::new(),
             levels: Vec::new(),
             subqueries: Vec::new(),
@@ -145,7 +150,15 @@ impl<'a, 'e> Binder<'a, 'e> {
         statement: &ast::Query,
         parameters: &[Option<Type>],
     ) -> Result<Statement> {
-        self.parameters = Some(parameters.iter().map(|ty| ty.unwrap_or(Type::Unknown)).collect());
+        let directory = self.env.access().directory();
+        self.declared_parameters =
+            parameters.iter().map(|ty| directory.declared((*ty)?.oid())).collect();
+        self.parameters = Some(
+            self.declared_parameters
+                .iter()
+                .map(|it| it.map_or(Type::Unknown, |it| it.ty))
+                .collect(),
+        );
         let mut bound = self.top_query(statement)?;
         self.resolve_unknowns(&mut bound)?;
         let parameters = self.parameters.take().unwrap_or_default();
@@ -161,6 +174,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             name: output.name.clone(),
             ty: output.expr.ty,
             typmod: if output.expr.ty == Type::Record { NO_TYPMOD } else { output.expr.typmod },
+            domain: output.expr.declared().domain,
             origin: output.origin,
         };
         let has_rows = command == Command::Select || !bound.columns.is_empty();

@@ -8,7 +8,11 @@ use std::sync::Arc;
 use baton_catalog::{Parameter, ParameterMode, Routine};
 use baton_syntax::ast::Call;
 use baton_values::meter::spend;
-use baton_values::{Result, Signature, SqlError, Type, choose_overload, sql_error};
+use baton_values::{Result, Signature, Type, choose_overload, sql_error};
+
+use super::coerce::types_of;
+use super::refuse;
+use crate::plan::Expr;
 
 /// One way to read a call.
 pub(super) struct Candidate {
@@ -95,10 +99,13 @@ fn element_of(array: Type) -> Type {
     }
 }
 
-/// The best candidate for arguments of these types (`42883`, `42725`).
-pub(super) fn choose(name: &str, args: &[Type], mut all: Vec<Candidate>) -> Result<Candidate> {
+/// The best candidate for these arguments (`42883`, `42725`).
+pub(super) fn choose(name: &str, values: &[Expr], mut all: Vec<Candidate>) -> Result<Candidate> {
     spend(all.len() * all.len());
-    all.sort_by_key(Candidate::precedence);
+    let args = &types_of(values);
+    let has_their_domains =
+        |it: &Candidate| it.domains().eq(values.iter().map(|value| value.declared().domain));
+    all.sort_by_key(|candidate| (!has_their_domains(candidate), candidate.precedence()));
     let is_first = |at: &usize| !all[..*at].iter().any(|earlier| earlier.types == all[*at].types);
     let distinct = Vec::from_iter((0..all.len()).filter(is_first));
     let signature =
@@ -106,9 +113,12 @@ pub(super) fn choose(name: &str, args: &[Type], mut all: Vec<Candidate>) -> Resu
     let chosen = choose_overload(name, args, &Vec::from_iter(distinct.iter().map(signature)))?;
     let chosen = all.swap_remove(distinct[chosen]);
     for twin in all.iter().filter(|other| other.types == chosen.types) {
-        // An argument is known only by the type at the bottom of its domain.
         if !twin.domains().eq(chosen.domains()) {
-            return Err(SqlError::unsupported("a call of overloads that differ only in domains"));
+            refuse([(
+                !has_their_domains(&chosen) || chosen.types != *args,
+                "an inexact call of overloads that differ only in domains",
+            )])?;
+            continue;
         }
         if twin.precedence() == chosen.precedence() && chosen.routine.is_some() {
             let args = Vec::from_iter(args.iter().map(Type::to_string)).join(", ");

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{PG_CATALOG, Parameter, Routine};
+use baton_catalog::{Declared, PG_CATALOG, Parameter, Routine};
 use baton_syntax::ast::{Call, CallForm};
 use baton_values::{
     Oid, Postgres, Result, Signature, SqlState, Text, Type, built_in_signatures, resolve_overload,
@@ -39,7 +39,7 @@ impl Binder<'_, '_> {
             Ok(Callee::BuiltIn(args.filter(|_| is_positional && call.name.name != "make_interval")))
         };
         let is_bare = is_positional && call.name.schema.is_none();
-        if routines.is_empty() && (is_built_in || is_bare || self.called_enum(call).is_some()) {
+        if routines.is_empty() && (is_built_in || is_bare || self.called_type(call).is_some()) {
             return built_in(None);
         }
         let args = self.written_arguments(call)?;
@@ -106,7 +106,7 @@ impl Binder<'_, '_> {
             let fit = |it| Candidate::built_in(it, args.len(), rank(PG_CATALOG));
             candidates.extend(signatures.filter_map(fit));
         }
-        choose(&call.name.to_string(), &types_of(args), candidates)
+        choose(&call.name.to_string(), args, candidates)
     }
 
     /// Puts the arguments in the order of the routine's inputs, and adds the defaults.
@@ -159,7 +159,10 @@ impl Binder<'_, '_> {
                 values = vec![Expr::apply(Op::Array, values, ty)];
             }
             if parameter.mode.is_input() {
-                inputs.push(self.as_parameter(values.swap_remove(0), parameter)?);
+                inputs.push(match (values.swap_remove(0), parameter.ty.domain) {
+                    (value, None) => value,
+                    (value, Some(_)) => self.assign(value, parameter.ty, "?")?,
+                });
             }
         }
         let types =
@@ -167,14 +170,15 @@ impl Binder<'_, '_> {
         self.typed_call(RoutineCall { routine: routine.clone(), types }, inputs)
     }
 
-    fn as_parameter(&mut self, value: Expr, _parameter: &Parameter) -> Result<Expr> {
-        Ok(value)
-    }
-
     pub(super) fn typed_call(&mut self, call: RoutineCall, inputs: Vec<Expr>) -> Result<Expr> {
-        let (ty, declared) = (call.types.result, call.routine.result.typmod);
-        let typmod = call.types.columns.as_ref().map_or(declared, |shape| self.shape_typmod(shape));
-        Ok(Expr::apply(Op::Routine(Arc::new(call)), inputs, ty).with_typmod(typmod))
+        let mut result = Declared { ty: call.types.result, ..call.routine.result };
+        if let Some(shape) = &call.types.columns {
+            result.typmod = self.shape_typmod(shape);
+        }
+        for ty in call.types.arguments.iter().chain([&result.ty]) {
+            self.look_up_rows_of(*ty)?;
+        }
+        Ok(Expr::apply(Op::Routine(Arc::new(call)), inputs, result.ty).declared_as(result))
     }
 
     /// `CALL`, which gives one row of the procedure's outputs, if it has any.

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{ColumnDefault, Key, StoredSql, Table};
+use baton_catalog::{ColumnDefault, Declared, Key, StoredSql, Table};
 use baton_syntax::ast;
-use baton_values::{Category, Result, SqlState, Type, Typmod, Volatility, sql_error};
+use baton_values::{Category, Result, SqlState, Type, Volatility, sql_error};
 
 use super::from::table_item;
 use super::{Binder, Bound, Place};
@@ -23,7 +23,7 @@ impl Binder<'_, '_> {
         table: Option<&Arc<Table>>,
         expr: &ast::Expr,
         purpose: Purpose,
-        target: Option<(Type, Typmod)>,
+        target: Option<Declared>,
     ) -> Result<Expr> {
         let row = table.map(|table| self.table_slots(table));
         let bound = self.schema_expr(row.as_ref(), expr, purpose).map_err(|error| {
@@ -39,7 +39,7 @@ impl Binder<'_, '_> {
         })?;
         // Their text is the same in every session, since there is one `DateStyle`.
         let is_printed = matches!(bound.ty, Type::Date | Type::Timestamp)
-            && target.is_some_and(|(ty, _)| ty.category() == Category::String);
+            && target.is_some_and(|to| to.ty.category() == Category::String);
         let uncast = is_printed.then(|| bound.volatility());
         let mut bound = match target {
             Some(target) => self.assign(bound, target, "?")?,
@@ -110,7 +110,7 @@ impl Binder<'_, '_> {
         table: Option<&Arc<Table>>,
         sql: &StoredSql,
         purpose: Purpose,
-        target: Option<(Type, Typmod)>,
+        target: Option<Declared>,
     ) -> Result<Expr> {
         self.replaying(sql, |binder| {
             binder.stand_alone(table, &baton_syntax::expression(&sql.text)?, purpose, target)
@@ -149,6 +149,7 @@ impl Binder<'_, '_> {
         let column = &table.columns[at];
         let value = match &column.default {
             _ if column.dropped => return Ok(Expr::null(column.ty)),
+            None if column.domain.is_some() => self.default_of_type(column.declared())?,
             None | Some(ColumnDefault::Generated(_)) => return Ok(Expr::null(column.ty)),
             Some(ColumnDefault::Sequence { sequence, identity }) => {
                 Expr::apply(Op::NextValue(*sequence, *identity), Vec::new(), Type::Int8)
@@ -157,7 +158,7 @@ impl Binder<'_, '_> {
                 self.stored_expr(None, sql, Purpose::Default)?
             }
         };
-        self.assign(value, (column.ty, column.typmod), &column.name)
+        self.assign(value, column.declared(), &column.name)
     }
 
     /// The indexes that have an expression or a predicate, over `row`'s slots.
@@ -198,7 +199,7 @@ impl Binder<'_, '_> {
         for (at, column) in table.live_columns() {
             if let Some(ColumnDefault::Generated(sql)) = &column.default {
                 let value = self.stored_expr(Some(&row), sql, Purpose::Generated)?;
-                generated.push((at, self.assign(value, (column.ty, column.typmod), &column.name)?));
+                generated.push((at, self.assign(value, column.declared(), &column.name)?));
             }
         }
         for check in &table.checks {

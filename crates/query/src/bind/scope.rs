@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use baton_values::meter::spend;
-use baton_values::{Oid, Result, SqlError, Text, Type, Typmod, sql_error};
+use baton_values::{FIRST_USER_OID, Oid, Result, SqlError, Text, Type, Typmod, sql_error};
 
 use super::select::Calls;
 use super::with::VisibleCte;
 use super::{Binder, Output};
-use crate::plan::{Expr, Kind, Op, Shape, Slot};
+use crate::plan::{Expr, Op, Shape, Slot};
 
 #[derive(Clone, Copy)]
 pub(super) struct SlotInfo {
@@ -378,7 +378,17 @@ impl Binder<'_, '_> {
         }
         let columns = self.whole_row_columns(&mut item);
         let fields = columns.into_iter().map(|column| (column.name, column.expr)).collect();
-        let row = item.unless_absent(self.record(Op::WholeRow, fields));
+        let mut row = self.record(Op::WholeRow, fields);
+        if let Some((relation @ FIRST_USER_OID.., _)) = item.relation
+            && !self.takes_rows_apart
+            && self.has_row_types()
+            && self
+                .find_row_type(relation)?
+                .is_some_and(|it| self.shape_of(&row).as_ref() == Some(&it.shape))
+        {
+            row = row.declared_as(Type::Composite(relation).into());
+        }
+        let row = item.unless_absent(row);
         self.mark_named(&row);
         Ok(row)
     }
@@ -409,23 +419,5 @@ impl Binder<'_, '_> {
             self.shapes.len() - 1
         });
         at as Typmod
-    }
-
-    /// The fields of a record whose shape is known.
-    pub(super) fn fields(&self, record: &Expr) -> Result<Vec<Output>> {
-        if record.ty != Type::Record {
-            return Err(sql_error!(WRONG_OBJECT_TYPE, "type {} is not composite", record.ty));
-        }
-        let Ok(shape) = usize::try_from(record.typmod) else {
-            return Err(SqlError::unsupported("taking apart a record of unknown shape"));
-        };
-        let field = |(at, (name, ty)): (usize, &(Text, Type))| {
-            let expr = match &record.kind {
-                Kind::Apply(Op::WholeRow(_), columns) => columns[at].clone(),
-                _ => Expr::apply(Op::Field(at), vec![record.clone()], *ty),
-            };
-            Output { name: name.clone(), expr, origin: None }
-        };
-        Ok(self.shapes[shape].iter().enumerate().map(field).collect())
     }
 }

@@ -4,20 +4,21 @@
 //! session, under its place in the text. When the definition is used, it *replays* that record in
 //! place of asking again. See [`StoredSql`].
 
+mod fields;
 mod legacy;
 mod noting;
 pub(super) mod strings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_catalog::{
-    Binding, Implied, Mark, Meaning, Relation, Source, SourceColumn, StoredSql, spell_star,
+    Binding, Declared, Implied, Mark, Meaning, Relation, Source, SourceColumn, StoredSql,
+    spell_star,
 };
 use baton_syntax::ast::{self, BaseType, Span};
-use baton_values::{Cast, CastContext, Oid, Result, Text, Type, Typmod, Value, sql_error};
+use baton_values::{Cast, CastContext, Oid, Result, Text, Type, Value, sql_error};
 
 use super::expr::names;
 use super::from::rename;
@@ -36,8 +37,6 @@ pub(super) struct StoredText {
     mode: Mode,
     /// Set while it is replayed in order to be spelled.
     notes: Option<Box<Notes>>,
-    /// The relations to use then, also in the views that it reads, in place of the catalog's.
-    listed: Option<Rc<[Relation]>>,
 }
 
 enum Mode {
@@ -57,6 +56,9 @@ struct Recording {
     relations: BTreeMap<usize, usize>,
     implied: Implied,
     names_after_stars: bool,
+    has_row_types: bool,
+    row_types: BTreeMap<Oid, Source>,
+    expanded_types: BTreeSet<Oid>,
 }
 
 impl Recording {
@@ -66,11 +68,14 @@ impl Recording {
 
     fn finish(self, results: Vec<String>) -> StoredSql {
         let mut marks: Vec<_> = self.marks.into_values().collect();
-        for mark in &mut marks {
-            if let Meaning::Relation(Source { oid, columns, .. }) = &mut mark.meaning {
-                for column in columns {
-                    column.is_read = self.columns_read.contains(&(*oid, column.position));
-                }
+        let mut row_types = Vec::from_iter(self.row_types.into_values());
+        let relations = marks.iter_mut().filter_map(|mark| match &mut mark.meaning {
+            Meaning::Relation(source) => Some(source),
+            _ => None,
+        });
+        for Source { oid, columns, .. } in relations.chain(&mut row_types) {
+            for column in columns {
+                column.is_read = self.columns_read.contains(&(*oid, column.position));
             }
         }
         let end = self.text.len();
@@ -81,20 +86,22 @@ impl Recording {
             marks.push(Mark { bytes: end..end, meaning: Meaning::Implied(self.implied) });
         }
         let bare_names = self.bare_names.into_iter().collect();
-        let binding = Binding { own_table: self.own_table, marks, bare_names, results };
+        let binding = Binding {
+            own_table: self.own_table,
+            marks,
+            bare_names,
+            results,
+            has_row_types: self.has_row_types,
+            row_types,
+            expanded_types: self.expanded_types,
+        };
         StoredSql { text: self.text, binding: Some(Arc::new(binding)) }
     }
 }
 
 impl StoredText {
     fn new(mode: Mode) -> Self {
-        Self {
-            literals: BTreeMap::new(),
-            expanded_records: Vec::new(),
-            mode,
-            notes: None,
-            listed: None,
-        }
+        Self { literals: BTreeMap::new(), expanded_records: Vec::new(), mode, notes: None }
     }
 
     /// What was recorded for the text that starts here.
@@ -133,9 +140,7 @@ impl Binder<'_, '_> {
                 .with_detail(format!("The upgrade from version 0.1 could not bind: {text}"))
                 .with_hint("Drop the view, index, constraint or default, and make it again."));
         };
-        let listed = self.stored.as_ref().and_then(|outer| outer.listed.clone());
-        let outer =
-            self.stored.replace(StoredText { listed, ..StoredText::new(Mode::Replaying(binding)) });
+        let outer = self.stored.replace(StoredText::new(Mode::Replaying(binding)));
         let bound = bind(self);
         self.stored = outer;
         bound
@@ -298,21 +303,6 @@ impl Binder<'_, '_> {
         }
     }
 
-    /// Binds a value whose fields are about to be named.
-    pub(super) fn taken_apart(&mut self, record: &ast::Expr) -> Result<Expr> {
-        let outer = std::mem::replace(&mut self.takes_rows_apart, true);
-        let bound = self.expr(record);
-        self.takes_rows_apart = outer;
-        bound
-    }
-
-    /// Notes the record of a `(record).*`, if it comes from a column.
-    pub(super) fn note_all_fields(&mut self, record: &Expr) {
-        let is_column = record.any(&mut |it| it.ty == Type::Record && it.as_slot().is_some());
-        let shape = self.shape_of(record).filter(|_| is_column).cloned();
-        self.stored.iter_mut().for_each(|stored| stored.expanded_records.extend(shape.clone()));
-    }
-
     /// The fields of an item's whole row. As in PostgreSQL, a table's are those that it has now.
     pub(super) fn whole_row_columns(&mut self, item: &mut Item) -> Vec<Output> {
         let mut then = std::mem::take(&mut item.columns);
@@ -419,29 +409,29 @@ impl Binder<'_, '_> {
         is_unique.then_some(StarColumn { item: None, name })
     }
 
-    /// Like [`super::resolve_type`], for a type that may be named in stored text.
-    pub(super) fn written_type(&mut self, written: &ast::TypeName) -> Result<(Type, Typmod)> {
+    /// The type that a name stands for. In stored text, it is the one that it first stood for.
+    pub(crate) fn written_type(&mut self, written: &ast::TypeName) -> Result<Declared> {
         let resolved = self.type_as_recorded(written)?;
-        if let element @ Type::Enum(_) = resolved.0.element().unwrap_or(resolved.0)
+        if resolved.object().is_some()
             && let BaseType::Named(_, name) = &written.base
             && let Some(recording) = self.recorder()
         {
-            let named = if written.is_array { element } else { resolved.0 };
-            recording.mark(name.bytes(), Meaning::Enum(named.oid()));
+            recording
+                .mark(name.bytes(), Meaning::Type(resolved.oid() - Oid::from(written.is_array)));
         }
         Ok(resolved)
     }
 
-    pub(super) fn type_as_recorded(&self, written: &ast::TypeName) -> Result<(Type, Typmod)> {
+    pub(super) fn type_as_recorded(&mut self, written: &ast::TypeName) -> Result<Declared> {
         let recorded = match (&self.stored, &written.base) {
             (Some(stored), BaseType::Named(_, name))
-                if let Some(Meaning::Enum(oid)) = stored.recorded(name.bytes().start) =>
+                if let Some(Meaning::Type(oid)) = stored.recorded(name.bytes().start) =>
             {
                 Some(*oid)
             }
             _ => None,
         };
-        super::literal::resolve_type_or(self.env, written, recorded)
+        self.resolve_type(written, recorded)
     }
 
     /// A quoted literal. In stored text, it has the type and the value that it was first given.

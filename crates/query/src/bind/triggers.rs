@@ -46,12 +46,8 @@ impl Binder<'_, '_> {
             if !columns.is_empty() && !columns.iter().any(is_updated) {
                 continue;
             }
-            let condition = trigger.condition.as_ref().map(|sql| {
-                self.replaying(sql, |it| {
-                    it.trigger_condition(&table, &baton_syntax::expression(&sql.text)?)
-                })
-            });
-            let (condition, routine) = (condition.transpose()?, self.routine(trigger.function)?);
+            let (condition, routine) =
+                (self.stored_condition(&table, trigger)?, self.routine(trigger.function)?);
             rules.run_ahead |= trigger.for_each_row && trigger.timing != Timing::After;
             rules.triggers.push(BoundTrigger {
                 trigger: trigger.clone(),
@@ -61,6 +57,16 @@ impl Binder<'_, '_> {
             });
         }
         Ok(())
+    }
+
+    pub(crate) fn stored_condition(
+        &mut self,
+        table: &Arc<Table>,
+        trigger: &Trigger,
+    ) -> Result<Option<Expr>> {
+        let Some(sql) = &trigger.condition else { return Ok(None) };
+        self.replaying(sql, |it| it.trigger_condition(table, &baton_syntax::expression(&sql.text)?))
+            .map(Some)
     }
 
     /// A condition whose frame is the old row followed by the new one.

@@ -117,7 +117,7 @@ impl<'e> Binder<'_, 'e> {
         parameters[slot] = ty.ty;
         let shape = shape.as_ref().filter(|_| ty.ty == Type::Record);
         let typmod = shape.map_or(ty.typmod, |shape| self.shape_typmod(shape));
-        Expr::new(Kind::Param(slot), ty.ty).with_typmod(typmod)
+        Expr::new(Kind::Param(slot), ty.ty).declared_as(Declared { typmod, ..ty })
     }
 
     fn fields_of_variable(&mut self, variable: &Variable, name: &str) -> Result<Vec<Output>> {

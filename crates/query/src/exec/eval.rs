@@ -16,7 +16,7 @@ use baton_values::{
 use smallvec::SmallVec;
 
 use super::wait::Kept;
-use crate::plan::{Expr, Kind, Op, has_null, make_set};
+use crate::plan::{Expr, Kind, Op, Part, has_null, make_set};
 
 pub(super) enum Stop {
     Failed(SqlError),
@@ -241,6 +241,19 @@ impl<'v> Inputs<'v> {
             Op::Fit(ty, typmod, context) => {
                 apply_typmod(self.eval(&args[0], progress)?, *ty, *typmod, *context)?
             }
+            Op::Constrain(rules) => {
+                let value = self.eval(&args[0], progress)?;
+                for (rule, condition) in rules.iter().zip(&args[1..]) {
+                    for element in parts_of(&value, &rule.path) {
+                        if (Inputs { element, ..*self }).eval(condition, progress)?
+                            == Value::Bool(false)
+                        {
+                            return Err(rule.violation.clone().into());
+                        }
+                    }
+                }
+                value
+            }
             Op::Is(truth) => Value::Bool(self.eval(&args[0], progress)? == Value::Bool(*truth)),
             Op::FieldsNull(null) => Value::Bool(match self.eval(&args[0], progress)? {
                 Value::Record(record) => record.fields.iter().all(|field| field.is_null() == *null),
@@ -334,6 +347,18 @@ impl<'v> Inputs<'v> {
         meet(std::slice::from_ref(&value));
         Ok(value)
     }
+}
+
+/// A NULL array or record has no parts.
+fn parts_of<'v>(whole: &'v Value, path: &[Part]) -> SmallVec<[&'v Value; 1]> {
+    path.iter().fold(SmallVec::from([whole]), |values, part| {
+        let within = |value: &'v Value| match (value, part) {
+            (Value::Array(array), Part::EachItem) => &array.items[..],
+            (Value::Record(record), &Part::Field(at)) => &record.fields[at..=at],
+            _ => &[],
+        };
+        values.into_iter().flat_map(within).collect()
+    })
 }
 
 /// SQL's IN: true on a match, else NULL if a NULL keeps a match from being ruled out.

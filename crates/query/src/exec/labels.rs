@@ -4,24 +4,37 @@
 //! label was committed before the row was written, so a refresh after reading the row brings it.
 
 use baton_catalog::{OrSqlError, Table};
-use baton_values::{EnumType, Result, Value};
+use baton_values::{Result, Type, Value};
 
 use super::Cx;
 
-fn has_all(definition: &EnumType, value: &Value) -> bool {
-    match value {
-        Value::Enum(position) => definition.label(*position).is_some(),
-        Value::Array(array) => array.items.iter().all(|item| has_all(definition, item)),
-        _ => true,
-    }
+pub(super) fn may_have_labels(ty: Type) -> bool {
+    matches!(ty.element().unwrap_or(ty), Type::Enum(_) | Type::Composite(_))
 }
 
 impl Cx<'_> {
+    fn knows_labels_of(self, ty: Type, value: &Value) -> bool {
+        match value {
+            Value::Enum(position) => {
+                self.run.env.enum_type(ty.oid()).is_none_or(|it| it.label(*position).is_some())
+            }
+            Value::Array(array)
+                if let Some(element) = ty.element().filter(|it| may_have_labels(*it)) =>
+            {
+                array.items.iter().all(|item| self.knows_labels_of(element, item))
+            }
+            Value::Record(record) => record
+                .shape
+                .iter()
+                .zip(&record.fields)
+                .all(|((_, ty), it)| self.knows_labels_of(*ty, it)),
+            _ => true,
+        }
+    }
+
     pub(super) fn knows_labels(self, table: &Table, row: &[Value]) -> bool {
-        table.columns.iter().zip(row).all(|(column, value)| {
-            let definition = column.enum_type().and_then(|oid| self.run.env.enum_type(oid));
-            definition.is_none_or(|definition| has_all(&definition, value))
-        })
+        let mut values = table.columns.iter().map(|column| column.ty).zip(row);
+        values.all(|(ty, value)| !may_have_labels(ty) || self.knows_labels_of(ty, value))
     }
 
     pub(super) async fn learn_labels(self, table: &Table, row: &[Value]) -> Result<()> {

@@ -10,14 +10,15 @@ use super::Run;
 use super::writer::{Batch, Writer};
 use crate::Environment;
 use crate::bind::{self, Binder, Lookups};
-use crate::plan::{Expr, Rules};
+use crate::plan::{Expr, Rules, Slot};
 
 /// Inserts rows that are given one by one, with their table's defaults and constraints.
 pub struct Loader<'a> {
     run: Run<'a>,
     rules: Rules,
     columns: Vec<usize>,
-    defaults: Vec<(usize, Expr)>,
+    /// The defaults of the other columns, and the checks of the domains of these.
+    computed: Vec<(usize, Expr)>,
     batch: Batch,
     /// The caller's numbers for the rows in the batch.
     numbers: Vec<usize>,
@@ -37,22 +38,26 @@ impl<'a> Loader<'a> {
         statement: Statement,
     ) -> Result<Self> {
         let bind = |binder: &mut Binder| {
-            let missing = table
-                .live_columns()
-                .filter(|(at, column)| column.default.is_some() && !columns.contains(at));
-            let defaults = missing.map(|(at, _)| Ok((at, binder.default_value(table, at)?)));
-            Ok((
-                defaults.collect::<Result<_>>()?,
-                binder.rules_with_triggers(table, Events::INSERT)?,
-            ))
+            let mut computed = Vec::new();
+            for (at, column) in table.live_columns() {
+                let is_given = columns.contains(&at);
+                if is_given && column.declared().object().is_some() {
+                    let checked =
+                        binder.constrain(Expr::slot(Slot(at), column.ty), column.declared())?;
+                    computed.extend(checked.as_slot().is_none().then_some((at, checked)));
+                } else if !is_given && (column.default.is_some() || column.domain.is_some()) {
+                    computed.push((at, binder.default_value(table, at)?));
+                }
+            }
+            Ok((computed, binder.rules_with_triggers(table, Events::INSERT)?))
         };
-        let (defaults, rules): (Vec<(usize, Expr)>, Rules) =
+        let (computed, rules): (Vec<(usize, Expr)>, Rules) =
             bind::run(Lookups::new(env), bind).await?;
-        if rules.names_relations() || defaults.iter().any(|(_, value)| value.names_relations()) {
+        if rules.names_relations() || computed.iter().any(|(_, value)| value.names_relations()) {
             env.load_relation_names().await?;
         }
         let may_batch = !rules.run_ahead
-            && !rules.exprs().chain(defaults.iter().map(|(_, it)| it)).any(Expr::runs_code);
+            && !rules.exprs().chain(computed.iter().map(|(_, it)| it)).any(Expr::runs_code);
         let run = Run { statement: Some(statement), ..Run::bare(env) };
         if !may_batch || !rules.triggers.is_empty() {
             // A stable function sees the database as it was when the statement began.
@@ -65,7 +70,7 @@ impl<'a> Loader<'a> {
             run,
             rules,
             columns: columns.to_vec(),
-            defaults,
+            computed,
             batch,
             numbers,
             may_batch,
@@ -90,8 +95,8 @@ impl<'a> Loader<'a> {
             let values = std::mem::replace(&mut row, vec![Value::Null; width]);
             self.columns.iter().zip(values).for_each(|(&at, value)| row[at] = value);
         }
-        for (at, default) in &self.defaults {
-            row[*at] = cx.eval(default).await?;
+        for (at, value) in &self.computed {
+            row[*at] = cx.eval_on(value, &row).await?;
         }
         cx.step().await?;
         let writer = Writer::new(cx, &self.rules);

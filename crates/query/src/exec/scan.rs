@@ -95,7 +95,9 @@ impl<'a> Cx<'a> {
         expected: Option<usize>,
         mut sieve: impl Sieve,
     ) -> Result<()> {
-        if wanted_columns(scan).any(|at| scan.row.table.columns[at].enum_type().is_some()) {
+        if wanted_columns(scan)
+            .any(|at| super::labels::may_have_labels(scan.row.table.columns[at].ty))
+        {
             Box::pin(self.learn_snapshots_labels()).await?;
         }
         let Some(path) = &scan.path else {

@@ -16,7 +16,13 @@ use names::Names;
 
 /// The one column of the result.
 pub(crate) fn column() -> Column {
-    Column { name: "QUERY PLAN".into(), ty: Type::Text, typmod: NO_TYPMOD, origin: None }
+    Column {
+        name: "QUERY PLAN".into(),
+        ty: Type::Text,
+        typmod: NO_TYPMOD,
+        domain: None,
+        origin: None,
+    }
 }
 
 /// What one operator did, over all the times that it was started.

@@ -115,7 +115,7 @@ impl<'a> Names<'a> {
         let arg = |at: usize| self.expr(&args[at]);
         match op {
             Op::Cast(cast) => format!("({})::{}", arg(0), cast.to),
-            Op::Fit(..) => arg(0),
+            Op::Fit(..) | Op::Constrain(_) => arg(0),
             Op::Call(function)
                 if args.len() == 2 && !function.name.starts_with(char::is_alphabetic) =>
             {

@@ -17,8 +17,7 @@ use crate::plan::{Expr, Kind, Op, Slot};
 impl Expression {
     /// The casts between string types that an expression over `table` has, each with its operand's
     /// place. `None` if neither it nor the `changes` have a `char`, whose trailing spaces they decide on.
-    #[expect(clippy::type_complexity)]
-    pub fn string_casts(
+    pub async fn string_casts(
         env: &dyn Environment,
         table: &Arc<Table>,
         sql: &StoredSql,
@@ -30,7 +29,7 @@ impl Expression {
             return Ok(None);
         }
         let all_become_text = types.iter().all(|ty| *ty == Type::Text);
-        let operands = StringOperand::all(env, sql, table)?;
+        let operands = StringOperand::all(env, sql, table).await?;
         types.extend(operands.iter().flat_map(|it| it.read_as.iter().chain([&it.ty])));
         if !types.iter().any(|ty| ty.element().unwrap_or(*ty) == Type::Bpchar) {
             return Ok(None);

@@ -1,12 +1,15 @@
 //! Bound expressions: typed, with every name resolved to a slot of the statement's frame.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
+use baton_catalog::Declared;
 use baton_catalog::Routine;
 use baton_values::meter::{spend, spend_bytes};
 use baton_values::{
-    Cast, CastContext, Comparison, Function, NO_TYPMOD, Oid, Text, Type, Typmod, Value, Volatility,
+    Cast, CastContext, Comparison, Function, NO_TYPMOD, Oid, SqlError, Text, Type, Typmod, Value,
+    Volatility,
 };
 
 use crate::{CallTypes, SessionFunction};
@@ -29,6 +32,8 @@ pub struct Expr {
     pub kind: Kind,
     pub ty: Type,
     pub typmod: Typmod,
+    /// See [`Expr::declared`].
+    pub domain: Option<NonZeroU32>,
 }
 
 impl Clone for Expr {
@@ -51,7 +56,7 @@ pub enum Kind {
     Slot(Slot),
     /// The value that the nearest [`Op::With`] or [`Op::Quantified`] computed once.
     Subject,
-    /// The element that the nearest [`Op::Quantified`] is testing.
+    /// The element that the nearest [`Op::Quantified`] or [`Op::Constrain`] is testing.
     Element,
     Apply(Op, Vec<Expr>),
     Subquery(Box<SubqueryUse>),
@@ -62,6 +67,8 @@ pub enum Op {
     Cast(Cast),
     /// Fits the argument to a type modifier.
     Fit(Type, Typmod, CastContext),
+    /// The first argument, unless it breaks a rule. Each of the others is one rule's condition.
+    Constrain(Arc<[DomainRule]>),
     Call(Box<Function>),
     /// A comparison that follows the order of values, so an index or a hash can serve it.
     Compare(Comparison),
@@ -139,6 +146,19 @@ impl PartialEq for RoutineCall {
     }
 }
 
+/// Where in a value a domain's condition applies, and what is raised if it is false there.
+#[derive(Debug, PartialEq)]
+pub struct DomainRule {
+    pub path: Vec<Part>,
+    pub violation: SqlError,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Part {
+    EachItem,
+    Field(usize),
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct SubqueryUse {
     pub id: SubqueryId,
@@ -198,7 +218,7 @@ pub fn sort_set(mut items: Vec<Value>, rows: bool) -> Vec<Value> {
 
 impl Expr {
     pub fn new(kind: Kind, ty: Type) -> Self {
-        Self { kind, ty, typmod: NO_TYPMOD }
+        Self { kind, ty, typmod: NO_TYPMOD, domain: None }
     }
 
     pub fn constant(value: impl Into<Value>, ty: Type) -> Self {
@@ -233,6 +253,16 @@ impl Expr {
     #[must_use]
     pub fn with_typmod(self, typmod: Typmod) -> Self {
         Self { typmod, ..self }
+    }
+
+    /// It has a domain if it is known to be a value of one, as a column or the result of a cast is.
+    pub fn declared(&self) -> Declared {
+        Declared { ty: self.ty, typmod: self.typmod, domain: self.domain.map(NonZeroU32::get) }
+    }
+
+    #[must_use]
+    pub fn declared_as(self, Declared { ty, typmod, domain }: Declared) -> Self {
+        Self { kind: self.kind, ty, typmod, domain: domain.and_then(NonZeroU32::new) }
     }
 
     /// Moves the expression out, leaving NULL.

@@ -31,7 +31,7 @@ fn fold_call(context: &dyn Context, expr: &mut Expr) -> Result<Option<Expr>> {
     let is_strict = match op {
         Op::Call(_) | Op::Routine(_) => op.is_strict_call(),
         Op::Compare(_) => true,
-        Op::Session(_) | Op::NextValue(..) => return Ok(None),
+        Op::Constrain(_) | Op::Session(_) | Op::NextValue(..) => return Ok(None),
         Op::Quantified { all: false } => {
             if let Some(Value::Array(array)) = args[1].as_constant()
                 && args[2].is_element_equality()

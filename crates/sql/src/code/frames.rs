@@ -4,8 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
+use baton_catalog::Declared;
 use baton_catalog::Relation;
 use baton_plpgsql::Position;
+use baton_query::Expression;
 use baton_query::{Execution, Watch};
 use baton_syntax::Ddl;
 use baton_values::{Oid, Result, RowType, SqlError};
@@ -40,6 +42,8 @@ pub(crate) struct Frames {
     pub(super) idle: RefCell<Vec<Box<Ready>>>,
     /// That of the last trigger to fire, and the epoch in which it was looked up.
     row_type: RefCell<Option<(u64, Arc<RowType>)>>,
+    /// What checks a value of each of these types, and the epoch in which it was bound.
+    checks: RefCell<Vec<(u64, Declared, Rc<Expression>)>>,
     /// Queries that have started, and may not have ended.
     queries: RefCell<Vec<(Watch, Arc<Plan>)>>,
     /// The relations that running statements of other kinds are using.
@@ -118,6 +122,17 @@ impl Frames {
 }
 
 impl Environment {
+    pub(super) async fn checks_of(&self, ty: Declared) -> Result<Rc<Expression>> {
+        let (kept, epoch) = (&self.frames.checks, self.frames.epoch());
+        kept.borrow_mut().retain(|(then, ..)| *then == epoch);
+        if let Some((.., checks)) = kept.borrow().iter().find(|(_, of, _)| *of == ty) {
+            return Ok(checks.clone());
+        }
+        let checks = Rc::new(Box::pin(Expression::constrained(self, ty)).await?);
+        kept.borrow_mut().push((epoch, ty, checks.clone()));
+        Ok(checks)
+    }
+
     pub(super) async fn row_type_of(&self, relation: &Relation) -> Result<Arc<RowType>> {
         let (kept, epoch) = (&self.frames.row_type, self.frames.epoch());
         match &*kept.borrow() {

@@ -132,8 +132,9 @@ impl Host for Frame {
         crate::ddl::routine::declared_type(&self.runner.env, ty).await
     }
 
-    async fn check_domain(&self, _value: &Value, _ty: Declared) -> Result<()> {
-        Err(SqlError::unsupported("a domain in a routine"))
+    async fn check_domain(&self, value: &Value, ty: Declared) -> Result<()> {
+        let env = &*self.runner.env;
+        env.checks_of(ty).await?.eval(env, std::slice::from_ref(value)).await.map(drop)
     }
 
     async fn plan(&self, query: &Query, variables: &dyn Variables) -> Result<Arc<Plan>> {

@@ -6,7 +6,7 @@ use baton_syntax::{
     ColumnChange, ColumnDefinition, Constraint, ConstraintKind, SequenceOption, TableChange,
 };
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Result, SqlError, Type, Volatility, sql_error};
+use baton_values::{Result, SqlError, Volatility, sql_error};
 
 use super::column::admit_type;
 use super::constraint::Contents;
@@ -109,10 +109,17 @@ pub(super) async fn run(env: &Env, table: &Table, changes: &[TableChange]) -> Re
             Box::pin(draft.change(change)).await?;
         }
     }
-    draft.save().await
+    draft.save_columns_of(table).await
 }
 
 impl Draft<'_> {
+    /// Saves the table, whose columns may differ from the `old` one's.
+    pub(super) async fn save_columns_of(&self, old: &Table) -> Result<()> {
+        self.save().await?;
+        Box::pin(super::types::reshape::follow(self.env, &old.clone().into(), &self.table.columns))
+            .await
+    }
+
     /// Returns their constraints, which may need a column or a key that comes later.
     async fn add_columns<'c>(
         &mut self,
@@ -199,6 +206,7 @@ impl Draft<'_> {
     }
 
     fn rename_constraint(&mut self, from: &str, to: &str) -> Result<()> {
+        self.require_no_trigger_named(from)?;
         if has_constraint(&self.table, from) {
             self.require_free_constraint_name(to)?;
         }
@@ -211,7 +219,8 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Asks for a rewrite only if the rows need different values in the new column.
+    /// Asks for a rewrite only if the rows need different values in the new column, or a domain may
+    /// refuse the one value.
     async fn add_column(
         &mut self,
         definition: &ColumnDefinition,
@@ -228,7 +237,8 @@ impl Draft<'_> {
         if is_generated && baton_host::planted!("stale-indexes") {
             return Ok(());
         }
-        if is_generated || value.volatility() == Volatility::Volatile {
+        let has_domain = self.table.columns[at].domain.is_some();
+        if is_generated || has_domain || value.volatility() == Volatility::Volatile {
             refill.fills.push((at, value));
         } else {
             let column = &mut self.table.columns[at];
@@ -264,8 +274,7 @@ impl Draft<'_> {
         while let Some(index) = self.table.indexes.iter().rfind(needs_it) {
             Box::pin(self.drop_index(index.oid, dropping)).await?;
         }
-        let name = format!("........pg.dropped.{}........", at + 1);
-        self.table.columns[at] = Column { dropped: true, ..Column::new(&name, Type::Int4) };
+        self.table.columns[at] = Column::dropped(at);
         for index in self.follow_whole_rows().await? {
             self.rebuild_index(index).await?;
         }

@@ -154,6 +154,23 @@ impl Draft<'_> {
         for check in checks {
             conditions.push(self.bind(&check.expression, Purpose::Check, None).await?);
         }
+        self.each_row(async |row| {
+            self.check_not_null(row)?;
+            for (Check { name, .. }, condition) in checks.iter().zip(&conditions) {
+                if condition.eval(&**self.env, row).await? == Value::Bool(false) {
+                    let table = &self.table.name;
+                    let message = format!(
+                        "check constraint \"{name}\" of relation \"{table}\" is violated by some row"
+                    );
+                    let error = sql_error!(CHECK_VIOLATION, "{message}").with_constraint(name);
+                    return Err(self.env.access.naming(&self.table, error));
+                }
+            }
+            Ok(())
+        }).await
+    }
+
+    pub(super) async fn each_row(&self, visit: impl AsyncFn(&[Value]) -> Result<()>) -> Result<()> {
         // Writers may go on, so the rows are read at one snapshot, whose labels are all known.
         let statement = self.env.transaction().fresh_statement().await.or_sql()?;
         self.env.access.refresh().await?;
@@ -164,17 +181,7 @@ impl Draft<'_> {
         let mut pace = Pace::start();
         while rows.next_into(&mut row).await? {
             pace.step(&self.env.connection).await?;
-            self.check_not_null(&row)?;
-            for (Check { name, .. }, condition) in checks.iter().zip(&conditions) {
-                if condition.eval(&**self.env, &row).await? == Value::Bool(false) {
-                    let table = &table.name;
-                    let message = format!(
-                        "check constraint \"{name}\" of relation \"{table}\" is violated by some row"
-                    );
-                    let error = sql_error!(CHECK_VIOLATION, "{message}").with_constraint(name);
-                    return Err(self.env.access.naming(&self.table, error));
-                }
-            }
+            visit(&row).await?;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use baton_syntax::code::{Code, Object};
 use baton_values::{Result, SqlError, sql_error};
 
+use super::types::{self, composite, domain};
 use super::{Env, routine, skip_or_fail, trigger};
 
 pub(super) async fn run(env: &Env, code: &Code) -> Result<()> {
@@ -29,6 +30,26 @@ pub(super) async fn run(env: &Env, code: &Code) -> Result<()> {
         }
         Code::DropTrigger { name, table, if_exists } => {
             Box::pin(trigger::drop(env, name, table, *if_exists)).await
+        }
+        Code::CreateComposite { name, fields } => {
+            Box::pin(composite::create(env, name, fields)).await
+        }
+        Code::CreateDomain(create) => Box::pin(domain::create(env, create)).await,
+        Code::AlterDomain(name, change) => Box::pin(domain::alter(env, name, change)).await,
+        Code::Alter(Object::Domain(name), how) => {
+            domain::require_domain(env, name).await?;
+            Box::pin(types::alter(env, name, how)).await
+        }
+        Code::Comment(Object::Domain(name), text) => {
+            domain::require_domain(env, name).await?;
+            Box::pin(types::comment(env, name, text)).await
+        }
+        Code::DropDomains { names, if_exists, cascade } => {
+            for name in names {
+                domain::require_domain(env, name).await?;
+            }
+            Box::pin(super::drop::run(env, baton_syntax::Kind::Type, names, *if_exists, *cascade))
+                .await
         }
         Code::CreatePlPgSql { if_not_exists } => {
             let error = sql_error!(DUPLICATE_OBJECT, "extension \"plpgsql\" already exists");

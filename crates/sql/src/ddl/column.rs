@@ -34,18 +34,24 @@ pub(super) fn push(columns: &mut Vec<Column>, column: Column) -> Result<()> {
     Ok(())
 }
 
-/// Checks that a table may have this column, and keeps its enum from being dropped.
+/// Checks that a table may have this column, and keeps its type from being dropped.
 pub(super) async fn admit_type(env: &Env, column: &Column) -> Result<()> {
-    let Column { name, ty, .. } = column;
+    let name = &column.name;
     if SYSTEM_COLUMNS.contains(&name.as_str()) {
         let message = format!("column name \"{name}\" conflicts with a system column name");
         return Err(sql_error!(DUPLICATE_COLUMN, "{message}"));
     }
+    admit_field_type(env, column).await
+}
+
+/// Likewise for a field of a composite type, which may have any name.
+pub(super) async fn admit_field_type(env: &Env, column: &Column) -> Result<()> {
+    let Column { name, ty, .. } = column;
     let element = ty.element().unwrap_or(*ty);
     if matches!(element.category(), Category::Pseudo | Category::Unknown) {
         return Err(sql_error!(INVALID_TABLE_DEFINITION, "column \"{name}\" has pseudo-type {ty}"));
     }
-    match column.enum_type() {
+    match column.declared().object() {
         Some(oid) => env.access.pin(oid).await,
         None => Ok(()),
     }
@@ -55,7 +61,7 @@ pub(super) async fn admit_type(env: &Env, column: &Column) -> Result<()> {
 pub(super) async fn column_type(env: &Environment, name: &TypeName) -> Result<Declared> {
     let mut pinned = None;
     loop {
-        let found = Declared::from(resolve_type(env, name)?);
+        let found = resolve_type(env, name).await?;
         if found.object().is_none() || found.object() == pinned {
             return Ok(found);
         }
@@ -117,7 +123,7 @@ impl Draft<'_> {
                 self.give_sequence(at, Some(*identity), options).await
             }
             (Some(Generation::Stored(expr)), None) => {
-                let target = Some((self.table.columns[at].ty, NO_TYPMOD));
+                let target = Some(self.table.columns[at].ty.into());
                 let (sql, _) = self.store(expr, Purpose::Generated, target).await?;
                 self.table.columns[at].default = Some(ColumnDefault::Generated(sql));
                 Ok(())
@@ -133,7 +139,7 @@ impl Draft<'_> {
             Some(ColumnDefault::Generated(sql)) => (sql, Purpose::Generated),
             Some(ColumnDefault::Sequence { .. }) | None => return Ok(None),
         };
-        let target = Some((column.ty, column.typmod));
+        let target = Some(column.declared());
         self.bind(sql, purpose, target).await.map(Some)
     }
 
@@ -158,9 +164,9 @@ impl Draft<'_> {
     }
 
     pub(super) async fn set_default(&mut self, at: usize, text: &str) -> Result<()> {
-        let Column { ty, typmod, .. } = self.table.columns[at];
+        let Column { ty, typmod, domain, .. } = self.table.columns[at];
         // An interval's modifier steers how a literal is read. Any other is applied to each row.
-        let target = Some((ty, if ty == Type::Interval { typmod } else { NO_TYPMOD }));
+        let target = Some((ty, if ty == Type::Interval { typmod } else { NO_TYPMOD }).into());
         // Tools compare these as text with the lower case that PostgreSQL shows.
         let truth = ["true", "false"].into_iter().find(|it| it.eq_ignore_ascii_case(text));
         let (sql, bound) = self.store(truth.unwrap_or(text), Purpose::Default, target).await?;
@@ -174,7 +180,8 @@ impl Draft<'_> {
                     _ => Some(ColumnDefault::Expression(sql)),
                 }
             }
-            _ if bound.is_null() => None,
+            // It would override a domain's default.
+            _ if bound.is_null() && domain.is_none() => None,
             _ => Some(ColumnDefault::Expression(sql)),
         };
         Ok(())

@@ -300,6 +300,7 @@ impl Draft<'_> {
         name: &str,
         dropping: &drop::Dropping,
     ) -> Result<()> {
+        self.require_no_trigger_named(name)?;
         // Earlier releases let a key take another constraint's name, so only one may go.
         if self.table.checks.extract_if(.., |check| check.name == name).next().is_some() {
             return Ok(());

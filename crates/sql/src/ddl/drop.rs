@@ -14,8 +14,8 @@ use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
 use super::constraint::children;
 use super::{
-    Draft, Env, directory, find_allowed, is_owned_by, is_view_of, no_schema, relations_where,
-    require_kind, require_owner, resolve, role, skip_or_fail,
+    Draft, Env, find_allowed, is_owned_by, is_view_of, no_schema, relations_where, require_kind,
+    require_owner, resolve, role, skip_or_fail, types,
 };
 
 const LOCK: TableLock = TableLock::AccessExclusive;
@@ -30,19 +30,21 @@ pub(super) async fn run(
     cascade: bool,
 ) -> Result<()> {
     // A name that is looked up after a drop could mean another object, further along the search path.
-    let (mut found, mut enums) = (Vec::new(), Vec::new());
+    let (mut found, mut types) = (Vec::new(), Vec::new());
     for name in names {
         let dropping = Dropping::new(format!("{} {}", kind.noun(), name.name), cascade);
         let outcome = match kind {
             Kind::Schema => dropping.schema(env, &name.name).await?,
             Kind::Role => role::drop(env, &name.name).await?,
-            Kind::Type => match resolve::seized(env, || droppable_enum(env, name)).await? {
-                Some(oid) => {
-                    enums.push((oid, dropping));
-                    continue;
+            Kind::Type if !is_composite(env, name, &dropping).await? => {
+                match resolve::seized(env, || droppable_type(env, name)).await? {
+                    Some(oid) => {
+                        types.push((oid, dropping));
+                        continue;
+                    }
+                    None => Err(types::no_type(name)),
                 }
-                None => Err(directory::no_type(name)),
-            },
+            }
             _ => match find_droppable(env, name, LOCK).await? {
                 Some(named) => {
                     require_kind(&named, kind, name)?;
@@ -54,17 +56,16 @@ pub(super) async fn run(
         };
         outcome.or_else(|missing| skip_or_fail(env, if_exists, missing))?;
     }
-    for (oid, dropping) in enums {
-        if env.access.directory().has(oid) {
-            dropping.enum_type(env, oid).await?;
-        }
-    }
     let listed = found.iter().filter_map(|(named, _)| match named {
         Named::Relation(relation) => Some(relation.oid),
         Named::Index(..) => None,
     });
-    let (listed, survey) = (Rc::new(HashSet::from_iter(listed)), Rc::new(OnceCell::new()));
-    if listed.len() > 1 {
+    let listed = Rc::new(HashSet::from_iter(listed.chain(types.iter().map(|(oid, _)| *oid))));
+    for (oid, dropping) in types {
+        Dropping { listed: listed.clone(), ..dropping }.directory_type(env, oid).await?;
+    }
+    let survey = Rc::new(OnceCell::new());
+    if found.len() > 1 && listed.len() > 1 {
         let goes_too = |it: &Relation| matches!(it, Relation::Sequence(it) if it.owned_by.is_some_and(|(table, _)| listed.contains(&table)));
         let _ = survey
             .set(take_survey(env, None, |it| listed.contains(&it.oid) || goes_too(it)).await?);
@@ -99,8 +100,15 @@ async fn find_droppable(env: &Env, name: &Name, lock: TableLock) -> Result<Optio
     find_allowed(env, name, lock, may).await
 }
 
-fn droppable_enum(env: &Env, name: &Name) -> Result<Option<Oid>> {
-    let Some(found) = directory::find_enum(env, name)? else { return Ok(None) };
+async fn is_composite(env: &Env, name: &Name, dropping: &Dropping) -> Result<bool> {
+    types::is_composite(env, name).await.map_err(|error| match error.state {
+        SqlState::WRONG_OBJECT_TYPE => dropping.refusal(&format!("relation {name}")),
+        _ => error,
+    })
+}
+
+fn droppable_type(env: &Env, name: &Name) -> Result<Option<Oid>> {
+    let Some(found) = types::find(env, name)? else { return Ok(None) };
     require_right_to_drop(env, found.schema, found.owner, "type", &name.name)?;
     Ok(Some(found.oid))
 }
@@ -390,11 +398,13 @@ impl Dropping {
         Ok(())
     }
 
-    /// The caller has seized it.
-    async fn enum_type(&self, env: &Env, oid: Oid) -> Result<()> {
-        self.users_of(env, oid).await?;
-        let old = env.access.directory().enum_type(oid).expect("it has been seized").clone();
-        directory::replace_enum(env, &old, None).await
+    /// Drops an enum or a domain that the caller has seized, unless it is gone already.
+    async fn directory_type(&self, env: &Env, oid: Oid) -> Result<()> {
+        if !env.access.directory().has(oid) || !self.begun.borrow_mut().insert(oid) {
+            return Ok(());
+        }
+        self.nested(self.users_of(env, oid)).await?;
+        types::remove(env, oid).await
     }
 
     async fn schema(&self, env: &Env, name: &str) -> Found {
@@ -435,9 +445,10 @@ impl Dropping {
                 && found.schema == schema
             {
                 self.allow(env, format!("type {}", found.definition.name))?;
-                Box::pin(self.enum_type(env, found.oid)).await?;
+                Box::pin(self.directory_type(env, found.oid)).await?;
             }
         }
+        Box::pin(self.dependent_domains(env, |domain| domain.schema == schema)).await?;
         Box::pin(self.users_of(env, schema)).await?;
         env.access.set_schema(schema, None).await.map(Ok)
     }

@@ -28,6 +28,7 @@ mod sequence;
 mod stored;
 mod table;
 mod trigger;
+mod types;
 pub(crate) mod upgrade;
 mod vacuum;
 mod view;
@@ -71,7 +72,7 @@ pub(crate) async fn run(env: &Env, ddl: &Ddl, call: Call<'_>) -> Result<String> 
         Ddl::CreateSchema { name, if_not_exists, owner } => {
             directory::create_schema(env, name, *if_not_exists, owner.as_deref()).await?;
         }
-        Ddl::CreateEnum { name, labels } => directory::create_enum(env, name, labels).await?,
+        Ddl::CreateEnum { name, labels } => types::enums::create(env, name, labels).await?,
         Ddl::DefaultSetting(change) => Box::pin(defaults::change(env, change)).await?,
         Ddl::CreateRole { name, options } => role::create(env, name, options).await?,
         Ddl::Alter { kind, name, if_exists, alteration } => {
@@ -137,7 +138,7 @@ async fn alter(
 ) -> Result<()> {
     let lock = match (kind, how) {
         (Kind::Schema, _) => return directory::alter_schema(env, &name.name, how).await,
-        (Kind::Type, _) => return directory::alter_enum(env, name, how).await,
+        (Kind::Type, _) => return types::alter(env, name, how).await,
         (Kind::Role, _) => return role::alter(env, &name.name, how).await,
         (_, Alteration::Table(changes)) => alter::lock_for(changes),
         (_, Alteration::Sequence(_)) => TableLock::ShareRowExclusive,
@@ -159,6 +160,7 @@ async fn alter(
         require_kind(&named, kind, name)?;
     }
     match (how, named) {
+        (_, Named::Relation(Relation::Composite(_))) => Err(wrong_kind(name, kind)),
         (Alteration::Table(changes), Named::Relation(Relation::Table(table))) => {
             alter::run(env, &table, changes).await
         }
@@ -254,7 +256,7 @@ fn require_owner(env: &Env, owner: Oid, kind: &str, name: &str) -> Result<()> {
 
 /// The session's own locks don't keep it from changing a table. But an open cursor would go on
 /// locking and returning rows that are gone.
-fn require_no_cursor(env: &Env, action: &str, table: &Table) -> Result<()> {
+fn require_no_cursor(env: &Env, action: &str, table: &Header) -> Result<()> {
     if env.read_by_cursors.borrow().contains(&table.oid) {
         return Err(sql_error!(
             OBJECT_IN_USE,
@@ -357,17 +359,17 @@ fn require_right_to_name(env: &Env, schema: Oid) -> Result<()> {
     env.access.require_on_schema(schema, Privileges::CREATE)
 }
 
-fn require_no_enum_named(env: &Env, schema: Oid, name: &str) -> Result<()> {
-    match env.access.directory().enum_named(schema, name) {
+fn require_no_type_named(env: &Env, schema: Oid, name: &str) -> Result<()> {
+    match env.access.directory().type_named(schema, name) {
         Some(_) => Err(sql_error!(DUPLICATE_OBJECT, "type \"{name}\" already exists")),
         None => Ok(()),
     }
 }
 
-/// For a table or a view that has just got its name, perhaps after waiting for an enum of that name.
+/// For a table or a view that has just got its name, perhaps after waiting for a type of that name.
 async fn require_own_type_name(env: &Env, header: &Header) -> Result<()> {
     env.access.refresh().await?;
-    require_no_enum_named(env, header.schema, &header.name)
+    require_no_type_named(env, header.schema, &header.name)
 }
 
 /// The header of a new relation. `None` if it exists, and that is to be passed over.
@@ -381,7 +383,7 @@ async fn new_header(
     if env.access.name_is_taken(schema, &name.name).await? {
         return skip_or_fail(env, if_not_exists, name_taken(&name.name)).map(|()| None);
     }
-    require_no_enum_named(env, schema, &name.name)?;
+    require_no_type_named(env, schema, &name.name)?;
     let class = if kind == Kind::Sequence { ObjectClass::Sequences } else { ObjectClass::Tables };
     env.access.new_header(schema, &name.name, env.access.role(), class).await.map(Some)
 }

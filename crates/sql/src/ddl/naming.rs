@@ -9,7 +9,7 @@ use super::Draft;
 const MAX_NAME_BYTES: usize = 63;
 
 /// `table_columns_label`, with the longer of the first two cut until it fits.
-fn compose(table: &str, columns: &str, label: &str) -> String {
+pub(super) fn compose(table: &str, columns: &str, label: &str) -> String {
     let room = MAX_NAME_BYTES - label.len() - if columns.is_empty() { 1 } else { 2 };
     let (mut first, mut second) = (table.len(), columns.len());
     while first + second > room {

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use baton_catalog::{Check, IndexPart, Key, Meaning, StoredSql, Table};
 use baton_query::{Expression, Purpose};
-use baton_values::{Result, SqlError, Value};
+use baton_values::{Result, SqlError, Type, Value};
 
 use super::Draft;
+use super::types::reshape::Reshape;
 use crate::environment::Environment;
 
 /// What is still to be done to the stored rows.
@@ -27,11 +28,20 @@ pub(super) struct Refill {
     pub lacks_values: bool,
     /// The columns that the statement drops, and a conversion reads.
     dropped: Vec<usize>,
+    /// A change of a row type that the table holds, with the types of its columns.
+    reshape: Option<(Reshape, Vec<Type>)>,
 }
 
 impl Refill {
+    pub fn reshaping(reshape: Reshape, types: Vec<Type>) -> Self {
+        Self { reshape: Some((reshape, types)), ..Self::default() }
+    }
+
     /// Turns an old row into a new one.
     pub async fn apply(&self, env: &Environment, row: &mut [Value]) -> Result<()> {
+        if let Some((reshape, types)) = &self.reshape {
+            row.iter_mut().zip(types).for_each(|(value, ty)| reshape.apply(value, *ty));
+        }
         let mut converted = Vec::with_capacity(self.conversions.len());
         for (at, conversion) in &self.conversions {
             converted.push((*at, conversion.eval(env, row).await?));

@@ -117,8 +117,10 @@ pub(super) async fn comment(
             return directory::change_schema(env, &name.name, |it| it.comment.clone_from(text))
                 .await;
         }
-        CommentTarget::Object(Kind::Type, name) => {
-            return directory::comment_on_enum(env, name, text.clone()).await;
+        CommentTarget::Object(Kind::Type, name)
+            if !super::types::is_composite(env, name).await? =>
+        {
+            return super::types::comment(env, name, text).await;
         }
         CommentTarget::Object(Kind::Role, _) => {
             return Err(SqlError::unsupported("COMMENT ON ROLE"));
@@ -158,6 +160,7 @@ pub(super) async fn comment(
             let columns = match (relation, index) {
                 (Relation::Table(table), None) => &mut Arc::make_mut(table).columns,
                 (Relation::View(view), _) => &mut Arc::make_mut(view).columns,
+                (Relation::Composite(composite), _) => &mut Arc::make_mut(composite).columns,
                 _ => return Err(super::wrong_kind(name, Kind::Table)),
             };
             let missing = || {

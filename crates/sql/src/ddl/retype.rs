@@ -1,12 +1,14 @@
 //! `ALTER COLUMN ... TYPE`, which rewrites the table only if some value would change.
 
-use baton_catalog::{Collation, Column, ColumnDefault, ForeignKey, Key, StoredSql, Table};
+use baton_catalog::{
+    Collation, Column, ColumnDefault, Declared, ForeignKey, Key, StoredSql, Table,
+};
 use baton_query::{Expression, Purpose};
 use baton_syntax::ast::{Expr, TypeName};
 use baton_syntax::{ColumnChange, SequenceOption, TableChange};
 use baton_transactions::TableLock;
 use baton_values::{
-    Cast, CastContext, Category, Oid, Result, SqlError, SqlState, Type, Typmod, Value, sql_error,
+    Cast, CastContext, Category, Oid, Result, SqlError, SqlState, Type, Value, sql_error,
 };
 
 use super::column::{admit_type, column_type, require_collatable, require_identity_type};
@@ -19,7 +21,7 @@ pub(super) struct Retype<'c> {
     at: usize,
     before: Column,
     written: &'c TypeName,
-    to: (Type, Typmod),
+    to: Declared,
     collation: Option<Collation>,
     /// Over the row as it was before the statement.
     transform: Expression,
@@ -43,14 +45,14 @@ impl Draft<'_> {
                 return Err(SqlError::unsupported("changing a column's type twice at once"));
             }
             let (before, to) = (table.columns[at].clone(), column_type(self.env, ty).await?);
-            let to = (to.ty, to.typmod);
-            require_collatable(to.0, *collation)?;
+
+            require_collatable(to.ty, *collation)?;
             let itself = Expr::column(name.as_str());
             let using = using.as_ref().unwrap_or(&itself);
             let transform =
                 Expression::bind(env, Some(&table), using, Purpose::Transform, Some(to))
                     .await
-                    .map_err(|error| cannot_cast(error, "column", &before, to.0))?;
+                    .map_err(|error| cannot_cast(error, "column", &before, to.ty))?;
             let keeps_values = transform.keeps_values(env, at, &before);
             let collation = *collation;
             retypes.push(Retype {
@@ -96,7 +98,7 @@ impl Draft<'_> {
     }
 
     async fn retype_column(&mut self, retype: &Retype<'_>) -> Result<()> {
-        let &Retype { at, to: (ty, typmod), ref before, .. } = retype;
+        let &Retype { at, to: Declared { ty, typmod, domain }, ref before, .. } = retype;
         // An index that has come to have the column's collation follows the column.
         let implied = Collation::implied(before.collation, before.ty);
         let parts = self.table.indexes.iter_mut().flat_map(|index| &mut index.parts);
@@ -104,7 +106,8 @@ impl Draft<'_> {
             part.collation.take_if(|it| *it == implied);
         }
         let column = &mut self.table.columns[at];
-        (column.ty, column.typmod, column.collation) = (ty, typmod, retype.collation);
+        (column.ty, column.typmod, column.domain) = (ty, typmod, domain);
+        column.collation = retype.collation;
         if !retype.keeps_values {
             column.missing = Value::Null;
         }
@@ -137,7 +140,7 @@ impl Draft<'_> {
         let among =
             |used: &[usize]| retypes.iter().filter(|it| used.contains(&it.at)).collect::<Vec<_>>();
         // An expression may compute something else from the same value of another type.
-        let matters = |retype: &&Retype| !retype.keeps_values || retype.to.0 != retype.before.ty;
+        let matters = |retype: &&Retype| !retype.keeps_values || retype.to.ty != retype.before.ty;
         let Table { mut checks, mut indexes, .. } = self.table.clone();
         for check in &mut checks {
             let retypes = among(&check.columns_used);
@@ -174,10 +177,11 @@ impl Draft<'_> {
         purpose: Purpose,
         retypes: &[&Retype<'_>],
     ) -> Result<Expression> {
-        let change = |retype: &&Retype| Cast { from: retype.before.ty, to: retype.to.0 };
-        let mut retypes: Vec<_> = retypes.iter().filter(|it| it.to.0 != it.before.ty).collect();
+        let change = |retype: &&Retype| Cast { from: retype.before.ty, to: retype.to.ty };
+        let mut retypes: Vec<_> = retypes.iter().filter(|it| it.to.ty != it.before.ty).collect();
         let changes: Vec<_> = retypes.iter().copied().map(change).collect();
-        if let Some(casts) = Expression::string_casts(&**self.env, &old.snapshot(), sql, &changes)?
+        if let Some(casts) =
+            Expression::string_casts(&**self.env, &old.snapshot(), sql, &changes).await?
         {
             stored::cast_operands(sql, casts);
             let is_string = |ty: Type| ty.element().unwrap_or(ty).category() == Category::String;

@@ -188,6 +188,7 @@ pub(super) async fn drop(env: &Env, name: &str) -> Found {
         || directory.schemas.iter().any(|schema| has(schema.owner, &schema.acl))
         || env.access.default_privileges().await?.iter().any(|it| has(it.creator, &it.acl))
         || directory.enums.iter().any(|found| found.owner == oid)
+        || directory.domains.iter().any(|domain| domain.owner == oid || domain.refers_to(oid))
         || !relations_where(env, needs).await?.is_empty()
         || env
             .access

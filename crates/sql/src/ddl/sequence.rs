@@ -97,7 +97,7 @@ async fn define(
     let (mut start, mut restart) = ((!is_new).then_some(it.start), is_new.then_some(None));
     for option in options {
         match option {
-            SequenceOption::Type(ty) => it.ty = resolve_type(&**env, ty)?.0,
+            SequenceOption::Type(ty) => it.ty = resolve_type(&**env, ty).await?.ty,
             SequenceOption::Increment(0) => {
                 return Err(invalid("INCREMENT must not be zero".into()));
             }

@@ -7,13 +7,16 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_catalog::{Column, Index, Mark, Meaning, Named, Relation, Source, StoredSql, Table};
+use baton_catalog::{
+    Column, Declared, Index, Mark, Meaning, Named, Relation, Source, StoredSql, Table,
+};
 use baton_query::{Expression, Purpose};
 use baton_syntax::read_name;
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Oid, Result, Type, Typmod, Value};
+use baton_values::{Oid, Result, Type, Value};
 
 use super::{Draft, Env, column_position, no_relation};
+use crate::environment::Consulted;
 
 impl Draft<'_> {
     /// An expression over the table as it is to be stored, and as it will be bound from that.
@@ -21,11 +24,10 @@ impl Draft<'_> {
         &self,
         text: &str,
         purpose: Purpose,
-        target: Option<(Type, Typmod)>,
+        target: Option<Declared>,
     ) -> Result<(StoredSql, Expression)> {
         let table = self.row_for(purpose);
-        let sql = Expression::define(&**self.env, table.as_ref(), text, purpose, target).await?;
-        let sql = settle(self.env, sql).await?;
+        let sql = expression(self.env, table.as_ref(), text, purpose, target).await?;
         let bound = self.bind(&sql, purpose, target).await?;
         Ok((sql, bound))
     }
@@ -34,7 +36,7 @@ impl Draft<'_> {
         &self,
         sql: &StoredSql,
         purpose: Purpose,
-        target: Option<(Type, Typmod)>,
+        target: Option<Declared>,
     ) -> Result<Expression> {
         Expression::stored(&**self.env, self.row_for(purpose).as_ref(), sql, purpose, target).await
     }
@@ -56,6 +58,24 @@ impl Draft<'_> {
         }
         pin_objects(self.env, &sql).await.map(|()| sql)
     }
+}
+
+pub(super) async fn expression(
+    env: &Env,
+    table: Option<&Arc<Table>>,
+    text: &str,
+    purpose: Purpose,
+    target: Option<Declared>,
+) -> Result<StoredSql> {
+    let define = || Expression::define(&**env, table, text, purpose, target);
+    env.consulted.take();
+    let mut sql = define().await;
+    // A `regproc` or a `regtype` in it can be read only with the listing.
+    if env.consulted.get() == Consulted::RelationNames && !env.has_listing() {
+        env.listing().await?;
+        sql = define().await;
+    }
+    settle(env, sql?).await
 }
 
 pub(super) async fn query(env: &Env, text: &str) -> Result<StoredSql> {

@@ -106,7 +106,7 @@ pub(super) fn result_columns(plan: &Plan, names: &[String]) -> Result<Vec<Column
         let name = names.get(at).map_or(result.name.as_str(), String::as_str);
         super::column::push(
             &mut columns,
-            Column { typmod: result.typmod, ..Column::new(name, result.ty) },
+            Column { typmod: result.typmod, domain: result.domain, ..Column::new(name, result.ty) },
         )?;
     }
     Ok(columns)

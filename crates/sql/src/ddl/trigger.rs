@@ -17,7 +17,7 @@ pub(super) async fn create(env: &Env, create: &CreateTrigger) -> Result<()> {
     check_form(create, &relation)?;
     let table = match &relation {
         Relation::Table(table) => table.clone(),
-        Relation::View(_) => return Err(SqlError::unsupported("a trigger on a view")),
+        Relation::View(view) => view.as_table().into(),
         _ => unreachable!("only tables and views bear triggers"),
     };
     let (events, columns) = events(create, &table)?;
@@ -35,8 +35,10 @@ pub(super) async fn create(env: &Env, create: &CreateTrigger) -> Result<()> {
         enabled: Enabled::OnOrigin,
         comment: None,
     };
-    if create.condition.is_some() {
-        return Err(SqlError::unsupported("WHEN"));
+    if let Some(text) = &create.condition {
+        let condition =
+            baton_query::define_trigger_condition(&**env, &table, &trigger, text).await?;
+        trigger.condition = Some(super::stored::settle(env, condition).await?);
     }
     if let Ok(at) = position(&relation, &create.name) {
         let old = relation.triggers_mut().remove(at);
@@ -215,6 +217,17 @@ pub(super) fn needs_column(trigger: &Trigger, column: usize) -> bool {
 }
 
 impl Draft<'_> {
+    /// The constraint of a constraint trigger comes and goes with that.
+    pub(super) fn require_no_trigger_named(&self, constraint: &str) -> Result<()> {
+        if self.table.constraint_triggers().any(|trigger| trigger.name == constraint) {
+            let message =
+                format!("constraint \"{constraint}\" belongs to the trigger of that name");
+            return Err(sql_error!(DEPENDENT_OBJECTS_STILL_EXIST, "{message}")
+                .with_hint("Drop or rename the trigger instead."));
+        }
+        Ok(())
+    }
+
     /// `ENABLE TRIGGER` or `DISABLE TRIGGER`.
     pub(super) async fn switch_triggers(
         &mut self,

@@ -12,11 +12,13 @@ mod suspects;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_catalog::{ColumnDefault, Key, Relation, StoredSql, Table, Unchecked, View, Viewpoint};
+use baton_catalog::{
+    ColumnDefault, Declared, Key, Relation, StoredSql, Table, Unchecked, View, Viewpoint,
+};
 use baton_query::{Purpose, TableExpressions};
 use baton_syntax::legacy;
 use baton_transactions::{TableLock, Wait};
-use baton_values::{NO_TYPMOD, Result, SqlError, SqlState, Type, Typmod, sql_error};
+use baton_values::{Result, SqlError, SqlState, sql_error};
 
 use super::{Draft, Env, stored, view};
 use suspects::Suspects;
@@ -249,7 +251,7 @@ impl Draft<'_> {
     async fn upgrade(mut self, old: &Table) -> Result<Table> {
         let mut new = old.clone();
         for column in &mut new.columns {
-            let target = Some((column.ty, NO_TYPMOD));
+            let target = Some(column.ty.into());
             match &mut column.default {
                 Some(ColumnDefault::Expression(sql)) => {
                     self.bind_text(sql, Purpose::Default, target).await?
@@ -284,7 +286,7 @@ impl Draft<'_> {
         &self,
         sql: &mut StoredSql,
         purpose: Purpose,
-        target: Option<(Type, Typmod)>,
+        target: Option<Declared>,
     ) -> Result<()> {
         if sql.binding.is_some() {
             return Ok(());

@@ -6,7 +6,7 @@ use baton_catalog::{Column, Header, Named, Relation, View};
 use baton_query::QueryResults;
 use baton_syntax::{CreateView, Kind, Name};
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Oid, Result, SqlError, sql_error};
+use baton_values::{Oid, Result, SqlError, Type, sql_error};
 
 use super::table::result_columns;
 use super::{
@@ -41,6 +41,8 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
         require_no_cycle(env, &view).await?;
         let columns = view.columns.clone();
         env.access.save(view).await?;
+        Box::pin(super::types::reshape::follow(env, &Relation::View(old.clone()), &columns))
+            .await?;
         let changed = Some(&columns[..]).filter(|it| it.len() > old.columns.len());
         return match old.has_records() || changed.is_some() {
             true => require_none_broken(env, old.oid, changed).await,
@@ -67,7 +69,11 @@ async fn header(env: &Env, create: &CreateView, columns: &[Column]) -> Result<He
         }
         Some(Named::Relation(Relation::View(old))) => {
             let kept = |(old, new): (&Column, &Column)| {
-                (&old.name, old.ty, old.typmod) == (&new.name, new.ty, new.typmod)
+                // To earlier releases, a whole row was a `record`.
+                let was_untyped = old.ty.element().unwrap_or(old.ty) == Type::Record
+                    && new.ty.relation().is_some()
+                    && old.ty.is_row() == new.ty.is_row();
+                old.name == new.name && (old.declared() == new.declared() || was_untyped)
             };
             if columns.len() < old.columns.len() || !old.columns.iter().zip(columns).all(kept) {
                 let message = "cannot drop, rename or change the type of a view's columns";
@@ -106,13 +112,17 @@ pub(super) async fn binds(env: &Env, view: &View) -> Result<bool> {
 }
 
 async fn results(env: &Env, view: &View) -> Result<Option<QueryResults>> {
-    match baton_query::query_results(&**env, &view.query).await {
-        Ok(results) => {
-            let types = results.columns.iter().take(view.columns.len()).map(|(_, ty)| *ty);
-            Ok(types.eq(view.columns.iter().map(|column| column.ty)).then_some(results))
-        }
+    Ok(unless_broken(baton_query::query_results(&**env, &view.query).await)?.filter(|results| {
+        let types = results.columns.iter().take(view.columns.len()).map(|(_, ty)| *ty);
+        types.eq(view.columns.iter().map(|column| column.ty))
+    }))
+}
+
+/// `None` if stored text has failed to bind for what it says.
+pub(super) fn unless_broken<T>(bound: Result<T>) -> Result<Option<T>> {
+    match bound {
         Err(error) if error.state.code().starts_with("42") => Ok(None),
-        Err(error) => Err(error),
+        bound => bound.map(Some),
     }
 }
 

@@ -23,6 +23,7 @@ impl Runner {
             name: name.into(),
             ty: Type::Text,
             typmod: NO_TYPMOD,
+            domain: None,
             origin: None,
         };
         Ok(match command {
@@ -99,9 +100,11 @@ impl Runner {
                 Box::pin(self.show(caller, command, name.as_deref())).await.map(|()| "SHOW")?
             }
             Command::Prepare { name, types, query, text } => {
-                let declared = types.iter().map(|ty| Ok(Some(resolve_type(&**env, ty)?.0)));
-                let source =
-                    Source::named(name, declared.collect::<Result<_>>()?, query.clone(), text);
+                let mut declared = Vec::new();
+                for ty in types {
+                    declared.push(Type::from_oid(resolve_type(&**env, ty).await?.oid()));
+                }
+                let source = Source::named(name, declared, query.clone(), text);
                 let prepared = Prepared::new(env, Arc::new(source)).await?;
                 statements.add(caller, name.as_bytes(), prepared).map(|()| "PREPARE")?
             }
@@ -225,7 +228,7 @@ impl Runner {
         let mut params = Vec::new();
         for (argument, &ty) in arguments.iter().zip(&prepared.types) {
             let bound =
-                Expression::bind(&**env, None, argument, Purpose::Argument, Some((ty, NO_TYPMOD)));
+                Expression::bind(&**env, None, argument, Purpose::Argument, Some(ty.into()));
             params.push(bound.await?.eval(&**env, &[]).await?);
         }
         let plan = prepared.plan(env).await?;

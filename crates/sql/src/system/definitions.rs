@@ -70,7 +70,7 @@ impl Source<'_> {
     }
 
     pub(super) fn expression_text(&self, table: &Table, sql: &StoredSql) -> String {
-        let spelled = Speller::expression(self.env, self, sql, table);
+        let spelled = Speller::expression(self.env, self, self.listing, sql, table);
         let text = spelled.map_err(|error| self.failure.set(Some(error))).unwrap_or_default();
         // Text that an upgrade could not read is shown as it is.
         baton_syntax::in_usual_form(&text).unwrap_or(text)

@@ -293,6 +293,16 @@ impl Listing {
     }
 }
 
+impl baton_query::Definitions for Listing {
+    fn relation(&self, oid: Oid) -> Option<&Relation> {
+        self.relation(oid)
+    }
+
+    fn routine(&self, oid: Oid) -> Option<&Routine> {
+        self.routine(oid)
+    }
+}
+
 /// What a system table lists: the parts of the relations that are in scope.
 impl Source<'_> {
     pub(super) fn each_table(&self) -> impl Iterator<Item = &Table> {

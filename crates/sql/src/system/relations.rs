@@ -121,7 +121,7 @@ impl Source<'_> {
             set!(out, attname = &column.name, atttypid = column.declared().oid());
             set!(out, atttypmod = column.declared().own_typmod());
             set!(out, attndims = i32::from(matches!(ty, Type::Array(_))));
-            set!(out, attnotnull = column.not_null, attcollation = types::collation_of(column));
+            set!(out, attnotnull = column.not_null, attcollation = self.collation_of(column));
             set!(out, atthasdef = column.default.is_some() && identity.is_empty());
             set!(
                 out,
@@ -184,7 +184,8 @@ impl Source<'_> {
                 indisready = matches!(index.state, IndexState::Building | IndexState::Ready),
                 indislive = index.state != IndexState::Abandoned,
                 indkey = vector(keys.chain(index.include.iter().map(|at| at + 1))),
-                indcollation = vector(columns[..parts.len()].iter().map(types::collation_of)),
+                indcollation =
+                    vector(columns[..parts.len()].iter().map(|it| self.collation_of(it))),
                 indclass = vector(classes),
                 indoption = vector(parts.iter().map(|part| option(part.order))),
                 indexprs = index.has_expression().then_some(expressions),

@@ -61,10 +61,6 @@ fn collation(ty: Type) -> Oid {
     }
 }
 
-pub fn collation_of(column: &Column) -> Oid {
-    column.collation.map_or_else(|| collation(column.ty), collation_oid)
-}
-
 /// All of them compare bytes.
 pub fn collations(out: &mut Output) {
     for collation in Collation::ALL {
@@ -135,6 +131,12 @@ pub fn operator_classes(out: &mut Output) {
 }
 
 impl Source<'_> {
+    pub(super) fn collation_of(&self, column: &Column) -> Oid {
+        let named =
+            column.collation.or_else(|| self.names.directory.collation_of(column.declared()));
+        named.map_or_else(|| collation(column.ty), collation_oid)
+    }
+
     /// The schema and `typname` of a type.
     pub(super) fn type_name(&self, oid: Oid) -> (Oid, String) {
         match (Type::from_oid(oid).unwrap_or(Type::Unknown), self.names.users_type(oid)) {

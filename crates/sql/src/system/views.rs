@@ -19,8 +19,7 @@ impl Source<'_> {
         let Some(binding) = &view.query.binding else {
             return Ok(format!(" {};", view.query.text));
         };
-        let speller =
-            Speller::of_query(self.env, self, &view.query, |oid| self.listing.relation(oid))?;
+        let speller = Speller::of_query(self.env, self, self.listing, &view.query)?;
         let relations = binding.marks.iter().filter_map(|Mark { bytes, meaning }| {
             let Meaning::Relation(source) = meaning else { return None };
             Some((bytes.start, self.shown(&view.query, &speller, bytes.start, source)?))

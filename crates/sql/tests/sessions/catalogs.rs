@@ -7,7 +7,9 @@ const SCHEMA: &str = "CREATE TYPE mood AS ENUM ('calm'); CREATE SCHEMA other; \
     CREATE TABLE t (id serial PRIMARY KEY, m mood DEFAULT 'calm' CHECK (m = 'calm')); \
     CREATE TABLE other.t (id int DEFAULT 1 REFERENCES t); CREATE INDEX by_id ON other.t (id); \
     CREATE VIEW v AS TABLE t; COMMENT ON INDEX other.by_id IS 'i'; COMMENT ON TYPE mood IS 'm'; \
-    COMMENT ON COLUMN t.m IS 'c'";
+    COMMENT ON COLUMN t.m IS 'c'; CREATE DOMAIN d AS int CHECK (VALUE > 0); \
+    CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END'; \
+    CREATE CONSTRAINT TRIGGER g AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()";
 
 /// Each table with each of its key columns.
 fn keys() -> Vec<(String, &'static str)> {

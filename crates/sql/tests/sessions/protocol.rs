@@ -247,7 +247,7 @@ fn what_is_not_implemented_is_refused_as_such() {
             "CREATE MATERIALIZED VIEW v AS SELECT 1",
             "CREATE VIEW v AS SELECT * FROM t WITH CHECK OPTION",
             "CREATE FUNCTION f() RETURNS int AS $$ int4pl; $$ LANGUAGE internal",
-            "CREATE TYPE pair AS (a int, b int)",
+            "CREATE TYPE span AS RANGE (subtype = int)",
             "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
             "GRANT SELECT (k) ON t TO public",
             "COPY t FROM '/etc/hostname'",

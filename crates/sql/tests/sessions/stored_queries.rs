@@ -147,7 +147,7 @@ fn a_table_keeps_the_fields_that_a_view_takes_from_another_views_record() {
             (
                 "SELECT (r).b FROM passing",
                 "CREATE OR REPLACE VIEW whole AS SELECT u AS r FROM u",
-                "ERROR:  0A000",
+                "ERROR:  42P16",
             ),
             ("SELECT (r).* FROM passing", "ALTER TABLE t DROP b", "ERROR:  2BP01"),
             ("SELECT (r).* FROM passing", "ALTER TABLE t DROP CONSTRAINT t_pkey", "ALTER TABLE"),

@@ -112,8 +112,8 @@ impl Parser<'_> {
         let start = self.peek(0).span.bytes().start;
         if let Some(code) = self.code()? {
             self.expect_end()?;
-            use code::Code::{CreateTrigger, Listen, Notify};
-            if matches!(code, CreateTrigger(_) | Listen(_) | Notify { .. }) {
+            use code::Code::{Listen, Notify};
+            if matches!(code, Listen(_) | Notify { .. }) {
                 return Err(lexer::placed(SqlError::unsupported(code.tag()), self.source(), start));
             }
             return Ok(Statement::Ddl(Box::new(Ddl::Code(code))));

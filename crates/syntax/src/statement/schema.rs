@@ -97,6 +97,7 @@ pub enum Alteration {
     SetSchema(String),
     SetOwner(String),
     Table(Vec<TableChange>),
+    Fields(Vec<super::code::FieldChange>),
     Sequence(Vec<SequenceOption>),
     Role(Vec<RoleOption>),
     /// `beside` is another label, and whether the new one goes after it.
@@ -233,7 +234,7 @@ impl Parser<'_> {
             Kind::Type => {
                 let name = self.name()?;
                 if !self.take("AS ENUM") {
-                    return self.unsupported("CREATE TYPE, except AS ENUM,");
+                    return self.unsupported("CREATE TYPE, except of an enum or a composite,");
                 }
                 Ok(Ddl::CreateEnum { name, labels: self.items(Self::string)? })
             }
@@ -420,6 +421,9 @@ impl Parser<'_> {
                     let from = self.string()?;
                     self.expect("TO")?;
                     Alteration::RenameLabel { from, to: self.string()? }
+                }
+                Kind::Type if self.is_ahead(1, "ATTRIBUTE") => {
+                    Alteration::Fields(self.list(Self::field_change)?)
                 }
                 _ if self.at_end() => return Err(self.unexpected()),
                 _ => return self.unsupported_action(kind.word()),

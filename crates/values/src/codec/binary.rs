@@ -6,11 +6,13 @@ use crate::error::time_out_of_range;
 use crate::limits::check_items;
 use crate::time::{DAY, timestamp};
 use crate::{
-    Array, Context, Interval, Numeric, Result, SqlError, Type, Value, check_utf8, parse_text,
-    sql_error, write_text,
+    Array, CastContext, Context, FIRST_USER_OID, Interval, Numeric, Result, RowField, RowType,
+    SqlError, Type, Value, apply_typmod, check_utf8, parse_text, sql_error, write_text,
 };
 
 const JSONB_VERSION: u8 = 1;
+/// Deeper than any value that [`Value::checked`] lets pass.
+const MAX_NESTING: usize = 32;
 
 fn malformed() -> SqlError {
     sql_error!(INVALID_BINARY_REPRESENTATION, "incorrect binary data format")
@@ -34,10 +36,48 @@ fn take_i64(bytes: &mut &[u8]) -> Result<i64> {
     take(bytes).map(i64::from_be_bytes)
 }
 
-fn read_array(cx: &dyn Context, ty: Type, bytes: &mut &[u8]) -> Result<Value> {
+/// Reads a value after its length, which is -1 for NULL. `room` is how much deeper values may nest.
+fn read_field(cx: &dyn Context, ty: Type, bytes: &mut &[u8], room: usize) -> Result<Value> {
+    let room = room.checked_sub(1).ok_or_else(malformed)?;
+    match take_i32(bytes).map_err(|_| malformed())? {
+        -1 => Ok(Value::Null),
+        length => {
+            read_whole(cx, ty, bytes.split_off(..length as usize).ok_or_else(malformed)?, room)
+        }
+    }
+}
+
+/// Whether data may say that it has this type. As in PostgreSQL, the OID of a user's type is taken
+/// on trust, since it may be a domain's, or another database's.
+fn may_stand_for(oid: u32, ty: Type) -> bool {
+    oid == ty.oid() || oid >= FIRST_USER_OID
+}
+
+fn read_record(cx: &dyn Context, row: &RowType, bytes: &mut &[u8], room: usize) -> Result<Value> {
+    let (count, expected) = (take_i32(bytes)?, row.fields.len());
+    if count as usize != expected {
+        return Err(sql_error!(
+            DATATYPE_MISMATCH,
+            "wrong number of columns: {count}, expected {expected}"
+        ));
+    }
+    let read = |(&(_, ty), field): (&(_, Type), &RowField)| {
+        let oid = take_i32(bytes)? as u32;
+        if !may_stand_for(oid, ty) {
+            let message =
+                format!("binary data has type {oid} instead of expected {} ({ty})", ty.oid());
+            return Err(sql_error!(DATATYPE_MISMATCH, "{message}"));
+        }
+        apply_typmod(read_field(cx, ty, bytes, room)?, ty, field.typmod, CastContext::Assignment)
+    };
+    let fields = row.shape.iter().zip(&row.fields).map(read).collect::<Result<_>>()?;
+    Value::record(row.shape.clone(), fields).checked()
+}
+
+fn read_array(cx: &dyn Context, ty: Type, bytes: &mut &[u8], room: usize) -> Result<Value> {
     let element = ty.element().expect("an array type");
     let (dimensions, _flags, oid) = (take_i32(bytes)?, take_i32(bytes)?, take_i32(bytes)? as u32);
-    if oid != element.oid() {
+    if !may_stand_for(oid, element) {
         return Err(sql_error!(
             DATATYPE_MISMATCH,
             "binary data has array element type {oid} instead of expected {} ({element})",
@@ -51,16 +91,14 @@ fn read_array(cx: &dyn Context, ty: Type, bytes: &mut &[u8]) -> Result<Value> {
         _ => return Err(malformed()),
     };
     check_items(count)?;
-    let read_item = |_| match take_i32(bytes).map_err(|_| malformed())? {
-        -1 if matches!(ty, Type::Array(_)) => Ok(Value::Null),
-        length => {
-            parse_binary(cx, element, bytes.split_off(..length as usize).ok_or_else(malformed)?)
-        }
+    let read_item = |_| match read_field(cx, element, bytes, room)? {
+        Value::Null if !matches!(ty, Type::Array(_)) => Err(malformed()),
+        item => Ok(item),
     };
     Array::checked((0..count).map(read_item).collect::<Result<_>>()?, lower)
 }
 
-fn read(cx: &dyn Context, ty: Type, bytes: &mut &[u8]) -> Result<Value> {
+fn read(cx: &dyn Context, ty: Type, bytes: &mut &[u8], room: usize) -> Result<Value> {
     Ok(match ty {
         Type::Bool => (take::<1>(bytes)? != [0]).into(),
         Type::Char => char_from_byte(take::<1>(bytes)?[0]),
@@ -91,14 +129,19 @@ fn read(cx: &dyn Context, ty: Type, bytes: &mut &[u8]) -> Result<Value> {
             let (micros, days, months) = (take_i64(bytes)?, take_i32(bytes)?, take_i32(bytes)?);
             Interval { months, days, micros }.into()
         }
-        Type::Array(_) | Type::Int2Vector | Type::OidVector => read_array(cx, ty, bytes)?,
+        Type::Array(_) | Type::Int2Vector | Type::OidVector => read_array(cx, ty, bytes, room)?,
+        Type::Composite(relation) => read_record(cx, &*RowType::of(cx, relation)?, bytes, room)?,
         Type::Jsonb if take::<1>(bytes)? != [JSONB_VERSION] => return Err(malformed()),
         _ => parse_text(cx, ty, check_utf8(std::mem::take(bytes))?)?,
     })
 }
 
-pub fn parse_binary(cx: &dyn Context, ty: Type, mut bytes: &[u8]) -> Result<Value> {
-    let value = read(cx, ty, &mut bytes)?;
+pub fn parse_binary(cx: &dyn Context, ty: Type, bytes: &[u8]) -> Result<Value> {
+    read_whole(cx, ty, bytes, MAX_NESTING)
+}
+
+fn read_whole(cx: &dyn Context, ty: Type, mut bytes: &[u8], room: usize) -> Result<Value> {
+    let value = read(cx, ty, &mut bytes, room)?;
     if bytes.is_empty() { Ok(value) } else { Err(malformed()) }
 }
 
@@ -147,9 +190,18 @@ pub fn write_binary(cx: &dyn Context, ty: Type, value: &Value, out: &mut Vec<u8>
         }
         Value::Record(record) => {
             out.extend((record.fields.len() as u32).to_be_bytes());
-            for ((_, ty), field) in record.shape.iter().zip(&record.fields) {
-                out.extend(ty.oid().to_be_bytes());
+            // Drivers expect the types that `pg_attribute` has.
+            let row = ty.relation().and_then(|relation| cx.row_type(relation));
+            for (at, ((_, ty), field)) in record.shape.iter().zip(&record.fields).enumerate() {
+                let domain = row.as_ref().and_then(|row| row.fields.get(at)?.domain);
+                out.extend(domain.unwrap_or(ty.oid()).to_be_bytes());
+                let element = out.len() + 12;
                 write_field(cx, *ty, field, out);
+                if let (Some(Type::Array(domain)), Value::Array(_)) =
+                    (domain.and_then(Type::from_oid), field)
+                {
+                    out[element..element + 4].copy_from_slice(&domain.to_be_bytes());
+                }
             }
         }
     }

@@ -8,7 +8,7 @@ use crate::json::containment::contains;
 use crate::json::parse::{Outline, outline};
 use crate::registry::{Call, Registry};
 use crate::{
-    CastContext, Context, Jsonb, Result, SqlError, Type, Value, parse_literal, parse_text,
+    CastContext, Context, Jsonb, Result, RowType, SqlError, Type, Value, parse_literal, parse_text,
     sql_error,
 };
 
@@ -27,6 +27,10 @@ enum Step<'a> {
     Key(&'a str),
     Index(i64),
     Either(&'a str),
+}
+
+fn not_an_object() -> SqlError {
+    sql_error!(INVALID_PARAMETER_VALUE, "a row can be populated only from a JSON object")
 }
 
 impl<'a> Node<'a> {
@@ -99,10 +103,39 @@ impl<'a> Node<'a> {
             (None, _, Type::Array(_)) if self.members()?.is_some() => {
                 Err(sql_error!(INVALID_TEXT_REPRESENTATION, "expected JSON array"))
             }
+            (Some(_), _, Type::Composite(_)) => Err(not_an_object()),
+            (None, _, Type::Composite(_)) if self.members()?.is_some() => {
+                self.populate(cx, ty, &Value::Null)
+            }
             (_, Node::Tree(json), Json | JSONB) => parse_text(cx, ty, &json.to_text()),
             (_, Node::Written(json), Json | JSONB) => parse_text(cx, ty, json),
             _ => parse_literal(cx, ty, typmod, text.as_str(), CastContext::Assignment),
         }
+    }
+
+    /// The row `base`, with an object's members in place of the fields of their names.
+    fn populate(self, cx: &dyn Context, ty: Type, base: &Value) -> Result<Value> {
+        let row = match ty {
+            Type::Composite(relation) => RowType::of(cx, relation)?,
+            Type::Record => return Err(SqlError::unsupported("populating an anonymous record")),
+            _ => {
+                return Err(sql_error!(DATATYPE_MISMATCH, "the first argument must be a row type"));
+            }
+        };
+        let members = self.members()?.ok_or_else(not_an_object)?;
+        let field = |(at, (name, ty)): (usize, &(crate::Text, Type))| {
+            crate::meter::spend(members.len());
+            let old = if base.is_null() { base } else { &base.as_record().fields[at] };
+            match members.iter().rfind(|(key, _)| key == name) {
+                Some((_, member)) if ty.is_row() && member.members()?.is_some() => {
+                    member.populate(cx, *ty, old)
+                }
+                Some((_, member)) => member.into_column(cx, *ty, row.fields[at].typmod),
+                None => Ok(old.clone()),
+            }
+        };
+        let fields = row.shape.iter().enumerate().map(field).collect::<Result<_>>()?;
+        Value::record(row.shape.clone(), fields).checked()
     }
 
     /// As JSON, or as text, in which a string has no quotes and `null` is NULL.
@@ -242,6 +275,25 @@ pub fn register(r: &mut Registry) {
             let found = members(c)?.into_iter().rfind(|member| member.0 == key.as_str());
             let typmod = c.optional(3).map_or(crate::NO_TYPMOD, |it| it.as_int() as i32);
             found.map(|member| member.1.into_column(c.cx, c.result, typmod)).transpose()
+        })
+        .takes_nulls()
+        .stable();
+        let row_and_json = [Type::AnyElement, ty];
+        r.add(name("populate_record"), &row_and_json, Type::AnyElement, |c| match c.optional(1) {
+            Some(json) => Node::of(json).populate(c.cx, c.result, &c.args[0]),
+            None => Ok(c.args[0].clone()),
+        })
+        .takes_nulls()
+        .stable();
+        r.add_set(name("populate_recordset"), &row_and_json, Type::AnyElement, |c| {
+            let objects = c.optional(1).map_or(Ok(Some(Vec::new())), |it| Node::of(it).items())?;
+            let objects = objects.ok_or_else(|| {
+                sql_error!(INVALID_PARAMETER_VALUE, "rows can be populated only from a JSON array")
+            })?;
+            Ok(objects
+                .into_iter()
+                .map(|it| it.populate(c.cx, c.result, &c.args[0]))
+                .collect::<Vec<_>>())
         })
         .takes_nulls()
         .stable();

@@ -38,6 +38,17 @@ impl Binder<'_, '_> {
         self.replayed().is_none_or(|binding| binding.marks.iter().rev().any(says_so))
     }
 
+    /// Whether the whole row of a relation in `FROM` has that relation's row type. In an expression of a
+    /// table it has not, since the table's stored columns may be changing.
+    pub(in crate::bind) fn has_row_types(&mut self) -> bool {
+        let is_new = !self.env.is_upgrading();
+        if let Some(recording) = self.recorder() {
+            recording.has_row_types = is_new && recording.own_table.is_none();
+            return recording.has_row_types;
+        }
+        self.replayed().is_none_or(|binding| binding.has_row_types)
+    }
+
     /// Whether it is text in which an earlier release let `schema.table` stand for any alias.
     pub(in crate::bind) fn has_loose_schemas(&self) -> bool {
         let mut marks = self.replayed().into_iter().flat_map(|binding| &binding.marks);

@@ -1,55 +1,60 @@
 //! Replays stored text in order to take the [`Notes`] that spelling it needs.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
-use baton_catalog::{Relation, StoredSql, Table};
+use baton_catalog::{StoredSql, Table};
 use baton_syntax::ast::{self, Span};
-use baton_values::{Oid, Result, Text, Type, quote_ident, sql_error};
+use baton_values::{Oid, Result, Text, quote_ident};
 
 use super::is_dropped;
 use crate::bind::expr::names;
 use crate::bind::scope::Item;
 use crate::bind::{Binder, Lookups, Output};
 use crate::speller::notes::{Notes, Reference, Rewrite, Term};
-use crate::{Environment, Purpose};
+use crate::{Definitions, Environment, Purpose};
 
-/// These read no relation but those that they are given, so they take no lock and never wait.
+/// These read no definition but those that they are given, so they take no lock and never wait.
 impl Notes {
-    pub fn of_query(env: &dyn Environment, sql: &StoredSql, listed: Vec<Relation>) -> Result<Self> {
+    pub fn of_query(
+        env: &dyn Environment,
+        listed: &dyn Definitions,
+        sql: &StoredSql,
+    ) -> Result<Self> {
         let query = baton_syntax::query(&sql.text)?;
-        Self::taken(env, sql, listed, |binder| binder.view_query(&query))
+        Binder::new(&mut Lookups::among(env, listed)).take_notes(sql, |it| it.view_query(&query))
     }
 
     pub fn of_expression(
         env: &dyn Environment,
+        listed: &dyn Definitions,
         sql: &StoredSql,
         table: &Arc<Table>,
     ) -> Result<Self> {
-        Self::of_parsed(env, sql, table, &baton_syntax::expression(&sql.text)?)
+        let expr = baton_syntax::expression(&sql.text)?;
+        Binder::new(&mut Lookups::among(env, listed)).notes_of_expression(sql, table, &expr)
     }
+}
 
-    pub(super) fn of_parsed(
-        env: &dyn Environment,
+impl Binder<'_, '_> {
+    pub(super) fn notes_of_expression(
+        &mut self,
         sql: &StoredSql,
         table: &Arc<Table>,
         expr: &ast::Expr,
-    ) -> Result<Self> {
-        Self::taken(env, sql, Vec::new(), |binder| {
+    ) -> Result<Notes> {
+        self.take_notes(sql, |binder| {
             let row = binder.table_slots(table);
             binder.schema_expr(Some(&row), expr, Purpose::Transform)
         })
     }
 
-    fn taken<T>(
-        env: &dyn Environment,
+    fn take_notes<T>(
+        &mut self,
         sql: &StoredSql,
-        listed: Vec<Relation>,
-        bind: impl FnOnce(&mut Binder) -> Result<T>,
-    ) -> Result<Self> {
-        Binder::new(&mut Lookups::without_privileges(env)).replaying(sql, |binder| {
-            let stored = binder.stored.as_mut().expect("it is replaying");
-            (stored.notes, stored.listed) = (Some(Box::default()), Some(Rc::from(listed)));
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<Notes> {
+        self.replaying(sql, |binder| {
+            binder.stored.as_mut().expect("it is replaying").notes = Some(Box::default());
             bind(binder)?;
             Ok(binder.notes().map(std::mem::take).unwrap_or_default())
         })
@@ -66,12 +71,6 @@ impl Binder<'_, '_> {
         self.stored.as_ref().is_some_and(|stored| stored.notes.is_some())
     }
 
-    pub(in crate::bind) fn listed_relation(&self, oid: Option<Oid>) -> Option<Result<Relation>> {
-        let (listed, oid) = (self.stored.as_ref()?.listed.as_ref()?, oid?);
-        let missing = || sql_error!(UNDEFINED_TABLE, "relation with OID {oid} does not exist");
-        Some(listed.iter().find(|relation| relation.oid == oid).cloned().ok_or_else(missing))
-    }
-
     /// The start of the item's mark, if it is a relation.
     pub(super) fn written_at(&self, item: &Item) -> Option<usize> {
         let notes = self.stored.as_ref()?.notes.as_ref().filter(|_| item.relation.is_some())?;
@@ -82,7 +81,7 @@ impl Binder<'_, '_> {
     pub(super) fn note_column(&mut self, parts: &[ast::Ident], output: &Output) {
         let is_column = |level| matches!(self.unqualified_column(level, &output.name), Ok(Some(_)));
         match parts {
-            [_] if output.expr.ty != Type::Record || self.visible_levels().any(is_column) => {}
+            [_] if !output.expr.ty.is_row() || self.visible_levels().any(is_column) => {}
             [_] => self.note_reference(parts),
             _ => self.note_reference(&parts[..parts.len() - 1]),
         }

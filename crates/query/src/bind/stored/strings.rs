@@ -8,7 +8,7 @@ use baton_syntax::ast::{self, Span};
 use baton_values::{Result, Type, Typmod};
 
 use crate::Environment;
-use crate::bind::Binder;
+use crate::bind::{Binder, Lookups, run};
 use crate::plan::{Expr, Kind, Op};
 use crate::speller::notes::Notes;
 
@@ -27,9 +27,14 @@ pub(crate) struct StringOperand {
 }
 
 impl StringOperand {
-    pub fn all(env: &dyn Environment, sql: &StoredSql, table: &Arc<Table>) -> Result<Vec<Self>> {
+    pub async fn all(
+        env: &dyn Environment,
+        sql: &StoredSql,
+        table: &Arc<Table>,
+    ) -> Result<Vec<Self>> {
         let expr = baton_syntax::placed_expression(&sql.text)?;
-        Ok(Notes::of_parsed(env, sql, table, &expr)?.strings)
+        let bind = |binder: &mut Binder| binder.notes_of_expression(sql, table, &expr);
+        Ok(run(Lookups::without_privileges(env), bind).await?.strings)
     }
 
     pub fn has_type(ty: Type) -> bool {

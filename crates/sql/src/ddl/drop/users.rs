@@ -1,14 +1,14 @@
 //! Drops what needs a type or a routine, or has some object as a constant, as `nextval` has its
-//! sequence: columns, defaults, checks, indexes, triggers, views and routines.
+//! sequence: columns, defaults, checks, indexes, triggers, views, routines and domains.
 
 use baton_catalog::{
-    Column, ColumnDefault, OrSqlError, Relation, Routine, StoredSql, Table, Trigger,
+    Column, ColumnDefault, Domain, OrSqlError, Relation, Routine, StoredSql, Table, Trigger,
 };
 use baton_transactions::Wait;
 use baton_values::{Oid, Result};
 
 use super::{Dropping, LOCK};
-use crate::ddl::{Draft, Env, routine, stored};
+use crate::ddl::{Draft, Env, routine, stored, types};
 
 fn draws(column: &Column, object: Oid) -> bool {
     matches!(column.default, Some(ColumnDefault::Sequence { sequence, .. }) if sequence == object)
@@ -37,6 +37,43 @@ impl Dropping {
         for user in self.candidates(env, object).await?.routines.iter().filter(|it| needs(it)) {
             Box::pin(self.dependent_routine(env, user.oid, needs)).await?;
         }
+        if env.access.directory().domains.iter().any(|domain| domain.refers_to(object)) {
+            Box::pin(self.dependent_domains(env, |it| it.objects().any(|it| it == object))).await?;
+            Box::pin(self.checks_of_domains(env, object)).await?;
+        }
+        Ok(())
+    }
+
+    /// Drops the domains that pass a test, before the wait for each and after it.
+    pub(super) async fn dependent_domains(
+        &self,
+        env: &Env,
+        depends: impl Fn(&Domain) -> bool,
+    ) -> Result<()> {
+        for listed in env.access.directory().domains.iter().filter(|it| depends(it)) {
+            env.access.seize(listed.oid).await?;
+            if let Some(found) = env.access.directory().domain(listed.oid).filter(|it| depends(it))
+            {
+                self.allow_unlisted(env, found.oid, format!("type {}", found.name))?;
+                self.directory_type(env, found.oid).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn checks_of_domains(&self, env: &Env, object: Oid) -> Result<()> {
+        for listed in env.access.directory().domains.iter().filter(|it| it.refers_to(object)) {
+            env.access.seize(listed.oid).await?;
+            let Some(mut domain) = env.access.directory().domain(listed.oid).cloned() else {
+                continue;
+            };
+            for check in
+                domain.checks.extract_if(.., |it| it.expression.objects().contains(&object))
+            {
+                self.allow_unlisted(env, listed.oid, format!("constraint {}", check.name))?;
+            }
+            env.access.set_domain(listed.oid, Some(domain)).await?;
+        }
         Ok(())
     }
 
@@ -56,6 +93,21 @@ impl Dropping {
         }
         match &relation {
             Relation::Table(table) => self.parts_of_table(env, table, object).await,
+            Relation::Composite(old) if old.columns.iter().any(|it| is_of(it, object)) => {
+                let mut columns = old.columns.clone();
+                for (at, field) in
+                    columns.iter_mut().enumerate().filter(|(_, it)| is_of(it, object))
+                {
+                    self.allow_unlisted(
+                        env,
+                        user,
+                        format!("column {} of composite type {}", field.name, old.name),
+                    )?;
+                    self.views(env, user, |view| view.query.reads(user, at)).await?;
+                    *field = Column::dropped(at);
+                }
+                types::composite::set_fields(env, old.clone(), columns).await.map(drop)
+            }
             Relation::View(view)
                 if view.query.objects().contains(&object)
                     || view.columns.iter().any(|it| is_of(it, object)) =>
@@ -93,7 +145,7 @@ impl Dropping {
             allow(format!("index {}", index.name))?;
             Box::pin(draft.drop_index(index.oid, self)).await?;
         }
-        draft.save().await
+        draft.save_columns_of(table).await
     }
 
     /// Drops a routine, if it still depends on the subject once its name is held.

@@ -3,7 +3,7 @@
 use baton_catalog::{
     Declared, Header, Hints, Language, Parallel, Parameter, ParameterMode, Routine,
 };
-use baton_query::{Expression, Purpose};
+use baton_query::Purpose;
 use baton_syntax::ast::BaseType;
 use baton_syntax::code::{ArgumentMode, Body, CreateRoutine, Returns, RoutineKind, RoutineOption};
 use baton_syntax::{DeclaredType, Name};
@@ -151,15 +151,7 @@ async fn parameters(env: &Env, create: &CreateRoutine) -> Result<Vec<Parameter>>
         let (ty, mut default) = (signature_type(env, &argument.ty).await?, None);
         if let Some(text) = &argument.default {
             let target = Some(Declared::from(ty.ty)).filter(|_| family(ty.ty).is_none());
-            let sql = Expression::define(
-                &**env,
-                None,
-                text,
-                Purpose::Default,
-                target.map(|it| (it.ty, it.typmod)),
-            )
-            .await?;
-            default = Some(stored::settle(env, sql).await?);
+            default = Some(stored::expression(env, None, text, Purpose::Default, target).await?);
         }
         parameters.push(Parameter { name: argument.name.clone(), mode, ty, default });
     }

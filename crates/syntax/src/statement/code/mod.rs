@@ -13,7 +13,7 @@ pub use routine::{
     Argument, ArgumentMode, Body, CreateRoutine, Returns, RoutineKind, RoutineOption, Signature,
 };
 pub use trigger::{CreateTrigger, Event};
-pub use types::{CreateDomain, DeclaredType, DomainChange, DomainCheck, Field};
+pub use types::{CreateDomain, DeclaredType, DomainChange, DomainCheck, Field, FieldChange};
 
 use super::Alteration;
 use crate::Name;

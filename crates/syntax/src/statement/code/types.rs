@@ -25,6 +25,14 @@ pub struct Field {
 }
 
 #[derive(Debug)]
+pub enum FieldChange {
+    Add(Field),
+    Drop { name: String, if_exists: bool, cascade: bool },
+    Rename { from: String, to: String },
+    Retype(Field),
+}
+
+#[derive(Debug)]
 pub struct CreateDomain {
     pub name: Name,
     pub base: TypeName,
@@ -69,14 +77,35 @@ impl Parser<'_> {
         self.expect("TYPE")?;
         let name = self.name()?;
         self.expect("AS")?;
-        let fields = self.items(|this| {
-            Ok(Field {
-                name: this.identifier()?,
-                ty: this.type_name()?,
-                collation: this.collation()?,
-            })
-        })?;
+        let fields = self.items(|this| this.identifier().and_then(|name| this.field_type(name)))?;
         Ok(Code::CreateComposite { name, fields })
+    }
+
+    fn field_type(&mut self, name: String) -> Result<Field> {
+        Ok(Field { name, ty: self.type_name()?, collation: self.collation()? })
+    }
+
+    pub(crate) fn field_change(&mut self) -> Result<FieldChange> {
+        let verb =
+            self.expect_one_of(&["ADD", "DROP", "RENAME", "ALTER"].map(|verb| (verb, verb)))?;
+        self.expect("ATTRIBUTE")?;
+        let (if_exists, name) = (verb == "DROP" && self.take("IF EXISTS"), self.identifier()?);
+        let change = match verb {
+            "ADD" => FieldChange::Add(self.field_type(name)?),
+            "DROP" => return Ok(FieldChange::Drop { name, if_exists, cascade: self.cascade() }),
+            "RENAME" => {
+                self.expect("TO")?;
+                FieldChange::Rename { from: name, to: self.identifier()? }
+            }
+            _ => {
+                self.take("SET DATA");
+                self.expect("TYPE")?;
+                FieldChange::Retype(self.field_type(name)?)
+            }
+        };
+        // It is for typed tables, which Baton lacks.
+        self.cascade();
+        Ok(change)
     }
 
     pub(super) fn create_domain(&mut self) -> Result<CreateDomain> {

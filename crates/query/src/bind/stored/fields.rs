@@ -1,0 +1,78 @@
+//! Records which fields of records and composites stored text takes.
+
+use baton_catalog::{Source, SourceColumn};
+use baton_syntax::ast;
+use baton_values::{Result, RowType, Type};
+
+use super::as_recorded;
+use crate::bind::scope::Item;
+use crate::bind::{Binder, Output};
+use crate::plan::Expr;
+
+impl Binder<'_, '_> {
+    /// Binds a value whose fields are about to be named.
+    pub(in crate::bind) fn taken_apart(&mut self, record: &ast::Expr) -> Result<Expr> {
+        let outer = std::mem::replace(&mut self.takes_rows_apart, true);
+        let bound = self.expr(record);
+        self.takes_rows_apart = outer;
+        bound
+    }
+
+    /// Notes the record of a `(record).*`, if it comes from a column or has a row type.
+    pub(in crate::bind) fn note_all_fields(&mut self, record: &Expr) {
+        if let (Type::Composite(relation), Some(recording)) = (record.ty, self.recorder()) {
+            let fields = recording.row_types[&relation].columns.iter();
+            recording.columns_read.extend(fields.map(|field| (relation, field.position)));
+            recording.expanded_types.insert(relation);
+        }
+        let is_column = record.any(&mut |it| {
+            it.ty.relation().is_some() || it.ty == Type::Record && it.as_slot().is_some()
+        });
+        let shape = self.shape_of(record).filter(|_| is_column);
+        self.stored.iter_mut().for_each(|stored| stored.expanded_records.extend(shape.clone()));
+    }
+
+    /// Notes a row type whose fields the text can name.
+    pub(in crate::bind) fn note_row_type(&mut self, row: &RowType) {
+        let Some(recording) = self.recorder() else { return };
+        let columns = row.shape.iter().zip(&row.fields).map(|((name, _), field)| SourceColumn {
+            position: field.position,
+            name: name.to_string(),
+            is_read: false,
+        });
+        let (oid, schema, name) = (row.oid, String::new(), row.name.clone());
+        recording.row_types.entry(oid).or_insert_with(|| Source {
+            oid,
+            schema,
+            name,
+            columns: columns.collect(),
+        });
+    }
+
+    /// Notes that it names one of the fields that [`Binder::fields`] has given.
+    pub(in crate::bind) fn note_field(&mut self, record: &Expr, at: usize) {
+        if let (Type::Composite(relation), Some(recording)) = (record.ty, self.recorder()) {
+            recording
+                .columns_read
+                .insert((relation, recording.row_types[&relation].columns[at].position));
+        }
+    }
+
+    /// Makes the columns of an item in `FROM` from a composite's fields: those that the text knows.
+    pub(in crate::bind) fn known_fields(
+        &self,
+        row: &RowType,
+        mut fields: Vec<Output>,
+    ) -> Vec<Output> {
+        if self.stored.is_none() {
+            return fields;
+        }
+        for (column, field) in fields.iter_mut().zip(&row.fields) {
+            column.origin = Some((row.oid, field.position));
+        }
+        match self.replayed().and_then(|it| it.row_types.iter().find(|then| then.oid == row.oid)) {
+            Some(then) => as_recorded(Item::new(None, fields), then, false).columns,
+            None => fields,
+        }
+    }
+}

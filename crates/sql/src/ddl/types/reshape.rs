@@ -1,0 +1,233 @@
+//! Follows a change of a relation's columns wherever its row type is used.
+//!
+//! A stored record describes itself, so that rows are read without the catalog. The tables that hold
+//! records of the type are therefore rewritten. Stored SQL names fields as they were written, so a
+//! change that would alter its meaning is refused.
+
+use std::sync::Arc;
+
+use baton_catalog::{Binding, Column, Listed, Mark, Meaning, Relation, StoredSql, Table};
+use baton_model::HashSet;
+use baton_query::{Expression, Purpose, TableExpressions};
+use baton_transactions::{Sight, TableLock, Wait};
+use baton_values::{Oid, Result, RowType, SqlError, Type, Value, sql_error};
+
+use crate::ddl::refill::Refill;
+use crate::ddl::{Draft, Env, stored_sql, view};
+
+pub struct Reshape {
+    old: RowType,
+    new: RowType,
+}
+
+impl Reshape {
+    /// Gives each record of the type within a value its new fields. Those that were added are NULL.
+    pub fn apply(&self, value: &mut Value, ty: Type) {
+        match (value, ty.element()) {
+            _ if ty.relation().is_none() => {}
+            (Value::Array(array), Some(element)) => {
+                Arc::make_mut(array).items.iter_mut().for_each(|item| self.apply(item, element));
+            }
+            (Value::Record(record), _) => {
+                let record = Arc::make_mut(record);
+                if ty != Type::Composite(self.old.oid) {
+                    let fields = record.fields.iter_mut().zip(&*record.shape);
+                    return fields.for_each(|(field, (_, ty))| self.apply(field, *ty));
+                }
+                let kept = self.new.fields.iter().map(|new| {
+                    let was_at =
+                        self.old.fields.binary_search_by_key(&new.position, |it| it.position);
+                    was_at.map_or(Value::Null, |at| record.fields[at].clone())
+                });
+                (record.fields, record.shape) = (kept.collect(), self.new.shape.clone());
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The relation has been saved with these `columns`, and is locked against new uses of its row type.
+pub async fn follow(env: &Env, old: &Relation, columns: &[Column]) -> Result<()> {
+    let before = old.row_columns().unwrap_or_default();
+    let differs = |at: &usize| {
+        before.get(*at).is_none_or(|it| {
+            (&it.name, it.declared()) != (&columns[*at].name, columns[*at].declared())
+        })
+    };
+    let positions = Vec::from_iter((0..columns.len()).filter(differs));
+    if positions.is_empty() {
+        return Ok(());
+    }
+    let (listed, bearers) = bearers(env, old.oid, TableLock::AccessExclusive).await?;
+    let holds = |it: &Column| it.declared().object().is_some_and(|it| bearers.contains(&it));
+    if columns.iter().any(holds) {
+        let name = &old.name;
+        return Err(sql_error!(
+            INVALID_TABLE_DEFINITION,
+            "composite type {name} cannot be made a member of itself"
+        ));
+    }
+    let change = Change { env, old, bearers: &bearers, positions: &positions };
+    Box::pin(change.check_lone_expressions(&listed)).await?;
+    let needs_values = |at: usize| match before.get(at) {
+        Some(before) => !columns[at].dropped && before.declared() != columns[at].declared(),
+        None => columns[at].default.is_some(),
+    };
+    for user in listed.relations.iter() {
+        let is_holder = user.row_columns().unwrap_or_default().iter().any(holds);
+        if !is_holder && !stored_sql(user).iter().any(|sql| change.concerns(sql)) {
+            continue;
+        }
+        let Some(user) = env.access.by_oid(user.oid, TableLock::AccessShare, Wait::Block).await?
+        else {
+            continue;
+        };
+        Box::pin(change.check_relation(&user)).await?;
+        if let (Relation::Table(table), true) = (&user, is_holder) {
+            change.require(!positions.iter().copied().any(needs_values), "table", table)?;
+            Box::pin(change.rewrite(table)).await?;
+        }
+    }
+    Ok(())
+}
+
+/// The relation, with the relations, domains and routines that hold, take or give its rows at any
+/// depth. Those relations are locked, and the lists were read after that.
+async fn bearers(env: &Env, relation: Oid, lock: TableLock) -> Result<(Listed, HashSet<Oid>)> {
+    let mut found = HashSet::from_iter([relation]);
+    loop {
+        let (listed, known) = (env.access.list(Sight::Latest).await?, found.len());
+        for other in listed.relations.iter() {
+            let mut types =
+                other.row_columns().into_iter().flatten().filter_map(|it| it.ty.relation());
+            if types.any(|held| found.contains(&held)) && found.insert(other.oid) {
+                env.access.by_oid(other.oid, lock, Wait::Block).await?;
+            }
+        }
+        if found.len() == known {
+            let directory = env.access.directory();
+            let domains = directory
+                .domains
+                .iter()
+                .filter(|it| it.base.ty.relation().is_some_and(|it| found.contains(&it)));
+            found.extend(Vec::from_iter(domains.map(|domain| domain.oid)));
+            let routines =
+                listed.routines.iter().filter(|it| it.objects().any(|it| found.contains(&it)));
+            found.extend(Vec::from_iter(routines.map(|routine| routine.oid)));
+            return Ok((listed, found));
+        }
+    }
+}
+
+/// The name of a table that stores rows of this relation, at any depth.
+pub async fn table_holding(env: &Env, relation: Oid) -> Result<Option<String>> {
+    let (listed, bearers) = bearers(env, relation, TableLock::AccessShare).await?;
+    let is_holder = |it: &&Relation| {
+        matches!(it, Relation::Table(_)) && it.oid != relation && bearers.contains(&it.oid)
+    };
+    Ok(listed.relations.iter().find(is_holder).map(|table| table.name.clone()))
+}
+
+struct Change<'a> {
+    env: &'a Env,
+    old: &'a Relation,
+    bearers: &'a HashSet<Oid>,
+    /// Those of the columns that are new or have changed.
+    positions: &'a [usize],
+}
+
+impl Change<'_> {
+    fn concerns(&self, sql: &StoredSql) -> bool {
+        // The views of the relation itself have been seen to with its change.
+        let sources = sql.sources().map(|source| source.oid).filter(|it| *it != self.old.oid);
+        sources.chain(sql.objects()).any(|object| self.bearers.contains(&object))
+    }
+
+    /// Whether the text has neither a constant with the old fields, nor takes one that has changed.
+    fn spares(&self, sql: &StoredSql) -> bool {
+        let is_borne =
+            |(ty, _): &(Type, Value)| ty.relation().is_some_and(|it| self.bearers.contains(&it));
+        let takes_changed = |binding: &Arc<Binding>| {
+            let oid = self.old.oid;
+            binding.expanded_types.contains(&oid)
+                || binding.row_types.iter().any(|it| it.oid == oid)
+                    && self.positions.iter().any(|at| sql.reads(oid, *at))
+        };
+        let is_outdated = |mark: &Mark| match &mark.meaning {
+            Meaning::Constant { readings, .. } => readings.iter().any(is_borne),
+            _ => false,
+        };
+        !(sql.binding.iter().any(takes_changed) || sql.marks().iter().any(is_outdated))
+    }
+
+    fn require(&self, holds: bool, kind: &str, user: &baton_catalog::Header) -> Result<()> {
+        let (name, user) = (&self.old.name, &user.name);
+        match holds {
+            true => Ok(()),
+            false => Err(SqlError::unsupported(format_args!(
+                "this change of \"{name}\" while {kind} \"{user}\" uses its row type"
+            ))),
+        }
+    }
+
+    async fn check_relation(&self, user: &Relation) -> Result<()> {
+        self.require(stored_sql(user).iter().all(|sql| self.spares(sql)), user.kind(), user)?;
+        let binds = match user {
+            Relation::View(view) => view::binds(self.env, view).await?,
+            Relation::Table(table) => view::unless_broken(self.bind_all(table).await)?.is_some(),
+            _ => true,
+        };
+        self.require(binds, user.kind(), user)
+    }
+
+    async fn bind_all(&self, table: &Arc<Table>) -> Result<()> {
+        for (at, _) in table.live_columns() {
+            Expression::default_of(&**self.env, table, at).await?;
+        }
+        baton_query::check_trigger_conditions(&**self.env, table).await?;
+        TableExpressions::bind(&**self.env, table).await.map(drop)
+    }
+
+    /// Those of domains, and the defaults of routines.
+    async fn check_lone_expressions(&self, listed: &Listed) -> Result<()> {
+        let (env, directory) = (&**self.env, self.env.access.directory());
+        let of_domains = directory
+            .domains
+            .iter()
+            .flat_map(|it| it.default.iter().map(|sql| ("domain", &it.header, sql)));
+        let of_routines = listed.routines.iter().flat_map(|it| {
+            it.parameters.iter().flat_map(|it| &it.default).map(|sql| (it.kind(), &it.header, sql))
+        });
+        for (kind, user, sql) in
+            of_domains.chain(of_routines).filter(|(.., sql)| self.concerns(sql))
+        {
+            let bound = Expression::stored(env, None, sql, Purpose::Default, None).await;
+            self.require(self.spares(sql) && view::unless_broken(bound)?.is_some(), kind, user)?;
+        }
+        for domain in &directory.domains {
+            let checks = domain.checks.iter().map(|check| &check.expression);
+            for sql in checks.filter(|sql| self.bearers.contains(&domain.oid) || self.concerns(sql))
+            {
+                let bound = Expression::domain_check(env, domain.base, sql, 0).await;
+                self.require(
+                    self.spares(sql) && view::unless_broken(bound)?.is_some(),
+                    "domain",
+                    domain,
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn rewrite(&self, table: &Table) -> Result<()> {
+        let old = self.old.row_type().expect("it has columns");
+        let reshape =
+            Reshape { new: RowType::clone(&*self.env.access.row_type(old.oid).await?), old };
+        let mut draft = Draft::of(self.env, table);
+        let stored = draft.snapshot();
+        draft.table.columns.iter_mut().for_each(|it| reshape.apply(&mut it.missing, it.ty));
+        let types = table.columns.iter().map(|column| column.ty).collect();
+        draft.rewrite(&stored, Some(&Refill::reshaping(reshape, types))).await?;
+        draft.save().await
+    }
+}
