@@ -248,12 +248,23 @@ impl Plan {
         loop {
             let ports = self.nodes.iter().map(|node| node.http).chain([self.proxy_http]);
             let health = join_all(ports.map(is_healthy)).await;
-            if health.into_iter().all(|health| health.unwrap_or(false)) {
+            if health.into_iter().all(|health| health.unwrap_or(false))
+                && self.have_block_servers_started().await
+            {
                 return Ok(());
             }
             self.evict_former_nodes().await;
             baton_host::sleep(READY_POLL).await;
         }
+    }
+
+    /// Nodes serve without them.
+    async fn have_block_servers_started(&self) -> bool {
+        let heard = async || {
+            let storage = Storage::connect(&self.storage.join(","), &self.secret()).await.ok()?;
+            Some(storage.spread().await?.unavailable.is_empty())
+        };
+        self.block_servers.is_empty() || heard().await == Some(true)
     }
 
     /// An earlier run may have had more nodes, whose consent would now never come.

@@ -10,7 +10,7 @@ use crate::harness::{
 };
 
 /// Enough for three levels in the ledger's index, and for IDs that grow from two bytes to three.
-const SIZE: &str = "--accounts 9001 --history 8";
+pub const SIZE: &str = "--accounts 9001 --history 8";
 
 fn generate(cluster: &Cluster, size: &str) -> Command {
     let mut command = baton(&format!("generate {size} --dir"));
@@ -18,13 +18,13 @@ fn generate(cluster: &Cluster, size: &str) -> Command {
     command
 }
 
-fn bench(cluster: &Cluster, arguments: &str) -> Command {
+pub fn bench(cluster: &Cluster, arguments: &str) -> Command {
     let hosts = Vec::from_iter(cluster.nodes.iter().map(|node| &node.sql[..])).join(",");
     let url = format!("postgresql://baton:{}@{hosts}/baton", PASSWORD.replace(' ', "%20"));
     baton(&format!("bench --url {url} --connections 6 {arguments}"))
 }
 
-fn dump(cluster: &Cluster) -> String {
+pub fn dump(cluster: &Cluster) -> String {
     let (mut client, mut dump) = (cluster.connect(0), String::new());
     for query in [
         "TABLE accounts",

@@ -19,5 +19,6 @@ mod moves;
 mod nodes;
 mod security;
 mod signals;
+mod spread;
 mod up;
 mod upgrade;

@@ -13,7 +13,7 @@ use crate::harness::{
 };
 
 /// A command that has only the folder to go by.
-fn in_folder(words: &str, dir: &Path) -> Command {
+pub fn in_folder(words: &str, dir: &Path) -> Command {
     let mut command = baton(words);
     command.arg("--dir").arg(dir).env_remove("BATON_SECRET").env_remove("BATON_PASSWORD");
     command
@@ -24,7 +24,7 @@ fn up(dir: &Path, nodes: u16) -> (Process, String) {
     up_with("", dir, nodes)
 }
 
-fn up_with(options: &str, dir: &Path, nodes: u16) -> (Process, String) {
+pub fn up_with(options: &str, dir: &Path, nodes: u16) -> (Process, String) {
     // Mirrors take three ports in a row, at an offset from the first.
     let port = free_ports(nodes.max(3));
     let words = format!("up --nodes {nodes} --port {port} --cache 16MiB --threads 1{options}");

@@ -3,7 +3,10 @@
 use baton_sim::{Stack, Sweep, Workload};
 
 fn all_pass(stack: Stack, workload: Workload, seeds: u64) {
-    let sweep = Sweep { workload, ..Sweep::new(stack, 0..seeds) };
+    passes(&Sweep { workload, ..Sweep::new(stack, 0..seeds) });
+}
+
+fn passes(sweep: &Sweep) {
     let summary = sweep.run(|_, _, _| {});
     if let Some((&seed, violation)) = summary.failures.first_key_value() {
         panic!("{violation}\n{}", sweep.replay_command(seed));
@@ -28,4 +31,11 @@ fn no_mirror_is_called_forked_when_others_restart_while_it_is_filled() {
 #[test]
 fn nobody_waits_five_seconds_after_a_node_dies_with_a_long_log() {
     all_pass(Stack::Sql, Workload::LongLogs, 8);
+}
+
+#[test]
+fn the_cluster_keeps_its_promises_on_block_servers() {
+    for (stack, seeds) in [(Stack::Blocks, 24), (Stack::Sql, 8)] {
+        passes(&Sweep { is_spread: true, ..Sweep::new(stack, 0..seeds) });
+    }
 }

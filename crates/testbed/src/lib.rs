@@ -8,7 +8,7 @@ use baton_cache::{Cache, Config};
 use baton_membership::{Life, Membership};
 use baton_model::NodeId;
 use baton_simhost::Machine;
-use baton_storage::{Server, ServerConfig};
+use baton_storage::{BlockServer, BlockServerConfig, Server, ServerConfig};
 use baton_wire::Secret;
 
 pub const BUCKETS: usize = 24;
@@ -31,6 +31,16 @@ async fn serve(config: ServerConfig) -> String {
         pending().await
     });
     address
+}
+
+/// Starts a block server on a simulated machine's `/data`.
+pub fn start_block_server(machine: Machine, root: Machine) {
+    let config =
+        BlockServerConfig::tiny("/data", machine.address(PORT), root.address(PORT), secret());
+    machine.start(1, async {
+        let server = BlockServer::start(config).await.expect("the block server starts");
+        panic!("{}", server.run().await)
+    });
 }
 
 /// A process's membership, from which it gets one life after another.

@@ -114,11 +114,14 @@ fn run(seed: u64, mirrors: usize, planted: Option<&str>) -> Option<String> {
     result.err().map(|panic| baton_simhost::panic_message(&*panic).to_owned())
 }
 
-fn sweep(mirrors: usize) {
-    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..10".into());
+pub fn seeds(usual: u64) -> std::ops::Range<u64> {
+    let Ok(seeds) = std::env::var("SEEDS") else { return 0..usual };
     let (first, end) = seeds.split_once("..").expect("SEEDS is like 0..1000");
-    let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let failures = seeds.filter_map(|seed| Some((seed, run(seed, mirrors, None)?)));
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn sweep(mirrors: usize) {
+    let failures = seeds(10).filter_map(|seed| Some((seed, run(seed, mirrors, None)?)));
     assert_eq!(Vec::from_iter(failures), []);
 }
 

@@ -3,5 +3,6 @@
 mod books;
 mod epochs;
 mod faults;
+mod spread;
 mod stage;
 mod stalls;

@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::future::pending;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +11,9 @@ use baton_host::{Instant, sleep};
 use baton_model::LifeId;
 use baton_simhost::Machine;
 use baton_simhost::random::{below, millis};
-use baton_storage::{Server, ServerConfig, Storage};
-use baton_testbed::{Cluster, secret};
+use baton_storage::map::Map;
+use baton_storage::{Seeding, Server, ServerConfig, Storage};
+use baton_testbed::{Cluster, secret, start_block_server};
 use futures::future::join_all;
 use object_store::memory::InMemory;
 
@@ -46,12 +46,16 @@ pub fn server_config(mirror: Machine, set: &[Machine]) -> ServerConfig {
 }
 
 pub fn start_mirror(mirror: Machine, set: &[Machine]) {
-    let config = server_config(mirror, set);
+    start_server(mirror, server_config(mirror, set));
+}
+
+fn start_server(mirror: Machine, config: ServerConfig) {
     mirror.start(2, async { panic!("{}", Server::start(config).await.unwrap().run().await) });
 }
 
 pub struct Stage {
     pub mirrors: Vec<Machine>,
+    pub block_servers: Vec<Machine>,
     pub nodes: RefCell<Vec<Node>>,
     /// Takes the backup.
     pub operator: Machine,
@@ -62,7 +66,12 @@ pub struct Stage {
 
 impl Stage {
     pub async fn start(mirrors: usize) -> Self {
+        Self::with_map(mirrors, None).await
+    }
+
+    pub async fn with_map(mirrors: usize, map: Option<Arc<Map>>) -> Self {
         let stage = Self {
+            block_servers: machines("blocks", map.as_ref().map_or(0, |map| map.wanted)),
             mirrors: machines("mirror", mirrors),
             nodes: RefCell::default(),
             operator: Machine::new("operator"),
@@ -70,7 +79,11 @@ impl Stage {
             config: Config::tiny(BLOCK_SIZE, 24 + below(100)),
             store: Store::new("memory".into(), Arc::new(InMemory::new())),
         };
-        stage.mirrors.iter().for_each(|&mirror| start_mirror(mirror, &stage.mirrors));
+        for &mirror in &stage.mirrors {
+            let config = server_config(mirror, &stage.mirrors);
+            start_server(mirror, ServerConfig { first_map: map.clone(), ..config });
+        }
+        stage.block_servers.iter().for_each(|&it| start_block_server(it, stage.mirrors[0]));
         stage.operator.start(1, pending());
         for id in 0..3 {
             let node = stage.start_node(id).await;
@@ -124,10 +137,18 @@ impl Stage {
 
     /// `None` if the machine loses its power meanwhile.
     pub async fn restore(&self, machine: Machine) -> Option<Result<u64, Error>> {
+        self.restore_to(machine, Seeding::whole(FOLDER)).await
+    }
+
+    pub async fn restore_to(
+        &self,
+        machine: Machine,
+        seeding: Seeding,
+    ) -> Option<Result<u64, Error>> {
         let store = self.store.clone();
         machine.start(1, pending());
         let restore =
-            async move { Backup::open(store).await?.restore(Path::new(FOLDER), &|_, _| ()).await };
+            async move { Backup::open(store).await?.restore_to(&seeding, &|_, _| ()).await };
         let result = machine.call(restore).await;
         machine.cut_power();
         result

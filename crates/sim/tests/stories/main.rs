@@ -1,6 +1,7 @@
 //! Scripted races. Every story runs under a few seeds, and ends as a random run does: the faults
 //! heal, every node must commit, and all the checkers read the history.
 
+mod block_servers;
 mod blocked_paths;
 mod copies;
 mod damage;

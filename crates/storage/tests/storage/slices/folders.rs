@@ -8,7 +8,7 @@ use crate::rig::{page, pause};
 
 #[test]
 fn the_only_copy_is_never_replaced_by_an_older_or_empty_folder() {
-    tell(&["slices-trust-an-older-folder"], async || {
+    tell(&["slices-trust-an-older-folder", "root-keeps-check-ins-in-memory"], async || {
         let stage = Stage::start(1, 2).await;
         let server = &stage.holders[0];
         stage.write(1..2).await;

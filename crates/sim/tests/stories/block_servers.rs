@@ -1,0 +1,115 @@
+//! What the nodes do when block servers fail them.
+
+use baton_cache::{Cache, CacheError};
+use baton_sim::blocks::{block_of, on_node};
+use baton_sim::{Scenario, Spreading, Stack};
+use baton_simhost::Machine;
+
+use crate::stage::*;
+
+fn scenario(copies: usize, seed: u64) -> Scenario {
+    let spreading = Spreading { servers: 2 * copies, copies, has_zones: true, extent_blocks: 4 };
+    Scenario { spreading: Some(spreading), ..Scenario::story(Stack::Blocks, 3, seed) }
+}
+
+/// The registers of which so many copies are on these servers.
+fn keys_on(stage: &Stage, servers: &[Machine], copies: impl Fn(usize) -> bool) -> Vec<u64> {
+    let there = |key| stage.team_of(block_of(key)).iter().filter(|it| servers.contains(it)).count();
+    // The first two lie on the root.
+    (2..stage.scenario.registers).filter(|&key| copies(there(key))).collect()
+}
+
+async fn outcome(
+    stage: &Stage,
+    work: impl AsyncFnOnce(&Cache) -> Result<(), CacheError> + 'static,
+) -> Result<(), CacheError> {
+    on_node(stage, 0, async |_, cache, _| Ok(work(cache).await)).await.expect("the node serves")
+}
+
+const DEATHS: [fn(Machine); 3] = [Machine::kill, Machine::pause, Machine::cut_power];
+
+#[test]
+fn neither_a_read_nor_a_recovery_waits_for_a_dead_zone() {
+    for (seed, die) in (0..6).zip(DEATHS.into_iter().cycle()) {
+        tell_once(scenario(3, seed), async move |stage| {
+            stage.mirrors_whole().await;
+            let zone = stage.zone_of(stage.block_servers()[0]);
+            for key in 0..32 {
+                put(stage, 2, key).await;
+            }
+            zone.into_iter().for_each(die);
+            stage.machine(2).kill();
+            let everything = async {
+                for key in 0..stage.scenario.registers {
+                    assert_eq!(get(stage, 0, key).await, u64::from(key < 32));
+                }
+                // The dead log is retired only once its blocks are stored.
+                stage.whole().await;
+            };
+            within(300, everything).await;
+        });
+    }
+}
+
+async fn lose_a_majority(stage: &Stage, die: fn(Machine)) {
+    stage.mirrors_whole().await;
+    let (mut dead, before) = (stage.team_of(block_of(2)), stage.view().await);
+    dead.truncate(dead.len() / 2 + 1);
+    let lost = keys_on(stage, &dead, |copies| copies == dead.len());
+    let left = keys_on(stage, &dead, |copies| copies < dead.len());
+    put(stage, 0, lost[0]).await;
+    dead.into_iter().for_each(die);
+    for (key, limit) in [(lost[1], 4500), (lost[1], 100), (lost[2], 400)] {
+        let read = outcome(stage, async move |cache| cache.read(block_of(key)).await.map(drop));
+        assert_eq!(within(limit, read).await, Err(CacheError::Outage));
+    }
+    // The cache is too small for these, so each is stored and read again, until the log is full.
+    let mut written = 0;
+    while within(500, try_put(stage, 0, left[written % left.len()])).await {
+        written += 1;
+    }
+    assert!(written > 4 * left.len(), "{written}");
+    let id = block_of(left[0]);
+    assert_eq!(
+        outcome(stage, async move |it| it.write(id).await.map(drop)).await,
+        Err(CacheError::Outage)
+    );
+    for &key in &left {
+        assert!(within(100, get(stage, 0, key)).await >= 4);
+    }
+    millis(10_000).await;
+    assert_eq!(stage.view().await, before);
+    stage.heal();
+    within(5000, stage.write_through(0, lost[1]..lost[1] + 1)).await;
+}
+
+#[test]
+fn a_slice_without_a_majority_is_refused_and_the_others_serve() {
+    let cramped =
+        |copies, seed| Scenario { cache_blocks: 16, log_limit: 8 << 10, ..scenario(copies, seed) };
+    for (seed, die) in (0..6).zip(DEATHS.into_iter().cycle()) {
+        let copies = if seed < 3 { 1 } else { 3 };
+        tell_once(cramped(copies, seed), async move |stage| lose_a_majority(stage, die).await);
+    }
+    let story = async |stage: &Stage| lose_a_majority(stage, Machine::kill).await;
+    expose_in("requests-wait-for-a-dead-team", |seed| cramped(1, seed), story);
+}
+
+#[test]
+fn a_node_that_is_cut_off_from_running_block_servers_leaves_and_stays_out() {
+    let story = async |stage: &Stage| {
+        stage.mirrors_whole().await;
+        put(stage, 0, 2).await;
+        for server in stage.team_of(block_of(2)) {
+            stage.machine(0).link_to(server).cut_both_ways();
+        }
+        within(10_000, evicted(stage, 0)).await;
+        let view = within(1000, stage.wait_for_view(|view| view.unretired.is_empty())).await;
+        millis(20_000).await;
+        assert_eq!((view.members.len(), stage.view().await), (2, view));
+    };
+    for (seed, copies) in (0..).zip([1, 3]) {
+        tell_once(scenario(copies, seed), story);
+    }
+    expose_in("nodes-stay-without-their-block-servers", |seed| scenario(1, seed), story);
+}
