@@ -74,7 +74,7 @@ impl Config {
     /// Lowers the limits, so that clients leave the process enough of its `files` to reach storage
     /// and the other nodes.
     pub fn fit_to_files(&mut self, files: usize) {
-        let for_clients = files.saturating_sub((files / 8).clamp(512, 4096));
+        let for_clients = files.saturating_sub((files / 8).clamp(512, 16_384));
         self.max_strangers = self.max_strangers.min(for_clients / 8);
         self.max_connections = self.max_connections.min(for_clients - self.max_strangers);
     }
