@@ -9,6 +9,8 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Backup](backup.md)
 - [The baseline](baseline.md)
 - [Updating a row beside a big value](big-values.md)
+- [Block servers](block-servers.md)
+- [A block server on one core](block-server-pace.md)
 - [Telling a lost write from one that was never made](block-versions.md)
 - [The catalog and its cache](catalog.md)
 - [Tests that were changed, and their check](changed-tests.md)
