@@ -181,3 +181,12 @@ But Linux gives a `SIGSTOP` to one thread, and the rest run on until that one ha
 
 That run's views were not kept, and over 900 plain runs didn't repeat it. With the second node's main thread kept off its core, and 100 ms between the kills, the survivor was the only member in 5 of 10 runs.
 With the stop awaited, it was in none of 10. The harnesses now await each stop, and no assertion has changed.
+
+## Two tests that hung on a schedule
+
+Two more tasks in the storage server changed the order of every simulated run, and two tests then failed, neither of which has a block server.
+
+| Test | Commit | What was wrong | Now |
+|-|-|-|-|
+| `a_folder_that_was_rolled_back_at_a_cold_start_…` | 59c65534 | It dropped its member's connections straight after the admission, though the voucher travels on them. In 2 seeds of 100 it never arrived. | It keeps them, as a node does. 300 seeds pass. |
+| `replay_builds_on_the_newest_past_image_…` | 0df0222f | It gave a held write 50 ms to arrive, and the simulated network takes up to 200 ms to retransmit. It failed in 1 seed of 300. | It waits up to 250 ms for the write to be ignored, and makes the same checks. |
