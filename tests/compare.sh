@@ -51,6 +51,7 @@ else
     compare calls --each 10
     compare positions --nested 2000
     compare migrations --count 100
+    compare code --count 100
     compare dumps --count 5 --pg-dump "$postgres_bin/pg_dump"
     compare races --count 400
     compare subqueries --count 6000

@@ -477,6 +477,11 @@ impl Access {
         self.generation.get().is_some()
     }
 
+    /// Differs after each change of a definition that the transaction makes or undoes.
+    pub fn generation(&self) -> Option<u64> {
+        self.generation.get()
+    }
+
     /// Forgets what the transaction has cached, because it has changed a definition.
     pub(crate) fn changed(&self) {
         self.generation.set(Some(self.catalog.next_generation()));

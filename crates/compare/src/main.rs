@@ -7,8 +7,10 @@
 mod answers;
 mod calls;
 mod client;
+mod code;
 mod differences;
 mod dumps;
+mod forms;
 mod fuzz;
 mod generate;
 mod greed;
@@ -36,6 +38,8 @@ enum Command {
     Positions(positions::Options),
     /// Has two ordinary roles run random DDL, and compares what succeeds and what it leaves.
     Migrations(migrations::Options),
+    /// Makes random functions and triggers, and compares what statements then do, and in which order.
+    Code(code::Options),
     /// Dumps generated tables and views after many renames, and loads them into both servers.
     Dumps(dumps::Options),
     /// Interleaves generated transactions, and compares who waits and what each one gets.
@@ -63,6 +67,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Calls(options) => calls::run(&options).await,
         Command::Positions(options) => positions::run(&options).await,
         Command::Migrations(options) => migrations::run(&options).await,
+        Command::Code(options) => code::run(&options).await,
         Command::Dumps(options) => dumps::run(&options).await,
         Command::Races(options) => races::run(&options).await,
         Command::Subqueries(options) => subqueries::run(&options).await,

@@ -90,19 +90,14 @@ pub struct Options {
 }
 
 fn fill(random: &mut Rng, forms: &[&str]) -> String {
-    let mut pieces = forms[random.usize(..forms.len())].split('$');
-    let first = pieces.next().unwrap_or_default().to_owned();
-    pieces.fold(first, |text, piece| {
-        let forms = match &piece[..1] {
-            "t" => &["t1", "t1", "t2"][..],
-            "c" => &["a", "b", "c", "a", "b", "c", "d"],
-            "y" => &["int", "bigint", "numeric"],
-            "r" => &ROLES,
-            "k" => CONDITIONS,
-            "a" => ACTIONS,
-            _ => &["1", "2", "3", "4", "5"],
-        };
-        text + &fill(random, forms) + &piece[1..]
+    crate::forms::fill(random, forms, |letter| match letter {
+        "t" => &["t1", "t1", "t2"],
+        "c" => &["a", "b", "c", "a", "b", "c", "d"],
+        "y" => &["int", "bigint", "numeric"],
+        "r" => &ROLES,
+        "k" => CONDITIONS,
+        "a" => ACTIONS,
+        _ => &["1", "2", "3", "4", "5"],
     })
 }
 

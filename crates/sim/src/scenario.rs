@@ -35,6 +35,8 @@ pub enum Workload {
     Usual,
     /// Disks that stay full, hung or unreadable.
     BadDisks,
+    /// Payments through a function with an exception block, on rows that have triggers.
+    Functions,
     /// Timeouts and cancels, and a bound on each client's wait once the faults have healed.
     Impatient,
     /// The death of a node whose log is near the lowest shipped bound, and a bound on each wait.
@@ -85,6 +87,8 @@ pub struct Scenario {
     pub has_drivers: bool,
     /// Some clients time out or cancel, and after healing nobody else's wait may reach five seconds.
     pub has_impatience: bool,
+    /// The registers have triggers, and many writes go through a function.
+    pub has_code: bool,
     pub tiny_transaction_limits: bool,
     /// Older snapshots may lose their row versions.
     pub snapshot_lifetime: Duration,
@@ -142,6 +146,7 @@ impl Scenario {
             changes_schema: pick(&[0, 0, 1]) == 1,
             has_drivers: true,
             has_impatience: false,
+            has_code: false,
             tiny_transaction_limits: !(seed / 2).is_multiple_of(4),
             weather: if outages { Weather::Outages } else { Weather::Storm },
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
@@ -177,6 +182,7 @@ impl Scenario {
             changes_schema: false,
             has_drivers: false,
             has_impatience: false,
+            has_code: false,
             tiny_transaction_limits: false,
             weather: Weather::Storm,
             faults: 0,
@@ -206,6 +212,7 @@ impl Scenario {
         match workload {
             Workload::Usual => self,
             Workload::BadDisks => single(Weather::BadDisks),
+            Workload::Functions => Self { has_code: true, ..self },
             Workload::Impatient => Self { has_impatience: true, ..self },
             Workload::LongLogs => Self {
                 nodes: self.nodes.max(3),

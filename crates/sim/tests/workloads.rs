@@ -39,3 +39,21 @@ fn the_cluster_keeps_its_promises_on_block_servers() {
         passes(&Sweep { is_spread: true, ..Sweep::new(stack, 0..seeds) });
     }
 }
+
+#[test]
+fn the_cluster_keeps_its_promises_through_functions_and_triggers() {
+    all_pass(Stack::Sql, Workload::Functions, 8);
+}
+
+#[test]
+fn the_bugs_that_are_planted_in_calls_and_triggers_are_caught() {
+    for bug in [
+        "trigger-fires-before-the-lock",
+        "trigger-deferred-by-a-trigger-is-dropped",
+        "stable-function-takes-its-own-snapshot",
+    ] {
+        let (workload, planted) = (Workload::Functions, Some(bug.to_owned()));
+        let sweep = Sweep { workload, bug: planted, ..Sweep::new(Stack::Sql, 0..20) };
+        assert!(!sweep.run(|_, _, _| {}).failures.is_empty(), "{bug} went unnoticed");
+    }
+}

@@ -16,6 +16,7 @@ const FULL_PRECISION: i32 = 0xFFFF;
 
 /// PostgreSQL's types that Baton lacks.
 const MISSING: &str = "bit,bit varying,varbit,box,cid,cidr,circle,cstring,daterange,\
+    anyrange,anymultirange,anycompatiblenonarray,anycompatiblerange,anycompatiblemultirange,\
     datemultirange,inet,int4range,int4multirange,int8range,int8multirange,jsonpath,line,lseg,\
     macaddr,macaddr8,money,numrange,nummultirange,path,pg_lsn,pg_snapshot,point,polygon,event_trigger,\
     regcollation,regconfig,regdictionary,regoper,regoperator,tid,timetz,\

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use baton_catalog::{Declared, PG_CATALOG, Parameter, Routine};
 use baton_syntax::ast::{Call, CallForm};
 use baton_values::{
-    Oid, Postgres, Result, Signature, SqlState, Text, Type, built_in_signatures, resolve_overload,
-    sql_error,
+    Category, Oid, Postgres, Result, Signature, SqlState, Text, Type, built_in_signatures,
+    resolve_overload, sql_error,
 };
 
 use super::call::{check_count, function_name};
@@ -131,7 +131,11 @@ impl Binder<'_, '_> {
         let (mut positions, mut declared) = (chosen.positions.clone(), chosen.types().to_vec());
         for (at, parameter) in routine.parameters.iter().enumerate() {
             if let Some(sql) = parameter.default.as_ref().filter(|_| !positions.contains(&at)) {
-                args.push(self.stored_expr(None, sql, crate::Purpose::Default)?);
+                let default = self.stored_expr(None, sql, crate::Purpose::Default)?;
+                args.push(match parameter.ty.ty.category() {
+                    Category::Pseudo => default,
+                    _ => self.assign(default, parameter.ty, "?")?,
+                });
                 positions.push(at);
                 declared.push(parameter.ty.ty);
             }

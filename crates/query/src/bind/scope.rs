@@ -373,7 +373,7 @@ impl Binder<'_, '_> {
 
     pub(super) fn whole_row(&mut self, qualifier: &[Text]) -> Result<Expr> {
         let mut item = self.item(qualifier)?.clone();
-        if let Some(value) = item.whole.take() {
+        if let Some(value) = item.whole.take_if(|it| !matches!(it.ty, Type::Composite(_))) {
             return Ok(value);
         }
         let columns = self.whole_row_columns(&mut item);
@@ -387,6 +387,10 @@ impl Binder<'_, '_> {
                 .is_some_and(|it| self.shape_of(&row).as_ref() == Some(&it.shape))
         {
             row = row.declared_as(Type::Composite(relation).into());
+        }
+        // A function's NULL has become a row of NULLs.
+        if let Some(value) = &item.whole {
+            row = row.declared_as(value.ty.into());
         }
         let row = item.unless_absent(row);
         self.mark_named(&row);

@@ -30,7 +30,12 @@ impl<'a> Cx<'a> {
     fn invocation(self, call: &'a RoutineCall, arguments: Vec<Value>) -> Result<Invocation<'a>> {
         let (RoutineCall { routine, types }, access) = (call, self.run.env.access());
         access.require_execute(access.role(), routine)?;
-        Ok(Invocation { routine, types, arguments, statement: self.run.statement.as_ref() })
+        let statement = self
+            .run
+            .statement
+            .as_ref()
+            .filter(|_| !baton_host::planted!("stable-function-takes-its-own-snapshot"));
+        Ok(Invocation { routine, types, arguments, statement })
     }
 
     /// Runs a user's code so that the statement can tell its writes from its own.

@@ -94,14 +94,18 @@ impl DeferredChecks {
     async fn drain(&self, env: &dyn Environment, is_due: impl Fn(&Event) -> bool) -> Result<()> {
         self.rounds.update(|rounds| rounds.saturating_add(1));
         let (round, mut settler, mut start) = (self.rounds.get(), Settler::new(env, None), 0);
-        let mut take_next = || {
+        let take_next = || {
             let queue = &mut *self.queue.borrow_mut();
             let mut rest = queue.events.range_mut(start..);
             let (place, event) = rest.find(|(_, event)| event.checked_in == 0 && is_due(event))?;
             (start, event.checked_in) = (place + 1, round);
             Some(event.clone())
         };
-        while let Some(event) = take_next() {
+        let most = match baton_host::planted!("trigger-deferred-by-a-trigger-is-dropped") {
+            true => self.queue.borrow().events.len(),
+            false => usize::MAX,
+        };
+        for event in std::iter::from_fn(take_next).take(most) {
             settler.settle(&event).await?;
             super::end_long_turn().await;
         }

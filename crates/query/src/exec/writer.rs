@@ -230,7 +230,11 @@ impl<'a> Writer<'a> {
                 no_write => return Ok(no_write),
             };
             wanted = Some((old.to_vec(), new));
-            Ok(Edit::Lock)
+            Ok(if baton_host::planted!("trigger-fires-before-the-lock") {
+                Edit::Leave
+            } else {
+                Edit::Lock
+            })
         };
         let locked = self.visit(key, sight, lock, take).await?;
         let (Modified::Kept, Some((old, mut new))) = (&locked, wanted) else { return Ok(locked) };

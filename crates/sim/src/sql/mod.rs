@@ -1,5 +1,6 @@
 //! The workload of the whole stack: applications that speak the PostgreSQL protocol.
 
+mod code;
 mod connection;
 mod impatience;
 mod migrations;
@@ -82,9 +83,10 @@ pub async fn set_up(cluster: &Rc<Cluster>) {
     let keys: Vec<_> = (0..cluster.scenario.registers).map(|key| format!("({key})")).collect();
     let fill = format!("INSERT INTO registers (key) VALUES {}", keys.join(", "));
     let migrated = migrations::SCHEMA.iter().filter(|_| cluster.scenario.changes_schema);
-    for sql in SCHEMA.iter().chain(migrated).copied().chain([fill.as_str()]) {
+    let code = code::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_code);
+    for sql in SCHEMA.iter().chain(migrated).copied().chain([fill.as_str()]).chain(code) {
         // An earlier try may have committed after all.
-        let done_already = ["42P07", "23505"];
+        let done_already = ["42P07", "42710", "23505"];
         let run = async |session: &mut Session| {
             let failure = session.query(&Query::new(sql), &done_already).await.err();
             failure

@@ -67,6 +67,7 @@ impl Author<'_> {
         let kind = below(100);
         if kind < 12 {
             program.statements = (0..=below(3)).map(|_| self.read()).collect();
+            program.statements.extend(self.scenario.has_code.then(Statement::audit_tallies));
             return program;
         }
         if kind < 14 {
@@ -99,7 +100,8 @@ impl Author<'_> {
     pub fn draw_orderly(&self) -> Program {
         let mut keys: Vec<_> = (0..=below(3)).map(|_| self.scenario.pick_register()).collect();
         keys.sort_unstable();
-        let writes = keys.into_iter().map(|key| Statement::write(self.id, key, &self.filler()));
+        let write = if self.scenario.has_code { Statement::call } else { Statement::write };
+        let writes = keys.into_iter().map(|key| write(self.id, key, &self.filler()));
         let delivery = pick(&[Delivery::OneByOne, Delivery::Pipelined, Delivery::Autocommit]);
         let mut program = Program { delivery, ..Program::autocommit(writes.collect()) };
         self.make_traceable(&mut program);
@@ -133,6 +135,7 @@ impl Author<'_> {
     fn write(&self, key: u64) -> Statement {
         let (id, filler) = (self.id, self.filler());
         match below(32) {
+            16.. if self.scenario.has_code => Statement::call(id, key, &filler),
             0 => Statement::write_range(id, key..self.scenario.registers.min(key + 4), &filler),
             1 | 2 => Statement::upsert(id, key, &filler),
             _ => Statement::write(id, key, &filler),

@@ -34,8 +34,10 @@ impl Frame {
             return Err(too_deep());
         }
         check_room(frames.depth.get() * BYTES_PER_FRAME)?;
-        // A foreign key's action fires triggers with other rights than its statement's.
-        if frames.role.replace(env.access.role()) != env.access.role() {
+        // A foreign key's action fires triggers with other rights than its statement's, and DDL
+        // such as TRUNCATE calls code both before and after it changes a definition.
+        let standpoint = (env.access.role(), env.access.generation());
+        if frames.standpoint.replace(standpoint) != standpoint {
             frames.start_epoch();
         }
         // The body may wait for something, whose effects the next statement must see.

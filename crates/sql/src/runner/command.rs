@@ -257,23 +257,30 @@ async fn set_constraints(env: &Environment, names: &[Name], deferred: bool) -> R
         let (listing, before) = (env.listing().await?, oids.len());
         for schema in env.access.schemas_for(name.qualifier())? {
             let tables = listing.tables().filter(|table| table.schema == schema);
-            let keys =
-                tables.flat_map(|table| &table.foreign_keys).filter(|key| key.name == name.name);
-            for key in keys {
-                if deferred && key.deferral == Deferral::NotDeferrable {
+            let constraints = tables.flat_map(|table| {
+                let keys = table.foreign_keys.iter().map(|it| (&it.name, it.oid, it.deferral));
+                keys.chain(
+                    table.triggers.iter().filter_map(|it| Some((&it.name, it.oid, it.deferral?))),
+                )
+            });
+            for (_, oid, deferral) in constraints.filter(|it| *it.0 == name.name) {
+                if deferred && deferral == Deferral::NotDeferrable {
                     return Err(sql_error!(
                         WRONG_OBJECT_TYPE,
                         "constraint \"{name}\" is not deferrable"
                     ));
                 }
-                oids.push(key.oid);
+                oids.push(oid);
             }
             if oids.len() > before {
                 break;
             }
         }
         if oids.len() == before {
-            return Err(sql_error!(UNDEFINED_OBJECT, "foreign key \"{name}\" does not exist"));
+            return Err(sql_error!(
+                UNDEFINED_OBJECT,
+                "deferrable constraint \"{name}\" does not exist"
+            ));
         }
     }
     env.deferred.set(env, Some(&oids[..]).filter(|oids| !oids.is_empty()), deferred).await

@@ -1,5 +1,6 @@
 //! Read committed's re-check: what a statement does with a row that changed while it waited.
 
+mod code;
 mod foreign_keys;
 mod laterals;
 mod moved_rows;

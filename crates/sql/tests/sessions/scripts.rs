@@ -134,6 +134,7 @@ scripts!(
     alter_table,
     alter_together,
     bulk_inserts,
+    calls,
     catalog_contents,
     char_order,
     composite_types,
@@ -174,5 +175,6 @@ scripts!(
     stored_meaning,
     syntax,
     transactions,
+    trigger_firing,
     views
 );

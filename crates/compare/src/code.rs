@@ -1,0 +1,230 @@
+//! Makes random functions and triggers, and compares what statements then do. Each of them writes
+//! to a log what it has seen, so the order in which they run is compared too.
+//!
+//! That order must not be a planner's choice. So every write finds its rows by a range of one index,
+//! and PostgreSQL is told to use it.
+
+use anyhow::ensure;
+use fastrand::Rng;
+
+use crate::client::{Answer, Servers};
+use crate::differences::Differences;
+use crate::terminal::{Terminal, Transaction};
+
+const SETTINGS: &str = "-c search_path=compare_code";
+const BY_INDEX: &str = "-c enable_seqscan=off -c enable_bitmapscan=off";
+const STATEMENTS_PER_SEED: usize = 40;
+
+const SCHEMA: &str =
+    "ROLLBACK; DROP SCHEMA IF EXISTS compare_code CASCADE; CREATE SCHEMA compare_code;
+    CREATE TABLE log (n serial PRIMARY KEY, note text);
+    CREATE TABLE parent (id int PRIMARY KEY, link int, v int CHECK (v < 400));
+    CREATE TABLE child (id int PRIMARY KEY, v int,
+        link int CONSTRAINT link REFERENCES parent ON DELETE $a ON UPDATE $a $d);
+    CREATE INDEX ON child (link, id);
+    INSERT INTO parent SELECT n, n, n FROM generate_series(1, 5) n;
+    INSERT INTO child SELECT n, n, n / 2 + 1 FROM generate_series(1, 6) n;
+    CREATE FUNCTION total() RETURNS int $o LANGUAGE plpgsql AS
+        'BEGIN RETURN (SELECT sum(v) FROM parent) + (SELECT sum(v) FROM child); END';
+    CREATE FUNCTION note(what text) RETURNS int LANGUAGE sql AS
+        'INSERT INTO log (note) VALUES (concat(what, '' at '', total())) RETURNING 1';
+    CREATE FUNCTION pay(k int, amount int DEFAULT 1) RETURNS int LANGUAGE plpgsql AS
+        'BEGIN PERFORM note(''pay'' || k); $b RETURN amount; END';
+    CREATE FUNCTION several(VARIADIC ks int[]) RETURNS TABLE (k int, was int) LANGUAGE plpgsql AS
+        'BEGIN FOREACH k IN ARRAY ks LOOP was := total(); $b RETURN NEXT; END LOOP; END';
+    CREATE PROCEDURE settle(INOUT k int) LANGUAGE plpgsql AS 'BEGIN $b $b k := total(); END';
+    CREATE VIEW shown AS SELECT id, link, v + 1 AS v FROM parent;
+    CREATE FUNCTION instead() RETURNS trigger LANGUAGE plpgsql AS '$f';
+    CREATE TRIGGER instead INSTEAD OF INSERT OR UPDATE OR DELETE ON shown
+        FOR EACH ROW EXECUTE FUNCTION instead()";
+
+/// `#` is its number.
+const TRIGGER: &str = "CREATE FUNCTION f#() RETURNS trigger LANGUAGE plpgsql AS '$f';
+    CREATE $g EXECUTE FUNCTION f#()";
+
+/// The length of the log ends every chain of triggers.
+const TRIGGER_BODY: &str = "DECLARE k int := coalesce(NEW.id, OLD.id, $n); BEGIN
+    PERFORM note(concat_ws('' '', TG_NAME, TG_OP, OLD, NEW));
+    IF (SELECT count(*) FROM log) < 12 THEN $b END IF;
+    IF TG_LEVEL = ''ROW'' AND TG_OP <> ''DELETE'' THEN $m END IF;
+    IF k = $n AND $n < 3 THEN RETURN NULL; END IF;
+    RETURN coalesce(NEW, OLD); END";
+
+const STATEMENTS: &[&str] = &[
+    "INSERT INTO $t (id, link, v) VALUES ($n + 4, $n, $v), ($n + 9, $n, $n) $r",
+    "INSERT INTO $t AS t (id, link, v) VALUES ($n, $n, $n) ON CONFLICT (id) DO UPDATE SET v = t.v + $v $r",
+    "INSERT INTO $t (id, link, v) SELECT n, 1, n FROM generate_series($n, 7) n ON CONFLICT DO NOTHING",
+    "UPDATE $t SET $s WHERE $w $r",
+    "UPDATE $t SET $s WHERE $w $r",
+    "UPDATE $t SET v = $v WHERE $w $r",
+    "DELETE FROM $t WHERE $w $r",
+    "UPDATE shown SET $s WHERE $w $r",
+    "INSERT INTO shown VALUES ($n, $n, $v) $r",
+    "WITH gone AS (DELETE FROM $t WHERE $w RETURNING *) INSERT INTO $t (id, link, v) SELECT id + 7, 1, v FROM gone",
+    "WITH first AS (UPDATE parent SET $s WHERE $w) UPDATE child SET $s WHERE $w",
+    "COPY $t FROM STDIN",
+    "SELECT total(), pay($n), total(), pay(amount => $v, k => $n)",
+    "SELECT * FROM several($n, $n) WITH ORDINALITY s, LATERAL pay(s.k)",
+    "SELECT several(VARIADIC ARRAY[$v])",
+    "CALL settle($n)",
+    "DO 'DECLARE k int := $n; BEGIN $b END'",
+    "$c",
+    "$c",
+    "$c",
+];
+
+const STATE: [&str; 3] = [
+    "WITH gone AS (DELETE FROM log RETURNING *) SELECT note FROM gone ORDER BY n",
+    "TABLE parent ORDER BY id",
+    "TABLE child ORDER BY id",
+];
+
+fn gaps(letter: &str) -> &'static [&'static str] {
+    match letter {
+        "t" => &["parent", "child"],
+        "a" => &["CASCADE", "CASCADE", "CASCADE", "SET NULL", "NO ACTION", "RESTRICT"],
+        "d" => &["", "DEFERRABLE", "INITIALLY DEFERRED"],
+        "o" => &["STABLE", "VOLATILE"],
+        "f" => &[TRIGGER_BODY],
+        "g" => &[
+            "TRIGGER $i BEFORE $e ON $t FOR EACH ROW",
+            "TRIGGER $i AFTER $e ON $t FOR EACH ROW",
+            "TRIGGER $i $h UPDATE ON $t FOR EACH ROW WHEN (NEW.v > OLD.v OR OLD.id = $n)",
+            "TRIGGER $i $h $e OR TRUNCATE ON $t",
+            "CONSTRAINT TRIGGER $i AFTER $e ON $t $d FOR EACH ROW",
+        ],
+        // The first comes before a foreign key's triggers.
+        "i" => &["\"A#\"", "b#", "c#"],
+        "h" => &["BEFORE", "AFTER"],
+        "e" => &[
+            "INSERT",
+            "UPDATE",
+            "DELETE",
+            "UPDATE OF link OR DELETE",
+            "INSERT OR UPDATE OR DELETE",
+        ],
+        "m" => &["NULL;", "NULL;", "NEW.v := NEW.v + 1;", "NEW.link := $n;"],
+        // A step of a body, in which `k` is a key.
+        "b" => &[
+            "NULL;",
+            "NULL;",
+            "NULL;",
+            "$x",
+            "BEGIN $x EXCEPTION WHEN OTHERS THEN PERFORM note(SQLSTATE); END;",
+            "BEGIN $x $x RAISE ''undone''; EXCEPTION WHEN raise_exception THEN NULL; END;",
+        ],
+        "x" => &[
+            "UPDATE $t SET v = v + 1 WHERE id = k;",
+            "UPDATE $t SET $s WHERE id = k + $n - 2;",
+            "DELETE FROM $t WHERE id = k + $n - 1;",
+            "INSERT INTO $t (id, link, v) VALUES (k + $n, $n, $n) ON CONFLICT DO NOTHING;",
+            "INSERT INTO parent VALUES ($n, 1, 1) ON CONFLICT DO NOTHING;",
+        ],
+        "s" => &["v = v + $n", "v = v + $n", "link = $n", "id = id + 8"],
+        "w" => &["id = $n", "id BETWEEN $n AND $n + 3"],
+        "v" => &["$n", "total() % 9", "note('value')", "pay($n)"],
+        "r" => &["", "RETURNING *", "RETURNING id, $v"],
+        "c" => &[
+            "BEGIN",
+            "BEGIN; SAVEPOINT s",
+            "BEGIN; SET CONSTRAINTS ALL DEFERRED",
+            "SET CONSTRAINTS ALL IMMEDIATE",
+            "ROLLBACK TO s",
+            "BEGIN; TRUNCATE parent CASCADE; SELECT note FROM log ORDER BY n; ROLLBACK",
+            "COMMIT",
+            "COMMIT",
+        ],
+        _ => &["1", "2", "3", "4", "5"],
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    servers: Servers,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How many seeds to run. Each has its own functions and triggers.
+    #[arg(long, default_value_t = 200)]
+    count: u64,
+}
+
+struct Comparison {
+    baton: Terminal,
+    postgres: Terminal,
+    differences: Differences,
+    /// The lines that functions and triggers have logged.
+    logged: u64,
+}
+
+impl Comparison {
+    /// The answer, unless the servers disagree.
+    async fn ask(
+        &mut self,
+        history: &str,
+        sql: &str,
+        file: &str,
+    ) -> anyhow::Result<Option<Answer>> {
+        let (expected, actual) =
+            tokio::try_join!(self.postgres.ask(sql, file), self.baton.ask(sql, file))?;
+        if expected != actual {
+            self.differences.add(&format!("{history}\n{sql};"), &expected, &actual);
+        }
+        Ok((expected == actual).then_some(actual))
+    }
+
+    /// It ends at the first difference.
+    async fn episode(&mut self, seed: u64) -> anyhow::Result<()> {
+        let random = &mut Rng::with_seed(seed);
+        let mut fill = |forms: &[&str]| crate::forms::fill(random, forms, gaps);
+        let mut history = format!("-- seed {seed}\n{};", fill(&[SCHEMA]));
+        for number in 0..1 + seed % 6 {
+            history += &format!("\n{};", fill(&[TRIGGER]).replace('#', &number.to_string()));
+        }
+        tokio::try_join!(self.postgres.must(&history), self.baton.must(&history))?;
+        for _ in 0..STATEMENTS_PER_SEED {
+            let sql = match self.postgres.transaction {
+                Transaction::Failed => fill(&["ROLLBACK", "ROLLBACK TO s"]),
+                _ => fill(STATEMENTS),
+            };
+            if self.ask(&history, &sql, &fill(&["1$n\t$n\t$n\n2$n\t$n\t$n\n"])).await?.is_none() {
+                return Ok(());
+            }
+            history += &format!("\n{sql};");
+            let is_failed = self.postgres.transaction == Transaction::Failed;
+            for query in STATE.into_iter().filter(|_| !is_failed) {
+                match self.ask(&history, query, "").await? {
+                    None => return Ok(()),
+                    Some(Answer::Success(log)) if query == STATE[0] => self.logged += log.count,
+                    Some(_) => {}
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+pub async fn run(options: &Options) -> anyhow::Result<()> {
+    let mut comparison = Comparison {
+        baton: Terminal::connect(&options.servers.baton, SETTINGS).await?,
+        postgres: Terminal::connect(&options.servers.postgres, &format!("{SETTINGS} {BY_INDEX}"))
+            .await?,
+        differences: Differences::default(),
+        logged: 0,
+    };
+    for seed in options.seed..options.seed + options.count {
+        comparison.episode(seed).await?;
+    }
+    let Comparison { baton, postgres, differences, logged } = comparison;
+    for mut server in [baton, postgres] {
+        server.must("ROLLBACK; DROP SCHEMA compare_code CASCADE").await?;
+    }
+    let differed = differences.print(2);
+    println!(
+        "{} seeds: {logged} calls were logged alike, and {differed} seeds differed",
+        options.count
+    );
+    ensure!(differed == 0, "the functions or triggers differ");
+    ensure!(logged >= 20 * options.count, "too few functions and triggers ran");
+    Ok(())
+}
