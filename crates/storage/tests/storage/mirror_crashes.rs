@@ -9,11 +9,16 @@ use baton_storage::Storage;
 use crate::load::{Load, below, has_epoch_between, passes, seeds};
 use crate::rig::{Rig, Set, in_sync, pause};
 
-/// A fault that loses nothing durable, and its end.
 async fn disturb(set: &Set, client: Machine) {
     let Rig { machine, .. } = set.0[below(3) as usize];
     let other = set.0[below(3) as usize].machine;
     let other = if other == machine { client } else { other };
+    disturb_between(machine, other, || below(400)).await;
+    start_the_dead(set);
+}
+
+/// A fault that loses nothing durable, and its end after some `millis`. It may leave `machine` dead.
+pub async fn disturb_between(machine: Machine, other: Machine, millis: fn() -> u64) {
     let link = if below(2) == 0 { machine.link_to(other) } else { other.link_to(machine) };
     match below(9) {
         _ if !machine.is_running() => {}
@@ -26,12 +31,11 @@ async fn disturb(set: &Set, client: Machine) {
         6 => link.set_delay(Delay::micros(100, 30_000)),
         _ => link.hold(),
     }
-    pause(below(400)).await;
+    pause(millis()).await;
     link.heal();
     link.set_delay(Delay::micros(20, 200));
     machine.disk().set_full(false);
     machine.resume();
-    start_the_dead(set);
 }
 
 fn start_the_dead(set: &Set) {

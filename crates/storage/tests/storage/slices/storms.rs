@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use baton_model::BlockId;
-use baton_simhost::{Delay, DiskImage, Machine};
+use baton_simhost::{DiskImage, Machine};
 use baton_storage::{Error, Session};
 
 use super::stage::{Holder, Stage, blocks, member, read};
 use super::tell;
 use crate::load::below;
+use crate::mirror_crashes::disturb_between;
 use crate::rig::{Rig, page, pause};
 
 /// All that storage has reported.
@@ -68,28 +69,11 @@ fn any<T>(all: &[T]) -> &T {
     &all[below(all.len() as u64) as usize]
 }
 
-/// A fault that loses nothing durable, and its end.
 async fn disturb(stage: &Stage) {
     let is_root = below(5) == 0;
     let machine = if is_root { any(&stage.roots).machine } else { any(&stage.holders).machine };
     let other = *any(&Vec::from_iter(Machine::all().filter(|&it| it != machine)));
-    let link = if below(2) == 0 { machine.link_to(other) } else { other.link_to(machine) };
-    match below(9) {
-        _ if !machine.is_running() => {}
-        0 => machine.kill(),
-        1 => machine.cut_power(),
-        2 => machine.disk().cut_power_after(below(60) as u32),
-        3 => link.reset_connections(),
-        4 => machine.disk().set_full(true),
-        5 => machine.pause(),
-        6 => link.set_delay(Delay::micros(100, 30_000)),
-        _ => link.hold(),
-    }
-    pause(below(if below(8) == 0 { 4000 } else { 400 })).await;
-    link.heal();
-    link.set_delay(Delay::micros(20, 200));
-    machine.disk().set_full(false);
-    machine.resume();
+    disturb_between(machine, other, || below(if below(8) == 0 { 4000 } else { 400 })).await;
     start_the_dead(stage);
 }
 
