@@ -1,7 +1,7 @@
 //! Runs a body's statements of SQL, written out or computed, and takes their rows where they belong.
 
-use baton_query::Variables;
-use baton_syntax::Statement;
+use baton_query::{Command, Variables};
+use baton_syntax::{Statement, ast};
 use baton_values::{Result, SqlError, Text, Type, Value, sql_error};
 
 use super::rows::Rows;
@@ -27,6 +27,11 @@ impl<H: Host> Machine<H> {
             Source::Dynamic { using } => (Box::pin(self.start_dynamic(host, using)).await?, false),
         };
         match purpose {
+            Purpose::Effect
+                if let (Source::Static(piece), Some(Command::Call)) = (source, rows.command) =>
+            {
+                return Box::pin(self.store_outputs(host, program, piece, rows)).await;
+            }
             Purpose::Effect | Purpose::Discard => rows.discard().await?,
             &Purpose::Into { ref destination, is_strict } => {
                 let is_single = is_strict || is_static && rows.changes_rows();
@@ -96,6 +101,42 @@ impl<H: Host> Machine<H> {
             rows = start_once(host, &statement, &using).await?;
         }
         Ok(rows)
+    }
+
+    /// Runs a `CALL`, and gives each output to the variable that stands as its argument.
+    async fn store_outputs(
+        &mut self,
+        host: &H,
+        program: &Program,
+        id: PieceId,
+        mut rows: Rows,
+    ) -> Result<()> {
+        let piece = &program.pieces[id.0];
+        let Statement::Query(query) = piece.statement()? else { unreachable!("it is a CALL") };
+        let ast::Body::Call(call) = &query.tree.body else { unreachable!("it is a CALL") };
+        let (bound, mut targets) = (self.bind(host, program, (id, query)).await?, Vec::new());
+        for (number, at) in (1..).zip(bound.plan.prepared().output_arguments()) {
+            let name = match at.map(|at| call.args[at].unnested()) {
+                Some(ast::Expr::Column(parts)) => parts.iter().map(|it| it.name.clone()).collect(),
+                Some(ast::Expr::Parameter(number)) => vec![format!("${number}").into()],
+                _ => vec![Text::new()],
+            };
+            targets.push(program.target(piece.scope, &name)?.ok_or_else(|| {
+                sql_error!(
+                    SYNTAX_ERROR,
+                    "the argument for the procedure's output {number} is not writable"
+                )
+            })?);
+        }
+        let row = rows.next().await?;
+        rows.discard().await?;
+        self.position.sql.take();
+        match row {
+            Some(_) => {
+                self.store_first(host, program, &Destination::Each(targets), &rows, row).await
+            }
+            None => Ok(()),
+        }
     }
 
     async fn first_row(
