@@ -11,7 +11,7 @@ use baton_model::HashMap;
 use baton_plpgsql::{Compiled, Machine, Program, Signature};
 use baton_query::CallTypes;
 use baton_syntax::plpgsql::Conflicts;
-use baton_values::{Category, Oid, Result, SqlError, Text, Type, sql_error};
+use baton_values::{Category, Oid, Result, SqlError, Text, Type};
 
 use super::host::Frame;
 use super::stack;
@@ -108,7 +108,7 @@ impl Frame {
         let setting = Setting {
             role: access.role(),
             viewpoint: access.viewpoint(),
-            conflicts: env.conflicts()?,
+            conflicts: env.conflicts(),
         };
         let known = plans.lock().bodies.find(routine, types, &setting);
         if let Some(body) = known
@@ -139,7 +139,7 @@ impl Frame {
         match routine.language {
             Language::Sql => baton_plpgsql::compile_sql(signature, &routine.body),
             Language::PlPgSql => {
-                baton_plpgsql::compile(self, signature, &routine.body, env.conflicts()?).await
+                baton_plpgsql::compile(self, signature, &routine.body, env.conflicts()).await
             }
         }
     }
@@ -181,16 +181,7 @@ pub(crate) async fn check_body(env: &Environment, routine: &Routine) -> Result<(
 
 impl Environment {
     /// `plpgsql.variable_conflict`.
-    pub(super) fn conflicts(&self) -> Result<Conflicts> {
-        const NAME: &str = "plpgsql.variable_conflict";
-        match self.session.settings.borrow().current.custom(NAME) {
-            "" | "error" => Ok(Conflicts::Error),
-            "use_variable" => Ok(Conflicts::UseVariable),
-            "use_column" => Ok(Conflicts::UseColumn),
-            other => Err(sql_error!(
-                INVALID_PARAMETER_VALUE,
-                "invalid value for parameter \"{NAME}\": \"{other}\""
-            )),
-        }
+    pub(super) fn conflicts(&self) -> Conflicts {
+        self.session.settings.borrow().current.conflicts()
     }
 }

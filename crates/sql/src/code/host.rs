@@ -67,7 +67,9 @@ impl Frame {
     /// A guest has nothing of its session but the settings, and can leave nothing behind in it. An
     /// errand that is declined runs again, so all that it has done must roll back.
     fn require_session(&self, what: &str) -> Result<()> {
-        if self.runner.env.local.handle.is_listed() {
+        if self.runner.env.local.handle.is_listed()
+            || baton_host::planted!("errand-runs-any-statement")
+        {
             return Ok(());
         }
         Err(SqlError::unsupported(format_args!("{what} in an errand")))
@@ -204,7 +206,9 @@ impl Host for Frame {
     /// all that a guest declines its errand for, since the session itself might not have met it.
     fn may_catch(&self, error: &SqlError) -> bool {
         let env = &self.runner.env;
-        let is_declining = !env.local.handle.is_listed() && error.cause() != ErrorCause::Statement;
+        let is_declining = !env.local.handle.is_listed()
+            && error.cause() != ErrorCause::Statement
+            && !baton_host::planted!("errand-catches-its-decline");
         // A request that a proxy has sent again refuses so what may not run twice.
         let may_be_refusing =
             env.local.rerun.get().is_some() && error.cause() == ErrorCause::Conflict;
@@ -226,11 +230,7 @@ impl Host for Frame {
     }
 
     fn checks_asserts(&self) -> bool {
-        let settings = self.runner.env.session.settings.borrow();
-        let value = settings.current.custom("plpgsql.check_asserts");
-        value.is_empty()
-            || baton_values::parse_text(self.env(), baton_values::Type::Bool, value)
-                != Ok(false.into())
+        self.runner.env.session.settings.borrow().current.checks_asserts()
     }
 
     fn notice(&self, severity: &'static str, mut notice: SqlError) {

@@ -58,7 +58,7 @@ impl Environment {
         let frame = Frame::open(self, None)?;
         let run = async {
             let program =
-                baton_plpgsql::compile(&frame, Signature::anonymous(), body, self.conflicts()?);
+                baton_plpgsql::compile(&frame, Signature::anonymous(), body, self.conflicts());
             let compiled = Arc::new(Compiled::new(program.await?));
             frame.run(&mut Machine::new(compiled), Vec::new()).await.map(drop)
         };
@@ -89,7 +89,8 @@ impl Environment {
         routine: &Routine,
         callers: Option<&Statement>,
     ) -> Option<Statement> {
-        let is_volatile = routine.volatility == Volatility::Volatile;
+        let is_volatile = routine.volatility == Volatility::Volatile
+            || baton_host::planted!("stable-function-takes-its-own-snapshot");
         (!is_volatile).then(|| callers.cloned().unwrap_or_else(|| self.statement()))
     }
 

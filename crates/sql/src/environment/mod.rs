@@ -30,8 +30,14 @@ use crate::runner::Runner;
 use crate::settings::{Modes, Values};
 use crate::system::{self, Listing, Names};
 
-/// The session's functions that give a guest the same answer as the session that sent it.
-const FOR_GUESTS: [&str; 3] = ["nextval", "current_user", "session_user"];
+/// Whether a call gives a guest the same answer as the session that sent it.
+fn suits_guests(function: &str, args: &[Value]) -> bool {
+    match function {
+        // Roles travel by their OIDs, and not as settings.
+        "current_setting" => !crate::settings::is_role(args[0].as_str()),
+        _ => matches!(function, "nextval" | "current_user" | "session_user"),
+    }
+}
 
 /// A session's connection to one life.
 pub(crate) struct Environment {
@@ -406,7 +412,7 @@ impl baton_query::Environment for Environment {
         // It may wait for something, whose effects the next statement must see.
         self.last_read.take();
         let among = |list: &[SessionFunction]| list.as_ptr_range().contains(&&raw const *function);
-        if !self.local.handle.is_listed() && !FOR_GUESTS.contains(&function.name) {
+        if !self.local.handle.is_listed() && !suits_guests(function.name, &args) {
             ready(Err(SqlError::unsupported("this function in an errand"))).boxed_local()
         } else if among(functions::FUNCTIONS) {
             async move { self.call_session_function(function.name, &args).await }.boxed_local()

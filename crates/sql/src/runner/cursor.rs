@@ -101,6 +101,11 @@ impl Cursor {
         (self.failed, self.execution) = (true, None);
     }
 
+    /// Whether its query has yet to end.
+    pub fn has_more(&self) -> bool {
+        self.execution.is_some()
+    }
+
     pub fn is_held(&self) -> bool {
         self.held
     }

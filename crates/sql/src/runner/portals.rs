@@ -143,16 +143,18 @@ impl Portals {
         self.cursors.borrow_mut().retain(|_, cursor| cursor.epoch < epoch);
     }
 
-    /// Before a commit, those declared `WITH HOLD` read all their rows, and the others close.
-    pub(super) async fn read_cursors_to_hold(&self, env: &Environment) -> Result<()> {
+    /// Before a commit, those declared `WITH HOLD` read all their rows, and the others close. Says
+    /// whether any had a query left to run.
+    pub(super) async fn read_cursors_to_hold(&self, env: &Environment) -> Result<bool> {
         self.cursors.borrow_mut().retain(|_, cursor| cursor.hold);
+        let runs_any = self.cursors.borrow().values().any(Cursor::has_more);
         for name in self.cursor_names() {
             let Some(mut cursor) = self.take_cursor(&name) else { continue };
             let read = cursor.read_to_end(env).await;
             self.put_cursor(name, cursor);
             read?;
         }
-        Ok(())
+        Ok(runs_any)
     }
 
     pub(super) fn outlive_transaction(&self) {

@@ -509,10 +509,14 @@ impl Block {
         Ok(())
     }
 
-    async fn finish_deferred_work(&self) -> Result<()> {
+    /// Deferred triggers may open cursors, and the query of a held cursor may defer more triggers.
+    pub async fn finish_deferred_work(&self) -> Result<()> {
         let env = &*self.env;
-        self.portals.read_cursors_to_hold(env).await?;
+        env.start_statement().await?;
         env.deferred.run(env).await?;
+        while self.portals.read_cursors_to_hold(env).await? {
+            env.deferred.run(env).await?;
+        }
         env.access.finish_changes().await
     }
 }

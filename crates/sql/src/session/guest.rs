@@ -196,12 +196,15 @@ impl<'r> Guest<'r> {
                 baton_host::rare!("errand: its statement has changed shape");
                 return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "a stale plan").into());
             }
-            if !env.local.notices.borrow().is_empty() {
-                return Err(unfit("a notice").into());
-            }
             baton_wire::encode(&Output::Tag(&tag), &mut self.reply);
-            let has_written = env.transaction().xid_if_assigned().is_some();
-            self.require_short(if has_written { MAX_SIGNED_BYTES } else { MAX_REPLY_BYTES })?;
+            self.require_plain_reply()?;
+        }
+        // A deferred trigger may add to what the reply must tell, so it runs before that is signed.
+        if !env.deferred.is_empty()
+            && !baton_host::planted!("errand-signs-before-deferred-triggers")
+        {
+            Box::pin(block.finish_deferred_work()).await?;
+            self.require_plain_reply()?;
         }
 
         let mut reply = std::mem::take(&mut self.reply);
@@ -213,6 +216,15 @@ impl<'r> Guest<'r> {
         errand.sign(&env.transaction(), &reply).await.or_sql()?;
         block.set_status(TransactionStatus::Idle);
         block.commit(self).await.map(|()| reply)
+    }
+
+    fn require_plain_reply(&self) -> Outcome {
+        let env = &self.runner.env;
+        if !env.local.notices.borrow().is_empty() {
+            return Err(unfit("a notice").into());
+        }
+        let has_written = env.transaction().xid_if_assigned().is_some();
+        self.require_short(if has_written { MAX_SIGNED_BYTES } else { MAX_REPLY_BYTES })
     }
 
     fn require_short(&self, limit: usize) -> Outcome {

@@ -22,7 +22,7 @@ use baton_values::{IntervalStyle, Oid, Result, SqlError, TimeZone, sql_error};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration, join_values};
-pub(crate) use routines::refuse_change_of_role;
+pub(crate) use routines::{is_role, refuse_change_of_role};
 
 /// Bounds what a session can keep in settings of its own invention.
 const MAX_SETTINGS: usize = 1000;
@@ -274,10 +274,12 @@ impl Settings {
 
     /// Fails unless the current role may choose this setting's value.
     pub fn require_right(&self, name: &str, directory: &Directory) -> Result<()> {
-        if name.eq_ignore_ascii_case("deadlock_timeout")
+        if ["deadlock_timeout", "plpgsql.variable_conflict"]
+            .iter()
+            .any(|it| it.eq_ignore_ascii_case(name))
             && !directory.is_superuser(self.current.viewpoint.role)
         {
-            let denied = "permission denied to set parameter \"deadlock_timeout\"";
+            let denied = format!("permission denied to set parameter \"{name}\"");
             return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{denied}"));
         }
         Ok(())

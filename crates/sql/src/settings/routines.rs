@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use baton_catalog::Directory;
 use baton_syntax::SettingScope;
+use baton_syntax::plpgsql::Conflicts;
 use baton_values::{Result, sql_error};
 
 use super::{Settings, Values};
@@ -17,9 +18,14 @@ pub(crate) struct Outside {
     entered: Rc<Values>,
 }
 
+/// Whether the setting chooses a role.
+pub(crate) fn is_role(name: &str) -> bool {
+    ["role", "session_authorization"].iter().any(|role| role.eq_ignore_ascii_case(name))
+}
+
 /// For code that runs with the rights of its owner. Whoever called it chooses the session's role.
 pub(crate) fn refuse_change_of_role(name: &str) -> Result<()> {
-    if ["role", "session_authorization"].iter().any(|role| role.eq_ignore_ascii_case(name)) {
+    if is_role(name) {
         let message = format!("cannot set parameter \"{name}\" within security-definer function");
         return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{message}"));
     }
@@ -27,9 +33,16 @@ pub(crate) fn refuse_change_of_role(name: &str) -> Result<()> {
 }
 
 impl Values {
-    /// A setting that Baton has no entry for. It is empty unless it has been set.
-    pub fn custom(&self, name: &str) -> &str {
-        self.texts.get(name).map_or("", |text| text)
+    pub fn conflicts(&self) -> Conflicts {
+        match self.texts.get("plpgsql.variable_conflict").map(|text| &**text) {
+            Some("use_variable") => Conflicts::UseVariable,
+            Some("use_column") => Conflicts::UseColumn,
+            _ => Conflicts::Error,
+        }
+    }
+
+    pub fn checks_asserts(&self) -> bool {
+        self.texts.get("plpgsql.check_asserts").is_none_or(|text| &**text == "on")
     }
 }
 

@@ -8,12 +8,12 @@ use crate::harness::*;
 
 const PAY: &str = "UPDATE account SET balance = balance - $1 WHERE id = 1 RETURNING *";
 
-struct Stage {
+pub struct Stage {
     /// A session of the node that is not the row's home.
-    origin: Connection,
+    pub origin: Connection,
     origin_node: Node,
     /// A superuser's session at the row's home.
-    home: Connection,
+    pub home: Connection,
     home_node: Node,
     storage: baton_simhost::Machine,
 }
@@ -27,7 +27,7 @@ async fn pay(session: &mut Connection, amount: &str) -> Vec<String> {
 }
 
 impl Stage {
-    async fn new() -> Self {
+    pub async fn new() -> Self {
         let cluster = Cluster::new();
         let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
         let mut sessions = [nodes[0].connect().await, nodes[1].connect().await];
@@ -55,7 +55,7 @@ impl Stage {
     }
 
     /// Runs unnamed statements after a payment of nothing, and checks that an errand was sent.
-    async fn beside_a_payment(&mut self, statements: &[&str]) -> String {
+    pub async fn beside_a_payment(&mut self, statements: &[&str]) -> String {
         for sql in statements {
             self.origin.exchange([parse("", sql), Request::Sync]).await;
         }

@@ -6,7 +6,7 @@ use baton_host::sleep;
 
 use crate::harness::*;
 
-fn simulate(bug: Option<&str>, test: impl Future<Output = ()> + 'static) {
+pub fn simulate(bug: Option<&str>, test: impl Future<Output = ()> + 'static) {
     let config =
         baton_simhost::Config { planted: bug.map(Into::into), ..baton_simhost::Config::new(1) };
     baton_simhost::run_with(config, test);
@@ -102,5 +102,123 @@ fn endless_recursion_fails_and_the_session_goes_on() {
         session.run(&format!("SET my.block = $${block}$$")).await;
         assert_eq!(session.ask(block).await, "ERROR:  54001");
         assert_eq!(session.ask("SELECT 1").await, "1, SELECT 1");
+    });
+}
+
+#[test]
+fn recursion_through_deep_statements_overflows_no_stack() {
+    with_session(async |session| {
+        let (open, close) = ("(SELECT ".repeat(90), ")".repeat(90));
+        let sql = format!(
+            "CREATE FUNCTION down(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+                IF n = 0 THEN PERFORM pg_sleep(0.01); RETURN 0; END IF;
+                RETURN 1 + {open}down(n - 1){close};
+            END $$"
+        );
+        session.run(&sql).await;
+        assert_eq!(session.ask("SELECT down(50)").await, "50, SELECT 1");
+        assert_eq!(session.ask("SELECT down(-1)").await, "ERROR:  54001");
+        assert_eq!(session.ask("SELECT down(3)").await, "3, SELECT 1");
+    });
+}
+
+#[test]
+fn a_loop_cannot_nest_a_value_without_bound() {
+    with_session(async |session| {
+        for step in ["r := ROW(r)", "SELECT r INTO r", "r.f1 := r"] {
+            let block = format!(
+                "DO $$ DECLARE r record := ROW(ROW(1)); BEGIN LOOP {step}; END LOOP; END $$"
+            );
+            assert_eq!(session.ask(&block).await, "ERROR:  54000", "{step}");
+        }
+    });
+}
+
+#[test]
+fn a_flood_of_notices_ends_with_a_warning() {
+    with_session(async |session| {
+        let flood = "DO $$ BEGIN FOR i IN 1..40 LOOP RAISE NOTICE '%', repeat('x', 1000000); END LOOP; END $$";
+        let expected = format!("{}WARNING:  01000, DO", "NOTICE:  00000, ".repeat(16));
+        assert_eq!(session.ask(flood).await, expected);
+        assert_eq!(session.ask(flood).await, expected);
+    });
+}
+
+#[test]
+fn no_handler_outlives_an_eviction_or_an_abort_by_a_question() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+        let (mut session, mut other) = (nodes[0].connect().await, nodes[1].connect().await);
+        other.run("CREATE TABLE t (k int PRIMARY KEY); CREATE SEQUENCE caught").await;
+        let block = "DO $$ BEGIN INSERT INTO t VALUES (1);
+            BEGIN PERFORM pg_sleep(1); INSERT INTO t VALUES (2);
+            EXCEPTION WHEN OTHERS THEN PERFORM nextval('caught'); END; END $$";
+        let id = session.ask("SELECT baton_next_xact_id()").await.replace(", SELECT 1", "");
+        session.start_waiting(block).await;
+        assert_eq!(other.ask(&format!("SELECT baton_outcome('{id}')")).await, "aborted, SELECT 1");
+        assert_eq!(session.answer().await, "ERROR:  40001");
+        session.start_waiting(block).await;
+        nodes[0].end_life().await;
+        assert!(session.answer().await.ends_with("<closed>"));
+        let traces = "SELECT is_called, (SELECT count(*) FROM t) FROM caught";
+        assert_eq!(other.ask(traces).await, "f|0, SELECT 1");
+    });
+}
+
+/// Each function reads a row before and after a wait, during which another node changes it.
+fn read_around_a_commit(bug: Option<&str>) {
+    simulate(bug, async {
+        let cluster = Cluster::new();
+        let mut reader = cluster.start_node(1).await.connect().await;
+        let mut writer = cluster.start_node(2).await.connect().await;
+        writer.run("CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)").await;
+        for (volatility, level, growth) in [
+            ("VOLATILE", "READ COMMITTED", 1),
+            ("VOLATILE", "REPEATABLE READ", 0),
+            ("STABLE", "READ COMMITTED", 0),
+        ] {
+            let sql = format!(
+                "CREATE OR REPLACE FUNCTION growth() RETURNS int {volatility} LANGUAGE plpgsql AS $$
+                DECLARE before int := n FROM t WHERE k = 1;
+                BEGIN PERFORM pg_sleep(1); RETURN n - before FROM t WHERE k = 1; END $$"
+            );
+            writer.run(&sql).await;
+            reader.run(&format!("SET default_transaction_isolation = '{level}'")).await;
+            reader.start_waiting("SELECT growth()").await;
+            writer.run("UPDATE t SET n = n + 1").await;
+            assert_eq!(
+                reader.answer().await,
+                format!("{growth}, SELECT 1"),
+                "{volatility} at {level}"
+            );
+        }
+    });
+}
+
+#[test]
+fn only_a_volatile_function_sees_later_commits() {
+    read_around_a_commit(None);
+}
+
+#[test]
+#[should_panic(expected = "STABLE at READ COMMITTED")]
+fn a_stable_function_with_snapshots_of_its_own_is_noticed() {
+    read_around_a_commit(Some("stable-function-takes-its-own-snapshot"));
+}
+
+#[test]
+fn a_handler_frees_the_locks_of_its_block_and_takes_them_again_when_it_needs_them() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let mut session = cluster.start_node(1).await.connect().await;
+        let mut other = cluster.start_node(2).await.connect().await;
+        other.run("CREATE TABLE t (k int PRIMARY KEY); SET lock_timeout = 200").await;
+        let block = "DO $$ BEGIN FOR i IN 1..2 LOOP
+            BEGIN INSERT INTO t VALUES (i); ASSERT i = 2;
+            EXCEPTION WHEN assert_failure THEN PERFORM pg_sleep(1); END; END LOOP; END $$";
+        session.start_waiting(block).await;
+        other.run("INSERT INTO t VALUES (1); ALTER TABLE t ADD CHECK (k < 2)").await;
+        assert_eq!(session.answer().await, "ERROR:  23514");
     });
 }

@@ -14,6 +14,7 @@ mod errands_agree;
 mod failed_commits;
 mod faults;
 mod frames;
+mod frames_in_errands;
 mod fresh_definitions;
 mod full_disk;
 mod harness;

@@ -1,0 +1,117 @@
+//! Users' code gives the same results in a forwarded transaction as on its client's own node.
+
+use crate::errands::Stage;
+use crate::frames::simulate;
+use crate::harness::errands_committed;
+
+/// Calls a function with these steps beside a payment, and says whether the home committed that.
+async fn forward(stage: &mut Stage, name: &str, steps: &str) -> (String, bool) {
+    let sql = format!(
+        "CREATE FUNCTION {name}() RETURNS text LANGUAGE plpgsql AS $$ BEGIN {steps} END $$"
+    );
+    stage.home.run(&sql).await;
+    let before = errands_committed();
+    let answer = stage.beside_a_payment(&[&format!("SELECT {name}()")]).await;
+    (answer.replace(", SELECT 1", ""), errands_committed() > before)
+}
+
+#[test]
+fn the_home_runs_handlers_and_reads_the_sessions_settings() {
+    simulate(None, async {
+        let mut stage = Stage::new().await;
+        stage.origin.run("SET app.clerk = 'ann'").await;
+        let steps = "UPDATE account SET balance = -1 WHERE id = 1;
+            EXCEPTION WHEN check_violation THEN RETURN current_setting('app.clerk');";
+        assert_eq!(forward(&mut stage, "refused", steps).await, ("ann".into(), true));
+        let steps = "RETURN current_setting('session_authorization');";
+        assert_eq!(forward(&mut stage, "who", steps).await, ("baton".into(), false));
+    });
+}
+
+fn catch_a_decline(bug: Option<&str>) {
+    simulate(bug, async {
+        let mut stage = Stage::new().await;
+        let steps = "RETURN pg_backend_pid();
+            EXCEPTION WHEN OTHERS OR feature_not_supported THEN RETURN 'caught';";
+        let (answer, _) = forward(&mut stage, "pid", steps).await;
+        assert_eq!(answer, stage.origin.key.pid.to_string(), "the home came to another result");
+    });
+}
+
+#[test]
+fn no_handler_catches_what_the_home_declines_for() {
+    catch_a_decline(None);
+}
+
+#[test]
+#[should_panic(expected = "the home came to another result")]
+fn a_caught_decline_is_noticed() {
+    catch_a_decline(Some("errand-catches-its-decline"));
+}
+
+fn change_the_session(bug: Option<&str>) {
+    simulate(bug, async {
+        let mut stage = Stage::new().await;
+        for (name, step, check) in [
+            ("a", "SET app.a = 1", "SHOW app.a"),
+            ("b", "PERFORM set_config('app.b', '1', false)", "SHOW app.b"),
+            ("c", "PREPARE c AS SELECT 1", "EXECUTE c"),
+            ("d", "EXECUTE 'DECLARE d CURSOR WITH HOLD FOR SELECT 1'", "FETCH d"),
+            ("e", "PERFORM pg_advisory_lock(7)", "SELECT pg_advisory_unlock(7)::int"),
+        ] {
+            let steps = format!("INSERT INTO entry DEFAULT VALUES; {step}; RETURN 'done';");
+            assert_eq!(forward(&mut stage, name, &steps).await.0, "done");
+            assert!(stage.origin.ask(check).await.starts_with("1, "), "the session lacks {step}");
+        }
+        assert_eq!(stage.home.ask("SELECT count(*) FROM entry").await, "5, SELECT 1");
+    });
+}
+
+#[test]
+fn what_outlasts_the_transaction_is_done_once_and_in_the_clients_session() {
+    change_the_session(None);
+}
+
+#[test]
+#[should_panic(expected = "the session lacks")]
+fn a_setting_that_stays_at_the_home_is_noticed() {
+    change_the_session(Some("errand-runs-any-statement"));
+}
+
+fn defer_a_trigger(bug: Option<&str>) {
+    simulate(bug, async {
+        let mut stage = Stage::new().await;
+        let schema = "
+            CREATE TABLE audit (n int PRIMARY KEY); CREATE SEQUENCE stamp START 500;
+            CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                IF NEW.n = 1 THEN INSERT INTO audit VALUES (2); END IF;
+                IF NEW.n = 2 THEN PERFORM nextval('stamp'); END IF;
+                IF NEW.n = 3 THEN RAISE WARNING 'late'; END IF;
+                RETURN NULL;
+            END $$;
+            CREATE CONSTRAINT TRIGGER stamp AFTER INSERT ON audit INITIALLY DEFERRED
+                FOR EACH ROW EXECUTE FUNCTION stamp()";
+        stage.home.run(schema).await;
+        let before = errands_committed();
+        assert_eq!(stage.beside_a_payment(&["INSERT INTO audit VALUES (1)"]).await, "INSERT 0 1");
+        assert_eq!(errands_committed(), before + 1);
+        assert_eq!(
+            stage.origin.ask("SELECT lastval()").await,
+            "500, SELECT 1",
+            "the reply left it out"
+        );
+        let answer = stage.beside_a_payment(&["INSERT INTO audit VALUES (3)"]).await;
+        assert!(answer.contains("WARNING:  01000"), "{answer}");
+    });
+}
+
+#[test]
+fn the_reply_covers_deferred_triggers_and_those_that_they_defer() {
+    defer_a_trigger(None);
+}
+
+#[test]
+#[should_panic(expected = "the reply left it out")]
+fn a_reply_from_before_the_deferred_triggers_is_noticed() {
+    defer_a_trigger(Some("errand-signs-before-deferred-triggers"));
+}
