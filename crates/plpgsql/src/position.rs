@@ -8,6 +8,7 @@ use baton_catalog::Language;
 use baton_values::Text;
 
 use crate::Program;
+use crate::machine::Loop;
 use crate::program::{Address, Instruction, Op};
 
 /// A deep recursion would repeat a long statement thousands of times.
@@ -19,11 +20,13 @@ pub struct Position {
     pub(crate) address: Cell<Address>,
     /// The SQL that the instruction is running.
     pub(crate) sql: RefCell<Option<Text>>,
+    /// Its open loops, while the transaction may end.
+    pub(crate) lent: RefCell<Option<Vec<Loop>>>,
 }
 
 impl Position {
     pub(crate) fn new(program: Arc<Program>) -> Self {
-        Self { program, address: Cell::new(0), sql: RefCell::default() }
+        Self { program, address: Cell::new(0), sql: RefCell::default(), lent: RefCell::default() }
     }
 
     /// Adds its lines to those of the frames within it.

@@ -20,6 +20,8 @@ pub struct Signature {
     /// The fields that a `record` result must have, if any are known.
     pub(crate) columns: Option<Arc<Layout>>,
     pub(crate) returns_set: bool,
+    /// Whether the transaction may end while it runs.
+    pub(crate) may_commit: bool,
     /// The variable `$0` then has the result's type.
     pub(crate) has_polymorphic_result: bool,
 }
@@ -65,6 +67,9 @@ impl Signature {
             parameters,
             result: resolved(routine.result, types.result),
             columns,
+            may_commit: routine.is_procedure
+                && !routine.security_definer
+                && routine.settings.is_empty(),
             returns_set: routine.returns_set,
             has_polymorphic_result: routine.result.ty != types.result,
         }
@@ -80,6 +85,7 @@ impl Signature {
             parameters: Vec::new(),
             result: Type::Void.into(),
             columns: None,
+            may_commit: true,
             returns_set: false,
             has_polymorphic_result: false,
         }

@@ -36,6 +36,7 @@ impl Signature {
             kind: Kind::Trigger,
             parameters: variables.map(parameter).collect(),
             result: row.into(),
+            may_commit: false,
             ..Self::anonymous()
         }
     }

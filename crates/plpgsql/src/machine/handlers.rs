@@ -110,13 +110,4 @@ impl<H: Host> Machine<H> {
         self.push(Value::text(text.unwrap_or_default()), Type::Text);
         Ok(())
     }
-
-    pub(super) async fn end_transaction(
-        &mut self,
-        host: &H,
-        commits: bool,
-        chain: bool,
-    ) -> Result<()> {
-        host.end_transaction(commits, chain).await
-    }
 }

@@ -10,14 +10,14 @@ use super::statements::returns_no_rows;
 use super::{Enclosure, Machine, Operand};
 use crate::layout::Layout;
 use crate::program::{Address, Destination, Slot};
-use crate::{Host, Program};
+use crate::{Host, Moved, Planned, Program};
 
 /// PostgreSQL reads so many rows before a loop's first turn, and then so many at a time. That shows
 /// in which rows a `FOR UPDATE` has locked before the loop's own steps change them.
 const FIRST_BATCH: usize = 10;
 const LATER_BATCHES: usize = 50;
 
-pub(super) struct Loop {
+pub(crate) struct Loop {
     course: Course,
     has_turned: bool,
 }
@@ -29,7 +29,40 @@ enum Course {
     Cursor(Text),
 }
 
+/// One with no turns left.
+impl Default for Loop {
+    fn default() -> Self {
+        Self { course: Course::Count { next: 1, last: 0, step: 1 }, has_turned: false }
+    }
+}
+
 impl Loop {
+    /// Reads the rest of its rows, so that it can go on in another transaction.
+    pub async fn hold(&mut self, host: &impl Host) -> Result<()> {
+        let pool = host.env().memory();
+        match &mut self.course {
+            Course::Rows(rows) if rows.changes_rows() => Err(sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "cannot perform transaction commands inside a cursor loop that is not read-only"
+            )),
+            Course::Rows(rows) => rows.hold_all(pool).await,
+            Course::Cursor(name) => {
+                let mut rows = Box::<Rows>::default();
+                while rows.layout.is_none() {
+                    match host.move_cursor(name, Movement::By(1)).await? {
+                        Moved { row: Some(row), .. } => rows.hold(pool, row)?,
+                        Moved { plan, .. } => {
+                            rows.layout = plan.prepared().columns().map(Layout::of_columns)
+                        }
+                    }
+                }
+                self.course = Course::Rows(rows);
+                Ok(())
+            }
+            Course::Count { .. } | Course::Elements { .. } => Ok(()),
+        }
+    }
+
     /// Says whether it went round at all.
     pub fn end(self, host: &impl Host) -> Result<bool> {
         if let Course::Cursor(name) = &self.course {

@@ -5,6 +5,7 @@
 //! [`Machine::step`] then carries out.
 
 mod assign;
+mod commits;
 mod convert;
 mod cursors;
 mod handlers;
@@ -22,7 +23,8 @@ use baton_query::Set;
 use baton_values::meter::is_turn_long;
 use baton_values::{Oid, Result, SqlError, Type, Value};
 
-use loops::Loop;
+pub use commits::prepare_to_end;
+pub(crate) use loops::Loop;
 use plans::Checked;
 pub use plans::Compiled;
 
@@ -133,6 +135,9 @@ impl<H: Host> Machine<H> {
         loop {
             let outcome = match self.run_ready(host, program) {
                 Ok(Pause::Returns) => break,
+                Ok(Pause::MayWait) if program.signature.may_commit => {
+                    Box::pin(self.step_with_commits(host, program)).await
+                }
                 Ok(Pause::MayWait) => Box::pin(self.step(host, program)).await,
                 Ok(Pause::Paces) => host.pace().await,
                 Err(error) => Err(error),
@@ -223,7 +228,7 @@ impl<H: Host> Machine<H> {
             Op::ReturnNext => self.return_next(host, &program.signature).await?,
             Op::Raise(raise) => self.raise(host, raise).await?,
             &Op::EndTransaction { commits, chain } => {
-                Box::pin(self.end_transaction(host, commits, chain)).await?;
+                Box::pin(host.end_transaction(commits, chain)).await?;
             }
             other => unreachable!("{other:?} doesn't wait"),
         }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use baton_query::{Command, Execution, Prepared};
+use baton_query::{Command, Execution, MemoryPool, Prepared, Set};
 use baton_values::{Result, Value};
 
 use crate::UtilityResult;
@@ -20,6 +20,8 @@ pub(super) struct Rows {
     /// It stays after its last row, since a loop's tables are in use until the loop ends.
     execution: Option<Execution>,
     ready: VecDeque<Vec<Value>>,
+    /// Those that come after `ready` and have outlasted their transaction, each as an array.
+    held: Set,
 }
 
 impl Rows {
@@ -66,6 +68,18 @@ impl Rows {
         Ok(())
     }
 
+    pub fn hold(&mut self, pool: &MemoryPool, row: Vec<Value>) -> Result<()> {
+        self.held.push(pool, Value::array(row))
+    }
+
+    pub async fn hold_all(&mut self, pool: &MemoryPool) -> Result<()> {
+        let Some(mut execution) = self.execution.take() else { return Ok(()) };
+        while let Some(row) = execution.next().await? {
+            self.hold(pool, row.to_vec())?;
+        }
+        Ok(())
+    }
+
     /// Runs the statement to its end.
     pub async fn discard(&mut self) -> Result<()> {
         while self.advance(|_| ()).await?.is_some() {}
@@ -73,7 +87,9 @@ impl Rows {
     }
 
     async fn advance<T>(&mut self, take: impl FnOnce(&[Value]) -> T) -> Result<Option<T>> {
-        let Some(execution) = &mut self.execution else { return Ok(None) };
+        let Some(execution) = &mut self.execution else {
+            return Ok(self.held.next().map(|row| take(&row.as_array().items)));
+        };
         let row = execution.next().await?.map(take);
         self.count = execution.count();
         Ok(row)

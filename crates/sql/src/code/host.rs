@@ -224,9 +224,11 @@ impl Host for Frame {
         self.runner.env.resume_statement().await
     }
 
-    async fn end_transaction(&self, commits: bool, _: bool) -> Result<()> {
-        let what = if commits { "COMMIT" } else { "ROLLBACK" };
-        Err(SqlError::unsupported(format_args!("{what} within a routine")))
+    async fn end_transaction(&self, commits: bool, chain: bool) -> Result<()> {
+        self.require_session("COMMIT or ROLLBACK")?;
+        let frames = self.runner.env.frames.positions.borrow().clone();
+        baton_plpgsql::prepare_to_end(self, &frames, self.runner.lets_routine_commit()).await?;
+        self.runner.end_nested(commits, chain).await
     }
 
     fn checks_asserts(&self) -> bool {

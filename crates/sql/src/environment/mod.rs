@@ -149,18 +149,16 @@ impl Environment {
         self.transaction().statement()
     }
 
-    /// Starts the clock of a statement, and brings its settings and the directory up to date. One
-    /// that a routine runs has only the time that is left to the outermost statement.
+    /// Starts the clock of a statement, and brings its settings and the directory up to date.
     pub async fn start_statement(&self) -> Result<()> {
         self.apply_settings();
+        self.start_clock();
         self.frames.start_epoch();
         self.last_read.take();
         let had_listing = self.listing.take().is_some();
-        if self.frames.are_any_open() && !baton_host::planted!("nested-statement-restarts-timeout")
-        {
+        if self.frames.are_any_open() {
             self.owes_listing.update(|owes| owes || had_listing);
         } else {
-            self.start_clock();
             self.missing_label.take();
             self.owes_listing.set(false);
         }
@@ -180,8 +178,13 @@ impl Environment {
         Ok(())
     }
 
-    /// Starts the statement timeout anew.
+    /// Starts the statement timeout anew. What a routine does has only the time that is left to the
+    /// outermost statement.
     pub fn start_clock(&self) {
+        if self.frames.are_any_open() && !baton_host::planted!("nested-statement-restarts-timeout")
+        {
+            return;
+        }
         let limit = self.session.settings.borrow().current.statement_timeout;
         let spent = || self.local.rerun.get().unwrap_or_default();
         self.connection.start_request(limit.map(|limit| limit.saturating_sub(spent())));

@@ -172,7 +172,10 @@ impl Runner {
                 block.commit(caller).await.map(|()| "VACUUM")?
             }
             Command::Do { language, body } => {
-                env.run_block(language.as_deref(), body).await.map(|()| "DO")?
+                self.offer_steps(&call);
+                self.in_steps(caller, env.run_block(language.as_deref(), body))
+                    .await
+                    .map(|()| "DO")?
             }
             Command::Checkpoint => {
                 env.require_superuser("run CHECKPOINT")?;

@@ -235,7 +235,7 @@ impl Runner {
         &self,
         caller: &mut impl Caller,
         plan: Arc<Plan>,
-        call: Call<'_>,
+        mut call: Call<'_>,
         statement: transactions::Statement,
     ) -> Outcome<Ran> {
         // Its first rows may read no table, and the client must not see what commits before it
@@ -243,7 +243,10 @@ impl Runner {
         if caller.rows_wanted().is_some() && plan.prepared.is_plain_select() {
             statement.snapshot().await.or_sql()?;
         }
-        let execution = plan.start(&self.env, call.params, statement).await?;
+        let execution = plan.start(&self.env, std::mem::take(&mut call.params), statement).await?;
+        if plan.prepared.command() == Command::Call {
+            self.offer_steps(&call);
+        }
         // Among several statements, a `COMMIT` is likely to come before any reply.
         if self.block.status() == TransactionStatus::InTransaction && !call.among_several {
             execution.run_in_block();
@@ -270,7 +273,11 @@ impl Runner {
             if caller.rows_wanted() == Some(0) {
                 return Ok(Ran::Suspended(Box::new(execution), plan));
             }
-            let Some(row) = execution.next().await? else { break };
+            let row = match self.lets_routine_commit() {
+                true => Box::pin(self.in_steps(caller, execution.next())).await?,
+                false => execution.next().await?,
+            };
+            let Some(row) = row else { break };
             // A write's last row stays in the buffer, to be taken back if its commit fails.
             if writes && sent > 0 {
                 caller.flush_if_full().await?;

@@ -20,6 +20,7 @@ mod portals;
 mod prepared;
 mod savepoint;
 mod statements;
+mod steps;
 mod transaction;
 
 use std::pin::pin;

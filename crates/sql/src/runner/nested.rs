@@ -11,7 +11,7 @@ use super::*;
 /// A routine's body, as the caller of a statement. Nothing that it is given leaves the node before
 /// the outermost statement's own replies do, so it has nothing to confirm or to take back.
 #[derive(Default)]
-struct Body {
+pub(super) struct Body {
     result: UtilityResult,
     bytes: usize,
 }
@@ -55,8 +55,9 @@ fn refusal(message: &str) -> SqlError {
     SqlError::raised(SqlState::FEATURE_NOT_SUPPORTED, message)
 }
 
-/// With no client and no commit, only an eviction can stop a statement other than by an error.
-fn as_error(stop: Stop) -> SqlError {
+/// With no client, only an eviction can stop a statement other than by an error. It is also what
+/// leaves a commit's outcome unknown.
+pub(super) fn as_error(stop: Stop) -> SqlError {
     match stop {
         Stop::Error(error) | Stop::Fatal(error) => error,
         Stop::Close | Stop::Evicted => baton_catalog::to_sql_error(Error::Evicted),
@@ -72,9 +73,7 @@ impl Caller for Body {
 
     fn note_undo(&mut self, _: &[u8], _: Undo) {}
 
-    fn note_commit(&mut self, _: Commit) {
-        unreachable!("a statement that commits by itself is refused in a routine")
-    }
+    fn note_commit(&mut self, _: Commit) {}
 
     fn rows_wanted(&self) -> Option<u64> {
         None

@@ -18,6 +18,7 @@ use futures::future::LocalBoxFuture;
 use super::loss::{Loss, Purpose};
 use super::portals::Portals;
 use super::savepoint::{Savepoint, Savepoints};
+use super::steps::Steps;
 use super::{Caller, Commit, Outcome, Stop, terminated};
 use crate::TransactionStatus::{self, Failed, Idle, InTransaction};
 use crate::engine::Signal;
@@ -35,6 +36,7 @@ pub(crate) struct Block {
     failed_modes: Cell<Option<Modes>>,
     /// Counts savepoints, so that a portal knows which of them came before it.
     epoch: Cell<u64>,
+    pub(super) steps: Cell<Steps>,
 }
 
 type Undoing = LocalBoxFuture<'static, Result<(), Error>>;
@@ -59,8 +61,8 @@ pub(crate) fn in_failed_block() -> SqlError {
 
 impl Block {
     pub(super) fn new(env: Rc<Environment>) -> Self {
-        let (portals, open, loss, failed_modes, epoch) = Default::default();
-        Self { env, portals, status: Cell::new(Idle), open, loss, failed_modes, epoch }
+        let (portals, open, loss, failed_modes, epoch, steps) = Default::default();
+        Self { env, portals, status: Cell::new(Idle), open, loss, failed_modes, epoch, steps }
     }
 
     pub fn status(&self) -> TransactionStatus {

@@ -16,7 +16,8 @@ fn with_bug(bug: Option<&str>, test: impl AsyncFnOnce(&mut Connection) + 'static
     simulate(bug, async { test(&mut Cluster::new().start_node(1).await.connect().await).await });
 }
 
-const ENDLESS: [&str; 4] = [
+const ENDLESS: [&str; 5] = [
+    "LOOP ROLLBACK; COMMIT; END LOOP;",
     "LOOP END LOOP;",
     "LOOP PERFORM 1; END LOOP;",
     "LOOP BEGIN PERFORM pg_sleep(0.01); EXCEPTION WHEN OTHERS OR query_canceled THEN NULL; END; END LOOP;",
@@ -221,4 +222,33 @@ fn a_handler_frees_the_locks_of_its_block_and_takes_them_again_when_it_needs_the
         other.run("INSERT INTO t VALUES (1); ALTER TABLE t ADD CHECK (k < 2)").await;
         assert_eq!(session.answer().await, "ERROR:  23514");
     });
+}
+
+/// A client retries a statement that fails with `40001`, so one that has committed a part must not.
+fn lose_the_node_after_a_step(bug: Option<&str>) {
+    simulate(bug, async {
+        let cluster = Cluster::new();
+        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+        let (mut session, mut other) = (nodes[0].connect().await, nodes[1].connect().await);
+        let schema = "CREATE TABLE t (k int);
+            CREATE PROCEDURE twice() LANGUAGE plpgsql AS $$ BEGIN
+                INSERT INTO t VALUES (1); COMMIT; INSERT INTO t VALUES (2); PERFORM pg_sleep(5); END $$";
+        other.run(schema).await;
+        session.start_waiting("CALL twice()").await;
+        assert_eq!(other.ask("TABLE t").await, "1, SELECT 1");
+        nodes[0].end_life().await;
+        assert_eq!(session.answer().await, "<closed>", "it was called aborted");
+        assert_eq!(other.ask("TABLE t").await, "1, SELECT 1");
+    });
+}
+
+#[test]
+fn a_procedure_that_has_committed_is_never_called_aborted() {
+    lose_the_node_after_a_step(None);
+}
+
+#[test]
+#[should_panic(expected = "it was called aborted")]
+fn a_commit_that_the_session_has_not_heard_of_is_noticed() {
+    lose_the_node_after_a_step(Some("procedure-commits-unannounced"));
 }

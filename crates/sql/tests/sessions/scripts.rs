@@ -140,6 +140,8 @@ scripts!(
     composite_types,
     code_dependencies,
     code_blocks,
+    code_bodies,
+    code_commits,
     constraints,
     copy_formats,
     create_table,

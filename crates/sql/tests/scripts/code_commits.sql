@@ -1,0 +1,66 @@
+CREATE TABLE t (k int PRIMARY KEY);
+PREPARE kept AS WITH gone AS (DELETE FROM t RETURNING k) SELECT array_agg(k ORDER BY k) FROM gone;
+CREATE PROCEDURE keep_even(top int, INOUT commits int DEFAULT 0) LANGUAGE plpgsql AS $$
+BEGIN
+    FOR i IN top - 3..top LOOP
+        INSERT INTO t VALUES (i);
+        IF i % 2 = 0 THEN COMMIT; commits := commits + 1; ELSE ROLLBACK; END IF;
+    END LOOP;
+END $$;
+CALL keep_even(4);
+EXECUTE kept;
+-- What was committed stays when the rest fails.
+DO $$ BEGIN INSERT INTO t VALUES (1); COMMIT; INSERT INTO t VALUES (2), (1); END $$;
+EXECUTE kept;
+
+-- Loops go on with the rows of their first snapshots, in every frame.
+CREATE TABLE source AS SELECT n * 10 AS n FROM generate_series(1, 12) n;
+DO $$
+DECLARE r record; total int := 0; two CURSOR FOR SELECT n FROM source WHERE n < 30 ORDER BY n;
+BEGIN
+    FOR c IN two LOOP INSERT INTO t VALUES (-c.n); COMMIT; END LOOP;
+    FOR r IN SELECT n FROM source ORDER BY n LOOP
+        DELETE FROM source;
+        COMMIT;
+        IF r.n > 100 THEN CALL keep_even(r.n, total); END IF;
+    END LOOP;
+    FOR r IN SELECT k FROM t WHERE k < 0 LOOP DO 'BEGIN ROLLBACK; END'; total := total + 1; END LOOP;
+    INSERT INTO t VALUES (total);
+END $$;
+EXECUTE kept;
+DO $$ DECLARE n int; BEGIN FOR n IN INSERT INTO t VALUES (1) RETURNING k LOOP COMMIT; END LOOP; END $$;
+
+-- Each transaction has its own settings, modes and deferred checks.
+DO $$
+BEGIN
+    SET LOCAL app.step = 1;
+    COMMIT;
+    SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+    COMMIT AND CHAIN;
+    ASSERT current_setting('transaction_isolation') = 'repeatable read' AND current_setting('app.step') = '';
+    ROLLBACK;
+    ASSERT current_setting('transaction_isolation') = 'read committed';
+END $$;
+CREATE TABLE child (k int REFERENCES t INITIALLY DEFERRED);
+DO $$ BEGIN INSERT INTO child VALUES (1); COMMIT; INSERT INTO t VALUES (1); END $$;
+DO $$ BEGIN RAISE 'x'; EXCEPTION WHEN OTHERS THEN INSERT INTO t VALUES (7); COMMIT; RAISE; END $$;
+EXECUTE kept;
+
+-- Nothing else may end its caller's transaction.
+DO $$ BEGIN COMMIT; EXCEPTION WHEN no_data_found THEN NULL; END $$;
+DO $$ DECLARE n int; BEGIN CALL keep_even(4, n); EXCEPTION WHEN no_data_found THEN NULL; END $$;
+DO $$ BEGIN EXECUTE 'CALL keep_even(4)'; END $$;
+CREATE FUNCTION calling() RETURNS int LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN CALL keep_even(4, n); RETURN n; END $$;
+SELECT calling();
+CALL keep_even(calling());
+CREATE PROCEDURE commits() LANGUAGE plpgsql AS $$ BEGIN COMMIT; END $$;
+CREATE PROCEDURE plain() LANGUAGE sql AS $$ CALL commits() $$;
+CALL plain();
+BEGIN;
+CALL commits();
+ROLLBACK;
+ALTER PROCEDURE commits SECURITY DEFINER;
+CALL commits();
+ALTER PROCEDURE commits SECURITY INVOKER SET search_path = public;
+CALL commits();
+EXECUTE kept;
