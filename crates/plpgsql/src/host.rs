@@ -34,6 +34,12 @@ pub trait Host {
 
     async fn start(&self, plan: &Arc<Self::Plan>, parameters: Vec<Value>) -> Result<Execution>;
 
+    /// For a plan that [is an expression](Prepared::is_expression).
+    async fn evaluate(&self, plan: &Self::Plan, variables: &[Value]) -> Result<Value>;
+
+    /// Says that a query which started earlier has gone on, and may have met newer rows.
+    fn forget_snapshot(&self);
+
     /// Runs a statement that is no query. Only a query within it can use the variables.
     async fn run_utility(
         &self,

@@ -34,6 +34,10 @@ impl Layout {
         Arc::new(Self { shape: shape.clone(), fields })
     }
 
+    pub fn position(&self, field: &str) -> Option<usize> {
+        self.shape.iter().position(|(name, _)| name == field)
+    }
+
     pub fn nulls(&self) -> Vec<Value> {
         vec![Value::Null; self.fields.len()]
     }

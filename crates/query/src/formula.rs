@@ -1,17 +1,25 @@
 //! The plans of a routine's SQL, and a short way to compute those that are just an expression.
 
+mod integers;
+
+use baton_catalog::OrSqlError;
 use baton_syntax::Query;
+use baton_transactions::Statement;
 use baton_values::{Context, Result, Type, Value};
 
 use crate::bind::variables::UNUSED;
 use crate::bind::{self, Binder, Lookups};
-use crate::exec::Inputs;
-use crate::plan::Expr;
+use crate::exec::{Inputs, Run};
+use crate::plan::{Expr, Kind, Op};
 use crate::prepared::prepare_with;
 use crate::{Column, Environment, Prepared, Variables};
+use integers::Integer;
 
 /// An expression over a routine's variables that never waits, and so needs no statement.
-pub struct Formula(Expr);
+pub struct Formula {
+    expr: Expr,
+    integer: Option<Integer>,
+}
 
 /// Like [`crate::prepare`], for a statement in a routine's body.
 pub async fn prepare_in_body(
@@ -53,16 +61,50 @@ impl Prepared {
 
     pub fn formula(&self) -> Option<Formula> {
         let expr = self.plan.outputs.first().filter(|it| self.is_expression() && !it.may_wait())?;
-        Some(Formula(expr.clone()))
+        Some(Formula::new(expr))
+    }
+
+    /// Computes [an expression](Self::is_expression) that calls something for which it may wait.
+    pub async fn evaluate(
+        &self,
+        env: &dyn Environment,
+        variables: &[Value],
+        statement: Statement,
+    ) -> Result<Value> {
+        if self.reads_rows {
+            statement.snapshot().await.or_sql()?;
+        }
+        let run = Run::new(env, &self.plan, self.parameters_from(variables), statement);
+        run.context().eval_on(&self.plan.outputs[0], &[]).await
     }
 }
 
 impl Formula {
+    fn new(expr: &Expr) -> Self {
+        Self { expr: expr.clone(), integer: Integer::of(expr) }
+    }
+
+    #[inline]
     pub fn ty(&self) -> Type {
-        self.0.ty
+        self.expr.ty
     }
 
     pub fn compute(&self, context: &dyn Context, variables: &[Value]) -> Result<Value> {
-        Inputs::of_parameters(context, variables).eval_now(&self.0)
+        Inputs::of_parameters(context, variables).eval_now(&self.expr)
+    }
+
+    /// Its value if that is plainly an integer, or a truth as zero or one.
+    #[inline]
+    pub fn compute_integer(&self, variables: &[Value]) -> Option<i64> {
+        self.integer.as_ref()?.compute(variables)
+    }
+
+    /// The array's slot and the item, if all that it does is to append an item to a variable.
+    pub fn as_append(&self) -> Option<(usize, Formula)> {
+        let Kind::Apply(Op::Call(function), args) = &self.expr.kind else { return None };
+        let [Expr { kind: Kind::Param(slot), ty, .. }, item] = &args[..] else { return None };
+        let appends =
+            matches!(function.name, "||" | "array_append") && Some(*ty) == item.ty.array();
+        appends.then(|| (*slot, Self::new(item)))
     }
 }

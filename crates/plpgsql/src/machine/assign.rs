@@ -24,14 +24,38 @@ impl<H: Host> Machine<H> {
     /// Takes a value and stores it, unless that may wait.
     #[inline]
     pub(super) fn store_now(&mut self, host: &H, program: &Program, to: &Target) -> Result<bool> {
-        let ty = program.variables[to.slot].ty;
-        let is_ready =
-            to.path.is_empty() && self.stack.last().is_some_and(|it| it.converts_at_once(ty));
-        if is_ready {
-            let value = self.pop().into_scalar(host.env(), ty)?;
-            self.put(program, to.slot, value)?;
+        let Some((ty, field)) = self.plain_part(program, to) else { return Ok(false) };
+        if !self.stack.last().is_some_and(|it| it.converts_at_once(ty)) {
+            return Ok(false);
         }
-        Ok(is_ready)
+        let value = self.pop().into_scalar(host.env(), ty)?;
+        match (&to.path[..], &mut self.values[to.slot]) {
+            ([], _) => self.put(program, to.slot, value)?,
+            (_, Value::Record(row)) => Arc::make_mut(row).fields[field] = value,
+            _ => {
+                let index = self.pop_as(host, Type::Int4)?;
+                set_element(&mut self.values[to.slot], &index, value)?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// The type of a variable, or of one element or field of it that no domain's rule covers. A field
+    /// comes with its position.
+    #[inline]
+    fn plain_part(&self, program: &Program, to: &Target) -> Option<(Declared, usize)> {
+        let whole = program.variables[to.slot].ty;
+        match &to.path[..] {
+            [] => Some((whole, 0)),
+            _ if whole.domain.is_some() => None,
+            [Part::Element] => Some(((whole.ty.element()?, whole.typmod).into(), 0)),
+            [Part::Field(name)] if !self.values[to.slot].is_null() => {
+                let of_type = || self.row_types.iter().find(|it| Type::Composite(it.0) == whole.ty);
+                let layout = self.layouts[to.slot].as_ref().or_else(|| Some(&of_type()?.1))?;
+                layout.position(name).map(|at| (layout.fields[at], at))
+            }
+            _ => None,
+        }
     }
 
     #[inline]
@@ -209,8 +233,7 @@ fn field_of<'v>(
         Type::Record => baton_query::unassigned_record(name),
         _ => sql_error!(DATATYPE_MISMATCH, "cannot assign to field \"{field}\" of type {ty}"),
     })?;
-    let at = layout.shape.iter().position(|(known, _)| known == field);
-    let at = at.ok_or_else(|| baton_query::no_such_field(name, field))?;
+    let at = layout.position(field).ok_or_else(|| baton_query::no_such_field(name, field))?;
     if row.is_null() {
         *row = layout.record(layout.nulls())?;
     }

@@ -141,7 +141,7 @@ impl<H: Host> Machine<H> {
             self.next = done;
         } else {
             (*next, *has_turned) = (number + *step, true);
-            self.values[into[0].slot] = Value::Int(number);
+            self.set_integer(into[0].slot, number);
         }
         true
     }
@@ -166,7 +166,9 @@ impl<H: Host> Machine<H> {
                 goes_on
             }
             Course::Rows(rows) => {
-                rows.read_ahead(if has_turned { LATER_BATCHES } else { FIRST_BATCH }).await?;
+                if rows.read_ahead(if has_turned { LATER_BATCHES } else { FIRST_BATCH }).await? {
+                    host.forget_snapshot();
+                }
                 let (row, layout) = (rows.next().await?, rows.layout.clone().expect("it has rows"));
                 let goes_on = row.is_some();
                 // With no rows at all, the variables become NULL.

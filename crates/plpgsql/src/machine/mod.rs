@@ -8,6 +8,7 @@ mod assign;
 mod commits;
 mod convert;
 mod cursors;
+mod expressions;
 mod handlers;
 mod loops;
 mod plans;
@@ -29,7 +30,7 @@ use plans::Checked;
 pub use plans::Compiled;
 
 use crate::layout::Layout;
-use crate::program::{Address, Op};
+use crate::program::{Address, Op, Purpose, Source};
 use crate::{Host, Position, Program};
 
 /// The one field of the record in which the subject of a `CASE` is kept.
@@ -165,7 +166,14 @@ impl<H: Host> Machine<H> {
             self.steps_left = if is_turn_long() { 0 } else { self.steps_left - 1 };
             self.next += 1;
             let is_done = match &program.code[self.next - 1].op {
-                Op::Evaluate(piece) => self.evaluate_now(host, *piece)?,
+                Op::Evaluate(piece) => self.evaluate_now(host, program, *piece)?,
+                &Op::Run(Source::Static(piece), Purpose::Result) => {
+                    self.result_now(host, program, piece)?
+                }
+                &Op::Jump(to) => {
+                    self.next = to;
+                    continue;
+                }
                 Op::Store(target) => self.store_now(host, program, target)?,
                 Op::Turn { into, done } => self.count_now(into, *done),
                 Op::Return => return Ok(Pause::Returns),
@@ -182,7 +190,6 @@ impl<H: Host> Machine<H> {
     fn step_now(&mut self, host: &H, program: &Program, op: &Op) -> Result<bool> {
         match *op {
             Op::Push(ref value, ty) => self.push(value.clone(), ty),
-            Op::Jump(to) => self.next = to,
             Op::JumpUnless(to) => {
                 if !self.pop_as(host, Type::Bool)?.is_true() {
                     self.next = to;

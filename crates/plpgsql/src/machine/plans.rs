@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use baton_query::{Formula, Shape};
-use baton_syntax::{Query, Statement};
-use baton_values::{Result, Type, Value, sql_error};
+use baton_syntax::Query;
+use baton_values::{Result, Type};
 use parking_lot::Mutex;
 
 use super::Machine;
@@ -27,6 +27,8 @@ pub(super) struct Bound<P> {
     pub plan: Arc<P>,
     /// Present if the piece is one expression that never waits.
     pub formula: Option<Formula>,
+    /// See [`Formula::as_append`].
+    pub append: Option<(Slot, Formula)>,
     pub layout: Option<Arc<Layout>>,
     /// The `record` variables that it reads, and the fields that each had.
     records: Vec<(Slot, Option<Shape>)>,
@@ -51,10 +53,12 @@ fn shape_at(layouts: &[Option<Arc<Layout>>], slot: Slot) -> Option<&Shape> {
 impl<P: Planned> Bound<P> {
     fn new(plan: Arc<P>, layouts: &[Option<Arc<Layout>>]) -> Self {
         let prepared = plan.prepared();
+        let formula = prepared.formula();
         let records =
             prepared.parameters().iter().enumerate().filter(|(_, ty)| **ty == Type::Record);
         Self {
-            formula: prepared.formula(),
+            append: formula.as_ref().and_then(Formula::as_append),
+            formula,
             layout: prepared.columns().map(Layout::of_columns),
             records: records.map(|(slot, _)| (slot, shape_at(layouts, slot).cloned())).collect(),
             plan,
@@ -72,7 +76,7 @@ impl<P: Planned> Bound<P> {
 
 impl<H: Host> Machine<H> {
     #[inline]
-    fn checked(&self, piece: PieceId) -> Option<&Arc<Bound<H::Plan>>> {
+    pub(super) fn checked(&self, piece: PieceId) -> Option<&Arc<Bound<H::Plan>>> {
         let Checked { epoch, bound } = self.plans[piece.0].as_ref()?;
         (*epoch == self.epoch && bound.suits(&self.layouts)).then_some(bound)
     }
@@ -105,49 +109,5 @@ impl<H: Host> Machine<H> {
         };
         self.plans[piece.0] = Some(Checked { epoch: self.epoch, bound: bound.clone() });
         Ok(bound)
-    }
-
-    /// Pushes an expression's value, if it is a formula that has been checked.
-    #[inline]
-    pub(super) fn evaluate_now(&mut self, host: &H, piece: PieceId) -> Result<bool> {
-        let Some(formula) = self.checked(piece).and_then(|bound| bound.formula.as_ref()) else {
-            return Ok(false);
-        };
-        self.push(formula.compute(host.env(), &self.values)?, formula.ty());
-        Ok(true)
-    }
-
-    pub(super) async fn evaluate(
-        &mut self,
-        host: &H,
-        program: &Program,
-        piece: PieceId,
-    ) -> Result<()> {
-        let Statement::Query(query) = program.pieces[piece.0].statement()? else {
-            return Err(sql_error!(SYNTAX_ERROR, "INTO is not allowed in an expression"));
-        };
-        let bound = self.bind(host, program, (piece, query)).await?;
-        if self.evaluate_now(host, piece)? {
-            return Ok(());
-        }
-        let prepared = bound.plan.prepared();
-        let ty = match prepared.columns().unwrap_or_default() {
-            [only] => only.ty,
-            other => {
-                return Err(sql_error!(SYNTAX_ERROR, "query returned {} columns", other.len()));
-            }
-        };
-        if !prepared.is_expression() {
-            self.position.sql.replace(Some(program.pieces[piece.0].text.clone()));
-        }
-        let mut rows = host.start(&bound.plan, prepared.parameters_from(&self.values)).await?;
-        let value = rows.next().await?.map_or(Value::Null, |row| row[0].clone());
-        let has_more = rows.next().await?.is_some();
-        self.position.sql.take();
-        if has_more {
-            return Err(sql_error!(CARDINALITY_VIOLATION, "query returned more than one row"));
-        }
-        self.push(value, ty);
-        Ok(())
     }
 }

@@ -55,9 +55,10 @@ impl Rows {
         }
     }
 
-    /// Reads up to `count` rows, unless some have been read and not yet taken.
-    pub async fn read_ahead(&mut self, count: usize) -> Result<()> {
-        if self.ready.is_empty() {
+    /// Reads up to `count` rows, unless some have been read and not yet taken. Says whether it tried.
+    pub async fn read_ahead(&mut self, count: usize) -> Result<bool> {
+        let reads = self.ready.is_empty();
+        if reads {
             while self.ready.len() < count
                 && let Some(row) = self.advance(<[Value]>::to_vec).await?
             {
@@ -65,7 +66,7 @@ impl Rows {
                 self.ready.push_back(row);
             }
         }
-        Ok(())
+        Ok(reads)
     }
 
     pub fn hold(&mut self, pool: &MemoryPool, row: Vec<Value>) -> Result<()> {

@@ -157,7 +157,7 @@ impl<'a> Run<'a> {
         }
     }
 
-    fn new(
+    pub fn new(
         env: &'a dyn Environment,
         plan: &'a Plan,
         parameters: Vec<Value>,

@@ -6,7 +6,7 @@ use baton_values::{Result, SqlError, sql_error};
 
 use super::{Env, resolve, role};
 use crate::DATABASE;
-use crate::settings::join_values;
+use crate::settings::{Settings, join_values};
 
 pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
     if let Some(other) = change.database.as_ref().filter(|name| *name != DATABASE) {
@@ -28,9 +28,10 @@ pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
     let changed = match setting {
         Some(setting) => vec![setting],
         None => {
-            let own = env.session.settings.borrow();
             let names = directory.settings.get(&scope).into_iter().flatten().map(|(name, _)| name);
-            let names = names.filter(|name| own.require_right(name, &directory).is_ok());
+            let names = names.filter(|name| {
+                Settings::require_right(env.access.role(), name, &directory).is_ok()
+            });
             names.map(|name| (name.clone(), None)).collect()
         }
     };
@@ -40,7 +41,7 @@ pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
 /// Tries a setting on a copy of the session's, and returns its proper name and its value.
 pub(super) fn check(env: &Env, name: &str, values: &[String]) -> Result<(String, Option<String>)> {
     let (mut trial, value) = (env.session.settings.borrow().clone(), join_values(name, values)?);
-    trial.require_right(name, &env.access.directory())?;
+    Settings::require_right(env.access.role(), name, &env.access.directory())?;
     trial.set(name, value.as_deref(), SettingScope::Session, &env.access.directory())?;
     let (name, _) = trial.get(name)?;
     if name == "session_authorization" {

@@ -27,7 +27,7 @@ pub(crate) use state::{Drawn, Local, SessionState};
 use crate::code::Frames;
 use crate::engine::Service;
 use crate::runner::Runner;
-use crate::settings::{Modes, Values};
+use crate::settings::{Modes, Settings, Values};
 use crate::system::{self, Listing, Names};
 
 /// Whether a call gives a guest the same answer as the session that sent it.
@@ -223,7 +223,7 @@ impl Environment {
             crate::settings::refuse_change_of_role(name)?;
         }
         let before = self.session.modes();
-        self.session.settings.borrow().require_right(name, &self.access.directory())?;
+        Settings::require_right(self.access.role(), name, &self.access.directory())?;
         self.session.settings.borrow_mut().set(name, value, scope, &self.access.directory())?;
         self.apply_settings();
         self.local.handle.activity.lock().application =
@@ -349,6 +349,8 @@ impl Context for Environment {
 
     fn clock_time(&self) -> i64 {
         self.consult(Consulted::Session);
+        // The next statement must see all that was committed by this time.
+        self.last_read.take();
         wall_clock()
     }
 

@@ -11,7 +11,7 @@ use std::task::Poll;
 use baton_values::Result;
 
 use super::nested::{Body, as_error};
-use super::{Block, Call, Caller, Commit, Outcome, Runner};
+use super::{Call, Caller, Commit, Outcome, Runner};
 use crate::TransactionStatus;
 use crate::environment::wall_clock;
 

@@ -264,7 +264,7 @@ impl Settings {
                 .extend(settings.set(name, Some(value), SettingScope::Session, directory).err());
         }
         for (name, value) in given {
-            settings.require_right(name, directory)?;
+            Self::require_right(settings.current.viewpoint.role, name, directory)?;
             settings.set(name, Some(value), SettingScope::Session, directory)?;
         }
         settings.initial = settings.lasting.clone();
@@ -272,12 +272,12 @@ impl Settings {
         Ok(settings)
     }
 
-    /// Fails unless the current role may choose this setting's value.
-    pub fn require_right(&self, name: &str, directory: &Directory) -> Result<()> {
+    /// Fails unless the role may choose this setting's value.
+    pub fn require_right(role: Oid, name: &str, directory: &Directory) -> Result<()> {
         if ["deadlock_timeout", "plpgsql.variable_conflict"]
             .iter()
             .any(|it| it.eq_ignore_ascii_case(name))
-            && !directory.is_superuser(self.current.viewpoint.role)
+            && !directory.is_superuser(role)
         {
             let denied = format!("permission denied to set parameter \"{name}\"");
             return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{denied}"));

@@ -57,7 +57,9 @@ impl Settings {
         self.set("session_authorization", Some(name_of(values.session_role)?), Session, directory)?;
         self.set("role", Some(role), Session, directory)?;
         for (name, mut value) in values.texts {
-            if !directory.is_superuser(user) && self.require_right(name, directory).is_err() {
+            if !directory.is_superuser(user)
+                && Self::require_right(self.current.viewpoint.role, name, directory).is_err()
+            {
                 // Only an operator's default can have given it this setting.
                 let defaults = directory.settings_of(user);
                 let default = defaults.filter(|it| it.0.eq_ignore_ascii_case(name)).last();

@@ -69,6 +69,16 @@ DO $$ DECLARE i int := id FROM account; BEGIN END $$;
 -- => ERROR:  21000
 DO $$ DECLARE i int := 1, 2; BEGIN END $$;
 -- => ERROR:  42601
+DO $$ DECLARE i int := 2147483647; wide bigint; BEGIN wide := (i + 1)::bigint; END $$;
+DO $$ DECLARE i int := -2147483647; BEGIN i := i - 1; ASSERT i % -1 = 0 AND i / 3 = -715827882; i := i / -1; END $$;
+DO $$ DECLARE i int; zero int := 0; BEGIN i := i + 1; IF i < 1 THEN RETURN; END IF; i := 1 % zero; END $$;
+DO $$
+DECLARE a int[]; b int[]; c int[] := '[5:5]={1}';
+BEGIN
+    FOR i IN 1..3 LOOP b := a; a := a || cardinality(a); c := array_append(c, i); END LOOP;
+    INSERT INTO said (what) VALUES (concat(a, b, c));
+END $$;
+EXECUTE said;
 
 -- Branches and loops.
 DO $$

@@ -252,3 +252,51 @@ fn a_procedure_that_has_committed_is_never_called_aborted() {
 fn a_commit_that_the_session_has_not_heard_of_is_noticed() {
     lose_the_node_after_a_step(Some("procedure-commits-unannounced"));
 }
+
+/// A body reads a row, then waits in some way for a transaction that changes it, and reads it again.
+fn read_after_each_wait(bug: Option<&str>) {
+    simulate(bug, async {
+        let cluster = Cluster::new();
+        let node = cluster.start_node(1).await;
+        let (mut reader, mut writer) =
+            (node.connect().await, cluster.start_node(2).await.connect().await);
+        let schema = "CREATE TABLE t (k int PRIMARY KEY, n int); CREATE TABLE gate (k int);
+            INSERT INTO t SELECT generate_series(1, 11), 0";
+        writer.run(schema).await;
+        let ticks = node.ticks();
+        reader
+            .run("DO $$ BEGIN FOR i IN 1..500 LOOP PERFORM FROM t WHERE k = i; END LOOP; END $$")
+            .await;
+        assert!(node.ticks() < ticks + 10, "reads in a row share their snapshot");
+        for (hold, wait) in [
+            ("", "PERFORM FROM t WHERE k = 11 FOR SHARE"),
+            ("", "FOR r IN SELECT FROM t ORDER BY k FOR SHARE LOOP PERFORM FROM t; END LOOP"),
+            ("LOCK gate", "PERFORM FROM gate"),
+            ("SELECT pg_advisory_xact_lock(1)", "PERFORM pg_advisory_xact_lock(1)"),
+        ] {
+            let sql = format!(
+                "CREATE OR REPLACE FUNCTION growth() RETURNS int LANGUAGE plpgsql AS $$
+                DECLARE r record; before int := sum(n) FROM t;
+                BEGIN {wait}; RETURN sum(n) - before FROM t; END $$"
+            );
+            writer.run(&sql).await;
+            reader.run("SELECT growth()").await;
+            writer.run(&format!("BEGIN; UPDATE t SET n = n + 1 WHERE k = 11; {hold}")).await;
+            reader.send([query("SELECT growth()")]);
+            sleep(Duration::from_millis(3)).await;
+            writer.run("COMMIT").await;
+            assert_eq!(reader.answer().await, "1, SELECT 1", "a stale read after {wait}");
+        }
+    });
+}
+
+#[test]
+fn reads_share_a_snapshot_until_the_body_waits() {
+    read_after_each_wait(None);
+}
+
+#[test]
+#[should_panic(expected = "a stale read")]
+fn a_snapshot_that_outlasts_a_wait_is_noticed() {
+    read_after_each_wait(Some("rule-20-routine-keeps-its-snapshot"));
+}
