@@ -395,3 +395,21 @@ fn sessions_that_always_hold_an_id_move_to_a_new_node_and_off_a_leaving_one() {
         futures::join!(stage.nodes[2].stop(), pay_for(100));
     });
 }
+
+#[test]
+fn a_block_of_code_runs_again_only_if_it_has_committed_nothing() {
+    tell_against(&["procedure-commits-unannounced"], async |stage| {
+        for (ending, invoices) in [("ROLLBACK", "2"), ("COMMIT", "1,2")] {
+            let mut client = stage.client().await;
+            let node = stage.node_of(&mut client).await;
+            let steps = format!("{PAY}; ROLLBACK; {PAY}; {ending}; PERFORM pg_sleep(1)");
+            let block = format!("DO $$ BEGIN {steps}; INSERT INTO paid VALUES (2); END $$");
+            client.send(&query(&block)).await;
+            millis(500).await;
+            node.kill();
+            stage.restart_the_dead().await;
+            assert_eq!(stage.invoices().await, invoices);
+            assert!(ending == "ROLLBACK" || client.is_reset().await);
+        }
+    });
+}

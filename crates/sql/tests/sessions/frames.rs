@@ -224,35 +224,6 @@ fn a_handler_frees_the_locks_of_its_block_and_takes_them_again_when_it_needs_the
     });
 }
 
-/// A client retries a statement that fails with `40001`, so one that has committed a part must not.
-fn lose_the_node_after_a_step(bug: Option<&str>) {
-    simulate(bug, async {
-        let cluster = Cluster::new();
-        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
-        let (mut session, mut other) = (nodes[0].connect().await, nodes[1].connect().await);
-        let schema = "CREATE TABLE t (k int);
-            CREATE PROCEDURE twice() LANGUAGE plpgsql AS $$ BEGIN
-                INSERT INTO t VALUES (1); COMMIT; INSERT INTO t VALUES (2); PERFORM pg_sleep(5); END $$";
-        other.run(schema).await;
-        session.start_waiting("CALL twice()").await;
-        assert_eq!(other.ask("TABLE t").await, "1, SELECT 1");
-        nodes[0].end_life().await;
-        assert_eq!(session.answer().await, "<closed>", "it was called aborted");
-        assert_eq!(other.ask("TABLE t").await, "1, SELECT 1");
-    });
-}
-
-#[test]
-fn a_procedure_that_has_committed_is_never_called_aborted() {
-    lose_the_node_after_a_step(None);
-}
-
-#[test]
-#[should_panic(expected = "it was called aborted")]
-fn a_commit_that_the_session_has_not_heard_of_is_noticed() {
-    lose_the_node_after_a_step(Some("procedure-commits-unannounced"));
-}
-
 /// A body reads a row, then waits in some way for a transaction that changes it, and reads it again.
 fn read_after_each_wait(bug: Option<&str>) {
     simulate(bug, async {
