@@ -16,10 +16,10 @@ macro_rules! sql_error {
 }
 
 /// One pointer wide, so that a `Result` costs little. Derefs to its [`ErrorFields`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct SqlError(Box<ErrorFields>);
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ErrorFields {
     pub state: SqlState,
     pub message: String,
@@ -91,6 +91,10 @@ impl SqlError {
         let mut error = Self::new(state, message);
         error.is_raised = true;
         error
+    }
+
+    pub fn is_raised(&self) -> bool {
+        self.is_raised
     }
 
     pub fn cause(&self) -> ErrorCause {

@@ -3,7 +3,8 @@
 //! The home runs the statements (see `guest`) and returns their rows and tags, and the session
 //! replies as if it had run them itself. Whatever is out of the ordinary there, such as an error, a
 //! long wait or a long result, makes the home roll back and decline. The session then runs the
-//! pipeline in the usual way, so a client only ever sees failures that its own node met.
+//! pipeline in the usual way, so a client only ever sees failures that its own node met. But an error
+//! that a routine raises, such as a lack of funds, is a result like any other.
 //!
 //! Work means the same wherever it runs. The home gets only a statement's text, so a statement
 //! travels only if its plan follows from that text (see [`Plan::is_portable`]). Neither node's plan
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use baton_query::Command;
 use baton_syntax::{Control, Statement};
 use baton_transactions::{Delivery, Error, Route};
-use baton_values::{Type, check_utf8};
+use baton_values::{SqlError, Type, check_utf8};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -70,6 +71,10 @@ pub(super) enum Output<'a> {
     Tag(&'a str),
     /// It comes last.
     Drawn(Drawn),
+    /// With its severity.
+    Notice(&'a str, SqlError),
+    /// It takes the place of a tag and of all that would follow. The home has rolled back.
+    Raised(SqlError, Drawn),
 }
 
 /// One statement of the pipeline, as the session has it.
@@ -278,10 +283,7 @@ impl Conversation<'_> {
                 // The first statement would get its time anew.
                 match env.connection.check() {
                     Err(error @ (Error::Canceled | Error::StatementTimeout)) => {
-                        if pipeline[0].control().is_some() {
-                            self.runner.block.set_status(TransactionStatus::InTransaction);
-                        }
-                        Err(baton_catalog::to_sql_error(error).into())
+                        self.fail_pipeline(&pipeline, baton_catalog::to_sql_error(error))
                     }
                     _ => Ok(()),
                 }
@@ -293,6 +295,14 @@ impl Conversation<'_> {
                 Err(Stop::Close)
             }
         }
+    }
+
+    /// The error leaves a block failed, if the pipeline began one.
+    fn fail_pipeline(&self, pipeline: &Pipeline, error: SqlError) -> Outcome {
+        if pipeline[0].control().is_some() {
+            self.runner.block.set_status(TransactionStatus::InTransaction);
+        }
+        Err(error.into())
     }
 
     /// Replies to a pipeline that a lost node had sent as an errand, and that has committed. `heading`
@@ -357,6 +367,13 @@ impl Conversation<'_> {
                         match outputs.next() {
                             Some(Ok(Output::Row(row))) => self.link.reply(Reply::DataRow(row.0)),
                             Some(Ok(Output::Tag(tag))) => break tag,
+                            Some(Ok(Output::Notice(severity, ref notice))) => {
+                                self.link.reply(Reply::Notice { severity, notice })
+                            }
+                            Some(Ok(Output::Raised(error, drawn))) => {
+                                self.runner.env.session.drawn.borrow_mut().absorb(drawn);
+                                return self.fail_pipeline(&pipeline, error);
+                            }
                             _ => return unreadable(),
                         }
                     };

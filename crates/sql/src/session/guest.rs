@@ -188,7 +188,12 @@ impl<'r> Guest<'r> {
                 env.local.statement_time.set(order.time + elapsed);
             }
             let statement = prepared.source.statement.as_deref().ok_or_else(|| unfit("nothing"))?;
-            let ran = runner.run(self, statement, Call::prepared(&prepared, params)).await?;
+            let ran = match runner.run(self, statement, Call::prepared(&prepared, params)).await {
+                Err(Stop::Error(error)) if error.is_raised() && step.fits(&prepared) => {
+                    return Box::pin(self.end_with(error)).await;
+                }
+                ran => ran?,
+            };
             let (Ran::Completed(tag) | Ran::Bare(tag)) = ran else {
                 unreachable!("a guest takes every row")
             };
@@ -196,6 +201,7 @@ impl<'r> Guest<'r> {
                 baton_host::rare!("errand: its statement has changed shape");
                 return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "a stale plan").into());
             }
+            self.pass_notices()?;
             baton_wire::encode(&Output::Tag(&tag), &mut self.reply);
             self.require_plain_reply()?;
         }
@@ -218,10 +224,33 @@ impl<'r> Guest<'r> {
         block.commit(self).await.map(|()| reply)
     }
 
+    /// Rolls back, and returns a reply that ends with the error. That shows data too (rules 17 and 18).
+    async fn end_with(&mut self, error: SqlError) -> Outcome<Bytes> {
+        baton_host::rare!("errand: a routine raises an error");
+        self.runner.block.roll_back();
+        if !baton_host::planted!("errand-raises-unconfirmed") {
+            self.confirm().await?;
+        }
+        self.pass_notices()?;
+        let raised = Output::Raised(error, self.runner.env.session.drawn.take());
+        baton_wire::encode(&raised, &mut self.reply);
+        self.require_short(MAX_REPLY_BYTES).map(|()| std::mem::take(&mut self.reply).into())
+    }
+
+    fn pass_notices(&mut self) -> Result<()> {
+        for (severity, notice) in self.runner.env.local.notices.take() {
+            if self.reply.len() + notice.memory_size() > MAX_REPLY_BYTES {
+                return Err(unfit("a long notice"));
+            }
+            baton_wire::encode(&Output::Notice(severity, notice), &mut self.reply);
+        }
+        Ok(())
+    }
+
     fn require_plain_reply(&self) -> Outcome {
         let env = &self.runner.env;
         if !env.local.notices.borrow().is_empty() {
-            return Err(unfit("a notice").into());
+            return Err(unfit("a notice at the commit").into());
         }
         let has_written = env.transaction().xid_if_assigned().is_some();
         self.require_short(if has_written { MAX_SIGNED_BYTES } else { MAX_REPLY_BYTES })
@@ -257,6 +286,7 @@ impl Caller for Guest<'_> {
         if huge::is_huge(row)? {
             return Err(unfit("a huge row"));
         }
+        self.pass_notices()?;
         let encoded = self.encoder.encode(&self.runner.env, columns, row, self.formats)?;
         baton_wire::encode(&Output::Row(Raw(&encoded)), &mut self.reply);
         Ok(())

@@ -14,8 +14,8 @@ pub struct Stage {
     origin_node: Node,
     /// A superuser's session at the row's home.
     pub home: Connection,
-    home_node: Node,
-    storage: baton_simhost::Machine,
+    pub home_node: Node,
+    pub storage: baton_simhost::Machine,
 }
 
 fn call(statement: &str, params: &[&str]) -> [Request; 3] {

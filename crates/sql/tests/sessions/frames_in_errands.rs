@@ -2,7 +2,7 @@
 
 use crate::errands::Stage;
 use crate::frames::simulate;
-use crate::harness::errands_committed;
+use crate::harness::*;
 
 /// Calls a function with these steps beside a payment, and says whether the home committed that.
 async fn forward(stage: &mut Stage, name: &str, steps: &str) -> (String, bool) {
@@ -114,4 +114,57 @@ fn the_reply_covers_deferred_triggers_and_those_that_they_defer() {
 #[should_panic(expected = "the reply left it out")]
 fn a_reply_from_before_the_deferred_triggers_is_noticed() {
     defer_a_trigger(Some("errand-signs-before-deferred-triggers"));
+}
+
+#[test]
+fn notices_and_raised_errors_come_from_the_home_and_nothing_runs_twice() {
+    simulate(None, async {
+        let mut stage = Stage::new().await;
+        stage.home.run("CREATE SEQUENCE runs").await;
+        let steps = "RAISE NOTICE 'paid'; RETURN nextval('runs');";
+        assert_eq!(forward(&mut stage, "loud", steps).await, ("NOTICE:  00000, 1".into(), true));
+        let steps = "INSERT INTO entry DEFAULT VALUES; PERFORM loud(); RAISE SQLSTATE 'PAY01';";
+        let refused = "NOTICE:  00000, ERROR:  PAY01";
+        assert_eq!(forward(&mut stage, "refuse", steps).await, (refused.into(), false));
+        let traces = "SELECT currval('runs'), count(*) FROM entry";
+        assert_eq!(stage.origin.ask(traces).await, "2|0, SELECT 1");
+        let block = || {
+            pipeline(&[
+                "BEGIN",
+                "UPDATE account SET balance = 1 WHERE id = 1",
+                "SELECT refuse()",
+                "COMMIT",
+            ])
+        };
+        for _ in 0..2 {
+            let replies = stage.origin.exchange(block()).await;
+            assert_eq!(replies, stage.home.exchange(block()).await);
+            stage.origin.run("ROLLBACK").await;
+            stage.home.run("ROLLBACK").await;
+        }
+        assert_eq!(baton_simhost::times_reached("errand: a routine raises an error"), 2);
+    });
+}
+
+/// The home has been cut off from storage, so what its cache shows may be out of date.
+fn raise_at_a_lone_home(bug: Option<&str>) {
+    simulate(bug, async {
+        let mut stage = Stage::new().await;
+        forward(&mut stage, "refuse", "RAISE SQLSTATE 'PAY01';").await;
+        stage.home_node.machine.link_to(stage.storage).hold();
+        let asking = stage.beside_a_payment(&["SELECT refuse()"]);
+        let answer = baton_host::timeout(std::time::Duration::from_millis(200), asking).await;
+        assert!(answer.is_err(), "it answered alone");
+    });
+}
+
+#[test]
+fn a_raised_error_waits_for_the_homes_round_trip() {
+    raise_at_a_lone_home(None);
+}
+
+#[test]
+#[should_panic(expected = "it answered alone")]
+fn a_raised_error_without_a_round_trip_is_noticed() {
+    raise_at_a_lone_home(Some("errand-raises-unconfirmed"));
 }
