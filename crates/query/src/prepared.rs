@@ -171,6 +171,10 @@ impl Prepared {
         self.writes() || self.runs_code
     }
 
+    pub fn runs_code(&self) -> bool {
+        self.runs_code
+    }
+
     /// For each column of a `CALL`, the position of its argument as written, unless that was left out.
     pub fn output_arguments(&self) -> &[Option<usize>] {
         &self.output_arguments

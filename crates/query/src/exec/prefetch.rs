@@ -82,7 +82,7 @@ fn places<'p>(
     let inputs = Inputs::new(env, &[], parameters, &[]);
     let value = |expr: &Expr| {
         let is_known = !expr.reads(|_| true) && !expr.may_wait() && !expr.is_volatile();
-        is_known.then(|| inputs.eval_now(expr).ok()).flatten()
+        is_known.then(|| inputs.eval_now(expr).ok()).flatten().filter(|value| !value.is_null())
     };
     let mut places = SmallVec::new();
     if prepared.explain.is_none() && prepared.failure.is_none() {

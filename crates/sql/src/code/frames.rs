@@ -13,6 +13,7 @@ use baton_syntax::Ddl;
 use baton_values::{Oid, Result, RowType, SqlError};
 
 use super::bodies::Ready;
+use super::footprint::Sample;
 use crate::environment::Environment;
 use crate::runner::{Plan, Runner};
 
@@ -32,6 +33,8 @@ pub(crate) struct Frames {
     pub(super) is_under_ddl: Cell<bool>,
     /// How often they have been paced in this transaction.
     pub(super) paces: Cell<u64>,
+    /// Present while the outermost statement is learning its footprint.
+    pub sample: RefCell<Option<Sample>>,
     /// Numbers the cursors that have no name.
     pub(super) unnamed_cursors: Cell<u64>,
     epoch: Cell<u64>,

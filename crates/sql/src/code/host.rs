@@ -180,6 +180,13 @@ impl Host for Frame {
     }
 
     async fn start(&self, plan: &Arc<Plan>, parameters: Vec<Value>) -> Result<Execution> {
+        self.runner
+            .env
+            .frames
+            .sample
+            .borrow_mut()
+            .iter_mut()
+            .for_each(|it| it.note(plan, &parameters));
         plan.start(&self.runner.env, parameters, self.statement_for(plan)?).await
     }
 

@@ -5,6 +5,7 @@
 //! routine does belongs to that statement, and fails with it unless a handler steps in.
 
 mod bodies;
+mod footprint;
 mod frames;
 mod host;
 mod stack;
@@ -18,6 +19,7 @@ use baton_transactions::Statement;
 use baton_values::{Result, SqlError, Type, Value, Volatility, sql_error};
 
 pub(crate) use bodies::{Bodies, check_body};
+pub(crate) use footprint::Footprint;
 pub(crate) use frames::Frames;
 use host::Frame;
 

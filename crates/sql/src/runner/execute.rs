@@ -243,6 +243,9 @@ impl Runner {
         if caller.rows_wanted().is_some() && plan.prepared.is_plain_select() {
             statement.snapshot().await.or_sql()?;
         }
+        let is_sampled =
+            plan.prepared.runs_code() && call.prepared.is_some() && plan.footprint.wants_sample();
+        let sampled = is_sampled.then(|| (plan.clone(), call.params.clone()));
         let execution = plan.start(&self.env, std::mem::take(&mut call.params), statement).await?;
         if plan.prepared.command() == Command::Call {
             self.offer_steps(&call);
@@ -254,7 +257,16 @@ impl Runner {
         if let Some(columns) = plan.prepared.columns() {
             caller.begin_rows(columns, None);
         }
-        self.stream(caller, execution, plan).await
+        if is_sampled {
+            self.env.frames.sample.replace(Some(Default::default()));
+        }
+        let ran = self.stream(caller, execution, plan).await;
+        if let Some((plan, params)) = sampled
+            && let (Some(sample), Ok(_)) = (self.env.frames.sample.take(), &ran)
+        {
+            plan.footprint.learn(&params, sample);
+        }
+        ran
     }
 
     /// Sends rows until there are no more, or the caller has had as many as it asked for.

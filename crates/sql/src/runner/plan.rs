@@ -17,7 +17,7 @@ use baton_values::meter::metered;
 use baton_values::{Result, Type, Value, quote_ident, sql_error};
 use parking_lot::Mutex;
 
-use crate::code::Bodies;
+use crate::code::{Bodies, Footprint};
 use crate::environment::{Consulted, Environment};
 
 /// A worker forgets all its texts when they add up to more than this.
@@ -38,6 +38,7 @@ pub(crate) struct Plan {
     /// long as it holds. That is not so if a literal was read with the clock or the time zone, or
     /// if its parameters kept the types of an earlier plan.
     pub is_portable: bool,
+    pub footprint: Footprint,
 }
 
 impl Plan {
@@ -96,7 +97,15 @@ impl Plan {
             });
         let (prepared, consulted) = (Arc::new(prepared), env.consulted.get());
         let shape = shape(&prepared);
-        Ok(Self { prepared, dependencies, consulted, names_relations, shape, is_portable: false })
+        Ok(Self {
+            prepared,
+            dependencies,
+            consulted,
+            names_relations,
+            shape,
+            is_portable: false,
+            footprint: Footprint::default(),
+        })
     }
 
     pub async fn without_parameters(env: &Environment, query: &Query) -> Result<Arc<Self>> {
@@ -131,6 +140,15 @@ impl Plan {
         let execution = Execution::new(env.clone(), self.prepared.clone(), params, statement);
         env.frames.note_query(&execution, self);
         Ok(execution)
+    }
+
+    /// The statements that its routines are likely to run, with their parameters.
+    pub fn foresee(&self, params: &[Value]) -> Vec<(Arc<Plan>, Vec<Value>)> {
+        if self.prepared.runs_code() { self.footprint.foresee(params) } else { Vec::new() }
+    }
+
+    pub fn is_likely_to_write(&self) -> bool {
+        self.prepared.writes() || self.prepared.runs_code() && self.footprint.has_writes()
     }
 
     /// What it does, for an error that says that it may not write.

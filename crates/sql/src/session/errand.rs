@@ -225,6 +225,12 @@ impl Conversation<'_> {
         let params = bind.params.iter().map(Option::as_deref);
         if let Ok(params) = decode(env, &bound.prepared.types, &bind.param_formats, params) {
             baton_query::add_to_route(env, &plan.prepared, &params, route);
+            let nested = plan.foresee(&params);
+            let inserts = |plan: &Plan| plan.prepared.command() == Command::Insert;
+            let only_inserts = nested.iter().all(|(plan, _)| inserts(plan));
+            for (plan, params) in nested.iter().filter(|(plan, _)| only_inserts || !inserts(plan)) {
+                baton_query::add_to_route(env, &plan.prepared, params, route);
+            }
         }
     }
 

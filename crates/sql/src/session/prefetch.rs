@@ -65,7 +65,7 @@ impl Conversation<'_> {
                 break;
             }
         }
-        let dashes = commits && guesses.iter().any(|(plan, _)| plan.prepared.writes());
+        let dashes = commits && guesses.iter().any(|(plan, _)| plan.is_likely_to_write());
         if guesses.len() < 2 && !dashes {
             return None;
         }
@@ -78,7 +78,7 @@ impl Conversation<'_> {
                 return None;
             };
             let params = bind.params.iter().map(Option::as_deref);
-            let params = match is_alone {
+            let params = match is_alone && !plan.prepared.runs_code() {
                 true => Vec::new(),
                 false if is_long(bind) => return None,
                 false => decode(env, types, &bind.param_formats, params).ok()?,
@@ -113,13 +113,18 @@ impl Environment {
         commits: bool,
     ) {
         self.start_clock();
+        let nested: Vec<_> =
+            statements.iter().flat_map(|(plan, params)| plan.foresee(params.as_ref())).collect();
         // One statement fetches its own blocks just as soon.
-        let fetched = if statements.len() < 2 { &[] } else { statements };
+        let fetched = if statements.len() + nested.len() < 2 { &[] } else { statements };
+        let fetched = fetched.iter().map(|(plan, params)| (plan, params.as_ref()));
+        let fetched = fetched.chain(nested.iter().map(|(plan, params)| (plan, &params[..])));
         let statement = self.statement();
-        let fetches = join_all(fetched.iter().map(|(plan, params)| {
-            baton_query::prefetch(self, &plan.prepared, params.as_ref(), &statement)
-        }));
-        if commits && statements.iter().any(|(plan, _)| plan.prepared.writes()) {
+        let fetches =
+            join_all(fetched.map(|(plan, params)| {
+                baton_query::prefetch(self, &plan.prepared, params, &statement)
+            }));
+        if commits && statements.iter().any(|(plan, _)| plan.is_likely_to_write()) {
             self.connection.gather(fetches).await;
         } else {
             fetches.await;

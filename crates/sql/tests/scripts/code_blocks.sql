@@ -70,8 +70,11 @@ DO $$ DECLARE i int := id FROM account; BEGIN END $$;
 DO $$ DECLARE i int := 1, 2; BEGIN END $$;
 -- => ERROR:  42601
 DO $$ DECLARE i int := 2147483647; wide bigint; BEGIN wide := (i + 1)::bigint; END $$;
+-- => ERROR:  22003
 DO $$ DECLARE i int := -2147483647; BEGIN i := i - 1; ASSERT i % -1 = 0 AND i / 3 = -715827882; i := i / -1; END $$;
+-- => ERROR:  22003
 DO $$ DECLARE i int; zero int := 0; BEGIN i := i + 1; IF i < 1 THEN RETURN; END IF; i := 1 % zero; END $$;
+-- => ERROR:  22012
 DO $$
 DECLARE a int[]; b int[]; c int[] := '[5:5]={1}';
 BEGIN
@@ -79,6 +82,7 @@ BEGIN
     INSERT INTO said (what) VALUES (concat(a, b, c));
 END $$;
 EXECUTE said;
+-- => {NULL,1,2}{NULL,1}[5:8]={1,1,2,3}
 
 -- Branches and loops.
 DO $$

@@ -8,13 +8,18 @@ BEGIN
     END LOOP;
 END $$;
 CALL keep_even(4);
+-- => 2
 EXECUTE kept;
+-- => {2,4}
 -- What was committed stays when the rest fails.
 DO $$ BEGIN INSERT INTO t VALUES (1); COMMIT; INSERT INTO t VALUES (2), (1); END $$;
+-- => ERROR:  23505
 EXECUTE kept;
+-- => {1}
 
 -- Loops go on with the rows of their first snapshots, in every frame.
 CREATE TABLE source AS SELECT n * 10 AS n FROM generate_series(1, 12) n;
+-- => SELECT 12
 DO $$
 DECLARE r record; total int := 0; two CURSOR FOR SELECT n FROM source WHERE n < 30 ORDER BY n;
 BEGIN
@@ -28,7 +33,9 @@ BEGIN
     INSERT INTO t VALUES (total);
 END $$;
 EXECUTE kept;
+-- => {-20,-10,6,108,110,118,120}
 DO $$ DECLARE n int; BEGIN FOR n IN INSERT INTO t VALUES (1) RETURNING k LOOP COMMIT; END LOOP; END $$;
+-- => ERROR:  55000
 
 -- Each transaction has its own settings, modes and deferred checks.
 DO $$
@@ -43,24 +50,37 @@ BEGIN
 END $$;
 CREATE TABLE child (k int REFERENCES t INITIALLY DEFERRED);
 DO $$ BEGIN INSERT INTO child VALUES (1); COMMIT; INSERT INTO t VALUES (1); END $$;
+-- => ERROR:  23503
 DO $$ BEGIN RAISE 'x'; EXCEPTION WHEN OTHERS THEN INSERT INTO t VALUES (7); COMMIT; RAISE; END $$;
+-- => ERROR:  P0001
 EXECUTE kept;
+-- => {7}
 
 -- Nothing else may end its caller's transaction.
 DO $$ BEGIN COMMIT; EXCEPTION WHEN no_data_found THEN NULL; END $$;
+-- => ERROR:  2D000
 DO $$ DECLARE n int; BEGIN CALL keep_even(4, n); EXCEPTION WHEN no_data_found THEN NULL; END $$;
+-- => ERROR:  2D000
 DO $$ BEGIN EXECUTE 'CALL keep_even(4)'; END $$;
+-- => ERROR:  2D000
 CREATE FUNCTION calling() RETURNS int LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN CALL keep_even(4, n); RETURN n; END $$;
 SELECT calling();
+-- => ERROR:  2D000
 CALL keep_even(calling());
+-- => ERROR:  2D000
 CREATE PROCEDURE commits() LANGUAGE plpgsql AS $$ BEGIN COMMIT; END $$;
 CREATE PROCEDURE plain() LANGUAGE sql AS $$ CALL commits() $$;
 CALL plain();
+-- => ERROR:  2D000
 BEGIN;
 CALL commits();
+-- => ERROR:  2D000
 ROLLBACK;
 ALTER PROCEDURE commits SECURITY DEFINER;
 CALL commits();
+-- => ERROR:  2D000
 ALTER PROCEDURE commits SECURITY INVOKER SET search_path = public;
 CALL commits();
+-- => ERROR:  2D000
 EXECUTE kept;
+-- => NULL

@@ -1,5 +1,7 @@
 //! Users' code gives the same results in a forwarded transaction as on its client's own node.
 
+use baton_sql::Request;
+
 use crate::errands::Stage;
 use crate::frames::simulate;
 use crate::harness::*;
@@ -167,4 +169,38 @@ fn a_raised_error_waits_for_the_homes_round_trip() {
 #[should_panic(expected = "it answered alone")]
 fn a_raised_error_without_a_round_trip_is_noticed() {
     raise_at_a_lone_home(Some("errand-raises-unconfirmed"));
+}
+
+#[test]
+fn a_call_goes_to_the_home_of_the_hot_row_that_its_arguments_name() {
+    simulate(None, async {
+        let cluster = Cluster::new();
+        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+        let mut sessions = [nodes[0].connect().await, nodes[1].connect().await];
+        let schema = "
+            CREATE TABLE account (id int PRIMARY KEY, balance int);
+            INSERT INTO account SELECT generate_series(1, 5000), 0;
+            CREATE FUNCTION credit(amount int, ids int[]) RETURNS void LANGUAGE plpgsql AS $$
+            DECLARE leg record;
+            BEGIN
+                FOR leg IN SELECT unnest(ids) AS payee LOOP
+                    UPDATE account SET balance = balance + amount WHERE id = leg.payee;
+                END LOOP;
+            END $$";
+        sessions[0].run(schema).await;
+        for session in &mut sessions {
+            session.exchange([parse("credit", "SELECT credit($1, $2)"), Request::Sync]).await;
+        }
+        let credit =
+            |ids: &str| vec![bind("", "credit", &["2", ids]), execute("", 0), Request::Sync];
+        make_hot(&mut sessions, || credit("{1}")).await;
+        for (ids, errands) in [("{1}", 1), ("{5000}", 0)] {
+            let before = errands_committed();
+            for session in &mut sessions {
+                session.exchange(credit(ids)).await;
+            }
+            assert_eq!(errands_committed() - before, errands, "{ids}");
+        }
+        assert_eq!(sessions[0].ask("SELECT sum(balance) FROM account").await, "408, SELECT 1");
+    });
 }
