@@ -138,6 +138,8 @@ fn notices_and_raised_errors_come_from_the_home_and_nothing_runs_twice() {
                 "COMMIT",
             ])
         };
+        // Only texts that have been parsed can travel, and the error skips this one.
+        stage.origin.exchange([parse("", "COMMIT"), Request::Sync]).await;
         for _ in 0..2 {
             let replies = stage.origin.exchange(block()).await;
             assert_eq!(replies, stage.home.exchange(block()).await);
