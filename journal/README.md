@@ -22,6 +22,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Where the pause goes](failover-pause.md)
 - [A way out of a full disk](full-disk.md)
 - [The grammar of routines, triggers and PL/pgSQL](grammar-of-routines.md)
+- [Frames and the PL/pgSQL interpreter](interpreter.md)
 - [Sick nodes](gray-failure.md)
 - [Statements that want too much](greedy-statements.md)
 - [Hot rows: send the work, and gather the rest](hot-rows.md)

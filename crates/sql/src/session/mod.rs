@@ -290,6 +290,8 @@ impl Conversation<'_> {
             self.answered_at = baton_host::now();
         }
         env.connection.forget_cancel();
+        // Those of deferred triggers come after the last tag.
+        self.link.send_notices();
         self.link.report_settings();
         self.link.reply(Reply::ReadyForQuery(shown));
         {

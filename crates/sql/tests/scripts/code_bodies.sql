@@ -140,16 +140,6 @@ SELECT legs(0);
 -- => ERROR:  23514
 DO $$ DECLARE p positive; BEGIN END $$;
 -- => ERROR:  23502
-CREATE FUNCTION altering() RETURNS text LANGUAGE plpgsql AS $$
-DECLARE one later := ROW('2030-01-01');
-BEGIN
-    ALTER TABLE later ADD extra int;
-    one.extra := 2;
-    ALTER TABLE later DROP k;
-    RETURN one::text || one.extra;
-END $$;
-SELECT altering();
--- => ERROR:  42703
 
 -- A procedure's outputs go to the variables that a body passes.
 CREATE PROCEDURE swap(INOUT a int, step int, INOUT b int) LANGUAGE plpgsql AS 'BEGIN SELECT b + step, a INTO a, b; END';

@@ -271,3 +271,14 @@ fn reads_share_a_snapshot_until_the_body_waits() {
 fn a_snapshot_that_outlasts_a_wait_is_noticed() {
     read_after_each_wait(Some("rule-20-routine-keeps-its-snapshot"));
 }
+
+#[test]
+fn a_row_in_a_variable_follows_the_changes_of_its_table() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (a date, b int)").await;
+        let block = "DO $$ DECLARE one t := ROW('2030-01-01', 1); BEGIN
+            ALTER TABLE t ADD c text; one.c := 'x'; ALTER TABLE t RENAME b TO n; ALTER TABLE t DROP a;
+            ASSERT one::text = '(1,x)' AND one.n = 1; END $$";
+        assert_eq!(session.ask(block).await, "DO");
+    });
+}
