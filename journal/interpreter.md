@@ -30,3 +30,33 @@ Those set aside were judged by reading, and not built.
 - **The right to change a setting** went by the session's role, and so a superuser lent it to a `SECURITY DEFINER` function of anybody's.
 - **A deferred trigger's notices** came with the next statement.
 - **Starting a statement for deferred triggers** noticed a cancel, and so hid rows that a held cursor had passed. They only need the settings applied and a new epoch.
+
+## Speed
+
+One node of two workers without LTO, and PostgreSQL 15, on a machine that was busy with other work. Each case ran five times on each server in turn. Cells have the range in nanoseconds for one
+turn or call. Each row has one change that aims at it, but all share the first row's, and the two columns of Baton are 25 minutes apart.
+
+| Case | PostgreSQL | At first | Now | The change |
+| --- | --- | --- | --- | --- |
+| `s := s + i` | 34 to 70 | 102 to 124 | 26 to 42 | Integers stay in registers, and the store or the jump is done at once. |
+| `IF i % 3 = 0 THEN ... ELSE ...` | 76 to 113 | 194 to 299 | 49 to 66 | The same. |
+| `a[i] := i` | 63 to 113 | 297 to 370 | 82 to 228 | No future for a plain element or field. |
+| `r.n := r.n + 1` | 43 to 47 | 261 to 374 | 56 to 115 | The same. |
+| Appending to an array, 20,000 times | 72 to 119 | 57,000 to 83,000 | 88 to 148 | In place. |
+| Reading a row by key | 2,390 to 4,255 | 43,500 to 91,400 | 2,194 to 3,221 | Reads in a loop share a snapshot, and so its round trip. |
+| `s := f(i)` | 213 to 390 | 1,257 to 1,505 | 826 to 1,296 | No execution around the call. The ranges overlap. |
+| A function in plain SQL for each row | 113 to 179 | 1,489 to 1,928 | 653 to 821 | Its body is a formula. PostgreSQL inlines it. |
+| A PL/pgSQL function for each row | 243 to 590 | 716 to 882 | 501 to 832 | |
+| A block with handlers | 251 to 383 | 140 to 174 | 75 to 161 | |
+| A caught error | 2,869 to 4,171 | 1,888 to 2,509 | 1,324 to 1,809 | |
+
+Small calls are still two to six times slower than PostgreSQL's. Each passes through several boxed futures, and a profile shows no single cost.
+
+**A payment.** `pgbench` ran 51,200 payments between uniform accounts with 64 clients, as one call of `scripts/ferrowing/function.sql` and as a pipeline of the same five statements, in turn.
+The node's processor time for each was 117, 127 and 135 µs as a call, against 134, 154 and 183 µs as a pipeline. Footprints, and errors from the home, have not been timed on several nodes.
+
+## Against PostgreSQL's regression SQL
+
+Its files for PL/pgSQL, SQL functions and procedures went to both servers once, with ordinary tables for temporary ones: 1,947 statements. 1,714 gave the same rows, notices and SQLSTATE, and 113 got `0A000`.
+49 failed for want of an object or in a failed block, and were not read. Of the 71 others, most follow from a refused trigger, index or setting, or show a plan or an order of rows.
+The rest are the differences in `docs/routines.md`, a few mistakes that Baton accepts, system columns of variables, which are refused now, and `OUT` parameters of type `record` or `"any"` in plain SQL, which get `42P13`.

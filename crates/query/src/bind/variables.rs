@@ -41,6 +41,9 @@ pub fn unassigned_record(name: &str) -> SqlError {
 }
 
 pub fn no_such_field(record: &str, field: &str) -> SqlError {
+    if matches!(field, "tableoid" | "ctid" | "xmin" | "xmax" | "cmin" | "cmax") {
+        return SqlError::unsupported(format_args!("the system column {field} of a variable"));
+    }
     sql_error!(UNDEFINED_COLUMN, "record \"{record}\" has no field \"{field}\"")
 }
 
