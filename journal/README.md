@@ -71,3 +71,5 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [What a dead node leaves behind](vacuum.md)
 - [Values that describe themselves](values.md)
 - [Encrypting the cluster's own traffic](wire-encryption.md)
+- [Resuming a session on another node](resuming.md)
+- [Moving sessions to their hot rows](moving-sessions.md)
