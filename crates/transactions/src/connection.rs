@@ -53,7 +53,7 @@ pub struct State {
     pub reserved: RefCell<Option<Arc<Writer>>>,
     /// The last ID that `next_xid` has returned.
     shown: Cell<Option<Xid>>,
-    pub rivals: RefCell<crate::Rivals>,
+    pub has_met_rival: Cell<bool>,
     pub leaves: RefCell<Leaves>,
     pub table_cells: RefCell<TableCells>,
     /// For encoding cells.
@@ -100,7 +100,7 @@ impl Connection {
             advisory: RefCell::default(),
             reserved: RefCell::default(),
             shown: Cell::new(None),
-            rivals: RefCell::default(),
+            has_met_rival: Cell::new(false),
             leaves: RefCell::default(),
             table_cells: RefCell::default(),
             buffer: RefCell::default(),
@@ -131,7 +131,7 @@ impl Connection {
     pub fn begin(&self, isolation: Isolation) -> Transaction {
         self.require_new_proof();
         self.open_block();
-        self.0.rivals.borrow_mut().clear();
+        self.0.has_met_rival.set(false);
         Transaction::new(self.clone(), isolation)
     }
 

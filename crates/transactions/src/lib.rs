@@ -62,7 +62,6 @@ pub use observe::{HotRow, Lock, LockWait, Lockable};
 pub use promises::{Promises, Settlement};
 pub use purge::Purge;
 pub use replies::Seen;
-pub use rivals::Rivals;
 pub use row::fit::HUGE_VALUE;
 pub use row::scan::{Entry, Scan};
 pub use sequences::cached::ComingRange;

@@ -1,7 +1,7 @@
 //! Finds the node on which sessions that contend for rows should meet. No answer depends on it.
 //!
-//! A session goes to the rival whose node has the most contention, if that is more than its own has.
-//! So a crowd grows wherever it began, and sessions that share no rows have no reason to share a node.
+//! A session goes to the node that has the most contention, so a crowd grows wherever it began. Whose
+//! locks it has met doesn't count, since sessions that share no row may still share its leaf.
 //! A node that is full takes no more (journal/moving-sessions.md).
 
 use std::sync::Arc;
@@ -79,11 +79,8 @@ impl Crowds {
 }
 
 impl Survey {
-    fn choose(&mut self, own: LifeId, rivals: &[LifeId]) -> Option<LifeId> {
-        let may_take = |&&(life, crowd): &&(LifeId, Crowd)| {
-            life == own || rivals.contains(&life) && !crowd.is_full
-        };
-        let candidates = self.crowds.iter().filter(may_take);
+    fn choose(&mut self, own: LifeId) -> Option<LifeId> {
+        let candidates = self.crowds.iter().filter(|(life, crowd)| *life == own || !crowd.is_full);
         let &(best, _) = candidates.max_by(|a, b| a.1.contests.total_cmp(&b.1.contests))?;
         (best != own).then_some(())?;
         self.moves_left = self.moves_left.checked_sub(1)?;
@@ -92,14 +89,14 @@ impl Survey {
 }
 
 impl Peers {
-    /// The other member, if any, that a session with these rivals should move to now.
-    pub fn meeting_place(self: &Arc<Self>, rivals: &[LifeId]) -> Option<LifeId> {
+    /// The other member, if any, that a contending session should move to now.
+    pub fn meeting_place(self: &Arc<Self>) -> Option<LifeId> {
         let (own, mut survey) = (self.life.id(), self.crowds.survey.lock());
-        if survey.asked.elapsed() >= PERIOD && rivals.iter().any(|&life| life != own) {
+        if survey.asked.elapsed() >= PERIOD {
             survey.asked = baton_host::now();
             self.life.spawn(self.clone().survey_crowds());
         }
-        (survey.answered.elapsed() < STALE).then(|| survey.choose(own, rivals))?
+        (survey.answered.elapsed() < STALE).then(|| survey.choose(own))?
     }
 
     async fn survey_crowds(self: Arc<Self>) {
@@ -119,21 +116,18 @@ mod tests {
     use super::*;
 
     /// Where a session of life 1 goes.
-    fn choice(crowds: &[(f32, bool)], rivals: &[u32]) -> Option<u32> {
+    fn choice(crowds: &[(f32, bool)]) -> Option<u32> {
         let crowds = crowds.iter().map(|&(contests, is_full)| Crowd { contests, is_full });
         let crowds = (1..).map(LifeId).zip(crowds).collect();
         let mut survey = Survey { crowds, moves_left: 1, ..Survey::default() };
-        let rivals = Vec::from_iter(rivals.iter().copied().map(LifeId));
-        let chosen = survey.choose(LifeId(1), &rivals);
-        assert_eq!(survey.choose(LifeId(1), &rivals), None);
+        let chosen = survey.choose(LifeId(1));
+        assert_eq!(survey.choose(LifeId(1)), None);
         chosen.map(|life| life.0)
     }
 
     #[test]
-    fn a_session_joins_the_largest_crowd_of_its_rivals_that_has_room() {
-        let crowds = [(10.0, false), (5.0, false), (20.0, false), (30.0, false), (90.0, true)];
-        assert_eq!(choice(&crowds, &[2, 3, 4, 5]), Some(4));
-        assert_eq!(choice(&crowds, &[2, 3]), Some(3));
-        assert_eq!(choice(&crowds, &[2, 5]), None);
+    fn a_session_joins_the_largest_crowd_that_has_room() {
+        assert_eq!(choice(&[(10.0, false), (30.0, false), (20.0, false), (90.0, true)]), Some(2));
+        assert_eq!(choice(&[(10.0, true), (5.0, false), (90.0, true)]), None);
     }
 }

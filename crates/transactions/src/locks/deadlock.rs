@@ -180,7 +180,7 @@ impl Connection {
         wait: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         self.node().counters.lock_waits.add_one();
-        self.note_rival(on.life());
+        self.note_rival();
         let watched = Cause::Lock.during(self.unless_deadlocked(on, wait));
         match self.lock_deadline(since) {
             None => self.interruptible(watched).await?,

@@ -8,19 +8,14 @@ use std::time::Duration;
 
 use baton_host::Instant;
 use baton_model::LifeId;
-use baton_model::waits::Cause::{self, Admission, Block, Descent, Lock, Processor, Question};
-use baton_transactions::Rivals;
+use baton_model::waits::Cause::{Admission, Block, Descent, Lock, Processor, Question};
 
 use crate::environment::Environment;
 
-/// What a transaction that has met a rival is taken to have lost to it.
-const TO_RIVALS: [Cause; 4] = [Lock, Question, Block, Descent];
 /// Waits count for about this long.
 const MEMORY: Duration = Duration::from_secs(1);
-/// A session looks for another node once it has lost so much within its memory, in so many
-/// transactions. One long wait, as behind a migration, says nothing of the next.
+/// A session looks for another node once it has lost so much to rivals within its memory.
 const WORTH_A_MOVE: Duration = Duration::from_millis(100);
-const FEWEST_CONTESTS: f32 = 2.0;
 /// How long a session keeps its place after it last had a reason to.
 const STAY: Duration = Duration::from_secs(5);
 
@@ -28,14 +23,12 @@ const STAY: Duration = Duration::from_secs(5);
 pub(crate) struct Affinity {
     /// The open transaction has outlasted an exchange.
     is_stepwise: bool,
-    /// When the next three were last brought up to date. Each fades with time.
-    counted: Instant,
-    contests: f32,
+    /// When a transaction last met a rival. The next two fade from then on.
+    last_contest: Option<Instant>,
+    /// What such transactions have waited for rows and blocks.
     lost: Duration,
-    /// The time for which it has waited for its own node's processor.
+    /// What any have waited for this node's processor.
     queued: Duration,
-    /// Those that it has met since it last had none for a while.
-    rivals: Rivals,
     /// Where it belongs, and until when.
     home: Option<(LifeId, Instant)>,
 }
@@ -47,32 +40,28 @@ impl Affinity {
         if !(was_stepwise && is_between_transactions) {
             return;
         }
-        let (stopwatch, rivals) = (&env.local.stopwatch, env.connection.take_rivals());
+        let stopwatch = &env.local.stopwatch;
         self.queued += stopwatch.sum(&[Admission, Processor]);
-        if rivals.is_empty() {
+        if !env.connection.has_met_rival() {
             return;
         }
-        self.count(stopwatch.sum(&TO_RIVALS), rivals);
-        // Even a hot row is better met from afar than on a node that has no time for the session.
-        if self.contests < FEWEST_CONTESTS || self.lost < self.queued {
+        let since_last =
+            self.last_contest.replace(baton_host::now()).map_or(STAY, |it| it.elapsed());
+        let left = (-since_last.div_duration_f32(MEMORY)).exp();
+        let from_afar = stopwatch.sum(&[Question, Block, Descent]);
+        self.lost = self.lost.mul_f32(left) + from_afar + stopwatch.sum(&[Lock]);
+        self.queued = self.queued.mul_f32(left);
+        // One long wait, as behind a migration, says nothing of the next. And even a hot row is better
+        // met from afar than on a node that has no time for the session.
+        if since_last >= STAY || self.lost < self.queued {
             return;
         }
         let own = env.service.life.id();
-        if self.lost >= WORTH_A_MOVE {
-            self.settle_on(env.service.peers.meeting_place(&self.rivals).unwrap_or(own));
-        } else if self.home().is_some() {
+        if self.lost >= WORTH_A_MOVE && !from_afar.is_zero() {
+            self.settle_on(env.service.peers.meeting_place().unwrap_or(own));
+        } else if self.lost >= WORTH_A_MOVE || self.home().is_some() {
             self.settle_on(own);
         }
-    }
-
-    fn count(&mut self, lost: Duration, rivals: Rivals) {
-        let elapsed = std::mem::replace(&mut self.counted, baton_host::now()).elapsed();
-        let left = (-elapsed.div_duration_f32(MEMORY)).exp();
-        self.contests = self.contests * left + 1.0;
-        self.lost = self.lost.mul_f32(left) + lost;
-        self.queued = self.queued.mul_f32(left);
-        self.rivals.retain(|life| elapsed < STAY && !rivals.contains(life));
-        self.rivals.extend(rivals);
     }
 
     pub(super) fn settle_on(&mut self, life: LifeId) {
