@@ -1,0 +1,40 @@
+# Moving sessions to their hot rows
+
+## Problem
+
+A row that passes between two nodes waits for a commit and a transfer. A pipeline avoids that as an errand, but a transaction that is sent statement by statement can't.
+The roofline for moving its session is the rate with all clients on one node.
+
+## Method
+
+Eight two-thread nodes and one proxy served 64 clients, statement by statement, for 8 s, of which the last 4 count. PostgreSQL 18 ran before or after them.
+The machine's 32 cores were shared, at a load of 18 to 59, and one program's rate varied over tenfold with that. **So the rates are rough.** What decided each step was
+where the sessions ended up, which is a count. The books were right after every run.
+
+## What was tried
+
+| Rule | Where the sessions ended up | |
+| --- | --- | --- |
+| Go to the largest crowd among the nodes whose locks were met. A node that is 70% busy takes no more (8677b6c6). | Ferrowing split 41, 20 and 3, and the ledger 48 and 16. Each made under a third of its rate on one node. | A node batches more as it fills, so it is that busy long before it is full. |
+| A node is full only if its transactions also wait longer to start than for rows and blocks (b9e908ae). | 61 to 64 on one node. The ledger, tpcb-like and the queue gathered within 3 s. | Kept. |
+| The same, in the slowest runs | Ferrowing and the ledger stayed spread. | It asked for two contests in about a second, which a session with long waits seldom has. Now two within 5 s will do. |
+| The same, on TPC-C-like | Each warehouse's eight sessions gathered, on five nodes in all, and made 458 a second. | Their rows differ, but lie in the same leaves. One run under the first rule made 5,550 on four nodes, which was not explained. |
+| Go to the largest crowd of all, whoever was met. | 64 on one node, and 4,719 a second. | Chosen. Groups that truly share nothing now also share a node, until it is full. |
+
+Asking the planner of errands for a hub was set aside. It samples only pipelines, and forgets a leaf once one node makes all its writes, which is just what moving achieves.
+
+## Result
+
+Transactions a second, from one run each unless a range is given.
+
+| | Ferrowing | Ledger | tpcb-like | TPC-C-like | Job queue |
+| --- | --- | --- | --- | --- | --- |
+| PostgreSQL, four runs | 4,386 to 8,830 | 2,915 to 4,074 | 2,070 to 3,163 | 2,802 to 3,400 | 3,868 to 4,318 |
+| The proxy at b9e908ae, three runs | 749 to 9,530 | 318 to 5,754 | 636 to 3,455 | 194 to 458 | 962 to 2,690 |
+| The proxy with the chosen rule, at the lowest load | 10,777 | 5,030 | 5,720 | 4,719 | 3,846 |
+| With 2.5 ms added: PostgreSQL | 3,480 | 1,380 | 1,153 | 672 | 2,334 |
+| Direct connections, spread | 1,100 | 372 | 108 | 113 | 143 |
+| The proxy with the chosen rule | 876 | 438 | 684 | 414 | 1,039 |
+
+With 2.5 ms, **Ferrowing and the ledger gained nothing**. After 14 s, 53 and 64 of their sessions had gathered, and they made 775 and 278. That was not traced. Two guesses: Ferrowing's last
+remote sessions slow the hottest row for all, and the new home must first fetch a million accounts' leaves from the other nodes.
