@@ -35,6 +35,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Bounding a log, and its recovery](long-logs.md)
 - [Membership by gossiped consent](membership-by-gossiped-consent.md)
 - [Mirrors without a leader](mirrors.md)
+- [Routines and users' types in the catalog](routines-and-types.md)
 - [Numbered fields for catalog and control records](numbered-records.md)
 - [How threads share a block](pages-and-latches.md)
 - [What a panic costs](panics.md)

@@ -96,7 +96,7 @@ class Node:
         return int(status.split(f"{figure}:")[1].split()[0])
 
     def erase(self) -> None:
-        self.psql("DROP SCHEMA IF EXISTS public, audit CASCADE; CREATE SCHEMA public;")
+        self.psql("DROP SCHEMA IF EXISTS public, audit, books CASCADE; CREATE SCHEMA public;")
 
 
 def nodes_of(url: str) -> list[Node]:

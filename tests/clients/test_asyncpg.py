@@ -35,6 +35,25 @@ def test_every_type_comes_back_as_it_went(node: Node) -> None:
     with_connection(node, test)
 
 
+def test_composites_and_domains_come_back_as_they_went(node: Node) -> None:
+    async def test(db: asyncpg.Connection) -> None:
+        await db.execute(
+            "CREATE DOMAIN cents AS bigint CHECK (VALUE >= 0);"
+            "CREATE TYPE leg AS (note text, amount cents, fees cents[]);"
+            "CREATE TABLE entry (total cents, legs leg[], source t)"
+        )
+        row = (5, [("a", 5, [1, 2]), (None, 0, None)], (1, "x"))
+        await db.execute("INSERT INTO entry VALUES ($1, $2, $3)", *row)
+        await db.copy_records_to_table("entry", records=[row])
+        found = await db.fetch("SELECT * FROM entry")
+        assert [(total, [*map(tuple, legs)], tuple(t)) for total, legs, t in found] == [row, row]
+        with pytest.raises(asyncpg.CheckViolationError) as refused:
+            await db.fetchval("SELECT $1::leg", ("a", 1, [-1]))
+        assert refused.value.as_dict()["data_type_name"] == "cents"
+
+    with_connection(node, test)
+
+
 def test_a_cursor_over_many_inserts(node: Node) -> None:
     async def test(db: asyncpg.Connection) -> None:
         await db.executemany("INSERT INTO t VALUES ($1, $2)", [(key, "v") for key in range(500)])

@@ -28,15 +28,42 @@ DELETE FROM account;
 \echo :SQLSTATE
 """
 
+CODE = r"""
+SELECT * FROM wallet ORDER BY id;
+SELECT * FROM history ORDER BY 1;
+SELECT * FROM units ORDER BY id;
+SELECT pg_get_functiondef(oid), proacl, obj_description(oid, 'pg_proc')
+  FROM pg_proc WHERE oid > 16383 ORDER BY proname;
+SELECT tgname, tgtype, tgenabled, tginitdeferred FROM pg_trigger ORDER BY 1;
+"""
 
+# The functions, the triggers and the domains' checks must all work.
+CODE_AFTERWARDS = r"""
+SELECT books.pay(2, 3);
+SELECT past FROM wallet WHERE id = 2;
+\set ON_ERROR_STOP 0
+SELECT books.pay(2, -1);
+\echo :SQLSTATE
+UPDATE wallet SET units = '{XTS}';
+\echo :SQLSTATE
+"""
+
+SCHEMAS = {
+    "ledger": (CONTENTS, AFTERWARDS, "EUR\ncharge\nt\n23505\n23514\n23503\n"),
+    "code": (CODE, CODE_AFTERWARDS, '(2,3)\n{"(3,EUR,credit)"}\n23514\n23514\n'),
+}
+
+
+@pytest.mark.parametrize("schema", SCHEMAS)
 @pytest.mark.parametrize("route", ["baton to baton", "baton to postgres", "postgres to baton"])
-def test_a_dump_restores_the_ledger(nodes: list[Node], postgres: Node, route: str) -> None:
+def test_a_dump_restores(nodes: list[Node], postgres: Node, route: str, schema: str) -> None:
+    questions, afterwards, outcome = SCHEMAS[schema]
     source = postgres if route.startswith("postgres") else nodes[0]
     target = postgres if route.endswith("postgres") else nodes[1]
     source.erase()
-    source.psql((HERE / "ledger.sql").read_text())
-    contents, dump = source.psql(CONTENTS), source.run("pg_dump")
+    source.psql((HERE / f"{schema}.sql").read_text())
+    contents, dump = source.psql(questions), source.run("pg_dump")
     target.erase()
     target.psql(dump)
-    assert target.psql(CONTENTS) == contents
-    assert target.psql(AFTERWARDS) == "EUR\ncharge\nt\n23505\n23514\n23503\n"
+    assert target.psql(questions) == contents
+    assert target.psql(afterwards) == outcome

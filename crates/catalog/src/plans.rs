@@ -20,6 +20,11 @@ pub struct Dependencies {
 }
 
 impl Dependencies {
+    /// Those of the row types that the plan may read or print.
+    pub fn field_types(&self) -> impl Iterator<Item = baton_values::Type> {
+        self.recording.row_types.iter().flat_map(|row| row.shape.iter().map(|(_, ty)| *ty))
+    }
+
     /// Those beneath its views included, and the routines that it knows by OID.
     pub fn relations(&self) -> impl Iterator<Item = Oid> {
         self.recording.locks.iter().filter_map(|(object, ..)| Oid::try_from(*object).ok())

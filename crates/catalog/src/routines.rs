@@ -40,6 +40,11 @@ impl Access {
         Ok(visible)
     }
 
+    /// Whether a lock is that of a name of routines, or of a routine that this node has met.
+    pub fn is_lock_of_routines(&self, lock: u64) -> bool {
+        Oid::try_from(lock).map_or(true, |oid| self.cached(|it| it.routines.contains_key(&oid)))
+    }
+
     fn is_only_built_in(&self, name: &str) -> bool {
         Postgres::Function.has(name) && !self.directory.borrow().1.overloaded.contains(name)
     }

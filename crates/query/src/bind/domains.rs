@@ -7,7 +7,7 @@ use baton_values::meter::spend;
 use baton_values::{Oid, Result, SqlError, Type, sql_error};
 
 use super::scope::Item;
-use super::{Binder, Output, Place, refuse};
+use super::{Binder, Output, Place};
 use crate::plan::{DomainRule, Expr, Kind, Op, Part, Slot};
 
 /// Composite types within each other could otherwise have billions.
@@ -120,11 +120,6 @@ impl Binder<'_, '_> {
         condition: Expr,
         search: &mut Search,
     ) -> Result<()> {
-        refuse([(
-            search.path.contains(&Part::EachItem)
-                && (condition.may_wait() || condition.is_volatile()),
-            "an array of a domain whose check calls a user's function or a volatile one",
-        )])?;
         if search.rules.len() == MAX_RULES {
             return Err(sql_error!(
                 PROGRAM_LIMIT_EXCEEDED,
@@ -134,7 +129,10 @@ impl Binder<'_, '_> {
         let mut violation =
             error.with_schema(self.env.access().directory().schema_name(domain.schema));
         violation.datatype = Some(domain.name.as_str().into());
-        search.rules.push((DomainRule { path: search.path.clone(), violation }, condition));
+        search.rules.push((
+            DomainRule { path: search.path.clone(), waits: condition.may_wait(), violation },
+            condition,
+        ));
         Ok(())
     }
 

@@ -342,6 +342,10 @@ impl Binder<'_, '_> {
                 self.whole_row(std::slice::from_ref(name))?
             }
             _ => {
+                if !qualifier.is_empty() && self.has_function_of_a_row(name)? {
+                    return Err(SqlError::unsupported("calling a function as if it were a column")
+                        .with_hint(format!("Write {name}({}).", qualifier.join("."))));
+                }
                 return Err(match qualifier.last() {
                     Some(table) => {
                         sql_error!(UNDEFINED_COLUMN, "column {table}.{name} does not exist")

@@ -67,6 +67,11 @@ impl Binder<'_, '_> {
         self.find_row_type(relation)?.ok_or_else(|| RowType::missing(relation))
     }
 
+    pub(super) fn has_function_of_a_row(&mut self, name: &str) -> Result<bool> {
+        let overloads = self.routines_named(&Name::unqualified(name))?;
+        Ok(overloads.iter().any(|it| it.inputs().next().is_some_and(|first| first.ty.ty.is_row())))
+    }
+
     /// Lets the plan read and print values of this type, if it is a composite or the array of one.
     pub(super) fn look_up_rows_of(&mut self, ty: Type) -> Result<()> {
         ty.relation().map_or(Ok(()), |relation| self.row_type(relation).map(drop))

@@ -15,8 +15,9 @@ use baton_values::{
 };
 use smallvec::SmallVec;
 
+use super::domains::tests;
 use super::wait::Kept;
-use crate::plan::{Expr, Kind, Op, Part, has_null, make_set};
+use crate::plan::{Expr, Kind, Op, has_null, make_set};
 
 pub(super) enum Stop {
     Failed(SqlError),
@@ -97,6 +98,10 @@ impl<'v> Inputs<'v> {
     #[inline]
     pub fn of_parameters(context: &'v dyn Context, parameters: &'v [Value]) -> Self {
         Self::new(context, &[], parameters, &[])
+    }
+
+    pub fn testing(self, element: &'v Value) -> Self {
+        Self { element, ..self }
     }
 
     /// Keeps the value of each [`Op::FixedSet`] in `sets`.
@@ -243,14 +248,13 @@ impl<'v> Inputs<'v> {
             }
             Op::Constrain(rules) => {
                 let value = self.eval(&args[0], progress)?;
-                for (rule, condition) in rules.iter().zip(&args[1..]) {
-                    for element in parts_of(&value, &rule.path) {
-                        if (Inputs { element, ..*self }).eval(condition, progress)?
-                            == Value::Bool(false)
-                        {
-                            return Err(rule.violation.clone().into());
-                        }
-                    }
+                if rules.iter().any(|rule| rule.waits) {
+                    return progress.wait_for(expr, vec![value]);
+                }
+                for (rule, condition, element) in tests(rules, &args[1..], &value) {
+                    rule.judge(
+                        Inputs { element, ..*self }.eval(condition, &mut Progress::default())?,
+                    )?;
                 }
                 value
             }
@@ -347,18 +351,6 @@ impl<'v> Inputs<'v> {
         meet(std::slice::from_ref(&value));
         Ok(value)
     }
-}
-
-/// A NULL array or record has no parts.
-fn parts_of<'v>(whole: &'v Value, path: &[Part]) -> SmallVec<[&'v Value; 1]> {
-    path.iter().fold(SmallVec::from([whole]), |values, part| {
-        let within = |value: &'v Value| match (value, part) {
-            (Value::Array(array), Part::EachItem) => &array.items[..],
-            (Value::Record(record), &Part::Field(at)) => &record.fields[at..=at],
-            _ => &[],
-        };
-        values.into_iter().flat_map(within).collect()
-    })
 }
 
 /// SQL's IN: true on a match, else NULL if a NULL keeps a match from being ruled out.

@@ -13,6 +13,7 @@ mod combine;
 mod computed;
 mod cte;
 mod deferred;
+mod domains;
 mod eval;
 mod execution;
 mod foreign;

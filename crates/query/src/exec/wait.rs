@@ -52,7 +52,7 @@ impl<'a> Cx<'a> {
     }
 
     pub(super) fn eval(self, expr: &'a Expr) -> impl Future<Output = Result<Value>> {
-        self.eval_in(expr, None)
+        self.eval_in(expr, None, &Value::Null)
     }
 
     pub(crate) fn eval_on(
@@ -60,13 +60,20 @@ impl<'a> Cx<'a> {
         expr: &'a Expr,
         row: &[Value],
     ) -> impl Future<Output = Result<Value>> {
-        self.eval_in(expr, Some(row))
+        self.eval_in(expr, Some(row), &Value::Null)
     }
 
-    async fn eval_in(self, expr: &'a Expr, row: Option<&[Value]>) -> Result<Value> {
+    /// `element` is the value of a [`Kind::Element`] that nothing within `expr` gives one.
+    pub(super) async fn eval_in(
+        self,
+        expr: &'a Expr,
+        row: Option<&[Value]>,
+        element: &Value,
+    ) -> Result<Value> {
         let mut progress = Progress::default();
         loop {
-            match self.with_inputs(row, |inputs| inputs.start(expr, &mut progress)) {
+            match self.with_inputs(row, |inputs| inputs.testing(element).start(expr, &mut progress))
+            {
                 Ok(value) => return Ok(value),
                 Err(Stop::Failed(error)) => return Err(error),
                 Err(Stop::Waits) => {}
@@ -86,6 +93,9 @@ impl<'a> Cx<'a> {
                 }
                 Kind::Apply(Op::Routine(call), _) => Box::pin(self.call(call, args)).await?,
                 Kind::Apply(Op::Serial, _) => self.serial(),
+                Kind::Apply(Op::Constrain(rules), parts) => {
+                    Box::pin(self.constrain(rules, &parts[1..], args[0].clone())).await?
+                }
                 Kind::Subquery(used) => Box::pin(self.subquery(used)).await?,
                 other => unreachable!("{other:?} doesn't wait"),
             };

@@ -150,6 +150,8 @@ impl PartialEq for RoutineCall {
 #[derive(Debug, PartialEq)]
 pub struct DomainRule {
     pub path: Vec<Part>,
+    /// Whether the condition may have to wait.
+    pub waits: bool,
     pub violation: SqlError,
 }
 

@@ -64,7 +64,9 @@ pub(crate) async fn run(client: &mut Link<'_>, env: &Rc<Environment>, copy: &Cop
             SqlError::unsupported("a COPY whose WHERE reads a column that is not copied").into()
         );
     }
-    if columns.iter().any(|&at| table.columns[at].ty == Type::RegClass) {
+    // A composite may have a field of such a type.
+    let needs_listing = |ty: Type| ty.names_listed_objects() || ty.relation().is_some();
+    if columns.iter().any(|&at| needs_listing(table.columns[at].ty)) {
         env.listing().await?;
     }
     Import { env, table, columns: &columns, options: &options, condition }.run(client).await

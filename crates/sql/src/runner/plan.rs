@@ -85,6 +85,7 @@ impl Plan {
         };
         let names_relations = query.mentions_regclass
             || prepared.names_relations()
+            || dependencies.field_types().any(Type::names_listed_objects)
             || prepared.parameters().iter().copied().any(Type::names_listed_objects)
             || prepared
                 .columns()

@@ -129,8 +129,12 @@ impl Conversation<'_> {
         self.runner.start_statement(&mut self.link).await?;
         // An enum may have got a label since the transaction began.
         env.access.refresh().await?;
-        if types.iter().any(|ty| ty.element().unwrap_or(*ty) == Type::RegClass) {
+        if types.iter().any(|ty| ty.names_listed_objects()) {
             env.listing().await?;
+        }
+        // The lock keeps a row type as it is until the value that is read by it has been stored.
+        for relation in types.iter().filter_map(|ty| ty.relation()) {
+            env.access.row_type(relation).await?;
         }
         Ok(())
     }

@@ -176,8 +176,10 @@ pub fn volatility_code(volatility: Volatility) -> &'static str {
     }
 }
 
-pub fn procedures(out: &mut Output) {
-    for (oid, it) in (FIRST_PROCEDURE..).zip(&*PROCEDURES) {
+pub fn procedures(is_wanted: impl Fn(Oid, &str) -> bool, out: &mut Output) {
+    for (oid, it) in
+        (FIRST_PROCEDURE..).zip(&*PROCEDURES).filter(|(oid, it)| is_wanted(*oid, &it.name))
+    {
         let volatility = volatility_code(it.volatility);
         row!(out, oid = oid, proname = &it.name, pronamespace = PG_CATALOG, proowner = SUPERUSER);
         set!(out, prolang = INTERNAL, prosrc = &it.name, prokind = it.kind);

@@ -24,7 +24,7 @@ pub(super) fn event(env: &Environment, wait: &LockWait) -> &'static str {
 
 fn kind(env: &Environment, lock: &Lock) -> &'static str {
     match lock.on {
-        Lockable::Table(oid) if catalog_of(env, oid as Oid).is_some() => "object",
+        Lockable::Table(oid) if catalog_of(env, oid).is_some() => "object",
         Lockable::Table(_) => "relation",
         Lockable::Advisory(_) => "advisory",
         Lockable::Row(..) => "tuple",
@@ -32,13 +32,14 @@ fn kind(env: &Environment, lock: &Lock) -> &'static str {
 }
 
 /// The catalog that lists a locked thing, unless that is a relation.
-fn catalog_of(env: &Environment, oid: Oid) -> Option<&'static str> {
-    let directory = env.access.directory();
+fn catalog_of(env: &Environment, lock: u64) -> Option<&'static str> {
+    let (directory, oid) = (env.access.directory(), lock as Oid);
     let catalogs = [
+        ("pg_proc", env.access.is_lock_of_routines(lock)),
         ("pg_database", oid == DIRECTORY_LOCK),
         ("pg_roles", directory.role(oid).is_some()),
         ("pg_namespace", directory.schemas.iter().any(|schema| schema.oid == oid)),
-        ("pg_type", directory.enum_type(oid).is_some()),
+        ("pg_type", directory.has(oid)),
     ];
     catalogs.into_iter().find_map(|(name, lists)| lists.then_some(name))
 }
@@ -145,7 +146,7 @@ impl Source<'_> {
     fn describe_lock(&self, out: &mut Output, lock: &Lock) {
         set!(out, locktype = kind(self.env, lock), mode = lock.mode(), database = DATABASE_OID);
         match lock.on {
-            Lockable::Table(oid) => match (oid as Oid, catalog_of(self.env, oid as Oid)) {
+            Lockable::Table(oid) => match (oid as Oid, catalog_of(self.env, oid)) {
                 (oid, None) => set!(out, relation = oid),
                 (DIRECTORY_LOCK, Some(catalog)) => {
                     set!(out, classid = class(catalog), objid = DATABASE_OID, objsubid = 0)

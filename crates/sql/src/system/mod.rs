@@ -168,13 +168,13 @@ async fn all_rows(env: &Environment, table: Oid, key: Option<&Value>) -> Result<
             let scope = narrowed.as_deref().unwrap_or(listing.relations());
             let mut source = Source { scope, ..Source::new(env, &listing) };
             source.names.directory = env.snapshots_directory().await?;
-            catalog_rows(&source, out).await?;
+            catalog_rows(&source, key, out).await?;
         }
     }
     Ok(output.rows)
 }
 
-async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
+async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output) -> Result<()> {
     match out.name() {
         "pg_class" => source.classes(out),
         "pg_attrdef" => source.defaults(out),
@@ -190,7 +190,7 @@ async fn catalog_rows(source: &Source<'_>, out: &mut Output) -> Result<()> {
 
         "pg_type" => source.types(out),
         "pg_enum" => source.enum_labels(out),
-        "pg_proc" => source.routines(out),
+        "pg_proc" => source.routines(key, out),
         "pg_trigger" => source.triggers(out),
         "pg_operator" => built_ins::operators(out),
         "pg_cast" => built_ins::casts(out),

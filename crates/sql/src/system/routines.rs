@@ -5,7 +5,7 @@ use baton_catalog::{
     Routine, SUPERUSER,
 };
 use baton_syntax::read_name_list;
-use baton_values::{Oid, Type, Volatility, quote_ident, quote_literal};
+use baton_values::{Oid, Type, Value, Volatility, quote_ident, quote_literal};
 
 use super::definitions::{enclosed, when};
 use super::directory::assignments;
@@ -26,7 +26,11 @@ pub fn languages(out: &mut Output) {
     row!(out, oid = built_ins::INTERNAL, lanname = "internal", lanowner = SUPERUSER);
     for language in Language::ALL {
         row!(out, oid = language_oid(language), lanname = language.name(), lanowner = SUPERUSER);
-        set!(out, lanispl = language == Language::PlPgSql, lanpltrusted = true);
+        set!(out, lanpltrusted = true);
+        if language == Language::PlPgSql {
+            // psql lists only the languages that have a handler.
+            set!(out, lanispl = true, lanplcallfoid = PLPGSQL_EXTENSION + 1);
+        }
     }
 }
 
@@ -55,9 +59,14 @@ fn parallel_names(parallel: Parallel) -> (&'static str, &'static str) {
 }
 
 impl Source<'_> {
-    pub(super) fn routines(&self, out: &mut Output) {
-        built_ins::procedures(out);
-        for routine in self.listing.routines.iter() {
+    pub(super) fn routines(&self, key: Option<&Value>, out: &mut Output) {
+        let is_wanted = |oid: Oid, name: &str| match key {
+            Some(Value::Int(wanted)) => *wanted == i64::from(oid),
+            Some(Value::Text(wanted)) => wanted == name,
+            _ => true,
+        };
+        built_ins::procedures(is_wanted, out);
+        for routine in self.listing.routines.iter().filter(|it| is_wanted(it.oid, &it.name)) {
             let Routine { header, parameters, hints, settings, .. } = routine;
             let defaults: Vec<_> =
                 parameters.iter().filter_map(|it| self.parameter_default(it)).collect();

@@ -139,6 +139,10 @@ CREATE FUNCTION is_even(int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGI
 CREATE DOMAIN even AS int CHECK (is_even(VALUE));
 SELECT 2::even;
 -- => 2
+SELECT '{2,NULL,4}'::even[];
+-- => {2,NULL,4}
+SELECT '{2,3,4}'::even[];
+-- => ERROR:  23514
 SELECT 3::even;
 -- => ERROR:  23514
 CREATE FUNCTION less(a cents, b int) RETURNS small LANGUAGE plpgsql AS $$

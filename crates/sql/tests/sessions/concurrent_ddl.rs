@@ -1,6 +1,7 @@
 //! Random DDL and DML from several nodes at once, while lives end. Whatever succeeds or fails,
 //! the catalog must stay whole, and its constraints must hold. `SEEDS=n` runs more seeds.
 
+mod code;
 mod renames;
 
 use std::time::Duration;
@@ -10,7 +11,8 @@ use futures::future::{join, join_all};
 
 use crate::harness::*;
 
-/// In a statement, `$t` is any table, `$c` any column, `$v` a view, `$i` an index, `$n` a number.
+/// In a statement, `$t` is any table, `$c` any column, `$v` a view, `$i` an index, `$f` a function,
+/// `$n` a number.
 const STATEMENTS: &[&str] = &[
     "CREATE TABLE $t (a int PRIMARY KEY, b int, c int)",
     "CREATE TABLE $t (a serial UNIQUE, b int REFERENCES $t (a) ON DELETE CASCADE, c int)",
@@ -66,14 +68,15 @@ fn any<'a>(choices: &[&'a str]) -> &'a str {
     choices[random_u64() as usize % choices.len()]
 }
 
-fn random_statement() -> String {
-    let mut pieces = any(STATEMENTS).split('$');
+fn random_statement(statements: &[&str]) -> String {
+    let mut pieces = any(statements).split('$');
     let first = pieces.next().unwrap_or_default().to_owned();
     pieces.fold(first, |text, piece| {
         let choices: &[&str] = match &piece[..1] {
             "t" => &["t1", "t2", "t3"],
             "c" => &["a", "a", "b", "c"],
             "v" => &["v1", "v2"],
+            "f" => &["f1", "f2", "abs"],
             "i" => &["i1", "i2", "i3"],
             _ => &["1", "2", "3", "4", "5"],
         };
@@ -82,7 +85,7 @@ fn random_statement() -> String {
 }
 
 /// Returns how many statements succeeded.
-async fn client(node: &Node) -> usize {
+async fn client(node: &Node, statements: &[&str]) -> usize {
     let (mut succeeded, mut session) = (0, None);
     for _ in 0..200 {
         if session.is_none() {
@@ -93,7 +96,7 @@ async fn client(node: &Node) -> usize {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let sql = random_statement();
+        let sql = random_statement(statements);
         let lines = connection.exchange(pipeline(&[&sql])).await;
         assert!(!lines.iter().any(|line| line.contains("  XX")), "{sql}: {lines:?}");
         succeeded += usize::from(!lines.iter().any(|line| line.starts_with("ERROR")));
@@ -121,22 +124,28 @@ async fn check(node: &Node) {
     let mut session = node.connect().await;
     let views = "SELECT 'TABLE ' || viewname FROM pg_views WHERE schemaname = 'public'";
     let constraints = "SELECT format('BEGIN; ALTER TABLE %s ADD %s; ROLLBACK', conrelid::regclass, \
-        pg_get_constraintdef(oid)) FROM pg_constraint WHERE convalidated AND contype <> 'p'";
+        pg_get_constraintdef(oid)) FROM pg_constraint WHERE convalidated AND contype IN ('c', 'f', 'u') AND conrelid <> 0";
     for sql in [list(&mut session, views).await, list(&mut session, constraints).await].concat() {
         session.run(&sql).await;
     }
+    code::check(&mut session).await;
     session.run("DROP SCHEMA public CASCADE").await;
     assert_eq!(
-        list(&mut session, "SELECT relname FROM pg_class WHERE oid >= 16384").await,
+        list(&mut session, &format!("SELECT oid FROM ({}) o WHERE oid >= 16384", code::OBJECTS))
+            .await,
         [""; 0]
     );
 }
 
 #[test]
 fn the_catalog_stays_whole() {
+    stays_whole(STATEMENTS);
+}
+
+fn stays_whole(statements: &'static [&'static str]) {
     for seed in 0..std::env::var("SEEDS").map_or(12, |seeds| seeds.parse().unwrap()) {
         println!("seed {seed}");
-        baton_simhost::run(seed, async {
+        baton_simhost::run(seed, async move {
             let cluster = Cluster::new();
             let nodes = [
                 cluster.start_node(1).await,
@@ -149,8 +158,11 @@ fn the_catalog_stays_whole() {
                     node.end_life().await;
                 }
             };
-            let (succeeded, ()) =
-                join(join_all(nodes.iter().chain(&nodes).map(client)), evict).await;
+            let (succeeded, ()) = join(
+                join_all(nodes.iter().chain(&nodes).map(|node| client(node, statements))),
+                evict,
+            )
+            .await;
             assert!(succeeded.iter().sum::<usize>() > 100, "{succeeded:?}");
             sleep(Duration::from_secs(5)).await;
             check(&nodes[0]).await;
