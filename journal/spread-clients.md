@@ -29,13 +29,18 @@ prove themselves again. So a request fails early only while too few servers are 
 **Check-ins have two files of their own.** The control record would have been simplest, but its save is three syncs, and with 300 servers some 100 KB twice over. A change of view would always have found one under way. The journal would have needed a new kind of entry, and its trimming.
 The files take one sync, at most every 4 ms.
 
-**The root's overrides are refused.** A permit needs a majority of the mirrors to hold a write's frontier, so one folder may lack what a block depends on. Proving otherwise takes an answer from every block server, which was not built.
+**One folder of the root does not go on alone.** A permit needs only a majority of the mirrors to hold a write's frontier, so one may lack what a block depends on. Making permits wait for all three, and comparing every server's frontier with the
+survivor's cut, was not built.
+
+**Two folders do.** At first they were refused too, unless the operator vouched for them. The workload `filling-mirrors` then failed 12 seeds of 27, with two sound mirrors that could not go on. But one of the two has given each permit, and a block server's greeting
+finds it out if it has lost anything since. So it is enough that all servers have greeted both.
 
 **A plan, not a shared name,** lets machines write their folders apart. The generator's template is made by a running node, so two machines would not make the same one.
 
 ## What the simulator found
 
-Nothing, in 200 seeds of the block stack and 300 of SQL. Its five planted bugs for these rules are each caught by a story.
+Seed 483 then stalled for 5 s. Its block servers had started before the mirrors could show them a map, and waited for a majority before they greeted. They now keep looking.
+After that, 1,000 further seeds of the block stack and 100 of `filling-mirrors` passed. Before these two changes, 300 seeds of SQL had. The six planted bugs for these rules are each caught by a story.
 
 ## Separate machines
 

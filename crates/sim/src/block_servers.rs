@@ -3,13 +3,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
-use baton_host::sleep;
 use baton_model::BlockId;
 use baton_simhost::Machine;
 use baton_storage::map::{ExtentSize, Map};
-use baton_storage::{BlockServer, BlockServerConfig, MirrorState, ServerError};
+use baton_storage::{BlockServer, BlockServerConfig, ServerError};
 
 use crate::cluster::Cluster;
 use crate::mirrors::address_of;
@@ -108,24 +106,5 @@ impl Cluster {
         }
         self.view().await;
         self.observer().spread().await.is_some_and(|spread| spread.is_whole())
-    }
-
-    /// If two mirrors of a spread database restart while the third is being rebuilt, they wait for the
-    /// operator's word that neither was rolled back. No fault does both at once, so this one gives it.
-    pub(crate) async fn vouch_for_the_root(self: Rc<Self>) {
-        const LOOKS: usize = 4;
-        let mut looks = 0;
-        loop {
-            sleep(Duration::from_millis(250)).await;
-            let mut others = self.observer().mirrors().await;
-            others.retain(|mirror| mirror.state != MirrorState::Unproven);
-            let is_empty =
-                |state| matches!(state, MirrorState::Waiting | MirrorState::Rebuilding { .. });
-            looks = if matches!(&others[..], [it] if is_empty(it.state)) { looks + 1 } else { 0 };
-            if looks >= LOOKS {
-                let abandoned = self.observer().abandon(&others[0].address, true).await;
-                tracing::info!(?abandoned, "the operator trusts two folders");
-            }
-        }
     }
 }

@@ -131,9 +131,6 @@ impl Cluster {
         }
         self.heal();
         self.connect_observer().await;
-        if self.scenario.spreading.is_some() && self.scenario.faults > 0 {
-            baton_host::spawn(self.clone().vouch_for_the_root());
-        }
         self.whole().await;
     }
 

@@ -24,9 +24,14 @@ pub const CLOCK_LEAD: u64 = 1 << 40;
 const INCARNATION_LEAD: u64 = 1 << 48;
 
 /// What the operator is told when [`Epoch::has_hole`].
-pub const HOLE: &str = "the other two mirrors were still copying, had full disks or have block servers, and \
-    can't prove that they hold a consistent state: bring back the third or restore a backup, or, if neither of \
+pub const HOLE: &str = "the other two mirrors were still copying, or had full disks, and can't prove \
+    that they hold a consistent state: bring back the third or restore a backup, or, if neither of \
     their disks was rolled back, run `baton abandon --trust-folders`";
+
+/// What the operator is told when [`Epoch::may_trail_block_servers`].
+pub const UNMET: &str = "a block server has not reached both other mirrors, and may hold changes that \
+    they lack: start all block servers, or, if neither mirror's disk was rolled back, run \
+    `baton abandon --trust-folders`";
 
 /// How far some folders had got together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,13 +103,18 @@ impl Epoch {
     }
 
     /// Whether a change may be missing from both the blocks and the logs of the mirrors that gave
-    /// `reports`, had one of their disks been rolled back. No cut could mend that. Nor could it take a
-    /// change back from a block server.
+    /// `reports`, had one of their disks been rolled back. No cut could mend that.
     pub fn has_hole(reports: &[&Report]) -> bool {
         let (view, holdings) = combine(reports);
         let epochs = Vec::from_iter(reports.iter().flat_map(|report| report.epochs.clone()));
-        let is_spread = reports.iter().any(|report| report.decree.map.is_some());
-        (is_spread || holdings.has_hole(view, &epochs)) && !planted!("epochs-ignore-holes")
+        holdings.has_hole(view, &epochs) && !planted!("epochs-ignore-holes")
+    }
+
+    /// Whether a block may be ahead of those mirrors' logs, which no cut could mend either. One of them
+    /// gave its permit, and is doubted at the server's greeting if it has lost what it held then.
+    pub fn may_trail_block_servers(reports: &[&Report]) -> bool {
+        reports.iter().any(|report| !report.has_met_block_servers)
+            && !planted!("epochs-ask-no-block-server")
     }
 
     /// Whether `life` is one that the founders had not admitted, and never will.

@@ -117,6 +117,8 @@ pub struct Opening {
     pub epochs: u64,
     pub seat: usize,
     pub witness: Option<Witness>,
+    /// A block server's folder, if the witness covers all that its blocks depend on.
+    pub folder: Option<u64>,
 }
 
 /// What a server says of itself.
@@ -165,6 +167,8 @@ pub struct Report {
     pub is_stuck: bool,
     /// Whether, for all it knows, it holds everything that its seat has confirmed.
     pub is_whole: bool,
+    /// Whether every block server has greeted this run, and so found that its blocks are not ahead of it.
+    pub has_met_block_servers: bool,
     pub votes: bool,
     pub state: MirrorState,
     pub disk_use: DiskUse,

@@ -31,7 +31,8 @@ impl Injector {
     pub async fn restarts_after_an_abandon(&self) {
         let (cluster, filling) = (&self.cluster, self.lose_a_disk().await);
         cluster.servers().into_iter().for_each(crash);
-        self.mirrors_but(filling).into_iter().for_each(|mirror| cluster.start_mirror(mirror));
+        let others = cluster.storage_machines().into_iter().filter(|&other| other != filling);
+        others.for_each(|server| cluster.start_mirror(server));
         self.restart_nodes().await;
         if !cluster.abandon(filling).await {
             cluster.report(Checker::Progress.violation("two sound mirrors cannot go on"));

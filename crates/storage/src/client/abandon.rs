@@ -5,7 +5,7 @@ use futures::future::{join_all, try_join_all};
 use super::Storage;
 use super::link::{ConnectError, Link};
 use crate::MirrorState;
-use crate::epoch::{Epoch, HOLE};
+use crate::epoch::{Epoch, HOLE, UNMET};
 use crate::seats::MAX_MIRRORS;
 
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +21,8 @@ pub enum AbandonError {
     NotAwaited(String),
     #[error("{HOLE}")]
     Hole,
+    #[error("{UNMET}")]
+    Unmet,
     #[error("a mirror did not confirm it, so run the command again: {0}")]
     Unconfirmed(#[from] ConnectError),
 }
@@ -57,6 +59,8 @@ impl Storage {
         let reports = Vec::from_iter(&reports);
         if Epoch::has_hole(&reports) && !trusts_folders {
             return Err(AbandonError::Hole);
+        } else if Epoch::may_trail_block_servers(&reports) && !trusts_folders {
+            return Err(AbandonError::Unmet);
         }
         Ok(link.begin(&Epoch::new(without, &reports), &addresses).await?)
     }

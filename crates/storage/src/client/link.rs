@@ -103,6 +103,8 @@ pub struct Known {
     /// A mirror that the others can restart without connects only to these, and takes no connection
     /// from any. It has found them voting, and has saved their notes ([`crate::restarts`]).
     pub sources: Option<Vec<(Run, Incarnation)>>,
+    /// On a block server, its folder, once the witnesses cover what that has seen.
+    pub folder: Option<u64>,
     pub block_size: usize,
     pub seats: Seats,
     pub mirrors: [KnownMirror; MAX_MIRRORS],
@@ -303,6 +305,7 @@ impl Link {
                     epochs,
                     seat,
                     witness: mirror.witness,
+                    folder: known.folder,
                 }
             };
             sender.send(&Hello::Open(opening));

@@ -4,7 +4,7 @@
 //! So all of them are written to one of two small files in turn, under one sync. Records only rise, so at
 //! start-up it is right to merge whatever can be read of those files and of the control record's copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +21,7 @@ use super::frame::{self, Stamp};
 use super::health::Health;
 use super::service::Service;
 use crate::check_in::{CheckIn, CheckedIn, FolderRecord, FolderRecords};
-use crate::map::ServerId;
+use crate::map::{Map, ServerId};
 use crate::status::LastCheckIn;
 use crate::{Condition, Error};
 
@@ -50,6 +50,8 @@ struct State {
     changed_at: BTreeMap<ServerId, u64>,
     saved: u64,
     heard: BTreeMap<ServerId, (Instant, Condition)>,
+    /// The folders whose witnesses this run has been checked against.
+    greeted_by: BTreeSet<u64>,
 }
 
 impl State {
@@ -90,6 +92,15 @@ impl CheckIns {
         let mut state = self.state.lock();
         records.iter().for_each(|(&server, record)| state.merge(server, record));
         self.changed.notify_waiters();
+    }
+
+    pub fn greeted_by(&self, folder: u64) {
+        self.state.lock().greeted_by.insert(folder);
+    }
+
+    pub fn has_met_all_of(&self, map: &Map) -> bool {
+        let state = self.state.lock();
+        map.present().all(|id| state.greeted_by.contains(&map.server(id).folder))
     }
 
     pub fn last(&self) -> Vec<LastCheckIn> {

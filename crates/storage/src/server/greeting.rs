@@ -133,6 +133,7 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
         baton_host::rare!("storage-wrong-folder");
         return Err(WrongFolder::Older.into());
     }
+    opening.folder.inspect(|&folder| service.check_ins.greeted_by(folder));
     // A node can hear of its admission before this mirror has made its log.
     // A member from before an epoch may have seen what was given up, so it waits to be fenced.
     let is_known = |life| {

@@ -265,6 +265,11 @@ impl Service {
             rebuilt_in,
             is_stuck: self.is_stuck(),
             is_whole: self.is_whole(),
+            has_met_block_servers: self
+                .decree()
+                .map
+                .iter()
+                .all(|it| self.check_ins.has_met_all_of(it)),
             votes: self.mirroring.votes(),
             state: self.state(),
             disk_use: DiskUse {

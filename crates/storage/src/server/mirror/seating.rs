@@ -19,7 +19,7 @@ use futures::future::{Either, join, select, try_join_all};
 
 use super::PERIOD;
 use super::survey::Survey;
-use crate::epoch::{Epoch, HOLE};
+use crate::epoch::{Epoch, HOLE, UNMET};
 use crate::protocol::{Answer, Inheritance, Report, Request};
 use crate::seats::{MAX_MIRRORS, Seat, Seats, quorum};
 use crate::server::ServerError;
@@ -70,6 +70,8 @@ pub enum Obstacle {
     Forked,
     #[error("{HOLE}")]
     Hole,
+    #[error("{UNMET}")]
+    Unmet,
     #[error("another mirror did not answer")]
     Silence,
     #[error(transparent)]
@@ -295,6 +297,8 @@ impl Service {
         } else if reports.iter().any(|report| report.state == MirrorState::Unproven) {
             if Epoch::has_hole(&reports) {
                 return Err(Obstacle::Hole);
+            } else if Epoch::may_trail_block_servers(&reports) {
+                return Err(Obstacle::Unmet);
             }
             let mut epoch = Epoch::new(seat, &reports);
             let is_being_filled = !self.record.lock().place.is_whole;

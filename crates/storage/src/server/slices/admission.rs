@@ -6,11 +6,12 @@
 //! old server stays in the map until then, so its right folder can still come back and vote.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{blocking, planted, rare, sleep, timeout};
-use futures::future::join_all;
+use futures::future::{join_all, select};
 
 use super::BlockServerConfig;
 use super::folder::{Folder, Taken};
@@ -98,7 +99,8 @@ async fn attempt(
     let candidate = Candidate { config, address, liaison: Arc::new(Liaison::new(link)) };
 
     // Another database's folder must not show its witnesses, or the root would take itself for older.
-    let Some(map) = Root::open(&candidate.liaison).newest_map().await? else { return Ok(None) };
+    let first_map = candidate.first_map(record.as_ref().map(|it| it.history.folder()));
+    let Some(map) = first_map.await? else { return Ok(None) };
     let (mut folder, mut replaces) = match record {
         Some(record) if map.with_folder(record.history.folder()).is_some() => {
             (candidate.open(taken, record, false).await?, None)
@@ -111,6 +113,7 @@ async fn attempt(
         }
     };
     candidate.liaison.resume_from(folder.record.lock().basis.clone());
+    candidate.liaison.link.known().folder = Some(folder.history.folder());
     let root = Root::open(&candidate.liaison);
     loop {
         let Some(map) = root.newest_map().await? else { return Ok(None) };
@@ -186,6 +189,23 @@ async fn claim(
 }
 
 impl Candidate<'_> {
+    /// The newest map, or any that lists the folder. A root without a majority may be waiting for this
+    /// folder's witnesses.
+    async fn first_map(&self, folder: Option<u64>) -> Result<Option<Arc<Map>>, NotAdmitted> {
+        let (root, link) = (Root::open(&self.liaison), &self.liaison.link);
+        let listing = async {
+            loop {
+                let map = link.chart.layout().map(|layout| layout.map.clone());
+                if map.as_ref().zip(folder).is_some_and(|(map, it)| map.with_folder(it).is_some()) {
+                    return Ok(map);
+                }
+                sleep(RETRY).await;
+                find_root(link).await?;
+            }
+        };
+        select(pin!(listing), pin!(root.newest_map())).await.factor_first().0
+    }
+
     async fn open(
         &self,
         mut taken: Taken,

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use baton_model::Lsn;
 use baton_simhost::{DiskImage, Machine};
 use baton_storage::map::{ExtentSize, Map};
-use baton_storage::{AbandonError, MirrorState};
+use baton_storage::{AbandonError, MirrorState, Storage};
 
-use super::stage::{EXTENT, Stage, soon};
+use super::stage::{EXTENT, Holder, Stage, soon};
 use super::tell;
 use crate::rig::{Rig, admit, in_sync, pause, states};
 
@@ -52,38 +53,72 @@ async fn is_refused(root: Rig, words: &str) {
 }
 
 #[test]
-fn a_root_whose_logs_may_be_short_goes_on_only_at_the_operators_word() {
+fn one_folder_of_the_root_does_not_go_on_alone() {
     tell(&[], async || {
-        let stage = Stage::mirrored(1, 2).await;
-        let [a, b, c] = &stage.roots[..] else { unreachable!() };
-        stage.write(1..2).await;
-        stage.roots.iter().for_each(|root| root.machine.cut_power());
-        let mut alone = a.afresh();
+        let mut alone = Stage::mirrored(1, 2).await.roots.remove(0);
         (alone.sole_survivor, alone.mirrors) = (true, Vec::new());
         is_refused(alone, "block servers may hold changes").await;
+    });
+}
 
-        // A member that had kept running would vouch for the two.
-        let (operator, absent) = (Machine::new("operator"), c.address());
-        for root in [a, b] {
-            Machine::current().link_to(root.machine).cut();
-            root.restart();
-        }
-        operator.start(1, std::future::pending());
-        let first = a.clone();
-        let abandon = async move {
-            let storage = first.connect().await;
-            while !states(&storage).await.contains(&MirrorState::Unproven) {
-                pause(50).await;
-            }
-            assert!(matches!(storage.abandon(&absent, false).await, Err(AbandonError::Hole)));
-            storage.abandon(&absent, true).await.unwrap();
-        };
-        operator.call(abandon).await.unwrap();
-        baton_simhost::heal_network();
-        soon("the epoch's view", || stage.storage.roster().view.members.is_empty()).await;
-        let stage = Stage { session: admit(&stage.storage).await, ..stage };
-        stage.assert_reads(1).await;
-        stage.write(2..3).await;
+/// Cuts all power, and starts the first two mirrors. They must not go on while the block servers are down.
+async fn start_two_mirrors(
+    stage: Stage,
+    first_disk: Option<DiskImage>,
+) -> (Storage, Vec<Rig>, Vec<Holder>) {
+    let Stage { roots, holders, storage, session } = stage;
+    // A member that had kept running would vouch for the two.
+    drop((storage, session));
+    roots
+        .iter()
+        .map(|it| it.machine)
+        .chain(holders.iter().map(|it| it.machine))
+        .for_each(Machine::cut_power);
+    first_disk.into_iter().for_each(|image| roots[0].machine.disk().restore(image));
+    roots[..2].iter().for_each(Rig::restart);
+    while !states(&roots[1].connect().await).await.starts_with(&[MirrorState::Unproven; 2]) {
+        pause(50).await;
+    }
+    let storage = roots[1].connect().await;
+    assert!(matches!(storage.abandon(&roots[2].address(), false).await, Err(AbandonError::Unmet)));
+    (storage, roots, holders)
+}
+
+#[test]
+fn two_mirrors_go_on_at_the_word_of_all_block_servers_or_of_the_operator() {
+    for trusts_folders in [false, true] {
+        tell(&[], move || async move {
+            let stage = Stage::mirrored(1, 2).await;
+            stage.write(1..2).await;
+            pause(1000).await;
+            let (storage, roots, holders) = start_two_mirrors(stage, None).await;
+            let (early, late) = holders.split_at(if trusts_folders { 0 } else { 2 });
+            early.iter().for_each(Holder::restart);
+            pause(2000).await;
+            storage.abandon(&roots[2].address(), trusts_folders).await.unwrap();
+            late.iter().for_each(Holder::restart);
+            soon("the epoch's view", || storage.roster().view.members.is_empty()).await;
+            let stage = Stage { session: admit(&storage).await, storage, roots, holders };
+            stage.assert_reads(1).await;
+            stage.write(2..3).await;
+        });
+    }
+}
+
+#[test]
+fn two_mirrors_whose_logs_are_behind_a_block_server_do_not_go_on() {
+    tell(&["epochs-ask-no-block-server"], async || {
+        let stage = Stage::mirrored(1, 2).await;
+        pause(1000).await;
+        stage.roots[1].machine.kill();
+        let older = stage.roots[0].machine.disk().image();
+        stage.session.append(Lsn(0), vec![7; 100].into()).await.unwrap();
+        stage.write(1..2).await;
+        let (storage, roots, holders) = start_two_mirrors(stage, Some(older)).await;
+        holders.iter().for_each(Holder::restart);
+        pause(2000).await;
+        let abandoned = storage.abandon(&roots[2].address(), false).await;
+        assert!(matches!(abandoned, Err(AbandonError::TooFew(_))), "{abandoned:?}");
     });
 }
 
