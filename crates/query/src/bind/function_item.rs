@@ -64,7 +64,7 @@ impl Binder<'_, '_> {
             None => {
                 refuse([(defined.is_some(), "a column definition list")])?;
                 let value = self.expr(written)?;
-                self.one_row(value, own_name, ordinality)
+                self.one_row(value, own_name, ordinality)?
             }
         };
         // A list of aliases would name other columns if one of these were dropped.
@@ -95,11 +95,11 @@ impl Binder<'_, '_> {
         (Node::single().then(Operator::Expand { calls, ordinality }), rows)
     }
 
-    fn one_row(&mut self, mut value: Expr, name: &str, ordinality: Option<Slot>) -> Rows {
+    fn one_row(&mut self, mut value: Expr, name: &str, ordinality: Option<Slot>) -> Result<Rows> {
         let mut values = Vec::from_iter(ordinality.map(|it| (it, Expr::constant(1, Type::Int8))));
         self.compute(&mut value, Source::Input, &mut values);
-        let columns = vec![plain(name, value.clone())];
-        Rows { node: Node::single().extend(values), columns, whole: Some(value) }
+        let columns = self.columns_of(&value, name)?;
+        Ok(Rows { node: Node::single().extend(values), columns, whole: Some(value) })
     }
 
     fn built_in_rows(
@@ -111,8 +111,7 @@ impl Binder<'_, '_> {
     ) -> Result<Rows> {
         if function_kind(function) != Some(FunctionKind::Set) {
             let value = self.scalar(function, args)?;
-            let Rows { node, columns, whole } = self.one_row(value, own_name, ordinality);
-            return Ok(Rows { node, columns: self.columns_of(&columns[0].expr, own_name)?, whole });
+            return self.one_row(value, own_name, ordinality);
         }
         // `unnest(a, b)` is `unnest(a)` beside `unnest(b)`.
         let is_zip = function == "unnest" && args.len() > 1;

@@ -195,7 +195,7 @@ impl Draft<'_> {
         options: &[SequenceOption],
     ) -> Result<()> {
         let (table, column) = (&self.table, &self.table.columns[at]);
-        require_identity_type(column.ty)?;
+        require_identity_type(column.declared())?;
         super::require_right_to_name(self.env, table.schema)?;
         let named = options.iter().find_map(|option| match option {
             SequenceOption::Name(name) => Some(name),
@@ -226,8 +226,8 @@ impl Draft<'_> {
     }
 }
 
-pub(super) fn require_identity_type(ty: Type) -> Result<()> {
-    if !ty.is_integer() {
+pub(super) fn require_identity_type(ty: Declared) -> Result<()> {
+    if !ty.ty.is_integer() || ty.domain.is_some() {
         let message = "identity column type must be smallint, integer, or bigint";
         return Err(sql_error!(INVALID_PARAMETER_VALUE, "{message}"));
     }

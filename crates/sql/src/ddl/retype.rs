@@ -117,7 +117,7 @@ impl Draft<'_> {
             .map_err(|error| cannot_cast(error, "default for column", before, ty))?;
         match self.table.columns[at].default {
             Some(ColumnDefault::Sequence { sequence, identity: Some(_) }) => {
-                require_identity_type(ty)?;
+                require_identity_type(retype.to)?;
                 self.alter_sequence(sequence, &[SequenceOption::Type(retype.written.clone())]).await
             }
             Some(ColumnDefault::Sequence { .. })

@@ -56,6 +56,8 @@ SELECT r::amount, (r::amount)::text::amount, pg_typeof(r::amount), pg_typeof(ARR
 -- => (5.00,CHF)|(5.00,CHF)|amount|amount[]
 SELECT ('(1,EUR)'::amount).*, currency('(1,EUR)'::amount), (NULL::amount).value;
 -- => 1.00|EUR|EUR|NULL
+SELECT * FROM CAST('(1,EUR)' AS amount);
+-- => 1.00|EUR
 SELECT ('(1,EUR)'::amount).nothing;
 -- => ERROR:  42703
 SELECT '(,)'::amount IS NULL, '(1,)'::amount IS NULL, '(1,)'::amount IS NOT NULL,

@@ -9,6 +9,8 @@ CREATE DOMAIN cents AS int;
 -- => ERROR:  42710
 CREATE TABLE cents ();
 -- => ERROR:  42710
+CREATE TABLE bad (id cents GENERATED ALWAYS AS IDENTITY);
+-- => ERROR:  22023
 CREATE DOMAIN bad AS record;
 -- => ERROR:  42804
 CREATE DOMAIN bad AS int DEFAULT now();
