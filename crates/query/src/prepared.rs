@@ -150,6 +150,11 @@ impl Prepared {
         &self.relations
     }
 
+    /// Whether it reads the rows of a table for which `test` holds.
+    pub fn scans(&self, test: impl Fn(Oid) -> bool) -> bool {
+        self.plan.has(|op| matches!(op, Operator::Scan(scan) if test(scan.row.table.oid)))
+    }
+
     /// Whether running it may turn a `regclass` into a name, or a name into one.
     pub fn names_relations(&self) -> bool {
         self.names_relations

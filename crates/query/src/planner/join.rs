@@ -73,7 +73,7 @@ impl Input {
         if is_lateral || is_cheap && !is_wide && !self.is_volatile {
             let is_adaptive = outer.rows >= MIN_ADAPTIVE_ROWS
                 && matches!(self.node.operator, Operator::Scan(_))
-                && !self.conditions.iter().chain(links).any(Expr::may_wait);
+                && !self.conditions.iter().chain(links).any(|it| it.may_wait() || it.is_volatile());
             let (rows, cost) = (outer.rows * probe.rows, outer.cost + outer.rows * probe.cost);
             return (
                 if is_adaptive { Method::Adaptive } else { Method::Loop },
@@ -260,7 +260,12 @@ impl Planner<'_> {
     ) -> Planned {
         let mut nodes = Vec::new();
         flatten(node, &mut nodes, &mut conditions);
-        let stays = |c: &mut Expr| c.is_volatile() || !nodes.iter().any(|node| node.feeds(c));
+        // As in PostgreSQL, a volatile call that reads one input runs for that one's rows.
+        let stays = |c: &mut Expr| {
+            let has_subquery = || c.any(&mut |part| matches!(part.kind, Kind::Subquery(_)));
+            let mut read = nodes.iter().filter(|node| node.feeds(c));
+            read.next().is_none() || c.is_volatile() && (read.next().is_some() || has_subquery())
+        };
         let above: Vec<_> = conditions.extract_if(.., stays).collect();
         let Planned { node, is_ordered } = match nodes.len() {
             1 => self.plan_outer_join(nodes.swap_remove(0), conditions, goal),

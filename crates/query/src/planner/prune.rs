@@ -63,6 +63,11 @@ impl Pruner<'_> {
             for condition in std::mem::take(conditions) {
                 condition.split_into(conditions);
             }
+            // A constant that is left fails every row, and so no function beside it is called.
+            if let Some(at) = conditions.iter().position(|it| it.as_constant().is_some()) {
+                let failing = conditions.remove(at);
+                conditions.insert(0, failing);
+            }
         }
         crate::with_stack(|| node.inputs.iter_mut().rev().try_for_each(|input| self.node(input)))
     }

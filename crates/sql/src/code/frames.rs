@@ -31,6 +31,8 @@ pub(crate) struct Frames {
     pub definer: Cell<Option<Oid>>,
     /// Whether they have been called by DDL that is half-way through a change.
     pub(super) is_under_ddl: Cell<bool>,
+    /// Whether all that is left of that change is to check the table's rows.
+    pub(super) is_validating: Cell<bool>,
     /// How often they have been paced in this transaction.
     pub(super) paces: Cell<u64>,
     /// Present while the outermost statement is learning its footprint.
@@ -106,6 +108,12 @@ impl Frames {
         let marking = self.marking();
         self.note_relation(oid);
         marking
+    }
+
+    /// Lets the functions that DDL calls read its table, until the result is dropped.
+    pub fn validating(&self) -> impl Drop {
+        self.is_validating.set(true);
+        scopeguard::guard((), |()| self.is_validating.set(false))
     }
 
     pub(super) fn is_marked(&self, oid: Oid) -> bool {

@@ -95,6 +95,15 @@ impl Frame {
             let message = "cannot write to a table whose definition is being changed";
             return Err(sql_error!(OBJECT_IN_USE, "{message}"));
         }
+        // Its trees may be half built, or its rows of other types than its columns.
+        if env.frames.is_under_ddl.get()
+            && !env.frames.is_validating.get()
+            && plan.prepared.scans(|oid| env.frames.is_marked(oid))
+        {
+            return Err(SqlError::unsupported(
+                "reading a table from a function that its DDL calls",
+            ));
+        }
         env.connection.depend_on_postponed();
         Ok(self.shared.clone().unwrap_or_else(|| self.own_statement(plan)))
     }

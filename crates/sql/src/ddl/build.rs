@@ -154,6 +154,7 @@ impl Draft<'_> {
         for check in checks {
             conditions.push(self.bind(&check.expression, Purpose::Check, None).await?);
         }
+        let _validating = self.env.frames.validating();
         self.each_row(async |row| {
             self.check_not_null(row)?;
             for (Check { name, .. }, condition) in checks.iter().zip(&conditions) {

@@ -36,7 +36,7 @@ SELECT lower('A'::text), kind(1), kind(1.0);
 RESET search_path;
 DROP SCHEMA first_look CASCADE;
 -- Defaults, names and VARIADIC.
-CREATE FUNCTION fee(amount int, rate int DEFAULT 2, label text DEFAULT note('default')) RETURNS text LANGUAGE sql AS $$ SELECT amount * rate || label $$;
+CREATE FUNCTION fee(amount int, rate int DEFAULT 2.0, label text DEFAULT note('default')) RETURNS text LANGUAGE sql AS $$ SELECT amount * rate || label $$;
 SELECT fee(1), fee(1, 3), fee(1, label => 'x'), fee(label := 'y', rate => 5, amount => 2), notes();
 -- => 2default|3default|2x|10y|default default
 SELECT fee(rate => 1);
@@ -107,8 +107,8 @@ SELECT a.id, h.* FROM account a LEFT JOIN LATERAL halves(a.id) h ON true ORDER B
 -- => 1|NULL|NULL
 -- => 2|1|1
 -- => 3|1|2
-SELECT * FROM find(9);
--- => NULL|NULL
+SELECT *, f, pg_typeof(f) FROM find(9) f;
+-- => NULL|NULL|(,)|account
 SELECT f.*, f FROM find(1) WITH ORDINALITY f;
 -- => 1|10.00|1|(1,10.00,1)
 SELECT answer, o FROM only_one() o;
@@ -155,6 +155,13 @@ SELECT count(*) FROM account WHERE id = length(note('k'));
 -- => 1
 SELECT notes();
 -- => unread unread unread from sub 3 2 twice k k k
+SELECT count(*) FROM generate_series(1, 2) a, generate_series(1, 3) b WHERE note('a' || a) > '';
+-- => 6
+SELECT count(*) FROM account a LEFT JOIN generate_series(1, 3) b ON true WHERE note('left' || id) > '';
+-- => 9
+SELECT 1 WHERE note('never') > '' AND false;
+SELECT notes();
+-- => a1 a2 left1 left2 left3
 -- A stable function sees what its statement sees, and a volatile one the statement's own writes too.
 CREATE FUNCTION then_sum() RETURNS numeric STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT sum(balance) FROM account); END $$;
 CREATE FUNCTION now_sum() RETURNS numeric LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT sum(balance) FROM account); END $$;
@@ -203,6 +210,8 @@ UPDATE seat SET holder = 'cy' WHERE id = 1;
 -- => UPDATE 1
 UPDATE seat SET holder = 'bob' WHERE id = 1;
 -- => ERROR:  23514
+-- A new check may read its own table.
+ALTER TABLE seat ADD CHECK (NOT is_free(holder));
 -- Indexes and generated columns.
 CREATE FUNCTION tidy(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN upper(trim($1)); END $$;
 CREATE FUNCTION is_live(int) RETURNS bool IMMUTABLE LANGUAGE sql AS $$ SELECT 10 / $1 > 1 $$;

@@ -1,4 +1,4 @@
-//! What functions and triggers see when their statement has waited for a row.
+//! What functions and triggers see when their statement has waited for a row, or is half done.
 
 use super::near_and_far;
 use crate::harness::pipeline;
@@ -68,6 +68,27 @@ fn a_read_in_a_pipeline_sees_what_a_call_before_it_wrote() {
                 .await;
             let rates = Vec::from_iter(replies.iter().filter_map(|it| it.parse::<i32>().ok()));
             assert_eq!(rates, [before, before + 1, before + 1]);
+        }
+    });
+}
+
+#[test]
+fn a_function_is_not_shown_a_table_that_is_half_rewritten() {
+    near_and_far(SETUP, async |[mut session, ..]| {
+        for change in ["ADD w int DEFAULT rate() + random()", "ALTER v TYPE text USING rate()"] {
+            assert_eq!(session.ask(&format!("ALTER TABLE rate {change}")).await, "ERROR:  0A000");
+        }
+    });
+}
+
+#[test]
+fn a_superuser_who_builds_or_checks_an_index_lends_no_rights_to_its_function() {
+    let setup = "CREATE ROLE ann; CREATE TABLE t (v int); INSERT INTO t VALUES (1); ALTER TABLE t OWNER TO ann;
+        CREATE FUNCTION key(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+            $$ BEGIN ASSERT current_user = 'ann'; RETURN $1; END $$";
+    near_and_far(setup, async |[mut session, ..]| {
+        for sql in ["CREATE INDEX ON t (key(v))", "CREATE INDEX CONCURRENTLY ON t (key(-v))"] {
+            assert_eq!(session.ask(sql).await, "CREATE INDEX");
         }
     });
 }
