@@ -2,7 +2,8 @@
 //! to a log what it has seen, so the order in which they run is compared too.
 //!
 //! That order must not be a planner's choice. So every write finds its rows by a range of one index,
-//! and PostgreSQL is told to use it.
+//! and PostgreSQL is told to use it. Nor does a body update a child whose parent is missing for the
+//! moment: PostgreSQL then checks an unchanged key, and fails, if the transaction has written that row.
 
 use anyhow::ensure;
 use fastrand::Rng;
@@ -114,12 +115,13 @@ fn gaps(letter: &str) -> &'static [&'static str] {
             "BEGIN $x $x RAISE ''undone''; EXCEPTION WHEN raise_exception THEN NULL; END;",
         ],
         "x" => &[
-            "UPDATE $t SET v = v + 1 WHERE id = k;",
-            "UPDATE $t SET $s WHERE id = k + $n - 2;",
+            "UPDATE $t SET v = v + 1 WHERE id = k AND $p;",
+            "UPDATE $t SET $s WHERE id = k + $n - 2 AND $p;",
             "DELETE FROM $t WHERE id = k + $n - 1;",
             "INSERT INTO $t (id, link, v) VALUES (k + $n, $n, $n) ON CONFLICT DO NOTHING;",
             "INSERT INTO parent VALUES ($n, 1, 1) ON CONFLICT DO NOTHING;",
         ],
+        "p" => &["(link IS NULL OR link IN (SELECT id FROM parent))"],
         "s" => &["v = v + $n", "v = v + $n", "link = $n", "id = id + 8"],
         "w" => &["id = $n", "id BETWEEN $n AND $n + 3"],
         "v" => &["$n", "total() % 9", "note('value')", "pay($n)"],

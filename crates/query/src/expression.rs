@@ -189,6 +189,13 @@ impl Expression {
         self.0.volatility()
     }
 
+    /// Whether it calls a user's function that is not immutable.
+    pub fn may_read_tables(&self) -> bool {
+        self.0.any(&mut |part| {
+            part.as_routine().is_some_and(|it| it.routine.volatility != Volatility::Immutable)
+        })
+    }
+
     /// The positions of the columns that it reads, in rising order.
     pub fn columns(&self) -> Vec<usize> {
         let mut columns = Vec::new();

@@ -43,11 +43,16 @@ impl Binder<'_, '_> {
         };
         for trigger in for_event().filter(|it| it.is_enabled()) {
             let columns = if event == Events::UPDATE { &trigger.columns[..] } else { &[] };
-            if !columns.is_empty() && !columns.iter().any(is_updated) {
+            let is_listed = columns.is_empty() || columns.iter().any(is_updated);
+            // A statement's trigger has one turn among all the writes of its table, fire or not.
+            if !is_listed && trigger.for_each_row {
                 continue;
             }
-            let (condition, routine) =
-                (self.stored_condition(&table, trigger)?, self.routine(trigger.function)?);
+            let condition = match is_listed {
+                true => self.stored_condition(&table, trigger)?,
+                false => Some(Expr::constant(false, Type::Bool)),
+            };
+            let routine = self.routine(trigger.function)?;
             rules.run_ahead |= trigger.for_each_row && trigger.timing != Timing::After;
             rules.triggers.push(BoundTrigger {
                 trigger: trigger.clone(),

@@ -206,14 +206,17 @@ impl Pending {
         self.with_queue(env, |queue| queue.push(env, event))
     }
 
-    /// Queues a trigger for the statement, and takes back its earlier event if that has not fired.
-    pub(super) fn push_last(&self, env: &dyn Environment, event: Event) -> Result<()> {
+    /// Takes back the earlier event of a trigger for the statement, unless that has fired.
+    pub(super) fn withdraw(&self, env: &dyn Environment, event: &Event) {
         self.change(env, |Unfinished { queue, last_places, .. }| {
             let is_same =
                 |it: &mut (Oid, Duty, u64)| (it.0, it.1) == (event.constraint, event.duty);
             last_places.extract_if(.., is_same).for_each(|it| drop(queue.remove(it.2)));
-            last_places.push((event.constraint, event.duty, queue.end));
         });
+    }
+
+    pub(super) fn push_for_statement(&self, env: &dyn Environment, event: Event) -> Result<()> {
+        self.change(env, |it| it.last_places.push((event.constraint, event.duty, it.queue.end)));
         self.push(env, event)
     }
 

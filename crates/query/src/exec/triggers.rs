@@ -138,9 +138,10 @@ impl<'a> Cx<'a> {
         let mut triggers = Vec::from_iter(rules.statement_triggers(Timing::After));
         triggers.sort_by_key(|bound| bound.event == Events::INSERT);
         for bound in triggers {
+            let event = Event::of_trigger(rules.row.table.oid, bound, Arc::default());
+            self.run.pending.withdraw(self.run.env, &event);
             if self.applies(rules, bound, Transition::default()).await? {
-                let event = Event::of_trigger(rules.row.table.oid, bound, Arc::default());
-                self.run.pending.push_last(self.run.env, event)?;
+                self.run.pending.push_for_statement(self.run.env, event)?;
             }
         }
         Ok(())

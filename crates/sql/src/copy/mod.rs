@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use baton_catalog::{OrSqlError, Privileges, Refused, Relation, Table};
+use baton_catalog::{Events, OrSqlError, Privileges, Refused, Relation, Table};
 use baton_query::{Expression, Loader, Purpose};
 use baton_syntax::{Copy, CopySource, Name, Query};
 use baton_transactions::TableLock;
@@ -39,9 +39,15 @@ pub(crate) async fn run(client: &mut Link<'_>, env: &Rc<Environment>, copy: &Cop
     };
     let lock = if copy.from_client { TableLock::RowExclusive } else { TableLock::AccessShare };
     let relation = env.access.relation(name.qualifier(), &name.name, lock).await?;
-    let Relation::Table(table) = &relation else {
-        let error = sql_error!(WRONG_OBJECT_TYPE, "cannot copy {} \"{name}\"", relation.kind());
-        return Err(error.with_hint("Try the COPY (SELECT ...) TO variant.").into());
+    let table = &match &relation {
+        Relation::Table(table) => table.clone(),
+        Relation::View(view) if copy.from_client && view.has_trigger_instead_of(Events::INSERT) => {
+            view.as_table().into()
+        }
+        other => {
+            let error = sql_error!(WRONG_OBJECT_TYPE, "cannot copy {} \"{name}\"", other.kind());
+            return Err(error.with_hint("Try the COPY (SELECT ...) TO variant.").into());
+        }
     };
     let columns = copied_columns(table, columns)?;
     if !copy.from_client {
@@ -63,6 +69,13 @@ pub(crate) async fn run(client: &mut Link<'_>, env: &Rc<Environment>, copy: &Cop
         return Err(
             SqlError::unsupported("a COPY whose WHERE reads a column that is not copied").into()
         );
+    }
+    // It is computed apart from the statement, and so would see only some of the earlier rows.
+    if condition.as_ref().is_some_and(Expression::may_read_tables) {
+        return Err(SqlError::unsupported(
+            "a user's stable or volatile function in the WHERE of a COPY",
+        )
+        .into());
     }
     // A composite may have a field of such a type.
     let needs_listing = |ty: Type| ty.names_listed_objects() || ty.relation().is_some();
@@ -263,8 +276,13 @@ impl Import<'_> {
 
     /// Puts the line in front of what the error says of the column.
     fn locate(&self, Refused { row: line, mut error }: Refused) -> SqlError {
-        let column = error.context.take().map(|column| format!(", {column}")).unwrap_or_default();
-        error.with_context(format!("COPY {}, line {line}{column}", self.table.name))
+        let place = format!("COPY {}, line {line}", self.table.name);
+        let context = match error.context.take() {
+            None => place,
+            Some(column) if column.starts_with("column ") => format!("{place}, {column}"),
+            Some(calls) => format!("{calls}\n{place}"),
+        };
+        error.with_context(context)
     }
 
     /// `None` if the `WHERE` leaves the record out.

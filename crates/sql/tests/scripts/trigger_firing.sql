@@ -121,6 +121,8 @@ UPDATE t SET renamed = renamed WHERE id = 1;
 -- => UPDATE 1
 UPDATE t SET w = w WHERE id = 1;
 -- => UPDATE 1
+WITH last AS (UPDATE t SET renamed = 2 WHERE id = 2) UPDATE t SET w = w WHERE id = 1;
+-- => UPDATE 1
 SELECT notes();
 -- => changed t UPDATE (1,1,1,2) (1,2,1,2)
 -- => rose t UPDATE (1,1,1,2) (1,2,1,2)
@@ -270,6 +272,10 @@ CREATE TRIGGER after_all AFTER UPDATE ON shown EXECUTE FUNCTION note();
 INSERT INTO shown VALUES (20, 1) RETURNING *;
 -- => 20|2
 -- => INSERT 0 1
+COPY shown FROM STDIN;
+21	1
+\.
+-- => COPY 1
 UPDATE shown s SET v = s.v + p.id FROM parent p WHERE p.id = s.id RETURNING s.*, p.id;
 -- => 4|88|4
 -- => UPDATE 1
@@ -278,6 +284,7 @@ DELETE FROM shown WHERE id = 1 RETURNING *;
 -- => DELETE 1
 SELECT notes();
 -- => noted shown INSERT (20,2)
+-- => noted shown INSERT (21,2)
 -- => noted shown UPDATE (4,40) (4,88)
 -- => after_all shown UPDATE
 -- => noted shown DELETE (1,20)
