@@ -8,6 +8,9 @@
 //! It keeps each leaf while the rest come, and loses one only to an older transaction. So however
 //! much is contended, the oldest pipeline gathers at its first try.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use baton_cache::Seniority;
@@ -118,7 +121,7 @@ impl Connection {
         self.0.leaves.borrow_mut().fetching += 1;
         let _fetching = Fetching(self);
         let now = self.node().cache.seniority_now();
-        let mut pinning = std::pin::pin!(self.pin_leaf(tree, key, known, blocks_others, now));
+        let mut pinning = pin!(self.pin_leaf(tree, key, known, blocks_others, now));
         let (leaf, was_away) = match pinning.as_mut().now_or_never() {
             Some(leaf) => (leaf?, false),
             None => (self.interruptible(pinning).await??, true),
@@ -282,10 +285,30 @@ impl Statement {
         let connection = self.transaction().connection();
         // Whatever goes wrong will go wrong again for the real read or write.
         if for_write {
-            let blocks_others = self.transaction().0.has_locked.get();
-            drop(connection.fetch_for_write(tree, key, blocks_others).await);
+            self.fetch_unless_posted(tree, key, false).await;
         } else {
             drop(connection.interruptible(connection.node().forest().read(tree, key)).await);
         }
+    }
+
+    /// The same for a key that will go to [`Self::insert_entry`], unless that is going to post it.
+    pub async fn prefetch_entry(&self, tree: Tree, key: &[u8]) {
+        self.fetch_unless_posted(tree, key, true).await;
+    }
+
+    async fn fetch_unless_posted(&self, tree: Tree, key: &[u8], is_entry: bool) {
+        let transaction = self.transaction();
+        let blocks_others = transaction.0.has_locked.get();
+        let mut fetching = pin!(transaction.connection().fetch_for_write(tree, key, blocks_others));
+        let mut seen = 0;
+        poll_fn(|cx| {
+            let revision = transaction.0.outlook.borrow().revision;
+            let is_news = std::mem::replace(&mut seen, revision) != revision;
+            match is_news && transaction.will_post(tree, key, is_entry) {
+                true => Poll::Ready(()),
+                false => fetching.as_mut().poll(cx).map(drop),
+            }
+        })
+        .await;
     }
 }

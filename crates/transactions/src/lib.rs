@@ -53,7 +53,7 @@ pub use errands::Delivery;
 pub use errands::home::Errand;
 pub use errands::hub_share::Load;
 pub use errands::origin::OutcomeUnknown;
-pub use errands::routing::Route;
+pub use errands::routing::{Course, Route};
 pub use error::{CommitError, Error, Result};
 pub use locks::advisory::{AdvisoryKey, AdvisoryMode};
 pub use locks::mode::{RowLock, TableLock};

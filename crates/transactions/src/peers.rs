@@ -78,8 +78,8 @@ pub enum Message {
 }
 
 /// The questions that await their answers.
-#[derive(Default)]
-pub struct Asked(Mutex<HashMap<u64, (LifeId, Asker)>>);
+#[derive(Clone, Default)]
+pub struct Asked(Arc<Mutex<HashMap<u64, (LifeId, Asker)>>>);
 
 type Asker = oneshot::Sender<Result<Answer>>;
 
@@ -89,12 +89,17 @@ impl Asked {
     }
 }
 
-/// Forgets a question whose asker has lost interest.
-struct Pending<'a>(&'a Asked, u64);
+/// A message that awaits its answer. It is forgotten if its sender loses interest.
+pub struct Call {
+    asked: Asked,
+    to: LifeId,
+    number: u64,
+    answer: oneshot::Receiver<Result<Answer>>,
+}
 
-impl Drop for Pending<'_> {
+impl Drop for Call {
     fn drop(&mut self) {
-        self.0.0.lock().remove(&self.1);
+        self.asked.0.lock().remove(&self.number);
     }
 }
 
@@ -122,18 +127,26 @@ impl NodeState {
 
     /// Sends another life a message that it answers under `number`.
     pub async fn call(&self, to: LifeId, number: u64, message: &Message) -> Result<Option<Answer>> {
+        self.finish_call(self.start_call(to, number, message)).await
+    }
+
+    pub fn start_call(&self, to: LifeId, number: u64, message: &Message) -> Call {
         let (sender, answer) = oneshot::channel();
-        let pending = Pending(&self.asked, number);
-        self.asked.0.lock().insert(pending.1, (to, sender));
+        self.asked.0.lock().insert(number, (to, sender));
         // Checked only now, so that a view that comes later finds the question listed.
-        if self.life.view().fences(to) {
-            return Ok(None);
+        match self.life.view().fences(to) {
+            true => drop(self.asked.0.lock().remove(&number)),
+            false => self.tell(to, message),
         }
-        self.tell(to, message);
-        match Cause::Question.during(answer).await {
+        Call { asked: self.asked.clone(), to, number, answer }
+    }
+
+    /// `None` if the life that was called has been fenced.
+    pub async fn finish_call(&self, mut call: Call) -> Result<Option<Answer>> {
+        match Cause::Question.during(&mut call.answer).await {
             // It has given itself up, and a view will say so.
             Ok(Err(Error::Evicted)) => {
-                self.life.wait_for_view(|view| view.fences(to)).await?;
+                self.life.wait_for_view(|view| view.fences(call.to)).await?;
                 Ok(None)
             }
             answer => answer.ok().transpose(),

@@ -182,6 +182,7 @@ impl Statement {
 
     pub async fn get(&self, tree: Tree, key: &[u8], sight: Sight) -> Result<Option<Row>> {
         self.transaction().connection().pace().await?;
+        self.transaction().settle_posts(Some(tree), Some(key)).await?;
         let mut reader = self.reader(sight).await?;
         self.note_read(sight, || Span::point(tree, key));
         loop {

@@ -14,6 +14,7 @@ use crate::commit::writers::{Phase, Writer};
 use crate::database::{NodeState, system};
 use crate::locks::advisory::{AdvisoryKey, AdvisoryMode, Held};
 use crate::locks::groups::Group;
+use crate::posts::outlook::Outlook;
 use crate::posts::sender::Posts;
 use crate::row::cell::{self, Step};
 use crate::row::moves::Moves;
@@ -49,6 +50,7 @@ pub struct State {
     pub skipping: RefCell<Skipping>,
     pub writes: RefCell<Writes>,
     pub posts: RefCell<Posts>,
+    pub outlook: RefCell<Outlook>,
     logged: Tally,
     /// Kept at serializable only.
     reads: RefCell<Spans>,
@@ -143,6 +145,7 @@ impl Transaction {
             skipping: RefCell::default(),
             writes: RefCell::default(),
             posts: RefCell::default(),
+            outlook: RefCell::default(),
             logged: Tally::default(),
             reads: RefCell::default(),
             fresh_reads: RefCell::default(),
@@ -457,6 +460,7 @@ impl Transaction {
         let Some(writer) = self.0.writer.get() else {
             return Ok(connection.interruptible(connection.confirm()).await??);
         };
+        self.settle_posts(None, None).await?;
         if self.0.posts.borrow().are_any_under_way()
             && !baton_host::planted!("rule-24-commit-before-a-posts-answer")
         {

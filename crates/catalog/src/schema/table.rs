@@ -287,6 +287,11 @@ impl Column {
 }
 
 impl Index {
+    /// Whether a new row's entry is sure to find its key free.
+    pub fn takes_any_entry(&self) -> bool {
+        !self.is_unique() && self.state == IndexState::Ready
+    }
+
     /// Whether both are unique, and would refuse the same rows. `REINDEX CONCURRENTLY` makes such a pair.
     pub fn is_twin_of(&self, other: &Self) -> bool {
         let rule = |it: &'_ Self| (it.is_unique(), it.nulls_distinct);

@@ -65,9 +65,16 @@ impl Rows<'_> {
             Box::pin(self.fetch_leaves(&key, row, expressions)).await;
         }
         self.insert_row(&key, row, expressions).await?;
-        for (at, _) in self.table.secondary_indexes() {
-            if let Some(entry) = layout::entry(self.table, at, &key, row, expressions)? {
+        for (at, index) in self.table.secondary_indexes() {
+            let Some(entry) = layout::entry(self.table, at, &key, row, expressions)? else {
+                continue;
+            };
+            if !index.takes_any_entry() {
                 self.insert_entry(at, &entry, row, expressions).await?;
+            } else if let Inserted::Duplicate(_) =
+                self.statement.insert_entry(index.tree, &entry.key, &entry.value).await.or_sql()?
+            {
+                return Err(self.duplicate(at, row, expressions));
             }
         }
         Ok(key)

@@ -27,10 +27,16 @@ pub async fn prefetch(
     let skips_waits = |operator: &Operator| matches!(operator, Operator::Lock(targets) if targets.iter().any(|it| it.wait != Wait::Block));
     let is_gathered = prepared.writes() && !prepared.plan.has(skips_waits);
     let places = places(env, prepared, parameters);
-    let is_insert = matches!(prepared.plan.root.operator, Operator::Insert(_));
     let fetch = async |Place(table, index, prefix): &Place| {
-        let is_written = is_insert || is_gathered && table.indexes[*index].tree == table.tree;
-        Rows::new(table, statement).prefetch(*index, prefix, is_written).await;
+        let rows = Rows::new(table, statement);
+        let is_written = match &prepared.plan.root.operator {
+            Operator::Insert(insert) if insert.on_conflict.is_none() => {
+                return rows.prefetch_for_insert(*index, prefix).await;
+            }
+            Operator::Insert(_) => true,
+            _ => is_gathered && table.indexes[*index].tree == table.tree,
+        };
+        rows.prefetch(*index, prefix, is_written).await;
     };
     match &places[..] {
         [] => {}

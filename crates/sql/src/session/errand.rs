@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use baton_query::Command;
 use baton_syntax::{Control, Statement};
-use baton_transactions::{Delivery, Error, Route};
+use baton_transactions::{Course, Delivery, Error, Route};
 use baton_values::{SqlError, Type, check_utf8};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -87,10 +87,10 @@ struct Bound {
 
 type Pipeline = SmallVec<[Bound; 5]>;
 
-/// A pipeline that is better run elsewhere.
+/// A pipeline that is a whole transaction, and where it is best run.
 pub(super) struct Trip {
     pipeline: Pipeline,
-    home: baton_model::LifeId,
+    pub course: Course,
 }
 
 /// A digest of the statements' parameters and columns.
@@ -121,22 +121,23 @@ impl Conversation<'_> {
     /// Runs the requests up to the next `Sync` on another node, if that is better and works.
     /// Otherwise it fetches their blocks.
     pub(super) async fn send_or_fetch(&mut self) -> Outcome {
-        let may_leave = self.may_send_errand();
-        let trip = match may_leave.then(|| self.find_trip()).flatten() {
-            None => self.prefetch(may_leave).await,
-            trip => trip,
+        let trip = match self.may_send_errand().then(|| self.find_trip()).flatten() {
+            trip @ Some(Trip { course: Course::Away(_), .. }) => trip,
+            trip => self.prefetch(trip).await,
         };
-        if let Some(Trip { pipeline, home }) = trip {
+        if let Some(Trip { pipeline, course: Course::Away(home), .. }) = trip {
             self.link.prefetched = 0;
             Box::pin(self.send_errand(pipeline, home)).await?;
-            self.prefetch(false).await;
+            self.prefetch(None).await;
         }
         Ok(())
     }
 
     pub(super) fn find_trip(&self) -> Option<Trip> {
         let (env, pipeline) = (&self.runner.env, self.whole_transaction()?);
-        let mut route = env.service.database.route()?;
+        let Some(mut route) = env.service.database.route() else {
+            return Some(Trip { pipeline, course: Course::Posting });
+        };
         // All of a table's inserts may meet at an edge, so it counts only where nothing else can.
         let inserts = |bound: &&Bound| {
             bound.plan.as_ref().is_some_and(|plan| plan.prepared.command() == Command::Insert)
@@ -145,8 +146,7 @@ impl Conversation<'_> {
         env.local.transaction_time.set(env.local.statement_time.get());
         let weighed = pipeline.iter().filter(|bound| only_inserts || !inserts(bound));
         weighed.for_each(|bound| self.add_to_route(env, bound, &mut route));
-        let home = route.home()?;
-        Some(Trip { pipeline, home })
+        Some(Trip { pipeline, course: route.course() })
     }
 
     fn may_send_errand(&mut self) -> bool {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_syntax::{Control, Statement};
+use baton_transactions::Course;
 use baton_values::Value;
 use futures::future::join_all;
 use smallvec::SmallVec;
@@ -26,8 +27,8 @@ const MAX_PREFETCHED: usize = 64;
 const ROUTE_AGAIN: Duration = Duration::from_millis(100);
 
 impl Conversation<'_> {
-    /// If the pipeline `may_leave`, gives up when one of its leaves gets a home on another node.
-    pub(super) async fn prefetch(&mut self, may_leave: bool) -> Option<Trip> {
+    /// If the pipeline has been `routed`, gives up when one of its leaves gets a home on another node.
+    pub(super) async fn prefetch(&mut self, routed: Option<Trip>) -> Option<Trip> {
         let Runner { env, block } = self.runner;
         let mut guesses = SmallVec::<[(Arc<Plan>, usize); 8]>::new();
         let mut parsed: Option<(&[u8], Arc<Source>)> = None;
@@ -86,6 +87,8 @@ impl Conversation<'_> {
             Some((plan, params))
         };
         let guesses: SmallVec<[_; 4]> = guesses.into_iter().filter_map(with_params).collect();
+        let follow = |trip: &Trip| env.transaction().set_course(trip.course == Course::Posting);
+        let may_leave = routed.inspect(follow).is_some();
         let trip = {
             let mut fetching = pin!(env.fetch_together(&guesses, commits));
             if !(may_leave && dashes) {
@@ -94,8 +97,9 @@ impl Conversation<'_> {
             }
             loop {
                 baton_host::timeout(ROUTE_AGAIN, &mut fetching).await.err()?;
-                if let Some(trip) = self.find_trip() {
-                    break trip;
+                match self.find_trip() {
+                    Some(trip @ Trip { course: Course::Away(_), .. }) => break trip,
+                    trip => trip.iter().for_each(follow),
                 }
             }
         };

@@ -157,7 +157,7 @@ impl Planner {
             placed: inherited.leaves.iter().map(|it| (it.leaf, *it)).collect(),
             hub_share: inherited.hub_share,
             loads: Vec::new(),
-            posts: PostPlanner::new(config.queue_for_posts, period, &inherited.posts),
+            posts: PostPlanner::new(config, &inherited.posts),
         }
     }
 

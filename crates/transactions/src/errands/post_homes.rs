@@ -5,6 +5,9 @@
 //! hot row are made one at a time, under that row's lock. The measure is therefore how many
 //! transactions are waiting at the spot on average. That means the same on any network, and stays high
 //! once the spot takes posts.
+//!
+//! A post whose answer waits for the commit costs less than any fetch. Such inserts count as a queue
+//! as soon as they come as often as the writes of a contended leaf.
 
 use std::time::Duration;
 
@@ -12,6 +15,7 @@ use baton_model::{BlockId, HashMap, LifeId};
 use serde::{Deserialize, Serialize};
 
 use super::placement::{Lead, MAX_PLACED, MEMORY, Placed};
+use crate::Config;
 
 /// A longer wait was for a fault or for a row, and one such must not count as a queue.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
@@ -20,7 +24,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Visit {
     pub spot: BlockId,
-    pub took: Duration,
+    /// `None` if its statement would not wait for a post.
+    pub took: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -35,18 +40,23 @@ struct Demand {
 pub struct PostPlanner {
     /// The queue at which a spot begins to take posts. It stops at half of that.
     threshold: f32,
+    /// The seconds that a visit counts for if it has no time of its own.
+    deferred_wait: f32,
     period: Duration,
     demand: HashMap<BlockId, Demand>,
     placed: HashMap<BlockId, Placed>,
 }
 
 impl PostPlanner {
-    pub fn new(threshold: f32, period: Duration, inherited: &[Placed]) -> Self {
+    pub fn new(config: &Config, inherited: &[Placed]) -> Self {
+        let (threshold, period) = (config.queue_for_posts, config.placement_period);
+        let deferred_wait = threshold / config.contended_rate;
         let demand = |it: &Placed| {
             (it.leaf, Demand { rate: it.rate, queue: threshold, ..Demand::default() })
         };
         let placed = inherited.iter().map(|it| (it.leaf, *it)).collect();
-        Self { threshold, period, demand: inherited.iter().map(demand).collect(), placed }
+        let demand = inherited.iter().map(demand).collect();
+        Self { threshold, deferred_wait, period, demand, placed }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -59,7 +69,8 @@ impl PostPlanner {
         for visit in visits {
             let demand = self.demand.entry(visit.spot).or_default();
             demand.rate += rate;
-            demand.queue += rate * visit.took.min(LONGEST_WAIT).as_secs_f32();
+            let took = visit.took.map(|took| took.min(LONGEST_WAIT).as_secs_f32());
+            demand.queue += rate * took.unwrap_or(self.deferred_wait);
             demand.lead.vote(member, rate);
         }
     }
@@ -94,7 +105,7 @@ impl PostPlanner {
         }
         self.placed = plan.iter().map(|it| (it.leaf, *it)).collect();
 
-        let (fade, forgotten) = (1.0 - 1.0 / MEMORY, self.threshold / MEMORY / MEMORY);
+        let (fade, forgotten) = (1.0 - 1.0 / MEMORY, self.threshold / MEMORY / 2.0);
         self.demand.retain(|_, Demand { rate, queue, lead }| {
             (*rate, *queue) = (*rate * fade, *queue * fade);
             lead.fade(fade);
@@ -109,14 +120,13 @@ mod tests {
     use super::*;
 
     const MEMBERS: [LifeId; 3] = [LifeId(1), LifeId(2), LifeId(3)];
-    const PERIOD: Duration = Duration::from_millis(250);
 
     /// Has each of `visitors` visit each spot 100 times a second, and take so many milliseconds there.
     fn settle(visitors: &[LifeId], spots: &[(u64, u64)], contended: &[Placed]) -> Vec<Placed> {
-        let visit =
-            |&(spot, millis)| Visit { spot: BlockId(spot), took: Duration::from_millis(millis) };
+        let took = |millis| (millis > 0).then(|| Duration::from_millis(millis));
+        let visit = |&(spot, millis)| Visit { spot: BlockId(spot), took: took(millis) };
         let visits = Vec::from_iter(spots.iter().map(visit));
-        let mut planner = PostPlanner::new(1.0, PERIOD, &[]);
+        let mut planner = PostPlanner::new(&Config::default(), &[]);
         let period = |_| {
             visitors.iter().for_each(|&visitor| planner.count(visitor, &visits, 25));
             planner.plan(&MEMBERS, contended)
@@ -130,6 +140,11 @@ mod tests {
         assert_eq!(Vec::from_iter(plan.iter().map(|it| it.leaf.0)), [2, 3]);
         assert_ne!(plan[0].home, plan[1].home);
         assert_eq!(settle(&MEMBERS[..1], &[(2, 40)], &[]), []);
+    }
+
+    #[test]
+    fn inserts_that_need_no_answer_are_posted_with_no_queue() {
+        assert_eq!(settle(&MEMBERS, &[(1, 0)], &[]).len(), 1);
     }
 
     #[test]

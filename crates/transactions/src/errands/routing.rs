@@ -140,8 +140,7 @@ impl Route<'_> {
         }
     }
 
-    /// The home of the hottest leaf, unless that is this node or no leaf is contended.
-    pub fn home(self) -> Option<LifeId> {
+    pub fn course(self) -> Course {
         let router = &mut *self.node.errands.routing.router();
         let rank = |used: &LeafUse| {
             router.ranks.get(&used.leaf).filter(|(_, it)| used.writes || it.attracts_readers)
@@ -150,8 +149,24 @@ impl Route<'_> {
         if self.is_sampled {
             router.transactions.add(self.uses);
         }
-        self.node.other_home_of(&hottest?.1)
+        match hottest {
+            None => Course::Posting,
+            Some((_, placed)) => {
+                self.node.other_home_of(&placed).map_or(Course::Home, Course::Away)
+            }
+        }
     }
+}
+
+/// Where a transaction is to run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Course {
+    /// At this other node, which is the home of its hottest leaf.
+    Away(LifeId),
+    /// Here, since this is that home.
+    Home,
+    /// Here, since it needs no contended leaf. It has time to post.
+    Posting,
 }
 
 /// Where a post is to go.
@@ -202,7 +217,14 @@ impl NodeState {
 
     pub(crate) fn end_visit(&self, Stopwatch(sampled): Stopwatch) {
         if let Some((spot, began)) = sampled {
-            self.errands.routing.router().visits.add(Visit { spot, took: began.elapsed() });
+            self.errands.routing.router().visits.add(Visit { spot, took: Some(began.elapsed()) });
+        }
+    }
+
+    /// Counts an insert whose statement would not wait for a post.
+    pub(crate) fn note_deferrable(&self, tree: Tree, key: &[u8]) {
+        if let Stopwatch(Some((spot, _))) = self.begin_visit(tree, key) {
+            self.errands.routing.router().visits.add(Visit { spot, took: None });
         }
     }
 

@@ -15,9 +15,12 @@
 //!   the sender's commit would not make them so.
 //! - The sender neither commits nor undoes a post before it has the answer, or the holder is fenced.
 //!
-//! `sender` and `holder` have the two sides. `errands::post_homes` decides which leaves take posts.
+//! `sender` and `holder` have the two sides, and `deferred` the posts that no statement waits for.
+//! `errands::post_homes` decides which leaves take posts.
 
+mod deferred;
 pub mod holder;
+pub mod outlook;
 pub mod sender;
 
 use baton_model::BlockId;

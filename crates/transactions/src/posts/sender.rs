@@ -28,13 +28,15 @@ const MOST_CHANGES_IN_A_POST: usize = 32;
 
 /// All that one transaction has posted and not undone, whatever the answers were.
 #[derive(Default)]
-pub struct Posts(Vec<Sent>);
+pub struct Posts(pub(super) Vec<Rc<Sent>>);
 
-struct Sent {
-    holder: LifeId,
-    post: Rc<Post>,
+pub(super) struct Sent {
+    pub holder: LifeId,
+    pub post: Rc<Post>,
     /// It outlives a statement that is cancelled. It gives `None` if the holder has been fenced.
-    answer: Shared<LocalBoxFuture<'static, Result<Option<Applied>>>>,
+    pub answer: Shared<LocalBoxFuture<'static, Result<Option<Applied>>>>,
+    /// Its statement has gone on without the answer, and its change may be yet to be made.
+    pub is_deferred: std::cell::Cell<bool>,
 }
 
 impl Sent {
@@ -59,7 +61,7 @@ impl Posts {
     }
 
     fn to(&self, tree: Tree) -> impl Iterator<Item = &Sent> {
-        self.0.iter().filter(move |sent| sent.post.tree == tree)
+        self.0.iter().map(Rc::as_ref).filter(move |sent| sent.post.tree == tree)
     }
 
     /// Has each holder clean up, once the transaction's outcome is durable.
@@ -129,6 +131,23 @@ impl Transaction {
         tree: Tree,
         rows: &[(&[u8], &[u8])],
     ) -> Result<usize> {
+        let Some(sent) = self.send_inserts(target, tree, rows).await? else { return Ok(0) };
+        let (node, connection) = (self.node(), self.connection());
+        let count = match connection.interruptible(sent.answer.clone()).await?? {
+            Some(applied) => applied.leaves.len(),
+            None if planted!("rule-24-unanswered-post-called-refused") => 0,
+            None => connection.interruptible(node.find_unanswered(&sent.post)).await??,
+        };
+        self.check_running().map(|()| count)
+    }
+
+    /// `None` if even the first row is too large for a post.
+    pub(super) async fn send_inserts(
+        &self,
+        target: Target,
+        tree: Tree,
+        rows: &[(&[u8], &[u8])],
+    ) -> Result<Option<Rc<Sent>>> {
         let (limits, mut changes) = (self.node().forest().limits(), Vec::<(Bytes, _)>::new());
         for &(key, value) in rows.iter().take(MOST_CHANGES_IN_A_POST) {
             let goes_along = changes.last().is_none_or(|(last, _)| {
@@ -141,50 +160,34 @@ impl Transaction {
                 .push((Bytes::copy_from_slice(key), Posted::Insert(Bytes::copy_from_slice(value))));
         }
         if changes.is_empty() {
-            return Ok(0);
+            return Ok(None);
         }
-        self.0.has_changed_rows.set(true);
-        self.post(target, tree, changes).await
+        self.send_post(target, tree, changes).await.map(Some)
     }
 
-    /// Returns how many of the changes have been made.
-    async fn post(
+    /// Returns once the post is on its way.
+    pub(super) async fn send_post(
         &self,
         target: Target,
         tree: Tree,
         changes: Vec<(Bytes, Posted)>,
-    ) -> Result<usize> {
-        let (node, connection) = (self.node(), self.connection());
+    ) -> Result<Rc<Sent>> {
         self.pace_writes(changes.iter().map(|(key, change)| key.len() + change.size()).sum())
             .await?;
         self.check_running()?;
         self.sample_lock(tree, &changes[0].0);
         let (xid, step) = (self.xid()?, self.0.boundaries.borrow().current().0);
+        self.0.has_changed_rows.set(true);
+        self.connection().note_data();
         let post =
             Rc::new(Post { tree, xid, step, blocks_others: self.0.has_locked.get(), changes });
-        let answer = node.clone().deliver_post(target.home, post.clone()).boxed_local().shared();
-        let sent = Sent { holder: target.home, post: post.clone(), answer: answer.clone() };
-        self.0.posts.borrow_mut().0.push(sent);
-        connection.note_data();
-
-        let count = match connection.interruptible(answer).await?? {
-            Some(Applied { leaves, spot }) => {
-                if spot.is_some_and(|spot| spot != target.spot) {
-                    node.renew_way_to(tree, post.changes[0].0.clone());
-                }
-                leaves.len()
-            }
-            None if planted!("rule-24-unanswered-post-called-refused") => 0,
-            None => connection.interruptible(node.find_unanswered(&post)).await??,
-        };
-        if count < post.changes.len() {
-            rare!("post: it is refused");
-            node.counters.refused_posts.add_one();
-        }
-        self.check_running().map(|()| count)
+        let answer = self.node().deliver_post(target, post.clone()).boxed_local().shared();
+        let sent = Rc::new(Sent { holder: target.home, post, answer, is_deferred: false.into() });
+        self.0.posts.borrow_mut().0.push(sent.clone());
+        Ok(sent)
     }
 
-    /// Waits until no post can still be made. Only a statement that was stopped leaves one under way.
+    /// Waits until no post can still be made.
     pub(crate) async fn await_posts(&self) -> Result<()> {
         let answers =
             Vec::from_iter(self.0.posts.borrow().0.iter().map(|sent| sent.answer.clone()));
@@ -214,18 +217,30 @@ impl Transaction {
 }
 
 impl NodeState {
-    async fn deliver_post(
-        self: Arc<Self>,
-        holder: LifeId,
+    /// Sends the post at once, whether or not its answer is awaited.
+    fn deliver_post(
+        self: &Arc<Self>,
+        target: Target,
         post: Rc<Post>,
-    ) -> Result<Option<Applied>> {
-        let number = self.unique_number();
+    ) -> impl Future<Output = Result<Option<Applied>>> + use<> {
+        let (node, number) = (self.clone(), self.unique_number());
         self.counters.posts.add_one();
-        let message = Message::Post(number, Post::clone(&post));
-        Ok(self.call(holder, number, &message).await?.map(|answer| match answer {
-            Answer::Post(applied) => applied,
-            other => unreachable!("sent a post, and got {other:?}"),
-        }))
+        let call = self.start_call(target.home, number, &Message::Post(number, Post::clone(&post)));
+        async move {
+            let applied = match node.finish_call(call).await? {
+                Some(Answer::Post(applied)) => applied,
+                Some(other) => unreachable!("sent a post, and got {other:?}"),
+                None => return Ok(None),
+            };
+            if applied.spot.is_some_and(|spot| spot != target.spot) {
+                node.renew_way_to(post.tree, post.changes[0].0.clone());
+            }
+            if applied.leaves.len() < post.changes.len() {
+                rare!("post: it is refused");
+                node.counters.refused_posts.add_one();
+            }
+            Ok(Some(applied))
+        }
     }
 
     /// How many changes a holder had made durable when it was fenced. It made them in order, and can

@@ -40,6 +40,8 @@ pub struct Request<'k> {
     pub overrides: Modes,
     /// Those of them in which it passes a waiter too, having been there before that one.
     pub passes: Modes,
+    /// If given, it finishes a write of this earlier step.
+    pub step: Option<Step>,
 }
 
 impl<'k> Request<'k> {
@@ -56,6 +58,7 @@ impl<'k> Request<'k> {
             fresh_from,
             overrides,
             passes,
+            step: None,
         }
     }
 

@@ -54,6 +54,6 @@ impl<'a> Requester<'a> {
     pub fn locker(&self) -> Result<Locker> {
         let (xid, step) =
             (self.transaction.xid()?, self.transaction.0.boundaries.borrow().current());
-        Ok(Locker::holder(xid, step, self.request.mode))
+        Ok(Locker::holder(xid, self.request.step.unwrap_or(step), self.request.mode))
     }
 }

@@ -155,6 +155,7 @@ impl Scan {
     async fn next_leaf(&mut self) -> Result<bool> {
         let transaction = self.statement.transaction();
         let (connection, node) = (transaction.connection(), transaction.node());
+        transaction.settle_posts(Some(self.rest.tree), None).await?;
         let reader = match &mut self.reader {
             Some(reader) => reader,
             none => none.insert(self.statement.reader(self.sight).await?),

@@ -60,6 +60,9 @@ impl Transaction {
         mut decide: impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
     ) -> Result<Found<()>, E> {
         let (node, connection) = (self.node(), self.connection());
+        if request.step.is_none() {
+            self.settle_posts(Some(request.tree), Some(request.key)).await?;
+        }
         self.sample_lock(request.tree, request.key);
         let mut requester = Requester::new(self, request);
         if requester.may_lock_from_copy() {

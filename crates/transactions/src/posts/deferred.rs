@@ -1,0 +1,92 @@
+//! Posts whose answers wait for the commit.
+//!
+//! A new row's entry in an index that is not unique can't fail: its key ends in the row's own, which
+//! the transaction holds. So its statement need not hear from the holder, and the post's two round
+//! trips overlap whatever the transaction does next.
+//!
+//! Such a post is *settled* before the commit, and before anything that could miss the entry. If it
+//! was refused, or its holder has died, the sender then makes the entry itself, under the post's step.
+
+use std::rc::Rc;
+
+use baton_host::{planted, rare};
+use baton_tree::Tree;
+
+use super::Posted;
+use super::sender::Sent;
+use crate::row::cell::{Kind, Step};
+use crate::row::request::{Base, Edit, Expects, Origin, Request};
+use crate::{Error, Inserted, Result, RowLock, Statement, Transaction};
+
+impl Statement {
+    /// [`Self::insert`] for a key that no other row can have, and that so needs no answer.
+    pub async fn insert_entry(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<Inserted> {
+        let transaction = self.transaction();
+        if !transaction.may_defer(tree, key) {
+            return self.insert(tree, key, value).await;
+        }
+        transaction.node().note_deferrable(tree, key);
+        if let Some(target) = transaction.post_target(tree, key)
+            && let Some(sent) =
+                Box::pin(transaction.send_inserts(target, tree, &[(key, value)])).await?
+        {
+            sent.is_deferred.set(true);
+            return Ok(Inserted::Done);
+        }
+        self.insert(tree, key, value).await
+    }
+}
+
+impl Transaction {
+    /// A pipeline that locks a contended row would hold it while its commit waited for the answer.
+    fn may_defer(&self, tree: Tree, key: &[u8]) -> bool {
+        let gathering = &self.connection().0.leaves.borrow().gathering;
+        gathering.as_ref().is_none_or(|gathering| {
+            self.0.outlook.borrow().may_post && gathering.leaf_of(tree, key).is_none()
+        })
+    }
+
+    /// Settles the deferred posts to one tree, or to all. With a key, only a post of that key counts.
+    #[inline]
+    pub(crate) async fn settle_posts(&self, tree: Option<Tree>, key: Option<&[u8]>) -> Result<()> {
+        while let Some(sent) = self.next_deferred(tree, key) {
+            Box::pin(self.settle(&sent)).await?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn next_deferred(&self, tree: Option<Tree>, key: Option<&[u8]>) -> Option<Rc<Sent>> {
+        let counts = |sent: &&Rc<Sent>| {
+            sent.is_deferred.get()
+                && tree.is_none_or(|tree| tree == sent.post.tree)
+                && key.is_none_or(|key| *key == sent.post.changes[0].0)
+                && !(tree.is_some() && planted!("rule-24-deferred-post-left-to-the-commit"))
+        };
+        self.0.posts.borrow().0.iter().find(counts).cloned()
+    }
+
+    async fn settle(&self, sent: &Sent) -> Result<()> {
+        let answer = self.connection().interruptible(sent.answer.clone()).await??;
+        if answer.is_none_or(|applied| applied.leaves.is_empty())
+            && let [(key, Posted::Insert(value))] = &sent.post.changes[..]
+            && !planted!("rule-24-deferred-post-taken-for-made")
+        {
+            rare!("post: its sender makes it after all");
+            let request = Request {
+                step: Some(Step(sent.post.step)),
+                ..Request::new(sent.post.tree, key, Expects::NoRow, RowLock::Update)
+            };
+            let decide = |base: Option<Base<'_>>| match base.map(|base| base.origin) {
+                // A suspended cursor may come back to this after another statement has done the job.
+                _ if !sent.is_deferred.get() => Ok(Edit::Leave),
+                None => Ok(Edit::Write(Kind::Insert, value[..].into())),
+                Some(Origin::Own(_)) => Ok(Edit::Leave),
+                Some(Origin::Committed(_)) => Err(Error::malformed("index")),
+            };
+            self.write(request, decide).await?;
+        }
+        sent.is_deferred.set(false);
+        Ok(())
+    }
+}
