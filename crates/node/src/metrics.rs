@@ -46,8 +46,10 @@ pub(crate) fn render(
         ("lock_waits_total", "Waits for row, table and advisory locks", transactions.lock_waits),
         ("deadlocks_total", "Deadlocks broken by this node", transactions.deadlocks),
         ("errands_total", "Transactions sent to the home of a hot leaf", transactions.errands),
-        ("posts_total", "Inserts sent to the home of a hot leaf", transactions.posts),
+        ("posts_total", "Changes sent to the home of a hot leaf", transactions.posts),
         ("refused_posts_total", "Those that the home refused", transactions.refused_posts),
+        ("additions_total", "Updates that were made as additions", transactions.additions),
+        ("fold_rounds_total", "Snapshots taken to fold additions", transactions.fold_rounds),
         ("refetches_total", "Leaves that a pipeline had to fetch again", transactions.refetches),
     ];
     let mut text = Exposition::default();

@@ -24,7 +24,7 @@ pub use column_name::derived_name;
 pub use environment::{Environment, SessionFunction};
 pub use exec::{
     DeferredChecks, DeferredMark, Execution, Loader, MemoryPool, Watch, add_to_route, can_refer,
-    end_long_turn, find_stale, fire_truncate_triggers, prefetch, regenerate, taking_turns,
+    end_long_turn, find_stale, fire_truncate_triggers, foresee, prefetch, regenerate, taking_turns,
     validate_foreign_key,
 };
 pub use expression::{

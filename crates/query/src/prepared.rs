@@ -54,6 +54,7 @@ pub struct Prepared {
     pub(crate) is_for_one_row: bool,
     /// See [`holds::bare_count`].
     pub(crate) bare_count: Option<u64>,
+    is_blind: bool,
     names_relations: bool,
     /// An error in a constant, such as `1/0`. As in PostgreSQL, it is raised by running the
     /// statement, even if no row is read, and not by preparing it.
@@ -112,6 +113,7 @@ pub(crate) async fn prepare_with(
     };
     let is_for_one_row = explain.is_none() && !runs_code && holds::is_for_one_row(&plan);
     let bare_count = holds::bare_count(&plan).filter(|_| columns.is_none() && !runs_code);
+    let is_blind = explain.is_none() && failure.is_none() && !runs_code && plan.find_addition();
     Ok(Prepared {
         command,
         parameters,
@@ -126,6 +128,7 @@ pub(crate) async fn prepare_with(
         reads_rows,
         is_for_one_row,
         bare_count,
+        is_blind,
         names_relations,
         failure,
     })
@@ -163,6 +166,11 @@ impl Prepared {
     /// Whether it is a `SELECT` that changes no rows, though it may lock them.
     pub fn is_plain_select(&self) -> bool {
         self.command == Command::Select && !self.changes_rows
+    }
+
+    /// Whether it reads nothing, and so may be in a pipeline's tail, where updates can be additions.
+    pub fn is_blind(&self) -> bool {
+        self.is_blind
     }
 
     /// Whether it changes or locks rows, which a read-only transaction may not.

@@ -33,6 +33,8 @@ pub enum Weather {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Workload {
     Usual,
+    /// Transfers that add to a few hot balances, with audits of their sums and bounds.
+    Additions,
     /// Disks that stay full, hung or unreadable.
     BadDisks,
     /// Payments through a function with an exception block, on rows that have triggers.
@@ -89,6 +91,7 @@ pub struct Scenario {
     pub has_impatience: bool,
     /// The registers have triggers, and many writes go through a function.
     pub has_code: bool,
+    pub has_transfers: bool,
     pub tiny_transaction_limits: bool,
     /// Older snapshots may lose their row versions.
     pub snapshot_lifetime: Duration,
@@ -147,6 +150,7 @@ impl Scenario {
             has_drivers: true,
             has_impatience: false,
             has_code: false,
+            has_transfers: false,
             tiny_transaction_limits: !(seed / 2).is_multiple_of(4),
             weather: if outages { Weather::Outages } else { Weather::Storm },
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
@@ -183,6 +187,7 @@ impl Scenario {
             has_drivers: false,
             has_impatience: false,
             has_code: false,
+            has_transfers: false,
             tiny_transaction_limits: false,
             weather: Weather::Storm,
             faults: 0,
@@ -211,6 +216,12 @@ impl Scenario {
         };
         match workload {
             Workload::Usual => self,
+            Workload::Additions => Self {
+                has_transfers: true,
+                has_impatience: self.hot_registers == 1,
+                tiny_transaction_limits: true,
+                ..self
+            },
             Workload::BadDisks => single(Weather::BadDisks),
             Workload::Functions => Self { has_code: true, ..self },
             Workload::Impatient => Self { has_impatience: true, ..self },

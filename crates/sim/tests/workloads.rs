@@ -14,6 +14,11 @@ fn passes(sweep: &Sweep) {
 }
 
 #[test]
+fn additions_keep_their_sums_and_bounds() {
+    all_pass(Stack::Sql, Workload::Additions, 12);
+}
+
+#[test]
 fn the_cluster_keeps_its_promises_on_bad_disks() {
     all_pass(Stack::Sql, Workload::BadDisks, 8);
 }

@@ -19,6 +19,7 @@ use crate::locks::groups::Groups;
 use crate::locks::table_cells::StrongLocks;
 use crate::observe::RowHeat;
 use crate::peers::Asked;
+use crate::row::addition::folding::Folders;
 use crate::row::history::History;
 use crate::scratch::Scratch;
 use crate::sequences::Sequences;
@@ -48,8 +49,8 @@ pub mod system {
 }
 
 /// The version of this crate's stored formats, kept in [`system::SEQUENCES`] under the empty key.
-/// Format 2 added recipes to format 1, which therefore needs no conversion.
-const FORMAT: u8 = 2;
+/// Format 2 added recipes and format 3 additions, so no earlier one needs a conversion.
+const FORMAT: u8 = 3;
 const MIN_BODY_SIZE: usize = 512 - baton_model::BLOCK_HEADER;
 
 #[derive(Clone, Debug)]
@@ -81,6 +82,9 @@ pub struct Config {
     pub receipt_time: Duration,
     /// The writes a second that make a leaf contended, if they come from several nodes.
     pub contended_rate: f32,
+    /// A contended leaf takes additions while its rows are locked no more than this many times a second.
+    /// Each such lock waits for all pending additions, and takes the leaf from its home.
+    pub locks_beside_additions: f32,
     /// How many inserts must be waiting at one place on average, from several nodes, before they
     /// are posted.
     pub queue_for_posts: f32,
@@ -105,6 +109,7 @@ impl Default for Config {
             vacuum_delay: Duration::from_secs(120),
             receipt_time: Duration::from_secs(600),
             contended_rate: 10.0,
+            locks_beside_additions: 1.0,
             queue_for_posts: 1.0,
             placement_period: Duration::from_millis(250),
         }
@@ -125,6 +130,7 @@ impl Config {
             draws_before_loan: 2,
             keys_before_portions: 2,
             vacuum_delay: Duration::from_millis(500),
+            locks_beside_additions: f32::INFINITY,
             queue_for_posts: 0.001,
             placement_period: Duration::from_millis(10),
             ..Self::default()
@@ -143,6 +149,7 @@ pub struct NodeState {
     pub contests: AtomicU64,
     pub counters: Statistics<Counter>,
     pub errands: Errands,
+    pub folders: Folders,
     pub gates: Gates,
     pub groups: Groups,
     pub history: History,
@@ -165,6 +172,10 @@ pub struct NodeState {
 impl NodeState {
     pub fn forest(&self) -> &Forest {
         self.forest.get().expect("the database is open")
+    }
+
+    pub fn is_open(&self) -> bool {
+        *self.is_open.lock()
     }
 
     /// A member that opens sooner can ask this one for work on the trees.
@@ -206,7 +217,7 @@ impl NodeState {
         let stored = forest.read(system::SEQUENCES, &[]).await?.get(&[]).map(<[u8]>::to_vec);
         match stored.as_deref() {
             Some([FORMAT]) => Ok(()),
-            None | Some([1]) => Ok(forest.put(system::SEQUENCES, &[], &[FORMAT]).await?),
+            None | Some([1 | 2]) => Ok(forest.put(system::SEQUENCES, &[], &[FORMAT]).await?),
             Some(other) => Err(Error::Format(format!(
                 "the database's rows have format {other:?}, and this program reads {FORMAT}"
             ))),
@@ -231,6 +242,7 @@ impl Database {
             contests: AtomicU64::new(0),
             counters: Statistics::default(),
             errands: Errands::default(),
+            folders: Folders::default(),
             gates: Gates::default(),
             groups: Groups::default(),
             history: History::default(),

@@ -24,9 +24,9 @@ use smallvec::SmallVec;
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
-use crate::row::cell;
+use crate::row::cell::{self, Cell, Settled};
 use crate::spans::Key;
-use crate::{Connection, Result, Statement, Xid};
+use crate::{Connection, Result, RowLock, Statement, Xid};
 
 /// A longer pipeline is prefetched but not gathered.
 const MAX_GATHERED: usize = 8;
@@ -182,6 +182,24 @@ impl Connection {
             rival = rival.or(writer.filter(|xid| self.is_rival(*xid)));
         }
         rival.map(Obstacle::Rival)
+    }
+
+    /// Whether the leaves that it has yet to write are all here, and its rows there are free or soon will be.
+    pub fn can_dash(&self) -> bool {
+        let (node, leaves) = (self.node(), self.0.leaves.borrow());
+        // `None` if the leaf is away, or the row has additions.
+        let rivals = |Wanted { leaf, tree, key }: &Wanted| {
+            let leaf = node.forest().try_write(*tree, *leaf, key)?;
+            let unsettled = leaf.get(key).filter(|stored| Settled::of(stored).is_none());
+            let Some(stored) = unsettled else { return Some(Vec::new()) };
+            let cell = Cell::parse(stored).ok().filter(|cell| cell.additions.is_empty())?;
+            let lockers = cell.lockers.iter().filter(|it| it.mode != RowLock::KeyShare.into());
+            let parties = cell.writers().chain(lockers.map(|it| it.xid));
+            Some(parties.filter(|&xid| self.is_rival(xid)).collect())
+        };
+        let lets_go = |xid| node.writers.get(xid).is_some_and(|rival| rival.outspin());
+        let is_free = |row| rivals(row).is_some_and(|rivals| rivals.into_iter().all(lets_go));
+        leaves.gathering.as_ref().is_some_and(|it| it.wanted.iter().all(is_free))
     }
 
     fn is_rival(&self, xid: Xid) -> bool {

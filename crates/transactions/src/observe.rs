@@ -102,6 +102,7 @@ impl Lock {
             Lockable::Advisory(_) if self.mode.conflicts_with(self.mode) => "ExclusiveLock",
             Lockable::Advisory(_) => "ShareLock",
             _ if Modes::BACKFILL.has(self.mode) => "RowShareLock",
+            _ if self.mode == Mode::ADDITION => "ExclusiveLock",
             _ if code < ROW.len() => ROW[code],
             _ => TABLE[code - ROW.len()],
         }

@@ -260,6 +260,10 @@ impl Statement {
         Ok(Inserted::Duplicate(duplicate))
     }
 
+    pub(crate) fn hold(&self) -> Hold<'_> {
+        Hold { snapshot: &self.0.snapshot, horizon: &self.0.horizon }
+    }
+
     fn fresh_snapshot(&self) -> Option<Timestamp> {
         self.0.snapshot.get().filter(|_| self.0.is_fresh).map(|snapshot| snapshot.0)
     }
@@ -324,7 +328,7 @@ impl Statement {
             holds_to_row: (sight == Sight::ByKey
                 && wait == Wait::Block
                 && !baton_host::planted!("waiter-takes-a-new-row"))
-            .then_some(Hold { snapshot: &self.0.snapshot, horizon: &self.0.horizon }),
+            .then(|| self.hold()),
             fresh_from: (sight != Sight::Latest).then_some(self.0.step),
             ..Request::new(tree, key, Expects::Row, lock)
         };

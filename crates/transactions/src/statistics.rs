@@ -18,9 +18,13 @@ pub struct Statistics<Count = u64> {
     pub refetches: Count,
     /// Transactions sent to the home of a hot leaf.
     pub errands: Count,
-    /// Inserts sent there, and those of them that were refused.
+    /// Inserts and additions sent there, and those of them that were refused.
     pub posts: Count,
     pub refused_posts: Count,
+    /// Updates that were made as additions, here or by a post.
+    pub additions: Count,
+    /// The times that it took a snapshot to fold a row's additions.
+    pub fold_rounds: Count,
 }
 
 #[derive(Default)]
@@ -48,6 +52,8 @@ impl crate::Database {
             errands: read(&counters.errands),
             posts: read(&counters.posts),
             refused_posts: read(&counters.refused_posts),
+            additions: read(&counters.additions),
+            fold_rounds: read(&counters.fold_rounds),
         }
     }
 }

@@ -421,6 +421,7 @@ impl Transaction {
         let undo = |cell: &mut cell::Cell<'_>| {
             let mut litter = Litter::default();
             cell.lockers.retain(|locker| locker.xid != xid || locker.step < step);
+            cell.additions.retain(|addition| addition.xid != xid || addition.step < step);
             while cell
                 .versions
                 .first()

@@ -15,6 +15,12 @@ impl Xid {
         Self(u64::from(life.0) << Self::SERIAL_BITS | serial)
     }
 
+    /// `None` if a part is out of range.
+    pub fn from_parts(life: u64, serial: u64) -> Option<Self> {
+        let first = life.checked_mul(1 << Self::SERIAL_BITS)?;
+        (serial < 1 << Self::SERIAL_BITS).then_some(Self(first | serial))
+    }
+
     pub fn life(self) -> LifeId {
         LifeId((self.0 >> Self::SERIAL_BITS) as u32)
     }

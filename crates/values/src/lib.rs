@@ -55,7 +55,9 @@ pub use row_type::{RowField, RowType};
 pub use state::SqlState;
 pub use time::{Interval, IntervalStyle, TimeZone, timestamp_from_unix_micros};
 pub use types::{Category, FIRST_USER_OID, Oid, ROW_TYPE_OFFSET, Type};
-pub use typmod::{NO_TYPMOD, Typmod, always_fits, apply_typmod, format_type, parse_type};
+pub use typmod::{
+    NO_TYPMOD, Typmod, always_fits, apply_typmod, exact_range, format_type, parse_type,
+};
 pub use value::{Array, Record, Text, Value};
 
 /// White space as C's `isspace` has it, which input functions allow around a value.

@@ -62,6 +62,23 @@ fn encode(ty: Type, modifiers: &[i32]) -> Result<Typmod> {
     }
 }
 
+/// The least and the greatest value of an integer or numeric column, or neither if every coefficient of
+/// 64 bits fits. `None` for any other type, and for a numeric that is rounded to tens.
+pub fn exact_range(ty: Type, typmod: Typmod) -> Option<Vec<Value>> {
+    let integers = |least: i64| vec![Value::Int(least), Value::Int(-(least + 1))];
+    match (ty, precision_and_scale(typmod)) {
+        (Type::Int2, _) => Some(integers(i16::MIN.into())),
+        (Type::Int4, _) => Some(integers(i32::MIN.into())),
+        (Type::Int8 | Type::Numeric, _) if typmod == NO_TYPMOD => Some(Vec::new()),
+        (Type::Numeric, (precision, scale @ 0..)) => {
+            let most = 10_i64.checked_pow(precision as u32).map(|power| i128::from(power) - 1);
+            let ends = most.into_iter().flat_map(|most| [-most, most]);
+            Some(ends.map(|end| crate::Numeric::new(end, scale as u16).into()).collect())
+        }
+        _ => None,
+    }
+}
+
 fn precision_and_scale(typmod: Typmod) -> (i32, i32) {
     let bits = typmod - HEADER;
     (bits >> 16, bits << 21 >> 21)

@@ -110,7 +110,7 @@ impl Binder<'_, '_> {
         self.require_select(&[&old, &rules.row])?;
         let (_, event) = action(assignments.is_some());
         self.add_triggers(&mut rules, event, assignments.as_deref().unwrap_or_default())?;
-        let change = Change { old, rules, assignments, by_key: false };
+        let change = Change { old, rules, assignments, by_key: false, additive: None };
         Ok(Bound { node: rows.then(Operator::Change(Box::new(change))), columns })
     }
 

@@ -12,16 +12,7 @@ pub(crate) fn bare_count(plan: &Plan) -> Option<u64> {
     match &plan.root.operator {
         _ if !plan.subqueries.is_empty() => None,
         Operator::Change(change) => change.by_key.then_some(1),
-        Operator::Insert(_) => listed_rows(&plan.root.inputs[0]),
-        _ => None,
-    }
-}
-
-fn listed_rows(node: &Node) -> Option<u64> {
-    match &node.operator {
-        Operator::Current(_) => Some(1),
-        Operator::Values { rows, .. } => Some(rows.len() as u64),
-        Operator::Extend(_) => listed_rows(&node.inputs[0]),
+        Operator::Insert(_) => plan.root.inputs[0].listed_rows(),
         _ => None,
     }
 }

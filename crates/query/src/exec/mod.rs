@@ -5,6 +5,7 @@
 //! and goes on with the row. So a row costs no allocation and no wake-up, an operator reads as a
 //! plain loop, and a portal is suspended by not polling it.
 
+mod addition;
 mod aggregate;
 mod auto_index;
 mod call;
@@ -51,6 +52,7 @@ use baton_transactions::Statement;
 use baton_values::{Result, Value, meter};
 use futures::FutureExt;
 
+pub use addition::foresee;
 pub use deferred::{DeferredChecks, DeferredMark};
 pub(crate) use eval::{Inputs, eval_immutable};
 pub use execution::{Execution, Watch};

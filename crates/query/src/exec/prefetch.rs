@@ -2,7 +2,7 @@
 //! not held while its later statements wait for blocks.
 
 use baton_catalog::{Index, Rows, Table, key_prefix};
-use baton_transactions::{Route, Statement, Wait};
+use baton_transactions::{Route, Statement, Usage, Wait};
 use baton_values::Value;
 use smallvec::SmallVec;
 
@@ -13,7 +13,7 @@ use crate::{Environment, Prepared};
 type Prefix = SmallVec<[Value; 2]>;
 
 /// A place in an index: the table, the index's position in it, and the leading values of a key.
-struct Place<'p>(&'p Table, usize, Prefix);
+pub(super) struct Place<'p>(pub &'p Table, pub usize, pub Prefix);
 
 /// Fetches the leaves whose keys follow from the parameters alone. It is only a hint, so it takes
 /// no lock and no snapshot, and reports no error.
@@ -50,14 +50,20 @@ pub fn add_to_route(
     env: &dyn Environment,
     prepared: &Prepared,
     parameters: &[Value],
+    is_in_tail: bool,
     route: &mut Route<'_>,
 ) {
+    let usage = match prepared.writes() {
+        true if is_in_tail => Usage::Add,
+        true => Usage::Lock,
+        false => Usage::Read,
+    };
     for Place(table, index, prefix) in places(env, prepared, parameters) {
         let index = &table.indexes[index];
         let (tree, key) = (index.tree, || key_prefix(index, &prefix));
         match prepared.plan.root.operator {
             Operator::Insert(_) => route.add_insert(tree, &key()),
-            _ if tree == table.tree => route.add_row(tree, &key(), prepared.writes()),
+            _ if tree == table.tree => route.add_row(tree, &key(), usage),
             _ => {}
         }
     }
@@ -80,7 +86,7 @@ fn draws_in_order(env: &dyn Environment, value: &Expr) -> bool {
     }
 }
 
-fn places<'p>(
+pub(super) fn places<'p>(
     env: &dyn Environment,
     prepared: &'p Prepared,
     parameters: &[Value],

@@ -110,11 +110,15 @@ impl<'a> Cx<'a> {
         let connection = self.statement().transaction().connection();
         let seen_before = connection.seen();
         // A row that fails the other conditions is not waited for, and is no cause for `40001`.
-        if !conditions.is_empty() {
-            let seen = Box::pin(self.unlocked_version(&writer, change, &key)).await?;
-            if !seen.map_or(Ok(false), |row| passes(&row))? {
-                return Ok(());
+        let is_worth_a_wait = async || match conditions {
+            [] => Ok(true),
+            _ => {
+                let seen = Box::pin(self.unlocked_version(&writer, change, &key)).await?;
+                seen.map_or(Ok(false), |row| passes(&row))
             }
+        };
+        if self.add(change, &key, &is_worth_a_wait).await? || !is_worth_a_wait().await? {
+            return Ok(());
         }
         let decide = |old: &[Value]| {
             if !passes(old)? {

@@ -5,6 +5,7 @@
 //! condition can move anywhere without being renumbered, and a correlated subquery or the inner
 //! side of a nested loop just reads the slots of the row around it.
 
+mod addition;
 mod catalog;
 mod expr;
 mod node;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use baton_catalog::Routine;
 
+pub use addition::Additive;
 pub use catalog::Lookup;
 pub use expr::*;
 pub use node::*;

@@ -151,6 +151,16 @@ impl Node {
         }
     }
 
+    /// How many rows it has, if the statement's text lists them.
+    pub fn listed_rows(&self) -> Option<u64> {
+        match &self.operator {
+            Operator::Current(_) => Some(1),
+            Operator::Values { rows, .. } => Some(rows.len() as u64),
+            Operator::Extend(_) => self.inputs[0].listed_rows(),
+            _ => None,
+        }
+    }
+
     /// Whether it has a row just if its last filter passes one, unless a `LIMIT $1` turns out to be zero.
     pub fn is_search(&self) -> bool {
         let passes = match &self.operator {

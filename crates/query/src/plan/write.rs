@@ -82,6 +82,8 @@ pub struct Change {
     pub assignments: Option<Vec<(usize, Expr)>>,
     /// The statement reads nothing but the one row that it names by key, so it needs no scan.
     pub by_key: bool,
+    /// Set if it can be made without its row's lock.
+    pub additive: Option<super::Additive>,
 }
 
 impl Rules {

@@ -8,6 +8,7 @@ mod program;
 mod scram;
 mod session;
 mod statement;
+mod transfers;
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -84,7 +85,10 @@ pub async fn set_up(cluster: &Rc<Cluster>) {
     let fill = format!("INSERT INTO registers (key) VALUES {}", keys.join(", "));
     let migrated = migrations::SCHEMA.iter().filter(|_| cluster.scenario.changes_schema);
     let code = code::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_code);
-    for sql in SCHEMA.iter().chain(migrated).copied().chain([fill.as_str()]).chain(code) {
+    let accounts = transfers::SCHEMA.iter().filter(|_| cluster.scenario.has_transfers);
+    for sql in
+        SCHEMA.iter().chain(migrated).chain(accounts).copied().chain([fill.as_str()]).chain(code)
+    {
         // An earlier try may have committed after all.
         let done_already = ["42P07", "42710", "23505"];
         let run = async |session: &mut Session| {
@@ -136,7 +140,11 @@ pub async fn client(cluster: Rc<Cluster>) {
         }
         let id = session.begin_attempt();
         let author = Author { scenario: &cluster.scenario, id, own_rows: &own_rows };
-        let program = if orderly { author.draw_orderly() } else { author.draw() };
+        let program = match orderly {
+            _ if cluster.scenario.has_transfers && !one_in(8) => author.draw_transfer(orderly),
+            true => author.draw_orderly(),
+            false => author.draw(),
+        };
         if orderly {
             session.patience = LONGEST_STALL * 2;
         } else if cluster.scenario.weather == Weather::Storm && one_in(100) {
@@ -227,6 +235,10 @@ pub async fn read_everything(cluster: &Rc<Cluster>) -> Verdict<FinalState> {
         let registers = cluster.history().attempt(id).readings.first()?.registers.clone();
         let mut rows = Vec::new();
         let mut sources = TABLES.map(|table| (table, table.to_owned())).to_vec();
+        if cluster.scenario.has_transfers {
+            session.send(id, &[transfers::audit(0, 39)], false).await.ok()?;
+            sources.push((transfers::TABLE, transfers::TABLE.into()));
+        }
         if cluster.scenario.changes_schema {
             let sql =
                 "SELECT relname FROM pg_class WHERE relkind = 'r' AND relname LIKE 'scratch%'";

@@ -22,6 +22,8 @@ pub(crate) struct Call<'p> {
     pub params: Vec<Value>,
     /// Its simple query has other statements, with which it shares a transaction.
     pub among_several: bool,
+    /// It is a simple query by itself, and all of its transaction.
+    pub is_whole: bool,
     /// Those of the routine that runs it, which take the place of `params`.
     pub variables: Option<&'p dyn Variables>,
 }
@@ -118,6 +120,8 @@ impl Runner {
                 };
                 if !plan.prepared.may_write() {
                     env.last_read.replace(Some(statement.clone()));
+                } else if call.is_whole {
+                    env.post_if_hot(&plan, &call.params);
                 }
                 self.run_plan(caller, plan, call, statement).await?
             }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use baton_query::Command;
 use baton_syntax::{Control, Statement};
-use baton_transactions::{Course, Delivery, Error, Route};
+use baton_transactions::{Course, Delivery, Error, Isolation, Route};
 use baton_values::{SqlError, Type, check_utf8};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ use smallvec::SmallVec;
 use super::Conversation;
 use super::output::describe_columns;
 use super::parameters::{decode, is_long};
+use super::tail::tail_len;
 use crate::environment::{Drawn, Environment};
 use crate::runner::{Caller, Commit, Kept, Outcome, Plan, Prepared, Stop, needs_catalog};
 use crate::{Bind, Formats, Reply, Request, TransactionStatus};
@@ -91,6 +92,8 @@ type Pipeline = SmallVec<[Bound; 5]>;
 pub(super) struct Trip {
     pipeline: Pipeline,
     pub course: Course,
+    /// It ends in statements that read nothing, at read committed.
+    pub has_tail: bool,
 }
 
 /// A digest of the statements' parameters and columns.
@@ -135,8 +138,18 @@ impl Conversation<'_> {
 
     pub(super) fn find_trip(&self) -> Option<Trip> {
         let (env, pipeline) = (&self.runner.env, self.whole_transaction()?);
+        let mut modes = env.session.modes();
+        if let Some(Control::Begin { modes: named, .. }) = pipeline.first().and_then(Bound::control)
+        {
+            named.iter().for_each(|(name, value)| modes.set(name, value));
+        }
+        let tail = match modes.isolation {
+            Isolation::ReadCommitted => tail_len(pipeline.iter().filter_map(|it| it.plan.as_ref())),
+            _ => 0,
+        };
+        let has_tail = tail > 0;
         let Some(mut route) = env.service.database.route() else {
-            return Some(Trip { pipeline, course: Course::Posting });
+            return Some(Trip { pipeline, course: Course::Posting, has_tail });
         };
         // All of a table's inserts may meet at an edge, so it counts only where nothing else can.
         let inserts = |bound: &&Bound| {
@@ -144,9 +157,11 @@ impl Conversation<'_> {
         };
         let only_inserts = pipeline.iter().all(|bound| bound.plan.is_none() || inserts(&bound));
         env.local.transaction_time.set(env.local.statement_time.get());
-        let weighed = pipeline.iter().filter(|bound| only_inserts || !inserts(bound));
-        weighed.for_each(|bound| self.add_to_route(env, bound, &mut route));
-        Some(Trip { pipeline, course: route.course() })
+        let queries = pipeline.iter().rev().filter(|bound| bound.plan.is_some()).enumerate();
+        for (later, bound) in queries.filter(|(_, bound)| only_inserts || !inserts(bound)) {
+            self.add_to_route(env, bound, later < tail, &mut route);
+        }
+        Some(Trip { pipeline, course: route.course(), has_tail })
     }
 
     fn may_send_errand(&mut self) -> bool {
@@ -220,16 +235,22 @@ impl Conversation<'_> {
         None
     }
 
-    fn add_to_route(&self, env: &Environment, bound: &Bound, route: &mut Route<'_>) {
+    fn add_to_route(
+        &self,
+        env: &Environment,
+        bound: &Bound,
+        is_in_tail: bool,
+        route: &mut Route<'_>,
+    ) {
         let (Some(plan), bind) = (&bound.plan, self.bind_at(bound.at)) else { return };
         let params = bind.params.iter().map(Option::as_deref);
         if let Ok(params) = decode(env, &bound.prepared.types, &bind.param_formats, params) {
-            baton_query::add_to_route(env, &plan.prepared, &params, route);
+            baton_query::add_to_route(env, &plan.prepared, &params, is_in_tail, route);
             let nested = plan.foresee(&params);
             let inserts = |plan: &Plan| plan.prepared.command() == Command::Insert;
             let only_inserts = nested.iter().all(|(plan, _)| inserts(plan));
             for (plan, params) in nested.iter().filter(|(plan, _)| only_inserts || !inserts(plan)) {
-                baton_query::add_to_route(env, &plan.prepared, params, route);
+                baton_query::add_to_route(env, &plan.prepared, params, false, route);
             }
         }
     }

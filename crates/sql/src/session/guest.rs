@@ -22,6 +22,7 @@ use super::Session;
 use super::errand::{Order, Output, Raw, Step};
 use super::output::RowEncoder;
 use super::parameters::decode;
+use super::tail::Tail;
 use crate::engine::{Engine, Service, Turnstile};
 use crate::environment::Environment;
 use crate::runner::{Call, Caller, Commit, Outcome, Prepared, Ran, Runner, Stop, Undo};
@@ -179,7 +180,10 @@ impl<'r> Guest<'r> {
             steps.push((prepared, params));
         }
         let plans = steps.iter().filter_map(|(it, params)| Some((it.last_plan()?, &params[..])));
-        env.fetch_together(&plans.collect::<SmallVec<[_; 4]>>(), true).await;
+        let plans: SmallVec<[_; 4]> = plans.collect();
+        let mut tail = Tail::of(&plans, |at| plans.len() - at);
+        env.fetch_together(&plans, true).await;
+        drop(plans);
 
         for (index, (step, (prepared, params))) in order.steps.iter().zip(steps).enumerate() {
             (self.step, self.formats) = (index as u8, &step.result_formats);
@@ -187,6 +191,7 @@ impl<'r> Guest<'r> {
                 let elapsed = errand.arrived.elapsed().as_micros() as i64;
                 env.local.statement_time.set(order.time + elapsed);
             }
+            tail.reach(env, order.steps.len() - index).await;
             let statement = prepared.source.statement.as_deref().ok_or_else(|| unfit("nothing"))?;
             let ran = match runner.run(self, statement, Call::prepared(&prepared, params)).await {
                 Err(Stop::Error(error)) if error.is_raised() && step.fits(&prepared) => {

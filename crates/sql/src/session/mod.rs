@@ -19,6 +19,7 @@ mod proxied;
 mod replies;
 mod resets;
 mod startup;
+mod tail;
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -42,6 +43,7 @@ use proxied::{Forerunner, Notes, Sequel, Stage};
 pub use proxied::{Identity, Resumption};
 use replies::Verdict;
 use resets::{LONGEST_RESET, only_resets, purpose_of};
+use tail::Tail;
 
 use crate::engine::{Phase, SHOWN_QUERY_BYTES};
 use crate::environment::{Environment, wall_clock};
@@ -60,6 +62,8 @@ struct Conversation<'c> {
     link: Link<'c>,
     /// When the client was last given the answer to a stored commit.
     answered_at: Instant,
+    /// That of the prefetched requests, in which a position is how many of those are left.
+    tail: Tail,
 }
 
 impl Session {
@@ -72,7 +76,8 @@ impl Session {
     pub async fn serve(self, client: &mut dyn Client) {
         let runner = &Runner::new(self.env);
         let link = Link::new(runner, client, self.notes);
-        let mut conversation = Conversation { runner, link, answered_at: baton_host::now() };
+        let mut conversation =
+            Conversation { runner, link, answered_at: baton_host::now(), tail: Tail::default() };
         let stop = {
             let conversing = pin!(conversation.converse(self.forerunner));
             match runner.env.local.run(pin!(baton_host::contain(conversing))).await {
@@ -118,6 +123,9 @@ impl Conversation<'_> {
                     }
                     other => other?,
                 }
+            }
+            if !self.link.replies.is_skipping() {
+                self.tail.reach(&self.runner.env, self.link.prefetched).await;
             }
             self.link.prefetched = self.link.prefetched.saturating_sub(1);
             let request = self.link.requests.pop_front().expect("a request has arrived");
@@ -210,7 +218,12 @@ impl Conversation<'_> {
             env.local.show_activity(&text);
             self.link.sink = Sink::simple();
             self.link.begin_statement().await?;
-            let call = Call { among_several: statements.len() > 1, ..Call::default() };
+            let among_several = statements.len() > 1;
+            let call = Call {
+                among_several,
+                is_whole: !among_several && block.is_idle(),
+                ..Call::default()
+            };
             let is_last = number + 1 == statements.len();
             let ran = self.run(statement, call, is_last.then_some(Stage::Ending)).await?;
             self.link.end_statement();

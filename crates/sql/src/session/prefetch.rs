@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use super::Conversation;
 use super::errand::Trip;
 use super::parameters::{decode, is_long};
+use super::tail::Tail;
 use crate::Request;
 use crate::environment::Environment;
 use crate::runner::{Plan, Runner, Source};
@@ -30,6 +31,7 @@ impl Conversation<'_> {
     /// If the pipeline has been `routed`, gives up when one of its leaves gets a home on another node.
     pub(super) async fn prefetch(&mut self, routed: Option<Trip>) -> Option<Trip> {
         let Runner { env, block } = self.runner;
+        self.tail = Tail::default();
         let mut guesses = SmallVec::<[(Arc<Plan>, usize); 8]>::new();
         let mut parsed: Option<(&[u8], Arc<Source>)> = None;
         let (mut in_block, mut commits) = (!block.is_idle(), false);
@@ -71,7 +73,9 @@ impl Conversation<'_> {
             return None;
         }
         block.enter().ok()?;
-        let is_alone = guesses.len() < 2;
+        let may_add = routed.as_ref().is_some_and(|trip| trip.has_tail);
+        let is_alone = guesses.len() < 2 && !may_add;
+        let binds = SmallVec::<[usize; 8]>::from_iter(guesses.iter().map(|&(_, at)| at));
         let with_params = |(plan, at): (Arc<Plan>, usize)| {
             let (Request::Bind(bind), types) =
                 (&self.link.requests[at], plan.prepared.parameters())
@@ -87,7 +91,13 @@ impl Conversation<'_> {
             Some((plan, params))
         };
         let guesses: SmallVec<[_; 4]> = guesses.into_iter().filter_map(with_params).collect();
-        let follow = |trip: &Trip| env.transaction().set_course(trip.course == Course::Posting);
+        if may_add && guesses.len() == binds.len() {
+            self.tail = Tail::of(&guesses, |at| self.link.prefetched - binds[at]);
+        }
+        let follow = |trip: &Trip| {
+            env.transaction().set_course(trip.course == Course::Posting);
+            self.tail.foresee_posts(env);
+        };
         let may_leave = routed.inspect(follow).is_some();
         let trip = {
             let mut fetching = pin!(env.fetch_together(&guesses, commits));

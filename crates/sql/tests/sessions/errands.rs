@@ -260,8 +260,9 @@ fn leaves_while_waiting(delay: Duration) -> bool {
         }
         let mut heaters = [nodes[0].connect().await, nodes[1].connect().await];
         let mut late = nodes[2].connect().await;
+        // A plain addition would be posted, and its pipeline would stay.
         let both =
-            ["UPDATE hot SET v = v + 1 WHERE k = 1", "UPDATE cold SET v = v + 1 WHERE k = 1"];
+            ["UPDATE hot SET v = abs(v) + 1 WHERE k = 1", "UPDATE cold SET v = v + 1 WHERE k = 1"];
         for table in ["hot", "cold"] {
             let make = format!("CREATE TABLE {table} (k int PRIMARY KEY, v int)");
             heaters[0].run(&format!("{make}; INSERT INTO {table} VALUES (1, 0)")).await;

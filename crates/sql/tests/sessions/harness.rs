@@ -105,14 +105,19 @@ impl Node {
         self.machine.call(async move { life.end("a test ended it") }).await;
     }
 
+    /// Those of its present life.
+    pub fn statistics(&self) -> baton_transactions::Statistics {
+        self.life.lock().as_ref().expect("the node has a life").1.statistics()
+    }
+
     /// How many errands its present life has sent.
     pub fn errands(&self) -> u64 {
-        self.life.lock().as_ref().expect("the node has a life").1.statistics().errands
+        self.statistics().errands
     }
 
     /// How many timestamps its present life has asked for.
     pub fn ticks(&self) -> u64 {
-        self.life.lock().as_ref().expect("the node has a life").1.statistics().ticks
+        self.statistics().ticks
     }
 
     /// How many leaves all trees have.

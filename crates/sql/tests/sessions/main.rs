@@ -1,6 +1,7 @@
 //! Sessions on a simulated cluster, driven through the interface that the protocol uses.
 
 mod across_nodes;
+mod additions;
 mod beliefs;
 mod bystanders;
 mod catalogs;
@@ -27,6 +28,7 @@ mod migrations;
 mod observing;
 mod old_snapshots;
 mod open_differences;
+mod overload;
 mod own_changes;
 mod parameters;
 mod plans;

@@ -4,6 +4,9 @@
 //! A transaction runs at the home of its hottest leaf, so its other leaves have to go there and
 //! come back. Leaves that are often used together therefore share one home, the *hub*. All the rest
 //! are spread over the other members. A leaf keeps its home for as long as that is reasonable.
+//!
+//! A leaf whose writes could nearly all be additions *takes additions*. Those are posted to its home, and
+//! their transactions stay where they are, so it needs no hub.
 
 use std::time::Duration;
 
@@ -27,7 +30,17 @@ const INSEPARABLE: f32 = 20.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeafUse {
     pub leaf: BlockId,
-    pub writes: bool,
+    pub usage: Usage,
+}
+
+/// What a transaction does to a row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Usage {
+    Read,
+    /// An update that may be made as an addition.
+    Add,
+    /// Any other write or lock.
+    Lock,
 }
 
 /// The leaves that one transaction names.
@@ -41,6 +54,8 @@ pub struct Samples {
     /// The same for its inserts, in transactions of any kind.
     pub visit_weight: u32,
     pub visits: Vec<Visit>,
+    /// The leaves of the additions that had to take a lock after all.
+    pub unfit: Vec<BlockId>,
     /// That of all its transactions.
     pub load: Load,
 }
@@ -68,11 +83,21 @@ pub struct Placed {
     pub is_at_hub: bool,
     /// It changes so often that a reader would have to fetch it nearly every time.
     pub attracts_readers: bool,
+    pub takes_additions: bool,
     /// Its uses a second, from which another planner can take over.
     pub rate: f32,
 }
 
 impl Placed {
+    /// Whether a transaction that uses the leaf in this way is better run at its home.
+    pub fn attracts(&self, usage: Usage) -> bool {
+        match usage {
+            Usage::Read => self.attracts_readers,
+            Usage::Add => !self.takes_additions,
+            Usage::Lock => true,
+        }
+    }
+
     /// Where the leaf's work goes. Every node picks the same successor for a dead home, and one
     /// successor for all of a hub's leaves.
     pub fn living_home(&self, members: &[LifeId]) -> LifeId {
@@ -113,6 +138,9 @@ impl Lead {
 struct Heat {
     writes: f32,
     reads: f32,
+    /// Those of its writes that could be additions, and those that took a lock.
+    additions: f32,
+    locks: f32,
     /// Its writes by transactions that also wrote another contended leaf.
     in_company: f32,
     lead: Lead,
@@ -131,6 +159,7 @@ impl Heat {
 pub struct Planner {
     /// The writes a second that make a leaf contended.
     threshold: f32,
+    locks_beside_additions: f32,
     period: Duration,
     heat: HashMap<BlockId, Heat>,
     all_uses: f32,
@@ -147,10 +176,13 @@ impl Planner {
         let (threshold, period) = (config.contended_rate, config.placement_period);
         let heat = |it: &Placed| {
             let in_company = if it.is_at_hub { it.rate } else { 0.0 };
-            (it.leaf, Heat { writes: it.rate, in_company, ..Heat::default() })
+            let (additions, locks) =
+                if it.takes_additions { (it.rate, 0.0) } else { (0.0, it.rate) };
+            (it.leaf, Heat { writes: it.rate, additions, locks, in_company, ..Heat::default() })
         };
         Self {
             threshold,
+            locks_beside_additions: config.locks_beside_additions,
             period,
             heat: inherited.leaves.iter().map(heat).collect(),
             all_uses: 0.0,
@@ -168,15 +200,24 @@ impl Planner {
     pub fn count(&mut self, member: LifeId, samples: &Samples) {
         self.loads.push((member, samples.load));
         self.posts.count(member, &samples.visits, samples.visit_weight);
-        let rate = samples.weight as f32 / (MEMORY * self.period.as_secs_f32());
+        let once = 1.0 / (MEMORY * self.period.as_secs_f32());
+        samples.unfit.iter().for_each(|&leaf| self.heat.entry(leaf).or_default().locks += once);
+        let rate = samples.weight as f32 * once;
         for uses in &samples.transactions {
-            let contended =
-                uses.iter().filter(|it| it.writes && self.placed.contains_key(&it.leaf));
-            let is_in_company = contended.count() > 1;
-            for &LeafUse { leaf, writes } in uses {
+            let written = uses.iter().filter(|it| it.usage != Usage::Read);
+            let must_meet = |it: &&LeafUse| {
+                self.placed.get(&it.leaf).is_some_and(|home| home.attracts(it.usage))
+            };
+            let is_in_company = written.filter(must_meet).count() > 1;
+            for &LeafUse { leaf, usage } in uses {
                 self.all_uses += rate;
-                let heat = self.heat.entry(leaf).or_default();
-                *(if writes { &mut heat.writes } else { &mut heat.reads }) += rate;
+                let (heat, writes) = (self.heat.entry(leaf).or_default(), usage != Usage::Read);
+                *match usage {
+                    Usage::Read => &mut heat.reads,
+                    Usage::Add => &mut heat.additions,
+                    Usage::Lock => &mut heat.locks,
+                } += rate;
+                heat.writes += if writes { rate } else { 0.0 };
                 heat.in_company += if writes && is_in_company { rate } else { 0.0 };
                 heat.lead.vote(member, rate);
             }
@@ -193,8 +234,9 @@ impl Planner {
 
         let (fade, forgotten) = (1.0 - 1.0 / MEMORY, self.threshold / MEMORY);
         self.all_uses *= fade;
-        self.heat.retain(|_, Heat { writes, reads, in_company, lead }| {
-            [&mut *writes, &mut *reads, in_company].into_iter().for_each(|it| *it *= fade);
+        self.heat.retain(|_, Heat { writes, reads, additions, locks, in_company, lead }| {
+            let rates = [&mut *writes, &mut *reads, additions, locks, in_company];
+            rates.into_iter().for_each(|it| *it *= fade);
             lead.fade(fade);
             *writes + *reads > forgotten
         });
@@ -228,12 +270,17 @@ impl Planner {
                 true => margin(was_at_hub) * SOCIABLE * heat.writes,
                 false => threshold(was_at_hub) * INSEPARABLE,
             };
-            let is_at_hub = heat.in_company >= needed && heat.leader_by(0.5).is_none();
+            let takes_additions = heat.additions >= self.threshold / 4.0
+                && heat.locks * margin(before.is_some_and(|it| it.takes_additions))
+                    <= self.locks_beside_additions;
+            let is_at_hub =
+                !takes_additions && heat.in_company >= needed && heat.leader_by(0.5).is_none();
             hub_room -= if is_at_hub { heat.uses() } else { 0.0 };
             Placed {
                 leaf,
                 home: before.map_or(LifeId::default(), |it| it.living_home(members)),
                 is_at_hub,
+                takes_additions,
                 attracts_readers: heat.reads <= heat.writes * members.len() as f32,
                 rate: heat.uses(),
             }
@@ -268,9 +315,13 @@ mod tests {
 
     const MEMBERS: [LifeId; 4] = [LifeId(1), LifeId(2), LifeId(3), LifeId(4)];
 
+    /// A leaf's number plus this stands for an addition there.
+    const ADDED: u64 = 100;
+
     /// Has each of `writers` send each transaction 80 times a second, until the rates have settled.
     fn settle(planner: &mut Planner, writers: &[LifeId], transactions: &[&[u64]]) -> Plan {
-        let write = |&leaf: &u64| LeafUse { leaf: BlockId(leaf), writes: true };
+        let usage = |leaf| if leaf < ADDED { Usage::Lock } else { Usage::Add };
+        let write = |&leaf: &u64| LeafUse { leaf: BlockId(leaf % ADDED), usage: usage(leaf) };
         let transactions = transactions.iter().map(|it| it.iter().map(write).collect()).collect();
         let samples = Samples { weight: 20, transactions, ..Samples::default() };
         let period = |_| {
@@ -296,6 +347,16 @@ mod tests {
         let homes = homes(&settle(planner, &MEMBERS, &[&[1, 2], &[1, 2], &[3], &[4], &[5]]));
         assert_eq!(homes[0], homes[1]);
         assert!(!homes[2..].contains(&homes[0]) && homes[2] != homes[3], "{homes:?}");
+    }
+
+    #[test]
+    fn leaves_that_are_only_added_to_need_no_hub() {
+        let work: &[&[u64]] = &[&[ADDED + 1, ADDED + 2], &[ADDED + 3], &[3]];
+        let plan = settle(&mut planner(), &MEMBERS, work);
+        assert!(
+            plan.leaves.iter().all(|it| !it.is_at_hub && it.takes_additions == (it.leaf.0 < 3))
+        );
+        assert_ne!(homes(&plan)[0], homes(&plan)[1]);
     }
 
     #[test]

@@ -100,7 +100,14 @@ impl PostPlanner {
                 *loads.entry(idlest).or_default() += rate;
                 idlest
             });
-            let own = Placed { leaf: spot, home, is_at_hub: false, attracts_readers: false, rate };
+            let own = Placed {
+                leaf: spot,
+                home,
+                is_at_hub: false,
+                attracts_readers: false,
+                takes_additions: false,
+                rate,
+            };
             plan.push(Placed { rate, ..**contended.get(&spot).unwrap_or(&&own) });
         }
         self.placed = plan.iter().map(|it| (it.leaf, *it)).collect();
@@ -150,7 +157,14 @@ mod tests {
     #[test]
     fn posts_go_where_the_errands_for_their_leaf_go() {
         let (leaf, home) = (BlockId(1), MEMBERS[2]);
-        let contended = Placed { leaf, home, is_at_hub: true, attracts_readers: true, rate: 900.0 };
+        let contended = Placed {
+            leaf,
+            home,
+            is_at_hub: true,
+            attracts_readers: true,
+            takes_additions: false,
+            rate: 900.0,
+        };
         let plan = settle(&MEMBERS, &[(1, 10)], &[contended]);
         assert_eq!((plan[0].home, plan[0].is_at_hub), (home, true));
     }

@@ -12,9 +12,9 @@ use baton_tree::Tree;
 use parking_lot::Mutex;
 
 use super::hub_share::Load;
-use super::placement::{LeafUse, LeafUses, Placed, Plan, Planner, Samples};
+use super::placement::{LeafUse, LeafUses, Placed, Plan, Planner, Samples, Usage};
 use super::post_homes::Visit;
-use super::sampling::Sampler;
+use super::sampling::{SAMPLES, Sampler};
 use super::spots;
 use crate::database::NodeState;
 use crate::peers::Message;
@@ -40,6 +40,9 @@ struct Router {
     post_homes: Arc<Ranks>,
     transactions: Sampler<LeafUses>,
     visits: Sampler<Visit>,
+    unfit: Vec<BlockId>,
+    /// Whether any leaf does.
+    takes_additions: bool,
 }
 
 impl Default for Routing {
@@ -59,8 +62,10 @@ impl Routing {
         let [ranks, post_homes] = [&plan.leaves, &plan.posts].map(|spots| -> Arc<Ranks> {
             Arc::new(spots.iter().enumerate().map(|(rank, it)| (it.leaf, (rank, *it))).collect())
         });
+        let takes_additions = plan.leaves.iter().any(|it| it.takes_additions);
         for router in &self.routers {
             let router = &mut *router.lock();
+            router.takes_additions = takes_additions;
             (router.ranks, router.post_homes) = (ranks.clone(), post_homes.clone());
         }
         *self.plan.lock() = plan;
@@ -79,7 +84,8 @@ impl Routing {
             .unzip();
         let (transactions, weight) = Sampler::take_all(&mut transactions);
         let (visits, visit_weight) = Sampler::take_all(&mut visits);
-        Samples { weight, transactions, visit_weight, visits, load }
+        let unfit = routers.iter_mut().flat_map(|it| std::mem::take(&mut it.unfit)).collect();
+        Samples { weight, transactions, visit_weight, visits, unfit, load }
     }
 
     fn load_so_far(&self) -> Load {
@@ -101,6 +107,11 @@ impl Database {
         self.0.errands.routing.load_meter.get_or_init(|| Box::new(meter));
     }
 
+    /// Whether the plan has any leaf that takes additions.
+    pub fn takes_additions(&self) -> bool {
+        self.0.errands.routing.router().takes_additions
+    }
+
     /// `None` if the next transaction is to run here whatever its leaves are.
     pub fn route(&self) -> Option<Route<'_>> {
         let router = &mut *self.0.errands.routing.router();
@@ -112,13 +123,13 @@ impl Database {
 
 impl Route<'_> {
     /// Adds the leaf of a row that is read or written by its key. It takes no wait.
-    pub fn add_row(&mut self, tree: Tree, key: &[u8], writes: bool) {
+    pub fn add_row(&mut self, tree: Tree, key: &[u8], usage: Usage) {
         let forest = self.node.forest();
         // A node that sends a leaf's work away never visits it, and so would not see it split.
         if self.is_sampled {
             forest.refresh_parent(tree, key);
         }
-        forest.guess_leaf(tree, key).inspect(|&leaf| self.add(LeafUse { leaf, writes }));
+        forest.guess_leaf(tree, key).inspect(|&leaf| self.add(LeafUse { leaf, usage }));
     }
 
     /// Adds the tree's edge, if that is where a new key goes.
@@ -130,21 +141,20 @@ impl Route<'_> {
     }
 
     pub fn add_edge(&mut self, tree: Tree) {
-        self.add(LeafUse { leaf: spots::edge(tree), writes: true });
+        self.add(LeafUse { leaf: spots::edge(tree), usage: Usage::Lock });
     }
 
     fn add(&mut self, new: LeafUse) {
         match self.uses.iter_mut().find(|old| old.leaf == new.leaf) {
-            Some(old) => old.writes |= new.writes,
+            Some(old) => old.usage = old.usage.max(new.usage),
             None => self.uses.push(new),
         }
     }
 
     pub fn course(self) -> Course {
         let router = &mut *self.node.errands.routing.router();
-        let rank = |used: &LeafUse| {
-            router.ranks.get(&used.leaf).filter(|(_, it)| used.writes || it.attracts_readers)
-        };
+        let rank =
+            |used: &LeafUse| router.ranks.get(&used.leaf).filter(|(_, it)| it.attracts(used.usage));
         let hottest = self.uses.iter().filter_map(rank).min_by_key(|(rank, _)| rank).copied();
         if self.is_sampled {
             router.transactions.add(self.uses);
@@ -202,6 +212,25 @@ impl NodeState {
         self.forest().try_write(tree, leaf, key).is_none().then_some(Target { home, spot })
     }
 
+    /// `None` unless the key's leaf takes additions. Its home may be this node.
+    pub(crate) fn addition_target(&self, tree: Tree, key: &[u8]) -> Option<Target> {
+        let placed = self.placement_of(tree, key).filter(|placed| placed.takes_additions)?;
+        Some(Target { home: self.other_home_of(&placed).unwrap_or(self.id), spot: placed.leaf })
+    }
+
+    /// `None` unless the key's leaf is contended.
+    pub(crate) fn placement_of(&self, tree: Tree, key: &[u8]) -> Option<Placed> {
+        let leaf = self.forest().guess_leaf(tree, key)?;
+        Some(self.errands.routing.router().ranks.get(&leaf)?.1)
+    }
+
+    /// Tells the planner of an addition that has had to take a lock.
+    pub(crate) fn note_unfit(&self, tree: Tree, key: &[u8]) {
+        let leaf = self.forest().guess_leaf(tree, key);
+        let unfit = &mut self.errands.routing.router().unfit;
+        unfit.extend(leaf.filter(|_| unfit.len() < SAMPLES));
+    }
+
     /// The key's leaf, and its spot. The system's own trees have none.
     fn guess_spot(&self, tree: Tree, key: &[u8]) -> Option<(BlockId, BlockId)> {
         let name = |bounds: baton_tree::Bounds<'_>| (bounds.leaf, spots::of(tree, key, bounds));
@@ -253,7 +282,7 @@ impl NodeState {
             if was_idle && routing.plan.lock().is_empty() {
                 continue;
             }
-            let home = |it: &Placed| (it.leaf, it.home, it.attracts_readers);
+            let home = |it: &Placed| (it.leaf, it.home, it.attracts_readers, it.takes_additions);
             let homes = [&plan.leaves, &plan.posts].map(|it| Vec::from_iter(it.iter().map(home)));
             let news = Some((view.number, homes));
             if std::mem::replace(&mut told, news) != told {

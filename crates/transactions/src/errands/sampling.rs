@@ -1,7 +1,7 @@
 //! Takes a bounded sample of some kind of event in each period, however many there are.
 
 /// About how many events a member samples in a period.
-const SAMPLES: usize = 256;
+pub const SAMPLES: usize = 256;
 
 /// One worker's part of the sample.
 pub struct Sampler<T> {

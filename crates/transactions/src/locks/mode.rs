@@ -31,15 +31,16 @@ pub struct Mode(u8);
 pub struct Modes(u16);
 
 const ROW_MODES: u8 = 4;
-/// Codes are stored, so this row mode comes after the table modes.
+/// Codes are stored, so these row modes come after the table modes.
 const BACKFILL: u8 = 12;
+const ADDITION: u8 = 13;
 
 /// For each mode, a bit for each mode that it conflicts with, the weakest rightmost.
-const CONFLICTS: [u16; 13] = [
+const CONFLICTS: [u16; 14] = [
     0b1000,
-    0b1100,
-    0b1110 | Modes::BACKFILL.0,
-    0b1111 | Modes::BACKFILL.0,
+    0b1100 | 1 << ADDITION,
+    0b1110 | 1 << BACKFILL | 1 << ADDITION,
+    0b1111 | 1 << BACKFILL | 1 << ADDITION,
     0b1000_0000 << ROW_MODES,
     0b1100_0000 << ROW_MODES,
     0b1111_0000 << ROW_MODES,
@@ -48,7 +49,8 @@ const CONFLICTS: [u16; 13] = [
     0b1111_1100 << ROW_MODES,
     0b1111_1110 << ROW_MODES,
     0b1111_1111 << ROW_MODES,
-    0b1100,
+    0b1100 | 1 << ADDITION,
+    0b1110 | 1 << BACKFILL,
 ];
 
 impl From<RowLock> for Mode {
@@ -64,6 +66,8 @@ impl From<TableLock> for Mode {
 }
 
 impl Mode {
+    pub const ADDITION: Self = Self(ADDITION);
+
     pub fn from_code(code: u8) -> Option<Self> {
         (usize::from(code) < CONFLICTS.len()).then_some(Self(code))
     }
@@ -78,6 +82,10 @@ impl Mode {
 
     pub fn conflicts_with(self, other: Self) -> bool {
         self.rivals().has(other)
+    }
+
+    pub fn bars_additions(self) -> bool {
+        self.conflicts_with(Self::ADDITION)
     }
 
     /// Whether holding this mode keeps out everything that `other` would.

@@ -22,7 +22,7 @@ impl Statement {
     /// [`Self::insert`] for a key that no other row can have, and that so needs no answer.
     pub async fn insert_entry(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<Inserted> {
         let transaction = self.transaction();
-        if !transaction.may_defer(tree, key) {
+        if !transaction.has_time_to_post(tree, key) {
             return self.insert(tree, key, value).await;
         }
         transaction.node().note_deferrable(tree, key);
@@ -38,8 +38,8 @@ impl Statement {
 }
 
 impl Transaction {
-    /// A pipeline that locks a contended row would hold it while its commit waited for the answer.
-    fn may_defer(&self, tree: Tree, key: &[u8]) -> bool {
+    /// A pipeline that locks a contended row would hold it while it waited for the answer.
+    pub(super) fn has_time_to_post(&self, tree: Tree, key: &[u8]) -> bool {
         let gathering = &self.connection().0.leaves.borrow().gathering;
         gathering.as_ref().is_none_or(|gathering| {
             self.0.outlook.borrow().may_post && gathering.leaf_of(tree, key).is_none()

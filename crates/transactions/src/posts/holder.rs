@@ -1,5 +1,7 @@
 //! Making the changes that other nodes post, and cleaning up after them.
 
+use std::sync::Arc;
+
 use baton_cache::{Seniority, Tally};
 use baton_host::{planted, rare};
 use baton_model::{BlockId, Lsn};
@@ -9,18 +11,29 @@ use super::{Applied, Ending, Post, Posted};
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::database::NodeState;
 use crate::errands::spots;
-use crate::row::cell::{Author, Body, Kind, Step, Version};
+use crate::row::addition::Addition;
+use crate::row::addition::store::Admission;
+use crate::row::cell::{Author, Body, Cell, Kind, Step, Version};
 use crate::row::tidy::Litter;
 use crate::spans::Span;
 use crate::{Error, Result};
 
 impl NodeState {
     /// It fails only if this life has ended, since the sender must learn of every change that is made.
-    pub(crate) async fn take_post(&self, post: Post) -> Result<Applied> {
+    pub(crate) async fn take_post(self: &Arc<Self>, post: Post) -> Result<Applied> {
         self.until_open().await;
+        let (applied, end) = self.make_changes(&post).await?;
+        if !planted!("rule-24-post-answered-before-durable") {
+            self.cache.durable(end).await?;
+        }
+        Ok(applied)
+    }
+
+    /// Also returns the end of the changes in the log.
+    pub(super) async fn make_changes(self: &Arc<Self>, post: &Post) -> Result<(Applied, Lsn)> {
         let (mut applied, mut end, logged) = (Applied::default(), Lsn(0), Tally::default());
         for (key, change) in &post.changes {
-            match self.make_change(&post, key, change, &logged, &mut applied.spot).await {
+            match self.make_change(post, key, change, &logged, &mut applied).await {
                 Ok(Some((leaf, lsn))) => {
                     applied.leaves.push(leaf);
                     end = lsn;
@@ -30,71 +43,102 @@ impl NodeState {
                 Ok(None) | Err(_) => break,
             }
         }
-        if !planted!("rule-24-post-answered-before-durable") {
-            self.cache.durable(end).await?;
-        }
-        Ok(applied)
+        Ok((applied, end))
     }
 
     /// Returns the leaf, and the end of the change in the log. After `None` or an error, no cell has
     /// anything of the change.
     async fn make_change(
-        &self,
+        self: &Arc<Self>,
         post: &Post,
         key: &[u8],
         change: &Posted,
         logged: &Tally,
-        spot: &mut Option<BlockId>,
+        applied: &mut Applied,
     ) -> Result<Option<(BlockId, Lsn)>> {
         let (forest, tree) = (self.forest(), post.tree);
         self.cache.pace(logged, key.len() + change.size()).await?;
         let seniority =
             if post.blocks_others { Seniority::BLOCKER } else { self.cache.seniority_now() };
+        let mut in_line = None;
         loop {
             // A sender that has aborted or died holds no lock on the table any more. If the tree has been
             // dropped since, this fails or finds a leaf that is yet to be freed, and either does no harm.
             let mut leaf = forest.write_as(tree, key, seniority).await?;
             let id = leaf.block().id();
-            spot.get_or_insert_with(|| spots::of(tree, key, leaf.bounds()));
-            let Some(cell) = self.changed_cell(post, key, change, &leaf) else {
+            // Its ending has overtaken it, so nobody would clean up.
+            if self.standing(post.xid, LATEST) == Standing::Aborted {
                 return Ok(None);
-            };
-            if self.store(tree, &mut leaf, key, &cell, &Litter::default()) {
-                // The leaf's position in the log is only now past this change.
-                return Ok(Some((id, leaf.finish())));
             }
-            self.tidy_here(&mut leaf, &Span::new(tree, &[], None))?;
-            if !leaf.has_room(key, cell.len()) {
-                drop(leaf);
-                rare!("post: the holder splits a leaf");
-                forest.make_room(tree, key, cell.len()).await?;
+            let outcome = match change {
+                Posted::Insert(value) => {
+                    applied.spot.get_or_insert_with(|| spots::of(tree, key, leaf.bounds()));
+                    self.insert_for(post, key, value, &mut leaf)
+                }
+                Posted::Add(offer) => self.add_for(post, key, offer, &mut leaf)?,
+            };
+            match outcome {
+                // The leaf's position in the log is only now past this change.
+                Some(Admission::Made) => return Ok(Some((id, leaf.finish()))),
+                None | Some(Admission::Unfit) => {
+                    applied.is_unfit = outcome.is_some();
+                    return Ok(None);
+                }
+                Some(Admission::Split(len)) => {
+                    self.tidy_here(&mut leaf, &Span::new(tree, &[], None))?;
+                    if !leaf.has_room(key, len) {
+                        drop(leaf);
+                        rare!("post: the holder splits a leaf");
+                        forest.make_room(tree, key, len).await?;
+                    }
+                }
+                // A sender that is refused takes the leaf away, which would only slow the folding.
+                Some(Admission::Full(_)) => {
+                    drop(leaf);
+                    rare!("addition: its post waits for room");
+                    let folder = self.fold_soon(tree, key);
+                    if in_line.is_none() {
+                        in_line = Some((folder.join_line().await, folder));
+                    } else if !folder.await_round().await {
+                        return Ok(None);
+                    }
+                }
             }
         }
     }
 
-    /// The key's cell with the change in it, or `None` to refuse.
-    fn changed_cell(
+    /// `None` refuses.
+    fn insert_for(
         &self,
         post: &Post,
         key: &[u8],
-        change: &Posted,
-        leaf: &LeafMut<'_>,
-    ) -> Option<Vec<u8>> {
-        // Its ending has overtaken it, so nobody would clean up.
-        if self.standing(post.xid, LATEST) == Standing::Aborted {
+        value: &[u8],
+        leaf: &mut LeafMut<'_>,
+    ) -> Option<Admission> {
+        if leaf.get(key).is_some() && !planted!("rule-24-insert-posted-over-a-cell") {
             return None;
         }
-        let (author, step, mut encoded) = (Author::Intent(post.xid), Step(post.step), Vec::new());
-        match change {
-            Posted::Insert(value) => {
-                if leaf.get(key).is_some() && !planted!("rule-24-insert-posted-over-a-cell") {
-                    return None;
-                }
-                let body = Body::Whole(value[..].into());
-                Version { kind: Kind::Insert, author, step, body }.encode(&mut encoded);
-            }
-        }
-        Some(encoded)
+        let (author, step, mut cell) = (Author::Intent(post.xid), Step(post.step), Vec::new());
+        Version { kind: Kind::Insert, author, step, body: Body::Whole(value.into()) }
+            .encode(&mut cell);
+        let is_stored = self.store(post.tree, leaf, key, &cell, &Litter::default());
+        Some(if is_stored { Admission::Made } else { Admission::Split(cell.len()) })
+    }
+
+    /// `None` if a lock or a waiter is in the way.
+    fn add_for(
+        &self,
+        post: &Post,
+        key: &[u8],
+        offer: &[Addition],
+        leaf: &mut LeafMut<'_>,
+    ) -> Result<Option<Admission>> {
+        let stored = leaf.get(key).unwrap_or_default().to_vec();
+        let (mut cell, standing) = (Cell::parse(&stored)?, |xid| self.standing(xid, LATEST));
+        let litter = cell.tidy(standing, self.horizon.get());
+        let (row, by) = ((post.tree, key), (post.xid, Step(post.step)));
+        let is_free = !cell.bars_addition_by(post.xid);
+        Ok(is_free.then(|| self.admit(row, leaf, (&mut cell, &litter), by, offer, standing)))
     }
 
     /// Tidies some cells of a pinned leaf, by what this node knows without asking.
@@ -105,15 +149,21 @@ impl NodeState {
 
     /// Stamps or removes what a transaction has posted here. Leaves that are not at hand are left to
     /// the sweeper.
-    pub(crate) fn clean_up_posts(&self, Ending { xid, verdict, tree, keys }: Ending) {
+    pub(crate) fn clean_up_posts(self: &Arc<Self>, ending: Ending) {
+        let Ending { xid, verdict, tree, are_additions, keys } = ending;
         self.writers.remember(xid, verdict);
+        if !self.is_open() {
+            return;
+        }
         let tidy_now = |span: &Span, leaf: Option<BlockId>| {
             let leaf = leaf.and_then(|id| self.forest().try_write(tree, id, &span.start));
             leaf.is_some_and(|mut leaf| self.tidy_here(&mut leaf, span).is_ok())
         };
         for (key, leaf) in keys {
             let span = Span::point(tree, &key);
-            if !tidy_now(&span, leaf) {
+            if are_additions {
+                self.fold_if_due(tree, &key, leaf);
+            } else if !tidy_now(&span, leaf) {
                 self.sweeper.sweep_soon([span]);
             }
         }

@@ -9,17 +9,19 @@
 //! - A post leaves a cell exactly as its sender could have left it: with an intent under the sender's ID
 //!   and step. So readers, waiters and recovery need to know nothing of posts, and the
 //!   sender's commit record decides as ever (rule 19).
-//! - The holder makes a change or refuses it, and never waits for a row. After a refusal the sender
+//! - The holder makes a change or refuses it, and never waits for a row's lock. After a refusal the sender
 //!   goes the ordinary way, which raises every error and does every wait.
 //! - The holder answers once the changes are durable. They are in its log and not in the sender's, so
 //!   the sender's commit would not make them so.
 //! - The sender neither commits nor undoes a post before it has the answer, or the holder is fenced.
 //!
 //! `sender` and `holder` have the two sides, and `deferred` the posts that no statement waits for.
+//! `offer` makes an addition, by a post if it can, and `outlook` says which updates may be additions.
 //! `errands::post_homes` decides which leaves take posts.
 
 mod deferred;
 pub mod holder;
+pub mod offer;
 pub mod outlook;
 pub mod sender;
 
@@ -30,6 +32,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Xid;
 use crate::commit::outcomes::Verdict;
+use crate::row::addition::Addition;
 use crate::row::cell::VERSION_OVERHEAD;
 
 /// Changes to one tree. The holder makes them in order, and stops at the first that it refuses.
@@ -48,6 +51,8 @@ pub struct Post {
 pub enum Posted {
     /// Inserts this value, if the key has no cell.
     Insert(Bytes),
+    /// Makes the first of these additions, and reserves the rest.
+    Add(Vec<Addition>),
 }
 
 impl Posted {
@@ -55,6 +60,7 @@ impl Posted {
     fn size(&self) -> usize {
         match self {
             Self::Insert(value) => VERSION_OVERHEAD + value.len(),
+            Self::Add(offer) => 2 * VERSION_OVERHEAD * offer.len(),
         }
     }
 }
@@ -66,6 +72,8 @@ pub struct Applied {
     leaves: Vec<BlockId>,
     /// The name that the plan would have for the first key's leaf, by that leaf's true fences.
     spot: Option<BlockId>,
+    /// It has refused an addition that no wait would help.
+    is_unfit: bool,
 }
 
 /// Tells a holder how a sender's transaction has ended, so that the holder cleans up after its posts.
@@ -76,6 +84,7 @@ pub struct Ending {
     /// A commit is told only once it is durable (rule 18).
     verdict: Verdict,
     tree: Tree,
+    are_additions: bool,
     /// Each key, with the leaf that it was in if the sender has heard.
     keys: Vec<(Bytes, Option<BlockId>)>,
 }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_host::{planted, rare};
-use baton_model::LifeId;
+use baton_model::{BlockId, LifeId};
 use baton_tree::Tree;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -87,16 +87,22 @@ impl Posts {
         }
     }
 
-    fn tell_holders(&self, node: &NodeState, xid: Xid, verdict: Verdict) {
+    fn tell_holders(&self, node: &Arc<NodeState>, xid: Xid, verdict: Verdict) {
         for sent in self.0.iter().filter(|sent| sent.keys().next().is_some()) {
-            let tree = sent.post.tree;
-            if node.life.view().fences(sent.holder) {
-                node.sweeper.sweep_soon(sent.keys().map(|key| Span::point(tree, key)));
-                continue;
-            }
+            let (tree, (first, change)) = (sent.post.tree, &sent.post.changes[0]);
+            let are_additions = matches!(change, Posted::Add(_));
+            let heir = || node.addition_target(tree, first).filter(|_| are_additions);
+            let cleaner = match node.life.view().fences(sent.holder) {
+                true => heir().map_or(node.id, |target| target.home),
+                false => sent.holder,
+            };
             let leaf = |at: usize| sent.applied().map(|applied| applied.leaves[at]);
             let keys = sent.keys().enumerate().map(|(at, key)| (key.clone(), leaf(at))).collect();
-            node.tell(sent.holder, &Message::Ending(Ending { xid, verdict, tree, keys }));
+            let ending = Ending { xid, verdict, tree, are_additions, keys };
+            match cleaner == node.id {
+                true => node.clean_up_posts(ending),
+                false => node.tell(cleaner, &Message::Ending(ending)),
+            }
         }
     }
 }
@@ -176,15 +182,40 @@ impl Transaction {
             .await?;
         self.check_running()?;
         self.sample_lock(tree, &changes[0].0);
+        let node = self.node().clone();
+        self.record_post(target.home, tree, changes, |post| match target.home == node.id {
+            // Its own commit comes later in the same log, so it need not wait for a flush.
+            true => async move { Ok(Some(node.make_changes(&post).await?.0)) }.boxed_local(),
+            false => node.deliver_post(target, post).boxed_local(),
+        })
+    }
+
+    fn record_post(
+        &self,
+        holder: LifeId,
+        tree: Tree,
+        changes: Vec<(Bytes, Posted)>,
+        deliver: impl FnOnce(Rc<Post>) -> LocalBoxFuture<'static, Result<Option<Applied>>>,
+    ) -> Result<Rc<Sent>> {
         let (xid, step) = (self.xid()?, self.0.boundaries.borrow().current().0);
         self.0.has_changed_rows.set(true);
         self.connection().note_data();
         let post =
             Rc::new(Post { tree, xid, step, blocks_others: self.0.has_locked.get(), changes });
-        let answer = self.node().deliver_post(target, post.clone()).boxed_local().shared();
-        let sent = Rc::new(Sent { holder: target.home, post, answer, is_deferred: false.into() });
+        let answer = deliver(post.clone()).shared();
+        let sent = Rc::new(Sent { holder, post, answer, is_deferred: false.into() });
         self.0.posts.borrow_mut().0.push(sent.clone());
         Ok(sent)
+    }
+
+    /// An addition that it has made in a leaf of its own is undone and folded like a posted one.
+    pub(crate) fn note_addition(&self, tree: Tree, key: &[u8], leaf: BlockId) -> Result<()> {
+        let home = self.node().addition_target(tree, key).map_or(self.node().id, |it| it.home);
+        let changes = vec![(Bytes::copy_from_slice(key), Posted::Add(Vec::new()))];
+        let applied = Applied { leaves: vec![leaf], ..Applied::default() };
+        let answer = |_| std::future::ready(Ok(Some(applied))).boxed_local();
+        self.record_post(home, tree, changes, answer)?.answer.clone().now_or_never();
+        Ok(())
     }
 
     /// Waits until no post can still be made.

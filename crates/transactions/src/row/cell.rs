@@ -1,5 +1,5 @@
-//! The stored form of one key: its lockers, its versions from the newest down, and a pointer to
-//! any older ones.
+//! The stored form of one key: its lockers, its pending additions, its versions from the newest down,
+//! and a pointer to any older ones.
 //!
 //! A cell is a run of items, each of which starts with a tag byte:
 //!
@@ -7,11 +7,13 @@
 //! | --- | --- | --- |
 //! | Version | `0 0 form(2) stamped kind(3)` | ID or timestamp (8), step, body |
 //! | Locker | `1 0 role(2) mode(4)` | ID (8), step |
+//! | Addition | `1 1 0 0 0 0 1 reserved` | life, serial number, step, terms |
 //! | Spill | `1 1 0 0 0 0 0 rekeyed` | block (8), generation (8), offset, last break |
 //!
 //! Numbers with no size given are LEB128. A stamp takes the place of the ID, so it logs 9 bytes.
 //!
-//! Invariant: a version below a stamped one is stamped, and only the newest writer can be open.
+//! Invariant: a version below a stamped one is stamped, and only the newest writer can be open. In a
+//! cell with additions, the newest version is stamped, live and whole.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -21,12 +23,14 @@ use baton_tree::OverflowId;
 use smallvec::SmallVec;
 
 use crate::locks::mode::Mode;
+use crate::row::addition::Pending;
 use crate::row::fields::{Input, put_bytes, put_number};
 use crate::row::recipe::{self, Part};
 use crate::{Error, Result, RowLock, Xid};
 
 const LOCKER: u8 = 0x80;
 const SPILL: u8 = 0xC0;
+const ADDITION: u8 = 0xC2;
 /// The roles of a locker that is a claim. A holder's is 0.
 const CLAIM: u8 = 0x10;
 const EXPRESS_CLAIM: u8 = 0x20;
@@ -159,6 +163,8 @@ pub struct Spill {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Cell<'a> {
     pub lockers: SmallVec<[Locker; 2]>,
+    /// From the last to be admitted down, so that admitting one logs only the cell's first bytes.
+    pub additions: Vec<Pending<'a>>,
     pub versions: SmallVec<[Version<'a>; 4]>,
     pub spill: Option<Spill>,
 }
@@ -211,6 +217,10 @@ impl<'a> Cell<'a> {
 
     #[inline]
     fn parse_item(&mut self, tag: u8, input: &mut Input<'a>) -> Option<()> {
+        if tag & !1 == ADDITION {
+            self.additions.push(Pending::parse(tag & 1 == 1, input)?);
+            return Some(());
+        }
         let first = input.fixed()?;
         if tag & SPILL == SPILL {
             self.spill = Some(Spill {
@@ -268,6 +278,10 @@ impl<'a> Cell<'a> {
             out.push(LOCKER | role | locker.mode.code());
             out.extend_from_slice(&locker.xid.0.to_le_bytes());
             put_number(out, locker.step.0);
+        }
+        for addition in &self.additions {
+            out.push(ADDITION | u8::from(addition.is_reserved));
+            addition.encode(out);
         }
         self.versions.iter().for_each(|version| version.encode(out));
         if let Some(spill) = self.spill {
@@ -357,9 +371,19 @@ impl<'a> Cell<'a> {
         self.versions.iter().map_while(Version::intent)
     }
 
+    /// The transactions whose additions are pending.
+    pub fn adders(&self) -> impl Iterator<Item = Xid> {
+        self.additions.iter().map(|addition| addition.xid)
+    }
+
+    /// All whose outcomes a reader needs.
+    pub fn authors(&self) -> impl Iterator<Item = Xid> {
+        self.writers().chain(self.adders())
+    }
+
     /// Those, and the lockers.
     pub fn parties(&self) -> impl Iterator<Item = Xid> {
-        self.writers().chain(self.lockers.iter().map(|locker| locker.xid))
+        self.authors().chain(self.lockers.iter().map(|locker| locker.xid))
     }
 }
 

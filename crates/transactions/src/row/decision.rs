@@ -194,7 +194,7 @@ impl<'c> Cell<'c> {
     pub fn locks(&self) -> impl Iterator<Item = (Xid, Mode)> {
         let written = self.versions.first().and_then(|new| Some((new.intent()?, new.kind.lock())));
         let locked = self.lockers.iter().filter(|it| !it.waiting).map(|it| (it.xid, it.mode));
-        written.into_iter().chain(locked)
+        written.into_iter().chain(locked).chain(self.adders().map(|xid| (xid, Mode::ADDITION)))
     }
 
     /// Those of them that other transactions hold, or may hold for all that is known.

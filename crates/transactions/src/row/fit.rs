@@ -3,10 +3,11 @@
 //! The newest committed version and the intents above it never go to a version block, which may
 //! expire. If they are too big, their values go to overflow.
 
-use baton_tree::{LeafMut, Limits, OverflowId};
+use baton_tree::{LeafMut, Limits, OverflowId, Tree};
 
 use crate::commit::knowledge::Standing;
-use crate::row::cell::{Cell, VERSION_OVERHEAD};
+use crate::database::NodeState;
+use crate::row::cell::{Cell, VERSION_OVERHEAD, Version};
 use crate::row::tidy::Litter;
 use crate::row::write::{Attempt, Next};
 use crate::spans::Span;
@@ -22,6 +23,8 @@ const LOCKER_LEN: usize = 10;
 /// What a crowd of lockers leaves free, so that one of them can change the row without waiting for
 /// the rest: room for a stronger lock, three versions in overflow, and a pointer to older ones.
 const ROOM_TO_WRITE: usize = 120;
+/// What a cell with additions leaves free, for a longer number and a pointer to older versions.
+pub const ROOM_TO_FOLD: usize = 32;
 
 /// The longest value that a cell holds itself. Any two fit beside a short key.
 pub fn max_inline(limits: Limits) -> usize {
@@ -34,10 +37,30 @@ pub fn max_len(limits: Limits, key: &[u8], joins_crowd: bool) -> usize {
 }
 
 impl Cell<'_> {
-    /// Whether its lockers take half of the room that it has.
+    /// Whether its lockers take half of the room that it has, or leave too little for a write.
     pub fn is_crowded(&self, limits: Limits, key: &[u8]) -> bool {
         let holders = self.lockers.iter().filter(|it| !it.waiting).count();
-        holders * LOCKER_LEN > max_len(limits, key, false) / 2
+        holders * LOCKER_LEN > (max_len(limits, key, false) / 2).min(max_len(limits, key, true))
+    }
+
+    /// The versions below the newest stamped one.
+    fn history(&self) -> &[Version<'_>] {
+        self.versions.get(self.writers().count() + 1..).unwrap_or_default()
+    }
+
+    /// About how many bytes those take.
+    pub fn history_len(&self) -> usize {
+        self.history().iter().map(|old| old.inline_len() + VERSION_OVERHEAD / 2).sum()
+    }
+}
+
+impl NodeState {
+    /// Spills the older two thirds of a long history. Fresh snapshots seldom reach that far.
+    pub fn spill_some(&self, tree: Tree, cell: &mut Cell<'_>) {
+        if cell.history_len() > self.forest().limits().cell / HISTORY_SHARE {
+            let last_kept = cell.writers().count() + cell.history().len() / 3;
+            self.spill(tree, cell, last_kept);
+        }
     }
 }
 
@@ -67,12 +90,13 @@ impl Attempt<'_> {
             }
             _ => {}
         }
-        self.spill_some(cell, limits.cell / HISTORY_SHARE);
+        self.requester.node.spill_some(tree, cell);
 
         let mut encoded = self.requester.connection().0.buffer.borrow_mut();
         cell.encode(&mut encoded);
         let joins_crowd = joins && is_crowded;
-        let max = max_len(limits, key, joins_crowd);
+        let spare = if cell.additions.is_empty() { 0 } else { ROOM_TO_FOLD };
+        let max = max_len(limits, key, joins_crowd).saturating_sub(spare);
         while encoded.len() > max {
             if let Some(next) = self.shrink(cell, max, encoded.len(), joins_crowd)? {
                 return Ok(Some(next));
@@ -90,17 +114,6 @@ impl Attempt<'_> {
         }
         self.values.hand_over(cell);
         Ok(None)
-    }
-
-    /// Spills the older two thirds of a long history. Fresh snapshots seldom reach that far.
-    fn spill_some(&self, cell: &mut Cell<'_>, allowance: usize) {
-        let newest = cell.writers().count();
-        let history = cell.versions.get(newest + 1..).unwrap_or_default();
-        let len: usize = history.iter().map(|old| old.inline_len() + VERSION_OVERHEAD / 2).sum();
-        if len > allowance {
-            let last_kept = newest + history.len() / 3;
-            self.requester.node.spill(self.requester.request.tree, cell, last_kept);
-        }
     }
 
     /// Takes one step towards a cell of at most `max` bytes.
@@ -121,10 +134,14 @@ impl Attempt<'_> {
         {
             return Ok(Some(Next::AwaitRecord(xid)));
         }
+        if let Some(adder) = cell.adders().find(|&xid| self.requester.look(xid) != Standing::Own) {
+            return Ok(Some(Next::AwaitFold(adder)));
+        }
         let worth_moving = cell
             .versions
             .iter()
-            .rposition(|any| !any.is_big() && any.inline_len() > OverflowId::ENCODED_LEN);
+            .rposition(|any| !any.is_big() && any.inline_len() > OverflowId::ENCODED_LEN)
+            .filter(|_| cell.additions.is_empty());
         let holders = cell.lockers.iter().filter(|locker| !locker.waiting).map(|locker| locker.xid);
         let other = holders.into_iter().find(|&xid| self.requester.look(xid) != Standing::Own);
         match (worth_moving, other) {

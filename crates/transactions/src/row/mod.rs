@@ -1,5 +1,6 @@
 //! A row's versions in its cell, and how they are read, written and pruned.
 
+pub mod addition;
 mod bulk;
 pub mod cell;
 pub mod decision;

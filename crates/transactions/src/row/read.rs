@@ -12,7 +12,8 @@ use futures::FutureExt;
 use crate::commit::knowledge::{Knowledge, LATEST, Standing};
 use crate::commit::pipeline::{Dependency, Snapshot};
 use crate::database::NodeState;
-use crate::row::cell::{Author, Body, Cell, Kind, Settled, Spill, Step};
+use crate::row::addition::Pending;
+use crate::row::cell::{Author, Body, Cell, Kind, Settled, Spill, Step, Version};
 use crate::row::history::chunk_at;
 use crate::{Error, Result, Row, Transaction, Xid};
 
@@ -112,7 +113,7 @@ impl Reader {
         let mut unknown = false;
         for stored in entries.map(|index| leaf.value(index)) {
             if Settled::knowing(stored, self.last_commit).is_none() {
-                for xid in Cell::parse(stored)?.writers() {
+                for xid in Cell::parse(stored)?.authors() {
                     unknown |= self.look(xid) == Standing::Unknown;
                 }
             }
@@ -131,6 +132,14 @@ impl Reader {
         self.transaction.check_mark(tree, leaf.pruned(), self.viewpoint.as_of)?;
         if !self.is_latest() {
             return Ok(true);
+        }
+        // Answers from several moments could add up to a balance that the row never had.
+        let has_additions = |stored| {
+            Settled::of(stored).is_none()
+                && Cell::parse(stored).is_ok_and(|cell| !cell.additions.is_empty())
+        };
+        if self.may_take_snapshot && entries.clone().map(|at| leaf.value(at)).any(has_additions) {
+            return self.take_snapshot().await.map(|()| false);
         }
         let commits = self.knowledge.commits();
         self.study(leaf, entries).await?;
@@ -234,7 +243,53 @@ impl Reader {
             }));
         }
         let cell = Cell::parse(stored)?;
-        if let Some(own) = self.pick_own(tree, key, &cell) {
+        let mut picked = self.pick_version(tree, key, &cell).await?;
+        if let Some(picked) = picked.as_mut().filter(|_| !cell.additions.is_empty()) {
+            Box::pin(self.add_pending(&cell, picked)).await?;
+        }
+        Ok(picked)
+    }
+
+    /// Adds the additions that it can see to the version that it has picked (rule 26).
+    async fn add_pending(&mut self, cell: &Cell<'_>, picked: &mut Picked<'_>) -> Result<()> {
+        let Viewpoint { as_of, before } = self.viewpoint;
+        let own = self.transaction.xid_if_assigned();
+        // Others' additions all commit after the newest version.
+        let sees_others = cell.versions.first().and_then(Version::stamp) <= Some(as_of)
+            && !baton_host::planted!("rule-26-reader-skips-additions");
+        let matters = |it: &&Pending<'_>| !it.is_reserved && (sees_others || Some(it.xid) == own);
+        let additions = || cell.additions.iter().filter(matters);
+        if additions().fold(false, |any, it| any | (self.look(it.xid) == Standing::Unknown)) {
+            self.learn().await?;
+        }
+        for addition in additions() {
+            let standing = self.look(addition.xid);
+            picked.at = match standing {
+                Standing::Own if addition.step < before => None,
+                Standing::Committed(at)
+                | Standing::CommittedBy(at)
+                | Standing::Queued(_, Some(at))
+                    if at <= as_of =>
+                {
+                    picked.at.map(|so_far| so_far.max(at))
+                }
+                Standing::CommittedBy(_) => return Err(Error::SnapshotTooOld),
+                _ => continue,
+            };
+            self.depend_on(standing.dependency());
+            let Body::Whole(row) = &mut picked.body else { return Err(Error::malformed("row")) };
+            addition.add_to(row.to_mut())?;
+        }
+        Ok(())
+    }
+
+    async fn pick_version<'a>(
+        &mut self,
+        tree: Tree,
+        key: &[u8],
+        cell: &Cell<'a>,
+    ) -> Result<Option<Picked<'a>>> {
+        if let Some(own) = self.pick_own(tree, key, cell) {
             return Ok(Some(own));
         }
         let as_of = self.viewpoint.as_of;
@@ -257,7 +312,7 @@ impl Reader {
                 }
                 self.depend_on(standing.dependency());
                 self.saw_litter |= !version.kind.is_live() && version.intent().is_some();
-                return Ok(Some(Picked::of(&cell, index, at)));
+                return Ok(Some(Picked::of(cell, index, at)));
             } else if matches!(standing, Standing::CommittedBy(_)) {
                 return Err(Error::SnapshotTooOld);
             }
@@ -298,7 +353,7 @@ impl Reader {
 
     /// Whether any of a cell's writers takes a question to find out about.
     pub fn is_puzzled_by(&mut self, stored: &[u8]) -> Result<bool> {
-        Ok(Cell::parse(stored)?.writers().any(|xid| self.look(xid) == Standing::Unknown))
+        Ok(Cell::parse(stored)?.authors().any(|xid| self.look(xid) == Standing::Unknown))
     }
 }
 

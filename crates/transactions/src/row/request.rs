@@ -8,6 +8,7 @@ use baton_tree::Tree;
 use crate::Wait;
 use crate::database::system;
 use crate::locks::mode::{Mode, Modes};
+use crate::row::addition::Addition;
 use crate::row::cell::{Kind, Step, Version};
 use crate::row::identity::Hold;
 
@@ -101,4 +102,9 @@ pub enum Edit<'v> {
     Write(Kind, Cow<'v, [u8]>),
     /// Put this version from the shelf in place of the transaction's own.
     Restore(Version<'static>),
+    /// Make the first of these, and reserve the rest. If they need the row's lock instead, the answer
+    /// is [`crate::Found::Skipped`].
+    Add(&'v [Addition]),
+    /// Turn the transaction's additions into versions.
+    Absorb,
 }

@@ -47,7 +47,23 @@ impl<'a> Requester<'a> {
     pub fn ignore_sharers(&mut self, cell: &Cell<'_>) {
         let matters = |it: &&Locker| it.waiting || it.mode.conflicts_with(self.request.mode);
         let lockers = cell.lockers.iter().filter(matters).map(|locker| locker.xid);
-        self.knowledge.ask_only(cell.writers().chain(lockers));
+        let adders = cell.adders().filter(|_| self.request.mode.bars_additions());
+        self.knowledge.ask_only(cell.writers().chain(lockers).chain(adders));
+    }
+
+    /// An addition that must end before the request can go on, best one that is known to be open. A
+    /// commit that is only queued counts too, since it can't be folded without its timestamp.
+    pub fn adder_in_the_way(&mut self, cell: &Cell<'_>) -> Option<Xid> {
+        if !self.request.mode.bars_additions() {
+            return None;
+        }
+        let ranked = cell.adders().filter_map(|xid| match self.look(xid) {
+            Standing::Open => Some((0, xid)),
+            Standing::Unknown => Some((1, xid)),
+            Standing::Queued(..) => Some((2, xid)),
+            _ => None,
+        });
+        ranked.min_by_key(|&(rank, _)| rank).map(|(_, xid)| xid)
     }
 
     /// The lock that it wants. This gives the transaction an ID if it has none.

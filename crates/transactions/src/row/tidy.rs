@@ -35,6 +35,7 @@ impl Cell<'_> {
             }
             standing => !standing.has_let_go(),
         });
+        self.additions.retain(|addition| standing(addition.xid) != Standing::Aborted);
         // From the oldest intent up, so that no stamp ends up above an intent.
         let mut stamped_below = true;
         for index in (0..self.writers().count()).rev() {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use baton_tree::LeafMut;
 
 use crate::commit::knowledge::Standing;
-use crate::row::cell::{Cell, Version};
+use crate::row::addition::Addition;
+use crate::row::addition::store::{Admission, Lack};
+use crate::row::cell::{Cell, Kind, Locker, Version};
 use crate::row::decision::{Decision, Finding, Live};
 use crate::row::large::Transfer;
 use crate::row::request::{Base, Edit, Expects, Request};
@@ -89,6 +91,12 @@ impl Attempt<'_> {
             {
                 return Ok(next);
             }
+            if !cell.additions.is_empty()
+                && !is_duplicate
+                && self.requester.request.mode.bars_additions()
+            {
+                return self.clear_additions(leaf, (cell, litter), decide);
+            }
             let body = live.map(|live| cell.full_body(live.index));
             let large = live.filter(|live| cell.versions[live.index].is_big());
             if let Some(fetch) = large.and_then(|_| self.values.lacks(body.as_ref()?)) {
@@ -115,9 +123,65 @@ impl Attempt<'_> {
                     }
                     return Ok(next);
                 }
+                Edit::Add(offer) => return Ok(self.add(leaf, (cell, litter), offer)?),
                 edit => return Ok(self.apply(leaf, cell, litter, edit, false)?),
             }
         }
+    }
+
+    /// All additions but the transaction's own have ended. This makes versions of them, and visits
+    /// the row anew before the leaf is let go, so that no further addition comes between.
+    #[cold]
+    fn clear_additions<'v, E: From<Error>>(
+        &mut self,
+        leaf: &mut LeafMut<'_>,
+        (cell, litter): (Cell<'_>, Litter),
+        decide: &mut impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
+    ) -> Result<Next, E> {
+        let (node, Request { tree, key, .. }) = (self.requester.node, self.requester.request);
+        let next = if cell.adders().all(|xid| self.requester.look(xid) == Standing::Own) {
+            baton_host::rare!("addition: its transaction locks the row after all");
+            self.apply(leaf, cell, litter, Edit::Absorb, false)?
+        } else {
+            match node.fold((tree, key), leaf, None, |xid| self.requester.look(xid))? {
+                Some(Lack::Room(len)) => Next::Split(len),
+                Some(Lack::VersionBlock) => Next::ReadyHistory,
+                None => Next::Done(Found::Row(())),
+            }
+        };
+        if matches!(next, Next::Done(_)) { self.visit(leaf, decide) } else { Ok(next) }
+    }
+
+    fn add<'c>(
+        &mut self,
+        leaf: &mut LeafMut<'_>,
+        (mut cell, litter): (Cell<'c>, Litter),
+        offer: &'c [Addition],
+    ) -> Result<Next> {
+        let Self { requester, waiter, .. } = self;
+        let (node, Request { tree, key, .. }) = (requester.node, requester.request);
+        let Locker { xid, step, .. } = requester.locker()?;
+        if cell.locks().any(|(holder, mode)| holder == xid && mode.bars_additions()) {
+            return Ok(Next::Done(Found::Skipped));
+        } else if let Some(queued) = cell.writers().next() {
+            return Ok(Next::AwaitRecord(queued));
+        }
+        waiter.leave_cell(&mut cell, xid);
+        let standing = |xid| requester.look(xid);
+        Ok(
+            match node.admit((tree, key), leaf, (&mut cell, &litter), (xid, step), offer, standing)
+            {
+                Admission::Made => {
+                    waiter.finish(requester, leaf, &cell);
+                    requester.leaves().note_write(tree, key, leaf, true);
+                    requester.transaction.note_addition(tree, key, leaf.block().id())?;
+                    Next::Done(Found::Row(()))
+                }
+                Admission::Unfit => Next::Done(Found::Skipped),
+                Admission::Full(adder) => Next::AwaitFold(adder),
+                Admission::Split(len) => Next::Split(len),
+            },
+        )
     }
 
     /// With `is_on_large`, the edit is a new version on top of the large value that was fetched.
@@ -137,17 +201,30 @@ impl Attempt<'_> {
             (is_lock && !self.requester.has_a_lock(&cell), cell.lockers.len());
         let is_grouped = is_lock && self.requester.lock_in_group(&mut cell)?;
         let joins = is_newcomer && (!is_grouped || cell.lockers.len() > lockers);
-        let mut shelved = None;
+        let mut shelved = Vec::new();
+        let mut write = |cell: &mut Cell<'c>, litter: &mut Litter, locker, kind, value| {
+            transaction.0.has_changed_rows.set(true);
+            let boundaries = transaction.0.boundaries.borrow();
+            if let Some(version) = cell.add_version(locker, kind, value, &boundaries, litter) {
+                shelved.push(version);
+                transaction.0.shelf.borrow_mut().make_room(&boundaries)?;
+            }
+            Ok::<_, Error>(())
+        };
         match edit {
-            Edit::Later | Edit::Leave => unreachable!("nothing is applied"),
+            Edit::Later | Edit::Leave | Edit::Add(_) => unreachable!("nothing is applied"),
             Edit::Lock if is_grouped => {}
             Edit::Lock => cell.add_lock(locker),
-            Edit::Write(kind, value) => {
-                transaction.0.has_changed_rows.set(true);
-                let boundaries = transaction.0.boundaries.borrow();
-                shelved = cell.add_version(locker, kind, value, &boundaries, &mut litter);
-                if shelved.is_some() {
-                    transaction.0.shelf.borrow_mut().make_room(&boundaries)?;
+            Edit::Write(kind, value) => write(&mut cell, &mut litter, locker, kind, value)?,
+            Edit::Absorb => {
+                for (step, row) in cell.take_own_additions()? {
+                    write(
+                        &mut cell,
+                        &mut litter,
+                        Locker { step, ..locker },
+                        Kind::Update,
+                        row.into(),
+                    )?;
                 }
             }
             Edit::Restore(version) => cell.restore(locker.xid, version, &mut litter),
@@ -161,7 +238,7 @@ impl Attempt<'_> {
         if let Some(next) = self.fit_and_store(leaf, &mut cell, &litter, joins, is_on_large)? {
             return Ok(next);
         }
-        if let Some(shelved) = shelved {
+        for shelved in shelved {
             transaction.0.shelf.borrow_mut().put(tree, key, shelved);
         }
         let ends_row = cell.versions.first().is_some_and(|new| !new.kind.is_live());

@@ -7,11 +7,14 @@
 //! cell, [`super::large`] the values that don't fit in it, and [`super::waiter`] the order of waiters.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use baton_model::BlockId;
+use baton_model::waits::Cause;
 use baton_tree::LeafMut;
 
 use crate::commit::writers::Phase;
+use crate::row::addition::folding::Folder;
 use crate::row::cell::Spill;
 use crate::row::large::{LargeValues, Transfer};
 use crate::row::request::{Base, Edit, Request};
@@ -34,6 +37,8 @@ pub enum Next {
     Wait(Obstacle),
     /// Wait until this local transaction has its timestamp, and can be stamped.
     AwaitRecord(Xid),
+    /// Wait for room in a cell that is full of additions, of which this transaction has one.
+    AwaitFold(Xid),
     Transfer(Transfer),
     Split(usize),
     /// Only end the turn.
@@ -49,6 +54,8 @@ pub struct Attempt<'a> {
     pub unread_rekeys: Option<Spill>,
     /// Where the row was at the last visit.
     leaf: Option<BlockId>,
+    /// Kept between waits for room, so that it can tell when the cell has stalled.
+    folder: Option<Arc<Folder>>,
 }
 
 impl Transaction {
@@ -78,6 +85,7 @@ impl Transaction {
             waiter: Waiter::new(node),
             values: LargeValues::new(self, request.tree),
             unread_rekeys: None,
+            folder: None,
         };
         loop {
             self.pace_writes(node.cache.body_size() / ROWS_PER_BLOCK).await?;
@@ -150,6 +158,12 @@ impl<'a> Attempt<'a> {
                     let logged = |phase| !matches!(phase, Phase::Queued(..));
                     let logged = writer.progress.until(|now| logged(now.phase).then_some(()));
                     connection.interruptible(logged).await?;
+                }
+            }
+            Next::AwaitFold(adder) => {
+                let folder = self.folder.insert(node.fold_soon(tree, key));
+                if !connection.interruptible(Cause::Lock.during(folder.await_round())).await? {
+                    self.waiter.wait(&mut self.requester, Obstacle::Room(adder)).await?;
                 }
             }
             Next::Later => {}

@@ -301,6 +301,37 @@ impl Client {
     }
 }
 
+/// A client of each node. The first node takes the posts of the other two.
+pub struct Parties {
+    pub holder: Client,
+    pub sender: Client,
+    pub third: Client,
+}
+
+impl Client {
+    pub fn statistics(&self) -> Statistics {
+        self.connection.database().statistics()
+    }
+
+    /// Holds up all that this client's node sends to a machine.
+    pub fn hold_link_to(&self, other: Machine) {
+        self.machine.link_to(other).hold();
+    }
+}
+
+/// Runs a statement of the sender's while the holder's answers are held up, and kills the holder.
+pub async fn with_no_answer<T>(
+    Parties { holder, sender, .. }: &Parties,
+    step: impl FnOnce() -> Step<T>,
+) -> T {
+    holder.hold_link_to(sender.machine);
+    let running = step();
+    sleep(millis(20)).await;
+    holder.machine.kill();
+    holder.machine.link_to(sender.machine).reset_connections();
+    running.await
+}
+
 pub const WRITTEN: Result<Found<()>> = Ok(Found::Row(()));
 
 /// Tells a story with all its clients on one node, and with each on its own.
@@ -330,12 +361,23 @@ pub fn catches_with(
     bugs: &[&str],
     story: impl AsyncFn(Cluster) + Copy + 'static,
 ) {
+    catches_in(BLOCK_SIZE, settings, bugs, story);
+}
+
+pub fn catches_in(
+    block_size: usize,
+    settings: fn() -> Config,
+    bugs: &[&str],
+    story: impl AsyncFn(Cluster) + Copy + 'static,
+) {
     let tell = |seed, bug: Option<&str>| {
         let (planted, time_limit) = (bug.map(String::from), Duration::from_secs(120));
         let config =
             baton_simhost::Config { planted, time_limit, ..baton_simhost::Config::new(seed) };
-        let start = Cluster::start_with(3, baton_cache::Config::default(), settings());
-        baton_simhost::run_with(config, async move { story(start.await).await });
+        baton_simhost::run_with(config, async move {
+            let bed = baton_testbed::Cluster::new(block_size, baton_cache::Config::default());
+            story(Cluster::start_on(bed, 3, settings()).await).await;
+        });
     };
     (1..=3).for_each(|seed| tell(seed, None));
     for bug in bugs {

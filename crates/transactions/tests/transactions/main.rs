@@ -1,5 +1,6 @@
 //! Transactions on simulated clusters with tiny blocks, as stories and as random runs.
 
+mod additions;
 mod crowds;
 mod faults;
 mod full_cells;

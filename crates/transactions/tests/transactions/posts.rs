@@ -1,7 +1,7 @@
 //! Inserts that are made on another node (rule 24), and what may befall them.
 
 use baton_host::{sleep, timeout};
-use baton_simhost::{Machine, times_reached};
+use baton_simhost::times_reached;
 use baton_transactions::*;
 
 use crate::harness::*;
@@ -9,24 +9,6 @@ use crate::harness::*;
 /// A key above all that are used to warm up, and so in the table's last leaf.
 const NEW: u32 = 1_000_000;
 const DONE: Result<Inserted> = Ok(Inserted::Done);
-
-/// A client of each node. The first node takes the posts of the other two.
-struct Parties {
-    holder: Client,
-    sender: Client,
-    third: Client,
-}
-
-impl Client {
-    fn statistics(&self) -> Statistics {
-        self.connection.database().statistics()
-    }
-
-    /// Holds up all that this client's node sends to a machine.
-    fn hold_link_to(&self, other: Machine) {
-        self.machine.link_to(other).hold();
-    }
-}
 
 /// Has all nodes insert rising keys in turn, until two of them post those to the third.
 async fn hot_edge(cluster: &Cluster) -> Parties {
@@ -131,19 +113,6 @@ fn a_commit_does_not_outlive_a_post_that_its_holder_never_stored() {
     });
 }
 
-/// Runs a statement of the sender's while the holder's answers are held up, and kills the holder.
-async fn with_no_answer<T>(
-    Parties { holder, sender, .. }: &Parties,
-    step: impl FnOnce() -> Step<T>,
-) -> T {
-    holder.hold_link_to(sender.machine);
-    let running = step();
-    sleep(millis(20)).await;
-    holder.machine.kill();
-    holder.machine.link_to(sender.machine).reset_connections();
-    running.await
-}
-
 #[test]
 fn a_post_that_a_dead_holder_stored_is_not_taken_for_a_duplicate() {
     catches(&["rule-24-unanswered-post-called-refused"], async |cluster| {
@@ -191,13 +160,18 @@ fn a_rollback_to_a_savepoint_undoes_the_posts_since() {
     });
 }
 
-/// Leaves the sender's insert on its way to the holder, while the sender can read the leaf without asking.
-async fn abandon_a_post(Parties { holder, sender, .. }: &Parties) {
+/// Holds up what the sender posts, while it can read the leaf without asking.
+async fn hold_up_posts(Parties { holder, sender, .. }: &Parties) {
     for _ in 0..3 {
         sleep(millis(50)).await;
         assert_eq!(sender.get(NEW).await, Ok(None));
     }
     sender.hold_link_to(holder.machine);
+}
+
+/// Leaves the sender's insert on its way to the holder.
+async fn abandon_a_post(parties @ Parties { sender, .. }: &Parties) {
+    hold_up_posts(parties).await;
     let inserting = sender.run(async |statement, tree| {
         Ok(timeout(millis(5), statement.insert(tree, &key(NEW), &row(1))).await.is_err())
     });
@@ -251,5 +225,52 @@ fn a_late_post_to_a_dropped_tree_does_no_harm() {
         sleep(millis(500)).await;
         assert_eq!(holder.get(NEW).await, Err(Error::TreeDropped));
         assert!(cluster.nodes.iter().all(|node| !node.life.is_ended()));
+    });
+}
+
+impl Client {
+    fn insert_entry(&self, at: u32) -> Step<Result<Inserted>> {
+        self.run(async move |statement, tree| statement.insert_entry(tree, &key(at), &row(1)).await)
+    }
+}
+
+#[test]
+fn an_entry_needs_no_answer_until_its_transaction_reads_it() {
+    catches(&["rule-24-deferred-post-left-to-the-commit"], async |cluster| {
+        let parties @ Parties { sender, .. } = &hot_edge(&cluster).await;
+        hold_up_posts(parties).await;
+        assert_eq!(timeout(millis(20), sender.insert_entry(NEW)).await.ok(), Some(DONE));
+        assert_eq!(before_it_arrives(sender.get(NEW)).await, Ok(Some(1)));
+    });
+}
+
+#[test]
+fn an_entry_whose_holder_dies_is_made_by_its_commit() {
+    catches(&["rule-24-deferred-post-taken-for-made"], async |cluster| {
+        let parties @ Parties { holder, sender, third } = &hot_edge(&cluster).await;
+        holder.hold_link_to(sender.machine);
+        assert_eq!(sender.insert_entry(NEW).await, DONE);
+        sleep(millis(10)).await;
+        sender.hold_link_to(holder.machine);
+        assert_eq!(sender.insert_entry(NEW + 1).await, DONE);
+        with_no_answer(parties, || sender.commit()).await.unwrap();
+        assert!(third.scan().await.unwrap().ends_with(&[(NEW, 1), (NEW + 1, 1)]));
+    });
+}
+
+#[test]
+fn a_refused_entry_outlasts_a_rollback_to_a_later_savepoint() {
+    catches(&[], async |cluster| {
+        let Parties { holder, sender, third } = hot_edge(&cluster).await;
+        assert_eq!(holder.insert(NEW, 0).await, DONE);
+        assert_eq!(sender.insert_entry(NEW).await, DONE);
+        sleep(millis(10)).await;
+        holder.rollback();
+        let savepoint = sender.transaction().savepoint();
+        assert_eq!(sender.delete(NEW).await, WRITTEN);
+        assert!(times_reached("post: its sender makes it after all") > 0);
+        sender.rollback_to(savepoint).await.unwrap();
+        sender.commit().await.unwrap();
+        assert_eq!(third.get(NEW).await, Ok(Some(1)));
     });
 }

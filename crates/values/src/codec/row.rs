@@ -6,24 +6,19 @@
 
 use std::sync::Arc;
 
+use baton_fields::{
+    Exact, INT, SMALL_NUMERIC, VERSION, read_integer, take_field, write_field, write_integer,
+    write_tag,
+};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::limits::MAX_DEPTH;
 use crate::{Array, Interval, Jsonb, Numeric, Result, SqlError, Text, Type, Value, sql_error};
 
-const VERSION: u8 = 1;
-
-/// A tag is `kind * LENGTHS + length`. The greatest length means that a varint follows.
-const LENGTHS: u8 = 12;
-const LONG: u8 = LENGTHS - 1;
-
-// These numbers are stored, and never change.
+// These numbers are stored, and never change. `baton_fields` has 2 and 4.
 const NULL: u8 = 0;
 const BOOL: u8 = 1;
-const INT: u8 = 2;
 const FLOAT: u8 = 3;
-/// A one-byte scale, then the coefficient.
-const SMALL_NUMERIC: u8 = 4;
 /// Any other numeric, in the wire format.
 const NUMERIC: u8 = 5;
 const TEXT: u8 = 6;
@@ -42,55 +37,31 @@ const JSONB: u8 = 18;
 const JSON_ARRAY: u8 = 19;
 const JSON_OBJECT: u8 = 20;
 
-#[inline]
-fn write_tag(kind: u8, mut length: usize, out: &mut Vec<u8>) {
-    if length < usize::from(LONG) {
-        return out.push(kind * LENGTHS + length as u8);
-    }
-    out.push(kind * LENGTHS + LONG);
-    while length >= 0x80 {
-        out.push(length as u8 | 0x80);
-        length >>= 7;
-    }
-    out.push(length as u8);
-}
-
-#[inline]
-fn write_field(kind: u8, payload: &[u8], out: &mut Vec<u8>) {
-    write_tag(kind, payload.len(), out);
-    if payload.len() >= 1 << 20 {
-        // Room for the columns after it, so that they don't make the buffer move.
-        out.reserve(payload.len() + payload.len() / 16);
-    }
-    out.extend_from_slice(payload);
-}
-
 fn write_nested(kind: u8, out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
     let mut payload = Vec::new();
     fill(&mut payload);
     write_field(kind, &payload, out);
 }
 
-/// How many little-endian bytes hold a number and its sign. Zero needs none.
-#[inline]
-fn integer_length(number: i64) -> usize {
-    let bits = 65 - (number ^ (number >> 63)).leading_zeros() as usize;
-    if number == 0 { 0 } else { bits.div_ceil(8) }
+fn exact_numeric(number: &Numeric) -> Option<Exact> {
+    let (coefficient, scale) = number.as_small()?;
+    Some(Exact { coefficient, scale: Some(scale.try_into().ok()?) })
 }
 
-#[inline]
-fn write_integer(kind: u8, number: i64, out: &mut Vec<u8>) {
-    write_field(kind, &number.to_le_bytes()[..integer_length(number)], out);
+impl Value {
+    /// An integer or a short numeric, as a row stores it.
+    pub fn as_exact(&self) -> Option<Exact> {
+        match self {
+            Value::Int(number) => Some((*number).into()),
+            Value::Numeric(number) => exact_numeric(number),
+            _ => None,
+        }
+    }
 }
 
 fn write_numeric(number: &Numeric, out: &mut Vec<u8>) {
-    match number.as_small() {
-        Some((coefficient, scale @ ..=255)) => {
-            let length = integer_length(coefficient);
-            write_tag(SMALL_NUMERIC, 1 + length, out);
-            out.push(scale as u8);
-            out.extend_from_slice(&coefficient.to_le_bytes()[..length]);
-        }
+    match exact_numeric(number) {
+        Some(exact) => exact.write(out),
         _ => write_nested(NUMERIC, out, |out| number.write_binary(out)),
     }
 }
@@ -160,13 +131,6 @@ pub fn encode_row<'a>(values: impl IntoIterator<Item = &'a Value>, out: &mut Vec
 /// The fields that remain to be read. Its methods give `None` for damaged bytes.
 struct Fields<'a>(&'a [u8]);
 
-#[inline]
-fn read_integer(payload: &[u8]) -> Option<i64> {
-    let sign = payload.last().map_or(0, |last| i64::from(*last as i8) >> 7);
-    let number = payload.iter().rev().fold(sign, |number, byte| number << 8 | i64::from(*byte));
-    (payload.len() <= 8).then_some(number)
-}
-
 #[inline(always)]
 fn read_small_numeric(payload: &[u8]) -> Option<Numeric> {
     let (scale, coefficient) = payload.split_first()?;
@@ -191,14 +155,7 @@ impl<'a> Fields<'a> {
     /// The next field's kind and payload.
     #[inline(always)]
     fn next(&mut self) -> Option<(u8, &'a [u8])> {
-        let tag = *self.0.split_off_first()?;
-        let mut length = usize::from(tag % LENGTHS);
-        if length == usize::from(LONG) {
-            let last = self.0.iter().take(5).position(|byte| *byte < 0x80)?;
-            let varint = self.0.split_off(..=last)?;
-            length = varint.iter().rev().fold(0, |sum, byte| sum << 7 | usize::from(byte & 0x7F));
-        }
-        Some((tag / LENGTHS, self.0.split_off(..length)?))
+        take_field(&mut self.0)
     }
 
     fn integer<T: TryFrom<i64>>(&mut self) -> Option<T> {

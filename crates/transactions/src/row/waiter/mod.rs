@@ -15,6 +15,7 @@ use futures::FutureExt;
 use crate::database::{NodeState, system};
 use crate::locks::deadlock::{Awaited, Party};
 use crate::locks::gate::Place;
+use crate::locks::mode::Mode;
 use crate::row::cell::Cell;
 use crate::row::request::{Expects, Request};
 use crate::row::requester::Requester;
@@ -90,6 +91,7 @@ impl Waiter<'_> {
     pub fn leaves_to_gather(&mut self, who: &Requester<'_>, leaf: &LeafMut<'_>) -> bool {
         let gathers = who.request.expects != Expects::NoRow
             && who.request.tree != system::TABLE_LOCKS
+            && who.request.mode != Mode::ADDITION
             && !self.keeps_its_place()
             && who.connection().must_gather(leaf);
         self.place.take_if(|_| gathers);

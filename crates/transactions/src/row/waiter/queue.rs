@@ -14,12 +14,15 @@
 //! stays out of the gate and leaves an *express* claim, which every node heeds even within its turn.
 //! As it takes the row it makes the next claim express, so those that it passes have every other turn.
 //!
+//! Additions don't wait for each other, so a stream of them would never leave the row free. One who waits
+//! for them always leaves a claim, and no new addition passes that.
+//!
 //! Nobody waits for a claim that comes after the place of its own, so claims alone form no cycle.
 
 use baton_tree::LeafMut;
 
 use crate::commit::knowledge::Standing;
-use crate::locks::mode::Modes;
+use crate::locks::mode::{Mode, Modes};
 use crate::row::cell::{Cell, Locker};
 use crate::row::request::Request;
 use crate::row::requester::Requester;
@@ -44,6 +47,21 @@ fn takes_turns(who: &Requester<'_>) -> bool {
 /// What a request that doesn't block does about a rival.
 fn decline_to_wait(who: &mut Requester<'_>, rival: Xid) -> Result<Next> {
     if who.look(rival) == Standing::Unknown { Ok(Next::Learn) } else { decline(who) }
+}
+
+/// What to do about an addition that is in the way, of which a hot row has dozens.
+fn outwait_adder(who: &mut Requester<'_>, cell: &Cell<'_>, adder: Xid) -> Result<Next> {
+    baton_host::rare!("addition: it is in the way of a lock");
+    match who.look(adder) {
+        Standing::Unknown => Ok(Next::Learn),
+        Standing::Queued(..) => Ok(Next::AwaitRecord(adder)),
+        _ if who.request.wait != Wait::Block => decline(who),
+        _ => {
+            // Most of the others will end meanwhile, and one round of questions then finds that out.
+            cell.adders().for_each(|xid| who.knowledge.forget(xid));
+            Ok(Next::Wait(Obstacle::Rival(adder)))
+        }
+    }
 }
 
 fn decline(who: &Requester<'_>) -> Result<Next> {
@@ -158,14 +176,15 @@ impl<'a> Waiter<'a> {
         }
 
         let skips_queue = !is_newcomer || is_for_row && !(takes_turns(who) && holders.is_empty());
-        let rival = match holder {
-            Some(&(xid, _)) => xid,
+        let adder = who.adder_in_the_way(cell);
+        let rival = match adder.or(holder.map(|&(xid, _)| xid)) {
+            Some(xid) => xid,
             None if skips_queue => match self.urgent_claim_ahead(who, cell) {
                 Some(xid) => xid,
                 None => return Ok(None),
             },
             None => {
-                let overtakes = is_dashing && is_for_row;
+                let overtakes = is_dashing && is_for_row && mode != Mode::ADDITION;
                 if !self.is_express && self.is_held_back(who, overtakes) {
                     if !blocks {
                         return decline(who).map(Some);
@@ -179,6 +198,14 @@ impl<'a> Waiter<'a> {
                 }
             }
         };
+        if adder.is_some() {
+            if queues && !self.reach_gate(who) {
+                return Ok(Some(Next::Wait(Obstacle::Queue)));
+            } else if blocks {
+                self.claim(who, leaf, cell, litter)?;
+            }
+            return outwait_adder(who, cell, rival).map(Some);
+        }
         // Those who were let through the gate together wait only moments for each other.
         let queues = queues && !(self.let_through && is_dashing && rival.life() == who.node.id);
         let wait = who.request.wait;
@@ -260,20 +287,27 @@ impl<'a> Waiter<'a> {
 
     /// An express claim, or another node's urgent one, that even one who skips the queue must let go
     /// first. It has no lock to wait for, and nor has any claim ahead of it, so it can't be waiting
-    /// for this one.
+    /// for this one. An addition heeds any claim that waits for additions alone.
     fn urgent_claim_ahead(&mut self, who: &mut Requester<'_>, cell: &Cell<'_>) -> Option<Xid> {
         let Request { mode, overrides, .. } = who.request;
-        if !takes_turns(who) || !cell.lockers.iter().any(|locker| locker.urgent) {
+        let (adds, node) = (mode == Mode::ADDITION, who.node.id);
+        let counts =
+            |it: &Locker| it.express || it.urgent && it.xid.life() != node || adds && it.waiting;
+        if !takes_turns(who) || !cell.lockers.iter().any(counts) {
             return None;
         }
-        let held: Vec<_> = cell.locks().filter(|&(xid, _)| !who.look(xid).has_let_go()).collect();
+        let is_held = |&(xid, mode): &(Xid, Mode)| match who.look(xid) {
+            Standing::Own => true,
+            standing => !(standing.has_let_go() || adds && mode == Mode::ADDITION),
+        };
+        let held: Vec<_> = cell.locks().filter(is_held).collect();
         let is_next = |claim: &&Locker| {
             !overrides.has(claim.mode)
                 && held.iter().all(|&(xid, it)| xid == claim.xid || !it.conflicts_with(claim.mode))
         };
         self.claims_ahead(who, cell)
             .take_while(is_next)
-            .filter(|it| it.express || it.urgent && it.xid.life() != who.node.id)
+            .filter(|it| counts(it))
             .find(|it| it.mode.conflicts_with(mode))
             .map(|claim| claim.xid)
     }

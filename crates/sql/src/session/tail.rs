@@ -1,0 +1,119 @@
+//! A pipeline's *tail*: its last statements, which read nothing, and whose updates may thus be additions.
+//!
+//! The pipeline's plans are only a guess until they run. So before its first addition the session takes
+//! the table locks of the whole tail, and checks that those plans hold. None can then gain a trigger.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_query::Command;
+use baton_transactions::{Course, Isolation};
+use baton_values::Value;
+use smallvec::SmallVec;
+
+use crate::environment::Environment;
+use crate::runner::Plan;
+
+/// The plans' check has usually no need to wait. If it does, a change of a table is probably under way.
+const CHECK_FOR: Duration = Duration::from_millis(50);
+
+/// What is left of it, from its first update on.
+#[derive(Default)]
+pub(super) struct Tail(Vec<Step>);
+
+struct Step {
+    plan: Arc<Plan>,
+    params: SmallVec<[Value; 2]>,
+    /// Where it is in the pipeline, by the caller's count.
+    position: usize,
+}
+
+/// How many of a whole transaction's last queries are in its tail.
+pub(super) fn tail_len<'p>(plans: impl DoubleEndedIterator<Item = &'p Arc<Plan>>) -> usize {
+    let is_blind = |plan: &&Arc<Plan>| {
+        plan.prepared.is_blind() || baton_host::planted!("rule-25-addition-before-a-read")
+    };
+    plans.rev().take_while(is_blind).count()
+}
+
+impl Tail {
+    /// `queries` are all that a transaction has, and `position` takes an index of those.
+    pub fn of(
+        queries: &[(Arc<Plan>, impl AsRef<[Value]>)],
+        position: impl Fn(usize) -> usize,
+    ) -> Self {
+        let first = queries.len() - tail_len(queries.iter().map(|(plan, _)| plan));
+        let blind = queries.iter().enumerate().skip(first);
+        let tail = blind.skip_while(|(_, (plan, _))| plan.prepared.command() != Command::Update);
+        let steps = tail.map(|(at, (plan, params))| Step {
+            plan: plan.clone(),
+            params: params.as_ref().into(),
+            position: position(at),
+        });
+        Self(steps.collect())
+    }
+
+    /// Call this before the pipeline fetches its leaves, so that it leaves out those that take posts.
+    pub fn foresee_posts(&self, env: &Environment) {
+        if env.service.database.takes_additions() {
+            self.foresee(env);
+        }
+    }
+
+    fn foresee(&self, env: &Environment) {
+        for Step { plan, params, .. } in &self.0 {
+            baton_query::foresee(env, &plan.prepared, params, &env.transaction());
+        }
+    }
+
+    /// Call this just before the statement at each position. If anything is in doubt, that takes its lock.
+    ///
+    /// Locks are cheaper while the pipeline can dash to its commit. Once it has to wait for anything, all
+    /// its updates had better be additions, even on cold rows: no convoy can form behind those.
+    #[inline]
+    pub async fn reach(&mut self, env: &Environment, position: usize) {
+        if self.0.first().is_none_or(|next| next.position != position) {
+            return;
+        }
+        if (env.transaction().foresees_additions() || !env.connection.can_dash())
+            // A deferred check reads at the commit.
+            && env.deferred.is_empty()
+            && let Ok(Some(())) = Box::pin(baton_host::timeout(CHECK_FOR, self.check_plans(env))).await
+        {
+            std::mem::take(self).begin(env);
+        } else {
+            self.0.remove(0);
+        }
+    }
+
+    async fn check_plans(&self, env: &Environment) -> Option<()> {
+        env.start_statement().await.ok()?;
+        for step in &self.0 {
+            step.plan.holds(env).await.ok()?.then_some(())?;
+        }
+        Some(())
+    }
+
+    fn begin(self, env: &Environment) {
+        env.transaction().begin_tail();
+        self.foresee(env);
+    }
+}
+
+impl Environment {
+    /// For a simple query that is a transaction by itself. It can't go as an errand, but it can post.
+    pub(crate) fn post_if_hot(&self, plan: &Arc<Plan>, params: &[Value]) {
+        let tail = Tail::of(&[(plan.clone(), params)], |at| at);
+        if tail.0.is_empty() || self.service.life.view().members.len() == 1 {
+            return;
+        }
+        let Some(mut route) = self.service.database.route() else { return };
+        let may_add = self.transaction().isolation() == Isolation::ReadCommitted;
+        baton_query::add_to_route(self, &plan.prepared, params, may_add, &mut route);
+        self.transaction().set_course(route.course() == Course::Posting);
+        tail.foresee_posts(self);
+        if self.transaction().foresees_additions() {
+            tail.begin(self);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Thousands of clients that send payments as pipelines, as fast as the cluster serves them.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use baton_host::sleep;
+use baton_simhost::Delay;
+use baton_simhost::random::within;
+use baton_sql::Request;
+use futures::future::join_all;
+
+use crate::harness::*;
+
+const ACCOUNTS: u64 = 20_000;
+const CLIENTS: usize = 2000;
+
+/// The accounts are scattered over the table, whatever their popularity.
+fn account_of_rank(rank: u64) -> u64 {
+    rank * 2_654_435_761 % ACCOUNTS
+}
+
+/// Close to Zipf 0.9.
+fn pick_account() -> u64 {
+    let (lowest, highest) = (0.5_f64.powf(0.1), (ACCOUNTS as f64).powf(0.1));
+    account_of_rank((lowest + within(0..=999_999) as f64 / 1e6 * (highest - lowest)).powi(10) as u64)
+}
+
+fn payment() -> Vec<Request> {
+    let mut ids = [pick_account(), pick_account()];
+    let [payer, payee] = ids.map(|id| id.to_string());
+    ids.sort_unstable();
+    let [low, high] = ids.map(|id| id.to_string());
+    let steps: [(_, &[&str]); 5] = [
+        ("begin", &[]),
+        ("enter", &[&payer, &payee]),
+        ("add", &["1", &low]),
+        ("add", &["-1", &high]),
+        ("commit", &[]),
+    ];
+    let steps = steps.iter().flat_map(|(name, params)| [bind("", name, params), execute("", 0)]);
+    steps.chain([Request::Sync]).collect()
+}
+
+async fn connect(node: &Node) -> Connection {
+    let mut session = node.connect().await;
+    let statements = [
+        parse("begin", "BEGIN"),
+        parse("enter", "INSERT INTO ledger (payer, payee) VALUES ($1, $2)"),
+        parse("add", "UPDATE account SET balance = balance + $1 WHERE id = $2"),
+        parse("commit", "COMMIT"),
+        Request::Sync,
+    ];
+    session.exchange(statements).await;
+    session
+}
+
+/// The payments of the second before a client holds a hot account for 2.5 s, and of the second that
+/// begins a second after its commit.
+async fn rates_around_a_long_hold() -> [u32; 2] {
+    let (cluster, mut nodes) = (Cluster::with_large_journal(), Vec::new());
+    for id in 1..=8 {
+        nodes.push(cluster.start_node(id).await);
+    }
+    let mut holder = nodes[0].connect().await;
+    let schema = format!(
+        "CREATE TABLE account (id bigint PRIMARY KEY, balance bigint, name char(80));
+        CREATE TABLE ledger (id bigserial PRIMARY KEY, payer bigint, payee bigint, at timestamptz DEFAULT now());
+        ALTER SEQUENCE ledger_id_seq CACHE 1000;
+        CREATE INDEX ON ledger (payer, at);
+        INSERT INTO account SELECT g, 0, 'a' FROM generate_series(0, {ACCOUNTS}) g"
+    );
+    holder.run(&schema).await;
+    let sessions = join_all(nodes.iter().cycle().take(CLIENTS).map(connect)).await;
+    let (paid, is_over) = (Cell::new(0), Cell::new(false));
+    let pay = async |mut session: Connection| {
+        while !is_over.get() {
+            session.send(payment());
+            assert_eq!(session.answer().await, "BEGIN, INSERT 0 1, UPDATE 1, UPDATE 1, COMMIT");
+            paid.set(paid.get() + 1);
+        }
+    };
+    let rate_after = async |millis| {
+        sleep(Duration::from_millis(millis)).await;
+        paid.set(0);
+        sleep(Duration::from_secs(1)).await;
+        paid.get()
+    };
+    let hold = async {
+        let (before, hot) = (rate_after(500).await, account_of_rank(1));
+        holder.run(&format!("BEGIN; SELECT FROM account WHERE id = {hot} FOR NO KEY UPDATE")).await;
+        sleep(Duration::from_millis(2500)).await;
+        holder.run("COMMIT").await;
+        let after = rate_after(1000).await;
+        is_over.set(true);
+        [before, after]
+    };
+    let (_, rates) = futures::join!(join_all(sessions.into_iter().map(pay)), hold);
+    assert_eq!(holder.ask("SELECT sum(balance) FROM account").await, "0, SELECT 1");
+    rates
+}
+
+#[test]
+fn a_long_hold_of_a_hot_row_leaves_no_convoy_behind() {
+    let (network_delay, disk_delay) = (Delay::micros(1250, 3750), Delay::micros(2000, 6000));
+    let config =
+        baton_simhost::Config { network_delay, disk_delay, ..baton_simhost::Config::new(1) };
+    let [before, after] = baton_simhost::run_with(config, rates_around_a_long_hold()).output;
+    println!("{before} payments a second before, and {after} after");
+    assert!(after > before / 2, "the rate fell");
+}

@@ -1,0 +1,214 @@
+//! Additions: updates that add to some numbers of a row, and so need not wait for each other.
+//!
+//! A *pending* addition lies in its cell beside the versions. It is not one of them, since several are
+//! open at once and nobody knows yet in which order they will commit.
+//!
+//! - Rule 25: it is a lock that conflicts with all but additions and `KEY SHARE`, and is admitted only if
+//!   all bounds hold whichever pending additions commit.
+//! - Rule 26: a reader adds those that it can see to the version that it picks. *Folding* makes
+//!   versions of them, in the order of their timestamps. So every pending addition that commits is
+//!   later than the newest version.
+//!
+//! This file, `terms` and `escrow` are functions of a cell, and know no node. `store` puts their results
+//! in a leaf, and `folding` decides when to fold.
+
+mod escrow;
+pub mod folding;
+pub mod store;
+mod terms;
+
+use baton_host::planted;
+use baton_model::Timestamp;
+
+use self::escrow::Stake;
+pub use self::terms::{Addition, Moment, Side};
+use crate::commit::knowledge::Standing;
+use crate::row::cell::{Author, Body, Cell, Kind, Step, Version};
+use crate::row::fields::{Input, put_bytes, put_number};
+use crate::row::tidy::Litter;
+use crate::{Error, Result, Xid};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pending<'a> {
+    pub xid: Xid,
+    pub step: Step,
+    /// It only keeps room, in the cell and within the bounds, for a later statement of its pipeline.
+    /// Were that refused, it would need the row's lock, and two such pipelines would wait for each other.
+    pub is_reserved: bool,
+    terms: &'a [u8],
+}
+
+impl<'a> Pending<'a> {
+    pub fn parse(is_reserved: bool, input: &mut Input<'a>) -> Option<Self> {
+        let xid = Xid::from_parts(input.number()?, input.number()?)?;
+        Some(Self { xid, step: Step(input.number()?), is_reserved, terms: input.bytes()? })
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        for number in [self.xid.life().0.into(), self.xid.serial(), self.step.0] {
+            put_number(out, number);
+        }
+        put_bytes(out, self.terms);
+    }
+
+    pub fn add_to(&self, row: &mut Vec<u8>) -> Result<()> {
+        terms::apply(self.terms, row).ok_or_else(|| Error::malformed("addition"))
+    }
+}
+
+impl<'c> Cell<'c> {
+    /// The row that additions go on top of.
+    fn base(&self) -> Option<&[u8]> {
+        match self.versions.first()? {
+            Version { kind, author: Author::Stamp(_), body: Body::Whole(row), .. } => {
+                kind.is_live().then_some(row)
+            }
+            _ => None,
+        }
+    }
+
+    fn copy_base(&self) -> Result<Vec<u8>> {
+        self.base().map(Vec::from).ok_or_else(|| Error::malformed("addition"))
+    }
+
+    /// Whether a lock, or a waiter for one, may be in the way of an addition. The cell must be tidy.
+    pub fn bars_addition_by(&self, xid: Xid) -> bool {
+        // A waiter would starve if additions could pass it, unless it is waiting for this one anyway.
+        let may_pass = || self.adders().any(|adder| adder == xid);
+        let mut rivals = self.lockers.iter().filter(|it| it.mode.bars_additions());
+        self.writers().next().is_some()
+            || rivals.any(|it| match it.waiting {
+                true => !may_pass() && !planted!("rule-25-addition-passes-a-waiter"),
+                false => !planted!("rule-25-addition-passes-a-lock"),
+            })
+    }
+
+    /// Makes the first of `offer` and reserves the rest, or returns false and changes nothing. To
+    /// repeat it does nothing more. No lock may be in its way.
+    pub fn admit(
+        &mut self,
+        (xid, step): (Xid, Step),
+        offer: &'c [Addition],
+        mut standing: impl FnMut(Xid) -> Standing,
+    ) -> bool {
+        let is_made = |it: &Pending<'_>| (it.xid, it.step, it.is_reserved) == (xid, step, false);
+        if self.additions.iter().any(is_made) && !planted!("rule-25-repeated-post-adds-again") {
+            baton_host::rare!("addition: it is posted a second time");
+            return true;
+        }
+        let is_its_room =
+            |it: &&mut Pending<'_>| it.xid == xid && it.is_reserved && it.terms == offer[0].stored;
+        if let Some(reserved) = self.additions.iter_mut().find(is_its_room) {
+            baton_host::rare!("addition: it was reserved");
+            (reserved.step, reserved.is_reserved) = (step, false);
+            return true;
+        }
+        for (at, addition) in offer.iter().enumerate() {
+            let new = Pending { xid, step, is_reserved: at > 0, terms: &addition.stored };
+            self.additions.insert(0, new);
+            if self.check_bounds(addition, |xid| standing(xid).is_committed()).is_none() {
+                self.additions.drain(..=at);
+                return false;
+            }
+        }
+        true
+    }
+
+    /// `newest` has just been put in the cell.
+    fn check_bounds(
+        &self,
+        newest: &Addition,
+        mut has_committed: impl FnMut(Xid) -> bool,
+    ) -> Option<()> {
+        let row = self.base()?;
+        terms::amounts(&newest.stored).try_for_each(|term| {
+            let (column, amount) = term?;
+            let (balance, field) = terms::balance(row, column, amount)?;
+            let mut stakes = Vec::with_capacity(self.additions.len());
+            for &Pending { xid, step, is_reserved, terms } in &self.additions {
+                let (amount, needs) = terms::effect(terms, column, 0)?;
+                stakes.push(Stake { xid, step, is_reserved, amount, needs });
+            }
+            let (amount, shared) = terms::effect(&newest.shared, column, stakes[0].amount)?;
+            stakes[0].needs = stakes[0].needs.and(shared).and(field.shifted(-amount));
+            escrow::admits(balance, &stakes, &mut has_committed).then_some(())
+        })
+    }
+
+    /// Makes versions of committed additions until old versions take `room` bytes, and says how many.
+    ///
+    /// With a `snapshot`, it takes those that had committed by then. `standing` must know of each
+    /// transaction that had an addition here at some moment after the snapshot was taken, and any other
+    /// commits later (rule 20). With none, it takes nothing unless all but the caller's have ended.
+    pub fn fold(
+        &mut self,
+        snapshot: Option<Timestamp>,
+        mut standing: impl FnMut(Xid) -> Standing,
+        room: usize,
+        litter: &mut Litter,
+    ) -> Result<usize> {
+        let is_due = |at| snapshot.is_none_or(|snapshot| at <= snapshot);
+        let mut due = Vec::new();
+        for (index, addition) in self.additions.iter().enumerate().rev() {
+            match standing(addition.xid) {
+                Standing::Committed(at)
+                    if is_due(at) || planted!("rule-26-fold-past-the-snapshot") =>
+                {
+                    due.push((at, index));
+                }
+                Standing::CommittedBy(bound) if is_due(bound) => {
+                    litter.pruned = litter.pruned.max(bound);
+                    due.push((bound, index));
+                }
+                Standing::CommittedBy(_) => return Ok(0),
+                Standing::Open | Standing::Queued(..) | Standing::Unknown
+                    if snapshot.is_none() && !planted!("rule-26-fold-past-an-open-addition") =>
+                {
+                    return Ok(0);
+                }
+                _ => {}
+            }
+        }
+        if !planted!("rule-26-fold-in-order-of-admission") {
+            due.sort_by_key(|&(at, _)| at);
+        }
+        let mut is_folded = vec![false; self.additions.len()];
+        for commit in due.chunk_by(|a, b| a.0 == b.0) {
+            let mut row = self.copy_base()?;
+            for &(_, index) in commit {
+                is_folded[index] = true;
+                if !self.additions[index].is_reserved {
+                    self.additions[index].add_to(&mut row)?;
+                }
+            }
+            // The stamp below may be only a bound, and higher than its commit's true timestamp.
+            let author =
+                Author::Stamp(commit[0].0.max(self.versions[0].stamp().unwrap_or_default()));
+            self.push(Version {
+                kind: Kind::Update,
+                author,
+                step: Step(0),
+                body: Body::Whole(row.into()),
+            });
+            if self.history_len() >= room {
+                break;
+            }
+        }
+        let (before, mut is_folded) = (self.additions.len(), is_folded.into_iter());
+        self.additions.retain(|_| is_folded.next() == Some(false));
+        Ok(before - self.additions.len())
+    }
+
+    /// Takes out the additions, which must all be those of a transaction that now has the row's lock.
+    /// Returns the row after each, for it to write as versions.
+    pub fn take_own_additions(&mut self) -> Result<Vec<(Step, Vec<u8>)>> {
+        let (mut row, mut own) = (self.copy_base()?, std::mem::take(&mut self.additions));
+        own.sort_by_key(|addition| addition.step);
+        let made = own.iter().filter(|addition| !addition.is_reserved);
+        made.map(|addition| addition.add_to(&mut row).map(|()| (addition.step, row.clone())))
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,114 @@
+//! Additions in one cell, against a plain list of the commits.
+
+use baton_fields::{Exact, VERSION};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::*;
+
+const START: i64 = 500;
+
+fn cents(coefficient: i64) -> Exact {
+    Exact { coefficient, scale: Some(2) }
+}
+
+fn cell_of<'c>(columns: &[Exact]) -> Cell<'c> {
+    let (mut row, mut cell) = (vec![VERSION], Cell::default());
+    columns.iter().for_each(|column| column.write(&mut row));
+    let (author, body) = (Author::Stamp(Timestamp(1)), Body::Whole(row.into()));
+    cell.push(Version { kind: Kind::Insert, author, step: Step(0), body });
+    cell
+}
+
+fn is_admitted(balance: Exact, amount: Exact, bound: Option<(Side, Exact)>) -> bool {
+    let mut addition = Addition::default();
+    addition.add(0, amount);
+    bound.inspect(|&(side, bound)| addition.require(0, Moment::After, side, bound));
+    let offer = [addition];
+    cell_of(&[balance]).admit((Xid(1), Step(1)), &offer, |_| Standing::Open)
+}
+
+#[test]
+fn bounds_are_exact_whatever_their_places() {
+    let tight = Exact { coefficient: 1495, scale: Some(3) };
+    for (side, bound, holds) in [
+        (Side::AtLeast, cents(150), true),
+        (Side::Above, cents(150), false),
+        (Side::Above, tight, true),
+        (Side::AtMost, tight, false),
+        (Side::AtMost, cents(150), true),
+        (Side::Below, cents(150), false),
+        (Side::Below, 2.into(), true),
+    ] {
+        assert_eq!(
+            is_admitted(cents(50), 1.into(), Some((side, bound))),
+            holds,
+            "{side:?} {bound:?}"
+        );
+    }
+}
+
+#[test]
+fn a_sum_that_would_be_rounded_or_outgrow_its_field_is_refused() {
+    assert!(!is_admitted(7.into(), cents(50), None));
+    assert!(is_admitted((i64::MAX - 1).into(), 1.into(), None));
+    assert!(!is_admitted(i64::MAX.into(), 1.into(), None));
+    assert!(!is_admitted(cents(i64::MIN + 99), (-1).into(), None));
+}
+
+/// The count and the balance that the cell has for a snapshot.
+fn read(cell: &Cell<'_>, fates: &[(i64, Standing)], snapshot: Timestamp) -> [i64; 2] {
+    let index = cell.versions.iter().position(|it| it.stamp() <= Some(snapshot)).unwrap();
+    let Body::Whole(mut row) = cell.full_body(index) else { panic!("it is whole") };
+    for addition in &cell.additions {
+        if matches!(fates[addition.xid.0 as usize].1, Standing::Committed(at) if at <= snapshot) {
+            assert_eq!(index, 0, "an addition is older than a version");
+            addition.add_to(row.to_mut()).unwrap();
+        }
+    }
+    [0, 1].map(|column| Exact::find(&row, column).unwrap().0.coefficient)
+}
+
+proptest! {
+    #[test]
+    fn every_snapshot_has_the_sum_of_its_commits_whenever_they_are_folded(
+        events in vec((0..6u8, -400..400i64, any::<usize>()), 1..60),
+    ) {
+        let (mut stored, mut fates, mut clock) = (Vec::new(), Vec::<(i64, Standing)>::new(), 1);
+        cell_of(&[0.into(), cents(START)]).encode(&mut stored);
+        for (event, amount, choice) in events {
+            let (old, mut offer) = (stored.clone(), [Addition::default()]);
+            offer[0].add(0, 1.into());
+            offer[0].add(1, cents(amount));
+            offer[0].require(1, Moment::Always, Side::AtLeast, 0.into());
+            let mut cell = Cell::parse(&old).unwrap();
+            let (standing, count) = (|xid: Xid| fates[xid.0 as usize].1, fates.len());
+            let mut litter = cell.tidy(standing, Timestamp(0));
+            match event {
+                0 | 1 => {
+                    let is_in = cell.admit((Xid(count as u64), Step(1)), &offer, standing);
+                    fates.push((amount, if is_in { Standing::Open } else { Standing::Aborted }));
+                }
+                2 => {
+                    let snapshot = (amount > 0).then(|| Timestamp(1 + choice as u64 % clock));
+                    cell.fold(snapshot, standing, choice % 300, &mut litter).unwrap();
+                }
+                _ => {
+                    let mut open = fates.iter_mut().filter(|fate| fate.1 == Standing::Open);
+                    clock += 1;
+                    let end = if event == 3 { Standing::Aborted } else { Standing::Committed(Timestamp(clock)) };
+                    open.nth(choice % 3).into_iter().for_each(|fate| fate.1 = end);
+                }
+            }
+            cell.encode(&mut stored);
+            prop_assert_eq!(&Cell::parse(&stored).unwrap(), &cell);
+            for snapshot in (1..=clock).map(Timestamp) {
+                let is_seen = |it: &&(i64, Standing)| matches!(it.1, Standing::Committed(at) if at <= snapshot);
+                let seen = fates.iter().filter(is_seen);
+                let expected = seen.fold([0, START], |[count, sum], it| [count + 1, sum + it.0]);
+                prop_assert_eq!(read(&cell, &fates, snapshot), expected);
+                prop_assert!(expected[1] >= 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! Additions to one hot row (rules 25 and 26), and what may befall them.
+
+use baton_host::sleep;
+use baton_simhost::{heal_network, times_reached};
+use baton_transactions::*;
+use futures::future::join_all;
+
+use crate::harness::*;
+
+const HOT: u32 = 5;
+const DONE: Result<Added> = Ok(Added::Done);
+
+fn balance_row(balance: i64) -> Vec<u8> {
+    let mut row = vec![baton_fields::VERSION];
+    Exact::from(balance).write(&mut row);
+    row
+}
+
+fn balance_in(row: &[u8]) -> i64 {
+    Exact::find(row, 0).unwrap().0.coefficient
+}
+
+impl Client {
+    /// Adds to the hot row, if that leaves it at least `floor`.
+    fn offer(&self, amount: i64, floor: Option<i64>) -> Step<Result<Added>> {
+        self.run(async move |statement, tree| {
+            let (mut addition, key) = (Addition::default(), key(HOT));
+            addition.add(0, amount.into());
+            floor.inspect(|&floor| addition.require(0, Moment::After, Side::AtLeast, floor.into()));
+            let offer = Offer::new(statement, tree, &key, vec![addition]);
+            match offer.try_now().await? {
+                Added::NotYet => offer.make_in_turn().await,
+                added => Ok(added),
+            }
+        })
+    }
+
+    async fn pay_in(&self, amount: i64) {
+        assert_eq!(self.offer(amount, None).await, DONE);
+        self.commit().await.unwrap();
+    }
+
+    async fn balance(&self) -> i64 {
+        let row =
+            self.run(async |statement, tree| statement.get(tree, &key(HOT), Sight::Snapshot).await);
+        balance_in(&row.await.unwrap().unwrap().value)
+    }
+
+    fn double(&self) -> Step<Result<Found<()>>> {
+        let double = |old: Current<'_>| Ok(Change::Put(balance_row(2 * balance_in(old.value))));
+        self.run(async move |statement, tree| {
+            statement.change(tree, &key(HOT), by_key(RowLock::NoKeyUpdate), double).await
+        })
+    }
+}
+
+/// A client whose snapshot is taken now.
+async fn witness(cluster: &Cluster, isolation: Isolation) -> Client {
+    let [client] = cluster.clients(isolation).await;
+    client.run(async |statement, _| statement.snapshot().await).await.unwrap();
+    client
+}
+
+/// Makes a row with a balance of 100, and has its leaf take additions.
+async fn hot_row(cluster: &Cluster) -> Parties {
+    let mut clients: [Client; 3] = cluster.clients(Isolation::ReadCommitted).await;
+    let put = clients[0]
+        .run(async |statement, tree| statement.put(tree, &key(HOT), &balance_row(100)).await);
+    put.await.unwrap();
+    clients[0].commit().await.unwrap();
+    for client in clients.iter().cycle().take(60) {
+        client.pay_in(0).await;
+        let tree = cluster.tree;
+        let sample = client.call(async move |connection| {
+            for mut route in (0..100).filter_map(|_| connection.database().route()) {
+                route.add_row(tree, &key(HOT), Usage::Add);
+                route.course();
+            }
+        });
+        sample.await;
+        sleep(millis(10)).await;
+    }
+    let holder = (0..3).min_by_key(|&node| clients[node].statistics().posts).unwrap();
+    clients.rotate_left(holder);
+    let [holder, sender, third] = clients;
+    assert!(sender.statistics().posts > 0, "nothing is posted");
+    Parties { holder, sender, third }
+}
+
+fn catches(bugs: &[&str], story: impl AsyncFn(Cluster) + Copy + 'static) {
+    let config =
+        || Config { placement_period: millis(100), cached_verdicts: 4096, ..Config::tiny() };
+    catches_in(2048, config, bugs, story);
+}
+
+#[test]
+fn additions_wait_for_nobody_and_each_is_seen_from_its_commit_on() {
+    catches(
+        &["rule-26-reader-skips-additions", "rule-26-fold-in-order-of-admission"],
+        async |cluster| {
+            let Parties { holder, sender, third } = hot_row(&cluster).await;
+            assert_eq!((sender.offer(1, None).await, third.offer(20, None).await), (DONE, DONE));
+            assert_eq!([holder.balance().await, sender.balance().await], [100, 101]);
+            third.commit().await.unwrap();
+            assert_eq!([holder.balance().await, sender.balance().await], [120, 121]);
+            let between = witness(&cluster, Isolation::RepeatableRead).await;
+            sender.commit().await.unwrap();
+            sleep(millis(20)).await;
+            let questions = third.statistics().questions;
+            assert_eq!([between.balance().await, third.balance().await], [120, 121]);
+            assert_eq!(third.statistics().questions, questions, "they have not been folded");
+        },
+    );
+}
+
+#[test]
+fn an_addition_that_could_break_its_own_bound_or_an_earlier_one_needs_the_lock() {
+    catches(
+        &["rule-25-pending-additions-not-counted", "rule-25-earlier-bounds-not-kept"],
+        async |cluster| {
+            let Parties { holder, sender, third } = hot_row(&cluster).await;
+            assert_eq!(
+                (holder.offer(500, None).await, sender.offer(-70, Some(0)).await),
+                (DONE, DONE)
+            );
+            assert_eq!(third.offer(-20, Some(20)).await, Ok(Added::NeedsLock));
+            assert_eq!(third.offer(-31, None).await, Ok(Added::NeedsLock));
+            assert_eq!(third.offer(-30, Some(0)).await, DONE);
+        },
+    );
+}
+
+#[test]
+fn an_update_waits_for_earlier_additions_and_later_ones_wait_for_it() {
+    catches(&["rule-25-addition-passes-a-waiter"], async |cluster| {
+        let Parties { holder, sender, third } = hot_row(&cluster).await;
+        assert_eq!(sender.offer(1, None).await, DONE);
+        assert_eq!(
+            holder.lock(HOT, RowLock::Share, Wait::NoWait).await,
+            Err(Error::LockNotAvailable)
+        );
+        assert_eq!(holder.lock(HOT, RowLock::Update, Wait::SkipLocked).await, Ok(Found::Skipped));
+        assert!(matches!(
+            third.lock(HOT, RowLock::KeyShare, Wait::NoWait).await,
+            Ok(Found::Row(_))
+        ));
+        let doubling = holder.double().blocks().await;
+        let later = third.offer(3, None).blocks().await;
+        sender.commit().await.unwrap();
+        assert_eq!(doubling.await, WRITTEN);
+        holder.commit().await.unwrap();
+        assert_eq!((later.await, sender.offer(40, None).await), (DONE, DONE));
+        assert_eq!([third.balance().await, sender.balance().await], [205, 242]);
+    });
+}
+
+#[test]
+fn an_addition_waits_for_a_shared_lock_and_finds_its_row_gone() {
+    catches(&["rule-25-addition-passes-a-lock"], async |cluster| {
+        let Parties { sender, third, .. } = hot_row(&cluster).await;
+        third.lock(HOT, RowLock::Share, Wait::Block).await.unwrap();
+        let adding = sender.offer(1, None).blocks().await;
+        assert_eq!(third.delete(HOT).await, WRITTEN);
+        third.commit().await.unwrap();
+        assert_eq!(adding.await, Ok(Added::Absent));
+    });
+}
+
+#[test]
+fn a_transaction_builds_on_its_own_additions_and_savepoints_undo_them() {
+    catches(&[], async |cluster| {
+        let Parties { sender, third, .. } = hot_row(&cluster).await;
+        let mut savepoints = Vec::new();
+        for amount in [1, 2, 4, 8] {
+            savepoints.push(sender.transaction().savepoint());
+            assert_eq!(sender.offer(amount, None).await, DONE);
+        }
+        sender.rollback_to(savepoints.pop().unwrap()).await.unwrap();
+        third.pay_in(100).await;
+        assert_eq!((sender.double().await, sender.balance().await), (WRITTEN, 414));
+        for expected in [203, 201] {
+            sender.rollback_to(savepoints.pop().unwrap()).await.unwrap();
+            assert_eq!(sender.balance().await, expected);
+        }
+        sender.commit().await.unwrap();
+        assert_eq!(third.balance().await, 201);
+    });
+}
+
+#[test]
+fn serializable_counts_an_addition_that_is_not_folded_as_a_change() {
+    catches(&[], async |cluster| {
+        let Parties { sender, third, .. } = hot_row(&cluster).await;
+        let reader = witness(&cluster, Isolation::Serializable).await;
+        assert_eq!((reader.balance().await, reader.set(1, 0).await), (100, WRITTEN));
+        assert_eq!(sender.offer(1, None).await, DONE);
+        third.pay_in(2).await;
+        assert_eq!(reader.commit().await, Err(Error::ReadsChanged.into()));
+    });
+}
+
+async fn start_a_round(holder: &Client) {
+    let rounds = holder.statistics().fold_rounds;
+    while holder.statistics().fold_rounds == rounds {
+        holder.pay_in(0).await;
+    }
+    sleep(millis(10)).await;
+}
+
+#[test]
+fn a_fold_does_not_pass_a_commit_whose_ending_is_late() {
+    catches(
+        &["rule-26-fold-without-asking", "rule-26-fold-past-an-open-addition"],
+        async |cluster| {
+            let Parties { holder, sender, .. } = hot_row(&cluster).await;
+            assert_eq!(sender.offer(1, None).await, DONE);
+            sender.hold_link_to(holder.machine);
+            sender.commit().await.unwrap();
+            let between = witness(&cluster, Isolation::RepeatableRead).await;
+            start_a_round(&holder).await;
+            heal_network();
+            sleep(millis(20)).await;
+            assert_eq!(between.balance().await, 101);
+        },
+    );
+}
+
+#[test]
+fn a_fold_stops_at_its_snapshot() {
+    catches(&["rule-26-fold-past-the-snapshot"], async |cluster| {
+        let Parties { holder, sender, third } = hot_row(&cluster).await;
+        assert_eq!((sender.offer(1, None).await, third.offer(20, None).await), (DONE, DONE));
+        third.hold_link_to(holder.machine);
+        start_a_round(&holder).await;
+        sender.commit().await.unwrap();
+        let between = witness(&cluster, Isolation::RepeatableRead).await;
+        holder.pay_in(300).await;
+        heal_network();
+        sleep(millis(20)).await;
+        assert_eq!(between.balance().await, 101);
+    });
+}
+
+#[test]
+fn an_addition_that_a_dead_holder_stored_is_made_once() {
+    catches(&["rule-25-repeated-post-adds-again"], async |cluster| {
+        let parties = hot_row(&cluster).await;
+        assert_eq!(with_no_answer(&parties, || parties.sender.offer(1, None)).await, DONE);
+        parties.sender.commit().await.unwrap();
+        assert_eq!(parties.third.balance().await, 101);
+    });
+}
+
+#[test]
+fn a_dead_senders_addition_counts_only_if_it_has_committed() {
+    catches(&[], async |mut cluster| {
+        let Parties { sender, third, .. } = hot_row(&cluster).await;
+        assert_eq!(sender.offer(1, None).await, DONE);
+        third.pay_in(20).await;
+        cluster.cold_start().await;
+        let client = cluster.client(0).await;
+        assert_eq!(client.balance().await, 120);
+        assert_eq!((client.double().await, client.balance().await), (WRITTEN, 240));
+    });
+}
+
+#[test]
+fn more_additions_than_a_cell_holds_wait_for_room_and_take_no_lock() {
+    catches(&[], async |cluster| {
+        let Parties { holder, sender, .. } = hot_row(&cluster).await;
+        let pay = async |node| {
+            let client = cluster.client(node).await;
+            for _ in 0..5 {
+                client.pay_in(1).await;
+            }
+        };
+        join_all((0..300).map(pay)).await;
+        assert!(times_reached("addition: its post waits for room") > 100);
+        assert_eq!((holder.balance().await, sender.statistics().refused_posts), (1600, 0));
+    });
+}
