@@ -20,6 +20,7 @@ use crate::block_servers::BlockMachine;
 use crate::checks::Violation;
 use crate::history::History;
 use crate::pace::Pace;
+use crate::proxies::ProxyMachine;
 use crate::scenario::{Scenario, Stack};
 use crate::{blocks, mirrors, process, sql};
 
@@ -36,6 +37,7 @@ pub struct Cluster {
     pub(crate) block_servers: RefCell<Vec<Rc<BlockMachine>>>,
     pub(crate) nodes: Vec<NodeMachine>,
     pub(crate) twin: NodeMachine,
+    pub(crate) proxies: Vec<ProxyMachine>,
     pub(crate) pace: Pace,
     pub(crate) violation: SetOnce<Violation>,
     /// The commits after healing were too slow. The run goes on, so that its history is checked.
@@ -108,6 +110,7 @@ impl Cluster {
             saved_lives: RefCell::default(),
             nodes: (1..=scenario.nodes).map(|id| NodeMachine::new(&format!("node{id}"))).collect(),
             twin: NodeMachine::new("twin"),
+            proxies: (1..=scenario.proxies).map(ProxyMachine::new).collect(),
             scenario,
             pace: Pace::default(),
             violation: SetOnce::new(),
@@ -180,8 +183,10 @@ impl Cluster {
         self.machine(node).address(PEER_PORT).to_string()
     }
 
-    pub fn sql_address(&self, node: usize) -> SocketAddr {
-        self.machine(node).address(SQL_PORT)
+    /// Of a node, or of a proxy.
+    pub fn sql_address(&self, entrance: usize) -> SocketAddr {
+        let proxy = self.proxy_at(entrance).map(|proxy| proxy.machine);
+        proxy.unwrap_or_else(|| self.machine(entrance)).address(SQL_PORT)
     }
 
     /// An operator's connection to storage.
@@ -270,6 +275,7 @@ impl Cluster {
         self.mend_disks();
         self.start_storage();
         (0..self.nodes.len()).for_each(|node| self.start_node(node));
+        self.start_proxies();
     }
 
     /// Starts the scenario's clients. They end once the pace has stopped.

@@ -151,6 +151,7 @@ impl<'a> Load<'a> {
     async fn cut_power(&mut self) {
         self.cluster.mirrors().into_iter().for_each(Machine::cut_power);
         self.cluster.machines().into_iter().for_each(Machine::kill);
+        self.cluster.proxies.iter().for_each(|proxy| proxy.doomed().kill());
         self.cluster.pace.stop();
         // The clients record what they had sent when they see their connections close.
         sleep(Duration::from_millis(200)).await;

@@ -19,6 +19,7 @@ pub mod marks;
 mod mirrors;
 mod pace;
 mod process;
+mod proxies;
 mod run;
 mod scenario;
 pub mod sql;

@@ -106,7 +106,7 @@ pub fn simulate<T: 'static>(
 
 /// The clients' TCP keepalive. Without it, one whose node has lost power and come back goes on
 /// waiting for a reply, on a connection that the node has never heard of.
-async fn keep_connections_alive() {
+pub(crate) async fn keep_connections_alive() {
     loop {
         sleep(Duration::from_secs(1)).await;
         Machine::current().send_keepalives();

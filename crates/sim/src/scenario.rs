@@ -45,6 +45,8 @@ pub enum Workload {
     LongLogs,
     /// Restarts and power cuts of two or three mirrors, in the midst of growths and rebuilds.
     FillingMirrors,
+    /// Most clients go through proxies, as they do by themselves in one seed of four.
+    Proxied,
 }
 
 /// The block servers that a database starts with.
@@ -67,6 +69,8 @@ pub struct Scenario {
     pub grows: bool,
     pub spreading: Option<Spreading>,
     pub nodes: usize,
+    /// If there are any, most clients go through them.
+    pub proxies: usize,
     pub workers: usize,
     pub block_size: usize,
     pub cache_blocks: usize,
@@ -134,6 +138,11 @@ impl Scenario {
             stack,
             host,
             nodes,
+            proxies: if stack == Stack::Sql {
+                [0, 0, 0, 1, 0, 0, 2, 0][seed as usize % 8]
+            } else {
+                0
+            },
             workers: pick(&[1, 2, 2, 3]) as usize,
             block_size: pick(&[512, 512, 1024, 2048]) as usize,
             cache_blocks: pick(&[16, 48, 128, 1024]) as usize,
@@ -167,6 +176,7 @@ impl Scenario {
             stack,
             host: Config::new(seed),
             nodes,
+            proxies: 0,
             workers: 2,
             block_size: 1024,
             cache_blocks: 4096,
@@ -225,6 +235,7 @@ impl Scenario {
             Workload::BadDisks => single(Weather::BadDisks),
             Workload::Functions => Self { has_code: true, ..self },
             Workload::Impatient => Self { has_impatience: true, ..self },
+            Workload::Proxied => Self { proxies: self.proxies.max(1), ..self },
             Workload::LongLogs => Self {
                 nodes: self.nodes.max(3),
                 cache_blocks: 1 << 16,

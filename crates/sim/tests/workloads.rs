@@ -1,5 +1,6 @@
 //! Random runs of workloads that no seed draws by itself. `--workload` runs more of them.
 
+use baton_sim::checks::Checker;
 use baton_sim::{Stack, Sweep, Workload};
 
 fn all_pass(stack: Stack, workload: Workload, seeds: u64) {
@@ -61,4 +62,24 @@ fn the_bugs_that_are_planted_in_calls_and_triggers_are_caught() {
         let sweep = Sweep { workload, bug: planted, ..Sweep::new(Stack::Sql, 0..20) };
         assert!(!sweep.run(|_, _, _| {}).failures.is_empty(), "{bug} went unnoticed");
     }
+}
+
+#[test]
+fn the_cluster_keeps_its_promises_through_proxies() {
+    all_pass(Stack::Sql, Workload::Proxied, 8);
+}
+
+#[test]
+fn a_proxy_that_drops_or_doubles_a_transaction_is_noticed() {
+    let is_caught = |bug: &str, checkers: &[Checker]| {
+        (0..100).any(|seed| {
+            let (workload, bug) = (Workload::Proxied, Some(bug.to_owned()));
+            let sweep = Sweep { workload, bug, ..Sweep::new(Stack::Sql, seed..seed + 1) };
+            sweep.run(|_, _, _| {}).failures.values().any(|it| checkers.contains(&it.checker))
+        })
+    };
+    assert!(is_caught("proxy-keeps-no-requests", &[Checker::Continuity]));
+    // A payment that runs twice mostly meets its own key in the ledger, which is an undue error.
+    let of_doubling = [Checker::Atomicity, Checker::Outcome, Checker::Interface];
+    assert!(is_caught("proxy-forgets-its-echo", &of_doubling));
 }

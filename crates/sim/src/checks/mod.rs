@@ -36,6 +36,8 @@ pub enum Checker {
     Constraints,
     /// A fault reaches a client only in the documented forms.
     Interface,
+    /// A connection to a proxy outlasts its node, and a transaction that is sent whole is run again.
+    Continuity,
     /// Once the faults heal, every node commits again and every dead log is retired.
     Progress,
     /// Blocks, trees and indexes are sound at the end.

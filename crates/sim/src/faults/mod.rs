@@ -8,6 +8,7 @@ mod long_logs;
 mod network;
 mod nodes;
 mod outages;
+mod proxies;
 mod sickness;
 mod storage;
 
@@ -67,6 +68,9 @@ const OF_BLOCK_SERVERS: &[Fault] = faults![
     add_block_server: 2, drain_block_server: 2, copy_block_server: 2,
 ];
 const BLOCK_SERVER_OUTAGES: &[Fault] = faults![zone_outage: 6, slice_outage: 6];
+const OF_PROXIES: &[Fault] = faults![
+    restart_proxy: 2, pause_proxy: 1, cut_proxy_from_node: 3, reset_proxy_connections: 5,
+];
 const OUTAGES: &[Fault] = faults![node_outage: 3, sick_node_outage: 3, slow_disks_outage: 1];
 const MIRROR_OUTAGES: &[Fault] =
     faults![mirror_outage: 3, mirror_and_node_outage: 6, majority_outage: 3];
@@ -109,9 +113,10 @@ pub async fn inject(cluster: &Rc<Cluster>) -> Tally {
             injector.suffer(roll_back_mirror).await;
         } else {
             cluster.pace.rush(injector.rush).await;
+            let of_proxies = if scenario.proxies > 0 { OF_PROXIES } else { &[] };
             let (fault, injector) = (
                 choose(
-                    &[OF_NODES, OF_EVERYTHING],
+                    &[OF_NODES, OF_EVERYTHING, of_proxies],
                     is_redundant.then_some(OF_MIRRORS),
                     OF_BLOCK_SERVERS,
                 ),

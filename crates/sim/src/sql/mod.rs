@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_host::sleep;
-use baton_simhost::random::{below, millis, one_in, pick, within};
+use baton_simhost::random::{millis, one_in, pick, within};
 
 use crate::checks::{Checker, LONGEST_STALL, Verdict, require};
 use crate::cluster::Cluster;
@@ -33,7 +33,7 @@ pub use scram::PASSWORD;
 pub use session::Session;
 pub use statement::Statement;
 
-/// Connects to `node`, or to any node, however long that takes.
+/// Connects to `node`, or to any node or proxy, however long that takes.
 pub async fn connect(cluster: &Rc<Cluster>, node: Option<usize>) -> Session {
     connect_as(cluster, node, None).await
 }
@@ -45,7 +45,7 @@ async fn connect_as(
 ) -> Session {
     let mut longest_pause = 2;
     loop {
-        let node = node.unwrap_or_else(|| below(cluster.scenario.nodes));
+        let node = node.unwrap_or_else(|| cluster.any_entrance());
         if let Some(session) = Session::open_as(cluster, node, impatience).await {
             return session;
         }

@@ -36,7 +36,9 @@ enum Habit {
 
 pub struct Session {
     cluster: Rc<Cluster>,
+    /// Or a proxy.
     node: usize,
+    opened: Instant,
     /// `None` once it has been lost.
     connection: Option<Connection>,
     /// How long it waits for a reply before it hangs up.
@@ -90,6 +92,7 @@ impl Session {
         let mut session = Self {
             cluster: cluster.clone(),
             node,
+            opened: now(),
             connection: None,
             patience,
             habit,
@@ -159,6 +162,14 @@ impl Session {
             self.connection = None;
         }
         result
+    }
+
+    /// Reports `failure` if a proxy should have hidden it.
+    fn require_continuity(&self, failure: std::fmt::Arguments<'_>) {
+        let since = self.cluster.proxy_at(self.node).and_then(|proxy| proxy.sound_since.get());
+        if since.is_some_and(|since| since <= self.opened) && !self.cluster.data_is_lost.get() {
+            self.cluster.report(Checker::Continuity.violation(failure.to_string()));
+        }
     }
 
     /// Runs a query that the history does not follow.
@@ -286,11 +297,24 @@ impl Session {
         let behind = (ends_block && self.habit == Habit::ReadsBehindCommit)
             .then(|| Query::new("SELECT pg_sleep($1)").bind(linger().as_secs_f64()));
         queries.extend(&behind);
+        let is_whole = !connection.in_transaction()
+            && split.is_none()
+            && self.cluster.history().attempt(id).xid.is_none();
         let exchange = async {
             connection.send(&queries, split).await?;
             connection.receive(&mut replies).await
         };
-        let _ = timeout(self.patience, exchange).await;
+        // Even a proxy resets a client whose node is lost between the commits of one exchange.
+        if let Ok(Err(error)) = timeout(self.patience, exchange).await
+            && behind.is_none()
+        {
+            self.require_continuity(format_args!("{id} {queries:?} {replies:?}: {error}"));
+        }
+        if is_whole && replies.error.as_ref().is_some_and(Failure::is_loss_of_node) {
+            self.require_continuity(format_args!(
+                "{id} was not run again: {queries:?} {replies:?}"
+            ));
+        }
 
         let Replies { completed, error, has_commit_tag, finished, closed } = replies;
         let tag = completed.get(batch.len() - 1).map(|(_, tag)| tag.as_str());

@@ -1,0 +1,49 @@
+//! Faults that strike a proxy, or its paths to the nodes.
+
+use std::time::Duration;
+
+use baton_host::sleep;
+use baton_simhost::Link;
+use baton_simhost::random::{below, millis, one_in, pick};
+
+use super::network::some_ways;
+use super::{Injector, crash};
+use crate::proxies::ProxyMachine;
+
+impl Injector {
+    fn any_proxy(&self) -> &ProxyMachine {
+        &self.cluster.proxies[below(self.cluster.proxies.len())]
+    }
+
+    pub async fn restart_proxy(&self) {
+        let proxy = self.any_proxy();
+        if one_in(3) {
+            proxy.ask_to_stop();
+            sleep(millis(0..150)).await;
+        }
+        crash(proxy.doomed());
+        self.last().await;
+        self.cluster.start_proxies();
+    }
+
+    pub async fn pause_proxy(&self) {
+        self.pause(self.any_proxy().machine).await;
+    }
+
+    /// The node stays a member, and may get the proxy's requests after their sessions have moved.
+    pub async fn cut_proxy_from_node(&self) {
+        let links = some_ways(self.any_proxy().machine.link_to(self.any_node()));
+        links.iter().copied().for_each(pick(&[Link::cut, Link::hold]));
+        sleep(Duration::from_secs(pick(&[0, 3]))).await;
+        self.last_and_heal(links).await;
+    }
+
+    /// Sessions resume while their old nodes are still running their commits.
+    pub async fn reset_proxy_connections(&self) {
+        for _ in 0..=below(8) {
+            self.any_proxy().machine.link_to(self.any_node()).reset_some_connections();
+            sleep(millis(0..10)).await;
+        }
+        self.last().await;
+    }
+}
