@@ -16,7 +16,7 @@ use futures::future::{Fuse, FusedFuture};
 
 use crate::cancel::{self, Listing};
 use crate::login::{self, LoggedIn};
-use crate::nodes::Place;
+use crate::nodes::{Node, Place};
 use crate::pipe::Pipe;
 use crate::session::{Ending, Event, Session};
 use crate::{Shared, spares};
@@ -99,6 +99,7 @@ impl Relay<'_> {
         mut place: Place,
         mut node: Pipe,
     ) -> Result<std::convert::Infallible, Ending> {
+        let mut last_lost: Option<Arc<Node>> = None;
         loop {
             let departure = poll_fn(|cx| self.poll_stay(cx, &place, &mut node)).await;
             let (counts, was_seated) = (&self.shared.counts, self.session.is_seated());
@@ -114,6 +115,11 @@ impl Relay<'_> {
                 Departure::Lost => {
                     counts.losses.add(was_seated.into());
                     place.node.rest();
+                    if was_seated
+                        && last_lost.replace(place.node.clone()).is_some_and(|it| !it.is_lost())
+                    {
+                        self.session.forget_losses();
+                    }
                     self.session.lose_node()?;
                     (None, true)
                 }

@@ -284,6 +284,11 @@ impl Session {
         self.detach()
     }
 
+    /// The last node that was lost lives on, so the session's requests don't kill nodes.
+    pub fn forget_losses(&mut self) {
+        self.losses = 0;
+    }
+
     /// Asks a new node to take the session. `proof` answers its challenge.
     pub fn resume(&mut self, proof: &[u8], now: Instant) {
         let Requests { output, unanswered, echoed, .. } = &mut self.requests;

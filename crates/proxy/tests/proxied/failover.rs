@@ -231,6 +231,20 @@ fn a_request_that_has_lost_three_nodes_is_not_given_a_fourth() {
 }
 
 #[test]
+fn a_request_outlasts_any_number_of_broken_connections_to_living_nodes() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.send(&query("SELECT 1 FROM pg_sleep(1)")).await;
+        for node in stage.nodes.iter().cycle().take(18) {
+            millis(200).await;
+            stage.proxy.machine.link_to(node.machine).reset_connections();
+        }
+        assert_eq!(client.replies().await, "T D(1) C Z(I)");
+        assert!(stage.metric("losses_total").await > 3);
+    });
+}
+
+#[test]
 fn a_terminated_session_stays_ended() {
     tell_against(&["proxy-resumes-an-ended-session"], async |stage| {
         let mut client = stage.client().await;

@@ -61,6 +61,19 @@ fn a_request_that_could_not_be_kept_still_gets_the_reply_to_its_commit() {
 }
 
 #[test]
+fn a_request_that_could_not_be_kept_asks_for_no_retry_behind_a_commit() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say("BEGIN; INSERT INTO paid VALUES (1)").await;
+        let large = extended(&format!("SELECT length('{}')", "x".repeat(2 * MEMORY)));
+        stage.lose_replies(&mut client, &[extended("COMMIT"), large, sync()].concat()).await;
+        let replies = client.replies().await;
+        assert!(!replies.contains("E(") && replies.ends_with("closed"), "{replies}");
+        assert_eq!(stage.invoices().await, "1");
+    });
+}
+
+#[test]
 fn a_pipeline_far_longer_than_the_window_is_answered_whole() {
     tell(async |stage| {
         let (mut client, count) = (stage.client().await, 800);

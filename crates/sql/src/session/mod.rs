@@ -184,6 +184,10 @@ impl Conversation<'_> {
             // What is left of a COPY that has failed.
             Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => {}
             Request::Invalid(error) | Request::InvalidQuery(error) => {
+                // A proxy's gap would ask the client to retry an exchange that has committed.
+                if error.is_trouble_of_cluster() && self.link.replies.owes_answer() {
+                    return Err(Stop::Close);
+                }
                 self.link.replies.note_work();
                 return Err(error.into());
             }
