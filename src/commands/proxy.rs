@@ -49,6 +49,7 @@ pub fn run(options: Options) -> Result<()> {
     // Each client needs a second file, for its node.
     config.clients.fit_to_files(machine::most_files() / 2);
     let threads = options.threads.unwrap_or_else(|| baton_host::cores().div_ceil(4).min(8));
+    baton_host::sleep_when_idle();
     baton_host::run(threads, async {
         let stop = machine::stop_signal();
         options.tls.renew_on_hangup(config.clients.tls.clone());

@@ -10,6 +10,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Context;
 use std::time::{Duration, Instant};
 
@@ -32,6 +33,14 @@ const LONG_PASS: Duration = Duration::from_micros(500);
 const PREFETCHED_STATE: usize = 6 << 10;
 
 thread_local!(static WORK_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) });
+
+static SLEEPS_AT_ONCE: AtomicBool = AtomicBool::new(false);
+
+/// Has this process's loops sleep as soon as they have no work. That is for a process which shares
+/// its machine with the application, whose processor time it would otherwise take.
+pub fn sleep_when_idle() {
+    SLEEPS_AT_ONCE.store(true, Relaxed);
+}
 
 /// Makes each turn of a task count as work.
 pub async fn noticed(mut task: LocalBoxFuture<'static, ()>) {
@@ -95,7 +104,8 @@ impl Vigil {
             };
             self.last_work = now;
         }
-        let is_worthwhile = self.hope > MOST_HOPE / 2 && now >= self.crowded_until;
+        let is_worthwhile =
+            self.hope > MOST_HOPE / 2 && now >= self.crowded_until && !SLEEPS_AT_ONCE.load(Relaxed);
         let goes_on = is_worthwhile && now - self.last_work < VIGIL;
         self.count_time(work_began, now);
         self.awake_since = goes_on.then_some(now);
