@@ -10,7 +10,7 @@ use crate::budget::Share;
 /// The most that one session keeps.
 const MOST_BYTES: usize = 8 << 20;
 /// Gaps and the requests between them take memory too.
-const MOST_PIECES: usize = 1 << 12;
+const MOST_PIECES: usize = 1 << 14;
 const SYNC: &[u8] = b"S\0\0\0\x04";
 
 pub struct Unanswered {
@@ -29,7 +29,7 @@ pub struct Unanswered {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Piece {
     Kept,
-    /// Only the type of the first.
+    /// Only their type.
     Gap(u8),
     /// A `Sync` needs no memory, and a gap can't stand for one.
     Sync,
@@ -38,12 +38,9 @@ enum Piece {
 }
 
 impl Piece {
+    /// A note may answer a piece in part, and what is left must still begin with the piece's type.
     fn takes_in(self, next: Self) -> bool {
-        match (self, next) {
-            (Self::Gap(b'Q' | b'F'), _) | (_, Self::Gap(b'Q' | b'F')) | (Self::Sync, _) => false,
-            (Self::Gap(first), Self::Gap(next)) => first != b'd' || next == b'd',
-            _ => self == next,
-        }
+        self == next && !matches!(self, Self::Gap(b'Q' | b'F') | Self::Sync)
     }
 }
 
