@@ -74,3 +74,4 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Encrypting the cluster's own traffic](wire-encryption.md)
 - [Resuming a session on another node](resuming.md)
 - [Moving sessions to their hot rows](moving-sessions.md)
+- [The proxy](proxy.md)

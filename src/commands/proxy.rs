@@ -44,10 +44,8 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    let mut config = configure(&options)?;
     machine::become_server()?;
-    // Each client needs a second file, for its node.
-    config.clients.fit_to_files(machine::most_files() / 2);
+    let config = configure(&options)?;
     let threads = options.threads.unwrap_or_else(|| baton_host::cores().div_ceil(4).min(8));
     baton_host::sleep_when_idle();
     baton_host::run(threads, async {
@@ -78,5 +76,6 @@ fn configure(options: &Options) -> Result<Config> {
         clients: options.tls.clients_of(&options.listen)?,
         hold_time: Duration::from_secs(options.hold_seconds),
         memory_bytes: options.memory.unwrap_or_else(|| memory::available() / 8) as usize,
+        files: machine::most_files(),
     })
 }

@@ -47,6 +47,21 @@ pub struct Config {
     pub hold_time: Duration,
     /// For the large requests and the state that sessions keep for a failover, all together.
     pub memory_bytes: usize,
+    /// How many files the process may open.
+    pub files: usize,
+}
+
+impl Config {
+    /// Lowers the limits on clients, each of which takes two files, and returns that on spares.
+    fn share_out_files(&mut self) -> usize {
+        /// For a watcher on each node, and the `--http` port.
+        const RESERVE: usize = 256;
+        let (clients, spares) = (&mut self.clients, self.files / 32);
+        let pairs = self.files.saturating_sub(RESERVE + spares) / 2;
+        clients.max_strangers = clients.max_strangers.min(pairs / 32);
+        clients.max_connections = clients.max_connections.min(pairs - clients.max_strangers);
+        spares
+    }
 }
 
 /// What the proxy's tasks share.
@@ -56,6 +71,7 @@ struct Shared {
     reception: Reception,
     hold_time: Duration,
     budget: Arc<Budget>,
+    most_spares: usize,
     nodes: Nodes,
     clients: clients::Clients,
     targets: cancel::Targets,
@@ -84,8 +100,9 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    pub fn start(listener: TcpListener, http: Option<TcpListener>, config: Config) -> Self {
-        let Config { nodes: named, trust, clients: mut admission, hold_time, memory_bytes } =
+    pub fn start(listener: TcpListener, http: Option<TcpListener>, mut config: Config) -> Self {
+        let most_spares = config.share_out_files();
+        let Config { nodes: named, trust, clients: mut admission, hold_time, memory_bytes, .. } =
             config;
         admission.login_timeout += hold_time;
         let (nodes, clients, targets, counts) = Default::default();
@@ -95,6 +112,7 @@ impl Proxy {
             reception: Reception::new(admission.clone()),
             hold_time,
             budget: Budget::new(memory_bytes),
+            most_spares,
             nodes,
             clients,
             targets,
@@ -117,5 +135,20 @@ impl Proxy {
     pub async fn stop(self, limit: Duration) -> bool {
         drop(self.accepting);
         timeout(limit, self.shared.clients.dismiss()).await.is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn twenty_thousand_files_are_enough_for_nine_thousand_sessions() {
+        let (nodes, clients, hold_time, memory_bytes) = Default::default();
+        let (trust, files) = (Trust::in_the_network(), 20_000);
+        let mut config = Config { nodes, trust, clients, hold_time, memory_bytes, files };
+        let spares = config.share_out_files();
+        let baton_pgwire::Config { max_connections, max_strangers, .. } = config.clients;
+        assert!(max_connections >= 9000 && 2 * (max_connections + max_strangers) + spares < files);
     }
 }

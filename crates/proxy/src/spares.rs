@@ -73,7 +73,9 @@ pub async fn restock(shared: &Shared, node: &Node) -> io::Result<()> {
     let others = all.iter().filter(|other| other.life != node.life);
     let wanted = others.map(|other| other.sessions().div_ceil(all.len().max(2) - 1)).max();
     node.spares.discard_stale();
-    for _ in node.spares.len()..wanted.unwrap_or(0).min(MOST) {
+    for _ in
+        node.spares.len()..wanted.unwrap_or(0).min(MOST).min(shared.most_spares / all.len().max(1))
+    {
         let spare = (now(), open(shared, node).await?);
         node.spares.stock.lock().push_back(spare);
     }

@@ -62,6 +62,7 @@ impl Cluster {
                 clients: Default::default(),
                 hold_time: Duration::from_secs(HOLD_SECONDS),
                 memory_bytes: 64 << 20,
+                files: 65_536,
             };
             let (address, stop) = (proxy.machine.address(SQL_PORT), proxy.stop.clone());
             proxy.sound_since.set(Some(now()));

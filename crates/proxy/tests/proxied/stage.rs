@@ -117,6 +117,7 @@ impl Stage {
             clients: Default::default(),
             hold_time: Duration::from_millis(HOLD_MS),
             memory_bytes: MEMORY,
+            files: 65_536,
         };
         machine.start(2, async move {
             let [clients, http] = [SQL, HTTP].map(|port| listen(machine.address(port)).unwrap());
