@@ -63,7 +63,7 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
 
 /// The first of `count` free ports in a row. They lie below the range that outgoing connections use,
 /// so they are still free when a process restarts.
-pub fn free_ports(count: u16) -> u16 {
+fn free_ports(count: u16) -> u16 {
     static TAKEN: AtomicU16 = AtomicU16::new(0);
     let is_free = |port| {
         TcpListener::bind(("127.0.0.1", port)).is_ok()
@@ -73,6 +73,12 @@ pub fn free_ports(count: u16) -> u16 {
     let mut candidates =
         std::iter::repeat_with(|| base + TAKEN.fetch_add(count, Ordering::Relaxed));
     candidates.find(|&first| (first..first + count).all(is_free)).unwrap()
+}
+
+/// The `--port` of a `baton up`. It takes rows of ports at offsets from that, of which the longest here is
+/// for three mirrors and three block servers, so two of them must lie that far apart.
+pub fn port_for_up() -> u16 {
+    free_ports(8)
 }
 
 pub fn free_address() -> String {

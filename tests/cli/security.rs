@@ -98,7 +98,7 @@ fn silent_strangers_on_every_port_are_closed_and_keep_nobody_out() {
 #[test]
 fn logs_are_json_name_each_refusal_and_hold_no_secret() {
     const WRONG: usize = 200;
-    let (folder, port) = (TempDir::new().unwrap(), free_ports(2));
+    let (folder, port) = (TempDir::new().unwrap(), port_for_up());
     let mut command = baton(&format!("up --nodes 2 --threads 1 --cache 16MiB --port {port} --dir"));
     command.arg(folder.path()).env("BATON_LOG", "debug").env("BATON_LOG_FORMAT", "json");
     let up = Process::start(&mut command);
@@ -155,7 +155,7 @@ fn only_the_owner_can_read_what_storage_a_backup_and_a_restore_make() {
 
 #[test]
 fn the_benchmark_binds_its_password_to_the_certificate() {
-    let (folder, port) = (TempDir::new().unwrap(), free_ports(1));
+    let (folder, port) = (TempDir::new().unwrap(), port_for_up());
     let mut up = baton(&format!("up --nodes 1 --threads 1 --cache 16MiB --port {port} --dir"));
     up.arg(folder.path()).env("BATON_ENCRYPT_LOOPBACK", "1").stdout(Stdio::piped());
     let mut up = Process::start(&mut up);

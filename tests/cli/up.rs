@@ -9,7 +9,7 @@ use postgres::{Client, NoTls};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 
 use crate::harness::{
-    Process, assert_advises, baton, eventually, free_address, free_ports, number, output,
+    Process, assert_advises, baton, eventually, free_address, number, output, port_for_up,
 };
 
 /// A command that has only the folder to go by.
@@ -25,8 +25,7 @@ fn up(dir: &Path, nodes: u16) -> (Process, String) {
 }
 
 pub fn up_with(options: &str, dir: &Path, nodes: u16) -> (Process, String) {
-    // Mirrors take three ports in a row, at an offset from the first.
-    let port = free_ports(nodes.max(3));
+    let port = port_for_up();
     let words = format!("up --nodes {nodes} --port {port} --cache 16MiB --threads 1{options}");
     let mut process = Process::start(in_folder(&words, dir).stdout(Stdio::piped()));
     let mut lines = BufReader::new(process.0.stdout.take().unwrap()).lines().map(Result::unwrap);
@@ -145,7 +144,7 @@ fn a_command_for_a_copy_of_the_folder_does_not_reach_the_running_original() {
 #[test]
 fn up_restarts_a_process_when_nobody_reads_its_standard_error() {
     let dir = tempfile::tempdir().unwrap();
-    let mut command = baton(&format!("up --nodes 1 --port {} --cache 16MiB --dir", free_ports(3)));
+    let mut command = baton(&format!("up --nodes 1 --port {} --cache 16MiB --dir", port_for_up()));
     command.arg(dir.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut up = Process::start(&mut command);
     drop(up.0.stderr.take());
