@@ -45,3 +45,29 @@ After that, 1,000 further seeds of the block stack and 100 of `filling-mirrors` 
 ## Separate machines
 
 The questions that one machine can't answer: do the root and a node keep up with 300 servers' check-ins and connections across a real network, and what does the death of one, or of a zone, cost a client there?
+
+`scripts/many-machines` ran 300 block servers, ten to each of 30 two-core virtual machines, with three copies of 20 million generated accounts (26 GiB). There were three mirrors of 4 cores, and four nodes of 8 cores with caches of 800 MiB,
+at least 2 ms apart. Traffic went through tunnels that use the machines' own cores, and machines lost cores to their neighbours. It was commit `b7073f37`, without link-time optimization. **Each figure is one run.**
+
+Each machine generated its ten folders in 4 to 7 s, and all was in sync 10 s after they began. These are the longest waits of 1,000 clients at 3,000 a second, in the three seconds round each fault:
+
+| Fault | Longest wait |
+| --- | --- |
+| None | 118 to 265 ms, by the second |
+| A block server is killed | 269 ms |
+| One is frozen | 227 ms |
+| A node is killed | 367 ms |
+| A zone is killed: 100 block servers, a mirror and a node | 519 ms |
+
+Nobody got an error. That run's books prove nothing, because it was wrongly told that the tables were as loaded. An earlier one with the same faults had correct books. It was offered 8,000 a second and made 7,800, with the block servers' machines full.
+`baton check` found every checksum sound, and was stopped after 130 s, with 84% of the trees done.
+
+| Cores that one process took | Idle | 3,000 a second | 7,800 |
+| --- | --- | --- | --- |
+| A block server | 0.02 | 0.05 | 0.075 |
+| The same, with its share of the tunnel and the kernel | 0.06 | 0.115 | 0.14 |
+| A mirror | 0.07 | 0.42 | 0.72 |
+| A node, with 2,700 connections to block servers | 0.2 to 0.3 | 1.8 to 2.2 | 2.1 to 2.5 |
+
+So the root keeps up, and a server's death is lost in the noise. But a lone packet costs far more here than [a request among many](block-server-pace.md). The slope from 3,000 to 7,800 would put a one-core server at 40% of its core at 60,000 a second, and the slope from
+idle to 3,000 at over 100%. The first is from full machines, which batch better. If servers turn out to be the limit, the first thing to try is holding a team's writes for a few milliseconds, so that more share a packet. Fewer servers would do the same.
