@@ -37,9 +37,6 @@ pub trait Host {
     /// For a plan that [is an expression](Prepared::is_expression).
     async fn evaluate(&self, plan: &Self::Plan, variables: &[Value]) -> Result<Value>;
 
-    /// Says that a query which started earlier has gone on, and may have met newer rows.
-    fn forget_snapshot(&self);
-
     /// Runs a statement that is no query. Only a query within it can use the variables.
     async fn run_utility(
         &self,

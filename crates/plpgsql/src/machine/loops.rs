@@ -166,9 +166,7 @@ impl<H: Host> Machine<H> {
                 goes_on
             }
             Course::Rows(rows) => {
-                if rows.read_ahead(if has_turned { LATER_BATCHES } else { FIRST_BATCH }).await? {
-                    host.forget_snapshot();
-                }
+                rows.read_ahead(if has_turned { LATER_BATCHES } else { FIRST_BATCH }).await?;
                 let (row, layout) = (rows.next().await?, rows.layout.clone().expect("it has rows"));
                 let goes_on = row.is_some();
                 // With no rows at all, the variables become NULL.

@@ -55,10 +55,9 @@ impl Rows {
         }
     }
 
-    /// Reads up to `count` rows, unless some have been read and not yet taken. Says whether it tried.
-    pub async fn read_ahead(&mut self, count: usize) -> Result<bool> {
-        let reads = self.ready.is_empty();
-        if reads {
+    /// Reads up to `count` rows, unless some have been read and not yet taken.
+    pub async fn read_ahead(&mut self, count: usize) -> Result<()> {
+        if self.ready.is_empty() {
             while self.ready.len() < count
                 && let Some(row) = self.advance(<[Value]>::to_vec).await?
             {
@@ -66,7 +65,7 @@ impl Rows {
                 self.ready.push_back(row);
             }
         }
-        Ok(reads)
+        Ok(())
     }
 
     pub fn hold(&mut self, pool: &MemoryPool, row: Vec<Value>) -> Result<()> {

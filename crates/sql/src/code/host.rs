@@ -1,12 +1,9 @@
 //! One call of a routine, through which its body reaches the session.
 
-use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_catalog::{Declared, OrSqlError};
-use baton_host::Instant;
 use baton_plpgsql::{Host, Machine, Moved, Planned, Returned, UtilityResult};
 use baton_query::{Execution, Prepared, Variables};
 use baton_syntax::{DeclaredType, Movement, Query, Statement};
@@ -23,15 +20,11 @@ const MAX_DEPTH: usize = 2000;
 const BYTES_PER_FRAME: usize = 16 << 10;
 /// A transaction whose code has been paced more often is large work.
 const MOST_SMALL_PACES: u64 = 256;
-/// A loop that polls a row sees a change after so long at most.
-const SNAPSHOT_SHARED_FOR: Duration = Duration::from_millis(10);
 
 pub(super) struct Frame {
     pub runner: Rc<Runner>,
     /// The point of view of a routine that is not volatile, and so may change nothing.
     shared: Option<transactions::Statement>,
-    /// When the session's `last_read` began.
-    read_since: Cell<Option<Instant>>,
 }
 
 impl Frame {
@@ -50,7 +43,7 @@ impl Frame {
         // The body may wait for something, whose effects the next statement must see.
         env.last_read.take();
         frames.depth.update(|depth| depth + 1);
-        Ok(Self { runner: env.runner(), shared, read_since: Cell::new(None) })
+        Ok(Self { runner: env.runner(), shared })
     }
 
     pub async fn run(
@@ -105,31 +98,13 @@ impl Frame {
             ));
         }
         env.connection.depend_on_postponed();
-        Ok(self.shared.clone().unwrap_or_else(|| self.own_statement(plan)))
-    }
-
-    /// Reads that follow each other share one snapshot, and so one round trip, as those of a pipeline
-    /// do (rule 20). Nobody can tell them from reads that took no time. Whatever could tell, such as a
-    /// write, a lock, a sleep, a call or a look at the clock, has taken `last_read`.
-    fn own_statement(&self, plan: &Plan) -> transactions::Statement {
-        let env = &self.runner.env;
-        let last = env.last_read.take();
-        if plan.prepared.may_write() || plan.prepared.is_expression() {
-            return env.statement();
-        }
-        let is_recent = self.read_since.get().is_some_and(|it| it.elapsed() < SNAPSHOT_SHARED_FOR);
-        let statement = last.filter(|_| is_recent).unwrap_or_else(|| {
-            self.read_since.set(Some(baton_host::now()));
-            env.statement()
-        });
-        env.last_read.borrow_mut().insert(statement).clone()
+        Ok(self.shared.clone().unwrap_or_else(|| env.statement()))
     }
 }
 
 impl Drop for Frame {
     fn drop(&mut self) {
         self.runner.env.frames.depth.update(|depth| depth - 1);
-        self.runner.env.last_read.take();
     }
 }
 
@@ -177,14 +152,11 @@ impl Host for Frame {
 
     async fn plan(&self, query: &Query, variables: &dyn Variables) -> Result<Arc<Plan>> {
         let plan = Plan::in_body(&self.runner.env, query, variables).await?;
-        // It may have found a table or an index that is newer than the snapshot.
-        self.forget_snapshot();
         plan.load_names(&self.runner.env).await.map(|()| plan)
     }
 
     async fn holds(&self, plan: &Plan) -> Result<bool> {
         plan.load_names(&self.runner.env).await?;
-        self.forget_snapshot();
         plan.holds(&self.runner.env).await
     }
 
@@ -203,12 +175,6 @@ impl Host for Frame {
         let (env, statement) = (&self.runner.env, self.statement_for(plan)?);
         env.note_query(&statement).await?;
         plan.prepared.evaluate(&**env, variables, statement).await
-    }
-
-    fn forget_snapshot(&self) {
-        if !baton_host::planted!("rule-20-routine-keeps-its-snapshot") {
-            self.runner.env.last_read.take();
-        }
     }
 
     async fn run_utility(
@@ -246,7 +212,6 @@ impl Host for Frame {
 
     async fn move_cursor(&self, name: &str, movement: Movement) -> Result<Moved<Plan>> {
         self.require_session("a cursor")?;
-        self.forget_snapshot();
         self.runner.move_nested(name.as_bytes(), movement).await
     }
 

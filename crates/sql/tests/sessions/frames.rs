@@ -225,23 +225,20 @@ fn a_handler_frees_the_locks_of_its_block_and_takes_them_again_when_it_needs_the
 }
 
 /// A body reads a row, then waits in some way for a transaction that changes it, and reads it again.
-fn read_after_each_wait(bug: Option<&str>) {
-    simulate(bug, async {
+#[test]
+fn each_read_of_a_volatile_body_sees_what_was_committed_before_it() {
+    simulate(None, async {
         let cluster = Cluster::new();
         let node = cluster.start_node(1).await;
         let (mut reader, mut writer) =
             (node.connect().await, cluster.start_node(2).await.connect().await);
-        let schema = "CREATE TABLE t (k int PRIMARY KEY, n int); CREATE TABLE gate (k int);
+        let schema = "CREATE TABLE t (k int PRIMARY KEY, n int); CREATE TABLE gate (k int); CREATE SEQUENCE done;
             INSERT INTO t SELECT generate_series(1, 11), 0";
         writer.run(schema).await;
-        let ticks = node.ticks();
-        reader
-            .run("DO $$ BEGIN FOR i IN 1..500 LOOP PERFORM FROM t WHERE k = i; END LOOP; END $$")
-            .await;
-        assert!(node.ticks() < ticks + 10, "reads in a row share their snapshot");
         for (hold, wait) in [
             ("", "PERFORM FROM t WHERE k = 11 FOR SHARE"),
             ("", "FOR r IN SELECT FROM t ORDER BY k FOR SHARE LOOP PERFORM FROM t; END LOOP"),
+            ("", "WHILE NOT (SELECT is_called FROM done) LOOP PERFORM FROM t; END LOOP"),
             ("LOCK gate", "PERFORM FROM gate"),
             ("SELECT pg_advisory_xact_lock(1)", "PERFORM pg_advisory_xact_lock(1)"),
         ] {
@@ -251,25 +248,17 @@ fn read_after_each_wait(bug: Option<&str>) {
                 BEGIN {wait}; RETURN sum(n) - before FROM t; END $$"
             );
             writer.run(&sql).await;
-            reader.run("SELECT growth()").await;
+            reader
+                .run("SELECT nextval('done'); SELECT growth(); SELECT setval('done', 1, false)")
+                .await;
             writer.run(&format!("BEGIN; UPDATE t SET n = n + 1 WHERE k = 11; {hold}")).await;
             reader.send([query("SELECT growth()")]);
             sleep(Duration::from_millis(3)).await;
             writer.run("COMMIT").await;
+            writer.run("SELECT nextval('done')").await;
             assert_eq!(reader.answer().await, "1, SELECT 1", "a stale read after {wait}");
         }
     });
-}
-
-#[test]
-fn reads_share_a_snapshot_until_the_body_waits() {
-    read_after_each_wait(None);
-}
-
-#[test]
-#[should_panic(expected = "a stale read")]
-fn a_snapshot_that_outlasts_a_wait_is_noticed() {
-    read_after_each_wait(Some("rule-20-routine-keeps-its-snapshot"));
 }
 
 #[test]
