@@ -233,3 +233,9 @@ DROP TABLE seen;
 DROP SCHEMA other CASCADE;
 -- => NOTICE:  00000
 DROP ROLE body_owner, body_caller;
+
+-- An output of a function in plain SQL may be a record.
+CREATE FUNCTION lone_record(OUT r record) LANGUAGE sql AS 'SELECT 1, 2';
+CREATE FUNCTION with_record(OUT n int, OUT r record) LANGUAGE sql AS 'SELECT 1, ROW(2, 3)';
+SELECT lone_record(), * FROM with_record();
+-- => (1,2)|1|(2,3)

@@ -247,9 +247,15 @@ fn check_pseudo_types(routine: &Routine) -> Result<()> {
         ty if has_values(ty) => {}
         ty => return Err(refusal(format!("return type {ty}"))),
     }
-    let mut types = routine.parameters.iter().map(|parameter| parameter.ty.ty);
-    match types.find(|ty| !has_values(*ty) && (is_sql || *ty != Type::Record)) {
-        Some(ty) => Err(refusal(format!("accept type {ty}"))),
+    let unfit = routine.parameters.iter().find(|it| {
+        let may_be_record = !(is_sql && it.mode.is_input());
+        !(has_values(it.ty.ty) || it.ty.ty == Type::Record && may_be_record)
+    });
+    match unfit.map(|it| (it.ty.ty, it.mode.is_input())) {
+        Some((ty, false)) if is_sql => {
+            Err(baton_values::SqlError::unsupported(format_args!("an output of type {ty}")))
+        }
+        Some((ty, _)) => Err(refusal(format!("accept type {ty}"))),
         None => Ok(()),
     }
 }
