@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 
 use baton_catalog::Language;
-use baton_values::Text;
+use baton_values::{RowType, Text};
 
 use crate::Program;
 use crate::machine::Loop;
@@ -22,11 +22,22 @@ pub struct Position {
     pub(crate) sql: RefCell<Option<Text>>,
     /// Its open loops, while the transaction may end.
     pub(crate) lent: RefCell<Option<Vec<Loop>>>,
+    /// The types that may have changed since its rows were made, as they were then.
+    pub(crate) former_types: RefCell<Vec<Arc<RowType>>>,
 }
 
 impl Position {
     pub(crate) fn new(program: Arc<Program>) -> Self {
-        Self { program, address: Cell::new(0), sql: RefCell::default(), lent: RefCell::default() }
+        let (address, sql, lent, former_types) = Default::default();
+        Self { program, address, sql, lent, former_types }
+    }
+
+    /// Notes the fields of a type that may change. False if earlier ones have been noted.
+    pub fn note_row_type(&self, row: &Arc<RowType>) -> bool {
+        let mut noted = self.former_types.borrow_mut();
+        let is_first = noted.iter().all(|it| it.oid != row.oid);
+        noted.extend(is_first.then(|| row.clone()));
+        is_first
     }
 
     /// Adds its lines to those of the frames within it.

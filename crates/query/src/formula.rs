@@ -49,6 +49,10 @@ impl Prepared {
         self.parameters.iter().zip(variables).map(value).collect()
     }
 
+    pub fn reads_variable(&self, at: usize) -> bool {
+        self.parameters.get(at).is_some_and(|ty| *ty != UNUSED)
+    }
+
     /// Whether it selects one value, with no other clause and no subquery.
     pub fn is_expression(&self) -> bool {
         let plan = &self.plan;

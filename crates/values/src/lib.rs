@@ -51,7 +51,7 @@ pub use numeric::Numeric;
 pub use overload::{Overload, Signature, choose_overload, resolve_overload};
 pub use postgres::Postgres;
 pub use quote::{KeywordClass, keyword_class, quote_ident, quote_literal};
-pub use row_type::{RowField, RowType};
+pub use row_type::{Reshape, RowField, RowType};
 pub use state::SqlState;
 pub use time::{Interval, IntervalStyle, TimeZone, timestamp_from_unix_micros};
 pub use types::{Category, FIRST_USER_OID, Oid, ROW_TYPE_OFFSET, Type};

@@ -75,3 +75,52 @@ impl RowType {
         sql_error!(UNDEFINED_OBJECT, "type with OID {oid} does not exist")
     }
 }
+
+/// A change of a composite type's fields.
+pub struct Reshape {
+    pub old: Arc<RowType>,
+    pub new: Arc<RowType>,
+}
+
+impl Reshape {
+    /// Gives each record of the type within a value its new fields. Those that were added are NULL.
+    /// So are those that have another type now, and the result is false if that has lost a value.
+    pub fn apply(&self, value: &mut Value, ty: Type) -> bool {
+        let (Self { old, new }, mut is_whole) = (self, true);
+        match (value, ty.element()) {
+            (Value::Array(array), Some(element)) if element.is_row() => {
+                for item in &mut Arc::make_mut(array).items {
+                    is_whole &= self.apply(item, element);
+                }
+            }
+            (Value::Record(record), _) if ty != Type::Composite(old.oid) => {
+                let record = Arc::make_mut(record);
+                for (field, (_, ty)) in record.fields.iter_mut().zip(&*record.shape) {
+                    is_whole &= self.apply(field, *ty);
+                }
+            }
+            (Value::Record(record), _) if record.shape == old.shape => {
+                let record = Arc::make_mut(record);
+                let mut fields = vec![Value::Null; new.fields.len()];
+                for (at, field) in new.fields.iter().enumerate() {
+                    match old.fields.binary_search_by_key(&field.position, |it| it.position) {
+                        Ok(was_at) if old.shape[was_at].1 == new.shape[at].1 => {
+                            fields[at] = std::mem::take(&mut record.fields[was_at]);
+                        }
+                        Ok(was_at) => is_whole &= record.fields[was_at].is_null(),
+                        Err(_) => {}
+                    }
+                }
+                (record.fields, record.shape) = (fields, new.shape.clone());
+            }
+            _ => {}
+        }
+        is_whole
+    }
+
+    pub fn adds_fields(&self) -> bool {
+        let is_new =
+            |new: &RowField| self.old.fields.iter().all(|old| old.position != new.position);
+        self.new.fields.iter().any(is_new)
+    }
+}

@@ -67,6 +67,7 @@ impl<H: Host> Machine<H> {
                 "null value cannot be assigned to variable \"{name}\" declared NOT NULL"
             ));
         }
+        self.outdated.retain(|it| *it != slot);
         self.values[slot] = value;
         Ok(())
     }
@@ -202,8 +203,8 @@ impl<H: Host> Machine<H> {
     ) -> Result<()> {
         match *into {
             Destination::Row(slot) if program.variables[slot].ty.ty == Type::Record => {
-                (self.values[slot], self.layouts[slot]) =
-                    (layout.record(row)?, Some(layout.clone()));
+                self.put(program, slot, layout.record(row)?)?;
+                self.layouts[slot] = Some(layout.clone());
             }
             Destination::Row(slot) => {
                 let row = Operand { value: layout.record(row)?, ty: Type::Record };

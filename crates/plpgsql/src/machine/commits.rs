@@ -30,7 +30,7 @@ impl Program {
 }
 
 impl<H: Host> Machine<H> {
-    fn loops(&mut self) -> impl Iterator<Item = &mut Loop> {
+    pub(super) fn loops(&mut self) -> impl Iterator<Item = &mut Loop> {
         self.enclosures.iter_mut().filter_map(|enclosure| match enclosure {
             Enclosure::Loop(open) => Some(open),
             _ => None,
@@ -41,6 +41,7 @@ impl<H: Host> Machine<H> {
     pub(super) async fn step_with_commits(&mut self, host: &H, program: &Program) -> Result<()> {
         let is_protected = self.enclosures.iter().any(|it| matches!(it, Enclosure::Protected(..)));
         if !is_protected && program.may_commit_in(&program.code[self.next - 1].op) {
+            self.note_row_types(host, program);
             let loops = self.loops().map(std::mem::take).collect();
             self.position.lent.replace(Some(loops));
         }

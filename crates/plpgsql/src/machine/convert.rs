@@ -13,8 +13,8 @@ use baton_values::{
 };
 
 use super::{Machine, Operand};
+use crate::Host;
 use crate::layout::Layout;
-use crate::{Host, Program};
 
 impl Operand {
     /// Whether [`Operand::into_scalar`] is all that it takes to convert it.
@@ -104,56 +104,4 @@ impl<H: Host> Machine<H> {
         self.row_types.push((oid, layout.clone()));
         Ok(layout)
     }
-
-    /// Gives each row in a variable the fields that its type has now. A body may alter a table whose
-    /// rows it holds, and its plans find fields by their positions.
-    pub(super) async fn refit_rows(&mut self, host: &H, program: &Program) -> Result<()> {
-        for (slot, variable) in program.variables.iter().enumerate() {
-            self.values[slot] = self.refit(host, self.values[slot].clone(), variable.ty.ty).await?;
-        }
-        Ok(())
-    }
-
-    async fn refit(&mut self, host: &H, mut value: Value, ty: Type) -> Result<Value> {
-        match &mut value {
-            Value::Array(array) if let Some(element) = ty.element().filter(|it| it.is_row()) => {
-                for item in &mut Arc::make_mut(array).items {
-                    *item = Box::pin(self.refit(host, std::mem::take(item), element)).await?;
-                    host.pace().await?;
-                }
-            }
-            Value::Record(record) => {
-                let record = Arc::make_mut(record);
-                for (field, (_, ty)) in record.fields.iter_mut().zip(&*record.shape) {
-                    *field = Box::pin(self.refit(host, std::mem::take(field), *ty)).await?;
-                }
-                let Type::Composite(oid) = ty else { return Ok(value) };
-                // A row of a table that has been dropped can't be used, but may still be held.
-                let now = match self.row_type(host, oid).await {
-                    Ok(now) if now.shape != record.shape => now,
-                    Err(error) if error.is_trouble_of_cluster() => return Err(error),
-                    _ => return Ok(value),
-                };
-                let (mut shape, mut fields) = (now.shape.to_vec(), now.nulls());
-                for (at, old) in old_positions(&record.shape, &now.shape) {
-                    (shape[at].1, fields[at]) = (record.shape[old].1, record.fields[old].clone());
-                }
-                return self.convert_row(host, &shape, fields, &now).await;
-            }
-            _ => {}
-        }
-        Ok(value)
-    }
-}
-
-/// Pairs the position of each field that is not new with the one that it had. A statement that
-/// renames a column changes nothing else.
-fn old_positions(old: &[(Text, Type)], new: &[(Text, Type)]) -> Vec<(usize, usize)> {
-    let is_rename = old.iter().map(|it| it.1).eq(new.iter().map(|it| it.1))
-        && old.iter().zip(new).filter(|(old, new)| old != new).count() == 1;
-    let before = |at: usize| match is_rename {
-        true => Some(at),
-        false => old.iter().position(|(name, _)| *name == new[at].0),
-    };
-    (0..new.len()).filter_map(|at| Some((at, before(at)?))).collect()
 }

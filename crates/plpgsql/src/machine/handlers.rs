@@ -50,11 +50,12 @@ impl<H: Host> Machine<H> {
             if !host.may_catch(&error) {
                 break;
             }
+            if host.env().access().has_changes() {
+                self.note_row_types(host, program);
+            }
             host.roll_back_to(savepoint).await?;
             self.follow_epoch(host);
-            if host.env().access().has_changes() {
-                self.refit_rows(host, program).await?;
-            }
+            self.refit_rows(host, program, true).await?;
             self.values[sqlstate] = Value::text(error.state.code());
             self.values[sqlstate + 1] = Value::text(error.message.as_str());
             self.enclosures.push(Enclosure::Handling(error));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use baton_syntax::Movement;
-use baton_values::{Array, Result, Text, Type, Value, sql_error};
+use baton_values::{Array, Reshape, Result, Text, Type, Value, sql_error};
 
 use super::rows::Rows;
 use super::statements::returns_no_rows;
@@ -60,6 +60,27 @@ impl Loop {
                 Ok(())
             }
             Course::Count { .. } | Course::Elements { .. } => Ok(()),
+        }
+    }
+
+    /// Those of the values that it has yet to give.
+    pub fn list_types(&self, types: &mut Vec<Type>) {
+        match &self.course {
+            Course::Elements { ty, .. } => types.push(*ty),
+            Course::Rows(rows) => types.extend(rows.types()),
+            Course::Count { .. } | Course::Cursor(_) => {}
+        }
+    }
+
+    /// Like [`Reshape::apply`]. Rows that have outlasted their statement can't be refitted.
+    pub fn refit(&mut self, reshape: &Reshape) -> bool {
+        match &mut self.course {
+            Course::Elements { array, ty, next } if ty.is_row() => {
+                let mut rest = Arc::make_mut(array).items.iter_mut().skip(*next);
+                rest.all(|item| reshape.apply(item, *ty))
+            }
+            Course::Rows(rows) if rows.is_held() => rows.types().all(|ty| ty.relation().is_none()),
+            _ => true,
         }
     }
 

@@ -13,6 +13,7 @@ mod handlers;
 mod loops;
 mod plans;
 mod raise;
+mod refit;
 mod results;
 mod rows;
 mod statements;
@@ -30,7 +31,7 @@ use plans::Checked;
 pub use plans::Compiled;
 
 use crate::layout::Layout;
-use crate::program::{Address, Op, Purpose, Source};
+use crate::program::{Address, Op, Purpose, Slot, Source};
 use crate::{Host, Position, Program};
 
 /// The one field of the record in which the subject of a `CASE` is kept.
@@ -54,6 +55,8 @@ pub struct Machine<H: Host> {
     values: Vec<Value>,
     /// For each variable of type `record` that has been given a row.
     layouts: Vec<Option<Arc<Layout>>>,
+    /// The variables that have lost a value to a change of their type.
+    outdated: Vec<Slot>,
     stack: Vec<Operand>,
     enclosures: Vec<Enclosure<H>>,
     row_count: u64,
@@ -97,6 +100,7 @@ impl<H: Host> Machine<H> {
             next: 0,
             values: vec![Value::Null; program.variables.len()],
             layouts: vec![None; program.variables.len()],
+            outdated: Vec::new(),
             stack: Vec::new(),
             enclosures: Vec::new(),
             row_count: 0,
@@ -127,6 +131,8 @@ impl<H: Host> Machine<H> {
         self.stack.clear();
         self.values.fill(Value::Null);
         self.layouts.fill(None);
+        self.outdated.clear();
+        position.former_types.borrow_mut().clear();
         let set = std::mem::take(&mut self.set);
         let returns_set = program.signature.returns_set;
         returned.map(|value| if returns_set { Returned::Set(set) } else { Returned::Value(value) })
@@ -134,7 +140,7 @@ impl<H: Host> Machine<H> {
 
     async fn run(&mut self, host: &H, program: &Program) -> Result<Value> {
         loop {
-            let outcome = match self.run_ready(host, program) {
+            let mut outcome = match self.run_ready(host, program) {
                 Ok(Pause::Returns) => break,
                 Ok(Pause::MayWait) if program.signature.may_commit => {
                     Box::pin(self.step_with_commits(host, program)).await
@@ -143,6 +149,9 @@ impl<H: Host> Machine<H> {
                 Ok(Pause::Paces) => host.pace().await,
                 Err(error) => Err(error),
             };
+            if outcome.is_ok() && !self.position.former_types.borrow().is_empty() {
+                outcome = Box::pin(self.refit_rows(host, program, false)).await;
+            }
             if let Err(error) = outcome {
                 Box::pin(self.handle(host, program, error)).await?;
             }
@@ -239,19 +248,14 @@ impl<H: Host> Machine<H> {
             }
             other => unreachable!("{other:?} doesn't wait"),
         }
-        if self.follow_epoch(host) && host.env().access().has_changes() {
-            Box::pin(self.refit_rows(host, program)).await?;
-        }
+        self.follow_epoch(host);
         Ok(())
     }
 
-    /// Says whether the epoch has changed.
-    fn follow_epoch(&mut self, host: &H) -> bool {
-        let has_changed = std::mem::replace(&mut self.epoch, host.epoch()) != self.epoch;
-        if has_changed {
+    fn follow_epoch(&mut self, host: &H) {
+        if std::mem::replace(&mut self.epoch, host.epoch()) != self.epoch {
             self.row_types.clear();
         }
-        has_changed
     }
 
     /// Ends enclosures in the ordinary way, the innermost first.

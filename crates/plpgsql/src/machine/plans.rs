@@ -107,6 +107,7 @@ impl<H: Host> Machine<H> {
                 bound
             }
         };
+        self.require_whole_for(bound.plan.prepared())?;
         self.plans[piece.0] = Some(Checked { epoch: self.epoch, bound: bound.clone() });
         Ok(bound)
     }

@@ -51,6 +51,7 @@ fn types_of(layout: &Layout) -> Vec<Type> {
 
 impl<H: Host> Machine<H> {
     pub(super) fn push_outputs(&mut self, signature: &Signature) -> Result<()> {
+        self.require_whole(|slot| signature.outputs().any(|it| it == slot))?;
         let mut outputs: Vec<_> =
             signature.outputs().map(|slot| self.values[slot].clone()).collect();
         let value = match (outputs.len(), &signature.columns) {

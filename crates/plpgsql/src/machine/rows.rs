@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use baton_query::{Command, Execution, MemoryPool, Prepared, Set};
-use baton_values::{Result, Value};
+use baton_values::{Result, Type, Value};
 
 use crate::UtilityResult;
 use crate::layout::Layout;
@@ -37,6 +37,15 @@ impl Rows {
     pub fn of_utility(UtilityResult { columns, rows, count }: UtilityResult) -> Self {
         let layout = columns.as_deref().map(Layout::of_columns);
         Self { layout, count: count.max(rows.len() as u64), ready: rows.into(), ..Self::default() }
+    }
+
+    pub fn types(&self) -> impl Iterator<Item = Type> {
+        self.layout.iter().flat_map(|layout| &layout.fields).map(|field| field.ty)
+    }
+
+    /// Whether no running statement keeps their types as they are.
+    pub fn is_held(&self) -> bool {
+        self.execution.is_none()
     }
 
     pub fn changes_rows(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Runs a body's statements of SQL, written out or computed, and takes their rows where they belong.
 
 use baton_query::{Command, Variables};
-use baton_syntax::{Statement, ast};
+use baton_syntax::{Ddl, Statement, ast};
 use baton_values::{Result, SqlError, Text, Type, Value, sql_error};
 
 use super::rows::Rows;
@@ -26,6 +26,8 @@ impl<H: Host> Machine<H> {
             Source::Static(piece) => (self.start_static(host, program, piece).await?, true),
             Source::Dynamic { using } => (Box::pin(self.start_dynamic(host, using)).await?, false),
         };
+        // The rows that it gives have the types that it has left.
+        self.follow_epoch(host);
         match purpose {
             Purpose::Effect
                 if let (Source::Static(piece), Some(Command::Call)) = (source, rows.command) =>
@@ -70,7 +72,13 @@ impl<H: Host> Machine<H> {
         self.position.sql.replace(Some(piece.text.clone()));
         let query = match piece.statement()? {
             Statement::Query(query) => query,
-            other => return Box::pin(start_once(host, other, &self.in_sight(program, id))).await,
+            other => {
+                // The query within it may read any variable.
+                let has_query = matches!(other, Statement::Ddl(ddl)
+                    if matches!(&**ddl, Ddl::CreateTable(it) if it.from_query.is_some()));
+                self.require_whole(|_| has_query)?;
+                return Box::pin(start_once(host, other, &self.in_sight(program, id))).await;
+            }
         };
         let bound = self.bind(host, program, (id, query)).await?;
         let prepared = bound.plan.prepared();

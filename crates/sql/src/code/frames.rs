@@ -94,6 +94,11 @@ impl Frames {
         queries.push((execution.watch(), plan.clone()));
     }
 
+    /// Tells the running bodies, which may hold rows with these fields, that the type has others now.
+    pub fn note_change_of(&self, former: &Arc<RowType>) {
+        self.positions.borrow().iter().for_each(|body| _ = body.note_row_type(former));
+    }
+
     /// Marks a relation as being in use until the DDL that is running ends.
     pub fn note_relation(&self, oid: Oid) {
         self.relations.borrow_mut().push(oid);

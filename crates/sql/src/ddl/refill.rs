@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use baton_catalog::{Check, IndexPart, Key, Meaning, StoredSql, Table};
 use baton_query::{Expression, Purpose};
-use baton_values::{Result, SqlError, Type, Value};
+use baton_values::{Reshape, Result, SqlError, Type, Value};
 
 use super::Draft;
-use super::types::reshape::Reshape;
 use crate::environment::Environment;
 
 /// What is still to be done to the stored rows.
@@ -40,7 +39,9 @@ impl Refill {
     /// Turns an old row into a new one.
     pub async fn apply(&self, env: &Environment, row: &mut [Value]) -> Result<()> {
         if let Some((reshape, types)) = &self.reshape {
-            row.iter_mut().zip(types).for_each(|(value, ty)| reshape.apply(value, *ty));
+            for (value, ty) in row.iter_mut().zip(types) {
+                assert!(reshape.apply(value, *ty), "the field of a stored row keeps its type");
+            }
         }
         let mut converted = Vec::with_capacity(self.conversions.len());
         for (at, conversion) in &self.conversions {

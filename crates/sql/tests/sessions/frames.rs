@@ -271,3 +271,41 @@ fn a_row_in_a_variable_follows_the_changes_of_its_table() {
         assert_eq!(session.ask(block).await, "DO");
     });
 }
+
+#[test]
+fn a_row_that_cannot_follow_its_type_is_refused_when_it_is_read() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (a numeric, b int)").await;
+        let retype = "ALTER TABLE t ALTER a TYPE int";
+        for (steps, answer) in [
+            (format!("{retype}; PERFORM one.a"), "ERROR:  0A000"),
+            (format!("{retype}; CREATE TABLE copy AS SELECT one.a"), "ERROR:  0A000"),
+            (format!("{retype}; one := ROW(1, 2); ASSERT one.a = 1"), "DO"),
+            (format!("FOREACH one IN ARRAY ARRAY[one, one] LOOP {retype}; END LOOP"), "ERROR:  0A000"),
+            ("BEGIN ALTER TABLE t DROP a; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN PERFORM one.a; END".into(), "ERROR:  0A000"),
+            ("CREATE SCHEMA baton; CREATE TABLE t (); ALTER TABLE public.t ADD c int".into(), "ERROR:  0A000"),
+        ] {
+            session.run("BEGIN").await;
+            let block = format!("DO $$ DECLARE one t := ROW(1.5, 1); BEGIN {steps}; END $$");
+            assert_eq!(session.ask(&block).await, answer, "{steps}");
+            session.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn a_row_follows_what_another_session_does_to_its_type_after_a_commit() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let mut session = cluster.start_node(1).await.connect().await;
+        let mut other = cluster.start_node(2).await.connect().await;
+        let schema = "CREATE TABLE t (a int, b int, c int);
+            CREATE PROCEDURE pause() LANGUAGE plpgsql AS 'BEGIN COMMIT; PERFORM pg_sleep(1); END'";
+        other.run(schema).await;
+        let block = "DO $$ DECLARE one t := ROW(1, 2, 3); BEGIN
+            CALL pause(); ASSERT one.b = 2 AND one.d IS NULL; END $$";
+        session.start_waiting(block).await;
+        other.run("ALTER TABLE t DROP a, ADD d int").await;
+        assert_eq!(session.answer().await, "DO");
+    });
+}

@@ -141,6 +141,7 @@ scripts!(
     code_dependencies,
     code_blocks,
     code_bodies,
+    code_changing_types,
     code_commits,
     constraints,
     copy_formats,

@@ -10,41 +10,10 @@ use baton_catalog::{Binding, Column, Listed, Mark, Meaning, Relation, StoredSql,
 use baton_model::HashSet;
 use baton_query::{Expression, Purpose, TableExpressions};
 use baton_transactions::{Sight, TableLock, Wait};
-use baton_values::{Oid, Result, RowType, SqlError, Type, Value, sql_error};
+use baton_values::{Oid, Reshape, Result, SqlError, Type, Value, sql_error};
 
 use crate::ddl::refill::Refill;
 use crate::ddl::{Draft, Env, stored_sql, view};
-
-pub struct Reshape {
-    old: RowType,
-    new: RowType,
-}
-
-impl Reshape {
-    /// Gives each record of the type within a value its new fields. Those that were added are NULL.
-    pub fn apply(&self, value: &mut Value, ty: Type) {
-        match (value, ty.element()) {
-            _ if ty.relation().is_none() => {}
-            (Value::Array(array), Some(element)) => {
-                Arc::make_mut(array).items.iter_mut().for_each(|item| self.apply(item, element));
-            }
-            (Value::Record(record), _) => {
-                let record = Arc::make_mut(record);
-                if ty != Type::Composite(self.old.oid) {
-                    let fields = record.fields.iter_mut().zip(&*record.shape);
-                    return fields.for_each(|(field, (_, ty))| self.apply(field, *ty));
-                }
-                let kept = self.new.fields.iter().map(|new| {
-                    let was_at =
-                        self.old.fields.binary_search_by_key(&new.position, |it| it.position);
-                    was_at.map_or(Value::Null, |at| record.fields[at].clone())
-                });
-                (record.fields, record.shape) = (kept.collect(), self.new.shape.clone());
-            }
-            _ => {}
-        }
-    }
-}
 
 /// The relation has been saved with these `columns`, and is locked against new uses of its row type.
 pub async fn follow(env: &Env, old: &Relation, columns: &[Column]) -> Result<()> {
@@ -58,6 +27,7 @@ pub async fn follow(env: &Env, old: &Relation, columns: &[Column]) -> Result<()>
     if positions.is_empty() {
         return Ok(());
     }
+    old.row_type().into_iter().for_each(|row| env.frames.note_change_of(&row.into()));
     let (listed, bearers) = bearers(env, old.oid, TableLock::AccessExclusive).await?;
     let holds = |it: &Column| it.declared().object().is_some_and(|it| bearers.contains(&it));
     if columns.iter().any(holds) {
@@ -221,11 +191,12 @@ impl Change<'_> {
 
     async fn rewrite(&self, table: &Table) -> Result<()> {
         let old = self.old.row_type().expect("it has columns");
-        let reshape =
-            Reshape { new: RowType::clone(&*self.env.access.row_type(old.oid).await?), old };
+        let reshape = Reshape { new: self.env.access.row_type(old.oid).await?, old: old.into() };
         let mut draft = Draft::of(self.env, table);
         let stored = draft.snapshot();
-        draft.table.columns.iter_mut().for_each(|it| reshape.apply(&mut it.missing, it.ty));
+        for column in &mut draft.table.columns {
+            reshape.apply(&mut column.missing, column.ty);
+        }
         let types = table.columns.iter().map(|column| column.ty).collect();
         draft.rewrite(&stored, Some(&Refill::reshaping(reshape, types))).await?;
         draft.save().await
