@@ -56,6 +56,7 @@ pub struct Access {
     pub(crate) viewpoint: RefCell<Arc<Viewpoint>>,
     /// The role whose rights count for the moment, in place of the viewpoint's.
     pub(crate) acting: Cell<Option<Oid>>,
+    is_maintaining: Cell<bool>,
     pub(crate) directory: RefCell<(Option<SchemaVersion>, Arc<Directory>)>,
     /// Set once the transaction has changed a definition.
     pub(crate) generation: Cell<Option<u64>>,
@@ -74,6 +75,7 @@ impl Access {
             transaction: RefCell::default(),
             viewpoint: RefCell::default(),
             acting: Cell::default(),
+            is_maintaining: Cell::default(),
             directory: RefCell::default(),
             generation: Cell::default(),
             private: RefCell::default(),
@@ -114,15 +116,20 @@ impl Access {
 
     /// Runs `work` with another role's rights, as a foreign key's action does.
     pub async fn acting_as<T>(&self, role: Oid, work: impl Future<Output = T>) -> T {
-        struct Restore<'a>(&'a Cell<Option<Oid>>, Option<Oid>);
-        impl Drop for Restore<'_> {
-            fn drop(&mut self) {
-                self.0.set(self.1);
-            }
-        }
-
-        let _restore = Restore(&self.acting, self.acting.replace(Some(role)));
+        let _restore = scopeguard::guard(self.acting.replace(Some(role)), |it| self.acting.set(it));
         work.await
+    }
+
+    /// Runs a table's functions for whoever rebuilds or checks it. They get only their owner's rights,
+    /// and may leave nothing behind in the session, which could later run it with its own.
+    pub async fn maintaining<T>(&self, owner: Oid, work: impl Future<Output = T>) -> T {
+        let flag = &self.is_maintaining;
+        let _restore = scopeguard::guard(flag.replace(true), |it| flag.set(it));
+        self.acting_as(owner, work).await
+    }
+
+    pub fn is_maintaining(&self) -> bool {
+        self.is_maintaining.get()
     }
 
     pub fn is_acting(&self) -> bool {

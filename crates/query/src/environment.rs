@@ -44,6 +44,9 @@ pub trait Environment: Context {
         identity: Option<baton_catalog::Identity>,
     ) -> LocalBoxFuture<'_, Result<i64>>;
 
+    /// Fails if the table is being changed by DDL that has called the running code.
+    fn permit_write(&self, table: Oid) -> Result<()>;
+
     /// Whether the definitions that are being made are those of an earlier release.
     fn is_upgrading(&self) -> bool;
 

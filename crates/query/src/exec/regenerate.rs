@@ -59,8 +59,7 @@ pub async fn find_stale(
     while let Some(row) = rows.next().await? {
         run.context().step().await?;
         for (column, value) in &rules.generated {
-            // The owner's functions get no more than the owner's rights, whoever checks the table.
-            match env.access().acting_as(table.owner, run.context().eval_on(value, &row)).await {
+            match env.access().maintaining(table.owner, run.context().eval_on(value, &row)).await {
                 Ok(value) if value == row[*column] => {}
                 Err(error) if error.state.is_trouble_of_cluster() => return Err(error),
                 _ => report(*column, &row),

@@ -222,6 +222,7 @@ impl<'a> Settler<'a> {
         parameters: &[Value],
         [head, tail]: [&str; 2],
     ) -> Result<bool> {
+        self.env.permit_write(child.oid)?;
         let purpose = (link.key.oid, head.to_owned());
         let serves = |it: &&Planned| it.purpose == purpose && Arc::ptr_eq(&it.child, child);
         let prepared = match self.plans.iter().find(serves) {

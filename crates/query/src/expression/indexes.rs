@@ -117,9 +117,11 @@ impl IndexExpressions for TableExpressions<'_> {
         row: &'r [Value],
     ) -> Option<LocalBoxFuture<'r, Result<()>>> {
         self.running_code(index).next()?;
-        let access = self.env.access();
         let compute = async move { self.compute(index, &[row]).await };
-        Some(access.acting_as(self.owner.unwrap_or(access.role()), compute).boxed_local())
+        Some(match self.owner {
+            Some(owner) => self.env.access().maintaining(owner, compute).boxed_local(),
+            None => compute.boxed_local(),
+        })
     }
 
     fn part(&self, index: usize, part: usize, row: &[Value]) -> Result<Value> {

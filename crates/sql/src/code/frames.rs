@@ -10,7 +10,7 @@ use baton_plpgsql::Position;
 use baton_query::Expression;
 use baton_query::{Execution, Watch};
 use baton_syntax::Ddl;
-use baton_values::{Oid, Result, RowType, SqlError};
+use baton_values::{Oid, Result, RowType, SqlError, sql_error};
 
 use super::bodies::Ready;
 use super::footprint::Sample;
@@ -125,6 +125,14 @@ impl Frames {
         self.relations.borrow().contains(&oid)
     }
 
+    pub fn permit_write(&self, table: Oid) -> Result<()> {
+        if self.is_under_ddl.get() && self.is_marked(table) {
+            let message = "cannot write to a table whose definition is being changed";
+            return Err(sql_error!(OBJECT_IN_USE, "{message}"));
+        }
+        Ok(())
+    }
+
     /// Those that the statements around the present one would go on using as they were.
     fn relations_in_use(&self) -> Vec<Oid> {
         if !self.are_any_open() || baton_host::planted!("ddl-ignores-enclosing-statements") {
@@ -186,6 +194,14 @@ impl Environment {
         self.apply_settings();
         scopeguard::guard((), move |()| {
             self.frames.definer.set(outer);
+            self.apply_settings();
+        })
+    }
+
+    /// Takes back every change of a setting when the result is dropped.
+    pub(super) fn preserve_settings(&self) -> impl Drop {
+        scopeguard::guard(self.session.settings.borrow().clone(), |before| {
+            self.session.settings.borrow_mut().roll_back_to(before);
             self.apply_settings();
         })
     }

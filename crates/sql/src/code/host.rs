@@ -8,7 +8,7 @@ use baton_plpgsql::{Host, Machine, Moved, Planned, Returned, UtilityResult};
 use baton_query::{Execution, Prepared, Variables};
 use baton_syntax::{DeclaredType, Movement, Query, Statement};
 use baton_transactions as transactions;
-use baton_values::{ErrorCause, Result, SqlError, SqlState, Text, Value, check_room, sql_error};
+use baton_values::{ErrorCause, Result, SqlError, SqlState, Text, Value, check_room};
 
 use super::stack::too_deep;
 use crate::environment::Environment;
@@ -57,16 +57,28 @@ impl Frame {
         machine.call(self, arguments).await
     }
 
-    fn require_volatile(&self, what: &str) -> Result<()> {
+    fn permit_change(&self, what: &str) -> Result<()> {
+        self.require_no_maintenance(what)?;
         let message = || format!("{what} is not allowed in a non-volatile function");
         // PostgreSQL refuses it too, so a handler may see it.
         let refusal = |_| Err(SqlError::raised(SqlState::FEATURE_NOT_SUPPORTED, message()));
         self.shared.as_ref().map_or(Ok(()), refusal)
     }
 
+    /// A deferred trigger, a cursor or a prepared statement would run with the maintainer's rights.
+    fn require_no_maintenance(&self, what: &str) -> Result<()> {
+        match self.runner.env.access.is_maintaining() {
+            true => Err(SqlError::unsupported(format_args!(
+                "{what} while an index is built or checked"
+            ))),
+            false => Ok(()),
+        }
+    }
+
     /// A guest has nothing of its session but the settings, and can leave nothing behind in it. An
     /// errand that is declined runs again, so all that it has done must roll back.
     fn require_session(&self, what: &str) -> Result<()> {
+        self.require_no_maintenance(what)?;
         if self.runner.env.local.handle.is_listed()
             || baton_host::planted!("errand-runs-any-statement")
         {
@@ -79,17 +91,11 @@ impl Frame {
     fn statement_for(&self, plan: &Plan) -> Result<transactions::Statement> {
         let env = &self.runner.env;
         if plan.prepared.writes() {
-            self.require_volatile(plan.action())?;
-        }
-        if env.frames.is_under_ddl.get()
-            && plan.prepared.writes()
-            && plan.dependencies.relations().any(|oid| env.frames.is_marked(oid))
-        {
-            let message = "cannot write to a table whose definition is being changed";
-            return Err(sql_error!(OBJECT_IN_USE, "{message}"));
+            self.permit_change(plan.action())?;
+            plan.dependencies.relations().try_for_each(|oid| env.frames.permit_write(oid))?;
         }
         // Its trees may be half built, or its rows of other types than its columns.
-        if env.frames.is_under_ddl.get()
+        if (env.frames.is_under_ddl.get() || env.access.is_maintaining())
             && !env.frames.is_validating.get()
             && plan.prepared.scans(|oid| env.frames.is_marked(oid))
         {
@@ -184,7 +190,7 @@ impl Host for Frame {
     ) -> Result<UtilityResult> {
         if !matches!(statement, Statement::Command(it) if matches!(**it, baton_syntax::Command::Show(_)))
         {
-            self.require_volatile("a statement that is no query")?;
+            self.permit_change("a statement that is no query")?;
         }
         self.require_session("a statement that is no query")?;
         self.runner.run_nested(statement, variables).await

@@ -78,7 +78,10 @@ impl Environment {
                 self.frames.keep(ready);
                 returned
             };
-            if routine.security_definer || !routine.settings.is_empty() {
+            if routine.security_definer
+                || !routine.settings.is_empty()
+                || self.access.is_maintaining()
+            {
                 return Box::pin(self.with_attributes_of(routine, run)).await;
             }
             run.await
@@ -102,6 +105,7 @@ impl Environment {
         routine: &Routine,
         call: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        let _restore = self.access.is_maintaining().then(|| self.preserve_settings());
         let call = async {
             let _restore = self.set_for_call(&routine.settings)?;
             call.await

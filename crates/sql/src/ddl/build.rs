@@ -56,6 +56,7 @@ impl Draft<'_> {
         if !self.has_current_snapshot(old).await? {
             return Err(to_sql_error(Error::ConcurrentUpdate));
         }
+        let _in_use = self.env.frames.using(old.oid);
         self.replace_trees(true).await?;
         self.save().await?;
         let (env, table, statement) = (&**self.env, self.snapshot(), self.env.statement());

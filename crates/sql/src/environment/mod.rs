@@ -451,6 +451,10 @@ impl baton_query::Environment for Environment {
         self.draw_default(sequence, identity).boxed_local()
     }
 
+    fn permit_write(&self, table: Oid) -> Result<()> {
+        self.frames.permit_write(table)
+    }
+
     fn is_upgrading(&self) -> bool {
         self.access.is_upgrading()
     }

@@ -16,6 +16,7 @@ mod failed_commits;
 mod faults;
 mod frames;
 mod frames_in_errands;
+mod frames_under_ddl;
 mod fresh_definitions;
 mod full_disk;
 mod harness;
