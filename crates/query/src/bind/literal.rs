@@ -30,7 +30,13 @@ impl Binder<'_, '_> {
                 let (ty, value) = parse_number_literal(digits)?;
                 Expr::constant(value, ty)
             }
-            ast::Literal::String(text, span) => self.quoted(text, *span),
+            ast::Literal::String(text, span) => match self.quoted(text, *span) {
+                // Stored text gives it a type at once, so no conversion will check its fields.
+                rows @ Expr { ty, .. } if ty.relation().is_some() => {
+                    self.constrain(rows, ty.into())?
+                }
+                other => other,
+            },
             ast::Literal::Field(name) => Expr::constant(name.clone(), Type::Text),
         })
     }

@@ -295,3 +295,18 @@ SELECT * FROM wallet ORDER BY 1;
 -- => NULL
 SELECT to_regtype('codes'), to_regproc('less'), to_regclass('seen');
 -- => NULL|NULL|NULL
+
+-- A literal in a stored definition obeys the domains of its fields.
+CREATE DOMAIN above_zero AS int CHECK (VALUE > 0);
+CREATE TYPE boxed AS (n above_zero);
+CREATE TABLE boxes (k int, good boxed DEFAULT '(1)');
+INSERT INTO boxes VALUES (1) RETURNING good;
+-- => (1)
+ALTER TABLE boxes ADD bad boxed DEFAULT '(-1)';
+-- => ERROR:  23514
+DO $$ BEGIN ALTER TABLE boxes ALTER good SET DEFAULT '(-1)'; INSERT INTO boxes VALUES (2); END $$;
+-- => ERROR:  23514
+DO $$ BEGIN CREATE VIEW bad_boxes AS SELECT '{(-1)}'::boxed[] AS many; UPDATE boxes SET good = many[1] FROM bad_boxes; END $$;
+-- => ERROR:  23514
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'boxes'::regclass;
+-- => '(1)'::boxed
