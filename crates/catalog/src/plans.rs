@@ -25,6 +25,11 @@ impl Dependencies {
         self.recording.row_types.iter().flat_map(|row| row.shape.iter().map(|(_, ty)| *ty))
     }
 
+    /// Those that the plan may read or print, as they were when it was made.
+    pub fn row_types(&self) -> &[Arc<RowType>] {
+        &self.recording.row_types
+    }
+
     /// Those beneath its views included, and the routines that it knows by OID.
     pub fn relations(&self) -> impl Iterator<Item = Oid> {
         self.recording.locks.iter().filter_map(|(object, ..)| Oid::try_from(*object).ok())

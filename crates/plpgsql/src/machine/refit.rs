@@ -11,7 +11,7 @@ use super::Machine;
 use crate::program::Slot;
 use crate::{Host, Program};
 
-fn outdated_row() -> SqlError {
+pub fn outdated_row() -> SqlError {
     SqlError::unsupported("using a row that was made before this change of its type")
 }
 

@@ -42,6 +42,15 @@ impl Runner {
         let count =
             self.move_named(&mut body, name, movement, is_one_row).await.map_err(as_error)?;
         let (plan, _) = self.block.portals.cursor(name).ok_or_else(|| no_cursor(name))?;
+        // A held cursor has no lock that keeps its rows' types as they were.
+        if plan.prepared.columns().unwrap_or_default().iter().any(|it| it.ty.relation().is_some()) {
+            for then in plan.dependencies.row_types() {
+                let now = self.env.access.find_row_type(then.oid).await?;
+                if now.is_some_and(|now| now != *then) {
+                    return Err(baton_plpgsql::outdated_row());
+                }
+            }
+        }
         Ok(Moved { plan, count, row: body.result.rows.pop() })
     }
 

@@ -309,3 +309,17 @@ fn a_row_follows_what_another_session_does_to_its_type_after_a_commit() {
         assert_eq!(session.answer().await, "DO");
     });
 }
+
+#[test]
+fn a_held_cursor_gives_a_body_no_row_of_a_type_that_has_changed() {
+    with_session(async |session| {
+        let schema = "CREATE TYPE pair AS (a int, b text); CREATE TABLE t (p pair);
+            DECLARE held CURSOR WITH HOLD FOR SELECT (n, 'x')::pair AS p FROM generate_series(1, 2) n";
+        session.run(schema).await;
+        let store = "DO $$ DECLARE c refcursor := 'held'; r record; BEGIN
+            FETCH c INTO r; INSERT INTO t VALUES (r.p); END $$";
+        session.run(store).await;
+        session.run("ALTER TYPE pair DROP ATTRIBUTE a").await;
+        assert_eq!(session.ask(store).await, "ERROR:  0A000");
+    });
+}
