@@ -214,11 +214,13 @@ impl Environment {
                 .try_for_each(|(name, _)| crate::settings::refuse_change_of_role(name))?;
         }
         let (settings, directory) = (&self.session.settings, self.access.directory());
+        let modes = self.session.modes();
         let outer = settings.borrow_mut().enter_routine(clauses, &directory)?;
         self.apply_settings();
-        Ok(scopeguard::guard(outer, move |outer| {
+        let restore = scopeguard::guard(outer, move |outer| {
             settings.borrow_mut().leave_routine(clauses, outer, &directory);
             self.apply_settings();
-        }))
+        });
+        self.adopt_modes(modes).map(|()| restore)
     }
 }

@@ -248,8 +248,13 @@ impl Host for Frame {
 
     async fn roll_back_to(&self, savepoint: Box<Savepoint>) -> Result<()> {
         baton_host::rare!("sql: a handler catches an error");
-        self.runner.block.undo_since(&savepoint).await?;
-        self.runner.env.resume_statement().await
+        let Runner { env, block } = &*self.runner;
+        let mut before = env.session.modes();
+        block.undo_since(&savepoint).await?;
+        // The block may have set the level, which the transaction must then take back too.
+        before.read_only = env.session.modes().read_only;
+        env.adopt_modes(before)?;
+        env.resume_statement().await
     }
 
     async fn end_transaction(&self, commits: bool, chain: bool) -> Result<()> {

@@ -84,3 +84,21 @@ CALL commits();
 -- => ERROR:  2D000
 EXECUTE kept;
 -- => NULL
+
+-- Neither a SET clause nor a handler gives a transaction modes that it doesn't run in.
+CREATE FUNCTION write_anyway() RETURNS void SET transaction_read_only = off LANGUAGE sql AS 'INSERT INTO t VALUES (99)';
+BEGIN READ ONLY;
+SELECT write_anyway();
+-- => ERROR:  25001
+ROLLBACK;
+DO $$ BEGIN
+    CREATE FUNCTION pretend() RETURNS int SET transaction_isolation = serializable LANGUAGE sql AS 'SELECT 1';
+    PERFORM pretend();
+END $$;
+-- => ERROR:  25001
+DO $$ BEGIN
+    COMMIT;
+    BEGIN SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; PERFORM FROM t; RAISE 'undo';
+    EXCEPTION WHEN raise_exception THEN NULL; END;
+END $$;
+-- => ERROR:  25001
