@@ -75,3 +75,4 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Resuming a session on another node](resuming.md)
 - [Moving sessions to their hot rows](moving-sessions.md)
 - [The proxy](proxy.md)
+- [An attack on routines, triggers and users' types](attack-on-routines.md)

@@ -43,7 +43,7 @@ turn or call. Each row has one change that aims at it, but all share the first r
 | `a[i] := i` | 63 to 113 | 297 to 370 | 82 to 228 | No future for a plain element or field. |
 | `r.n := r.n + 1` | 43 to 47 | 261 to 374 | 56 to 115 | The same. |
 | Appending to an array, 20,000 times | 72 to 119 | 57,000 to 83,000 | 88 to 148 | In place. |
-| Reading a row by key | 2,390 to 4,255 | 43,500 to 91,400 | 2,194 to 3,221 | Reads in a loop share a snapshot, and so its round trip. |
+| Reading a row by key | 2,390 to 4,255 | 43,500 to 91,400 | 2,194 to 3,221 | Reads in a loop shared a snapshot, and so its round trip. That gave stale reads, and was [taken out](attack-on-routines.md#why-reads-no-longer-share-a-snapshot). |
 | `s := f(i)` | 213 to 390 | 1,257 to 1,505 | 826 to 1,296 | No execution around the call. The ranges overlap. |
 | A function in plain SQL for each row | 113 to 179 | 1,489 to 1,928 | 653 to 821 | Its body is a formula. PostgreSQL inlines it. |
 | A PL/pgSQL function for each row | 243 to 590 | 716 to 882 | 501 to 832 | |
