@@ -29,7 +29,8 @@ A read by key of a row that its transaction has locked or written still needs no
 | Trial | Result |
 | --- | --- |
 | 812 races of two statements on two nodes, at read committed and repeatable read: moved keys, upserts, cascades and deferred triggers, with one side paused in its `BEFORE` trigger or not | 803 gave PostgreSQL's answers, rows and triggers' log. The other nine are the first two leads. |
-| 3,302 calls by two ordinary roles at all three levels, direct and through the proxy, with nine kills of nodes. Each paid to or from one hot account through `SECURITY DEFINER`, a handler, and `BEFORE` and deferred triggers. 416 were procedures that commit and roll back. | No payment was lost, doubled or half made, and no notice lost or repeated. Each procedure left a prefix of its commits. How many calls were forwarded was not counted. |
+| 3,302 calls by two ordinary roles at all three levels, direct and through the proxy, with nine kills of nodes. Each paid to or from one hot account through `SECURITY DEFINER`, a handler, and `BEFORE` and deferred triggers. 416 were procedures that commit and roll back. | No payment was lost, doubled or half made, and no notice lost or repeated. Each procedure left a prefix of its commits. The same load with no kills held too, and the nodes counted 1,265 errands in 2,721 calls. |
+| 1,000 pipelines of three statements, among them procedures that commit, roll back or raise `40001`, and functions that raise `57P01` | PostgreSQL's answers, both direct and through the proxy. |
 | 30 timeouts spread over a block that inserts 15,000 rows and its handler's undo, under a savepoint | Twelve statements failed and left nothing. The others were whole. |
 | Eight changes of privileges, owner and `SECURITY` on another node, under a prepared call | Each counted at once. |
 | `ALTER DOMAIN ... ADD CHECK` against open writers, new tables and running bodies | One of the two failed each time. |

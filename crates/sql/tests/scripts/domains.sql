@@ -302,6 +302,7 @@ CREATE TYPE boxed AS (n above_zero);
 CREATE TABLE boxes (k int, good boxed DEFAULT '(1)');
 INSERT INTO boxes VALUES (1) RETURNING good;
 -- => (1)
+-- => INSERT 0 1
 ALTER TABLE boxes ADD bad boxed DEFAULT '(-1)';
 -- => ERROR:  23514
 DO $$ BEGIN ALTER TABLE boxes ALTER good SET DEFAULT '(-1)'; INSERT INTO boxes VALUES (2); END $$;
