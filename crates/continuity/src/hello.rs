@@ -19,9 +19,9 @@ pub enum Hello {
     LogIn {
         /// Only its holder can resume the session.
         key: PublicKey,
-        /// Random. The node's nonce is its hash, so that the proxy can take a half-done log-in to
-        /// another node, and nobody else can.
-        seed: [u8; 32],
+        /// Another node began this log-in, and gave a voucher. This one then sends a challenge, and
+        /// takes its nonce from the proxy's claim. Otherwise it sends a voucher for a new nonce.
+        has_voucher: bool,
         /// It is only shown, as `application_name` is.
         client: Option<SocketAddr>,
         /// The `tls-server-end-point` of the certificate that the client was shown. The node offers

@@ -77,7 +77,7 @@ mod tests {
         let client = Some("10.0.0.1:4000".parse().unwrap());
         let hello = Hello::LogIn {
             key: PublicKey([7; 32]),
-            seed: [0; 32],
+            has_voucher: false,
             client,
             end_point: Some(vec![0; 32]),
         };

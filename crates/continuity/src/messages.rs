@@ -26,13 +26,18 @@ pub enum FromNode<'a> {
         reset: bool,
     },
     /// The session should be resumed on another node, since it was recalled or this one is leaving.
-    Leaving,
+    Leaving {
+        /// It has begun on a request that no note has answered.
+        has_tried: bool,
+    },
     /// When to give the client up for gone, from now on.
     Keepalive(#[serde(with = "KeepaliveFields")] Keepalive),
     /// It only tests the connection.
     Probe,
     Challenge(Challenge),
     View(View),
+    /// It opens a log-in, and is the ticket for taking that to another node.
+    Voucher(#[serde(borrow)] Blob<'a>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +127,8 @@ pub struct Resume<'a> {
     pub echoed: Option<u64>,
     /// Whether any node may have seen a request past `answered`.
     pub has_sent: bool,
+    /// The requests before this position may have run on some node.
+    pub tried: u64,
     /// The client has sent a cancel request, and has been waiting for replies ever since.
     pub is_cancelled: bool,
     /// How long ago the last note came, or the first unanswered request, if that was later.
@@ -130,7 +137,7 @@ pub struct Resume<'a> {
 
 /// Stands for whole requests that the proxy could not keep, or must not send again. Unless they have
 /// committed, the client gets `40001` in their place. It must not take in a `Sync`, and a `Query`
-/// needs a gap to itself. One that begins with `CopyData` has nothing else.
+/// needs a gap to itself. All are of one type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
     /// The type byte of the first.

@@ -8,7 +8,6 @@ use baton_host::TcpStream;
 use baton_sql::{Engine, ScramVerifier, Session};
 use baton_values::{SqlError, SqlState, sql_error};
 use baton_wire::Secret;
-use ring::digest::{SHA256, digest};
 use ring::hmac;
 
 use crate::admission::Pass;
@@ -65,10 +64,16 @@ impl Login {
         let own = startup.end_point().map(<[u8]>::to_vec);
         let (proxy, client, end_point, nonce) = match hello.transpose()? {
             None => (None, Some(client), own, random()),
-            Some(Hello::LogIn { key, seed, client, end_point }) => {
+            Some(Hello::LogIn { key, has_voucher, client, end_point }) => {
                 // If the proxy's word were enough, anyone in the middle could call itself one.
                 let is_known = |it: &Vec<u8>| Some(it) == own.as_ref() || self.proxies.has(it);
-                let nonce = *digest(&SHA256, &seed).as_ref().first_chunk().expect("it is longer");
+                let (key, nonce) = if has_voucher {
+                    self.tickets.redeem(connection, own.as_deref().unwrap_or_default()).await?
+                } else {
+                    let nonce = random();
+                    self.tickets.vouch(connection, key, nonce);
+                    (key, nonce)
+                };
                 (Some(key), client, end_point.filter(is_known), nonce)
             }
             Some(Hello::Resume) => {

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_continuity::{
-    Challenge, FromNode, FromProxy, KIND, MAX_MESSAGE_BYTES, Node, PublicKey, View,
+    Blob, Challenge, FromNode, FromProxy, KIND, MAX_MESSAGE_BYTES, Node, PublicKey, View,
 };
 use baton_sql::{Client, Engine, Identity, Reply, Resumption, Session};
 use baton_values::{SqlState, sql_error};
 use baton_wire::Secret;
+use serde::{Deserialize, Serialize};
 
 use crate::admission::Pass;
 use crate::connection::{Connection, Proxied};
@@ -22,9 +23,55 @@ const BEAT: Duration = Duration::from_millis(100);
 /// Makes and checks tickets. Each names a session, and the key of the proxy that may resume it.
 pub struct Tickets(pub Secret);
 
+/// What a ticket is for.
+#[derive(Serialize, Deserialize)]
+enum Subject {
+    Session(Identity),
+    /// One that is half done, with the node's part of its nonce.
+    LogIn([u8; 18]),
+}
+
+fn invalid_claim() -> NoSession {
+    sql_error!(INVALID_PASSWORD, "the ticket or its proof is not valid").into()
+}
+
 impl Tickets {
     pub fn seal(&self, key: PublicKey, identity: &Identity) -> Vec<u8> {
-        self.0.seal(&(key, identity))
+        self.0.seal(&(key, Subject::Session(identity.clone())))
+    }
+
+    /// Lets the holder of `key` have another node use this nonce. Nobody else may choose one, or a
+    /// recording of a log-in would be as good as its password.
+    pub fn vouch(&self, connection: &mut Connection, key: PublicKey, nonce: [u8; 18]) {
+        let voucher = self.0.seal(&(key, Subject::LogIn(nonce)));
+        baton_continuity::encode(&FromNode::Voucher(Blob(&voucher)), &mut connection.output);
+    }
+
+    pub async fn redeem(
+        &self,
+        connection: &mut Connection,
+        end_point: &[u8],
+    ) -> Result<(PublicKey, [u8; 18]), NoSession> {
+        match self.hear_claim(connection, end_point).await? {
+            (key, Subject::LogIn(nonce)) => Ok((key, nonce)),
+            _ => Err(invalid_claim()),
+        }
+    }
+
+    async fn hear_claim(
+        &self,
+        connection: &mut Connection,
+        end_point: &[u8],
+    ) -> Result<(PublicKey, Subject), NoSession> {
+        let challenge = Challenge::generate();
+        send(connection, &FromNode::Challenge(challenge)).await?;
+        let body = receive(connection, decode::MAX_SMALL_MESSAGE).await?;
+        let Some(FromProxy::Claim(claim)) = baton_continuity::decode(&body.0) else {
+            return Err(violation("expected a proxy's claim to a session").into());
+        };
+        (self.0.open::<(PublicKey, Subject)>(&mut claim.ticket.0.to_vec()))
+            .filter(|(key, _)| key.accepts(claim.proof.0, challenge, end_point))
+            .ok_or_else(invalid_claim)
     }
 
     /// `end_point` is that of the certificate which the proxy was shown.
@@ -35,16 +82,10 @@ impl Tickets {
         end_point: &[u8],
         pass: &mut Pass,
     ) -> Result<Session, NoSession> {
-        let challenge = Challenge::generate();
-        send(connection, &FromNode::Challenge(challenge)).await?;
-        let body = receive(connection, decode::MAX_SMALL_MESSAGE).await?;
-        let Some(FromProxy::Claim(claim)) = baton_continuity::decode(&body.0) else {
-            return Err(violation("expected a proxy's claim to a session").into());
+        let (key, Subject::Session(identity)) = self.hear_claim(connection, end_point).await?
+        else {
+            return Err(invalid_claim());
         };
-        let (key, identity) = (self.0.open::<(PublicKey, Identity)>(&mut claim.ticket.0.to_vec()))
-            .filter(|(key, _)| key.accepts(claim.proof.0, challenge, end_point))
-            .ok_or_else(|| sql_error!(INVALID_PASSWORD, "the ticket or its proof is not valid"))?;
-
         let body = receive(connection, MAX_MESSAGE_BYTES).await?;
         let Some(FromProxy::Resume(resume)) = baton_continuity::decode(&body.0) else {
             return Err(violation("expected the state of a session to resume").into());

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use baton_continuity::{FromNode, Hello, KIND, MAX_MESSAGE_BYTES, OPTION};
+use baton_continuity::{FromNode, Hello, KIND, MAX_MESSAGE_BYTES, OPTION, ProxyKey};
 use baton_host::{Keepalive, timeout};
 use baton_pgwire::{Stream, decode};
 use bytes::{Bytes, BytesMut};
@@ -91,6 +91,15 @@ impl Link {
                 Err(_) => return Err(not_a_node()),
             }
         }
+    }
+
+    /// Waits for the node's challenge, and returns the proof for a claim.
+    pub async fn answer_challenge(&mut self, key: &ProxyKey) -> io::Result<Vec<u8>> {
+        let challenge = self.expect(|message| match message {
+            FromNode::Challenge(challenge) => Some(challenge),
+            _ => None,
+        });
+        Ok(key.prove(challenge.await?, &self.end_point))
     }
 
     /// Gives `take` the next message, which must be one for the proxy that `take` expects.

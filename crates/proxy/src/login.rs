@@ -1,12 +1,12 @@
 //! Relays a client's log-in. The proxy sees only SCRAM's messages, which don't give away the password.
 //!
-//! A node makes its nonce from the proxy's seed, so every node asks the client the same questions. If
-//! one fails in the middle, the next is given the answers so far, and the client notices nothing.
+//! With the first node's voucher, every node asks the client the same questions. So if one fails in the
+//! middle, the next is given the answers so far, and the client notices nothing.
 
 use std::io;
 use std::net::SocketAddr;
 
-use baton_continuity::Hello;
+use baton_continuity::{Blob, Claim, FromNode, FromProxy, Hello, KIND};
 use baton_host::{now, rare, timeout_at};
 use baton_pgwire::encode::{self, Authentication};
 use baton_pgwire::{Connection, NoSession, Startup};
@@ -35,7 +35,7 @@ struct Login<'l> {
     client: &'l mut Connection,
     address: SocketAddr,
     startup: Startup,
-    seed: [u8; 32],
+    voucher: Option<Vec<u8>>,
     /// Each question of a node's, with the client's answer as a whole message.
     answered: Vec<(Bytes, Vec<u8>)>,
 }
@@ -59,8 +59,7 @@ pub async fn relay(
     mut startup: Startup,
 ) -> Result<(LoggedIn, Place), NoSession> {
     startup.negotiate(client);
-    let mut login = Login { shared, client, address, startup, seed: [0; 32], answered: Vec::new() };
-    baton_host::fill_random(&mut login.seed);
+    let mut login = Login { shared, client, address, startup, voucher: None, answered: Vec::new() };
     let deadline = now() + shared.hold_time;
     let mut refusal =
         sql_error!(CANNOT_CONNECT_NOW, "the proxy has found no node that takes sessions");
@@ -87,8 +86,14 @@ impl Login<'_> {
         // Binding would promise the client that nobody is in the middle, on the whole way.
         let end_point = self.startup.end_point().filter(|_| link.is_verified).map(Vec::from);
         let (key, client) = (shared.key.public(), Some(self.address));
-        let hello = Hello::LogIn { key, client, end_point, seed: self.seed };
+        let hello = Hello::LogIn { key, client, end_point, has_voucher: self.voucher.is_some() };
         link.greet(&hello, &self.startup.parameters).await?;
+        if let Some(voucher) = &self.voucher {
+            let proof = shared.unless_lost(node, link.answer_challenge(&shared.key)).await?;
+            let (claim, mut bytes) = (Claim { ticket: Blob(voucher), proof: Blob(&proof) }, vec![]);
+            baton_continuity::encode(&FromProxy::Claim(claim), &mut bytes);
+            link.send(&bytes).await?;
+        }
         // The client gets these only with a session, since the next node would send them again.
         let (mut last_words, mut asked) = (Vec::new(), 0);
         loop {
@@ -96,6 +101,9 @@ impl Login<'_> {
             let is = |step: Authentication| body.starts_with(&(step as u32).to_be_bytes());
             match kind {
                 b'E' => return Err(refusal(&body)),
+                KIND if let Some(FromNode::Voucher(it)) = baton_continuity::decode(&body) => {
+                    self.voucher = Some(it.0.into());
+                }
                 b'R' if is(Authentication::SaslFinal) => {
                     encode::plain(&mut last_words, kind, &body)
                 }

@@ -124,6 +124,9 @@ impl Relay<'_> {
                     (None, true)
                 }
             };
+            if !self.session.are_gaps_harmless() {
+                return Err(Ending::Reset);
+            }
             drop((place, node));
             (place, node) = Box::pin(self.find_node(wish, may_idle)).await?;
         }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
-use baton_continuity::{FromNode, Hello};
+use baton_continuity::Hello;
 use baton_host::{Instant, now, timeout};
 use parking_lot::Mutex;
 
@@ -58,11 +58,7 @@ pub async fn take_or_open(shared: &Shared, node: &Node) -> io::Result<Opened> {
 async fn open(shared: &Shared, node: &Node) -> io::Result<Opened> {
     let mut link = Link::dial(&node.address, &shared.trust).await?;
     link.greet(&Hello::Resume, &[]).await?;
-    let challenge = link.expect(|message| match message {
-        FromNode::Challenge(challenge) => Some(challenge),
-        _ => None,
-    });
-    let proof = shared.key.prove(timeout(PATIENCE, challenge).await??, &link.end_point);
+    let proof = timeout(PATIENCE, link.answer_challenge(&shared.key)).await??;
     Ok(Opened { link, proof })
 }
 

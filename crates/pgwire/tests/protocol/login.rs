@@ -171,9 +171,10 @@ fn a_password_is_bound_to_a_proxys_certificate_only_if_that_is_listed() {
             client
                 .send(&hello(
                     "baton",
-                    &Hello::LogIn { key, seed: [0; 32], client: None, end_point },
+                    &Hello::LogIn { key, has_voucher: false, client: None, end_point },
                 ))
                 .await;
+            let _voucher = client.receive().await;
             let greeting = client.prove(PASSWORD, Some(seen.as_ref())).await;
             assert!(greeting.ends_with(ending), "{greeting}");
         }

@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use baton_continuity::{
-    Blob, Claim, Entry, FromNode, FromProxy, Hello, KIND, MAX_MESSAGE_BYTES, OPTION, ProxyKey,
+    Blob, Claim, Entry, FromNode, FromProxy, Gap, Hello, KIND, MAX_MESSAGE_BYTES, OPTION, ProxyKey,
     Resume, WINDOW_BYTES, decode,
 };
 use baton_pgwire::Config;
+use postgres_protocol::authentication::sasl::{ChannelBinding, ScramSha256};
 
 use crate::raw::{Raw, message, opening, query, sync, word};
 use crate::{PASSWORD, with_server};
@@ -21,6 +22,22 @@ struct Kept {
     state: BTreeMap<Vec<u8>, Vec<u8>>,
     answered: u64,
     promise: u64,
+}
+
+impl Kept {
+    fn resume(&self, has_sent: bool) -> Resume<'_> {
+        let Kept { mark, state, answered, promise, .. } = self;
+        Resume {
+            answered: *answered,
+            mark: Blob(mark),
+            state: state.iter().map(|it| Entry { key: Blob(it.0), value: Blob(it.1) }).collect(),
+            echoed: Some(*promise),
+            has_sent,
+            tried: 0,
+            is_cancelled: false,
+            waited: Duration::ZERO,
+        }
+    }
 }
 
 struct Session {
@@ -42,8 +59,9 @@ impl Session {
     async fn log_in(address: SocketAddr, key: &ProxyKey, user: &str) -> Self {
         let mut node = Raw::connect(address).await;
         let log_in =
-            Hello::LogIn { key: key.public(), seed: [1; 32], client: None, end_point: None };
+            Hello::LogIn { key: key.public(), has_voucher: false, client: None, end_point: None };
         node.send(&hello(user, &log_in)).await;
+        let _voucher = node.receive().await;
         node.authenticate(PASSWORD, None).await.unwrap();
         let mut session = Self { node, kept: Kept::default() };
         assert!(session.replies().await.ends_with("Z(I)"));
@@ -51,8 +69,12 @@ impl Session {
     }
 
     async fn claim(address: SocketAddr, key: &ProxyKey, kept: &Kept) -> Self {
+        Self::claim_for(&Hello::Resume, address, key, kept).await
+    }
+
+    async fn claim_for(purpose: &Hello, address: SocketAddr, key: &ProxyKey, kept: &Kept) -> Self {
         let mut node = Raw::connect(address).await;
-        node.send(&hello("", &Hello::Resume)).await;
+        node.send(&hello("app", purpose)).await;
         let body = node.receive().await.unwrap().1;
         let Some(FromNode::Challenge(challenge)) = decode(&body) else { panic!("{body:?}") };
         let claim = Claim { ticket: Blob(&kept.ticket), proof: Blob(&key.prove(challenge, b"")) };
@@ -62,16 +84,7 @@ impl Session {
 
     /// Resumes with these unanswered requests, and returns the first replies.
     async fn resume(&mut self, requests: &[u8]) -> String {
-        let Kept { mark, state, answered, promise, .. } = &self.kept;
-        let resume = Resume {
-            answered: *answered,
-            mark: Blob(mark),
-            state: state.iter().map(|it| Entry { key: Blob(it.0), value: Blob(it.1) }).collect(),
-            echoed: Some(*promise),
-            has_sent: !requests.is_empty(),
-            is_cancelled: false,
-            waited: Duration::ZERO,
-        };
+        let resume = self.kept.resume(!requests.is_empty());
         self.node.send(&[&encoded(&FromProxy::Resume(resume)), requests].concat()).await;
         self.replies().await
     }
@@ -132,6 +145,39 @@ fn a_ticket_needs_its_seal_and_its_key_and_ends_the_session_that_it_resumes() {
         assert_eq!(second.resume(b"").await, "");
         assert_eq!(first.node.replies().await, "closed");
         assert_eq!(second.say("SELECT session_user").await, "T D(app) C Z(I)");
+    });
+}
+
+#[test]
+fn a_recorded_log_in_is_of_use_only_to_its_own_proxy() {
+    with_app(async |address, key, _| {
+        let log_in = |key: &ProxyKey, has_voucher| Hello::LogIn {
+            key: key.public(),
+            has_voucher,
+            client: None,
+            end_point: None,
+        };
+        let mut scram = ScramSha256::new(PASSWORD.as_bytes(), ChannelBinding::unsupported());
+        let length = (scram.message().len() as u32).to_be_bytes();
+        let first = message(b'p', &[b"SCRAM-SHA-256\0", &length[..], scram.message()].concat());
+        let mut node = Raw::connect(address).await;
+        node.send(&[hello("app", &log_in(key, false)), first.clone()].concat()).await;
+        let (body, _mechanisms) = (node.receive().await.unwrap().1, node.receive().await);
+        let Some(FromNode::Voucher(voucher)) = decode(&body) else { panic!("{body:?}") };
+        scram.update(&node.receive().await.unwrap().1[4..]).unwrap();
+        let answers = [first, message(b'p', scram.message())].concat();
+
+        let (kept, other) =
+            (Kept { ticket: voucher.0.into(), ..Kept::default() }, &ProxyKey::generate());
+        let replay = [hello("app", &log_in(key, false)), answers.clone()].concat();
+        assert_eq!(Raw::connect(address).await.ask(&replay).await, "! R R E(08P01) closed");
+        for (named, held, ending) in
+            [(key, other, "E(28P01) closed"), (other, other, "E(28P01) closed"), (key, key, "Z(I)")]
+        {
+            let mut next = Session::claim_for(&log_in(named, true), address, held, &kept).await;
+            assert!(next.node.ask(&answers).await.ends_with(ending));
+        }
+        assert_eq!(Session::claim(address, key, &kept).await.resume(b"").await, "E(28P01)");
     });
 }
 
@@ -263,5 +309,25 @@ fn a_damaged_mark_or_state_meets_no_bug() {
             }
             assert!(!replies.contains("XX000") && !replies.contains("D(baton)"), "{replies}");
         }
+    });
+}
+
+#[test]
+fn the_largest_positions_and_times_meet_no_bug() {
+    with_app(async |address, key, mut operator| {
+        for (answered, has_sent) in [(0, false), (0, true), (u64::MAX - 1, true)] {
+            let mut session = Session::log_in(address, key, "app").await;
+            session.say("SET statement_timeout = '1h'; SET lock_timeout = '1h'").await;
+            session.say("BEGIN").await;
+            let mut resumed = Session::claim(address, key, &session.kept).await;
+            let (tried, waited, usual) = (u64::MAX, Duration::MAX, session.kept.resume(has_sent));
+            let resume = encoded(&FromProxy::Resume(Resume { answered, tried, waited, ..usual }));
+            let gaps = encoded(&FromProxy::Gap(Gap { kind: b'Q', bytes: u64::MAX })).repeat(2);
+            resumed.node.send(&[resume, gaps].concat()).await;
+            for expected in ["", "E(40001) Z(E)", "E(40001) Z(E)"] {
+                assert_eq!(resumed.replies().await, expected);
+            }
+        }
+        assert_eq!(operator.ask(&query("TABLE secret")).await, "T C Z(I)");
     });
 }

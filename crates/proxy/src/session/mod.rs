@@ -5,6 +5,7 @@
 //! the node is lost, and when there is another.
 
 mod buffer;
+mod gaps;
 mod replies;
 mod requests;
 mod state;
@@ -42,6 +43,8 @@ pub struct Session {
     is_cancelled: bool,
     /// How many nodes have been lost while they had the first unanswered request.
     losses: u8,
+    /// The requests before this position may have run on an earlier node.
+    tried: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -86,6 +89,7 @@ impl Session {
             waiting_since: now,
             is_cancelled: false,
             losses: 0,
+            tried: 0,
         }
     }
 
@@ -103,6 +107,12 @@ impl Session {
         }
         self.requests.push(bytes);
         self.advance();
+    }
+
+    /// Whether an error can stand in for each request that has not been kept. If not, the session
+    /// must end with its node.
+    pub fn are_gaps_harmless(&self) -> bool {
+        self.requests.unanswered.are_gaps_harmless() || planted!("proxy-runs-on-behind-a-gap")
     }
 
     /// Call [`Self::next_event`] afterwards, until it gives none.
@@ -177,7 +187,12 @@ impl Session {
                 }
                 Some(Event::Over(if reset { Ending::Reset } else { Ending::Close }))
             }
-            Some(FromNode::Leaving) => Some(Event::Leaving),
+            Some(FromNode::Leaving { has_tried }) => {
+                if has_tried {
+                    self.tried = self.requests.unanswered.end;
+                }
+                Some(Event::Leaving)
+            }
             Some(FromNode::Keepalive(keepalive)) => Some(Event::Keepalive(keepalive)),
             Some(FromNode::Probe) => None,
             _ => {
@@ -280,6 +295,7 @@ impl Session {
         if self.is_seated() && !self.requests.unanswered.is_empty() {
             rare!("proxy: a node is lost with requests");
             self.losses = self.losses.saturating_add(1);
+            self.tried = self.requests.unanswered.end;
         }
         self.detach()
     }
@@ -299,6 +315,7 @@ impl Session {
             state: self.state.entries(),
             echoed: echoed.filter(|_| !planted!("proxy-forgets-its-echo")),
             has_sent: !unanswered.is_empty(),
+            tried: self.tried,
             is_cancelled: self.is_cancelled,
             waited: now - self.waiting_since,
         };

@@ -6,6 +6,7 @@ use baton_pgwire::decode;
 use baton_values::SqlError;
 
 use super::buffer::{Buffer, HEADER};
+use super::gaps::HEAD;
 use super::unanswered::Unanswered;
 use crate::budget::Share;
 
@@ -104,11 +105,12 @@ impl Requests {
                     continue;
                 }
             };
-            if self.input.len() < size && size <= WHOLE_BYTES || self.is_window_full() {
+            let needed = if size <= WHOLE_BYTES { size } else { HEADER + HEAD };
+            if self.input.len() < needed || self.is_window_full() {
                 return;
             }
             self.echo();
-            let is_kept = self.unanswered.add(kind, size);
+            let is_kept = self.unanswered.add(kind, size, &self.input[HEADER..needed]);
             self.rest = (size, if is_kept { Fate::Kept } else { Fate::Forwarded });
         }
     }

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use baton_continuity::{FromProxy, Gap, encode};
 
-use super::buffer::{Buffer, header};
+use super::buffer::{Buffer, HEADER, header};
+use super::gaps::may_fail;
 use crate::budget::Share;
 
 /// The most that one session keeps.
@@ -22,6 +23,8 @@ pub struct Unanswered {
     kept: Buffer,
     /// Their number, once it has.
     kept_size: usize,
+    /// The end of the last request that is not kept, and must not fail either.
+    vital: u64,
     share: Share,
 }
 
@@ -52,6 +55,7 @@ impl Unanswered {
             pieces: VecDeque::new(),
             kept: Buffer::default(),
             kept_size: 0,
+            vital: 0,
             share,
         }
     }
@@ -61,11 +65,14 @@ impl Unanswered {
     }
 
     /// Adds a request, and says whether its bytes are to be given to [`Self::keep`].
-    pub fn add(&mut self, kind: u8, size: usize) -> bool {
+    pub fn add(&mut self, kind: u8, size: usize, head: &[u8]) -> bool {
         // A client sends the data of a `COPY` when it has seen that begin, so no node would use it.
         let total = self.kept_size + size;
         let fits = kind != b'd' && total <= MOST_BYTES && self.share.cover(total);
         self.end += size as u64;
+        if !fits && !may_fail(kind, head) {
+            self.vital = self.end;
+        }
         self.append(if fits { Piece::Kept } else { stand_in(kind, size) }, size) == Piece::Kept
     }
 
@@ -110,20 +117,29 @@ impl Unanswered {
     /// Leaves only stand-ins, so that nothing runs again.
     pub fn give_up(&mut self) {
         let kept = std::mem::take(&mut self.kept);
-        let mut at = 0;
+        let (mut at, mut is_skipped) = (0, false);
         self.kept_size = 0;
         for (piece, bytes) in std::mem::take(&mut self.pieces) {
             if piece != Piece::Kept {
                 self.append(piece, bytes as usize);
+                is_skipped = false;
                 continue;
             }
             let end = at + bytes as usize;
             while at < end {
                 let (kind, size) = header(&kept[at..]).expect("a kept request has its header");
+                if !is_skipped && !may_fail(kind, &kept[at + HEADER..kept.len().min(at + size)]) {
+                    self.vital = self.end;
+                }
+                is_skipped = kind != b'S' && (is_skipped || b"PB".contains(&kind));
                 self.append(stand_in(kind, size), size);
                 at += size;
             }
         }
+    }
+
+    pub fn are_gaps_harmless(&self) -> bool {
+        self.vital <= self.start
     }
 
     pub fn can_be_repeated(&self) -> bool {

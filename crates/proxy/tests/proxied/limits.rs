@@ -3,7 +3,7 @@
 use tokio::io::AsyncWriteExt;
 
 use crate::raw::{Raw, extended, query, sync};
-use crate::stage::{MEMORY, millis, tell, within};
+use crate::stage::{MEMORY, millis, tell, tell_against, within};
 
 fn payment(bytes: usize) -> Vec<u8> {
     query(&format!("INSERT INTO paid VALUES (length('{}'))", "x".repeat(bytes)))
@@ -113,6 +113,23 @@ fn a_client_that_hangs_up_frees_its_locks_even_behind_a_backlog() {
             millis(100).await;
             drop(client);
             within(5000, stage.direct().await.say("SELECT pg_advisory_xact_lock(1)")).await;
+        }
+    });
+}
+
+#[test]
+fn what_was_sent_behind_a_lost_begin_does_not_commit_by_itself() {
+    tell_against(&["proxy-runs-on-behind-a-gap"], async |stage| {
+        let begin = format!("BEGIN -- {}\n", "x".repeat(2 * MEMORY));
+        let (first, second) = ("INSERT INTO paid VALUES (1)", "INSERT INTO paid VALUES (2)");
+        for opening in [
+            query(&format!("{begin}; {first}")),
+            [extended(&begin), extended(first), sync()].concat(),
+        ] {
+            let mut client = stage.client().await;
+            stage.lose_replies(&mut client, &[opening, query(second), query("END")].concat()).await;
+            assert!(client.is_reset().await);
+            assert_eq!(stage.invoices().await, "");
         }
     });
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 
-use crate::raw::Raw;
+use crate::raw::{Raw, query};
 use crate::stage::{millis, tell, within};
 
 async fn shares(clients: &mut [Raw]) -> [usize; 3] {
@@ -88,5 +88,21 @@ fn a_proxy_that_stops_lets_transactions_finish_and_resets_those_that_do_not() {
         exit.await;
         assert!(slow.is_reset().await);
         assert_eq!(stage.invoices().await, "1");
+    });
+}
+
+#[test]
+fn a_request_that_a_leaving_node_has_not_begun_is_no_rerun() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say("CREATE SEQUENCE s").await;
+        let node = client.node().await;
+        client
+            .send(&["SELECT 1 FROM pg_sleep(1)", "SELECT setval('s', 9)"].map(query).concat())
+            .await;
+        millis(100).await;
+        stage.nodes[node].stop().await;
+        client.replies().await;
+        assert_eq!(client.replies().await, "T D(9) C Z(I)");
     });
 }

@@ -281,6 +281,10 @@ fn a_sequence_is_not_set_twice() {
         stage.lose_replies(&mut client, &query("SELECT setval('s', 100)")).await;
         assert_eq!(client.replies().await, "T E(40001) Z(I)");
         assert_eq!(client.value("SELECT setval('s', 200)").await, "200");
+        let both = ["SELECT 1", "SELECT setval('s', 300)"].map(query).concat();
+        stage.lose_replies(&mut client, &both).await;
+        assert_eq!(client.replies().await, "T D(1) C Z(I)");
+        assert_eq!(client.replies().await, "T E(40001) Z(I)");
     });
 }
 

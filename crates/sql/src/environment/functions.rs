@@ -196,6 +196,7 @@ impl Environment {
 
     /// Cancels or ends a session on any node, if it belongs to a role whose rights this one has.
     async fn interrupt(&self, pid: i32, terminate: bool) -> Result<bool> {
+        self.require_first_run("a signal to a session")?;
         let Some(target) = self.sessions(Which::Pid(pid)).await?.pop() else {
             self.notice(sql_error!(WARNING, "PID {pid} is not a session"));
             return Ok(false);

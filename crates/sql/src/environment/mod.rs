@@ -178,6 +178,15 @@ impl Environment {
         Ok(())
     }
 
+    /// For what no rollback undoes.
+    fn require_first_run(&self, what: &str) -> Result<()> {
+        if self.local.rerun.get().is_some() {
+            let why = "is not repeated, since a lost node may have seen to it";
+            return Err(sql_error!(SERIALIZATION_FAILURE, "{what} {why}"));
+        }
+        Ok(())
+    }
+
     /// Starts the statement timeout anew. What a routine does has only the time that is left to the
     /// outermost statement.
     pub fn start_clock(&self) {

@@ -119,10 +119,7 @@ impl Environment {
         is_called: bool,
     ) -> Result<i64> {
         self.require_writable("setval()")?;
-        if self.local.rerun.get().is_some() {
-            let message = "setval() is not run again, since a lost node may have run it";
-            return Err(sql_error!(SERIALIZATION_FAILURE, "{message}"));
-        }
+        self.require_first_run("setval()")?;
         let Sequence { min, max, .. } = *sequence;
         if !(min..=max).contains(&last_value) {
             return Err(sql_error!(

@@ -118,10 +118,11 @@ impl Block {
         self.loss.borrow().has_failed_clean_up
     }
 
-    /// Starts out within a block whose transaction was lost on another node.
-    pub fn enter_lost(&self, error: SqlError) {
+    /// Starts out within a block that has failed on another node, or was lost there with an error.
+    pub fn enter_failed(&self, modes: Modes, loss: Option<SqlError>) {
         self.status.set(Failed);
-        self.loss.borrow_mut().error = Some(error);
+        self.failed_modes.set(Some(modes));
+        self.loss.borrow_mut().error = loss;
     }
 
     /// The settings that a rollback would go back to.
@@ -297,7 +298,7 @@ impl Block {
     }
 
     /// A rollback undoes the savepoints first, and with them the modes that were set under them.
-    fn modes_after_rollback(&self) -> Modes {
+    pub fn modes_after_rollback(&self) -> Modes {
         let modes = self.open.borrow().as_ref().and_then(|open| open.savepoints.modes(0));
         modes.or(self.failed_modes.get()).unwrap_or(self.env.session.modes())
     }

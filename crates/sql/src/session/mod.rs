@@ -302,7 +302,7 @@ impl Conversation<'_> {
         };
         let shown = self.link.replies.end_exchange(shown);
         self.link.serving = None;
-        env.local.rerun.take();
+        env.local.rerun.set(self.link.is_rerun_next().then(Default::default));
         if self.link.replies.is_behind_commit() {
             self.answered_at = baton_host::now();
         }

@@ -108,7 +108,8 @@ impl Conversation<'_> {
         let env = &self.runner.env;
         if self.is_handed_over(&stop) {
             if !env.local.engine.is_serving() || self.link.proxy().is_recalled() {
-                self.link.proxy().interject(&FromNode::Leaving);
+                let has_tried = !self.link.is_at_note();
+                self.link.proxy().interject(&FromNode::Leaving { has_tried });
             }
             return self.link.proxy().hand_over();
         } else if self.link.notes.is_some()

@@ -62,12 +62,13 @@ pub(super) enum Work {
     Nothing,
     /// A block that has only begun, and can begin again.
     Begun(Modes),
-    /// A block that has failed, and has no transaction left.
-    Failed,
+    /// A block that has failed, and has no transaction left. `AND CHAIN` passes its modes on.
+    Failed(Modes),
     /// An implicit transaction, or a portal outside a block.
     Implicit,
     Block {
         has_failed: bool,
+        modes: Modes,
     },
 }
 

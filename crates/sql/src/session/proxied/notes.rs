@@ -68,6 +68,8 @@ pub(crate) struct Carried {
     /// The client believes that it still has its transaction.
     pub has_untold_loss: bool,
     pub is_cancelled: bool,
+    /// The requests before this position may have run on a lost node.
+    pub tried: u64,
     pub idle_time: Duration,
 }
 
@@ -162,12 +164,18 @@ impl Link<'_> {
         self.taken() == self.notes().answered
     }
 
+    /// Whether the next request may have run on a lost node.
+    pub(in crate::session) fn is_rerun_next(&mut self) -> bool {
+        self.notes.is_some() && self.taken() < self.notes().carried.tried
+    }
+
     fn work(&mut self, stage: Stage) -> Work {
         let Runner { env, block } = self.runner;
         let is_untold = self.notes().carried.has_untold_loss;
         let is_under_way = stage.is_within_request()
             || block.portals.has_live_portals()
             || block.is_open() && env.queried.get();
+        let lost = |has_failed| Work::Block { has_failed, modes: block.modes_after_rollback() };
         match block.status() {
             TransactionStatus::Idle if is_untold || is_under_way || block.has_run_statement() => {
                 Work::Implicit
@@ -176,11 +184,11 @@ impl Link<'_> {
             TransactionStatus::InTransaction if self.notes().has_only_begun && !is_under_way => {
                 Work::Begun(env.session.modes())
             }
-            TransactionStatus::InTransaction => Work::Block { has_failed: false },
+            TransactionStatus::InTransaction => lost(false),
             TransactionStatus::Failed if block.is_open() || block.lost().is_some() => {
-                Work::Block { has_failed: !is_untold }
+                lost(!is_untold)
             }
-            TransactionStatus::Failed => Work::Failed,
+            TransactionStatus::Failed => Work::Failed(block.modes_after_rollback()),
         }
     }
 

@@ -48,6 +48,7 @@ pub struct Resumption {
     state: Vec<Change>,
     doubt: Doubt,
     has_sent: bool,
+    tried: u64,
     is_cancelled: bool,
     waited: Duration,
 }
@@ -69,7 +70,7 @@ fn lost() -> SqlError {
 
 impl Resumption {
     pub fn new(resume: Resume<'_>) -> Result<Self> {
-        let Resume { mark, state, echoed, has_sent, is_cancelled, waited, .. } = resume;
+        let Resume { mark, state, echoed, has_sent, tried, is_cancelled, waited, .. } = resume;
         let fits = |_: &Mark| state.len() <= MAX_STATE_BYTES / ENTRY_BYTES;
         let mark = (baton_wire::decode(mark.0).ok().filter(fits))
             .ok_or_else(|| sql_error!(PROTOCOL_VIOLATION, "the session to resume is malformed"))?;
@@ -77,7 +78,7 @@ impl Resumption {
         let may_have_run = has_sent || mark.standing.stage.is_within_request();
         let doubt = mark.doubt(echoed.filter(|_| may_have_run));
         let state = state.into_iter().map(Change::from).collect();
-        Ok(Self { mark, state, doubt, has_sent, is_cancelled, waited })
+        Ok(Self { mark, state, doubt, has_sent, tried, is_cancelled, waited })
     }
 
     /// Whether its client could take an error for the failure of something that has committed.
@@ -205,13 +206,12 @@ impl Conversation<'_> {
                 };
             }
         } else {
+            self.link.notes().carried.tried = kept.tried;
+            env.local.rerun.set(self.link.is_rerun_next().then_some(kept.waited));
             let carried = &mut self.link.notes().carried;
             carried.is_cancelled = kept.is_cancelled;
-            match kept.has_sent {
-                // An echo goes ahead of the first request, so these have been to no node yet.
-                true if kept.doubt == Doubt::Nothing => {}
-                true => env.local.rerun.set(Some(kept.waited)),
-                false => carried.idle_time = kept.waited.saturating_add(standing.idle_time),
+            if !kept.has_sent {
+                carried.idle_time = kept.waited.saturating_add(standing.idle_time);
             }
         }
         self.stand_at(standing).await
@@ -240,7 +240,7 @@ impl Conversation<'_> {
     async fn stand_at(&mut self, standing: Standing) -> Outcome {
         let Runner { env, block } = self.runner;
         let Standing { stage, work, has_committed, .. } = standing;
-        let is_untold = matches!(work, Work::Implicit | Work::Block { has_failed: false });
+        let is_untold = matches!(work, Work::Implicit | Work::Block { has_failed: false, .. });
         if has_committed && (is_untold || stage.is_within_request()) {
             rare!("proxy: a node is lost between the commits of one exchange");
             return Err(Stop::Close);
@@ -265,8 +265,8 @@ impl Conversation<'_> {
                 block.set_status(TransactionStatus::InTransaction);
                 self.link.notes().has_only_begun = true;
             }
-            Work::Failed => block.set_status(TransactionStatus::Failed),
-            Work::Block { .. } => block.enter_lost(lost()),
+            Work::Failed(modes) => block.enter_failed(modes, None),
+            Work::Block { modes, .. } => block.enter_failed(modes, Some(lost())),
         }
         self.link.notes().carried.has_untold_loss = is_untold;
         if standing.is_tied {
