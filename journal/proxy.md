@@ -13,7 +13,7 @@ writes. A wait can't be shorter than the cluster's own: the survivors' pause aft
 | --- | --- | --- |
 | Who says that a node is gone? | Every node pushes its view | Two nodes. Watching all also shows which ones serve, and finds a member that only the proxy can't reach. |
 | How is silence counted? | In rounds in which another node was heard | By the clock, which would abort every open transaction when the proxy itself had been frozen or cut off. |
-| A node is lost during a log-in | The node's nonce comes from the proxy's seed, so another can finish the exchange | `57P03`. Go's pool keeps two idle connections by default, and so logs in all the time. |
+| A node is lost during a log-in | The node [seals its nonce](attack-on-the-proxy.md) for the proxy, so another can finish the exchange | `57P03`. Go's pool keeps two idle connections by default, and so logs in all the time. |
 | When does an idle session resume? | Within 2.5 s, or at its next request | At once, which puts it ahead of clients that are waiting. |
 | How does a session hear of a fence? | It reads a flag in each turn, and is woken by a list of wakers | A shared notification, whose lock every turn of every worker would take. |
 | A planned move | Leaves first, and then resumes | Dialling first. With spare connections that saves little, and it adds a state. |

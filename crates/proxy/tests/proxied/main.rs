@@ -1,6 +1,7 @@
 //! What a client of the proxy sees, byte for byte, while simulated nodes fail at chosen moments.
 
 mod failover;
+mod history;
 mod hot_rows;
 mod limits;
 mod logins;
@@ -10,5 +11,6 @@ mod moves;
 mod raw;
 mod stage;
 mod standing;
+mod twins;
 
 const PASSWORD: &str = "for the stories";

@@ -46,7 +46,7 @@ pub fn tell_against(
     }
 }
 
-fn tell_once(seed: u64, bug: Option<&str>, story: impl AsyncFn(&Stage) + 'static) {
+pub fn tell_once(seed: u64, bug: Option<&str>, story: impl AsyncFn(&Stage) + 'static) {
     let host = baton_simhost::Config::new(seed);
     baton_simhost::run_with(
         baton_simhost::Config { planted: bug.map(Into::into), ..host },
