@@ -18,7 +18,7 @@ const STATEMENTS_PER_SEED: usize = 40;
 
 const SCHEMA: &str =
     "ROLLBACK; DROP SCHEMA IF EXISTS compare_code CASCADE; CREATE SCHEMA compare_code;
-    CREATE TABLE log (n serial PRIMARY KEY, note text);
+    CREATE TABLE log (n serial PRIMARY KEY, note text); CREATE SEQUENCE fuel;
     CREATE TABLE parent (id int PRIMARY KEY, link int, v int CHECK (v < 400));
     CREATE TABLE child (id int PRIMARY KEY, v int,
         link int CONSTRAINT link REFERENCES parent ON DELETE $a ON UPDATE $a $d);
@@ -43,10 +43,10 @@ const SCHEMA: &str =
 const TRIGGER: &str = "CREATE FUNCTION f#() RETURNS trigger LANGUAGE plpgsql AS '$f';
     CREATE $g EXECUTE FUNCTION f#()";
 
-/// The length of the log ends every chain of triggers.
+/// A sequence ends every chain of triggers, since no exception block can undo its draws.
 const TRIGGER_BODY: &str = "DECLARE k int := coalesce(NEW.id, OLD.id, $n); BEGIN
     PERFORM note(concat_ws('' '', TG_NAME, TG_OP, OLD, NEW));
-    IF (SELECT count(*) FROM log) < 12 THEN $b END IF;
+    IF nextval(''fuel'') < 12 THEN $b END IF;
     IF TG_LEVEL = ''ROW'' AND TG_OP <> ''DELETE'' THEN $m END IF;
     IF k = $n AND $n < 3 THEN RETURN NULL; END IF;
     RETURN coalesce(NEW, OLD); END";
@@ -74,10 +74,11 @@ const STATEMENTS: &[&str] = &[
     "$c",
 ];
 
-const STATE: [&str; 3] = [
+const STATE: [&str; 4] = [
     "WITH gone AS (DELETE FROM log RETURNING *) SELECT note FROM gone ORDER BY n",
     "TABLE parent ORDER BY id",
     "TABLE child ORDER BY id",
+    "SELECT setval('fuel', 1)",
 ];
 
 fn gaps(letter: &str) -> &'static [&'static str] {
@@ -132,7 +133,7 @@ fn gaps(letter: &str) -> &'static [&'static str] {
             "BEGIN; SET CONSTRAINTS ALL DEFERRED",
             "SET CONSTRAINTS ALL IMMEDIATE",
             "ROLLBACK TO s",
-            "BEGIN; TRUNCATE parent CASCADE; SELECT note FROM log ORDER BY n; ROLLBACK",
+            "ROLLBACK; BEGIN; TRUNCATE parent CASCADE; SELECT note FROM log ORDER BY n; ROLLBACK",
             "COMMIT",
             "COMMIT",
         ],
