@@ -4,6 +4,7 @@
 //! blocks themselves fill the gap. A folder of format 2 gets its first table in the same way.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 
 use baton_host::{planted, rare};
@@ -11,6 +12,7 @@ use baton_model::{BlockId, Version};
 
 use super::changes::ChangeList;
 use super::files::BlockFiles;
+use super::places::Places;
 use super::staging::{Batch, Leftovers};
 use super::table::{FILE, Root, Table, Tally, UNKNOWN};
 use crate::server::ServerError;
@@ -31,9 +33,50 @@ pub fn recover(
 ) -> Result<Table, ServerError> {
     let newest = staged.newest.max(root.tally.batch);
     // A place in the list is reused only once the file has its writes.
-    let mut known = root.filed.max(newest.saturating_sub(list.places));
+    let known = root.filed.max(newest.saturating_sub(list.places));
     let table = Table::open(folder.join(FILE), known)?;
-    let mut expected = root.tally;
+    let replay = || replay(&table, known..newest, root.tally, list, staged);
+    let expected = replay()?;
+    if table.root().tally == expected || planted!("versions-trusted-unchecked") {
+        return Ok(table);
+    }
+
+    rare!("storage-rebuilds-versions");
+    tracing::warn!("the table of block versions is damaged, so every block is read to rebuild it");
+    // The file may have had a batch that is not yet in place, and then only its slot has it now.
+    for batch in staged.batches.values() {
+        table.apply(expected.batch, &table.erasure(&batch.freed));
+        let mut written = batch.written();
+        written.retain(|&(id, version)| version > table.version(id));
+        table.apply(expected.batch, &written);
+    }
+    survey(&table, files, Version(0))?;
+    if let Some(places) = files.places.as_ref().filter(|_| table.root().tally != expected)
+        && !planted!("versions-keep-freed-extents")
+    {
+        // The survey only raises entries. An older file has extents that were freed since, and the
+        // survey has found any that were freed and still have their place.
+        let placeless = extents_in(&table, places).filter(|&it| places.place_of(it).is_none());
+        let freed = Vec::from_iter(placeless.map(|extent| places.size.blocks_of(extent)));
+        table.apply(expected.batch, &table.erasure(&freed));
+        replay()?;
+    }
+    if table.root().tally != expected {
+        let cause = "the disk has lost writes to both `blocks` and `versions`, or to `staging`";
+        return Err(ServerError::damaged(folder, cause));
+    }
+    table.write_out()?;
+    Ok(table)
+}
+
+/// Applies the batches after `known`, up to `newest`. Returns the tally that the table should then have.
+fn replay(
+    table: &Table,
+    Range { start: mut known, end: newest }: Range<u64>,
+    mut expected: Tally,
+    list: &ChangeList,
+    staged: &Leftovers,
+) -> Result<Tally, ServerError> {
     while known < newest {
         for listed in list.read(known, newest)? {
             known += 1;
@@ -49,26 +92,15 @@ pub fn recover(
         }
     }
     table.apply(expected.batch, &[]);
-    if table.root().tally == expected || planted!("versions-trusted-unchecked") {
-        return Ok(table);
-    }
+    Ok(expected)
+}
 
-    rare!("storage-rebuilds-versions");
-    tracing::warn!("the table of block versions is damaged, so every block is read to rebuild it");
-    // The file may have had a batch that is not yet in place, and then only its slot has it now.
-    for batch in staged.batches.values() {
-        table.apply(expected.batch, &table.erasure(&batch.freed));
-        let mut written = batch.written();
-        written.retain(|&(id, version)| version > table.version(id));
-        table.apply(expected.batch, &written);
-    }
-    survey(&table, files, Version(0))?;
-    if table.root().tally != expected {
-        let cause = "the disk has lost writes to both `blocks` and `versions`, or to `staging`";
-        return Err(ServerError::damaged(folder, cause));
-    }
-    table.write_out()?;
-    Ok(table)
+/// The extents that have written blocks, in order.
+fn extents_in(table: &Table, places: &Places) -> impl Iterator<Item = u64> {
+    let extent_from =
+        |from| Some(places.size.extent_of(table.list(from..BlockId(u64::MAX), 1).pop()?.0));
+    let next = move |&last: &u64| extent_from(places.size.blocks_of(last).end);
+    std::iter::successors(extent_from(BlockId(0)), next)
 }
 
 /// Makes the table of a folder of format 2, whose control record knows of the batch `recorded`. Blocks.
@@ -94,11 +126,8 @@ pub fn migrate(
 /// of their list. The blocks of one that is not found read as damaged. Blocks.
 pub fn find_unlisted_extents(table: &Table, files: &BlockFiles) -> Result<(), ServerError> {
     let Some(places) = &files.places else { return Ok(()) };
-    let extent_from =
-        |from| Some(places.size.extent_of(table.list(from..BlockId(u64::MAX), 1).pop()?.0));
-    let next = |&last: &u64| extent_from(places.size.blocks_of(last).end);
     let (mut used, mut missing) = (BTreeSet::new(), BTreeSet::new());
-    for extent in std::iter::successors(extent_from(BlockId(0)), next) {
+    for extent in extents_in(table, places) {
         match places.place_of(extent) {
             Some(place) => used.insert(place),
             None => missing.insert(extent),

@@ -115,3 +115,22 @@ fn freed_room_is_used_again_and_a_restart_replays_the_freeing() {
         assert_eq!((size(), times_reached("storage-rebuilds-versions")), (whole, 0));
     });
 }
+
+#[test]
+fn a_table_of_versions_from_before_a_freeing_is_rebuilt() {
+    tell(&["versions-keep-freed-extents"], async || {
+        let mut stage = Stage::start(1, 1).await;
+        let first = stage.holders[0].clone();
+        // Each row of writes is longer than the list of them.
+        stage.write(1..80).await;
+        let past = first.machine.disk().image();
+        stage.add().restart();
+        soon("some extents are freed", || times_reached("slices-free-extents") > 0).await;
+        stage.write(80..200).await;
+        first.stop();
+        first.machine.disk().roll_back(&Path::new(FOLDER).join("versions"), 0..u64::MAX, &past);
+        first.restart();
+        stage.settle().await;
+        stage.assert_reads(199).await;
+    });
+}
