@@ -42,6 +42,9 @@ finds it out if it has lost anything since. So it is enough that all servers hav
 Seed 483 then stalled for 5 s. Its block servers had started before the mirrors could show them a map, and waited for a majority before they greeted. They now keep looking.
 After that, 1,000 further seeds of the block stack and 100 of `filling-mirrors` passed. Before these two changes, 300 seeds of SQL had. The six planted bugs for these rules are each caught by a story.
 
+Further seeds of SQL found three more. A block server refused to start if its table of versions was rolled back to before a freeing, since the rebuild only raised entries. It now drops the extents that have no place.
+The other two were the simulated operator's. It moved a new mirror in the midst of a growth, which no set survives, and it named a drained server in `--replaces`.
+
 ## Separate machines
 
 The questions that one machine can't answer: do the root and a node keep up with 300 servers' check-ins and connections across a real network, and what does the death of one, or of a zone, cost a client there?

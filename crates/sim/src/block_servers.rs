@@ -79,9 +79,12 @@ impl Cluster {
 
     pub(crate) async fn run_block_server(&self, server: &BlockMachine) -> ServerError {
         let root = self.storage_addresses().join(",");
+        // One that has been drained needs no replacement, and naming it is an error.
+        let is_in_map =
+            |old: &String| self.observer().map().is_some_and(|map| map.at_address(old).is_some());
         let config = BlockServerConfig {
             zone: format!("zone{}", server.zone),
-            replaces: server.replaces.map(address_of),
+            replaces: server.replaces.map(address_of).filter(is_in_map),
             ..BlockServerConfig::tiny("/data", address_of(server.machine), root, secret())
         };
         let error = match BlockServer::start(config).await {

@@ -34,7 +34,9 @@ impl Injector {
 
     /// Calls `harm` with a mirror, once the set can spare its disk. Otherwise `fault` does not count.
     async fn harm_a_disk(&self, fault: &'static str, harm: impl AsyncFnOnce(Machine)) {
-        self.once_whole(fault, async || harm(pick(&self.cluster.redundant_machines())).await).await;
+        // A lone root may begin to grow meanwhile, and has no disk to spare until it has.
+        let spare = self.cluster.redundant_machines();
+        self.once_whole(fault, async || harm(pick(&spare)).await).await;
     }
 
     pub(super) async fn once_whole(&self, fault: &'static str, change: impl AsyncFnOnce()) {
