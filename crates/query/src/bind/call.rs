@@ -26,6 +26,12 @@ pub(super) fn check_count(args: &[Expr]) -> Result<()> {
     Ok(())
 }
 
+fn require_row(function: &str, ty: Type) -> Result<()> {
+    ty.is_row().then_some(()).ok_or_else(|| {
+        sql_error!(DATATYPE_MISMATCH, "first argument of {function} must be a row type")
+    })
+}
+
 /// A built-in function's name, without its schema.
 pub(super) fn function_name(name: &Name) -> Result<&str> {
     match name.qualifier() {
@@ -210,6 +216,7 @@ impl Binder<'_, '_> {
         let (args, result) = (self.coerce_each(args, &function.arg_types)?, function.result);
         let value = Expr::apply(Op::Call(Box::new(function)), args, result);
         if name.ends_with("_populate_record") {
+            require_row(name, result)?;
             self.constrain(value, result.into())
         } else {
             Ok(value)
@@ -238,11 +245,13 @@ impl Binder<'_, '_> {
         let function = SetFunction::resolve(name, &types_of(&args))?;
         let args = self.coerce_each(args, &function.arg_types)?;
         let mut row = Expr::null(function.result);
-        refuse([(
-            name.ends_with("_populate_recordset")
-                && self.constrain(row.clone(), row.ty.into())? != row,
-            "populating a set of rows whose fields have domains with rules",
-        )])?;
+        if name.ends_with("_populate_recordset") {
+            require_row(name, row.ty)?;
+            refuse([(
+                self.constrain(row.clone(), row.ty.into())? != row,
+                "populating a set of rows whose fields have domains with rules",
+            )])?;
+        }
         if function.columns.len() > 1 {
             let columns = function.columns.iter();
             let shape: Shape = columns.map(|(name, ty)| (Text::from(*name), *ty)).collect();

@@ -278,25 +278,35 @@ pub fn register(r: &mut Registry) {
         })
         .takes_nulls()
         .stable();
-        let row_and_json = [Type::AnyElement, ty];
-        r.add(name("populate_record"), &row_and_json, Type::AnyElement, |c| match c.optional(1) {
-            Some(json) => Node::of(json).populate(c.cx, c.result, &c.args[0]),
-            None => Ok(c.args[0].clone()),
-        })
-        .takes_nulls()
-        .stable();
-        r.add_set(name("populate_recordset"), &row_and_json, Type::AnyElement, |c| {
-            let objects = c.optional(1).map_or(Ok(Some(Vec::new())), |it| Node::of(it).items())?;
-            let objects = objects.ok_or_else(|| {
-                sql_error!(INVALID_PARAMETER_VALUE, "rows can be populated only from a JSON array")
-            })?;
-            Ok(objects
-                .into_iter()
-                .map(|it| it.populate(c.cx, c.result, &c.args[0]))
-                .collect::<Vec<_>>())
-        })
-        .takes_nulls()
-        .stable();
+        // Those for `json` also take a flag, which PostgreSQL ignores.
+        let flagged = [Type::AnyElement, ty, Type::Bool];
+        for row_and_json in [&flagged[..2]].into_iter().chain((ty == Json).then_some(&flagged[..]))
+        {
+            r.add(name("populate_record"), row_and_json, Type::AnyElement, |c| {
+                match c.optional(1) {
+                    Some(json) => Node::of(json).populate(c.cx, c.result, &c.args[0]),
+                    None => Ok(c.args[0].clone()),
+                }
+            })
+            .takes_nulls()
+            .stable();
+            r.add_set(name("populate_recordset"), row_and_json, Type::AnyElement, |c| {
+                let objects =
+                    c.optional(1).map_or(Ok(Some(Vec::new())), |it| Node::of(it).items())?;
+                let objects = objects.ok_or_else(|| {
+                    sql_error!(
+                        INVALID_PARAMETER_VALUE,
+                        "rows can be populated only from a JSON array"
+                    )
+                })?;
+                Ok(objects
+                    .into_iter()
+                    .map(|it| it.populate(c.cx, c.result, &c.args[0]))
+                    .collect::<Vec<_>>())
+            })
+            .takes_nulls()
+            .stable();
+        }
         r.add(name("array_length"), &[ty], Int4, |c| Ok(items(c)?.len() as i64));
         r.add(name("typeof"), &[ty], Text, |c| Ok(kind(&c.args[0])));
     }
