@@ -13,7 +13,7 @@ All are fixed. The tests are in `crates/sql/tests`: `sessions/frames*.rs`, `scri
 | A function in `USING` or in a new column's default saw its table as empty, so that NULL was stored. | The new, empty trees were saved before they were filled. | Such a read gets `0A000`. |
 | A function in `USING` deleted a parent, and its children stayed. | Only direct writes to the table were refused, and not a foreign key's. | Both get `55006`. |
 | After a procedure's `COMMIT` and another session's `DROP COLUMN`, `r.b` gave the value of `a`. A dropped column's value could pass to a new one. `FOREACH` stored a row of the wrong type, whose readers lost their connections. | Rows in variables were refitted by their fields' names, and only after the body's own DDL. | Whatever may change a type notes its former columns, and rows follow by position. One that loses a value gets `0A000` when it is read. |
-| A held cursor gave a body a row from before `ALTER TYPE`, which it stored. | Such a cursor has no lock. | `0A000`. |
+| A held cursor, or a parameter of `EXECUTE`, carried a row past `ALTER TYPE` and into a table. | Neither counts as a use of the type. | `0A000`. |
 | A default or a view with a composite literal stored what a field's domain forbids. | Stored text gives a literal its type with no conversion, and conversions made the checks. | The literal is checked. |
 | A `SET` clause wrote in a read-only transaction, or showed `serializable` at read committed. A handler could hide a change of level too. | They changed the settings and not the transaction. | They pass the checks of `SET TRANSACTION`. |
 | `OUT r record` in plain SQL got `42P13`. | Outputs were held to the rule for inputs. | It works. |

@@ -12,6 +12,8 @@ use baton_values::{Result, RowType, Type, Value};
 pub(crate) struct Layout {
     pub shape: Shape,
     pub fields: Vec<Declared>,
+    /// The composite type that has these fields, or else `record`.
+    pub ty: Type,
 }
 
 impl Layout {
@@ -21,17 +23,17 @@ impl Layout {
             .iter()
             .map(|column| Declared { ty: column.ty, typmod: column.typmod, domain: column.domain })
             .collect();
-        Arc::new(Self { shape, fields })
+        Arc::new(Self { shape, fields, ty: Type::Record })
     }
 
     pub fn of_type(row: &RowType) -> Arc<Self> {
         let fields = (0..row.shape.len()).map(|at| Declared::of_field(row, at)).collect();
-        Arc::new(Self { shape: row.shape.clone(), fields })
+        Arc::new(Self { shape: row.shape.clone(), fields, ty: Type::Composite(row.oid) })
     }
 
     pub fn of_shape(shape: &Shape) -> Arc<Self> {
         let fields = shape.iter().map(|&(_, ty)| ty.into()).collect();
-        Arc::new(Self { shape: shape.clone(), fields })
+        Arc::new(Self { shape: shape.clone(), fields, ty: Type::Record })
     }
 
     pub fn position(&self, field: &str) -> Option<usize> {

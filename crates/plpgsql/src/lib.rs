@@ -20,7 +20,7 @@ mod trigger;
 
 pub use compile::compile;
 pub use host::{Host, Moved, Planned, UtilityResult};
-pub use machine::{Compiled, Machine, Returned, outdated_row, prepare_to_end};
+pub use machine::{Compiled, Machine, Returned, prepare_to_end};
 pub use position::Position;
 pub use program::Program;
 pub use signature::Signature;

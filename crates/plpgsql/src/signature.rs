@@ -55,7 +55,7 @@ impl Signature {
         let outputs: Vec<_> = outputs.collect();
         let columns = types.columns.as_ref().filter(|_| types.result == Type::Record);
         let columns = columns.map(|shape| match outputs.len() > 1 || routine.is_procedure {
-            true => Arc::new(Layout { shape: shape.clone(), fields: outputs }),
+            true => Arc::new(Layout { shape: shape.clone(), fields: outputs, ty: Type::Record }),
             false => Layout::of_shape(shape),
         });
         let inputs: Vec<_> =

@@ -70,6 +70,32 @@ impl RowType {
         cx.row_type(relation).ok_or_else(|| Self::missing(relation))
     }
 
+    /// Fails if a record within the value has other fields than its type has now.
+    pub fn require_current(cx: &dyn Context, value: &Value, ty: Type) -> Result<()> {
+        match (value, ty.element()) {
+            (Value::Array(array), Some(element)) if element.is_row() => {
+                array.items.iter().try_for_each(|item| Self::require_current(cx, item, element))
+            }
+            (Value::Record(record), _) => {
+                let types = record.shape.iter().map(|it| it.1);
+                let now = ty.relation().and_then(|relation| cx.row_type(relation));
+                if now.is_some_and(|now| now.shape.iter().map(|it| it.1).ne(types.clone())) {
+                    return Err(Self::outdated());
+                }
+                record
+                    .fields
+                    .iter()
+                    .zip(types)
+                    .try_for_each(|(it, ty)| Self::require_current(cx, it, ty))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn outdated() -> SqlError {
+        SqlError::unsupported("using a row that was made before this change of its type")
+    }
+
     pub fn missing(relation: Oid) -> SqlError {
         let oid = Type::Composite(relation).oid();
         sql_error!(UNDEFINED_OBJECT, "type with OID {oid} does not exist")

@@ -29,7 +29,6 @@ pub use commits::prepare_to_end;
 pub(crate) use loops::Loop;
 use plans::Checked;
 pub use plans::Compiled;
-pub use refit::outdated_row;
 
 use crate::layout::Layout;
 use crate::program::{Address, Op, Purpose, Slot, Source};

@@ -5,22 +5,20 @@
 //! noted in the body's [`Position`](crate::Position), and its rows are refitted before it goes on.
 
 use baton_query::Prepared;
-use baton_values::{Reshape, Result, RowType, SqlError, Type};
+use baton_values::{Reshape, Result, RowType, SqlError, Type, Value};
 
 use super::Machine;
+use crate::layout::Layout;
 use crate::program::Slot;
 use crate::{Host, Program};
-
-pub fn outdated_row() -> SqlError {
-    SqlError::unsupported("using a row that was made before this change of its type")
-}
 
 impl<H: Host> Machine<H> {
     /// Call this before the transaction may end, or DDL may be rolled back.
     pub(super) fn note_row_types(&mut self, host: &H, program: &Program) {
         let declared = program.variables.iter().map(|it| it.ty.ty);
-        let fields = self.layouts.iter().flatten().flat_map(|it| &it.fields).map(|it| it.ty);
-        let mut types = Vec::from_iter(declared.chain(fields).filter(|it| it.relation().is_some()));
+        let given = self.layouts.iter().flatten().map(|it| it.ty);
+        let mut types = Vec::from_iter(declared.chain(given));
+        self.values.iter().for_each(|value| list_field_types(value, &mut types));
         self.loops().for_each(|open| open.list_types(&mut types));
         while let Some(ty) = types.pop() {
             if let Some(row) = ty.relation().and_then(|oid| host.env().row_type(oid))
@@ -53,27 +51,42 @@ impl<H: Host> Machine<H> {
             }
             let reshape = Reshape { old, new };
             for (slot, variable) in program.variables.iter().enumerate() {
-                let value = &mut self.values[slot];
+                let (value, layout) = (&mut self.values[slot], &mut self.layouts[slot]);
+                let ty = layout.as_ref().map_or(variable.ty.ty, |it| it.ty);
+                if layout.is_some() && ty == Type::Composite(reshape.new.oid) {
+                    *layout = Some(Layout::of_type(&reshape.new));
+                }
                 let before = (is_undo && reshape.adds_fields()).then(|| value.clone());
-                if !reshape.apply(value, variable.ty.ty) || before.is_some_and(|it| it != *value) {
+                if !reshape.apply(value, ty) || before.is_some_and(|it| it != *value) {
                     self.outdated.push(slot);
                 }
             }
             let mut operands = self.stack.iter_mut();
             let fits = operands.all(|it| reshape.apply(&mut it.value, it.ty))
                 && self.loops().all(|open| open.refit(&reshape));
-            fits.then_some(()).ok_or_else(outdated_row)?;
+            fits.then_some(()).ok_or_else(RowType::outdated)?;
         }
         Ok(())
     }
 
     /// A variable that has lost a field's value may be assigned, but not read.
     pub(super) fn require_whole(&self, mut is_read: impl FnMut(Slot) -> bool) -> Result<()> {
-        if self.outdated.iter().any(|slot| is_read(*slot)) { Err(outdated_row()) } else { Ok(()) }
+        if self.outdated.iter().any(|slot| is_read(*slot)) {
+            Err(RowType::outdated())
+        } else {
+            Ok(())
+        }
     }
 
     pub(super) fn require_whole_for(&self, prepared: &Prepared) -> Result<()> {
         self.require_whole(|slot| prepared.reads_variable(slot))
+    }
+}
+
+fn list_field_types(value: &Value, types: &mut Vec<Type>) {
+    if let Value::Record(record) = value {
+        types.extend(record.shape.iter().map(|(_, ty)| ty));
+        record.fields.iter().for_each(|field| list_field_types(field, types));
     }
 }
 

@@ -2,8 +2,8 @@
 
 use baton_plpgsql::{Moved, UtilityResult};
 use baton_query::{Column, Variables};
-use baton_syntax::{Copy, Movement, Statement};
-use baton_values::{Result, SqlError, SqlState, Value};
+use baton_syntax::{Command, Copy, Movement, Statement};
+use baton_values::{Result, RowType, SqlError, SqlState, Value};
 
 use super::fetch::no_cursor;
 use super::*;
@@ -25,6 +25,12 @@ impl Runner {
         if let Statement::Control(_) = statement {
             return Err(refusal("a routine cannot run this transaction command"));
         }
+        if let Statement::Command(command) = statement
+            && let Command::Fetch(fetch) = &**command
+            && let Some((plan, _)) = self.block.portals.cursor(fetch.cursor.as_bytes())
+        {
+            self.require_current_rows(&plan).await?;
+        }
         let (mut body, call) =
             (Body::default(), Call { variables: Some(variables), ..Call::default() });
         let ran = Box::pin(self.run(&mut body, statement, call)).await.map_err(as_error)?;
@@ -42,16 +48,22 @@ impl Runner {
         let count =
             self.move_named(&mut body, name, movement, is_one_row).await.map_err(as_error)?;
         let (plan, _) = self.block.portals.cursor(name).ok_or_else(|| no_cursor(name))?;
-        // A held cursor has no lock that keeps its rows' types as they were.
-        if plan.prepared.columns().unwrap_or_default().iter().any(|it| it.ty.relation().is_some()) {
-            for then in plan.dependencies.row_types() {
+        self.require_current_rows(&plan).await?;
+        Ok(Moved { plan, count, row: body.result.rows.pop() })
+    }
+
+    /// A held cursor has no lock that keeps its rows' types as they were.
+    async fn require_current_rows(&self, cursor: &Plan) -> Result<()> {
+        if cursor.prepared.columns().unwrap_or_default().iter().any(|it| it.ty.relation().is_some())
+        {
+            for then in cursor.dependencies.row_types() {
                 let now = self.env.access.find_row_type(then.oid).await?;
                 if now.is_some_and(|now| now != *then) {
-                    return Err(baton_plpgsql::outdated_row());
+                    return Err(RowType::outdated());
                 }
             }
         }
-        Ok(Moved { plan, count, row: body.result.rows.pop() })
+        Ok(())
     }
 
     pub fn close_nested(&self, name: &[u8]) -> Result<()> {

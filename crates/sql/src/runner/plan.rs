@@ -14,7 +14,7 @@ use baton_model::HashMap;
 use baton_query::{Execution, Variables};
 use baton_syntax::{Command, Ddl, Query, Statement};
 use baton_values::meter::metered;
-use baton_values::{Result, Type, Value, quote_ident, sql_error};
+use baton_values::{Result, RowType, Type, Value, quote_ident, sql_error};
 use parking_lot::Mutex;
 
 use crate::code::{Bodies, Footprint};
@@ -135,6 +135,11 @@ impl Plan {
     ) -> Result<Execution> {
         if self.prepared.writes() {
             env.require_writable(self.action())?;
+        }
+        // DDL may have come between the making of a parameter and this run.
+        if env.access.has_changes() {
+            let mut typed = params.iter().zip(self.prepared.parameters());
+            typed.try_for_each(|(value, ty)| RowType::require_current(&**env, value, *ty))?;
         }
         env.note_query(&statement).await?;
         self.load_names(env).await?;

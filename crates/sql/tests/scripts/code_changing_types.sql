@@ -26,3 +26,9 @@ DO $$ DECLARE r t; BEGIN
     EXCEPTION WHEN raise_exception THEN ASSERT r::text = '(4,5)';
     END;
 END $$;
+
+-- So does a row in a variable of type record, and a row within an untyped one.
+DO $$ DECLARE r record := ROW(1, 2)::t; typed t; BEGIN
+    ALTER TABLE t DROP c; typed := r; ASSERT typed.a = 2 AND r.a = 2;
+    r := ROW(ROW(typed)); ROLLBACK; r := r.f1; ASSERT (r.f1).a = 2;
+END $$;

@@ -278,6 +278,7 @@ fn a_row_that_cannot_follow_its_type_is_refused_when_it_is_read() {
         session.run("CREATE TABLE t (a numeric, b int)").await;
         let retype = "ALTER TABLE t ALTER a TYPE int";
         for (steps, answer) in [
+            (format!("EXECUTE '{retype}; SELECT ($1).a' USING one"), "ERROR:  0A000"),
             (format!("{retype}; PERFORM one.a"), "ERROR:  0A000"),
             (format!("{retype}; CREATE TABLE copy AS SELECT one.a"), "ERROR:  0A000"),
             (format!("{retype}; one := ROW(1, 2); ASSERT one.a = 1"), "DO"),
@@ -320,6 +321,8 @@ fn a_held_cursor_gives_a_body_no_row_of_a_type_that_has_changed() {
             FETCH c INTO r; INSERT INTO t VALUES (r.p); END $$";
         session.run(store).await;
         session.run("ALTER TYPE pair DROP ATTRIBUTE a").await;
-        assert_eq!(session.ask(store).await, "ERROR:  0A000");
+        for store in [store, &store.replace("FETCH c", "EXECUTE 'FETCH held'")] {
+            assert_eq!(session.ask(store).await, "ERROR:  0A000");
+        }
     });
 }
