@@ -1,5 +1,7 @@
 //! Which updates are made as additions, and that their clients can't tell.
 
+mod meetings;
+
 use std::time::Duration;
 
 use baton_host::{sleep, timeout};

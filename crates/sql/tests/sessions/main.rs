@@ -2,6 +2,7 @@
 
 mod across_nodes;
 mod additions;
+mod additions_in_faults;
 mod beliefs;
 mod bystanders;
 mod catalogs;

@@ -137,6 +137,14 @@ impl NodeState {
         let (mut cell, standing) = (Cell::parse(&stored)?, |xid| self.standing(xid, LATEST));
         let litter = cell.tidy(standing, self.horizon.get());
         let (row, by) = ((post.tree, key), (post.xid, Step(post.step)));
+        // The answer waits only for what is in the log by now. A commit that is still queued may be lost
+        // or come after the sender's, unless that is queued behind it on this node (rule 18).
+        let is_local =
+            post.xid.life() == self.id || planted!("rule-25-post-rests-on-a-queued-commit");
+        let standing = |xid| match standing(xid) {
+            Standing::Queued(..) if !is_local => Standing::Open,
+            standing => standing,
+        };
         let is_free = !cell.bars_addition_by(post.xid);
         Ok(is_free.then(|| self.admit(row, leaf, (&mut cell, &litter), by, offer, standing)))
     }

@@ -17,6 +17,9 @@ pub struct Outlook {
     pub revision: u32,
     /// The updates of its tail that are to be additions, in their order.
     foreseen: Vec<(Tree, Key, Addition)>,
+    /// Rows that one of those updates will have to lock, so that none adds to them. Two pipelines that
+    /// had both added would wait for each other's locks.
+    to_lock: Vec<(Tree, Key)>,
     is_in_tail: bool,
 }
 
@@ -33,8 +36,16 @@ impl Transaction {
     /// [`Self::begin_tail`].
     pub fn foresee(&self, tree: Tree, key: &[u8], addition: impl FnOnce() -> Option<Addition>) {
         let mut outlook = self.0.outlook.borrow_mut();
-        if self.node().placement_of(tree, key).map_or(outlook.is_in_tail, |it| it.takes_additions) {
-            outlook.foreseen.extend(addition().map(|addition| (tree, key.into(), addition)));
+        if !self.node().placement_of(tree, key).map_or(outlook.is_in_tail, |it| it.takes_additions)
+            || outlook.to_lock.iter().any(|it| it.0 == tree && *it.1 == *key)
+        {
+            return;
+        }
+        if let Some(addition) = addition() {
+            outlook.foreseen.push((tree, key.into(), addition));
+        } else if !baton_host::planted!("rule-25-addition-before-its-rows-lock") {
+            outlook.foreseen.retain(|it| it.0 != tree || *it.1 != *key);
+            outlook.to_lock.push((tree, key.into()));
         }
     }
 

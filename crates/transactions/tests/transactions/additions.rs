@@ -252,6 +252,34 @@ fn an_addition_that_a_dead_holder_stored_is_made_once() {
 }
 
 #[test]
+fn a_posted_debit_does_not_count_on_a_credit_that_dies_with_its_holder() {
+    catches(&["rule-25-post-rests-on-a-queued-commit"], async |cluster| {
+        let (Parties { holder, sender, third }, storage) =
+            (hot_row(&cluster).await, cluster.bed.storage);
+        assert_eq!(holder.offer(50, None).await, DONE);
+        sleep(millis(20)).await;
+        // The credit's commit waits for its timestamp, while the debit is stored.
+        storage.link_to(holder.machine).hold();
+        let crediting = holder.commit().or_death();
+        let debiting = async {
+            sleep(millis(2)).await;
+            sender.offer(-150, Some(0)).await.unwrap();
+            sender.commit().await.unwrap();
+        };
+        let dying = async {
+            sleep(millis(15)).await;
+            holder.hold_link_to(storage);
+            storage.link_to(holder.machine).heal();
+            sleep(millis(15)).await;
+            holder.machine.kill();
+            holder.machine.link_to(storage).reset_connections();
+        };
+        futures::join!(crediting, debiting, dying).0.inspect(|_| panic!("the credit was answered"));
+        assert_eq!(third.balance().await, 100);
+    });
+}
+
+#[test]
 fn a_dead_senders_addition_counts_only_if_it_has_committed() {
     catches(&[], async |mut cluster| {
         let Parties { sender, third, .. } = hot_row(&cluster).await;
