@@ -69,9 +69,7 @@ impl Failure {
     /// Whether a session behind a proxy has lost its transaction with its node.
     pub fn is_loss_of_node(&self) -> bool {
         let Self::Refused { message, .. } = self else { return false };
-        ["its node was lost", "request was lost with its node"]
-            .iter()
-            .any(|end| message.ends_with(end))
+        ["its node was lost", "lost with its node"].iter().any(|end| message.ends_with(end))
     }
 
     fn refused(body: &ErrorResponseBody) -> Self {

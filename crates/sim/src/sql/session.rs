@@ -49,6 +49,8 @@ pub struct Session {
     savepoint: (usize, usize),
     /// What an attempt was last told by a statement that must repeat.
     told: Option<(AttemptId, Rows)>,
+    /// It has been shown an ID that may still be unused, so its next write must not run again.
+    holds_id: bool,
 }
 
 pub fn number(text: &str) -> u64 {
@@ -99,6 +101,7 @@ impl Session {
             impatience,
             savepoint: (0, 0),
             told: None,
+            holds_id: false,
         };
         let protocol = if one_in(5) { Protocol::Simple } else { Protocol::Prepared };
         let sent = now();
@@ -207,6 +210,7 @@ impl Session {
 
     pub async fn ask_next_xid(&mut self, id: AttemptId) -> Result<(), Failure> {
         let rows = self.query(&Query::new("SELECT baton_next_xact_id()"), &[]).await?;
+        self.holds_id = true;
         self.cluster.history().attempt(id).xid = Some(number(&rows[0][0]));
         Ok(())
     }
@@ -297,9 +301,7 @@ impl Session {
         let behind = (ends_block && self.habit == Habit::ReadsBehindCommit)
             .then(|| Query::new("SELECT pg_sleep($1)").bind(linger().as_secs_f64()));
         queries.extend(&behind);
-        let is_whole = !connection.in_transaction()
-            && split.is_none()
-            && self.cluster.history().attempt(id).xid.is_none();
+        let is_whole = !connection.in_transaction() && split.is_none() && !self.holds_id;
         let exchange = async {
             connection.send(&queries, split).await?;
             connection.receive(&mut replies).await
@@ -332,6 +334,8 @@ impl Session {
                 self.cluster.report(violation);
             }
         }
+        let has_written = !self.cluster.history().attempt(id).writes.is_empty();
+        self.holds_id &= !has_written;
         if committed {
             self.cluster.history().attempt(id).ending = Ending::Acknowledged(now());
             self.require_no_retry(id, error.as_ref());
