@@ -34,7 +34,8 @@ All came from reading the code and aiming at it. The random histories found none
 ## What held
 
 Before the fixes and without posted additions, 180 seeds made 1,440 faults under 651,824 tries, with no wrong outcome, reply or state. Of those, 109 got
-`40001` and 935 a reset, all as the manual allows. The checker notices three planted bugs.
+`40001` and 935 a reset, all as the manual allows. With posted additions, so did 150 more seeds (553,730 tries), and after the fixes 120 more (436,949).
+The checker notices three planted bugs. It doesn't count how many of its payments went as errands or additions.
 
 ## Leads
 
