@@ -1,5 +1,6 @@
 //! `baton drain`: moves a block server's slices to the others.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -20,17 +21,24 @@ pub struct Options {
 }
 
 pub fn run(Options { target, server }: &Options) -> Result<()> {
-    baton_host::run(1, target.with_storage(async |storage| drain(storage, server).await))?;
-    say(format_args!(
-        "{server} holds no blocks any more: it can be stopped, and its folder deleted"
-    ))
+    let map =
+        baton_host::run(1, target.with_storage(async |storage| drain(storage, server).await))?;
+    say(match map.at_address(server) {
+        None => {
+            format!("{server} holds no blocks any more: it can be stopped, and its folder deleted")
+        }
+        Some(_) => format!(
+            "the server that was at {server} is drained, but the one that runs there now is in use"
+        ),
+    })
 }
 
-async fn drain(storage: &Storage, address: &str) -> Result<()> {
+/// Returns the map in which the server holds nothing.
+async fn drain(storage: &Storage, address: &str) -> Result<Arc<Map>> {
     storage.view().await;
     let map = || storage.map().context("this database was made without block servers");
     let unknown = || format!("no block server is at {address}; `baton status` lists them");
-    let server = map()?.at_address(address).with_context(unknown)?;
+    let server = map()?.to_dismiss_at(address).with_context(unknown)?;
     let held = |map: &Map| map.slices_where(|team| team.involves(server)).len();
     let at_first = held(&*map()?).max(1);
     storage.drain(server).await.map_err(anyhow::Error::msg)?;
@@ -42,5 +50,5 @@ async fn drain(storage: &Storage, address: &str) -> Result<()> {
         );
         baton_host::sleep(Duration::from_millis(100)).await;
     }
-    Ok(())
+    map()
 }

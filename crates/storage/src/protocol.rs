@@ -101,7 +101,7 @@ pub enum Hello {
     Introduce(u64, usize, String),
     /// For a block server, and answered by a [`Greeting`]. A copy of the database has the same map, with
     /// the same addresses, so the sender shows that it has met the same running root.
-    OpenSlices(ServerId, Purpose, Fingerprint),
+    OpenSlices(ServerId, Incarnation, Purpose, Fingerprint),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

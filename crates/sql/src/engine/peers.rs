@@ -59,6 +59,8 @@ pub(crate) enum Answer {
     /// The session to interrupt is not here, or the one to release is over.
     Gone,
     Crowd(Crowd),
+    /// Some block servers are away, so the question may be asked again.
+    Outage,
 }
 
 impl Answer {
@@ -209,6 +211,7 @@ impl Peers {
             Question::Waits => Answer::Waits(self.waits.total().into()),
             Question::Checkpoint => match self.cache.checkpoint().await {
                 Ok(()) => Answer::Done,
+                Err(baton_cache::CacheError::Outage) => Answer::Outage,
                 Err(error) => Answer::Failed(error.to_string()),
             },
             Question::Interrupt { pid, terminate } => {

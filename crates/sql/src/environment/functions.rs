@@ -244,7 +244,11 @@ impl Environment {
         let answers = self.connection.interruptible(self.service.peers.ask_all(question));
         let answers = answers.await.or_sql()?.map_err(|evicted| to_sql_error(evicted.into()))?;
         for (member, answer) in &answers {
-            let (node, Answer::Failed(cause)) = (member.node, answer) else { continue };
+            let (node, cause) = match answer {
+                Answer::Failed(cause) => (member.node, cause),
+                Answer::Outage => return Err(to_sql_error(baton_transactions::Error::Outage)),
+                _ => continue,
+            };
             return Err(match question {
                 Question::Checkpoint => {
                     sql_error!(IO_ERROR, "node {node} could not checkpoint: {cause}")

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::hedging::Hedging;
-use crate::map::{ExtentSize, Map, ServerId, Team};
-use crate::seats::MAX_MIRRORS;
+use crate::map::{ExtentSize, Map, MapServer, ServerId, Team};
+use crate::seats::{Incarnation, MAX_MIRRORS};
 
 /// For how long requests wait for a team that has no majority. That outlasts a server's restart, and ends
 /// before every client of a busy cluster has met the team.
@@ -38,10 +38,11 @@ pub struct Layout {
     pub teams: Vec<Arc<KnownTeam>>,
 }
 
-/// One block server at one address.
+/// One run of a block server.
 pub struct KnownServer {
     pub id: ServerId,
     pub address: String,
+    pub incarnation: Incarnation,
     is_late: AtomicBool,
     pub is_disk_full: AtomicBool,
 }
@@ -101,11 +102,11 @@ impl Chart {
 impl Layout {
     fn new(map: &Arc<Map>, last: Option<&Self>) -> Self {
         let server = |id: ServerId| {
-            let address = map.server(id).address.clone();
+            let MapServer { address, incarnation, .. } = map.server(id).clone();
             let known = last.and_then(|last| last.servers.get(usize::from(id.0)));
-            known.filter(|known| known.address == address).cloned().unwrap_or_else(|| {
+            known.filter(|known| known.incarnation == incarnation).cloned().unwrap_or_else(|| {
                 let (is_late, is_disk_full) = Default::default();
-                Arc::new(KnownServer { id, address, is_late, is_disk_full })
+                Arc::new(KnownServer { id, address, incarnation, is_late, is_disk_full })
             })
         };
         let servers = Vec::from_iter((0..map.servers.len() as u16).map(ServerId).map(server));

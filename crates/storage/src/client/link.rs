@@ -272,7 +272,12 @@ impl Link {
         in_time(async {
             let (sender, mut receiver) =
                 baton_wire::connect(&server.address, &self.secret, protocol(self.levels)).await?;
-            sender.send(&Hello::OpenSlices(server.id, purpose, self.fingerprint()));
+            sender.send(&Hello::OpenSlices(
+                server.id,
+                server.incarnation,
+                purpose,
+                self.fingerprint(),
+            ));
             let witness = receiver.recv::<Greeting>().await??;
             Ok(Connection { sender, receiver, witness })
         })

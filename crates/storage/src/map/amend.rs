@@ -7,9 +7,11 @@
 //!
 //! An empty or older folder is a new server, so these steps are also how a server is rebuilt.
 
+use baton_host::planted;
 use serde::{Deserialize, Serialize};
 
 use super::{Map, MapServer, Move, ServerId, SliceId, Standing, Team};
+use crate::seats::Incarnation;
 
 /// Each may be repeated, or arrive late.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +32,8 @@ pub struct Enrolment {
     pub address: String,
     pub zone: String,
     pub replaces: Option<ServerId>,
+    /// Zero for a new folder, which needs an ID before it can claim one.
+    pub incarnation: Incarnation,
 }
 
 /// One step of one move.
@@ -60,10 +64,16 @@ impl Map {
     }
 
     fn enrol(&mut self, enrolment: &Enrolment) -> Result<(), String> {
-        let Enrolment { folder, address, zone, replaces } = enrolment.clone();
-        let mut server = MapServer { folder, address, zone, standing: Standing::Active };
+        let Enrolment { folder, address, zone, replaces, incarnation } = enrolment.clone();
+        let (standing, enrolled_in) = (Standing::Active, self.number);
+        let mut server = MapServer { folder, address, zone, standing, incarnation, enrolled_in };
         let id = match self.with_folder(folder) {
+            Some(id) if incarnation <= self.server(id).incarnation => return Ok(()),
             Some(id) => {
+                if !planted!("slices-restart-in-the-same-generation") {
+                    let teams = self.teams.iter_mut().filter(|team| team.involves(id));
+                    teams.for_each(|team| team.note_a_start(enrolled_in));
+                }
                 // A folder that returns in place of its heir takes its seats back.
                 match self.server(id).standing {
                     Standing::Leaving { heir: Some(heir) } if replaces == Some(heir) => {}
@@ -136,6 +146,15 @@ impl Map {
 }
 
 impl Team {
+    /// Whoever writes to a server's new run must know of it, and so keeps others from reading the last.
+    /// A last pass is void in the new generation, so the leaver votes until the newcomer is ready again.
+    fn note_a_start(&mut self, generation: u64) {
+        self.generation = generation;
+        if self.moving.is_some_and(|it| it.is_seated) {
+            self.swap_seat(generation);
+        }
+    }
+
     /// Hands the moving seat to whichever of the two servers lacks it.
     pub(super) fn swap_seat(&mut self, generation: u64) {
         let Move { leaver, newcomer, is_seated } = self.moving.as_mut().expect("a seat is moving");

@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use baton_model::{BlockId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
+use crate::seats::Incarnation;
 pub use amend::{Amendment, Enrolment, MoveName};
 pub use slices::{ExtentSize, SLICES, SliceId, SliceSet};
 
@@ -57,6 +58,11 @@ pub struct MapServer {
     /// Empty for a server that is a zone of its own.
     pub zone: String,
     pub standing: Standing,
+    /// That of its latest run. An earlier run may go on for long, on a copy of the folder that the root
+    /// can't reach, and its address need not differ. So callers tell them apart by this.
+    pub incarnation: Incarnation,
+    /// The number of the map in which that run enrolled.
+    pub enrolled_in: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -72,8 +78,8 @@ pub enum Standing {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Team {
-    /// At least the number of the map in which its seats last changed. Servers refuse requests that
-    /// were made by an older one.
+    /// At least the number of the map in which its seats last changed, or one of its servers started.
+    /// Servers refuse requests that were made by an older one.
     pub generation: u64,
     pub seats: Vec<ServerId>,
     pub moving: Option<Move>,
@@ -134,6 +140,8 @@ impl Map {
             address: String::new(),
             zone: (index % zones).to_string(),
             standing: Standing::Active,
+            incarnation: Incarnation::default(),
+            enrolled_in: 0,
         };
         let servers = (0..count).map(server).collect();
         let mut map = Self { servers, ..Self::new(copies, count, extent_size) };
@@ -162,8 +170,17 @@ impl Map {
 
     /// The server that last ran at `address`. One that is being replaced there comes second.
     pub fn at_address(&self, address: &str) -> Option<ServerId> {
-        let there = self.present().filter(|&id| self.server(id).address == address);
-        there.max_by_key(|&id| self.server(id).standing == Standing::Active)
+        self.all_at(address).max_by_key(|&id| (self.is_active(id), self.server(id).enrolled_in))
+    }
+
+    /// The server that an operator means to drain or replace at `address`. If another has moved there
+    /// since, that is the one which is missing.
+    pub fn to_dismiss_at(&self, address: &str) -> Option<ServerId> {
+        self.all_at(address).min_by_key(|&id| (!self.is_active(id), self.server(id).enrolled_in))
+    }
+
+    fn all_at(&self, address: &str) -> impl Iterator<Item = ServerId> {
+        self.present().filter(move |&id| self.server(id).address == address)
     }
 
     /// None for a block that stays on the root.

@@ -31,7 +31,7 @@ impl Map {
         }
     }
 
-    fn is_active(&self, id: ServerId) -> bool {
+    pub(super) fn is_active(&self, id: ServerId) -> bool {
         self.server(id).standing == Standing::Active
     }
 

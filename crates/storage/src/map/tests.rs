@@ -1,5 +1,7 @@
 //! Dealing, adding, draining and replacing, on maps alone.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use super::*;
 
 fn amend(map: &mut Map, amendment: &Amendment) {
@@ -12,8 +14,15 @@ fn amend(map: &mut Map, amendment: &Amendment) {
 }
 
 fn enrolment(folder: u64, zone: &str, replaces: Option<u16>) -> Amendment {
+    static RUNS: AtomicU64 = AtomicU64::new(1);
     let (address, zone, replaces) = (format!("b{folder}"), zone.to_owned(), replaces.map(ServerId));
-    Amendment::Enrol(Enrolment { folder, address, zone, replaces })
+    Amendment::Enrol(Enrolment {
+        folder,
+        address,
+        zone,
+        replaces,
+        incarnation: Incarnation(RUNS.fetch_add(1, Relaxed)),
+    })
 }
 
 fn dealt(copies: usize, count: usize, zones: &[&str]) -> Map {
@@ -129,4 +138,18 @@ fn a_pass_from_before_an_undo_is_never_recorded() {
     let again = moves(&map);
     amend(&mut map, &Amendment::Seat(again));
     assert_eq!(map.amended(&Amendment::Record(seated)), Ok(None));
+}
+
+#[test]
+fn a_newcomer_that_restarts_gives_its_seat_back_and_its_last_run_changes_nothing() {
+    let (mut map, first_run) = (dealt(1, 1, &[""]), enrolment(1, "east", Some(0)));
+    amend(&mut map, &first_run);
+    let seat = Amendment::Seat(moves(&map));
+    amend(&mut map, &seat);
+    let record = Amendment::Record(moves(&map));
+    amend(&mut map, &enrolment(1, "west", None));
+    assert_eq!(Vec::from_iter(map.teams[0].voters()), [ServerId(0)]);
+    for late in [first_run, seat, record] {
+        assert_eq!(map.amended(&late), Ok(None));
+    }
 }

@@ -286,6 +286,8 @@ message! {
         #[prost(string, tag = 2)] address: String,
         #[prost(string, tag = 3)] zone: String,
         #[prost(message, required, tag = 4)] standing: StoredStanding,
+        #[prost(uint64, tag = 5)] incarnation: u64,
+        #[prost(uint64, tag = 6)] enrolled_in: u64,
     }
     StoredTeam for Team {
         #[prost(uint64, tag = 1)] generation: u64,

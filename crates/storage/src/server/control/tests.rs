@@ -128,7 +128,8 @@ fn a_map_in_the_midst_of_a_replacement_is_read_as_it_was_stored() {
     use crate::map::{Amendment, Enrolment, ExtentSize, Map, ServerId};
     fn spread() -> Record {
         let (address, zone, replaces) = ("blocks:1".into(), "east".into(), Some(ServerId(2)));
-        let heir = Amendment::Enrol(Enrolment { folder: 7, address, zone, replaces });
+        let incarnation = Incarnation(3);
+        let heir = Amendment::Enrol(Enrolment { folder: 7, address, zone, replaces, incarnation });
         let map = Map::seeded(1 << 40, 3, 5, ExtentSize(8)).amended(&heir).unwrap().unwrap();
         let mut record = full_record();
         Arc::make_mut(&mut record.acceptor.decree).map = Some(Arc::new(map));

@@ -64,7 +64,6 @@ pub enum NotAdmitted {
 pub struct Admitted {
     pub id: ServerId,
     pub incarnation: Incarnation,
-    pub enrolment: Enrolment,
     pub folder: Folder,
     pub root: Root,
 }
@@ -118,7 +117,9 @@ async fn attempt(
     loop {
         let Some(map) = root.newest_map().await? else { return Ok(None) };
         let (address, zone) = (candidate.address.clone(), config.zone.clone());
-        let mut enrolment = Enrolment { folder: folder.history.folder(), address, zone, replaces };
+        let incarnation = Incarnation::default();
+        let enrolment =
+            Enrolment { folder: folder.history.folder(), address, zone, replaces, incarnation };
         let Some(id) = map.with_folder(enrolment.folder) else {
             root.amend(Amendment::Enrol(enrolment)).await?;
             continue;
@@ -127,10 +128,9 @@ async fn attempt(
         let standing = map.server(id).standing;
         let was_replaced_here = standing == Standing::Gone && here.is_some();
         if !was_replaced_here && let Some(incarnation) = claim(&root, id, &folder).await? {
-            enrolment.replaces = here.filter(|_| standing == Standing::Leaving { heir: here });
-            root.amend(Amendment::Enrol(enrolment.clone())).await?;
-            enrolment.replaces = None;
-            return Ok(Some(Admitted { id, incarnation, enrolment, folder, root }));
+            let replaces = here.filter(|_| standing == Standing::Leaving { heir: here });
+            root.amend(Amendment::Enrol(Enrolment { replaces, incarnation, ..enrolment })).await?;
+            return Ok(Some(Admitted { id, incarnation, folder, root }));
         }
 
         rare!("slices-folder-is-older");
@@ -184,7 +184,8 @@ async fn claim(
         } else if record.claimed == incarnation && incarnation != Incarnation::default() {
             return Ok(Some(incarnation));
         }
-        incarnation = record.claimed.successor(baton_host::random_u64() as u32);
+        let latest = record.claimed.max(root.liaison.map().server(id).incarnation);
+        incarnation = latest.successor(baton_host::random_u64() as u32);
     }
 }
 
@@ -234,7 +235,7 @@ impl Candidate<'_> {
             (Some(here), _) if can_do_without(map, here, |_| true) => Ok(Some(here)),
             (Some(_), _) => Err(NotAdmitted::NoOtherCopies(what, self.address.clone())),
             (None, Some(named)) => map
-                .at_address(named)
+                .to_dismiss_at(named)
                 .map(Some)
                 .ok_or_else(|| NotAdmitted::NobodyToReplace(named.clone())),
             (None, None) => Ok(None),

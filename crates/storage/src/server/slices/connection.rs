@@ -40,8 +40,14 @@ async fn accept(service: Arc<Service>, caller: (TcpStream, Stranger), id: u64) {
         theirs.shares_a_server_with(&liaison.link.fingerprint())
             || planted!("slices-serve-any-root")
     };
+    let is_meant = |server, least| {
+        server == service.id
+            && (least <= service.incarnation || planted!("slices-serve-beside-a-later-run"))
+    };
     let purpose = match hello {
-        Hello::OpenSlices(server, purpose, root) if server == service.id && has_our_root(&root) => {
+        Hello::OpenSlices(server, least, purpose, root)
+            if is_meant(server, least) && has_our_root(&root) =>
+        {
             purpose
         }
         _ => return turn_away(&sender, receiver, Some(Refusal::NotSeated)).await,
@@ -75,9 +81,9 @@ enum Scope {
 impl Scope {
     fn of(request: &Request) -> Self {
         match request {
-            Request::ReadBlock(id) | Request::Backup(ForBackup::ReadBlock(id)) => {
-                Self::Blocks(smallvec![*id])
-            }
+            Request::ReadBlock(id)
+            | Request::ListBlocks(id)
+            | Request::Backup(ForBackup::ReadBlock(id)) => Self::Blocks(smallvec![*id]),
             Request::StoredVersions(ids) => Self::Blocks(SmallVec::from_slice(ids)),
             Request::WriteBlocks(pages, _) => {
                 Self::Blocks(pages.iter().map(|page| page.id).collect())
@@ -139,7 +145,7 @@ impl Connection {
         }
         match at_hand {
             Some(answer) if self.until_recorded(&scope).now_or_never().is_some() => {
-                self.reply(call, answer)
+                self.reply(call, self.check_generations(stamp, &scope).and(answer))
             }
             _ => {
                 let this = self.clone();
@@ -215,6 +221,8 @@ impl Connection {
                 blocks.range_versions(range).await?
             }
             Request::Backup(ForBackup::ReadBlock(id)) => Answer::Block(blocks.read(id).await?),
+            // A backup asks so for the version of one block that it can't read here.
+            Request::ListBlocks(id) => Answer::Scanned(blocks.list(id, 1)),
             _ => return Err(invalid("a block server does not serve it")),
         })
     }

@@ -11,7 +11,9 @@
 //! 3. **The record.** A batch is neither shown nor confirmed until the root has recorded it. A folder that
 //!    falls short of that record is an older copy, and never votes again.
 //! 4. **Generations.** It answers only for slices in which it votes, and only if the request's map has
-//!    their present generation. It tests that again when the answer is ready.
+//!    their present generation. It tests that again when the answer is ready. Each start raises the
+//!    generation, and whoever knows of that no longer turns to an earlier run, which may live on in a
+//!    copy of the folder.
 //! 5. **The last pass.** A newcomer copies from a majority of the holders, each of which has first learned
 //!    of the generation that seats it. So it has every write that the old generation can ever confirm.
 //! 6. **A newcomer votes only once the root has recorded that pass**, and only then does the leaver free

@@ -67,7 +67,14 @@ pub async fn advance_moves(service: Arc<Service>) {
     let mut seated_since = Vec::new();
     loop {
         let map = service.map();
-        if let Some(amendment) = next_amendment(&service, &map, &mut seated_since)
+        let amendment = next_amendment(&service, &map, &mut seated_since);
+        // Rule 3: a copy of the folder from before the last pass would otherwise pass for whole.
+        if matches!(amendment, Some(Amendment::Record(_)))
+            && !planted!("slices-vote-before-the-record")
+        {
+            service.store.until_all_is_recorded().await;
+        }
+        if let Some(amendment) = amendment
             && let Err(error) = service.root.amend(amendment).await
         {
             tracing::warn!(%error, "the map could not be changed");
@@ -117,8 +124,6 @@ fn next_amendment(
         rare!("slices-take-a-seat");
         Some(Amendment::Seat(to_seat))
     } else {
-        // The enrolment of an earlier run may have arrived after this one's.
-        let is_misplaced = map.server(service.id).address != service.enrolment.address;
-        is_misplaced.then(|| Amendment::Enrol(service.enrolment.clone()))
+        None
     }
 }

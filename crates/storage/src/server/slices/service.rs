@@ -19,7 +19,7 @@ use super::store::Store;
 use super::{BlockServerConfig, NotAdmitted, moves};
 use crate::client::Servers;
 use crate::history::Witness;
-use crate::map::{Enrolment, Map, ServerId, SliceSet};
+use crate::map::{Map, ServerId, SliceSet};
 use crate::protocol::{BEAT, Purpose};
 use crate::seats::Incarnation;
 use crate::server::clients::Clients;
@@ -38,8 +38,7 @@ const READS_IN_FLIGHT: usize = 1024;
 pub struct Service {
     pub config: BlockServerConfig,
     pub id: ServerId,
-    incarnation: Incarnation,
-    pub enrolment: Enrolment,
+    pub incarnation: Incarnation,
     pub store: Store,
     pub root: Root,
     pub others: Servers,
@@ -91,7 +90,7 @@ impl Service {
         config: BlockServerConfig,
         admitted: Admitted,
     ) -> Result<Arc<Self>, ServerError> {
-        let Admitted { id, incarnation, enrolment, folder, root } = admitted;
+        let Admitted { id, incarnation, folder, root } = admitted;
         folder.record.lock().is_enrolled = true;
         let (liaison, cursors) =
             (root.liaison.clone(), Cursors::load(&folder.record.lock().cursors));
@@ -105,7 +104,6 @@ impl Service {
         let service = Arc::new(Self {
             id,
             incarnation,
-            enrolment,
             pace: Pace::new(config.copy_rate, folder.blocks.block_size()),
             store: Store::new(folder, liaison.clone(), map.slices_where(|team| team.involves(id))),
             others: Servers::new(Some(0), &liaison.link, Purpose::Copying),

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use baton_model::BlockId;
 use baton_simhost::times_reached;
 use baton_storage::Error;
 
@@ -80,5 +81,21 @@ fn a_block_that_is_lost_moves_as_damaged_and_one_that_may_yet_be_read_is_awaited
         assert!(matches!(read(&stage.session, EXTENT).await, Err(Error::DamagedBlock(_))));
         stage.session.write_blocks(vec![page(EXTENT, 1)]).await.unwrap();
         stage.assert_reads(1).await;
+    });
+}
+
+#[test]
+fn a_backup_reads_a_block_that_is_damaged_on_one_server_while_another_is_away() {
+    tell(&[], async || {
+        let stage = Stage::start(3, 3).await;
+        let [damaged, sound, absent] = &stage.holders[..] else { unreachable!() };
+        fill(&stage).await;
+        let (path, offset) = place(damaged, 1);
+        damaged.machine.link_to(sound.machine).cut_both_ways();
+        absent.stop();
+        damaged.machine.disk().flip_bit(&path, offset, 3);
+        assert_eq!(read(&stage.session, EXTENT).await, Ok(1));
+        let found = stage.storage.follow().read_blocks(BlockId(EXTENT)..BlockId(EXTENT + 1)).await;
+        assert_eq!(found, Ok(vec![page(EXTENT, 1)]));
     });
 }

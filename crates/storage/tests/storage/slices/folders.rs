@@ -1,8 +1,11 @@
 //! Block servers that start on an older, empty, swapped, copied or foreign folder, or beside an older root.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use baton_simhost::{Delay, DiskImage, Machine};
 
-use super::stage::{EXTENT, Stage, blocks, member, read, soon, within};
+use super::stage::{EXTENT, Holder, Stage, blocks, member, read, soon, within};
 use super::tell;
 use crate::rig::{page, pause};
 
@@ -167,5 +170,86 @@ fn a_root_that_is_older_than_the_blocks_is_found_out_after_a_cold_start() {
         root.restart_on(latest);
         let (machine, session) = member(root).await;
         assert_eq!(machine.call(async move { read(&session, EXTENT).await }).await, Some(Ok(1)));
+    });
+}
+
+/// An address that leads to whichever server is `behind` it when a connection opens, as a host's name does.
+fn name_for(behind: Rc<RefCell<String>>) -> String {
+    let machine = Machine::new("name");
+    machine.start(1, async move {
+        let listener = baton_host::listen(machine.address(7100)).unwrap();
+        while let Ok((mut caller, _)) = listener.accept().await {
+            let address = behind.borrow().clone();
+            baton_host::spawn(async move {
+                if let Ok(mut server) = baton_host::connect_any(&address).await {
+                    let _ = tokio::io::copy_bidirectional(&mut caller, &mut server).await;
+                }
+            });
+        }
+    });
+    machine.address(7100).to_string()
+}
+
+#[test]
+fn a_server_is_no_longer_read_once_a_copy_of_its_folder_has_taken_its_name() {
+    tell(&["slices-serve-beside-a-later-run"], async || {
+        let stage = Stage::start(1, 1).await;
+        let behind = Rc::new(RefCell::new(stage.holders[0].address()));
+        let advertise = Some(name_for(behind.clone()));
+        let original = Holder { advertise: advertise.clone(), ..stage.holders[0].clone() };
+        original.restart();
+        let (root, copy) = (&stage.roots[0], Holder { advertise, ..stage.outsider() });
+        stage.write(1..2).await;
+        stage.assert_reads(1).await;
+
+        original.machine.link_to(root.machine).cut_both_ways();
+        behind.replace(copy.address());
+        copy.restart_on(original.machine.disk().image());
+        let (machine, session) = member(root).await;
+        let writer = Stage { session, ..stage.clone() };
+        machine.call(async move { writer.write(2..3).await }).await.unwrap();
+        pause(500).await;
+        stage.assert_reads(2).await;
+
+        // Some machines go on looking the name up as it was.
+        behind.replace(original.address());
+        let (machine, session) = member(root).await;
+        let found = machine.call(async move { within(3000, read(&session, EXTENT)).await }).await;
+        assert_eq!(found, Some(None));
+    });
+}
+
+#[test]
+fn a_restarted_server_answers_nobody_who_has_not_heard_of_that() {
+    tell(&["slices-restart-in-the-same-generation"], async || {
+        let stage = Stage::start(1, 1).await;
+        stage.write(1..2).await;
+        // This member could not tell the others to stop reading from the earlier run.
+        let news = stage.roots[0].machine.link_to(Machine::current());
+        news.hold();
+        stage.holders[0].restart();
+        assert_eq!(within(2000, stage.write(2..3)).await, None);
+        news.heal();
+        stage.write(2..3).await;
+    });
+}
+
+#[test]
+fn a_lost_server_can_be_replaced_after_another_has_moved_to_its_address() {
+    tell(&[], async || {
+        for (lost, moved) in [(0, 1), (1, 0)] {
+            let mut stage = Stage::start(3, 3).await;
+            let [lost, moved] = [lost, moved].map(|index| {
+                stage.holders.iter().find(|it| stage.id(it).0 == index).unwrap().clone()
+            });
+            let id = stage.id(&lost);
+            stage.write(1..2).await;
+            moved.stop();
+            lost.restart_on(moved.machine.disk().image());
+            stage.settle().await;
+            Holder { replaces: Some(lost.address()), ..stage.add() }.restart();
+            stage.settle().await;
+            assert!(stage.map().present().all(|it| it != id));
+        }
     });
 }

@@ -1,8 +1,8 @@
 //! Seats that move while a node or a server knows only an older map, or while the newcomer dies.
 
-use baton_simhost::{Delay, Machine, times_reached};
+use baton_simhost::{Delay, Link, Machine, times_reached};
 
-use super::stage::{EXTENT, Holder, Stage, member, read, soon, within};
+use super::stage::{EXTENT, Holder, Stage, blocks, member, read, soon, within};
 use super::tell;
 use crate::rig::{page, pause};
 
@@ -15,6 +15,19 @@ fn replace_the_first(stage: &mut Stage) -> Holder {
 
 async fn until_it_has_all(heir: &Holder) {
     soon("the heir votes", || heir.figures().is_some_and(|it| it.slices == 4096)).await;
+}
+
+/// Returns the heir's links to the root and to the leaver, which are held from when it asks for the seat.
+async fn hold_up_the_seating(stage: &Stage, heir: &Holder) -> [Link; 2] {
+    let links =
+        [stage.roots[0].machine, stage.holders[0].machine].map(|it| heir.machine.link_to(it));
+    baton_simhost::on_mark(move |mark| {
+        if mark == "slices-take-a-seat" {
+            links.iter().for_each(|link| link.hold());
+        }
+    });
+    soon("it has copied in advance", || times_reached("slices-take-a-seat") > 0).await;
+    links
 }
 
 #[test]
@@ -77,14 +90,7 @@ fn a_write_just_before_the_seating_reaches_the_newcomer() {
     tell(&["slices-skip-the-last-pass"], async || {
         let mut stage = Stage::start(1, 1).await;
         let heir = replace_the_first(&mut stage);
-        let links =
-            [stage.roots[0].machine, stage.holders[0].machine].map(|it| heir.machine.link_to(it));
-        baton_simhost::on_mark(move |mark| {
-            if mark == "slices-take-a-seat" {
-                links.iter().for_each(|link| link.hold());
-            }
-        });
-        soon("it has copied in advance", || times_reached("slices-take-a-seat") > 0).await;
+        let links = hold_up_the_seating(&stage, &heir).await;
         stage.write(1..2).await;
         for link in links {
             link.heal();
@@ -171,5 +177,33 @@ fn a_server_that_gains_slices_copies_the_writes_from_before() {
         );
         stage.holders[2].stop();
         stage.assert_reads(1).await;
+    });
+}
+
+#[test]
+fn a_folder_from_before_the_last_pass_never_takes_the_seat() {
+    tell(&["slices-vote-before-the-record"], async || {
+        let mut stage = Stage::start(1, 1).await;
+        stage.write(1..2).await;
+        let (heir, root) = (replace_the_first(&mut stage), stage.roots[0].machine);
+        let [to_root, to_leaver] = hold_up_the_seating(&stage, &heir).await;
+        let older = heir.machine.disk().image();
+        stage.session.write_blocks(vec![page(EXTENT, 2)]).await.unwrap();
+        to_root.heal();
+        pause(500).await;
+
+        // The last pass gets its permit, and then a check-in that goes unanswered holds up the next.
+        heir.machine.disk().set_delay(Some(Delay::exactly_micros(800_000)));
+        to_leaver.heal();
+        soon("the last pass", || heir.figures().unwrap().blocks_copied > blocks().count() as u64)
+            .await;
+        pause(100).await;
+        root.link_to(heir.machine).hold();
+        pause(4000).await;
+        heir.machine.cut_power();
+        heir.machine.disk().set_delay(None);
+        baton_simhost::heal_network();
+        heir.restart_on(older);
+        assert_eq!(within(20_000, read(&stage.session, EXTENT)).await, Some(Ok(2)));
     });
 }

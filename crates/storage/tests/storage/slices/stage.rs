@@ -24,6 +24,7 @@ pub fn blocks() -> impl Iterator<Item = u64> + Clone {
 pub struct Holder {
     pub machine: Machine,
     pub root: String,
+    pub advertise: Option<String>,
     pub replaces: Option<String>,
     pub state: Rc<RefCell<State>>,
 }
@@ -37,7 +38,13 @@ pub struct State {
 impl Holder {
     fn new(roots: &[Rig]) -> Self {
         let root = Vec::from_iter(roots.iter().map(Rig::address)).join(",");
-        Self { machine: Machine::new("blocks"), root, replaces: None, state: Rc::default() }
+        Self {
+            machine: Machine::new("blocks"),
+            root,
+            advertise: None,
+            replaces: None,
+            state: Rc::default(),
+        }
     }
 
     pub fn address(&self) -> String {
@@ -54,8 +61,8 @@ impl Holder {
         self.stop();
         self.state.take();
         let tiny = BlockServerConfig::tiny(FOLDER, self.address(), &self.root, secret());
-        let (config, state) =
-            (BlockServerConfig { replaces: self.replaces.clone(), ..tiny }, self.state.clone());
+        let Self { advertise, replaces, state, .. } = self.clone();
+        let config = BlockServerConfig { advertise, replaces, ..tiny };
         self.machine.start(2, async move {
             let error = match BlockServer::start(config).await {
                 Ok(server) => {
