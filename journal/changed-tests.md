@@ -190,3 +190,13 @@ Two more tasks in the storage server changed the order of every simulated run, a
 |-|-|-|-|
 | `a_folder_that_was_rolled_back_at_a_cold_start_…` | 59c65534 | It dropped its member's connections straight after the admission, though the voucher travels on them. In 2 seeds of 100 it never arrived. | It keeps them, as a node does. 300 seeds pass. |
 | `replay_builds_on_the_newest_past_image_…` | 0df0222f | It gave a held write 50 ms to arrive, and the simulated network takes up to 200 ms to retransmit. It failed in 1 seed of 300. | It waits up to 250 ms for the write to be ignored, and makes the same checks. |
+
+## Verdicts on the awaited freeze and the two schedules
+
+Read by a model that wrote none of these changes. It did not repeat their counts.
+
+| Commit | Was the old test wrong? | Is the new one as strict? |
+|-|-|-|
+| 59c65534 | Yes. It closed the connections that carry the voucher, which no node does, and a mirror without one rightly waits. | Yes. The faults, seeds, limit and required version are the same, and a voucher can only let the rolled-back mirror vote sooner. |
+| 0df0222f | Yes. Nothing promises that a held write arrives within 50 ms. | Yes. The write must still arrive and be ignored, and the version is now read a full 50 ms after that. The 250 ms bound the simulated network, not Baton. |
+| c89f9696, 8d3f7012 | Yes. They took a signal that was sent for a process that had stopped. | Yes. No assertion or limit changed, and the Rust harness now also fails if the process had ended. |

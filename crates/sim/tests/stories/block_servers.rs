@@ -2,6 +2,7 @@
 
 use baton_cache::{Cache, CacheError};
 use baton_sim::blocks::{block_of, on_node};
+use baton_sim::sql::{self, Query};
 use baton_sim::{Scenario, Spreading, Stack};
 use baton_simhost::Machine;
 
@@ -112,4 +113,17 @@ fn a_node_that_is_cut_off_from_running_block_servers_leaves_and_stays_out() {
         tell_once(scenario(copies, seed), story);
     }
     expose_in("nodes-stay-without-their-block-servers", |seed| scenario(1, seed), story);
+}
+
+#[test]
+fn a_checkpoint_that_meets_an_outage_may_be_retried() {
+    let spreading = scenario(1, 0).spreading;
+    tell_once(Scenario { spreading, ..Scenario::story(Stack::Sql, 3, 0) }, async |stage| {
+        let mut session = sql::connect(stage, Some(0)).await;
+        session.patience = std::time::Duration::from_secs(10);
+        stage.write_through(0, 0..8).await;
+        stage.block_servers().into_iter().for_each(Machine::kill);
+        let refusal = session.query(&Query::new("CHECKPOINT"), &[]).await.unwrap_err();
+        assert_eq!(refusal.code(), Some("40001"));
+    });
 }

@@ -73,6 +73,8 @@ impl Settings {
 pub struct Basis {
     pub witnesses: Witnesses,
     pub frontier: Frontier,
+    /// The root had recorded the folder's batches up to this one.
+    pub recorded: u64,
 }
 
 /// The server's say in what is written.

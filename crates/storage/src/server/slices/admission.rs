@@ -59,6 +59,11 @@ pub enum NotAdmitted {
         "a copy of this folder has been started since, and has taken its place: don't use this one again"
     )]
     Superseded,
+    #[error(
+        "the root's folders are older than this one: stop the nodes and start the root on its latest \
+         folders, or restore a backup"
+    )]
+    OlderRoot,
 }
 
 pub struct Admitted {
@@ -113,7 +118,7 @@ async fn attempt(
     };
     candidate.liaison.resume_from(folder.record.lock().basis.clone());
     candidate.liaison.link.known().folder = Some(folder.history.folder());
-    let root = Root::open(&candidate.liaison);
+    let (root, mut is_first_run) = (Root::open(&candidate.liaison), false);
     loop {
         let Some(map) = root.newest_map().await? else { return Ok(None) };
         let (address, zone) = (candidate.address.clone(), config.zone.clone());
@@ -122,14 +127,23 @@ async fn attempt(
             Enrolment { folder: folder.history.folder(), address, zone, replaces, incarnation };
         let Some(id) = map.with_folder(enrolment.folder) else {
             root.amend(Amendment::Enrol(enrolment)).await?;
+            is_first_run = true;
             continue;
         };
+        if is_root_older(&root, id, &folder).await? {
+            // It must not stay, or what it has seen of these mirrors would cast doubt on the right ones.
+            return Err(NotAdmitted::OlderRoot.into());
+        }
         let here = map.at_address(&candidate.address);
         let standing = map.server(id).standing;
         let was_replaced_here = standing == Standing::Gone && here.is_some();
         if !was_replaced_here && let Some(incarnation) = claim(&root, id, &folder).await? {
             let replaces = here.filter(|_| standing == Standing::Leaving { heir: here });
-            root.amend(Amendment::Enrol(Enrolment { replaces, incarnation, ..enrolment })).await?;
+            // A new folder has no earlier run to fence, and all nodes would dial it a second time.
+            if !is_first_run {
+                root.amend(Amendment::Enrol(Enrolment { replaces, incarnation, ..enrolment }))
+                    .await?;
+            }
             return Ok(Some(Admitted { id, incarnation, folder, root }));
         }
 
@@ -164,6 +178,17 @@ async fn find_root(link: &Link) -> Result<(), NotAdmitted> {
         sleep(RETRY).await;
     }
     Ok(())
+}
+
+/// Whether a set of mirrors has lost its record of this folder. Witnesses give away only a lone root:
+/// mirrors that have all restarted take each other's word for the past.
+async fn is_root_older(root: &Root, id: ServerId, folder: &Folder) -> Result<bool, ServerError> {
+    if root.liaison.link.mirrors() == 1 || planted!("slices-trust-an-older-root") {
+        return Ok(false);
+    }
+    let condition = Condition::starting(root.liaison.link.levels);
+    let record = root.check_in(id, Incarnation::default(), None, condition).await?;
+    Ok(record.reached.map_or(0, |it| it.progress.blocks) < folder.record.lock().basis.recorded)
 }
 
 /// Begins an incarnation, unless the folder falls short of the root's record (rule 3). The record is read

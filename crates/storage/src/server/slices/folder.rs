@@ -16,7 +16,7 @@ use crate::history::{History, Run};
 use crate::map::ExtentSize;
 use crate::server::ballast::Ballast;
 use crate::server::blocks::{
-    Blocks, FEW_OPEN_FILES, Layout, Settings, Versions, remove_block_files,
+    Basis, Blocks, FEW_OPEN_FILES, Layout, Settings, Versions, remove_block_files,
 };
 use crate::server::control::ControlFiles;
 use crate::server::file::{list_numbered, lock_folder};
@@ -89,7 +89,7 @@ impl Folder {
         let health = Arc::new(Health::new(record.history.folder(), record.saves, ballast));
         let mut blocks = Blocks::open(&settings, liaison.clone(), &health)?;
         if let Some(basis) = blocks.found_basis.take() {
-            record.basis = basis;
+            record.basis = Basis { recorded: basis.recorded.max(record.basis.recorded), ..basis };
         }
         record.history.begin(Run { id: health.run, began_at: health.progress() });
         let (history, blocks) = (record.history.clone(), Arc::new(blocks));
@@ -108,8 +108,9 @@ impl Folder {
         record.saves = self.health.control.load(SeqCst) + 1;
         (record.block_files, record.versions) = (self.blocks.file_count(), self.blocks.root());
         // These come last, so that they cover the batches.
-        (record.basis, record.level) =
-            (self.liaison.basis(), self.liaison.level().max(record.level));
+        let recorded = self.liaison.recorded().max(record.basis.recorded);
+        record.basis = Basis { recorded, ..self.liaison.basis() };
+        record.level = self.liaison.level().max(record.level);
         files.save_frame(record.seal(self.health.run), record.saves, &self.health).await;
         self.health.control.store(record.saves, SeqCst);
     }

@@ -195,7 +195,8 @@ impl Authority for Liaison {
         let witnesses = self.link.witnesses();
         let state = &mut *self.state.lock();
         state.unrecorded.push_back((number, pages.iter().map(|page| page.id).collect()));
-        state.basis = Basis { witnesses, frontier: state.grant.frontier.clone() };
+        state.basis =
+            Basis { witnesses, frontier: state.grant.frontier.clone(), recorded: state.recorded };
         Some(state.basis.clone())
     }
 }

@@ -126,10 +126,11 @@ message! {
         #[prost(message, required, tag = 11)] basis: StoredBasis,
         #[prost(message, repeated, tag = 12)] cursors: Vec<StoredCursor>,
     }
-    StoredBasis for Basis [Basis { witnesses, frontier: Frontier { view, logs } }] {
+    StoredBasis for Basis [Basis { witnesses, frontier: Frontier { view, logs }, recorded }] {
         #[prost(message, repeated, tag = 1)] witnesses: Vec<StoredSeen>,
         #[prost(uint32, tag = 2)] view: u32,
         #[prost(message, repeated, tag = 3)] logs: Vec<StoredPosition>,
+        #[prost(uint64, tag = 4)] recorded: u64,
     }
     StoredCursor for (usize, Cursor) [(server, Cursor { through, covered })] {
         #[prost(uint64, tag = 1)] server: u64,
