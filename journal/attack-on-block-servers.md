@@ -19,11 +19,24 @@ The first two came from reading. No random fault found them.
 
 ## What held
 
-HELD
+Nine runs had 474 faults and 274,481 successful transactions, on three nodes and two to seven block servers, with 50 MB of data and caches of 8 MiB. Three runs had one copy.
+The faults overlapped: kills, power losses, freezes, cuts, adding, draining and replacing, and empty, older, swapped, moved and copied folders.
+
+| Promise | Evidence |
+| --- | --- |
+| No acknowledged commit is lost, none is seen in part, later transactions see it, and look-ups are true. | No history broke any of these. |
+| A slice without a majority gives a retryable error. | The longest wait was 5.0 s. In an outage, commits, rollbacks, DDL, a node's recovery and a cold start each ended or gave `40001`, but for the find above. |
+| A backup is one moment, also during moves. | 17 were restored, checked, and compared with the history. |
+| `baton check` is right during moves. | It reported only servers that were away, and planted damage. |
+| One damaged copy of three costs nothing. | 3,800 blocks were overwritten on one server, and no client got an error for damage. |
+| A full disk refuses only new extents. | So it did on tmpfs, with one copy and with three, through restarts. |
+| Asynchronous transfers may fail. | One run refused contexts and submissions, and had transfers end short or with an error, through power losses. |
 
 ## Leads
 
-- Three mirrors that were rolled back still serve the first extent, and take commits to it. A rollback by only a server's last batch or two is not noticed, if that server died before its next save.
+- A read can wait for a frozen server whose team is already out, if its own worker's connection still looks open. The story of a slice without a majority allows 100 ms for that. It failed while a new server
+  enrolled twice, since nodes were then still dialling when it froze. Ending the grace early was a wrong guess. A new server now enrols once, and that wait remains.
+- Three mirrors that were rolled back still serve the first extent, and take commits to it. A block server may then wait without saying why. A rollback by only a server's last batch or two is not noticed, if that server died before its next save.
 - `VACUUM FULL` waits for dead logs to retire, which an outage can put off without limit. This was only read.
 - `baton status --json` once had no `blocks`, amid faults of the root. It asks for the map beside the view, not after it. 100 quiet tries did not repeat that.
 - Two servers that are given the same `--advertise` by mistake are taken for a replaced disk. This was only read.
