@@ -200,3 +200,4 @@ Read by a model that wrote none of these changes. It did not repeat their counts
 | 59c65534 | Yes. It closed the connections that carry the voucher, which no node does, and a mirror without one rightly waits. | Yes. The faults, seeds, limit and required version are the same, and a voucher can only let the rolled-back mirror vote sooner. |
 | 0df0222f | Yes. Nothing promises that a held write arrives within 50 ms. | Yes. The write must still arrive and be ignored, and the version is now read a full 50 ms after that. The 250 ms bound the simulated network, not Baton. |
 | c89f9696, 8d3f7012 | Yes. They took a signal that was sent for a process that had stopped. | Yes. No assertion or limit changed, and the Rust harness now also fails if the process had ended. |
+| b46b44a8 | Yes, in both parts. No promise covers a disk that is lost while a lone root grows, and `--replaces` rightly refuses a server that is gone. | Yes. No check or limit changed, and every disk that can be spared is still harmed. The filter would hide a replacement that fails only because its server was drained meanwhile. |
