@@ -34,6 +34,8 @@ The faults overlapped: kills, power losses, freezes, cuts, adding, draining and 
 
 ## Leads
 
+- **Unexplained.** Of two more runs after the fixes, one had 59 blocks that read as zeros on one server of three. That server had lost power twice early in its rebuild. The damage was detected, and no client saw it.
+  Either the server or the imitation of a power loss is wrong. With one copy it would be a loss. 15 more rebuilds, each with two power losses, did not repeat it.
 - A read can wait for a frozen server whose team is already out, if its own worker's connection still looks open. The story of a slice without a majority allows 100 ms for that. It failed while a new server
   enrolled twice, since nodes were then still dialling when it froze. Ending the grace early was a wrong guess. A new server now enrols once, and that wait remains.
 - Three mirrors that were rolled back still serve the first extent, and take commits to it. A block server may then wait without saying why. A rollback by only a server's last batch or two is not noticed, if that server died before its next save.
