@@ -11,6 +11,7 @@ All came from reading. The random load found none.
 | --- | --- |
 | [A balance fell below its floor when its home died](bugs/posted-debit-rests-on-a-lost-credit.md) | Fixed |
 | Two pipelines added to one row, and then each credited an account and debited the other's if it had the money. Both got `UPDATE 0`, which no order explains | Fixed: a condition ends the tail for earlier updates |
+| [The same with rows that they insert](bugs/pipelines-miss-each-others-rows.md) | Open |
 | [Deadlocks that PostgreSQL lacks](bugs/additions-deadlock.md) | One kind is fixed |
 | [`DO NOTHING` gives no `40001`](bugs/do-nothing-misses-an-addition.md) | Open |
 

@@ -173,6 +173,12 @@ impl Prepared {
         self.is_blind
     }
 
+    /// Whether it names one row by its key, and its count may still depend on what that row holds.
+    pub fn is_conditional(&self) -> bool {
+        let lookup = self.plan.root.inputs.first().and_then(|input| input.as_lookup());
+        lookup.is_some_and(|(_, conditions)| !conditions.is_empty())
+    }
+
     /// Whether it changes or locks rows, which a read-only transaction may not.
     pub fn writes(&self) -> bool {
         self.changes_rows || self.locks_rows

@@ -33,7 +33,17 @@ pub(super) fn tail_len<'p>(plans: impl DoubleEndedIterator<Item = &'p Arc<Plan>>
     let is_blind = |plan: &&Arc<Plan>| {
         plan.prepared.is_blind() || baton_host::planted!("rule-25-addition-before-a-read")
     };
-    plans.rev().take_while(is_blind).count()
+    let mut len = 0;
+    for plan in plans.rev().take_while(is_blind) {
+        len += 1;
+        // It can be an addition itself, but its condition is a read to those before it.
+        if plan.prepared.is_conditional()
+            && !baton_host::planted!("rule-25-addition-before-a-condition")
+        {
+            break;
+        }
+    }
+    len
 }
 
 impl Tail {

@@ -225,13 +225,13 @@ fn a_lone_statement_is_posted_once_its_row_is_hot() {
 #[test]
 fn pipelines_that_add_twice_to_a_row_do_not_deadlock() {
     catches("rule-25-second-addition-not-reserved", async |mut stage| {
-        let debit = &update("balance = balance - 40 IF balance >= 40");
+        let debit = &update("balance = balance - 40");
         stage.close_latch().await;
         let (mut first, _) = stage.start(&[debit, LATCH, debit]).await;
         let (mut second, _) = stage.start(&[debit, LATCH, debit]).await;
         stage.keeper.run("COMMIT").await;
         assert_eq!(first.answer().await, "UPDATE 1, UPDATE 1, UPDATE 1");
-        assert_eq!(second.answer().await, "UPDATE 0, UPDATE 1, UPDATE 0");
+        assert_eq!(second.answer().await, "ERROR:  23514");
     });
 }
 
@@ -243,6 +243,6 @@ fn a_debit_that_fails_its_condition_waits_for_no_lock() {
         let debit = "UPDATE latch SET n = n - 5 WHERE id = 1 AND n >= 5";
         let (mut session, added) = stage.start(&[&update("wide = wide + 1"), debit]).await;
         let answer = timeout(Duration::from_millis(1), session.answer()).await;
-        assert_eq!((answer.ok().as_deref(), added), (Some("UPDATE 1, UPDATE 0"), 1));
+        assert_eq!((answer.ok().as_deref(), added), (Some("UPDATE 1, UPDATE 0"), 0));
     });
 }

@@ -217,3 +217,36 @@ fn do_nothing_fails_on_an_addition_that_is_newer_than_its_snapshot() {
         assert_eq!(old.answer().await, "ERROR:  40001");
     });
 }
+
+/// Two pipelines update a row that they share. Then each takes from one row, and gives to the other.
+async fn give_and_take(mut stage: Stage, give: &str, take: &str) {
+    stage.close_latch().await;
+    let (mut sessions, mutex) = (Vec::new(), &update("wide = wide + 1"));
+    for (to, from) in [("2", "3"), ("3", "2")] {
+        let (give, take) = (give.replace('?', to), take.replace('?', from));
+        sessions.push(stage.start(&[mutex, &take, &give, LATCH]).await.0);
+    }
+    sleep(Duration::from_secs(2)).await;
+    stage.keeper.run("COMMIT").await;
+    let answers = [sessions[0].answer().await, sessions[1].answer().await];
+    assert!(answers.iter().any(|it| !it.contains("UPDATE 0")), "neither came second: {answers:?}");
+}
+
+#[test]
+fn an_update_keeps_the_later_conditions_of_two_pipelines_apart() {
+    catches("rule-25-addition-before-a-condition", async |mut stage| {
+        stage.keeper.run("INSERT INTO latch VALUES (2, 0), (3, 0)").await;
+        let take = "UPDATE latch SET n = n - 1 WHERE id = ? AND n >= 1";
+        give_and_take(stage, "UPDATE latch SET n = n + 1 WHERE id = ?", take).await;
+    });
+}
+
+/// See journal/bugs/pipelines-miss-each-others-rows.md.
+#[test]
+#[should_panic = "neither came second"]
+fn an_update_keeps_two_pipelines_from_missing_each_others_new_rows() {
+    baton_simhost::run(1, async {
+        let take = "UPDATE latch SET n = n - 1 WHERE id = ?";
+        give_and_take(Stage::new().await, "INSERT INTO latch VALUES (?, 1)", take).await;
+    });
+}
