@@ -201,3 +201,14 @@ Read by a model that wrote none of these changes. It did not repeat their counts
 | 0df0222f | Yes. Nothing promises that a held write arrives within 50 ms. | Yes. The write must still arrive and be ignored, and the version is now read a full 50 ms after that. The 250 ms bound the simulated network, not Baton. |
 | c89f9696, 8d3f7012 | Yes. They took a signal that was sent for a process that had stopped. | Yes. No assertion or limit changed, and the Rust harness now also fails if the process had ended. |
 | b46b44a8 | Yes, in both parts. No promise covers a disk that is lost while a lone root grows, and `--replaces` rightly refuses a server that is gone. | Yes. No check or limit changed, and every disk that can be spared is still harmed. The filter would hide a replacement that fails only because its server was drained meanwhile. |
+
+## The simulator's proxies
+
+The proxy's author made three changes after seeds had failed. They were read against the design's table of [what a client gets](../docs/continuity.md) when its node is lost.
+The forms before c367fca0 were never committed, and none of the stricter forms below was run.
+
+| Change | Commit | Verdict | Reason, and what restores it |
+|-|-|-|-|
+| `Continuity` excuses a reset between one exchange's commits | c367fca0 | Rightly changed, but wider than the promise | The promise allows a reset once a part has committed. The checker allows one in any exchange with a read behind its `COMMIT`, even if nothing committed, or no node was lost. That is the habit of one session in eight, at most. The other checkers still judge its data, and `a_client_is_reset_between_the_commits_of_one_query` has the promised case. **Restore:** record the excused attempt, and require at the end that it committed. |
+| `Continuity` excuses `40001` for an ID that the client had seen | c367fca0, fdb18dc1 | The first is right. The second is weaker | Such a client must not run under another ID, so c367fca0 rightly leaves out attempts that have one. But fdb18dc1 goes by the error's words alone, so "its ID was lost with its node" passes for a client that never saw an ID. Its narrower pattern also lets "the statement was lost with its node" pass, which no promise allows. Either could hide a needless `40001`, but no wrong data. `a_request_that_was_lost_runs_again_unseen` still has the plain case. **Restore:** the earlier pattern, and a flag in the session for an ID that was shown and is still unused, since it can pass to the next attempt. Excuse the ID's error only while that is set. |
+| A disaster's power cut kills the proxies too | c367fca0 | As strict | The cut is meant to end every request, and its clients are dropped 200 ms later. No assertion changed, and proxies still outlive `crash_everything`. It leaves a gap: no simulated proxy holds a session while the database goes back to an older state. |
