@@ -33,3 +33,15 @@ Mirrors keep their threads. Their journal's syncs share the disk's queue, and th
 
 A pause in proportion to each step's time was set aside on paper: a step includes two check-ins, which take up to 120 ms on 300 servers and cost nothing. So bulk copying has a fixed rate at both ends, while that end serves nodes.
 At 48 MiB a second, a source that was flat out kept 78, 88, 90 and 94% of its rate. With no load, the remaining 400 MiB or so took 4 s, which is far below the disk. We have not found out why.
+
+## A rebuild, as clients see it
+
+`scripts/rebuild-under-load 3 700000 44` ran three times at `129f4fcc`, without LTO, on a 32-core AMD EPYC virtual machine with no other work. The books were correct each time.
+
+| Transactions a second (longest wait) | Before, 6 s | During, 20 or 21 s | After, 12 or 13 s | During, over before |
+| --- | --- | --- | --- | --- |
+| First run | 8,092 (613 ms) | 7,384 (649 ms) | 7,856 (783 ms) | 91% |
+| Second | 8,452 (453 ms) | 7,471 (738 ms) | 8,557 (475 ms) | 88% |
+| Third | 8,383 (492 ms) | 7,661 (568 ms) | 8,446 (500 ms) | 91% |
+
+That meets the goal of four fifths, as a mean over the rebuild, but with only about 1 GB and with all servers on one disk. Calm waits are too long here to show whether the death costs under 300 ms.

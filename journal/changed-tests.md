@@ -212,3 +212,5 @@ The forms before c367fca0 were never committed, and none of the stricter forms b
 | `Continuity` excuses a reset between one exchange's commits | c367fca0 | Rightly changed, but wider than the promise | The promise allows a reset once a part has committed. The checker allows one in any exchange with a read behind its `COMMIT`, even if nothing committed, or no node was lost. That is the habit of one session in eight, at most. The other checkers still judge its data, and `a_client_is_reset_between_the_commits_of_one_query` has the promised case. **Restore:** record the excused attempt, and require at the end that it committed. |
 | `Continuity` excuses `40001` for an ID that the client had seen | c367fca0, fdb18dc1 | The first is right. The second is weaker | Such a client must not run under another ID, so c367fca0 rightly leaves out attempts that have one. But fdb18dc1 goes by the error's words alone, so "its ID was lost with its node" passes for a client that never saw an ID. Its narrower pattern also lets "the statement was lost with its node" pass, which no promise allows. Either could hide a needless `40001`, but no wrong data. `a_request_that_was_lost_runs_again_unseen` still has the plain case. **Restore:** the earlier pattern, and a flag in the session for an ID that was shown and is still unused, since it can pass to the next attempt. Excuse the ID's error only while that is set. |
 | A disaster's power cut kills the proxies too | c367fca0 | As strict | The cut is meant to end every request, and its clients are dropped 200 ms later. No assertion changed, and proxies still outlive `crash_everything`. It leaves a gap: no simulated proxy holds a session while the database goes back to an older state. |
+
+2c6dee4f restores the second row in that way, and reads as sound. Its flag stays set until the history records a write of that session, which can be longer than the ID lives. The first row is still open.

@@ -53,7 +53,27 @@ turn or call. Each row has one change that aims at it, but all share the first r
 Small calls are still two to six times slower than PostgreSQL's. Each passes through several boxed futures, and a profile shows no single cost.
 
 **A payment.** `pgbench` ran 51,200 payments between uniform accounts with 64 clients, as one call of `scripts/ferrowing/function.sql` and as a pipeline of the same five statements, in turn.
-The node's processor time for each was 117, 127 and 135 µs as a call, against 134, 154 and 183 µs as a pipeline. Footprints, and errors from the home, have not been timed on several nodes.
+The node's processor time for each was 117, 127 and 135 µs as a call, against 134, 154 and 183 µs as a pipeline. The gain of footprints, and the cost of errors from the home, have not been timed by themselves.
+
+**On three nodes.** The goals were three times PostgreSQL's rate with hot accounts, and twice with uniform ones. **Both are missed:** against PostgreSQL's best row in each round, the ratios are
+1.59, 1.65 and 1.66 with hot accounts, and 1.21, 1.10 and 1.08 with uniform ones. [The manual](../docs/performance.md#a-payment-as-one-call) has the command and the machine. Its host was busy in the first round.
+The commit was `129f4fcc`, which precedes the repairs of [the attack on routines](attack-on-routines.md).
+
+| Keys | Server and payment | Clients | Thousands a second | p99, ms | Workers' busy time for each commit, µs |
+| --- | --- | --- | --- | --- | --- |
+| Uniform | Baton, function | 512 | 52.0; 54.5; 56.0 | 23; 21; 21 | 184; 177; 170 |
+| | Baton, plain pipeline | 512 | 61.9; 64.4; 63.8 | 20; 19; 20 | 153; 149; 149 |
+| | PostgreSQL, function | 64 | 42.8; 49.5; 51.9 | 3.7; 3.1; 3.1 | |
+| | | 256 | 38.0; 41.9; 43.7 | 21; 20; 19 | |
+| Zipf 0.9 | Baton, function | 64 | 32.1; 32.1; 33.8 | 4.3; 4.2; 3.9 | 215; 216; 204 |
+| | | 512 | 40.5; 42.6; 46.4 | 143; 141; 105 | 213; 203; 191 |
+| | Baton, plain pipeline | 512 | 49.5; 51.9; 55.4 | 64; 66; 63 | 185; 179; 159 |
+| | PostgreSQL, function | 32 | 25.5; 25.8; 28.0 | 13; 12; 10 | |
+| | | 64 | 24.8; 24.5; 25.4 | 50; 51; 49 | |
+| | | 256 | 18.0; 18.9; 20.9 | 317; 314; 290 | |
+
+The last column is `baton_worker_seconds_total{state="working"}` over `baton_commits_total`. With 512 clients, calls raise it by 13 to 20%. That doesn't settle the goal of a quarter: only 60% of
+the mix are payments, and the plain pipeline has three statements to the function's five. PostgreSQL did best with the fewest clients tried, so its peak may be higher still.
 
 ## Against PostgreSQL's regression SQL
 

@@ -31,8 +31,21 @@ These were reasoned, and not timed against each other.
 - **HAProxy's checks** of a frozen process each last `inter` plus `timeout check`. With 100 and 250 ms, five clients were cut loose after 1.03 to 1.09 s. With 100 and
   150 ms, that was 0.73 to 0.82 s.
 
-## Cost: still open
+## Cost
 
 `scripts/proxy-cost` with 1,000 connections and 5,000 payments a second, once, on a machine with a load of 85: HAProxy 2.6 took 95 µs a payment, and the proxy 108 µs,
 while its loops still polled for 200 µs before they slept. They now sleep at once, and the gain of that is not measured. On a quiet 32-core machine with 9,000 connections,
-HAProxy took 75, 76 and 87 µs. The proxy's side of that run met the limit on files above, and has not been repeated.
+HAProxy took 75, 76 and 87 µs. The proxy's side of that run met the limit on files above.
+
+At `129f4fcc`, without LTO, `DURATION=8 scripts/proxy-cost DIR` ran three times on a 32-core AMD EPYC virtual machine with no other work. [The manual](../docs/proxy.md#cost) has the rates and times.
+The books were correct in each flat-out run. The machine's cores waited 247 s in all for their host in the first round of measurements, and under 4 s in the others.
+
+| With 9,000 connections | Uniform keys | Zipf 0.9 |
+| --- | --- | --- |
+| Share of the ceiling that the proxy costs, against a goal of 10% | **17**, 8 and 7% | **24**, **17** and 9% |
+| p99, direct | 0.86, 0.70 and 0.65 s | 6.4, 5.3 and 6.0 s |
+| p99, proxied | 1.09, 0.78 and 0.74 s | 8.4, 7.3 and 6.5 s |
+
+So the goal is missed with hot keys, and the cause was not sought. The proxy shares the nodes' cores, its run always came second, and 8 s is short beside such waits.
+
+It took 10 to 21% less processor time than HAProxy, and 187 MiB against 178. Both had four threads, at 20,100 payments a second, but for HAProxy's first run at 23,800.
