@@ -11,6 +11,7 @@ Each is fixed, and has a simulated test.
 | **A stale read.** A copy of a folder took over the same advertised name. The original was cut off from the root, and went on answering. | Reads need no check-in, and only a new address changed the map. | Each start is in the map, and raises its teams' generations. Callers name the run that they expect. |
 | **A lost write.** A newcomer came back on a snapshot from before its last pass, and voted. | The pass was recorded in the map before its batches were in the root's record of the folder. | It waits for that record first. |
 | **Blocks ahead of the logs.** All three mirrors were rolled back, and nothing refused that. Block servers hung silently, or served. | Witnesses gave away only a lone root. | The folder saves how much of it the root had recorded, and the server exits if the root has less. |
+| **Blocks that read as zeros.** `baton check` found 59 on a server, in slices that it had given away. Had those returned, it would not have copied the blocks. | Queued writes shared a batch with their extent's freeing, and the table took them after it. | The batch drops them. |
 | Three backups of five failed while one copy of three had damage and servers were being killed. | Block servers refused the request for a damaged block's version. | They answer it. |
 | `--replaces` took away the wrong server, after another had moved to the lost one's address. `baton drain` chose in the same way. | The higher ID won. | The one that ran there earlier is meant. |
 | `CHECKPOINT` and `VACUUM FULL` gave `58030` in an outage. | The cause crossed between nodes as text. | `40001`. |
@@ -34,8 +35,6 @@ The faults overlapped: kills, power losses, freezes, cuts, adding, draining and 
 
 ## Leads
 
-- **Unexplained.** Of two more runs after the fixes, one had 59 blocks that read as zeros on one server of three. That server had lost power twice early in its rebuild. The damage was detected, and no client saw it.
-  Either the server or the imitation of a power loss is wrong. With one copy it would be a loss. 15 more rebuilds, each with two power losses, did not repeat it.
 - A read can wait for a frozen server whose team is already out, if its own worker's connection still looks open. The story of a slice without a majority allows 100 ms for that. It failed while a new server
   enrolled twice, since nodes were then still dialling when it froze. Ending the grace early was a wrong guess. A new server now enrols once, and that wait remains.
 - Three mirrors that were rolled back still serve the first extent, and take commits to it. A block server may then wait without saying why. A rollback by only a server's last batch or two is not noticed, if that server died before its next save.

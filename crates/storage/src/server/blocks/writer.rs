@@ -102,7 +102,11 @@ impl Blocks {
 
     async fn stage(&self, writes: Vec<Write>) {
         let freed = Vec::from_iter(writes.iter().flat_map(|write| write.freed.clone()));
-        let (pages, mut repliers) = self.newer_than_stored(writes);
+        let (mut pages, mut repliers) = self.newer_than_stored(writes);
+        // These were queued before their extent's freeing. The table would keep them without a place.
+        if !planted!("versions-outlive-a-freeing") {
+            pages.retain(|page| !freed.iter().any(|blocks| blocks.contains(&page.id)));
+        }
         let batch = match pages.is_empty() && freed.is_empty() {
             true => None,
             false => Some(self.stage_pages(pages, freed, &mut repliers).await),

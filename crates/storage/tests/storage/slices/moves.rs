@@ -4,7 +4,7 @@ use baton_simhost::{Delay, Link, Machine, times_reached};
 
 use super::stage::{EXTENT, Holder, Stage, blocks, member, read, soon, within};
 use super::tell;
-use crate::rig::{page, pause};
+use crate::rig::{FOLDER, page, pause};
 
 /// Starts a server in the first one's place.
 fn replace_the_first(stage: &mut Stage) -> Holder {
@@ -205,5 +205,31 @@ fn a_folder_from_before_the_last_pass_never_takes_the_seat() {
         baton_simhost::heal_network();
         heir.restart_on(older);
         assert_eq!(within(20_000, read(&stage.session, EXTENT)).await, Some(Ok(2)));
+    });
+}
+
+#[test]
+fn writes_that_are_still_queued_when_their_slice_is_freed_leave_nothing_behind() {
+    tell(&["versions-outlive-a-freeing"], async || {
+        let mut stage = Stage::start(3, 3).await;
+        // This one gives a fourth server the lowest slices.
+        let disk = stage.holders.iter().find(|it| stage.id(it).0 == 2).unwrap().machine.disk();
+        let write = async |stage: &Stage, version| {
+            let pages = Vec::from_iter((EXTENT..7 * EXTENT).map(|id| page(id, version)));
+            stage.session.write_blocks(pages).await.unwrap();
+        };
+        write(&stage, 1).await;
+        pause(500).await;
+        // The staging slots fill up, so the later writes stay queued.
+        let places = std::path::Path::new(FOLDER).join("blocks");
+        disk.set_write_rate(&places, Some(1000));
+        for version in 2..22 {
+            write(&stage, version).await;
+        }
+        stage.add().restart();
+        pause(30_000).await;
+        disk.set_write_rate(&places, None);
+        pause(30_000).await;
+        assert_eq!(stage.storage.verify().await.unwrap().problems, [""; 0]);
     });
 }
