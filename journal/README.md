@@ -44,7 +44,8 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [One parser of our own](parser.md)
 - [Who reads a dead node's log](pass-one.md)
 - [Homes for hot leaves, on 16 machines](placement.md)
-- [Posts, and the additions that are to follow](posts.md)
+- [Posts](posts.md)
+- [Additions](additions.md)
 - [Where a transaction's time goes](processor-time.md)
 - [Our own codec for the PostgreSQL protocol](protocol.md)
 - [The planner and the executor](queries.md)

@@ -122,6 +122,6 @@ Raising the threshold for inseparable leaves as the hub shrinks (also in `02e9e8
 
 The 16 small nodes make 47,800 to 49,600 with uniform keys, so skew still costs over a fifth. About 8,000 of the 9,000 clients still queue at one node, and the p99 flat out is 3.4 to 4.1 s.
 By arithmetic that node is the home of the hottest leaf alone. That leaf is in 4.5% of all transactions, which is 1,700 a second, and a worker gives errands half of its turns when its own clients have a backlog too. A node makes about 3,100.
-No placement can divide one leaf. Serving both queues in order of arrival would even out the waits, and only [additions](posts.md#additions) remove the limit.
+No placement can divide one leaf. Serving both queues in order of arrival would even out the waits, and only [additions](additions.md) remove the limit.
 
 Updates that are sent statement by statement are still not sampled. Nothing could act on their homes until a session can move to one.

@@ -1,4 +1,4 @@
-# Posts, and the additions that are to follow
+# Posts
 
 [The manual](../docs/hot-rows.md#posts) describes the result, and rule 24 of [the architecture](../docs/architecture.md) keeps it safe.
 
@@ -53,38 +53,4 @@ Each of the seven planted bugs of rule 24 has a story in `transactions/tests/tra
 7,399 splits by a holder, 492 refusals, 1,636 posts undone by a savepoint, and 101 holders that died with a post under way, 17 of them after storing it. In 150 seeds of the impatient workload, 33 posts outlasted their statements.
 The three bugs that were also planted in random runs were each caught by seed 5: an early answer, an insert over a cell, and a savepoint that keeps posts.
 
-## Additions
-
-None of this is built or measured. It is the design that follows from the above.
-
-**What they are for.** A sized hub has taken most of the loss away, so measure against it and not against the fixed one. What is left is the node with the hottest leaf, the stall at its death, convoys on a slow network, and clients that
-send statement by statement. A post costs its holder a task, an edit and a message of cleaning, and an errand costs it a whole transaction and a cold leaf each way.
-
-**Build in this order.**
-
-1. **Posts whose answers wait for the commit.** A payment has three posts, and in turn they would take six round trips. `Posts` already keeps each answer, and the commit already awaits them. What is missing is to go the ordinary way, at the commit, for each
-   that was refused. Do it first for entries of indexes that are not unique, which can't fail. The ordinary write must then use the post's own step, and any read of that tree must settle the post first. In a pipeline that reads nothing afterwards, neither arises.
-2. **Additions in the cell, on one node,** against a model, as pure functions beside `row/decision.rs`.
-3. **`Posted::Add`,** and the routing.
-
-**The cell.** An addition is a new item beside the lockers: an ID or a stamp, a step, and the amounts by column. It is not a version, since several are open at once and their order is not known. The tags from `0xC2` are free.
-An older program would take such a tag for a spill, so it needs a new row format. `Settled::of` must refuse a cell that has one, which it does for any first tag that is not a version's. The rows' encoding lies above this crate, and needs no schema, so
-one function that adds amounts to an encoded row can be passed in.
-
-**Rule 25.** An addition conflicts with every mode but additions and key-share. The holder admits one only if the newest version is stamped and live, no claim waits, and the bounds hold whichever of the pending additions commit. The type's own range is a bound too.
-A claim must stop new additions, or an ordinary update would starve. A stream of them also keeps `Cell::holders` from ever being empty, so that update must wait for just those that were there when it claimed.
-
-**Rule 26.** A reader adds the additions that are committed at its snapshot to the version that it picks, and only if that is the newest. To fold an addition into a version is safe only in timestamp order, and an ending does not give that: a commit with a
-lower timestamp may be yet to tell. So the holder takes a snapshot, asks about every addition that is still open with `Inquiry::AsOf`, and folds those committed by then. One that is admitted later commits later, by rule 20. Whoever else gets the
-row's lock can fold them all, since all have ended. One that has only `CommittedBy` must raise the leaf's mark, as a stamp does.
-
-**Hazards that posts have shown.**
-
-- **Room.** At 2,000 payments a second on one row, and 30 ms from a post to its fold, 60 additions are pending, and take 1.2 KB of the cell's 4. A refusal fetches the leaf and takes an ordinary lock, which refuses all further additions. That is a collapse
-  in waiting, so a sender that is refused for lack of room should post again, and not lock.
-- **A frozen sender** stops the folding of its rows until its fence, and the cell fills in a tenth of a second. Stamped additions may have to be merged, and the leaf's mark raised, or be spilled.
-- **The same row twice.** A payment from an account to itself adds twice. A dead holder's leaf must then be searched by ID and step, since `is_new_to` would send the second the ordinary way, to wait for everybody else's additions.
-- **Deadlocks.** Additions wait for nobody, but one that is refused takes its lock late and out of order, while its other addition blocks ordinary writers. Undo the later posts first, or accept a deadlock that PostgreSQL would not have.
-- **Readers.** A look-up at another node gets a loan of the leaf, and asks about each open addition: up to one question for each node. Look-ups should therefore still go as errands, and they are a sixth of the hottest leaf's work.
-- **The plan.** A leaf that takes additions is no longer written by errands, so it would cool and lose its home. Sample additions as uses. The payer's index leaf needs a home as well, and its queue only appears once payments stay on their own nodes.
-- **Bare tags.** `UPDATE 1` for an addition depends on no commit that is not durable, but only because the holder requires a stamped version and answers after its flush. Escrow that counts on a credit must count only folded ones.
+[Additions](additions.md), and posts whose answers wait for the commit, came later.

@@ -7,7 +7,6 @@
 **Cause:** An update that finds no row has read something, and the addition before it kept nobody out. A failed condition did the same, until a conditional update
 was made to end the tail for earlier ones (`session/tail.rs`).
 
-**Fix:** None yet. Locking the added rows and looking again (d1e7177c) gave one of them `40P01`, even if the rows never existed. The pipeline should
-[run again with locks](additions-deadlock.md).
+**Fix:** Such an update locks the rows that its transaction has added to, and looks again. If two pipelines do so at once, one gets [a needless `40P01`](additions-deadlock.md), even if the rows never existed.
 
-**Test:** sessions `additions::meetings::an_update_keeps_two_pipelines_from_missing_each_others_new_rows`, which is expected to fail.
+**Test:** sessions `additions::meetings::an_update_keeps_two_pipelines_from_missing_each_others_new_rows`.

@@ -58,9 +58,16 @@ impl<'a> Cx<'a> {
             Added::NotYet => Box::pin(offer.make_in_turn()).await.or_sql()?,
             added => added,
         };
-        if added == Added::Done {
-            self.emit().await?;
+        match added {
+            Added::Done => self.emit().await.map(|()| true),
+            Added::Absent => Ok(!self.must_look_again().await?),
+            Added::NotYet | Added::NeedsLock => Ok(false),
         }
-        Ok(matches!(added, Added::Done | Added::Absent))
+    }
+
+    /// For an update that has found no row. That answer counts only under the locks which the earlier
+    /// updates of its transaction would have taken, had they not been additions (rule 25).
+    pub(super) async fn must_look_again(self) -> Result<bool> {
+        Box::pin(self.statement().lock_added_rows()).await.or_sql()
     }
 }

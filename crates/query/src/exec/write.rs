@@ -131,8 +131,18 @@ impl<'a> Cx<'a> {
             }
             Ok(Edit::Update(new))
         };
-        let modified =
-            writer.modify(&key, Sight::ByKey, weakest_lock(change), |old, _| decide(old)).await?;
+        let mut is_first_look = change.additive.is_some();
+        let modified = loop {
+            match writer
+                .modify(&key, Sight::ByKey, weakest_lock(change), |old, _| decide(old))
+                .await?
+            {
+                Modified::Absent if is_first_look && self.must_look_again().await? => {
+                    is_first_look = false
+                }
+                modified => break modified,
+            }
+        };
         if self.run.may_be_bare
             && matches!(modified, Modified::Updated { .. })
             && connection.has_unsettled()

@@ -9,7 +9,7 @@ use crate::commit::knowledge::LATEST;
 use crate::commit::pipeline::Dependency;
 use crate::locks::mode::Mode;
 use crate::row::request::{Base, Edit, Expects, Request};
-use crate::{Addition, Error, Found, Result, Statement, Wait};
+use crate::{Addition, Error, Found, Result, RowLock, Statement, Wait};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Added {
@@ -78,16 +78,13 @@ impl<'a> Offer<'a> {
             holds_to_row: (wait == Wait::Block).then(|| self.statement.hold()),
             ..Request::new(self.tree, self.key, Expects::Row, Mode::ADDITION)
         };
-        let mut had_turn = false;
-        let add = |_: Option<Base<'_>>| {
-            had_turn = true;
-            Ok::<_, Error>(Edit::Add(&self.additions))
-        };
+        let add = |_: Option<Base<'_>>| Ok::<_, Error>(Edit::Add(&self.additions));
         let found = self.statement.transaction().write(request, add).await?;
         Ok(self.count(match found {
             Found::Row(()) => Added::Done,
             Found::Absent => Added::Absent,
-            Found::Skipped if !had_turn => Added::NotYet,
+            // It may be unfit too, but a needless lock would have to drain the row.
+            Found::Skipped if wait != Wait::Block => Added::NotYet,
             Found::Skipped | Found::Moved(..) | Found::AlreadyWritten(_) => Added::NeedsLock,
         }))
     }
@@ -109,5 +106,20 @@ impl<'a> Offer<'a> {
             Added::Absent | Added::NotYet => {}
         }
         added
+    }
+}
+
+impl Statement {
+    /// Takes the ordinary lock of each row that the transaction has added to, and says whether there was
+    /// any. An update that finds no row has read something after all, so it calls this and looks again.
+    pub async fn lock_added_rows(&self) -> Result<bool> {
+        let rows = self.transaction().0.posts.borrow().added_rows();
+        for (tree, key) in
+            rows.iter().filter(|_| !baton_host::planted!("rule-25-absence-read-without-locks"))
+        {
+            let request = Request::new(*tree, key, Expects::Row, RowLock::NoKeyUpdate);
+            self.transaction().write(request, |_| Ok::<_, Error>(Edit::Lock)).await?;
+        }
+        Ok(!rows.is_empty())
     }
 }

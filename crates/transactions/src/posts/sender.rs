@@ -60,6 +60,13 @@ impl Posts {
         self.0.iter().any(|sent| sent.answer.peek().is_none())
     }
 
+    pub(super) fn added_rows(&self) -> Vec<(Tree, Bytes)> {
+        let additions =
+            self.0.iter().filter(|sent| matches!(sent.post.changes[0].1, Posted::Add(_)));
+        let made = additions.filter(|sent| sent.applied().is_some());
+        made.flat_map(|sent| sent.keys().map(|key| (sent.post.tree, key.clone()))).collect()
+    }
+
     fn to(&self, tree: Tree) -> impl Iterator<Item = &Sent> {
         self.0.iter().map(Rc::as_ref).filter(move |sent| sent.post.tree == tree)
     }

@@ -241,12 +241,11 @@ fn an_update_keeps_the_later_conditions_of_two_pipelines_apart() {
     });
 }
 
-/// See journal/bugs/pipelines-miss-each-others-rows.md.
+/// One of them may get `40P01`. See journal/bugs/additions-deadlock.md.
 #[test]
-#[should_panic = "neither came second"]
 fn an_update_keeps_two_pipelines_from_missing_each_others_new_rows() {
-    baton_simhost::run(1, async {
+    catches("rule-25-absence-read-without-locks", async |stage| {
         let take = "UPDATE latch SET n = n - 1 WHERE id = ?";
-        give_and_take(Stage::new().await, "INSERT INTO latch VALUES (?, 1)", take).await;
+        give_and_take(stage, "INSERT INTO latch VALUES (?, 1)", take).await;
     });
 }
