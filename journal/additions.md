@@ -27,6 +27,17 @@ So one row can take about 40 additions for each round trip: 4,000 a second at 10
 - **Two of those three runs began with a convoy of 10 s or more,** as [below](#keeping-convoys-out). One then made 52,000 with a p99 of 0.5 s, beside 56,000 with uniform keys.
 - One uniform run had waits of 5 s in its first six seconds, while the host took cores from it. The cause was not found.
 
+Three more alternating runs, of 4 to 11 s, compared `0b8ccd8` with `073547c`. The last two rows had a million accounts and 512 clients.
+
+| | Before | With additions |
+| --- | --- | --- |
+| 16 nodes of one thread, 9,000 clients | 24.6 to 35.6, 3.7 to 4.7 s | 34.5 to 49.9, 0.52 to 5.0 s |
+| 3 nodes of six | 55.5 to 62.2, 25 to 27 ms | 54.5 to 57.9, 34 to 35 ms |
+| 1 node of twelve | 75.0 to 81.9, 13 to 14 ms | 76.3 to 80.8, 13 to 14 ms |
+
+Two of those three starts still had a convoy. Offered 30,000, the 16 nodes had their hottest row held for 2.5 s. They served at least 23,000 meanwhile, and p99 was under 0.4 s in the fourth second after it.
+A node was killed at about that time, and the books were correct. Twice the ceiling was not measured.
+
 ## Keeping convoys out
 
 Two trials were simulated: 2,000 clients on 8 nodes, 200,000 accounts, packets of 2.5 ms and syncs of 4 ms. A client held the second hottest account for 2.5 s. Each is one run.
@@ -40,7 +51,8 @@ The plan was right in the first, and that did not help. Pipelines that had begun
 In the second, a waiter holds nothing that another payment needs.
 
 On real processes, a pipeline still took a row for free if its holder was dashing on the same node. With one thread, such a holder can only be waiting, so locks crept back in during a start.
-The rival must now let go during a spin, and the choice is made again before each statement.
+The rival must now let go during a spin, and the choice is made again before each statement. That was not enough: an addition that had split its leaf and then met a waiter was taken for unfit, and locked.
+`c84af10` mends that. Sixteen machines then had no lock waits in three samples of 3 s, but the starts on one machine were not run again.
 
 Making every such update an addition would be simpler still. It was not tried, since it would check a pipeline's plans twice and fold each cold row, where a dash needs neither.
 
@@ -78,3 +90,21 @@ An earlier seed stalled in deadlocks on 512-byte blocks, among ordinary updates 
 
 One machine has no link to fill, and its round trips don't stretch under load. So it can't say whether 16 machines hold 60,000 a second without a hub,
 nor whether one cell has room for the hottest row's additions when a round trip takes 10 ms.
+
+## Result on sixteen machines
+
+Sixteen nodes of six threads, one storage server and four clients had 8 cores each, 2 ms apart when idle, and lost up to four cores to their neighbours. There were 10 million accounts and 9,000 connections.
+The program was `073547c` with the changes of `c84af10`, without LTO. **Each row is one run**, and the books were correct after each.
+
+| | Seconds | A second | p50, p99 | The skeleton, with 8 KiB blocks |
+| --- | --- | --- | --- | --- |
+| Offered 60,000, from cold caches | 35 | 50,300 | 3.5 s, 11 s | |
+| Flat out | 14 | 63,600 | 72 ms, 1.07 s | 161,000 |
+| Flat out, with uniform keys | 12 | 109,200 | 74 ms, 0.22 s | |
+| Offered 60,000, through two kills | 180 | 59,400 | 0.22 s, **7.8 s** | p99 of 105 to 121 ms, with no kill |
+
+**So the ceiling is only just above 60,000, and that rate is not held with short waits.** The hub made 38,000 on such machines on another day. The rate never fell below 42,000 after the first second, and the backlog shrank as well as grew.
+One kill was of the node that asked the most questions. A bystander waited at most 164 ms. Survivors' waits, of up to 11 s, include the backlog, and so don't measure the pause.
+
+No node's link carried over 91 MB a second at about 55,000. The likely limit is the hottest row's home, which flat out asked 20,700 questions a second where most nodes asked about 1,200.
+Each look-up there asks up to 15 nodes, and borrows an index leaf. That was not confirmed by its waits, nor was the cell's room measured. The next things to try are one round of questions for all readers of a snapshot, and one home for an account and its entries.
