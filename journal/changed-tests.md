@@ -214,3 +214,8 @@ The forms before c367fca0 were never committed, and none of the stricter forms b
 | A disaster's power cut kills the proxies too | c367fca0 | As strict | The cut is meant to end every request, and its clients are dropped 200 ms later. No assertion changed, and proxies still outlive `crash_everything`. It leaves a gap: no simulated proxy holds a session while the database goes back to an older state. |
 
 2c6dee4f restores the second row in that way, and reads as sound. Its flag stays set until the history records a write of that session, which can be longer than the ID lives. The first row is still open.
+
+## Conditions behind an addition
+
+Once an update that finds no row locked the earlier additions, `an_update_keeps_the_later_conditions_of_two_pipelines_apart` no longer caught its planted bug. Its pipelines now pause before their conditions
+and not after them, and neither may get an error. Nobody else has checked this change.

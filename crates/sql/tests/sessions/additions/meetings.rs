@@ -219,25 +219,29 @@ fn do_nothing_fails_on_an_addition_that_is_newer_than_its_snapshot() {
 }
 
 /// Two pipelines update a row that they share. Then each takes from one row, and gives to the other.
-async fn give_and_take(mut stage: Stage, give: &str, take: &str) {
+async fn give_and_take(mut stage: Stage, steps: [&str; 3]) -> [String; 2] {
     stage.close_latch().await;
     let (mut sessions, mutex) = (Vec::new(), &update("wide = wide + 1"));
     for (to, from) in [("2", "3"), ("3", "2")] {
-        let (give, take) = (give.replace('?', to), take.replace('?', from));
-        sessions.push(stage.start(&[mutex, &take, &give, LATCH]).await.0);
+        let [a, b, c] = steps.map(|sql| sql.replace(":to", to).replace(":from", from));
+        sessions.push(stage.start(&[mutex, &a, &b, &c]).await.0);
     }
     sleep(Duration::from_secs(2)).await;
     stage.keeper.run("COMMIT").await;
     let answers = [sessions[0].answer().await, sessions[1].answer().await];
     assert!(answers.iter().any(|it| !it.contains("UPDATE 0")), "neither came second: {answers:?}");
+    answers
 }
 
 #[test]
 fn an_update_keeps_the_later_conditions_of_two_pipelines_apart() {
     catches("rule-25-addition-before-a-condition", async |mut stage| {
         stage.keeper.run("INSERT INTO latch VALUES (2, 0), (3, 0)").await;
-        let take = "UPDATE latch SET n = n - 1 WHERE id = ? AND n >= 1";
-        give_and_take(stage, "UPDATE latch SET n = n + 1 WHERE id = ?", take).await;
+        let take = "UPDATE latch SET n = n - 1 WHERE id = :from AND n >= 1";
+        // A failed condition locks the earlier additions, which is too late once both have made theirs.
+        let answers =
+            give_and_take(stage, [LATCH, take, "UPDATE latch SET n = n + 1 WHERE id = :to"]).await;
+        assert!(!answers.concat().contains("ERROR"), "{answers:?}");
     });
 }
 
@@ -245,7 +249,7 @@ fn an_update_keeps_the_later_conditions_of_two_pipelines_apart() {
 #[test]
 fn an_update_keeps_two_pipelines_from_missing_each_others_new_rows() {
     catches("rule-25-absence-read-without-locks", async |stage| {
-        let take = "UPDATE latch SET n = n - 1 WHERE id = ?";
-        give_and_take(stage, "INSERT INTO latch VALUES (?, 1)", take).await;
+        let take = "UPDATE latch SET n = n - 1 WHERE id = :from";
+        give_and_take(stage, [take, "INSERT INTO latch VALUES (:to, 1)", LATCH]).await;
     });
 }
