@@ -219,3 +219,13 @@ The forms before c367fca0 were never committed, and none of the stricter forms b
 
 Once an update that finds no row locked the earlier additions, `an_update_keeps_the_later_conditions_of_two_pipelines_apart` no longer caught its planted bug. Its pipelines now pause before their conditions
 and not after them, and neither may get an error. Nobody else has checked this change.
+
+## Checkers that changed for block servers and routines
+
+Read, and not run, by a model that wrote none of these changes.
+
+| File | What changed | Verdict |
+|-|-|-|
+| `compare/src/migrations.rs`, `sim/tests/workloads.rs` | Helpers moved out, with the same choices and checks. Workloads were added. | As strict |
+| `sim/src/checks/rules.rs` (6bfd17a7) | It ignores `life-served` on block servers, and lets a lone copy's version fall between two runs. | As strict for mirrors, and weaker for block servers: it would pass any write of a fenced life there. **Restore:** excuse only a write that had its permit, and only a folder that was rolled back. |
+| `regress/excused.txt` | Twelve more statements are excused. | Weaker by those twelve, whose reasons only their author has checked. |
