@@ -16,6 +16,10 @@ All are fixed. The tests are in `crates/sql/tests`: `sessions/frames*.rs`, `scri
 | A held cursor, or a parameter of `EXECUTE`, carried a row past `ALTER TYPE` and into a table. | Neither counts as a use of the type. | `0A000`. |
 | A default or a view with a composite literal stored what a field's domain forbids. | Stored text gives a literal its type with no conversion, and conversions made the checks. | The literal is checked. |
 | A `SET` clause wrote in a read-only transaction, or showed `serializable` at read committed. A handler could hide a change of level too. | They changed the settings and not the transaction. | They pass the checks of `SET TRANSACTION`. |
+| `pg_typeof(f())` didn't call `f`. | The binder dropped the argument. | It is computed. |
+| `SELECT f(k) ... FOR UPDATE` gave other rows when `f` changed the row that came next. | Columns were computed after the lock, and so not for rows that it skipped. | Volatile ones come before it, and again after a re-check. |
+| `READ ONLY` outlasted the block with handlers that had set it. | Only a client's `RELEASE` ended it. | Any savepoint's release does. |
+| A `BEFORE` trigger undid a cascade in a row of its own transaction, with no `23503` (seed 328 of `baton-compare code`). | An unchanged key was never checked. | It is, where a trigger could have undone an action. |
 | `OUT r record` in plain SQL got `42P13`. | Outputs were held to the rule for inputs. | It works. |
 
 ## Why reads no longer share a snapshot
@@ -40,8 +44,5 @@ A read by key of a row that its transaction has locked or written still needs no
 
 - With a `BEFORE` trigger, an update of a key takes its strongest lock only after the trigger. A child can be inserted meanwhile, and then counts as having come first.
 - At repeatable read, an upsert whose key has been deleted since the snapshot gets `40001`, where PostgreSQL inserts.
-- `pg_typeof(f())` doesn't call `f`.
-- `SELECT f(k) ... FOR UPDATE` gave other rows than PostgreSQL when `f` changed the row that came next.
-- `SET TRANSACTION READ ONLY` in a block with handlers outlasts the block.
 - If an index's function is replaced by one with other results, statements get `23505` or `XX001` until `REINDEX`, and `baton check` names the index. PostgreSQL promises nothing there.
 - The upgrade that computes generated columns anew doesn't run a table's functions as its owner. No release has stored any yet.

@@ -11,7 +11,6 @@ use baton_values::{Result, SqlError, Text, Value};
 #[expect(async_fn_in_trait, reason = "a session stays on its thread")]
 pub trait Host {
     type Plan: Planned;
-    /// Dropping it releases it.
     type Savepoint;
 
     fn env(&self) -> &dyn Environment;
@@ -58,6 +57,9 @@ pub trait Host {
     fn close_cursor(&self, name: &str) -> Result<()>;
 
     fn savepoint(&self) -> Self::Savepoint;
+
+    /// Its block has ended with no error.
+    fn release(&self, savepoint: Self::Savepoint);
 
     /// Whether a handler may see this error. Some end the statement whatever its code says.
     fn may_catch(&self, error: &SqlError) -> bool;

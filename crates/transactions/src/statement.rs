@@ -336,7 +336,8 @@ impl Statement {
         let mut left_for = None;
         let edit = |base: Option<Base<'_>>| {
             let Base { value, changed, origin, is_repeat } = base.expect("a row was expected");
-            let change = decide(Current { value, changed, is_repeat })?;
+            let is_own = matches!(origin, Origin::Own(_));
+            let change = decide(Current { value, changed, is_repeat, is_own })?;
             if self.0.is_fresh && !matches!(change, Change::Later | Change::Leave | Change::Lock) {
                 // It may find a row that is too new for its transaction, but not change it.
                 if origin.is_after(self.transaction().snapshot_if_taken()) {

@@ -71,6 +71,8 @@ pub struct Current<'a> {
     pub changed: bool,
     /// The value is a big one that the last call was shown too.
     pub is_repeat: bool,
+    /// This transaction wrote it.
+    pub is_own: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -39,6 +39,8 @@ pub enum Modified {
     Updated {
         old: Vec<Value>,
         new: Vec<Value>,
+        /// This transaction had written `old`.
+        was_own: bool,
     },
     Deleted {
         old: Vec<Value>,
@@ -210,7 +212,7 @@ impl Rows<'_> {
                         let put = || Change::Put(layout::encode(table, &new));
                         (
                             new_key.clone().map_or_else(put, Change::Move),
-                            Modified::Updated { old, new },
+                            Modified::Updated { old, new, was_own: current.is_own },
                         )
                     }
                 };
@@ -241,7 +243,7 @@ impl Rows<'_> {
         expressions: &dyn IndexExpressions,
     ) -> Result<()> {
         let (old, new) = match outcome {
-            Modified::Updated { old, new } => (old, Some(new)),
+            Modified::Updated { old, new, .. } => (old, Some(new)),
             Modified::Deleted { old } => (old, None),
             _ => return Ok(()),
         };

@@ -261,8 +261,12 @@ impl<H: Host> Machine<H> {
     /// Ends enclosures in the ordinary way, the innermost first.
     fn leave(&mut self, host: &H, program: &Program, keep: usize) -> Result<()> {
         while self.enclosures.len() > keep {
-            if let Some(Enclosure::Loop(ended)) = self.enclosures.pop() {
-                self.values[program.found] = Value::Bool(ended.end(host)?);
+            match self.enclosures.pop() {
+                Some(Enclosure::Loop(ended)) => {
+                    self.values[program.found] = Value::Bool(ended.end(host)?)
+                }
+                Some(Enclosure::Protected(savepoint, _)) => host.release(savepoint),
+                _ => {}
             }
         }
         Ok(())

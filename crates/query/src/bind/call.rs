@@ -121,7 +121,16 @@ impl Binder<'_, '_> {
             return Err(sql_error!(WRONG_OBJECT_TYPE, "{name} is not an aggregate function"));
         }
         match (name, &args[..]) {
-            ("pg_typeof", [arg]) => Ok(Expr::constant(arg.declared().oid(), Type::RegType)),
+            ("pg_typeof", [arg]) => {
+                let ty = Expr::constant(arg.declared().oid(), Type::RegType);
+                // The argument is computed for its effects and its errors.
+                Ok(match arg.kind {
+                    Kind::Apply(..) | Kind::Subquery(_) => {
+                        Expr::apply(Op::With, vec![arg.clone(), ty], Type::RegType)
+                    }
+                    _ => ty,
+                })
+            }
             _ if function_kind(name) == Some(FunctionKind::Set) => {
                 self.require_place_for_set()?;
                 let (call, row) = self.set_call(name, args)?;

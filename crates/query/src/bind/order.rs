@@ -262,8 +262,15 @@ impl Binder<'_, '_> {
                 sorted: true,
             });
         }
-        node = self.lock_rows(expand(node, sets), &tail.locks)?;
-        if let Some(limit) = self.limit(tail, order.iter().map(|key| expr(key.0)))? {
+        node = expand(node, sets);
+        // As in PostgreSQL, a row's columns come before its lock, and again after a re-check.
+        if !tail.locks.is_empty() {
+            node = self.compute_volatile(node, &mut columns);
+        }
+        node = self.lock_rows(node, &tail.locks)?;
+        if let Some(limit) =
+            self.limit(tail, order.iter().map(|key| columns[key.0].expr.clone()))?
+        {
             node = self.compute_volatile(node, &mut columns).then(Operator::Limit(Box::new(limit)));
         }
         columns.truncate(width);

@@ -8,7 +8,8 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{ForeignKey, OrSqlError, Rows, Scan, Table};
+use baton_catalog::ReferentialAction::{NoAction, Restrict};
+use baton_catalog::{ForeignKey, OrSqlError, Rows, Scan, Table, Timing};
 use baton_model::HashSet;
 use baton_transactions::{Direction, Sight, TableLock, Wait};
 use baton_values::{Result, Value};
@@ -60,6 +61,34 @@ pub async fn validate_foreign_key(
 }
 
 impl Cx<'_> {
+    /// A `BEFORE` trigger can put back the key that a cascade has changed. As in PostgreSQL, that
+    /// is noticed in a row which its transaction had written before.
+    pub(super) fn recheck_kept_keys(
+        self,
+        rules: &Rules,
+        row_id: &[u8],
+        old: &[Value],
+        new: &[Value],
+    ) -> Result<()> {
+        if rules.row_triggers(Timing::Before).next().is_none() {
+            return Ok(());
+        }
+        let table = &*rules.row.table;
+        for foreign in &table.foreign_keys {
+            if foreign.columns.iter().all(|&at| old[at] == new[at] && !new[at].is_null())
+                && [foreign.on_update, foreign.on_delete]
+                    .iter()
+                    .any(|it| !matches!(it, NoAction | Restrict))
+                && !table.disabled_as_child.contains(&foreign.oid)
+            {
+                let row = Rows::new(table, self.statement()).key_of(new);
+                let event = Event::of_child(table.oid, foreign, row.as_deref().unwrap_or(row_id));
+                self.run.pending.push(self.run.env, event)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Takes note that a row was inserted, updated or deleted. `row_id` is its key in a
     /// table that is not stored by its primary key.
     pub(super) async fn note_write(

@@ -287,7 +287,12 @@ impl<'a> Writer<'a> {
                     lock = RowLock::Update;
                     continue;
                 }
-                Modified::Updated { old, new } => self.follow_up(key, Some(old), Some(new)).await?,
+                Modified::Updated { old, new, was_own } => {
+                    self.follow_up(key, Some(old), Some(new)).await?;
+                    if *was_own && self.rules.run_ahead {
+                        self.cx.recheck_kept_keys(self.rules, key, old, new)?;
+                    }
+                }
                 Modified::Deleted { old } => self.follow_up(key, Some(old), None).await?,
                 _ => {}
             }

@@ -230,6 +230,10 @@ impl Host for Frame {
         Box::new(self.runner.block.savepoint())
     }
 
+    fn release(&self, savepoint: Box<Savepoint>) {
+        savepoint.end_read_only(&self.runner.env);
+    }
+
     /// A cancel, a timeout, an eviction and an abort by `baton_outcome` end the statement. So does
     /// all that a guest declines its errand for, since the session itself might not have met it.
     fn may_catch(&self, error: &SqlError) -> bool {

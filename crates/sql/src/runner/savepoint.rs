@@ -70,6 +70,11 @@ impl Savepoint {
         }
     }
 
+    /// `READ ONLY` lasts only as long as the savepoint under which it was set.
+    pub(crate) fn end_read_only(&self, env: &Environment) {
+        env.session.settings.borrow_mut().modes.read_only = self.settings.modes.read_only;
+    }
+
     /// Restores what is in memory, and returns the work of undoing the writes. That must be run to
     /// its end, unless the whole transaction is rolled back.
     pub(super) fn roll_back(

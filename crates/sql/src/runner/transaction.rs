@@ -240,9 +240,7 @@ impl Block {
                 self.enter()?;
                 caller.confirm().await?;
                 let at = self.find_savepoint(name)?;
-                // READ ONLY lasts only as long as the savepoint under which it was set.
-                let modes = self.open().savepoints.modes(at).expect("it was found");
-                env.session.settings.borrow_mut().modes.read_only = modes.read_only;
+                self.open().savepoints.get(at).end_read_only(env);
                 self.open().savepoints.release(at);
                 Ok("RELEASE")
             }

@@ -51,14 +51,3 @@ fn a_rollback_to_a_savepoint_takes_no_time_however_much_it_undoes() {
         assert_eq!(session.ask("ROLLBACK TO s").await, "ROLLBACK", "{OPEN}");
     });
 }
-
-#[test]
-#[should_panic(expected = "it still differs")]
-fn a_child_of_this_transaction_is_checked_when_a_trigger_undoes_its_cascade() {
-    let setup = "CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1);
-        CREATE TABLE child (link int REFERENCES parent ON UPDATE CASCADE);
-        CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END';
-        CREATE TRIGGER keep BEFORE UPDATE ON child FOR EACH ROW EXECUTE FUNCTION keep()";
-    let sql = "DO 'BEGIN INSERT INTO child VALUES (1); UPDATE parent SET id = 2; END'";
-    check(setup, sql, "ERROR:  23503");
-}

@@ -139,6 +139,7 @@ scripts!(
     char_order,
     composite_types,
     code_dependencies,
+    code_effects,
     code_blocks,
     code_bodies,
     code_changing_types,
