@@ -58,6 +58,8 @@ Making every such update an addition would be simpler still. It was not tried, s
 
 ## Decisions
 
+Reservations, the late locks and the rule about conditions have since been [replaced](reservable.md).
+
 **A statement waits for its addition's answer.** Its count and its errors are then exact, and locks are taken in the client's order. To post during the prefetch would save two round trips, but would act on a guess.
 
 **Bounds stay in the cell.** A first design checked only a newcomer's own. But a plain debit that commits ahead of a conditional one would then take the balance below that one's bound. A `CHECK` need not be stored, since every addition brings it.

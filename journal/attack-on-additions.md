@@ -11,9 +11,9 @@ All came from reading. The random load found none.
 | --- | --- |
 | [A balance fell below its floor when its home died](bugs/posted-debit-rests-on-a-lost-credit.md) | Fixed |
 | Two pipelines added to one row, and then each credited an account and debited the other's if it had the money. Both got `UPDATE 0`, which no order explains | Fixed: a condition ends the tail for earlier updates |
-| [The same with rows that they insert](bugs/pipelines-miss-each-others-rows.md) | Open |
-| [Deadlocks that PostgreSQL lacks](bugs/additions-deadlock.md) | One kind is fixed |
-| [`DO NOTHING` gives no `40001`](bugs/do-nothing-misses-an-addition.md) | Open |
+| [The same with rows that they insert](bugs/pipelines-miss-each-others-rows.md) | Fixed |
+| [Deadlocks that PostgreSQL lacks](bugs/additions-deadlock.md) | Fixed |
+| [`DO NOTHING` gives no `40001`](bugs/do-nothing-misses-an-addition.md) | Fixed |
 
 ## What held
 
@@ -33,5 +33,5 @@ Real processes, frozen nodes, block servers, backup and restore, `baton check`, 
 ## Leads
 
 - A holder that meets an error other than its eviction answers as if it had refused. If that post repeats one which a dead holder had stored, a conditional
-  update then tests its condition on a row that has its own addition. It could answer `UPDATE 0` and commit the amount. It takes a death and a storage error at once.
+  update then tests its condition on a row that has its own addition. It could answer `UPDATE 0` and commit the amount. It takes a death and a storage error at once. Since closed: after such an answer, the sender visits the leaf itself.
 - The sweeper and the vacuum don't fold. Additions that outlive their home stay pending until the row is next written.

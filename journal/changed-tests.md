@@ -229,3 +229,13 @@ Read, and not run, by a model that wrote none of these changes.
 | `compare/src/migrations.rs`, `sim/tests/workloads.rs` | Helpers moved out, with the same choices and checks. Workloads were added. | As strict |
 | `sim/src/checks/rules.rs` (6bfd17a7) | It ignores `life-served` on block servers, and lets a lone copy's version fall between two runs. | As strict for mirrors, and weaker for block servers: it would pass any write of a fenced life there. **Restore:** excuse only a write that had its permit, and only a folder that was rolled back. |
 | `regress/excused.txt` | Twelve more statements are excused. | Weaker by those twelve, whose reasons only their author has checked. |
+
+## With reservable columns
+
+| Test | What changed |
+|-|-|
+| Escrow's exhaustive check | Reservations are gone. It now also judges each refusal, and so counts three kinds of outcome. |
+| sessions `a_debit_that_fails_its_condition_waits_for_no_lock` | The update before the debit is now an addition at first, so it counts one. It also checks that the amount is there once. |
+| sessions `pipelines_that_add_twice_to_a_row_do_not_deadlock` | Either pipeline may now be the one that succeeds. They overlap, so both orders are right. |
+| sessions `give_and_take` | Neither pipeline may get an error. Both now test their conditions before either commits. |
+| transactions `additions` | A refusal names its reason. |

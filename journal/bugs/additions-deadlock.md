@@ -10,9 +10,7 @@
 **Cause:** An addition keeps no other adder out. If both then fall back on locks, nothing has put them in order.
 By reading, the same happens if a later update of each finds no row, since each then locks the row that both have added to.
 
-**Fix:** The first is fixed: a pipeline makes no addition to a row that it is known to lock later (`posts/outlook.rs`). The rest is open.
-A pipeline that has made an addition and then needs a lock should roll back, and run again with locks alone, as an errand that fails does.
-It would have to keep its requests and hold back its replies until its commit. A conditional update could then follow an addition too.
+**Fix:** The pipeline rolls back to where its tail began, and [runs that again with locks](../reservable.md#running-a-tail-again).
 
 **Tests:** sessions `additions::meetings::a_row_that_a_later_update_must_lock_is_locked_at_once`, and
-`a_row_that_both_update_first_keeps_two_pipelines_from_a_deadlock`, which is expected to fail.
+`a_row_that_both_update_first_keeps_two_pipelines_from_a_deadlock`.

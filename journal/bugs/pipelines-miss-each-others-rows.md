@@ -7,6 +7,6 @@
 **Cause:** An update that finds no row has read something, and the addition before it kept nobody out. A failed condition did the same, until a conditional update
 was made to end the tail for earlier ones (`session/tail.rs`).
 
-**Fix:** Such an update locks the rows that its transaction has added to, and looks again. If two pipelines do so at once, one gets [a needless `40P01`](additions-deadlock.md), even if the rows never existed.
+**Fix:** At first such an update locked the rows that its transaction had added to, which gave [a needless `40P01`](additions-deadlock.md). Now the tail is [run again with locks](../reservable.md#running-a-tail-again).
 
 **Test:** sessions `additions::meetings::an_update_keeps_two_pipelines_from_missing_each_others_new_rows`.

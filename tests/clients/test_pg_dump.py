@@ -67,3 +67,14 @@ def test_a_dump_restores(nodes: list[Node], postgres: Node, route: str, schema: 
     target.psql(dump)
     assert target.psql(questions) == contents
     assert target.psql(afterwards) == outcome
+
+
+def test_a_dump_keeps_a_column_reservable(nodes: list[Node]) -> None:
+    node = nodes[0]
+    node.erase()
+    node.psql("CREATE TABLE stock (n int); ALTER TABLE stock ALTER n SET (reservable = true)")
+    dump = node.run("pg_dump")
+    node.erase()
+    node.psql(dump)
+    options = "SELECT attoptions FROM pg_attribute WHERE attrelid = 'stock'::regclass"
+    assert node.psql(f"{options} AND attnum = 1") == "{reservable=true}\n"

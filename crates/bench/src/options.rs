@@ -80,6 +80,12 @@ pub struct Workload {
     /// How a payment updates its accounts
     #[arg(long, value_enum, default_value_t = Payment::Plain)]
     pub payment: Payment,
+    /// Declare the balances reservable, so that additions don't wait for each other with --stepwise either
+    #[arg(long)]
+    pub reservable: bool,
+    /// Make one account the payee of every payment
+    #[arg(long)]
+    pub hot_account: bool,
     /// Keep the ledger's and the shipments' IDs in time order, and not cached on each node
     #[arg(long)]
     pub ordered_ids: bool,

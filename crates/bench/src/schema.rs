@@ -118,6 +118,16 @@ pub async fn adapt(servers: &Servers, workload: &Workload) -> Result<()> {
         let sql = format!("ALTER SEQUENCE {table}_id_seq CACHE {cache}");
         run(&sql).await.context("cannot change a sequence")?;
     }
+    // The change locks the table, and another client machine may have begun its run.
+    let declared =
+        "SELECT count(attoptions) FROM pg_attribute WHERE attrelid = 'accounts'::regclass";
+    let [declared] =
+        servers.on_any(0, async |server| server.row(declared).await?.numbers()).await?;
+    if (declared > 0) != workload.reservable {
+        let verb = if workload.reservable { "SET" } else { "RESET" };
+        let sql = format!("ALTER TABLE accounts ALTER balance {verb} (reservable)");
+        run(&sql).await.context("--reservable needs Baton")?;
+    }
     if workload.payment == Payment::Function {
         run(FUNCTION).await.context("--payment function needs PL/pgSQL")?;
     }

@@ -140,6 +140,7 @@ pub struct Generator {
     keys: i64,
     /// A payment that stores its resulting balances needs two accounts.
     may_pay_self: bool,
+    sole_payee: Option<i64>,
 }
 
 impl Generator {
@@ -150,14 +151,22 @@ impl Generator {
         };
         let keys = workload.size.accounts / parts;
         let (first_key, may_pay_self) = (1 + part * keys, !workload.payment.stores_balances());
-        Self { rng, mix: workload.mix, skew: workload.skew, first_key, keys, may_pay_self }
+        Self {
+            rng,
+            mix: workload.mix,
+            skew: workload.skew,
+            first_key,
+            keys,
+            may_pay_self,
+            sole_payee: workload.hot_account.then_some(workload.size.accounts / 2),
+        }
     }
 
     pub fn draw(&mut self) -> Transaction {
         let [pay, book, moves, look] = self.mix.0.map(u32::from);
         let (choice, key) = (self.rng.u32(..pay + book + moves + look), self.key());
         if choice < pay {
-            let mut payee = self.key();
+            let mut payee = self.sole_payee.unwrap_or_else(|| self.key());
             if payee == key && !self.may_pay_self {
                 payee = if key > 1 { key - 1 } else { 2 };
             }
@@ -191,8 +200,15 @@ mod tests {
     /// The share of draws that the most popular of 1,000 keys gets.
     fn hottest_share(skew: f64) -> f64 {
         let (rng, mix) = (Rng::with_seed(1), Mix([1; 4]));
-        let mut generator =
-            Generator { rng, mix, skew, first_key: 1, keys: 1000, may_pay_self: true };
+        let mut generator = Generator {
+            rng,
+            mix,
+            skew,
+            first_key: 1,
+            keys: 1000,
+            may_pay_self: true,
+            sole_payee: None,
+        };
         let mut counts = [0; 1000];
         (0..1_000_000).for_each(|_| counts[generator.key() as usize - 1] += 1);
         assert!(!counts.contains(&0));
@@ -202,8 +218,15 @@ mod tests {
     #[test]
     fn keys_reach_every_tenth_of_a_table_of_billions() {
         let (rng, mix, keys) = (Rng::with_seed(1), Mix([1; 4]), 19_000_000_000);
-        let mut generator =
-            Generator { rng, mix, skew: 0.9, first_key: 1, keys, may_pay_self: true };
+        let mut generator = Generator {
+            rng,
+            mix,
+            skew: 0.9,
+            first_key: 1,
+            keys,
+            may_pay_self: true,
+            sole_payee: None,
+        };
         let mut tenths = [0; 10];
         (0..10_000).for_each(|_| tenths[((generator.key() - 1) * 10 / keys) as usize] += 1);
         assert!(tenths.iter().all(|&count| count > 700), "{tenths:?}");

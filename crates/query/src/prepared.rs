@@ -173,10 +173,10 @@ impl Prepared {
         self.is_blind
     }
 
-    /// Whether it names one row by its key, and its count may still depend on what that row holds.
-    pub fn is_conditional(&self) -> bool {
-        let lookup = self.plan.root.inputs.first().and_then(|input| input.as_lookup());
-        lookup.is_some_and(|(_, conditions)| !conditions.is_empty())
+    /// Whether it is an update that only adds, and to a reservable column.
+    pub fn is_reservable(&self) -> bool {
+        let Operator::Change(change) = &self.plan.root.operator else { return false };
+        change.additive.as_ref().is_some_and(|it| it.is_reservable)
     }
 
     /// Whether it changes or locks rows, which a read-only transaction may not.

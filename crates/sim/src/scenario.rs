@@ -35,6 +35,8 @@ pub enum Workload {
     Usual,
     /// Transfers that add to a few hot balances, with audits of their sums and bounds.
     Additions,
+    /// The transfers of `additions` on reservable columns, mostly statement by statement.
+    Reservable,
     /// Disks that stay full, hung or unreadable.
     BadDisks,
     /// Payments through a function with an exception block, on rows that have triggers.
@@ -96,6 +98,7 @@ pub struct Scenario {
     /// The registers have triggers, and many writes go through a function.
     pub has_code: bool,
     pub has_transfers: bool,
+    pub has_reservable: bool,
     pub tiny_transaction_limits: bool,
     /// Older snapshots may lose their row versions.
     pub snapshot_lifetime: Duration,
@@ -160,6 +163,7 @@ impl Scenario {
             has_impatience: false,
             has_code: false,
             has_transfers: false,
+            has_reservable: false,
             tiny_transaction_limits: !(seed / 2).is_multiple_of(4),
             weather: if outages { Weather::Outages } else { Weather::Storm },
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
@@ -198,6 +202,7 @@ impl Scenario {
             has_impatience: false,
             has_code: false,
             has_transfers: false,
+            has_reservable: false,
             tiny_transaction_limits: false,
             weather: Weather::Storm,
             faults: 0,
@@ -226,8 +231,9 @@ impl Scenario {
         };
         match workload {
             Workload::Usual => self,
-            Workload::Additions => Self {
+            Workload::Additions | Workload::Reservable => Self {
                 has_transfers: true,
+                has_reservable: workload == Workload::Reservable,
                 has_impatience: self.hot_registers == 1,
                 tiny_transaction_limits: true,
                 ..self

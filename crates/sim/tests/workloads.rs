@@ -20,6 +20,11 @@ fn additions_keep_their_sums_and_bounds() {
 }
 
 #[test]
+fn so_do_those_to_reservable_columns() {
+    all_pass(Stack::Sql, Workload::Reservable, 10);
+}
+
+#[test]
 fn the_cluster_keeps_its_promises_on_bad_disks() {
     all_pass(Stack::Sql, Workload::BadDisks, 8);
 }

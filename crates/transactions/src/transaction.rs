@@ -16,6 +16,7 @@ use crate::locks::advisory::{AdvisoryKey, AdvisoryMode, Held};
 use crate::locks::groups::Group;
 use crate::posts::outlook::Outlook;
 use crate::posts::sender::Posts;
+use crate::row::addition::absorbed::Absorbed;
 use crate::row::cell::{self, Step};
 use crate::row::moves::Moves;
 use crate::row::own::{Boundaries, Shelf};
@@ -46,6 +47,7 @@ pub struct State {
     pub has_changed_rows: Cell<bool>,
     pub boundaries: RefCell<Boundaries>,
     pub shelf: RefCell<Shelf>,
+    pub absorbed: RefCell<Absorbed>,
     pub moves: RefCell<Moves>,
     pub skipping: RefCell<Skipping>,
     pub writes: RefCell<Writes>,
@@ -141,6 +143,7 @@ impl Transaction {
             has_changed_rows: Cell::new(false),
             boundaries: RefCell::default(),
             shelf: RefCell::default(),
+            absorbed: RefCell::default(),
             moves: RefCell::default(),
             skipping: RefCell::default(),
             writes: RefCell::default(),

@@ -48,6 +48,8 @@ pub struct Column {
     pub comment: Option<String>,
     /// If it is generated: the rules by which all of its stored values are known to be right.
     pub computed_by: Semantics,
+    /// Additions to it by key don't wait for each other, in any transaction at read committed.
+    pub reservable: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -252,6 +254,7 @@ impl Column {
             collation: None,
             comment: None,
             computed_by: Semantics::of_new_values(),
+            reservable: false,
         }
     }
 

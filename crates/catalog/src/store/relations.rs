@@ -149,6 +149,7 @@ message! {
         #[prost(string, optional, tag = 9)] comment: Option<String>,
         #[prost(uint32, tag = 10)] computed_by: u32,
         #[prost(uint32, optional, tag = 11)] domain: Option<u32>,
+        #[prost(bool, tag = 12)] reservable: bool,
     }
     StoredIndex for Index {
         #[prost(uint32, tag = 1)] oid: u32,

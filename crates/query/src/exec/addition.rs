@@ -1,14 +1,16 @@
-//! Makes an update as an addition, if its pipeline has foreseen that.
+//! Makes an update as an addition, if its column is reservable or its pipeline has foreseen that.
 
 use baton_catalog::{OrSqlError, key_prefix};
-use baton_transactions::{Added, Addition, Exact, Transaction};
+use baton_transactions::{Addition, Exact, Ground, Offer, Refusal, Transaction};
 use baton_values::{Result, Value};
 
 use super::Cx;
-use super::eval::Inputs;
 use super::prefetch::{Place, places};
 use crate::plan::{Additive, Change, Expr, Operator};
 use crate::{Environment, Prepared};
+
+/// How often an addition is offered that escrow calls hopeless, and that a read finds nothing wrong with.
+const MOST_LOOKS: usize = 4;
 
 /// `None` if a value is NULL, too long or an error. The ordinary update then deals with that.
 fn compute(additive: &Additive, eval: impl Fn(&Expr) -> Result<Value>) -> Option<Addition> {
@@ -32,42 +34,75 @@ pub fn foresee(
     parameters: &[Value],
     transaction: &Transaction,
 ) {
-    let Operator::Change(change) = &prepared.plan.root.operator else { return };
-    let inputs = Inputs::new(env, &[], parameters, &[]);
-    for Place(table, index, values) in &places(env, prepared, parameters) {
-        let addition = || compute(change.additive.as_ref()?, |value| inputs.eval_now(value));
-        transaction.foresee(table.tree, &key_prefix(&table.indexes[*index], values), addition);
+    if matches!(prepared.plan.root.operator, Operator::Change(_)) && !prepared.is_reservable() {
+        for Place(table, index, values) in &places(env, prepared, parameters) {
+            transaction.foresee(table.tree, &key_prefix(&table.indexes[*index], values));
+        }
     }
 }
 
+/// What a look at a row, with no lock, is to test.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Look {
+    Conditions,
+    /// Those, and then its new values, which may raise the statement's error.
+    Whole,
+}
+
 impl<'a> Cx<'a> {
-    /// False if the update is yet to be made, under its row's lock. `is_worth_a_wait` says whether the
-    /// row passes the statement's conditions as it is.
+    /// Says whether it has found its row. `None` if the update is yet to be made, under its row's lock.
+    /// `passes` says whether the row passes the statement's conditions as it is.
     pub(super) async fn add(
         self,
         change: &'a Change,
         key: &[u8],
-        is_worth_a_wait: impl AsyncFnOnce() -> Result<bool>,
-    ) -> Result<bool> {
-        let addition = || compute(change.additive.as_ref()?, |value| self.eval_now(value));
-        let Some(offer) = self.statement().offer(change.old.table.tree, key, addition) else {
-            return Ok(false);
-        };
-        let added = match Box::pin(offer.try_now()).await.or_sql()? {
-            Added::NotYet if !is_worth_a_wait().await? => Added::Absent,
-            Added::NotYet => Box::pin(offer.make_in_turn()).await.or_sql()?,
-            added => added,
-        };
-        match added {
-            Added::Done => self.emit().await.map(|()| true),
-            Added::Absent => Ok(!self.must_look_again().await?),
-            Added::NotYet | Added::NeedsLock => Ok(false),
+        passes: impl AsyncFn(Look) -> Result<bool>,
+    ) -> Result<Option<bool>> {
+        let Some(additive) = &change.additive else { return Ok(None) };
+        let (statement, tree) = (self.statement(), change.old.table.tree);
+        let addition = || compute(additive, |value| self.eval_now(value));
+        let ground = if additive.is_reservable { Ground::Reservable } else { Ground::Tail };
+        if let Some(offer) = statement.offer((tree, key), ground, addition)
+            && let decided @ Some(_) = Box::pin(decide(offer, passes)).await?
+        {
+            return Ok(decided);
         }
+        statement.require_no_addition_by_tail(tree, key).or_sql().map(|()| None)
     }
+}
 
-    /// For an update that has found no row. That answer counts only under the locks which the earlier
-    /// updates of its transaction would have taken, had they not been additions (rule 25).
-    pub(super) async fn must_look_again(self) -> Result<bool> {
-        Box::pin(self.statement().lock_added_rows()).await.or_sql()
+async fn decide(
+    offer: Offer<'_>,
+    passes: impl AsyncFn(Look) -> Result<bool>,
+) -> Result<Option<bool>> {
+    let (mut added, mut looks) = (offer.try_now().await.or_sql()?, 0);
+    loop {
+        if offer.ground == Ground::Reservable && matches!(added, Err(Refusal::DependsOn(_))) {
+            offer.statement.require_earlier_locks().or_sql()?;
+            added = Box::pin(offer.outwait_doubt(added)).await.or_sql()?;
+        }
+        added = match added {
+            Ok(()) => return Ok(Some(true)),
+            Err(Refusal::Barred) if passes(Look::Conditions).await? => {
+                Box::pin(offer.make_in_turn()).await.or_sql()?
+            }
+            Err(Refusal::Barred | Refusal::Absent) => return Ok(Some(false)),
+            // Only the statement's own expressions can say how it fails. If they don't, the row has
+            // changed since, or its number has outgrown what escrow can count.
+            Err(Refusal::Hopeless) if looks < MOST_LOOKS => {
+                if !passes(Look::Whole).await? {
+                    return Ok(Some(false));
+                }
+                looks += 1;
+                offer.try_now().await.or_sql()?
+            }
+            Err(Refusal::Hopeless | Refusal::Unfit) => break,
+            // The transaction that it would wait for may have passed the tail's earlier updates too.
+            Err(Refusal::DependsOn(_)) => {
+                break offer.statement.require_earlier_locks().or_sql()?;
+            }
+        };
     }
+    offer.give_up();
+    Ok(None)
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Column, ForeignKey, KeyRange, RowKey, Rows, Scan, Table, Wanted};
+use baton_catalog::{Column, ForeignKey, KeyRange, OrSqlError, RowKey, Rows, Scan, Table, Wanted};
 use baton_transactions::{
     Approach, Direction, Isolation, RowLock, Sight, Statement, TableLock, Wait,
 };
@@ -189,7 +189,11 @@ impl<'a> Link<'a> {
         let (statement, index) = (&transaction.statement(), &self.parent.indexes[at]);
         let is_fresh = transaction.isolation() == Isolation::ReadCommitted;
         let key = if index.tree == self.parent.tree {
-            Rows::new(&self.parent, statement).key(&prefix)
+            let key = Rows::new(&self.parent, statement).key(&prefix);
+            if transaction.share_key_unseen(index.tree, &key).or_sql()? {
+                return Ok(true);
+            }
+            key
         } else {
             // An index that is newer than the snapshot can still say which row to try.
             let is_newer = transaction.snapshot_if_taken() < index.complete_since;

@@ -34,6 +34,11 @@ pub async fn prefetch(
                 return rows.prefetch_for_insert(*index, prefix).await;
             }
             Operator::Insert(_) => true,
+            _ if prepared.is_reservable()
+                && statement.transaction().posts_additions_to(table.tree, &rows.key(prefix)) =>
+            {
+                return;
+            }
             _ => is_gathered && table.indexes[*index].tree == table.tree,
         };
         rows.prefetch(*index, prefix, is_written).await;
@@ -50,11 +55,11 @@ pub fn add_to_route(
     env: &dyn Environment,
     prepared: &Prepared,
     parameters: &[Value],
-    is_in_tail: bool,
+    may_add: bool,
     route: &mut Route<'_>,
 ) {
     let usage = match prepared.writes() {
-        true if is_in_tail => Usage::Add,
+        true if may_add => Usage::Add,
         true => Usage::Lock,
         false => Usage::Read,
     };

@@ -4,11 +4,12 @@
 //! PostgreSQL, the newest version then takes its place if it still passes the statement's
 //! conditions, with the rows that it was joined to left as they are.
 
-use baton_catalog::{Edit, LockedRow, Missed, Modified, Rows, Wanted};
+use baton_catalog::{Edit, LockedRow, Missed, Modified, OrSqlError, Rows, Wanted};
 use baton_transactions::{Approach, Isolation, RowLock, Sight, Wait};
 use baton_values::{Result, SqlError, Value};
 
 use super::Cx;
+use super::addition::Look;
 use super::writer::Writer;
 use crate::plan::{Change, Expr, LockTarget, Node, Slot, TableSlots, identical};
 
@@ -109,17 +110,6 @@ impl<'a> Cx<'a> {
         };
         let connection = self.statement().transaction().connection();
         let seen_before = connection.seen();
-        // A row that fails the other conditions is not waited for, and is no cause for `40001`.
-        let is_worth_a_wait = async || match conditions {
-            [] => Ok(true),
-            _ => {
-                let seen = Box::pin(self.unlocked_version(&writer, change, &key)).await?;
-                seen.map_or(Ok(false), |row| passes(&row))
-            }
-        };
-        if self.add(change, &key, &is_worth_a_wait).await? || !is_worth_a_wait().await? {
-            return Ok(());
-        }
         let decide = |old: &[Value]| {
             if !passes(old)? {
                 return Ok(Edit::Lock);
@@ -131,18 +121,33 @@ impl<'a> Cx<'a> {
             }
             Ok(Edit::Update(new))
         };
-        let mut is_first_look = change.additive.is_some();
-        let modified = loop {
-            match writer
-                .modify(&key, Sight::ByKey, weakest_lock(change), |old, _| decide(old))
-                .await?
-            {
-                Modified::Absent if is_first_look && self.must_look_again().await? => {
-                    is_first_look = false
+        // A row that fails the other conditions is not waited for, and is no cause for `40001`.
+        let passes_unlocked = async |look| {
+            if look == Look::Conditions {
+                if conditions.is_empty() {
+                    return Ok(true);
                 }
-                modified => break modified,
+                Box::pin(self.statement().prefetch(change.old.table.tree, &key, true)).await;
+            }
+            match Box::pin(self.unlocked_version(&writer, change, &key)).await? {
+                Some(row) if look == Look::Conditions => passes(&row),
+                Some(row) if let Edit::Update(mut new) = decide(&row)? => {
+                    writer.complete(&mut new).map(|()| true)
+                }
+                _ => Ok(false),
             }
         };
+        let no_row = || self.statement().require_earlier_locks().or_sql();
+        match self.add(change, &key, &passes_unlocked).await? {
+            Some(true) => return self.emit().await,
+            None if passes_unlocked(Look::Conditions).await? => {}
+            _ => return no_row(),
+        }
+        let modified =
+            writer.modify(&key, Sight::ByKey, weakest_lock(change), |old, _| decide(old)).await?;
+        if matches!(modified, Modified::Absent) {
+            return no_row();
+        }
         if self.run.may_be_bare
             && matches!(modified, Modified::Updated { .. })
             && connection.has_unsettled()
@@ -162,7 +167,6 @@ impl<'a> Cx<'a> {
         change: &Change,
         key: &[u8],
     ) -> Result<Option<Vec<Value>>> {
-        self.statement().prefetch(change.old.table.tree, key, true).await;
         let is_fresh = self.statement().transaction().isolation() == Isolation::ReadCommitted;
         let sight = if is_fresh { Sight::Latest } else { Sight::Snapshot };
         let row = writer.rows.get(key, sight, Wanted::ALL).await?;

@@ -61,7 +61,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Computes the generated columns and applies the constraints, none of which waits.
-    fn complete(&self, row: &mut [Value]) -> Result<()> {
+    pub fn complete(&self, row: &mut [Value]) -> Result<()> {
         let context = self.cx.run.env;
         for (column, value) in &self.rules.generated {
             row[*column] = eval_immutable(context, value, row)?;

@@ -15,6 +15,8 @@ use super::{Change, Expr, Insert, Kind, Node, Op, Operator, Plan, Rules, Slot};
 pub struct Additive {
     pub amounts: Vec<Amount>,
     pub bounds: Vec<ColumnBound>,
+    /// One of its columns is, so it is an addition wherever it stands in its transaction.
+    pub is_reservable: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -67,7 +69,7 @@ fn is_built_in(expr: &Expr) -> bool {
             function.volatility == Volatility::Volatile && function.name != "gen_random_uuid"
         }
         Kind::Apply(Cast(_) | Fit(..) | Compare(_) | And | Or | Not | IsNull | Is(_), _) => false,
-        Kind::Apply(Case | Coalesce | Greatest | Least | With | Array, _) => false,
+        Kind::Apply(Case | Coalesce | Greatest | Least | With | Array | Field(_), _) => false,
         Kind::Apply(Quantified { .. } | InSet { .. }, _) => false,
         _ => true,
     })
@@ -124,6 +126,7 @@ impl Additive {
             let column = &table.columns[at];
             let sum = unassigned(value, column);
             additive.amounts.push(amount(sum, at, old.column(at))?);
+            additive.is_reservable |= column.reservable;
             let ends = exact_range(column.ty, column.typmod)?.into_iter();
             for (end, side) in ends.zip([Side::AtLeast, Side::AtMost]) {
                 let value = Expr::constant(end, column.ty);

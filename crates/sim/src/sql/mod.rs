@@ -86,6 +86,7 @@ pub async fn set_up(cluster: &Rc<Cluster>) {
     let migrated = migrations::SCHEMA.iter().filter(|_| cluster.scenario.changes_schema);
     let code = code::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_code);
     let accounts = transfers::SCHEMA.iter().filter(|_| cluster.scenario.has_transfers);
+    let accounts = accounts.chain(cluster.scenario.has_reservable.then_some(&transfers::DECLARE));
     for sql in
         SCHEMA.iter().chain(migrated).chain(accounts).copied().chain([fill.as_str()]).chain(code)
     {

@@ -26,6 +26,9 @@ pub const SCHEMA: &[&str] = &[
     "INSERT INTO accounts (id) SELECT generate_series(0, 39)",
 ];
 
+pub const DECLARE: &str =
+    "ALTER TABLE accounts ALTER balance SET (reservable), ALTER stock SET (reservable)";
+
 /// The accounts with IDs from `low` to `high` that are out of bounds, or differ from their transfers.
 pub fn audit(low: u64, high: u64) -> Statement {
     let query = Query::new(
@@ -63,8 +66,9 @@ impl Author<'_> {
             1..5 => return Program::autocommit(vec![sell()]),
             _ => {}
         }
-        let mut program = Program::autocommit(self.transfer());
-        program.delivery = if one_in(16) { OneByOne } else { pick(&[Pipelined, Autocommit]) };
+        let mut program = Program::autocommit(self.transfer(orderly));
+        let is_stepwise = if self.scenario.has_reservable { !one_in(4) } else { one_in(16) };
+        program.delivery = if is_stepwise { OneByOne } else { pick(&[Pipelined, Autocommit]) };
         program.asks_next_xid = one_in(3);
         let lock =
             |mode| on_account(&format!("SELECT FROM accounts WHERE id = $1 {mode}"), account);
@@ -89,15 +93,36 @@ impl Author<'_> {
             4..8 => {
                 statements.insert(0, Statement::write(self.id, self.scenario.pick_register(), ""))
             }
-            8 => statements.push(sell()),
+            8..11 => statements.push(sell()),
+            _ if !(self.scenario.has_reservable && is_stepwise) => {}
+            // It sees its own transfer, and so must see its own additions.
+            11..15 => statements.push(audit(0, 1)),
+            15..19 => {
+                let forged = "UPDATE accounts SET balance = balance + 7 WHERE id = $1";
+                let undone = [
+                    Statement::new(Query::new("SAVEPOINT s"), Meaning::Savepoint),
+                    on_account(forged, account).or("23514"),
+                    Statement::new(Query::new("ROLLBACK TO s"), Meaning::RollbackToSavepoint),
+                ];
+                let at = pick(&[1, 2, 3]);
+                statements.splice(at..at, undone);
+            }
+            19..21 => program.rolls_back = true,
+            21 => statements.push(on_account(
+                "UPDATE accounts SET balance = 1 * balance WHERE id + 0 = $1",
+                account,
+            )),
             _ => {}
         }
         program.dawdle = if !orderly && one_in(8) { millis(0..100) } else { Duration::ZERO };
         program
     }
 
-    fn transfer(&self) -> Vec<Statement> {
+    fn transfer(&self, orderly: bool) -> Vec<Statement> {
         let (id, payer, payee) = (self.id, pick_account(), pick_account());
+        // Two blocks that each add twice to one row may both wait for room in its small cell.
+        let must_differ = orderly && self.scenario.has_reservable && payer == payee;
+        let payee = (payee + u64::from(must_differ)) % 40;
         let amount = format!("{}.{}", below(20), pick(&["0", "5", "25"]));
         let record = Query::new("INSERT INTO transfers VALUES ($1, $2, $3, $4)");
         let record = record.bind(id.0).bind(payer).bind(payee).bind(&amount);

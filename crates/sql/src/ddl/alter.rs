@@ -296,6 +296,7 @@ impl Draft<'_> {
             .is_some_and(|key| key.contains(&at));
         match (change, &column.default) {
             (ColumnChange::Tune, _) => {}
+            (ColumnChange::Reservable(is_on), _) => self.set_reservable(at, *is_on)?,
             (ColumnChange::Rename(to), _) => self.rename_column(at, to).await?,
             (ColumnChange::Type { .. }, _) => unreachable!("types are changed together"),
             (ColumnChange::Default(_) | ColumnChange::NotNull(false), _)

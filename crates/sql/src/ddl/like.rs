@@ -49,6 +49,7 @@ impl Draft<'_> {
                 missing: Value::Null,
                 comment,
                 computed_by: Semantics::CURRENT,
+                reservable: false,
                 ..old.clone()
             };
             column::admit_type(env, &new).await?;

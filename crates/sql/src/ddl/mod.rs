@@ -20,6 +20,7 @@ mod like;
 mod naming;
 mod refill;
 mod rename;
+mod reservable;
 mod resolve;
 mod retype;
 mod role;

@@ -111,6 +111,7 @@ impl Draft<'_> {
         if !retype.keeps_values {
             column.missing = Value::Null;
         }
+        super::reservable::admit(column)?;
         admit_type(self.env, column).await?;
         self.bind_default(at)
             .await

@@ -159,7 +159,11 @@ impl Conversation<'_> {
         env.local.transaction_time.set(env.local.statement_time.get());
         let queries = pipeline.iter().rev().filter(|bound| bound.plan.is_some()).enumerate();
         for (later, bound) in queries.filter(|(_, bound)| only_inserts || !inserts(bound)) {
-            self.add_to_route(env, bound, later < tail, &mut route);
+            let may_add = |plan: &Plan| {
+                later < tail
+                    || modes.isolation == Isolation::ReadCommitted && plan.prepared.is_reservable()
+            };
+            self.add_to_route(env, bound, may_add, &mut route);
         }
         Some(Trip { pipeline, course: route.course(), has_tail })
     }
@@ -239,18 +243,18 @@ impl Conversation<'_> {
         &self,
         env: &Environment,
         bound: &Bound,
-        is_in_tail: bool,
+        may_add: impl Fn(&Plan) -> bool,
         route: &mut Route<'_>,
     ) {
         let (Some(plan), bind) = (&bound.plan, self.bind_at(bound.at)) else { return };
         let params = bind.params.iter().map(Option::as_deref);
         if let Ok(params) = decode(env, &bound.prepared.types, &bind.param_formats, params) {
-            baton_query::add_to_route(env, &plan.prepared, &params, is_in_tail, route);
+            baton_query::add_to_route(env, &plan.prepared, &params, may_add(plan), route);
             let nested = plan.foresee(&params);
             let inserts = |plan: &Plan| plan.prepared.command() == Command::Insert;
             let only_inserts = nested.iter().all(|(plan, _)| inserts(plan));
             for (plan, params) in nested.iter().filter(|(plan, _)| only_inserts || !inserts(plan)) {
-                baton_query::add_to_route(env, &plan.prepared, params, false, route);
+                baton_query::add_to_route(env, &plan.prepared, params, may_add(plan), route);
             }
         }
     }

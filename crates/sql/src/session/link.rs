@@ -19,6 +19,7 @@ use futures::future::{Either, OptionFuture, select};
 use super::output::{FLUSH_BYTES, RowEncoder, Sink, describe_columns, encode_huge_row};
 use super::proxied::{Notes, Sequel, Stage};
 use super::replies::{Position, Replies, Retraction};
+use super::rerun::Rerun;
 use crate::engine::Signal;
 use crate::runner::{Caller, Commit, Outcome, Progress, Ran, Runner, Undo};
 use crate::settings::{KNOWN, Values};
@@ -32,6 +33,8 @@ pub(crate) struct Link<'c> {
     pub(super) requests: VecDeque<Request>,
     /// How many of `requests` have had their blocks fetched.
     pub(super) prefetched: usize,
+    /// It lasts while the replies of a tail are in the buffer.
+    pub(super) rerun: Option<Rerun>,
     pub(super) replies: Replies<NamedUndo>,
     /// Where the running statement's rows go.
     pub(super) sink: Sink,
@@ -73,6 +76,7 @@ impl<'c> Link<'c> {
             client,
             requests: VecDeque::new(),
             prefetched: 0,
+            rerun: None,
             replies: Replies::new(),
             sink: Sink::simple(),
             encoder: RowEncoder::default(),
@@ -221,6 +225,7 @@ impl<'c> Link<'c> {
 
     /// Sends the buffered replies.
     pub(super) async fn flush(&mut self) -> Outcome {
+        self.rerun = None;
         self.confirm().await?;
         self.replies.withheld.note_flush();
         self.watch_client();

@@ -17,6 +17,7 @@ mod parting;
 mod prefetch;
 mod proxied;
 mod replies;
+mod rerun;
 mod resets;
 mod startup;
 mod tail;
@@ -124,8 +125,11 @@ impl Conversation<'_> {
                     other => other?,
                 }
             }
-            if !self.link.replies.is_skipping() {
-                self.tail.reach(&self.runner.env, self.link.prefetched).await;
+            if !self.link.replies.is_skipping()
+                && self.link.can_withhold_a_tail()
+                && self.tail.reach(&self.runner.env, self.link.prefetched).await
+            {
+                self.link.prepare_rerun();
             }
             self.link.prefetched = self.link.prefetched.saturating_sub(1);
             let request = self.link.requests.pop_front().expect("a request has arrived");
@@ -138,6 +142,8 @@ impl Conversation<'_> {
             let mut outcome = self.handle(request).await;
             if ends_exchange && outcome.is_ok() {
                 outcome = self.end_exchange().await;
+            } else if let Err(Stop::Error(error)) = outcome {
+                outcome = Box::pin(self.link.rerun_after(error)).await.map_err(Stop::from);
             }
             match outcome {
                 Err(Stop::Error(error)) => Box::pin(self.fail(error)).await?,

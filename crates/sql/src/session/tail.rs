@@ -33,17 +33,7 @@ pub(super) fn tail_len<'p>(plans: impl DoubleEndedIterator<Item = &'p Arc<Plan>>
     let is_blind = |plan: &&Arc<Plan>| {
         plan.prepared.is_blind() || baton_host::planted!("rule-25-addition-before-a-read")
     };
-    let mut len = 0;
-    for plan in plans.rev().take_while(is_blind) {
-        len += 1;
-        // It can be an addition itself, but its condition is a read to those before it.
-        if plan.prepared.is_conditional()
-            && !baton_host::planted!("rule-25-addition-before-a-condition")
-        {
-            break;
-        }
-    }
-    len
+    plans.rev().take_while(is_blind).count()
 }
 
 impl Tail {
@@ -54,7 +44,9 @@ impl Tail {
     ) -> Self {
         let first = queries.len() - tail_len(queries.iter().map(|(plan, _)| plan));
         let blind = queries.iter().enumerate().skip(first);
-        let tail = blind.skip_while(|(_, (plan, _))| plan.prepared.command() != Command::Update);
+        let tail = blind.skip_while(|(_, (plan, _))| {
+            plan.prepared.command() != Command::Update || plan.prepared.is_reservable()
+        });
         let steps = tail.map(|(at, (plan, params))| Step {
             plan: plan.clone(),
             params: params.as_ref().into(),
@@ -80,10 +72,12 @@ impl Tail {
     ///
     /// Locks are cheaper while the pipeline can dash to its commit. Once it has to wait for anything, all
     /// its updates had better be additions, even on cold rows: no convoy can form behind those.
+    ///
+    /// Says whether the tail begins here. It may then fail with an error that [`super::rerun`] deals with.
     #[inline]
-    pub async fn reach(&mut self, env: &Environment, position: usize) {
+    pub async fn reach(&mut self, env: &Environment, position: usize) -> bool {
         if self.0.first().is_none_or(|next| next.position != position) {
-            return;
+            return false;
         }
         if (env.transaction().foresees_additions() || !env.connection.can_dash())
             // A deferred check reads at the commit.
@@ -91,9 +85,10 @@ impl Tail {
             && let Ok(Some(())) = Box::pin(baton_host::timeout(CHECK_FOR, self.check_plans(env))).await
         {
             std::mem::take(self).begin(env);
-        } else {
-            self.0.remove(0);
+            return true;
         }
+        self.0.remove(0);
+        false
     }
 
     async fn check_plans(&self, env: &Environment) -> Option<()> {

@@ -122,6 +122,7 @@ impl Source<'_> {
             set!(out, atttypmod = column.declared().own_typmod());
             set!(out, attndims = i32::from(matches!(ty, Type::Array(_))));
             set!(out, attnotnull = column.not_null, attcollation = self.collation_of(column));
+            set!(out, attoptions = column.reservable.then(|| array(["reservable=true"])));
             set!(out, atthasdef = column.default.is_some() && identity.is_empty());
             set!(
                 out,

@@ -1,6 +1,8 @@
 //! Which updates are made as additions, and that their clients can't tell.
 
+mod crowds;
 mod meetings;
+mod reservable;
 
 use std::time::Duration;
 
@@ -224,25 +226,67 @@ fn a_lone_statement_is_posted_once_its_row_is_hot() {
 
 #[test]
 fn pipelines_that_add_twice_to_a_row_do_not_deadlock() {
-    catches("rule-25-second-addition-not-reserved", async |mut stage| {
+    catches("rule-25-tail-not-run-again", async |mut stage| {
         let debit = &update("balance = balance - 40");
         stage.close_latch().await;
         let (mut first, _) = stage.start(&[debit, LATCH, debit]).await;
         let (mut second, _) = stage.start(&[debit, LATCH, debit]).await;
         stage.keeper.run("COMMIT").await;
-        assert_eq!(first.answer().await, "UPDATE 1, UPDATE 1, UPDATE 1");
-        assert_eq!(second.answer().await, "ERROR:  23514");
+        let mut answers = [first.answer().await, second.answer().await];
+        answers.sort();
+        assert_eq!(answers, ["ERROR:  23514", "UPDATE 1, UPDATE 1, UPDATE 1"]);
     });
 }
 
 #[test]
 fn a_debit_that_fails_its_condition_waits_for_no_lock() {
-    baton_simhost::run(1, async {
-        let mut stage = Stage::new().await;
+    catches("rule-25-tail-run-again-without-undo", async |mut stage| {
         stage.close_latch().await;
         let debit = "UPDATE latch SET n = n - 5 WHERE id = 1 AND n >= 5";
         let (mut session, added) = stage.start(&[&update("wide = wide + 1"), debit]).await;
         let answer = timeout(Duration::from_millis(1), session.answer()).await;
-        assert_eq!((answer.ok().as_deref(), added), (Some("UPDATE 1, UPDATE 0"), 0));
+        assert_eq!((answer.ok().as_deref(), added), (Some("UPDATE 1, UPDATE 0"), 1));
+        assert_eq!(session.ask("SELECT wide FROM account").await, "1, SELECT 1");
+    });
+}
+
+#[test]
+fn a_payment_with_a_condition_is_made_of_additions_in_either_order() {
+    baton_simhost::run(1, async {
+        let mut stage = Stage::new().await;
+        stage.keeper.run("INSERT INTO account (id, balance) VALUES (2, 0)").await;
+        let credit = "UPDATE account SET balance = balance + 10 WHERE id = 2";
+        let debit = &update("balance = balance - 10 IF balance >= 10");
+        for pipeline in [[credit, debit, LATCH], [debit, credit, LATCH]] {
+            stage.close_latch().await;
+            let (mut session, added) = stage.start(&pipeline).await;
+            stage.keeper.run("COMMIT").await;
+            assert_eq!((&*session.answer().await, added), ("UPDATE 1, UPDATE 1, UPDATE 1", 2));
+        }
+    });
+}
+
+#[test]
+fn a_tail_that_is_run_again_keeps_its_id_its_draws_and_one_reply_for_each_request() {
+    baton_simhost::run(1, async {
+        let mut stage = Stage::new().await;
+        let (credit, debit) = (update("wide = wide + 1"), update("free = free - 2 IF free >= 2"));
+        let (draw, insert) = ("INSERT INTO note VALUES (1)", "INSERT INTO note VALUES (2, 0)");
+        let requests = pipeline(&["BEGIN", draw, &credit, insert, LATCH, &debit, "COMMIT"]);
+        let mut session = stage.nodes[1].connect().await;
+        let under_locks = session.exchange(requests.clone()).await;
+
+        let promised = session.ask("SELECT baton_next_xact_id()").await.replace(", SELECT 1", "");
+        stage.close_latch().await;
+        session.send(requests);
+        sleep(Duration::from_millis(200)).await;
+        stage.keeper.run("COMMIT").await;
+        assert_eq!(session.until_ready().await, under_locks);
+        assert_eq!(baton_simhost::times_reached("addition: its tail is run again with locks"), 1);
+        let state = format!(
+            "SELECT baton_outcome('{promised}'), wide, n, array(SELECT numbered FROM note ORDER BY 1)
+            FROM account, latch"
+        );
+        assert_eq!(session.ask(&state).await, "committed|2|3|{0,0,1,2}, SELECT 1");
     });
 }

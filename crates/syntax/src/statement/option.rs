@@ -1,7 +1,7 @@
 //! The values and options that many statements take.
 
 use baton_catalog::Collation;
-use baton_values::{NoSession, Result, SqlError, Type, parse_text, sql_error};
+use baton_values::{NoSession, Result, SqlError, Type, Value, parse_text, sql_error};
 
 use crate::lexer::Kind;
 use crate::parser::Parser;
@@ -86,6 +86,39 @@ impl Parser<'_> {
             this.after("=", value).map(drop)
         };
         self.list_in_parens(one).map(drop)
+    }
+
+    /// `SET (name [= value], ...)` or `RESET (name, ...)` of a column. Returns what that makes of
+    /// `reservable`. PostgreSQL's own options are hints that change no result.
+    pub(super) fn column_options(&mut self) -> Result<Option<bool>> {
+        let (is_reset, mut reservable) = (self.word()? == "reset", None);
+        let one = |this: &mut Self| Ok((this.label()?, this.after("=", Self::value)?));
+        for (name, value) in self.list_in_parens(one)? {
+            let invalid = |message: String| Err(sql_error!(INVALID_PARAMETER_VALUE, "{message}"));
+            match (&*name, value) {
+                (_, Some(_)) if is_reset => {
+                    return Err(sql_error!(
+                        SYNTAX_ERROR,
+                        "RESET must not include values for parameters"
+                    ));
+                }
+                ("reservable", _) if reservable.is_some() && !is_reset => {
+                    return invalid(format!("parameter \"{name}\" specified more than once"));
+                }
+                ("reservable", None) => reservable = Some(!is_reset),
+                ("reservable", Some(text)) => match parse_text(&NoSession, Type::Bool, &text) {
+                    Ok(value) => reservable = Some(value == Value::Bool(true)),
+                    Err(_) => {
+                        return invalid(format!(
+                            "invalid value for boolean option \"{name}\": {text}"
+                        ));
+                    }
+                },
+                ("n_distinct" | "n_distinct_inherited", _) => {}
+                _ => return invalid(format!("unrecognized parameter \"{name}\"")),
+            }
+        }
+        Ok(reservable)
     }
 
     /// `COLLATE`, of which only the names of the one collation are taken.

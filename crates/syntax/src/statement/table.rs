@@ -123,6 +123,7 @@ pub enum ColumnChange {
     SetIdentity(Option<Identity>, Vec<SequenceOption>),
     DropIdentity { if_exists: bool },
     DropExpression { if_exists: bool },
+    Reservable(bool),
     Tune,
 }
 
@@ -464,13 +465,15 @@ impl Parser<'_> {
                 }
                 _ => return Err(self.unexpected()),
             }
+        } else if self.at("SET (") || self.at("RESET (") {
+            self.column_options()?.map_or(ColumnChange::Tune, ColumnChange::Reservable)
         } else {
             self.identity_changes()?
         })
     }
 
     fn identity_changes(&mut self) -> Result<ColumnChange> {
-        if ["SET (", "RESET (", "SET COMPRESSION", "OPTIONS"].iter().any(|it| self.at(it)) {
+        if ["SET COMPRESSION", "OPTIONS"].iter().any(|it| self.at(it)) {
             return self.unsupported_action("COLUMN");
         }
         let (mut identity, mut options) = (None, Vec::new());

@@ -52,6 +52,15 @@ impl Standing {
         }
     }
 
+    /// That of its commit, or a bound on it. One that is still to come counts as [`LATEST`].
+    pub fn timestamp(self) -> Option<Timestamp> {
+        match self {
+            Self::Committed(at) | Self::CommittedBy(at) => Some(at),
+            Self::Queued(_, at) => Some(at.unwrap_or(LATEST)),
+            _ => None,
+        }
+    }
+
     pub fn is_committed(self) -> bool {
         self.has_let_go() && self != Self::Aborted
     }

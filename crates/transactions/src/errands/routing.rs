@@ -212,9 +212,9 @@ impl NodeState {
         self.forest().try_write(tree, leaf, key).is_none().then_some(Target { home, spot })
     }
 
-    /// `None` unless the key's leaf takes additions. Its home may be this node.
+    /// `None` unless the key's leaf is contended. Its home may be this node.
     pub(crate) fn addition_target(&self, tree: Tree, key: &[u8]) -> Option<Target> {
-        let placed = self.placement_of(tree, key).filter(|placed| placed.takes_additions)?;
+        let placed = self.placement_of(tree, key)?;
         Some(Target { home: self.other_home_of(&placed).unwrap_or(self.id), spot: placed.leaf })
     }
 

@@ -18,7 +18,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use baton_model::HashMap;
 use baton_tree::Tree;
@@ -26,6 +26,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use crate::commit::outcomes::Verdict;
+use crate::commit::pipeline::Dependency;
 use crate::commit::status::{Inquiry, Report};
 use crate::commit::writers::{Phase, Writer};
 use crate::database::NodeState;
@@ -41,6 +42,8 @@ pub struct Group {
     writer: Arc<Writer>,
     pub row: Span,
     name: u64,
+    /// Once it has been seen in its row's cell: the commit that the row had then.
+    pub seen_on: OnceLock<Dependency>,
     members: Mutex<Members>,
 }
 
@@ -153,11 +156,11 @@ impl Groups {
         self.registry.read().by_id.values().cloned().collect()
     }
 
-    /// Whether a row probably has an open group here.
-    pub fn is_likely(&self, tree: Tree, key: &[u8], mode: Mode) -> bool {
+    /// The row's newest group here, if that is open. It may not have got into the cell.
+    pub fn open_for(&self, tree: Tree, key: &[u8], mode: Mode) -> Option<Arc<Group>> {
         let registry = self.registry.read();
         let group = registry.by_name.get(&name(tree, key, mode));
-        group.is_some_and(|group| !group.members.lock().is_closed)
+        group.filter(|it| it.row.has(tree, key) && !it.members.lock().is_closed).cloned()
     }
 }
 
@@ -184,6 +187,7 @@ impl NodeState {
             writer: self.writers.begin_holder(SessionId::NONE),
             row: Span::point(tree, key),
             name: name(tree, key, mode),
+            seen_on: OnceLock::new(),
             members: Mutex::default(),
         });
         group.join(founder);

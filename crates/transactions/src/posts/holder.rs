@@ -11,8 +11,8 @@ use super::{Applied, Ending, Post, Posted};
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::database::NodeState;
 use crate::errands::spots;
-use crate::row::addition::Addition;
 use crate::row::addition::store::Admission;
+use crate::row::addition::{Addition, Refusal};
 use crate::row::cell::{Author, Body, Cell, Kind, Step, Version};
 use crate::row::tidy::Litter;
 use crate::spans::Span;
@@ -75,16 +75,21 @@ impl NodeState {
                     applied.spot.get_or_insert_with(|| spots::of(tree, key, leaf.bounds()));
                     self.insert_for(post, key, value, &mut leaf)
                 }
-                Posted::Add(offer) => self.add_for(post, key, offer, &mut leaf)?,
+                Posted::Add(addition) => self.add_for(post, key, addition, &mut leaf)?,
             };
             match outcome {
                 // The leaf's position in the log is only now past this change.
-                Some(Admission::Made) => return Ok(Some((id, leaf.finish()))),
-                None | Some(Admission::Unfit) => {
-                    applied.is_unfit = outcome.is_some();
+                Admission::Made => return Ok(Some((id, leaf.finish()))),
+                Admission::Refused(refusal) => {
+                    drop(leaf);
+                    // Nobody tells it how the additions of a dead node have ended.
+                    if matches!(refusal, Refusal::DependsOn(_)) {
+                        self.fold_soon(tree, key);
+                    }
+                    applied.refusal = Some(refusal);
                     return Ok(None);
                 }
-                Some(Admission::Split(len)) => {
+                Admission::Split(len) => {
                     self.tidy_here(&mut leaf, &Span::new(tree, &[], None))?;
                     if !leaf.has_room(key, len) {
                         drop(leaf);
@@ -93,7 +98,7 @@ impl NodeState {
                     }
                 }
                 // A sender that is refused takes the leaf away, which would only slow the folding.
-                Some(Admission::Full(_)) => {
+                Admission::Full(_) => {
                     drop(leaf);
                     rare!("addition: its post waits for room");
                     let folder = self.fold_soon(tree, key);
@@ -107,32 +112,30 @@ impl NodeState {
         }
     }
 
-    /// `None` refuses.
     fn insert_for(
         &self,
         post: &Post,
         key: &[u8],
         value: &[u8],
         leaf: &mut LeafMut<'_>,
-    ) -> Option<Admission> {
+    ) -> Admission {
         if leaf.get(key).is_some() && !planted!("rule-24-insert-posted-over-a-cell") {
-            return None;
+            return Admission::Refused(Refusal::Barred);
         }
         let (author, step, mut cell) = (Author::Intent(post.xid), Step(post.step), Vec::new());
         Version { kind: Kind::Insert, author, step, body: Body::Whole(value.into()) }
             .encode(&mut cell);
         let is_stored = self.store(post.tree, leaf, key, &cell, &Litter::default());
-        Some(if is_stored { Admission::Made } else { Admission::Split(cell.len()) })
+        if is_stored { Admission::Made } else { Admission::Split(cell.len()) }
     }
 
-    /// `None` if a lock or a waiter is in the way.
     fn add_for(
         &self,
         post: &Post,
         key: &[u8],
-        offer: &[Addition],
+        addition: &Addition,
         leaf: &mut LeafMut<'_>,
-    ) -> Result<Option<Admission>> {
+    ) -> Result<Admission> {
         let stored = leaf.get(key).unwrap_or_default().to_vec();
         let (mut cell, standing) = (Cell::parse(&stored)?, |xid| self.standing(xid, LATEST));
         let litter = cell.tidy(standing, self.horizon.get());
@@ -145,8 +148,10 @@ impl NodeState {
             Standing::Queued(..) if !is_local => Standing::Open,
             standing => standing,
         };
-        let is_free = !cell.bars_addition_by(post.xid);
-        Ok(is_free.then(|| self.admit(row, leaf, (&mut cell, &litter), by, offer, standing)))
+        Ok(match cell.bars_addition_by(post.xid) {
+            true => Admission::Refused(Refusal::Barred),
+            false => self.admit(row, leaf, (&mut cell, &litter), by, addition, standing),
+        })
     }
 
     /// Tidies some cells of a pinned leaf, by what this node knows without asking.

@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Xid;
 use crate::commit::outcomes::Verdict;
-use crate::row::addition::Addition;
+use crate::row::addition::{Addition, Refusal};
 use crate::row::cell::VERSION_OVERHEAD;
 
 /// Changes to one tree. The holder makes them in order, and stops at the first that it refuses.
@@ -51,8 +51,7 @@ pub struct Post {
 pub enum Posted {
     /// Inserts this value, if the key has no cell.
     Insert(Bytes),
-    /// Makes the first of these additions, and reserves the rest.
-    Add(Vec<Addition>),
+    Add(Addition),
 }
 
 impl Posted {
@@ -60,7 +59,7 @@ impl Posted {
     fn size(&self) -> usize {
         match self {
             Self::Insert(value) => VERSION_OVERHEAD + value.len(),
-            Self::Add(offer) => 2 * VERSION_OVERHEAD * offer.len(),
+            Self::Add(_) => 2 * VERSION_OVERHEAD,
         }
     }
 }
@@ -72,8 +71,8 @@ pub struct Applied {
     leaves: Vec<BlockId>,
     /// The name that the plan would have for the first key's leaf, by that leaf's true fences.
     spot: Option<BlockId>,
-    /// It has refused an addition that no wait would help.
-    is_unfit: bool,
+    /// Why it has refused an addition, unless it could not get as far as to judge that.
+    refusal: Option<Refusal>,
 }
 
 /// Tells a holder how a sender's transaction has ended, so that the holder cleans up after its posts.

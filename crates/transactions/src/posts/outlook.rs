@@ -1,13 +1,25 @@
-//! What a pipeline whose commit has arrived is known to do, and so may post.
+//! Which of a transaction's updates may be additions.
 //!
 //! An update locks its row until the commit, and an application may rely on that as on a mutex. So
-//! an update is made as an addition only in a pipeline's *tail*, where no statement reads any more.
+//! unless its column is reservable, it is made as an addition only in a pipeline's *tail*, where no
+//! statement is expected to read any more. If one does after all, the tail is run again with locks.
 
+use baton_host::planted;
 use baton_tree::Tree;
+use smallvec::SmallVec;
 
-use super::offer::Offer;
+use super::offer::{Ground, Offer};
 use crate::spans::Key;
-use crate::{Addition, Isolation, Statement, Transaction};
+use crate::{Addition, Error, Isolation, Result, Statement, Transaction, Usage};
+
+/// Each addition is remembered by itself until its transaction ends, where locks are kept as ranges.
+const MOST_ADDITIONS: usize = 4096;
+
+type Rows = SmallVec<[(Tree, Key); 2]>;
+
+fn is_among(rows: &Rows, tree: Tree, key: &[u8]) -> bool {
+    rows.iter().any(|it| it.0 == tree && *it.1 == *key)
+}
 
 #[derive(Default)]
 pub struct Outlook {
@@ -15,11 +27,10 @@ pub struct Outlook {
     pub may_post: bool,
     /// Counts the times that it has been set.
     pub revision: u32,
-    /// The updates of its tail that are to be additions, in their order.
-    foreseen: Vec<(Tree, Key, Addition)>,
-    /// Rows that one of those updates will have to lock, so that none adds to them. Two pipelines that
-    /// had both added would wait for each other's locks.
-    to_lock: Vec<(Tree, Key)>,
+    /// The rows to which the updates of its tail are to be additions.
+    foreseen: Rows,
+    /// Those that they have added to.
+    pub(super) unlocked: Rows,
     is_in_tail: bool,
 }
 
@@ -34,18 +45,10 @@ impl Transaction {
 
     /// Call this for each update of the tail after [`Self::set_course`], and again after
     /// [`Self::begin_tail`].
-    pub fn foresee(&self, tree: Tree, key: &[u8], addition: impl FnOnce() -> Option<Addition>) {
+    pub fn foresee(&self, tree: Tree, key: &[u8]) {
         let mut outlook = self.0.outlook.borrow_mut();
-        if !self.node().placement_of(tree, key).map_or(outlook.is_in_tail, |it| it.takes_additions)
-            || outlook.to_lock.iter().any(|it| it.0 == tree && *it.1 == *key)
-        {
-            return;
-        }
-        if let Some(addition) = addition() {
-            outlook.foreseen.push((tree, key.into(), addition));
-        } else if !baton_host::planted!("rule-25-addition-before-its-rows-lock") {
-            outlook.foreseen.retain(|it| it.0 != tree || *it.1 != *key);
-            outlook.to_lock.push((tree, key.into()));
+        if self.node().placement_of(tree, key).map_or(outlook.is_in_tail, |it| it.takes_additions) {
+            outlook.foreseen.push((tree, key.into()));
         }
     }
 
@@ -60,35 +63,76 @@ impl Transaction {
         outlook.foreseen.clear();
     }
 
+    /// Has its further updates take their locks. Says whether the tail has made any addition, which the
+    /// caller must then roll back.
+    pub fn abandon_tail(&self) -> bool {
+        let mut outlook = self.0.outlook.borrow_mut();
+        outlook.is_in_tail = false;
+        outlook.foreseen.clear();
+        let unlocked = std::mem::take(&mut outlook.unlocked);
+        unlocked.iter().for_each(|(tree, key)| self.node().note_unfit(*tree, key));
+        !unlocked.is_empty()
+    }
+
+    /// Whether an addition to a reservable column of this row would go to the home of its leaf.
+    pub fn posts_additions_to(&self, tree: Tree, key: &[u8]) -> bool {
+        self.isolation() == Isolation::ReadCommitted
+            && self.node().addition_target(tree, key).is_some()
+    }
+
     /// Whether the pipeline can do without the leaf of a key that it is going to write.
     pub(crate) fn will_post(&self, tree: Tree, key: &[u8], is_entry: bool) -> bool {
         let outlook = self.0.outlook.borrow();
         outlook.may_post
             && match is_entry {
                 true => self.node().post_target(tree, key).is_some(),
-                false => outlook.foreseen.iter().any(|it| it.0 == tree && *it.1 == *key),
+                false => is_among(&outlook.foreseen, tree, key),
             }
     }
 }
 
 impl Statement {
-    /// `None` unless this update was foreseen, and the tail has begun.
+    /// `None` if this update must take its row's lock.
     pub fn offer<'a>(
         &'a self,
-        tree: Tree,
-        key: &'a [u8],
+        (tree, key): (Tree, &'a [u8]),
+        ground: Ground,
         addition: impl FnOnce() -> Option<Addition>,
     ) -> Option<Offer<'a>> {
         let transaction = self.transaction();
-        let mut outlook = transaction.0.outlook.borrow_mut();
-        if !outlook.is_in_tail || transaction.isolation() != Isolation::ReadCommitted {
-            return None;
+        let outlook = transaction.0.outlook.borrow();
+        let may_add = match ground {
+            _ if transaction.isolation() != Isolation::ReadCommitted => false,
+            Ground::Tail => outlook.is_in_tail && is_among(&outlook.foreseen, tree, key),
+            Ground::Reservable => {
+                transaction.0.posts.borrow().0.len() < MOST_ADDITIONS
+                    && !transaction.holds_row(tree, key)
+            }
+        };
+        let addition = may_add.then(addition)??;
+        // A transaction that was not routed as a whole is not in the planner's sample yet.
+        if outlook.revision == 0
+            && let Some(mut route) = transaction.connection().database().route()
+        {
+            route.add_row(tree, key, Usage::Add);
+            route.course();
         }
-        let is_its_row = |it: &(Tree, Key, Addition)| it.0 == tree && *it.1 == *key;
-        let at = outlook.foreseen.iter().position(is_its_row)?;
-        outlook.foreseen.remove(at);
-        let later = outlook.foreseen.iter().filter(|it| is_its_row(it)).map(|it| it.2.clone());
-        let later = later.filter(|_| !baton_host::planted!("rule-25-second-addition-not-reserved"));
-        Some(Offer::new(self, tree, key, [addition()?].into_iter().chain(later).collect()))
+        Some(Offer { statement: self, tree, key, addition, ground })
+    }
+
+    /// Call this before an update answers that it has found no row. That is a read, and counts only under
+    /// the locks that the tail's earlier updates would have taken (rule 25).
+    pub fn require_earlier_locks(&self) -> Result<()> {
+        let has_them = self.transaction().0.outlook.borrow().unlocked.is_empty()
+            || planted!("rule-25-absence-read-without-locks");
+        if has_them { Ok(()) } else { Err(Error::ConcurrentUpdate) }
+    }
+
+    /// Call this before an update takes its row's lock. Two tails that had both added to the row would
+    /// wait for each other.
+    pub fn require_no_addition_by_tail(&self, tree: Tree, key: &[u8]) -> Result<()> {
+        let has_added = is_among(&self.transaction().0.outlook.borrow().unlocked, tree, key)
+            && !planted!("rule-25-addition-before-its-rows-lock");
+        if has_added { Err(Error::ConcurrentUpdate) } else { Ok(()) }
     }
 }

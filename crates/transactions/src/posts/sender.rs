@@ -60,11 +60,10 @@ impl Posts {
         self.0.iter().any(|sent| sent.answer.peek().is_none())
     }
 
-    pub(super) fn added_rows(&self) -> Vec<(Tree, Bytes)> {
-        let additions =
-            self.0.iter().filter(|sent| matches!(sent.post.changes[0].1, Posted::Add(_)));
-        let made = additions.filter(|sent| sent.applied().is_some());
-        made.flat_map(|sent| sent.keys().map(|key| (sent.post.tree, key.clone()))).collect()
+    pub fn has_added_to(&self, tree: Tree, key: &[u8]) -> bool {
+        let is_made = |sent: &&Sent| sent.applied().is_some() && !sent.is_refused();
+        let mut changes = self.to(tree).filter(is_made).map(|sent| &sent.post.changes[0]);
+        changes.any(|(posted, change)| posted == key && matches!(change, Posted::Add(_)))
     }
 
     fn to(&self, tree: Tree) -> impl Iterator<Item = &Sent> {
@@ -218,7 +217,7 @@ impl Transaction {
     /// An addition that it has made in a leaf of its own is undone and folded like a posted one.
     pub(crate) fn note_addition(&self, tree: Tree, key: &[u8], leaf: BlockId) -> Result<()> {
         let home = self.node().addition_target(tree, key).map_or(self.node().id, |it| it.home);
-        let changes = vec![(Bytes::copy_from_slice(key), Posted::Add(Vec::new()))];
+        let changes = vec![(Bytes::copy_from_slice(key), Posted::Add(Default::default()))];
         let applied = Applied { leaves: vec![leaf], ..Applied::default() };
         let answer = |_| std::future::ready(Ok(Some(applied))).boxed_local();
         self.record_post(home, tree, changes, answer)?.answer.clone().now_or_never();

@@ -7,7 +7,7 @@
 //! | --- | --- | --- |
 //! | Version | `0 0 form(2) stamped kind(3)` | ID or timestamp (8), step, body |
 //! | Locker | `1 0 role(2) mode(4)` | ID (8), step |
-//! | Addition | `1 1 0 0 0 0 1 reserved` | life, serial number, step, terms |
+//! | Addition | `1 1 0 0 0 0 1 0` | life, serial number, step, terms |
 //! | Spill | `1 1 0 0 0 0 0 rekeyed` | block (8), generation (8), offset, last break |
 //!
 //! Numbers with no size given are LEB128. A stamp takes the place of the ID, so it logs 9 bytes.
@@ -217,8 +217,8 @@ impl<'a> Cell<'a> {
 
     #[inline]
     fn parse_item(&mut self, tag: u8, input: &mut Input<'a>) -> Option<()> {
-        if tag & !1 == ADDITION {
-            self.additions.push(Pending::parse(tag & 1 == 1, input)?);
+        if tag == ADDITION {
+            self.additions.push(Pending::parse(input)?);
             return Some(());
         }
         let first = input.fixed()?;
@@ -280,7 +280,7 @@ impl<'a> Cell<'a> {
             put_number(out, locker.step.0);
         }
         for addition in &self.additions {
-            out.push(ADDITION | u8::from(addition.is_reserved));
+            out.push(ADDITION);
             addition.encode(out);
         }
         self.versions.iter().for_each(|version| version.encode(out));

@@ -97,9 +97,22 @@ impl<'r, S: FnMut(Xid) -> Standing> Decision<'r, S> {
                     Since::Broken => return Ok(self.committed_versions(cell, index)),
                 }
             }
+            Origin::Own(_) => self.is_own_on_newer(cell),
             _ => false,
         };
         Ok(if is_live { Finding::Proceed(Some(Live { index, origin, changed })) } else { no_row })
+    }
+
+    /// Whether the transaction's own version lies on a commit that the snapshot doesn't show. It does if
+    /// it was an addition at first, and others were folded ahead of it.
+    fn is_own_on_newer(&self, cell: &Cell<'_>) -> bool {
+        let Request { mode, snapshot, .. } = *self.request;
+        let newest = || cell.versions.iter().find_map(Version::stamp);
+        snapshot.is_some()
+            && self.isolation == Isolation::ReadCommitted
+            && mode != RowLock::KeyShare.into()
+            && newest() > snapshot
+            && !baton_host::planted!("rule-26-own-addition-hides-the-others")
     }
 
     /// What the statement wrote may be another row, which came here after the snapshot's had left.
@@ -128,10 +141,7 @@ impl<'r, S: FnMut(Xid) -> Standing> Decision<'r, S> {
         self.dependency.ticket = self.dependency.ticket.max(ticket);
         match standing {
             Standing::Own => Origin::Own(version.step),
-            Standing::Committed(at) | Standing::CommittedBy(at) | Standing::Queued(_, Some(at)) => {
-                Origin::Committed(at)
-            }
-            Standing::Queued(_, None) => Origin::Committed(LATEST),
+            _ if let Some(at) = standing.timestamp() => Origin::Committed(at),
             _ => unreachable!("a writer that is {standing:?} lies below another"),
         }
     }

@@ -242,6 +242,22 @@ impl Reader {
                 body: Body::Whole(stored[value].into()),
             }));
         }
+        let earlier = self.transaction.0.absorbed.borrow().undo(
+            (tree, key),
+            self.viewpoint.before,
+            stored,
+        )?;
+        let Some(earlier) = earlier else { return self.pick_unsettled(tree, key, stored).await };
+        let picked = Box::pin(self.pick_unsettled(tree, key, &earlier)).await?;
+        Ok(picked.map(|Picked { kind, at, body }| Picked { kind, at, body: body.into_owned() }))
+    }
+
+    async fn pick_unsettled<'a>(
+        &mut self,
+        tree: Tree,
+        key: &[u8],
+        stored: &'a [u8],
+    ) -> Result<Option<Picked<'a>>> {
         let cell = Cell::parse(stored)?;
         let mut picked = self.pick_version(tree, key, &cell).await?;
         if let Some(picked) = picked.as_mut().filter(|_| !cell.additions.is_empty()) {
@@ -257,7 +273,7 @@ impl Reader {
         // Others' additions all commit after the newest version.
         let sees_others = cell.versions.first().and_then(Version::stamp) <= Some(as_of)
             && !baton_host::planted!("rule-26-reader-skips-additions");
-        let matters = |it: &&Pending<'_>| !it.is_reserved && (sees_others || Some(it.xid) == own);
+        let matters = |it: &&Pending<'_>| sees_others || Some(it.xid) == own;
         let additions = || cell.additions.iter().filter(matters);
         if additions().fold(false, |any, it| any | (self.look(it.xid) == Standing::Unknown)) {
             self.learn().await?;

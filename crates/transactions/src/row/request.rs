@@ -8,7 +8,7 @@ use baton_tree::Tree;
 use crate::Wait;
 use crate::database::system;
 use crate::locks::mode::{Mode, Modes};
-use crate::row::addition::Addition;
+use crate::row::addition::{Addition, Refusal};
 use crate::row::cell::{Kind, Step, Version};
 use crate::row::identity::Hold;
 
@@ -102,9 +102,8 @@ pub enum Edit<'v> {
     Write(Kind, Cow<'v, [u8]>),
     /// Put this version from the shelf in place of the transaction's own.
     Restore(Version<'static>),
-    /// Make the first of these, and reserve the rest. If they need the row's lock instead, the answer
-    /// is [`crate::Found::Skipped`].
-    Add(&'v [Addition]),
+    /// Make this addition. If it is refused, the answer is [`crate::Found::Skipped`], and the cell says why.
+    Add(&'v Addition, &'v std::cell::Cell<Refusal>),
     /// Turn the transaction's additions into versions.
     Absorb,
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use baton_tree::Tree;
 use smallvec::SmallVec;
 
 use crate::commit::knowledge::{LATEST, Standing};
@@ -13,10 +14,37 @@ use crate::row::decision::{Decision, Finding, Live};
 use crate::row::request::{Base, Edit, Expects, Request};
 use crate::row::requester::Requester;
 use crate::session::SessionId;
-use crate::{Error, Result, RowLock, Wait, Xid};
+use crate::{Error, Isolation, Result, RowLock, Transaction, Wait, Xid};
 
 fn can_be_grouped(mode: Mode) -> bool {
     mode == RowLock::KeyShare.into() || mode == RowLock::Share.into()
+}
+
+impl Transaction {
+    /// Has a `KEY SHARE` lock on a row without any look at its leaf, if it can, and says whether it has.
+    /// A row has kept its key for as long as an addition or an open group has been in its cell.
+    pub fn share_key_unseen(&self, tree: Tree, key: &[u8]) -> Result<bool> {
+        if self.0.posts.borrow().has_added_to(tree, key) {
+            // It may have gone on to delete the row itself.
+            return Ok(!self.0.writes.borrow().spans.0.iter().any(|span| span.has(tree, key)));
+        }
+        let (connection, mode) = (self.connection(), RowLock::KeyShare.into());
+        let Some(group) = self.node().groups.open_for(tree, key, mode) else { return Ok(false) };
+        let (Some(&commit), Isolation::ReadCommitted) = (group.seen_on.get(), self.isolation())
+        else {
+            return Ok(false);
+        };
+        let writer = self.writer()?;
+        if !group.has(writer.session, |xid| xid == writer.xid) {
+            if !baton_host::planted!("key-shared-without-joining") && !group.join(writer) {
+                return Ok(false);
+            }
+            self.note_joined(group);
+        }
+        connection.note_data();
+        connection.depend_on(commit);
+        Ok(true)
+    }
 }
 
 impl Requester<'_> {
@@ -88,14 +116,15 @@ impl Requester<'_> {
         Ok(group.map(|group| self.transaction.note_joined(group)).is_some())
     }
 
-    /// Takes the lock through a group if the row has other sharers, and says whether it has. A new
-    /// group is added to the cell.
+    /// Takes the lock through a group if the row has other sharers or its leaf has a home, and says whether
+    /// it has. A new group is added to the cell.
     pub fn lock_in_group(&self, cell: &mut Cell<'_>) -> Result<bool> {
         let (Request { tree, key, mode, .. }, locker) = (self.request, self.locker()?);
         let is_covered = |(xid, held): (Xid, Mode)| xid == locker.xid && held.covers(mode);
         if !can_be_grouped(mode)
             || cell.locks().any(is_covered)
             || cell.locks().all(|(_, held)| held != mode)
+                && self.node.placement_of(tree, key).is_none()
         {
             return Ok(false);
         } else if self.join_group(cell)? {
@@ -114,7 +143,7 @@ impl Requester<'_> {
         let Request { tree, key, mode, expects, .. } = self.request;
         can_be_grouped(mode)
             && expects == Expects::Row
-            && self.node.groups.is_likely(tree, key, mode)
+            && self.node.groups.open_for(tree, key, mode).is_some()
     }
 
     /// Takes a shared lock with no more than a read of the leaf, which every node can then keep.
@@ -146,6 +175,9 @@ impl Requester<'_> {
         };
         let Body::Whole(value) = &cell.versions[index].body else { return Ok(false) };
         connection.depend_on(decision.dependency);
+        for group in cell.locks().filter_map(|lock| self.group_behind(lock)) {
+            group.seen_on.get_or_init(|| decision.dependency);
+        }
         let edit = decide(Some(Base { value, origin, changed, is_repeat: false }))?;
         Ok(matches!(edit, Edit::Lock) && self.join_group(&cell)?)
     }

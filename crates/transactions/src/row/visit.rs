@@ -5,12 +5,12 @@ use std::sync::Arc;
 use baton_tree::LeafMut;
 
 use crate::commit::knowledge::Standing;
-use crate::row::addition::Addition;
 use crate::row::addition::store::{Admission, Lack};
+use crate::row::addition::{Addition, Refusal};
 use crate::row::cell::{Cell, Kind, Locker, Version};
 use crate::row::decision::{Decision, Finding, Live};
 use crate::row::large::Transfer;
-use crate::row::request::{Base, Edit, Expects, Request};
+use crate::row::request::{Base, Edit, Expects, Origin, Request};
 use crate::row::tidy::Litter;
 use crate::row::waiter::Obstacle;
 use crate::row::write::{Attempt, Next};
@@ -78,12 +78,17 @@ impl Attempt<'_> {
         &mut self,
         leaf: &mut LeafMut<'_>,
         (mut cell, litter): (Cell<'c>, Litter),
-        live: Option<Live>,
+        mut live: Option<Live>,
         recalled: &'c mut Option<Arc<Vec<u8>>>,
         decide: &mut impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
     ) -> Result<Next, E> {
         let is_duplicate = self.requester.request.expects == Expects::NoRow
             && live.is_some_and(|live| live.index == 0);
+        if let Some(live) = live.as_mut().filter(|_| is_duplicate && !cell.additions.is_empty())
+            && let Some(next) = self.date_duplicate(&cell, &mut live.origin)
+        {
+            return Ok(next);
+        }
         loop {
             if !is_duplicate
                 && let Some(next) =
@@ -123,10 +128,36 @@ impl Attempt<'_> {
                     }
                     return Ok(next);
                 }
-                Edit::Add(offer) => return Ok(self.add(leaf, (cell, litter), offer)?),
+                Edit::Add(addition, why) => {
+                    return Ok(self.add(leaf, (cell, litter), addition, why)?);
+                }
                 edit => return Ok(self.apply(leaf, cell, litter, edit, false)?),
             }
         }
+    }
+
+    /// Above read committed, it matters whether a duplicate has changed since the snapshot. One addition
+    /// that has committed since then settles that, so this waits for the open ones only until one does.
+    #[cold]
+    fn date_duplicate(&mut self, cell: &Cell<'_>, origin: &mut Origin) -> Option<Next> {
+        let who = &mut self.requester;
+        let snapshot = Some(who.transaction.snapshot_if_taken()?);
+        let mut next = None;
+        for xid in
+            cell.adders().filter(|_| !baton_host::planted!("rule-26-duplicate-misses-additions"))
+        {
+            let standing = who.look(xid);
+            let commit = standing.timestamp().map(Origin::Committed);
+            if let Some(commit) = commit.filter(|commit| commit.is_after(snapshot)) {
+                who.connection().depend_on(standing.dependency());
+                *origin = commit;
+            } else if standing == Standing::Unknown {
+                next = Some(Next::Learn);
+            } else if standing == Standing::Open {
+                next.get_or_insert(Next::Wait(Obstacle::Room(xid)));
+            }
+        }
+        next.filter(|_| !origin.is_after(snapshot))
     }
 
     /// All additions but the transaction's own have ended. This makes versions of them, and visits
@@ -141,6 +172,9 @@ impl Attempt<'_> {
         let (node, Request { tree, key, .. }) = (self.requester.node, self.requester.request);
         let next = if cell.adders().all(|xid| self.requester.look(xid) == Standing::Own) {
             baton_host::rare!("addition: its transaction locks the row after all");
+            let state = &self.requester.transaction.0;
+            let step = state.boundaries.borrow().current();
+            state.absorbed.borrow_mut().note((tree, key), step, cell.additions.clone());
             self.apply(leaf, cell, litter, Edit::Absorb, false)?
         } else {
             match node.fold((tree, key), leaf, None, |xid| self.requester.look(xid))? {
@@ -156,28 +190,44 @@ impl Attempt<'_> {
         &mut self,
         leaf: &mut LeafMut<'_>,
         (mut cell, litter): (Cell<'c>, Litter),
-        offer: &'c [Addition],
+        addition: &'c Addition,
+        why: &std::cell::Cell<Refusal>,
     ) -> Result<Next> {
+        let refuse = |refusal| {
+            why.set(refusal);
+            Next::Done(Found::Skipped)
+        };
         let Self { requester, waiter, .. } = self;
         let (node, Request { tree, key, .. }) = (requester.node, requester.request);
         let Locker { xid, step, .. } = requester.locker()?;
         if cell.locks().any(|(holder, mode)| holder == xid && mode.bars_additions()) {
-            return Ok(Next::Done(Found::Skipped));
+            return Ok(refuse(Refusal::Unfit));
         } else if let Some(queued) = cell.writers().next() {
             return Ok(Next::AwaitRecord(queued));
         }
         waiter.leave_cell(&mut cell, xid);
-        let standing = |xid| requester.look(xid);
+        // Near a bound, it counts on the commits that it finds (rule 18).
+        let standing = |xid| {
+            let standing = requester.look(xid);
+            requester.connection().depend_on(standing.dependency());
+            standing
+        };
         Ok(
-            match node.admit((tree, key), leaf, (&mut cell, &litter), (xid, step), offer, standing)
-            {
+            match node.admit(
+                (tree, key),
+                leaf,
+                (&mut cell, &litter),
+                (xid, step),
+                addition,
+                standing,
+            ) {
                 Admission::Made => {
                     waiter.finish(requester, leaf, &cell);
                     requester.leaves().note_write(tree, key, leaf, true);
                     requester.transaction.note_addition(tree, key, leaf.block().id())?;
                     Next::Done(Found::Row(()))
                 }
-                Admission::Unfit => Next::Done(Found::Skipped),
+                Admission::Refused(refusal) => refuse(refusal),
                 Admission::Full(adder) => Next::AwaitFold(adder),
                 Admission::Split(len) => Next::Split(len),
             },
@@ -212,7 +262,7 @@ impl Attempt<'_> {
             Ok::<_, Error>(())
         };
         match edit {
-            Edit::Later | Edit::Leave | Edit::Add(_) => unreachable!("nothing is applied"),
+            Edit::Later | Edit::Leave | Edit::Add(..) => unreachable!("nothing is applied"),
             Edit::Lock if is_grouped => {}
             Edit::Lock => cell.add_lock(locker),
             Edit::Write(kind, value) => write(&mut cell, &mut litter, locker, kind, value)?,

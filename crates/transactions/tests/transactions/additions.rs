@@ -8,7 +8,7 @@ use futures::future::join_all;
 use crate::harness::*;
 
 const HOT: u32 = 5;
-const DONE: Result<Added> = Ok(Added::Done);
+const DONE: Result<Added> = Ok(Ok(()));
 
 fn balance_row(balance: i64) -> Vec<u8> {
     let mut row = vec![baton_fields::VERSION];
@@ -27,9 +27,9 @@ impl Client {
             let (mut addition, key) = (Addition::default(), key(HOT));
             addition.add(0, amount.into());
             floor.inspect(|&floor| addition.require(0, Moment::After, Side::AtLeast, floor.into()));
-            let offer = Offer::new(statement, tree, &key, vec![addition]);
+            let offer = Offer { statement, tree, key: &key, addition, ground: Ground::Reservable };
             match offer.try_now().await? {
-                Added::NotYet => offer.make_in_turn().await,
+                Err(Refusal::Barred) => offer.make_in_turn().await,
                 added => Ok(added),
             }
         })
@@ -114,7 +114,7 @@ fn additions_wait_for_nobody_and_each_is_seen_from_its_commit_on() {
 }
 
 #[test]
-fn an_addition_that_could_break_its_own_bound_or_an_earlier_one_needs_the_lock() {
+fn an_addition_that_could_break_its_own_bound_or_an_earlier_one_is_refused() {
     catches(
         &["rule-25-pending-additions-not-counted", "rule-25-earlier-bounds-not-kept"],
         async |cluster| {
@@ -123,8 +123,10 @@ fn an_addition_that_could_break_its_own_bound_or_an_earlier_one_needs_the_lock()
                 (holder.offer(500, None).await, sender.offer(-70, Some(0)).await),
                 (DONE, DONE)
             );
-            assert_eq!(third.offer(-20, Some(20)).await, Ok(Added::NeedsLock));
-            assert_eq!(third.offer(-31, None).await, Ok(Added::NeedsLock));
+            let doubt = Ok(Err(Refusal::DependsOn(holder.transaction().xid().unwrap())));
+            assert_eq!(third.offer(-601, Some(0)).await, Ok(Err(Refusal::Hopeless)));
+            assert_eq!(third.offer(-20, Some(20)).await, doubt);
+            assert_eq!(third.offer(-31, None).await, doubt);
             assert_eq!(third.offer(-30, Some(0)).await, DONE);
         },
     );
@@ -162,7 +164,7 @@ fn an_addition_waits_for_a_shared_lock_and_finds_its_row_gone() {
         let adding = sender.offer(1, None).blocks().await;
         assert_eq!(third.delete(HOT).await, WRITTEN);
         third.commit().await.unwrap();
-        assert_eq!(adding.await, Ok(Added::Absent));
+        assert_eq!(adding.await, Ok(Err(Refusal::Absent)));
     });
 }
 
@@ -263,7 +265,7 @@ fn a_posted_debit_does_not_count_on_a_credit_that_dies_with_its_holder() {
         let crediting = holder.commit().or_death();
         let debiting = async {
             sleep(millis(2)).await;
-            sender.offer(-150, Some(0)).await.unwrap();
+            let _made_or_not = sender.offer(-150, Some(0)).await.unwrap();
             sender.commit().await.unwrap();
         };
         let dying = async {

@@ -201,6 +201,14 @@ impl<U> Withheld<U> {
         Retraction { keep: mark.at.buffered, undo, has_completion, block: None }
     }
 
+    /// The replies past this size are dropped, and their requests will be served anew.
+    pub fn rewind(&mut self, buffered: usize) {
+        self.last_statement = None;
+        if let Some(Unconfirmed { mark, .. }) = &mut self.unconfirmed {
+            mark.at.buffered = mark.at.buffered.min(buffered);
+        }
+    }
+
     /// The whole buffer is about to be sent.
     pub fn note_flush(&mut self) {
         assert!(self.is_confirmed(), "a reply would be sent before its round trip");

@@ -85,6 +85,7 @@ fn a_row_that_a_later_update_must_lock_is_locked_at_once() {
                 assert_eq!(session.answer().await, "UPDATE 1, UPDATE 1, UPDATE 1", "{later}");
             }
         }
+        assert_eq!(stage.nodes[1].statistics().deadlocks, 0);
     });
 }
 
@@ -182,9 +183,7 @@ fn a_domain_a_trigger_or_a_computed_index_takes_the_lock() {
     }
 }
 
-/// See journal/bugs/additions-deadlock.md.
 #[test]
-#[should_panic = "40P01"]
 fn a_row_that_both_update_first_keeps_two_pipelines_from_a_deadlock() {
     baton_simhost::run(1, async {
         let (mut stage, mutex) = (Stage::new().await, &update("wide = wide + 1"));
@@ -202,24 +201,28 @@ fn a_row_that_both_update_first_keeps_two_pipelines_from_a_deadlock() {
     });
 }
 
-/// See journal/bugs/do-nothing-misses-an-addition.md.
 #[test]
-#[should_panic = "INSERT 0 0"]
 fn do_nothing_fails_on_an_addition_that_is_newer_than_its_snapshot() {
-    baton_simhost::run(1, async {
-        let mut stage = Stage::new().await;
-        let mut old = stage.nodes[0].connect().await;
-        old.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE account").await;
-        let _open = leave_unfolded(&mut stage).await;
-        old.send([query("INSERT INTO account (id) VALUES (1) ON CONFLICT DO NOTHING")]);
-        sleep(Duration::from_millis(100)).await;
-        stage.keeper.run("COMMIT").await;
-        assert_eq!(old.answer().await, "ERROR:  40001");
-    });
+    let insert =
+        |row| format!("INSERT INTO account (id, ranked) VALUES {row} ON CONFLICT DO NOTHING");
+    for row in ["(1, 7)", "(7, 0)"] {
+        catches("rule-26-duplicate-misses-additions", async move |mut stage| {
+            stage.keeper.run("CREATE UNIQUE INDEX ON account (ranked)").await;
+            let mut old = stage.nodes[0].connect().await;
+            old.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE account").await;
+            let _open = leave_unfolded(&mut stage).await;
+            assert_eq!(old.ask(&insert(row)).await, "ERROR:  40001");
+            // This snapshot has the addition that has committed, so the open one decides.
+            old.run("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE account").await;
+            old.start_waiting(&insert(row)).await;
+            stage.keeper.run("COMMIT").await;
+            assert_eq!(old.answer().await, "ERROR:  40001");
+        });
+    }
 }
 
 /// Two pipelines update a row that they share. Then each takes from one row, and gives to the other.
-async fn give_and_take(mut stage: Stage, steps: [&str; 3]) -> [String; 2] {
+async fn give_and_take(mut stage: Stage, steps: [&str; 3]) {
     stage.close_latch().await;
     let (mut sessions, mutex) = (Vec::new(), &update("wide = wide + 1"));
     for (to, from) in [("2", "3"), ("3", "2")] {
@@ -230,22 +233,18 @@ async fn give_and_take(mut stage: Stage, steps: [&str; 3]) -> [String; 2] {
     stage.keeper.run("COMMIT").await;
     let answers = [sessions[0].answer().await, sessions[1].answer().await];
     assert!(answers.iter().any(|it| !it.contains("UPDATE 0")), "neither came second: {answers:?}");
-    answers
+    assert!(!answers.concat().contains("ERROR"), "{answers:?}");
 }
 
 #[test]
 fn an_update_keeps_the_later_conditions_of_two_pipelines_apart() {
-    catches("rule-25-addition-before-a-condition", async |mut stage| {
+    catches("rule-25-absence-read-without-locks", async |mut stage| {
         stage.keeper.run("INSERT INTO latch VALUES (2, 0), (3, 0)").await;
         let take = "UPDATE latch SET n = n - 1 WHERE id = :from AND n >= 1";
-        // A failed condition locks the earlier additions, which is too late once both have made theirs.
-        let answers =
-            give_and_take(stage, [LATCH, take, "UPDATE latch SET n = n + 1 WHERE id = :to"]).await;
-        assert!(!answers.concat().contains("ERROR"), "{answers:?}");
+        give_and_take(stage, [take, "UPDATE latch SET n = n + 1 WHERE id = :to", LATCH]).await;
     });
 }
 
-/// One of them may get `40P01`. See journal/bugs/additions-deadlock.md.
 #[test]
 fn an_update_keeps_two_pipelines_from_missing_each_others_new_rows() {
     catches("rule-25-absence-read-without-locks", async |stage| {

@@ -7,6 +7,7 @@
 
 use baton_host::planted;
 
+use super::Refusal;
 use crate::Xid;
 use crate::row::cell::Step;
 
@@ -44,7 +45,6 @@ impl Range {
 pub struct Stake {
     pub xid: Xid,
     pub step: Step,
-    pub is_reserved: bool,
     pub amount: i128,
     /// What the column must be just before it.
     pub needs: Range,
@@ -53,31 +53,44 @@ pub struct Stake {
 impl Stake {
     /// Whether `self` can't take effect unless `other` has.
     fn follows(&self, other: &Self) -> bool {
-        let is_later = other.step < self.step || self.is_reserved && other.step == self.step;
-        other.xid == self.xid && !other.is_reserved && is_later
+        other.xid == self.xid && other.step < self.step
     }
 }
 
 /// The first of `stakes` is the newcomer, and `balance` has none of them.
-pub fn admits(balance: i128, stakes: &[Stake], mut has_committed: impl FnMut(Xid) -> bool) -> bool {
-    let start = Range { low: balance, high: balance };
-    if planted!("rule-25-pending-additions-not-counted") {
-        return stakes[0].needs.covers(start);
-    }
+pub fn judge(
+    balance: i128,
+    stakes: &[Stake],
+    mut has_committed: impl FnMut(Xid) -> bool,
+) -> Result<(), Refusal> {
+    let (start, new) = (Range { low: balance, high: balance }, stakes[0]);
+    let stakes =
+        if planted!("rule-25-pending-additions-not-counted") { &stakes[..1] } else { stakes };
     let any = stakes.iter().fold(start, |range, stake| range.widened(stake.amount));
     let count = if planted!("rule-25-earlier-bounds-not-kept") { 1 } else { stakes.len() };
-    stakes[..count].iter().enumerate().all(|(at, stake)| {
+    for (at, stake) in stakes[..count].iter().enumerate() {
         // Far from a bound, the first test saves a pass over the others.
-        if stake.needs.covers(any) || at > 0 && has_committed(stake.xid) {
-            return true;
+        if stake.needs.covers(any) || has_committed(stake.xid) {
+            continue;
         }
-        let others = stakes[..at].iter().chain(&stakes[at + 1..]);
-        stake.needs.covers(others.fold(start, |range, other| {
-            let is_sure =
-                stake.follows(other) || at == 0 && !other.is_reserved && has_committed(other.xid);
+        let others = stakes[..at].iter().chain(&stakes[at + 1..]).filter(|it| !it.follows(stake));
+        let possible = others.fold(start, |range, other| {
+            // Only the newcomer's transaction is known to be open, and so to come after every commit.
+            let is_sure = stake.follows(other) || stake.xid == new.xid && has_committed(other.xid);
             if is_sure { range.shifted(other.amount) } else { range.widened(other.amount) }
-        }))
-    })
+        });
+        if stake.needs.covers(possible) {
+            continue;
+        }
+        let Range { low, high } = stake.needs.and(possible);
+        if at == 0 && low > high || planted!("rule-25-doubtful-addition-fails") {
+            return Err(Refusal::Hopeless);
+        }
+        let open = stakes.iter().filter(|it| it.xid != new.xid && !has_committed(it.xid));
+        let largest = open.max_by_key(|it| it.amount.unsigned_abs());
+        return Err(largest.map_or(Refusal::Unfit, |it| Refusal::DependsOn(it.xid)));
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -91,7 +104,7 @@ mod tests {
     }
 
     /// Runs the open transactions in every order. Each stops anywhere, as after a rollback to a
-    /// savepoint, and uses each of its reservations or not.
+    /// savepoint.
     fn always_holds(balance: i128, open: &[Stake], running: Option<Xid>) -> bool {
         let without = |skip: &dyn Fn(usize, &Stake) -> bool| -> Vec<_> {
             open.iter().enumerate().filter(|it| !skip(it.0, it.1)).map(|it| *it.1).collect()
@@ -104,41 +117,65 @@ mod tests {
             has(next.needs, balance)
                 && has(LIMITS, balance + next.amount)
                 && always_holds(balance + next.amount, &rest, running)
-                && (!next.is_reserved || always_holds(balance, &rest, running))
         });
         goes_on && always_holds(balance, &without(&|_, stake| stake.xid == xid), None)
     }
 
-    /// Offers every addition on top of `admitted`, of which transaction 0 has committed. Returns how
-    /// many were admitted and refused.
-    fn explore(balance: i128, admitted: &mut Vec<Stake>, counts: &mut [u32; 2]) {
+    /// What the last of `open` could find, by which of the other transactions have committed, and how
+    /// much of each.
+    fn findings(balance: i128, open: &[Stake]) -> Vec<i128> {
+        let (new, others) = open.split_last().unwrap();
+        let counted = |set: u32| (0..others.len()).filter(move |at| set >> at & 1 == 1);
+        let is_possible = |&set: &u32| {
+            let needs = |at: usize| {
+                new.follows(&others[at]) || counted(set).any(|it| others[it].follows(&others[at]))
+            };
+            (0..others.len()).all(|at| set >> at & 1 == 1 || !needs(at))
+        };
+        let sum = |set| balance + counted(set).map(|at| others[at].amount).sum::<i128>();
+        (0..1 << others.len()).filter(is_possible).map(sum).collect()
+    }
+
+    /// Offers every addition on top of `admitted`, of which transaction 0 has committed. Counts those
+    /// that are admitted, that fail and that wait.
+    fn explore(balance: i128, admitted: &mut Vec<Stake>, counts: &mut [u32; 3]) {
         let bounds = [Range::ALL, Range { low: 2, ..Range::ALL }, Range { high: 2, ..Range::ALL }];
-        let last = admitted.last().copied();
         let highest = admitted.iter().map(|stake| stake.xid.0).max().unwrap_or(0);
-        let authors = (u64::from(highest > 0)..=highest + 1).map(|xid| (Xid(xid), None));
-        for (xid, reserved_at) in authors.chain(last.map(|last| (last.xid, Some(last.step)))) {
+        for xid in (u64::from(highest > 0)..=highest + 1).map(Xid) {
             for (amount, needs) in [-2, -1, 1, 2].into_iter().flat_map(|it| bounds.map(|b| (it, b)))
             {
-                let step = reserved_at.unwrap_or(Step(admitted.len() as u64));
-                let new = Stake { xid, step, is_reserved: reserved_at.is_some(), amount, needs };
+                let new = Stake { xid, step: Step(admitted.len() as u64), amount, needs };
                 let offered = Stake { needs: needs.and(LIMITS.shifted(-amount)), ..new };
                 let stakes = [&[offered], &admitted[..]].concat();
                 let has_committed = |other| other == Xid(0) && xid != Xid(0);
-                let is_admitted = admits(balance, &stakes, has_committed);
+                let verdict = judge(balance, &stakes, has_committed);
                 admitted.push(new);
 
                 let (ended, open): (Vec<Stake>, _) =
                     admitted.iter().partition(|it| has_committed(it.xid));
-                let sum: i128 = ended.iter().filter(|it| !it.is_reserved).map(|it| it.amount).sum();
-                let is_safe = always_holds(balance + sum, &open, None);
-                assert!(is_safe || !is_admitted, "{balance} admitted {admitted:?}");
+                let committed = balance + ended.iter().map(|it| it.amount).sum::<i128>();
+                let is_safe = always_holds(committed, &open, None);
+                let found = findings(committed, &open);
+                let Range { low, high } = offered.needs;
                 // It is exact among open transactions that add once each. It can't know that an earlier
                 // addition is still open, and so must come after one that has committed.
                 let are_distinct = admitted[0].xid != Xid(0)
                     && admitted.windows(2).all(|pair| pair[0].xid < pair[1].xid);
-                assert!(is_admitted || !is_safe || !are_distinct, "{balance} refused {admitted:?}");
-                counts[usize::from(is_admitted)] += 1;
-                if is_admitted && admitted.len() < 4 {
+                let (kind, is_right) = match verdict {
+                    Ok(()) => (0, is_safe),
+                    Err(Refusal::Hopeless) => (1, !found.iter().any(|&it| has(offered.needs, it))),
+                    Err(Refusal::DependsOn(other)) => {
+                        let is_decided = is_safe
+                            || found.iter().all(|&it| it < low)
+                            || found.iter().all(|&it| it > high);
+                        let is_open = other != xid && open.iter().any(|it| it.xid == other);
+                        (2, is_open && !(is_decided && are_distinct))
+                    }
+                    Err(_) => (0, false),
+                };
+                assert!(is_right, "{balance}: {verdict:?} for the last of {admitted:?}");
+                counts[kind] += 1;
+                if verdict.is_ok() && admitted.len() < 4 {
                     explore(balance, admitted, counts);
                 }
                 admitted.pop();
@@ -147,10 +184,10 @@ mod tests {
     }
 
     #[test]
-    fn any_four_additions_that_are_admitted_keep_their_bounds_in_every_order() {
-        let mut counts = [0; 2];
+    fn any_four_additions_are_admitted_if_they_always_hold_and_fail_if_they_never_do() {
+        let mut counts = [0; 3];
         // A row may break a check that was added as `NOT VALID`.
         (-1..=5).for_each(|balance| explore(balance, &mut Vec::new(), &mut counts));
-        assert!(counts.iter().all(|&count| count > 100_000), "{counts:?}");
+        assert!(counts.iter().all(|&count| count > 20_000), "{counts:?}");
     }
 }

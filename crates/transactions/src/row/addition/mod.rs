@@ -12,13 +12,16 @@
 //! This file, `terms` and `escrow` are functions of a cell, and know no node. `store` puts their results
 //! in a leaf, and `folding` decides when to fold.
 
+pub mod absorbed;
 mod escrow;
 pub mod folding;
 pub mod store;
 mod terms;
 
+use baton_fields::Exact;
 use baton_host::planted;
 use baton_model::Timestamp;
+use serde::{Deserialize, Serialize};
 
 use self::escrow::Stake;
 pub use self::terms::{Addition, Moment, Side};
@@ -28,20 +31,31 @@ use crate::row::fields::{Input, put_bytes, put_number};
 use crate::row::tidy::Litter;
 use crate::{Error, Result, Xid};
 
+/// Why an addition is not made. If several reasons hold, the last counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Refusal {
+    /// It could break a bound or not, by how the open additions end. This one's is the largest of them.
+    DependsOn(Xid),
+    /// It breaks a bound of its own however they end.
+    Hopeless,
+    /// Only an ordinary update can say what it does.
+    Unfit,
+    /// A lock, or a waiter for one, is in its way.
+    Barred,
+    Absent,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pending<'a> {
     pub xid: Xid,
     pub step: Step,
-    /// It only keeps room, in the cell and within the bounds, for a later statement of its pipeline.
-    /// Were that refused, it would need the row's lock, and two such pipelines would wait for each other.
-    pub is_reserved: bool,
     terms: &'a [u8],
 }
 
 impl<'a> Pending<'a> {
-    pub fn parse(is_reserved: bool, input: &mut Input<'a>) -> Option<Self> {
+    pub fn parse(input: &mut Input<'a>) -> Option<Self> {
         let xid = Xid::from_parts(input.number()?, input.number()?)?;
-        Some(Self { xid, step: Step(input.number()?), is_reserved, terms: input.bytes()? })
+        Some(Self { xid, step: Step(input.number()?), terms: input.bytes()? })
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -83,56 +97,45 @@ impl<'c> Cell<'c> {
             })
     }
 
-    /// Makes the first of `offer` and reserves the rest, or returns false and changes nothing. To
-    /// repeat it does nothing more. No lock may be in its way.
+    /// Makes the addition, or changes nothing. To repeat it does nothing more. No lock may be in its way.
     pub fn admit(
         &mut self,
         (xid, step): (Xid, Step),
-        offer: &'c [Addition],
+        addition: &'c Addition,
         mut standing: impl FnMut(Xid) -> Standing,
-    ) -> bool {
-        let is_made = |it: &Pending<'_>| (it.xid, it.step, it.is_reserved) == (xid, step, false);
+    ) -> Result<(), Refusal> {
+        let is_made = |it: &Pending<'_>| (it.xid, it.step) == (xid, step);
         if self.additions.iter().any(is_made) && !planted!("rule-25-repeated-post-adds-again") {
             baton_host::rare!("addition: it is posted a second time");
-            return true;
+            return Ok(());
         }
-        let is_its_room =
-            |it: &&mut Pending<'_>| it.xid == xid && it.is_reserved && it.terms == offer[0].stored;
-        if let Some(reserved) = self.additions.iter_mut().find(is_its_room) {
-            baton_host::rare!("addition: it was reserved");
-            (reserved.step, reserved.is_reserved) = (step, false);
-            return true;
-        }
-        for (at, addition) in offer.iter().enumerate() {
-            let new = Pending { xid, step, is_reserved: at > 0, terms: &addition.stored };
-            self.additions.insert(0, new);
-            if self.check_bounds(addition, |xid| standing(xid).is_committed()).is_none() {
-                self.additions.drain(..=at);
-                return false;
-            }
-        }
-        true
+        self.additions.insert(0, Pending { xid, step, terms: &addition.stored });
+        let refusals = terms::amounts(&addition.stored).filter_map(|term| {
+            let has_committed = |xid| standing(xid).is_committed();
+            let verdict = term.and_then(|term| self.check_bounds(addition, term, has_committed));
+            verdict.map_or(Some(Refusal::Unfit), Result::err)
+        });
+        let Some(refusal) = refusals.max() else { return Ok(()) };
+        self.additions.remove(0);
+        Err(refusal)
     }
 
-    /// `newest` has just been put in the cell.
+    /// For one column of `newest`, which has just been put in the cell. `None` if escrow can't count it.
     fn check_bounds(
         &self,
         newest: &Addition,
-        mut has_committed: impl FnMut(Xid) -> bool,
-    ) -> Option<()> {
-        let row = self.base()?;
-        terms::amounts(&newest.stored).try_for_each(|term| {
-            let (column, amount) = term?;
-            let (balance, field) = terms::balance(row, column, amount)?;
-            let mut stakes = Vec::with_capacity(self.additions.len());
-            for &Pending { xid, step, is_reserved, terms } in &self.additions {
-                let (amount, needs) = terms::effect(terms, column, 0)?;
-                stakes.push(Stake { xid, step, is_reserved, amount, needs });
-            }
-            let (amount, shared) = terms::effect(&newest.shared, column, stakes[0].amount)?;
-            stakes[0].needs = stakes[0].needs.and(shared).and(field.shifted(-amount));
-            escrow::admits(balance, &stakes, &mut has_committed).then_some(())
-        })
+        (column, amount): (usize, Exact),
+        has_committed: impl FnMut(Xid) -> bool,
+    ) -> Option<Result<(), Refusal>> {
+        let (balance, field) = terms::balance(self.base()?, column, amount)?;
+        let mut stakes = Vec::with_capacity(self.additions.len());
+        for &Pending { xid, step, terms } in &self.additions {
+            let (amount, needs) = terms::effect(terms, column, 0)?;
+            stakes.push(Stake { xid, step, amount, needs });
+        }
+        let (amount, shared) = terms::effect(&newest.shared, column, stakes[0].amount)?;
+        stakes[0].needs = stakes[0].needs.and(shared).and(field.shifted(-amount));
+        Some(escrow::judge(balance, &stakes, has_committed))
     }
 
     /// Makes versions of committed additions until old versions take `room` bytes, and says how many.
@@ -177,9 +180,7 @@ impl<'c> Cell<'c> {
             let mut row = self.copy_base()?;
             for &(_, index) in commit {
                 is_folded[index] = true;
-                if !self.additions[index].is_reserved {
-                    self.additions[index].add_to(&mut row)?;
-                }
+                self.additions[index].add_to(&mut row)?;
             }
             // The stamp below may be only a bound, and higher than its commit's true timestamp.
             let author =
@@ -204,8 +205,8 @@ impl<'c> Cell<'c> {
     pub fn take_own_additions(&mut self) -> Result<Vec<(Step, Vec<u8>)>> {
         let (mut row, mut own) = (self.copy_base()?, std::mem::take(&mut self.additions));
         own.sort_by_key(|addition| addition.step);
-        let made = own.iter().filter(|addition| !addition.is_reserved);
-        made.map(|addition| addition.add_to(&mut row).map(|()| (addition.step, row.clone())))
+        own.iter()
+            .map(|addition| addition.add_to(&mut row).map(|()| (addition.step, row.clone())))
             .collect()
     }
 }

@@ -3,7 +3,7 @@
 use baton_model::Timestamp;
 use baton_tree::{LeafMut, Tree};
 
-use super::Addition;
+use super::{Addition, Refusal};
 use crate::commit::knowledge::Standing;
 use crate::database::NodeState;
 use crate::row::cell::{Cell, Step};
@@ -13,8 +13,7 @@ use crate::{Result, Xid};
 
 pub enum Admission {
     Made,
-    /// It can't be an addition, and needs the row's lock.
-    Unfit,
+    Refused(Refusal),
     /// The cell has no room until this transaction's addition or some other is folded.
     Full(Xid),
     /// The leaf has no room for a cell of this length.
@@ -36,12 +35,12 @@ impl NodeState {
         leaf: &mut LeafMut<'_>,
         (cell, litter): (&mut Cell<'c>, &Litter),
         by: (Xid, Step),
-        offer: &'c [Addition],
+        addition: &'c Addition,
         standing: impl FnMut(Xid) -> Standing,
     ) -> Admission {
         let before = cell.additions.len();
-        if !cell.admit(by, offer, standing) {
-            return Admission::Unfit;
+        if let Err(refusal) = cell.admit(by, addition, standing) {
+            return Admission::Refused(refusal);
         }
         // Key-share locks get half of what is left over.
         let max = max_len(self.forest().limits(), key, false).saturating_sub(2 * ROOM_TO_FOLD);
@@ -56,7 +55,7 @@ impl NodeState {
                 cell.encode(&mut encoded);
             }
             if encoded.len() > max {
-                return Admission::Unfit;
+                return Admission::Refused(Refusal::Unfit);
             }
         }
         match self.store(tree, leaf, key, &encoded, litter) {

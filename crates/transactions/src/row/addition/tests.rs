@@ -24,8 +24,7 @@ fn is_admitted(balance: Exact, amount: Exact, bound: Option<(Side, Exact)>) -> b
     let mut addition = Addition::default();
     addition.add(0, amount);
     bound.inspect(|&(side, bound)| addition.require(0, Moment::After, side, bound));
-    let offer = [addition];
-    cell_of(&[balance]).admit((Xid(1), Step(1)), &offer, |_| Standing::Open)
+    cell_of(&[balance]).admit((Xid(1), Step(1)), &addition, |_| Standing::Open).is_ok()
 }
 
 #[test]
@@ -77,16 +76,16 @@ proptest! {
         let (mut stored, mut fates, mut clock) = (Vec::new(), Vec::<(i64, Standing)>::new(), 1);
         cell_of(&[0.into(), cents(START)]).encode(&mut stored);
         for (event, amount, choice) in events {
-            let (old, mut offer) = (stored.clone(), [Addition::default()]);
-            offer[0].add(0, 1.into());
-            offer[0].add(1, cents(amount));
-            offer[0].require(1, Moment::Always, Side::AtLeast, 0.into());
+            let (old, mut offer) = (stored.clone(), Addition::default());
+            offer.add(0, 1.into());
+            offer.add(1, cents(amount));
+            offer.require(1, Moment::Always, Side::AtLeast, 0.into());
             let mut cell = Cell::parse(&old).unwrap();
             let (standing, count) = (|xid: Xid| fates[xid.0 as usize].1, fates.len());
             let mut litter = cell.tidy(standing, Timestamp(0));
             match event {
                 0 | 1 => {
-                    let is_in = cell.admit((Xid(count as u64), Step(1)), &offer, standing);
+                    let is_in = cell.admit((Xid(count as u64), Step(1)), &offer, standing).is_ok();
                     fates.push((amount, if is_in { Standing::Open } else { Standing::Aborted }));
                 }
                 2 => {

@@ -1,0 +1,74 @@
+//! Undoes a pipeline's [tail](super::tail), and runs it again with locks.
+//!
+//! A tail's updates are additions on the guess that each later one will find its row and pass its
+//! condition. One that doesn't has read something, and its answer might be another had the earlier ones
+//! locked their rows. So might a deadlock. The client has heard nothing yet, so the session rolls back to
+//! where the tail began, takes back its replies and puts back its requests. The transaction keeps its ID,
+//! and nothing before the tail runs twice.
+//!
+//! An errand needs none of this, since any such error sends it back to its origin.
+
+use baton_transactions::Savepoint;
+use baton_values::{SqlError, SqlState};
+
+use super::Link;
+use super::output::FLUSH_BYTES;
+use crate::Request;
+use crate::runner::Kept;
+
+/// Where a tail began.
+pub(super) struct Rerun {
+    savepoint: Savepoint,
+    /// From there to its `Sync`.
+    requests: Vec<Request>,
+    /// The statement with no name, which the first of those may bind and a later one replace.
+    unnamed: Option<Kept>,
+    buffered: usize,
+}
+
+impl Link<'_> {
+    /// Whether the short replies of a tail would all stay in the buffer.
+    pub(super) fn can_withhold_a_tail(&self) -> bool {
+        self.buffered() < FLUSH_BYTES / 2
+    }
+
+    pub(super) fn prepare_rerun(&mut self) {
+        let env = &self.runner.env;
+        self.rerun = Some(Rerun {
+            savepoint: env.transaction().savepoint(),
+            requests: self.requests.iter().take(self.prefetched).cloned().collect(),
+            unnamed: env.session.statements.find(b"").map(Kept::Awake),
+            buffered: self.buffered(),
+        });
+    }
+
+    /// Rewinds the session if the error may be due to the tail's additions, and otherwise returns it.
+    pub(super) async fn rerun_after(&mut self, error: SqlError) -> Result<(), SqlError> {
+        let (env, block) = (&self.runner.env, &self.runner.block);
+        let is_due = [SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK_DETECTED]
+            .contains(&error.state)
+            && !baton_host::planted!("rule-25-tail-not-run-again");
+        let Some(mut rerun) = self
+            .rerun
+            .take()
+            .filter(|_| is_due && block.is_open() && env.transaction().abandon_tail())
+        else {
+            return Err(error);
+        };
+        baton_host::rare!("addition: its tail is run again with locks");
+        if !baton_host::planted!("rule-25-tail-run-again-without-undo") {
+            env.transaction()
+                .rollback_to(&rerun.savepoint)
+                .await
+                .map_err(baton_catalog::to_sql_error)?;
+        }
+        self.replies.withheld.rewind(rerun.buffered);
+        self.client.retract(rerun.buffered);
+        env.session.statements.put(b"", rerun.unnamed);
+        let count = rerun.requests.len();
+        rerun.requests.truncate(count - std::mem::replace(&mut self.prefetched, count));
+        rerun.requests.into_iter().rev().for_each(|request| self.requests.push_front(request));
+        self.serving = None;
+        Ok(())
+    }
+}

@@ -1,0 +1,250 @@
+//! Additions to a reservable column, by transactions that are sent statement by statement.
+
+use super::*;
+
+const DECLARE: &str = "ALTER TABLE account ALTER balance SET (reservable = true),
+    ALTER small SET (reservable), ALTER COLUMN wide SET (reservable = 'on')";
+const BALANCE: &str = "SELECT balance FROM account WHERE id = 1";
+
+impl Stage {
+    /// Sessions on alternate nodes, each in a block.
+    async fn blocks<const N: usize>(&mut self) -> [Connection; N] {
+        self.keeper.run(DECLARE).await;
+        let mut sessions = Vec::new();
+        for node in self.nodes.iter().cycle().take(N) {
+            let mut session = node.connect().await;
+            session.run("SET lock_timeout = '20s'; BEGIN").await;
+            sessions.push(session);
+        }
+        sessions.try_into().ok().unwrap()
+    }
+}
+
+fn story(test: impl AsyncFnOnce(Stage) + 'static) {
+    baton_simhost::run(1, async { test(Stage::new().await).await });
+}
+
+fn add(amount: i32) -> String {
+    update(&format!("balance = balance + {amount}"))
+}
+
+#[test]
+fn additions_wait_for_no_other_and_each_transaction_sees_its_own() {
+    story(async |mut stage| {
+        let [mut a, mut b, mut c] = stage.blocks().await;
+        for (session, amount) in [(&mut a, 1), (&mut b, 20), (&mut c, -50)] {
+            assert_eq!(session.ask(&add(amount)).await, "UPDATE 1");
+        }
+        a.run(&format!("SAVEPOINT s; {}", add(300))).await;
+        b.run("COMMIT").await;
+        assert_eq!(a.ask(BALANCE).await, "421.00, SELECT 1");
+        assert_eq!(c.ask("SELECT sum(balance) FROM account").await, "70.00, SELECT 1");
+        a.run("ROLLBACK TO s").await;
+        assert_eq!(a.ask(BALANCE).await, "121.00, SELECT 1");
+        a.run("COMMIT").await;
+        c.run("ROLLBACK").await;
+        assert_eq!(c.ask(BALANCE).await, "121.00, SELECT 1");
+    });
+}
+
+/// An open addition, an update beside it, and that update's answers if the first commits and aborts.
+const MEETINGS: [[&str; 4]; 11] = [
+    ["balance = balance - 60", "balance = balance - 40", "UPDATE 1", "UPDATE 1"],
+    ["balance = balance - 60", "balance = balance - 40.01", "ERROR:  23514", "UPDATE 1"],
+    ["balance = balance - 60", "balance = balance - 100.01", "ERROR:  23514", "ERROR:  23514"],
+    ["balance = balance + 60", "balance = balance - 160", "UPDATE 1", "ERROR:  23514"],
+    ["balance = balance + 60", "balance = balance + 840", "ERROR:  22003", "UPDATE 1"],
+    ["small = small + 4", "small = small + 3", "UPDATE 1", "UPDATE 1"],
+    ["small = small + 4", "small = small + 4", "ERROR:  22003", "UPDATE 1"],
+    ["small = small - 4", "small = small + 12", "ERROR:  22003", "ERROR:  22003"],
+    ["wide = wide + 5", "wide = wide - 5 IF wide >= 5", "UPDATE 1", "UPDATE 0"],
+    ["wide = wide + 5", "wide = wide - 6 IF wide - 6 >= 0", "UPDATE 0", "UPDATE 0"],
+    ["wide = wide + 1", "wide = wide + 9223372036854775807", "ERROR:  22003", "UPDATE 1"],
+];
+
+#[test]
+fn an_addition_waits_only_if_its_answer_depends_on_an_open_one_and_then_holds_up_nobody() {
+    catches("rule-25-doubtful-addition-fails", async |mut stage| {
+        for [first, second, if_committed, if_aborted] in MEETINGS {
+            for (ending, answer) in [("COMMIT", if_committed), ("ROLLBACK", if_aborted)] {
+                stage.keeper.run("UPDATE account SET balance = 100, small = 32760, wide = 0").await;
+                let [mut a, mut b, mut bystander] = stage.blocks().await;
+                a.run(&update(first)).await;
+                if if_committed == if_aborted {
+                    b.send([query(&update(second))]);
+                } else {
+                    b.start_waiting(&update(second)).await;
+                    bystander.run(&add(0)).await;
+                    a.run(ending).await;
+                }
+                assert_eq!(b.answer().await, answer, "{second} at the {ending} of {first}");
+            }
+        }
+    });
+}
+
+#[test]
+fn any_open_addition_may_end_the_doubt_and_so_may_its_nodes_death() {
+    story(async |mut stage| {
+        let [mut large, mut small, mut waiter] = stage.blocks().await;
+        large.run(&add(-60)).await;
+        small.run(&format!("{}; SAVEPOINT s; {}", add(-10), add(-20))).await;
+        waiter.start_waiting(&add(-30)).await;
+        small.run("ROLLBACK TO s").await;
+        assert_eq!(waiter.answer().await, "UPDATE 1");
+        waiter.start_waiting(&add(-10)).await;
+        stage.nodes[1].end_life().await;
+        assert_eq!(waiter.answer().await, "UPDATE 1");
+    });
+}
+
+#[test]
+fn a_wait_in_doubt_is_a_wait_for_a_lock() {
+    story(async |mut stage| {
+        let [mut a, mut b] = stage.blocks().await;
+        a.run(&add(-40)).await;
+        b.run(&format!("{}; SAVEPOINT s; SET lock_timeout = 70", add(-40))).await;
+        assert_eq!(b.ask(&add(-40)).await, "ERROR:  55P03");
+        b.run("ROLLBACK TO s").await;
+        a.start_waiting(&add(-40)).await;
+        let blockers = stage.keeper.ask(&format!("SELECT pg_blocking_pids({})", a.key.pid)).await;
+        assert_eq!(blockers, format!("{{{}}}, SELECT 1", b.key.pid));
+        let mut answers = [b.ask(&add(-40)).await, a.answer().await];
+        answers.sort();
+        assert_eq!(answers, ["ERROR:  40P01", "UPDATE 1"]);
+    });
+}
+
+#[test]
+fn a_transaction_that_locks_a_row_after_adding_to_it_builds_on_all_additions() {
+    catches("rule-26-own-addition-hides-the-others", async |mut stage| {
+        let lock = "SELECT balance FROM account FOR UPDATE";
+        for (sql, answer) in [
+            ("UPDATE account SET balance = 2 * balance RETURNING balance", "222.00, UPDATE 1"),
+            ("DELETE FROM account WHERE balance = 101", "DELETE 0"),
+            (lock, "111.00, SELECT 1"),
+            ("SELECT balance FROM account WHERE id = 1 FOR SHARE", "111.00, SELECT 1"),
+            (
+                "SELECT balance FROM account, generate_series(1, 2) FOR UPDATE OF account",
+                "111.00, 111.00, SELECT 2",
+            ),
+        ] {
+            stage.keeper.run("UPDATE account SET balance = 100").await;
+            let [mut a, mut b] = stage.blocks().await;
+            a.run(&add(1)).await;
+            b.run(&add(10)).await;
+            a.start_waiting(sql).await;
+            b.run("COMMIT").await;
+            assert_eq!(a.answer().await, answer, "{sql}");
+        }
+    });
+}
+
+#[test]
+fn a_cursor_keeps_its_snapshot_when_its_transactions_addition_becomes_a_version() {
+    catches("rule-26-cursor-sees-what-its-addition-is-put-on", async |mut stage| {
+        let [mut a, mut b] = stage.blocks().await;
+        a.run(&format!("{}; DECLARE c CURSOR FOR {BALANCE}; {}", add(1), add(2))).await;
+        b.run(&format!("{}; COMMIT", add(10))).await;
+        a.run("UPDATE account SET balance = 2 * balance").await;
+        assert_eq!(a.ask("FETCH c").await, "101.00, FETCH 1");
+        assert_eq!(a.ask(BALANCE).await, "226.00, SELECT 1");
+    });
+}
+
+#[test]
+fn functions_and_triggers_add_too_and_exception_blocks_undo_that() {
+    story(async |mut stage| {
+        let code = "CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+                UPDATE account SET wide = wide + 1 WHERE id = 1;
+                BEGIN
+                    UPDATE account SET small = small - 1 WHERE id = 1;
+                    UPDATE account SET balance = balance - NEW.id WHERE id = 1;
+                EXCEPTION WHEN check_violation THEN END;
+                RETURN NULL;
+            END';
+            CREATE TRIGGER post AFTER INSERT ON note FOR EACH ROW EXECUTE FUNCTION post()";
+        stage.keeper.run(code).await;
+        let [mut a, mut b] = stage.blocks().await;
+        a.run("INSERT INTO note VALUES (10), (500), (20)").await;
+        b.run("INSERT INTO note VALUES (101), (70); COMMIT").await;
+        a.run("COMMIT").await;
+        assert_eq!(
+            a.ask("SELECT balance, small, wide FROM account").await,
+            "0.00|32757|5, SELECT 1"
+        );
+    });
+}
+
+#[test]
+fn an_update_takes_its_lock_at_a_higher_level_with_returning_and_after_a_reset() {
+    story(async |mut stage| {
+        for (change, begin, rest) in [
+            ("", "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", ""),
+            ("", "", "RETURNING balance"),
+            ("ALTER TABLE account ALTER balance RESET (reservable)", "", ""),
+            ("ALTER TABLE account ALTER balance SET (reservable = false)", "", ""),
+        ] {
+            let [mut a, mut b] = stage.blocks().await;
+            a.run(&format!("PREPARE add AS {} {rest}; EXECUTE add; COMMIT AND CHAIN", add(1)))
+                .await;
+            stage.keeper.run(change).await;
+            a.run(&format!("{begin}; EXECUTE add")).await;
+            b.start_waiting(&update("wide = wide + 1")).await;
+            a.run("COMMIT").await;
+            assert_eq!(b.answer().await, "UPDATE 1");
+        }
+    });
+}
+
+#[test]
+fn the_setting_is_shown_as_an_option_and_refused_where_it_could_never_work() {
+    story(async |Stage { mut keeper, .. }| {
+        keeper.run(DECLARE).await;
+        for (change, answer) in [
+            ("rough SET (reservable = true)", "ERROR:  42804"),
+            ("wide TYPE text", "ERROR:  42804"),
+            ("whole SET (reservable = true)", "ERROR:  42P16"),
+            ("wide SET (reservable = maybe)", "ERROR:  22023"),
+            ("wide SET (reservable, reservable)", "ERROR:  22023"),
+            ("wide SET (reserved = true)", "ERROR:  22023"),
+            ("wide RESET (reservable = true)", "ERROR:  42601"),
+            ("ranked SET (reservable = true)", "WARNING:  55000, ALTER TABLE"),
+            ("wide TYPE numeric", "ALTER TABLE"),
+            ("wide SET (n_distinct = -1)", "ALTER TABLE"),
+            ("small RESET (reservable)", "ALTER TABLE"),
+        ] {
+            assert_eq!(
+                keeper.ask(&format!("ALTER TABLE account ALTER {change}")).await,
+                answer,
+                "{change}"
+            );
+        }
+        keeper.run("CREATE TABLE alike (LIKE account INCLUDING ALL); CREATE VIEW seen AS TABLE account").await;
+        let shown =
+            "SELECT attname, attoptions FROM pg_attribute WHERE attoptions IS NOT NULL ORDER BY 1";
+        let expected =
+            ["balance", "ranked", "wide"].map(|name| format!("{name}|{{reservable=true}}, "));
+        assert_eq!(keeper.ask(shown).await, expected.concat() + "SELECT 3");
+    });
+}
+
+#[test]
+fn a_foreign_key_that_is_checked_without_its_leaf_still_holds() {
+    catches("key-shared-without-joining", async |mut stage| {
+        stage.keeper.run("ALTER TABLE note ADD FOREIGN KEY (id) REFERENCES account").await;
+        let mut sessions: [_; 9] = stage.blocks().await;
+        for session in sessions.iter_mut().step_by(2) {
+            session.run("INSERT INTO note VALUES (1)").await;
+        }
+        let [earlier @ .., deleter, last] = &mut sessions;
+        for session in earlier {
+            session.run("ROLLBACK").await;
+        }
+        deleter.run(&add(1)).await;
+        deleter.start_waiting("DELETE FROM account").await;
+        last.run("ROLLBACK").await;
+        assert_eq!(deleter.answer().await, "DELETE 1");
+        assert_eq!(deleter.ask("INSERT INTO note VALUES (1)").await, "ERROR:  23503");
+    });
+}
