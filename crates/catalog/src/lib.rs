@@ -29,6 +29,6 @@ pub use plans::Dependencies;
 pub use postponed::RoleChange;
 pub use schema::*;
 pub use table::{
-    Conflict, Edit, EntryEncoder, IndexExpressions, KeyRange, LockedRow, Missed, Modified, Refused,
-    RowKey, Rows, Scan, Tally, TreeBuilder, Wanted, key_prefix,
+    Backlog, Conflict, Edit, EntryEncoder, IndexExpressions, KeyRange, LockedRow, Missed, Modified,
+    Refused, RowKey, Rows, Scan, Tally, TreeBuilder, Wanted, key_prefix,
 };

@@ -66,6 +66,7 @@ pub use promises::{Promises, Settlement};
 pub use purge::Purge;
 pub use replies::Seen;
 pub use row::addition::{Addition, Moment, Refusal, Side};
+pub use row::bulk::LEAVES_AT_ONCE;
 pub use row::fit::HUGE_VALUE;
 pub use row::scan::{Entry, Scan};
 pub use sequences::cached::ComingRange;

@@ -1,12 +1,12 @@
 //! Key ranges that a transaction has written or read, in bounded memory.
 //!
-//! Past a limit, neighbouring ranges are merged. A range may thus cover keys that were never
-//! touched, which costs a longer walk or a needless `40001`, never a wrong answer.
+//! Past a limit, or if the node is short of memory, neighbouring ranges are merged. A range may thus
+//! cover keys that were never touched, which costs a longer walk or a needless `40001`, never a wrong answer.
 
 use std::ops::{Bound, Deref, Range};
 
 use baton_cache::Linger;
-use baton_model::BlockId;
+use baton_model::{BlockId, heap};
 use baton_tree::{Node, Tree};
 use smallvec::SmallVec;
 
@@ -123,7 +123,8 @@ impl Spans {
             return recent.absorb(&span);
         }
         // A transaction with very many trees can't get below the limit, and must not keep trying.
-        if self.0.len() >= limit && self.0.len().is_power_of_two() {
+        let is_full = || self.0.len() >= limit || !heap::has_room(4 * size_of_val(&self.0[..]));
+        if self.0.len().is_power_of_two() && is_full() {
             self.merge_neighbours();
             if self.0.len() > limit / 2 {
                 baton_host::rare!("spans-merged");

@@ -5,6 +5,7 @@
 //! that leaves an index's columns alone never touches it. An entry is changed only by the holder
 //! of its row's lock.
 
+mod backlog;
 mod build;
 mod bulk;
 mod layout;
@@ -20,6 +21,7 @@ use baton_transactions::{Approach, Direction, Found, Sight, Statement};
 use baton_values::{Context, Result, SqlError, Value, sql_error};
 use smallvec::SmallVec;
 
+pub use backlog::Backlog;
 pub use build::TreeBuilder;
 pub use bulk::Refused;
 pub use layout::key_prefix;
@@ -130,11 +132,12 @@ pub enum Missed {
 pub struct Rows<'a> {
     table: &'a Table,
     statement: &'a Statement,
+    backlog: Option<&'a Backlog>,
 }
 
 impl<'a> Rows<'a> {
     pub fn new(table: &'a Table, statement: &'a Statement) -> Self {
-        Self { table, statement }
+        Self { table, statement, backlog: None }
     }
 
     /// The key of the row with these values for the parts of the clustered index.

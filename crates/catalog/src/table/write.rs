@@ -8,6 +8,7 @@ use baton_transactions::{
 };
 use baton_values::{Result, SqlError, Value, sql_error};
 
+use super::backlog::Upkeep;
 use super::layout::{self, Entry};
 use super::{IndexExpressions, RowKey, Rows, Wanted, long};
 use crate::error::Failure;
@@ -363,6 +364,9 @@ impl Rows<'_> {
         expressions: &dyn IndexExpressions,
     ) -> Result<()> {
         let tree = self.table.indexes[at].tree;
+        if self.put_off(at, Upkeep::Insert, entry).await? {
+            return Ok(());
+        }
         match self.claim(tree, &entry.key, &entry.value).await? {
             Inserted::Done => self.require_trusted(at),
             Inserted::Duplicate(other) => {
@@ -434,6 +438,9 @@ impl Rows<'_> {
 
     async fn delete_entry(&self, at: usize, entry: &Entry) -> Result<()> {
         let index = &self.table.indexes[at];
+        if self.put_off(at, Upkeep::Delete, entry).await? {
+            return Ok(());
+        }
         // In a unique index that is still being built, the key may be another row's.
         if index.state != crate::IndexState::Ready {
             let held = self.statement.get(index.tree, &entry.key, Sight::Latest).await.or_sql()?;

@@ -73,6 +73,9 @@ impl Execution {
             }
             let mut run = Run::new(&*env, &prepared.plan, parameters, statement);
             (run.is_for_one_row, run.may_be_bare) = (is_for_one_row, may_be_bare);
+            let only_changes =
+                matches!(prepared.plan.root.operator, crate::plan::Operator::Change(_));
+            run.backlog = (only_changes && !prepared.runs_code).then(Default::default);
             match prepared.explain {
                 None => shared.produce(&run, &prepared, prepared.columns.is_some()).await,
                 Some(options) => {

@@ -47,7 +47,7 @@ mod writer;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::time::Duration;
 
-use baton_catalog::OrSqlError;
+use baton_catalog::{Backlog, OrSqlError};
 use baton_transactions::Statement;
 use baton_values::{Result, Value, meter};
 use futures::FutureExt;
@@ -92,6 +92,8 @@ pub(crate) struct Run<'a> {
     /// Each subquery's last result.
     results: RefCell<Vec<Option<wait::Kept>>>,
     pending: Pending,
+    /// It has one if all that it does is to update or delete rows of one table.
+    backlog: Option<Backlog>,
     /// Whether a query in its `WITH` changes a table.
     writes_in_with: bool,
     /// Whether it may update or delete.
@@ -140,6 +142,7 @@ impl<'a> Run<'a> {
             frame: RefCell::default(),
             results: RefCell::default(),
             pending: Pending::default(),
+            backlog: None,
             writes_in_with: false,
             changes_old_rows: false,
             sets: Vec::new(),

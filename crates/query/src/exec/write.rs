@@ -175,14 +175,17 @@ impl<'a> Cx<'a> {
     }
 
     pub(super) async fn change(self, change: &'a Change, inputs: &'a [Node]) -> Result<()> {
-        let (writer, mut rows) = (Writer::new(self, &change.rules), self.open(&inputs[0]));
+        let (mut writer, mut rows) = (Writer::new(self, &change.rules), self.open(&inputs[0]));
+        if let Some(backlog) = &self.run.backlog {
+            writer.rows = writer.rows.with_backlog(backlog);
+        }
         while rows.next().await? {
             match self.change_row(&writer, change, Sight::Snapshot).await? {
                 Modified::Kept => Box::pin(self.change_newest(&writer, change, inputs)).await?,
                 modified => writer.emit(modified).await?,
             }
         }
-        Ok(())
+        Box::pin(writer.rows.clear_backlog()).await
     }
 
     /// Hands each of a view's rows to its `INSTEAD OF` triggers. As in PostgreSQL, nothing is locked.

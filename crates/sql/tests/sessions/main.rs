@@ -20,6 +20,7 @@ mod frames_in_errands;
 mod frames_under_ddl;
 mod fresh_definitions;
 mod full_disk;
+mod growth;
 mod harness;
 mod hot_rows;
 mod index_builds;

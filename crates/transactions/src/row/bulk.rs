@@ -4,17 +4,37 @@
 //! cell. Such rows go into a leaf together. Any other row takes the ordinary path.
 
 use baton_tree::{Run, Tree};
+use futures::future::join_all;
 
 use crate::row::cell::{Author, Body, Kind, Version};
 use crate::row::fit::max_inline;
 use crate::spans::{Span, successor};
 use crate::{Inserted, Isolation, Result, Statement};
 
+/// How many leaves a statement that writes many rows fetches side by side.
+pub const LEAVES_AT_ONCE: usize = 64;
+
 fn size(rows: &[(&[u8], &[u8])]) -> usize {
     rows.iter().map(|(key, value)| key.len() + value.len()).sum()
 }
 
 impl Statement {
+    /// Whether a write of this key would have to wait for its leaf.
+    pub fn lacks_leaf(&self, tree: Tree, key: &[u8]) -> bool {
+        let (transaction, forest) = (self.transaction(), self.transaction().node().forest());
+        forest.guess_leaf(tree, key).is_none_or(|leaf| forest.try_write(tree, leaf, key).is_none())
+            && transaction.post_target(tree, key).is_none()
+    }
+
+    /// Fetches the leaves of keys that are about to be written, side by side.
+    pub async fn fetch_leaves(&self, keys: impl Iterator<Item = (Tree, &[u8])>) -> Result<()> {
+        let connection = self.transaction().connection();
+        // Whatever goes wrong will go wrong again for the real write.
+        let fetch = async |(tree, key)| drop(connection.node().forest().write(tree, key).await);
+        let lacking = keys.filter(|&(tree, key)| self.lacks_leaf(tree, key));
+        connection.interruptible(join_all(lacking.map(&fetch))).await.map(drop)
+    }
+
     /// Does what [`Statement::insert`] would for each row in turn, fastest if the keys ascend, and
     /// takes the inserted rows off `rows`. So after a duplicate or an error, the first is the cause.
     pub async fn insert_all(&self, tree: Tree, rows: &mut &[(&[u8], &[u8])]) -> Result<Inserted> {
@@ -28,6 +48,7 @@ impl Statement {
             (Author::Intent(transaction.xid()?), transaction.0.boundaries.borrow().current());
         transaction.0.has_changed_rows.set(true);
         let (mut run, max_inline) = (Run::default(), max_inline(forest.limits()));
+        let mut unfetched = rows.len();
         while let Some(&(key, value)) = rows.first() {
             connection.note_data();
             if run.first().is_none() {
@@ -47,6 +68,11 @@ impl Statement {
                 count = Box::pin(transaction.post_inserts(target, tree, rows)).await?;
                 run = Run::default();
             } else if run.first().is_some() {
+                if (2..=unfetched).contains(&rows.len()) && self.lacks_leaf(tree, key) {
+                    unfetched = rows.len().saturating_sub(LEAVES_AT_ONCE);
+                    let coming = rows.iter().take(LEAVES_AT_ONCE).map(|&(key, _)| (tree, key));
+                    Box::pin(self.fetch_leaves(coming)).await?;
+                }
                 let mut leaf = connection.interruptible(forest.write(tree, key)).await??;
                 transaction.check_running()?;
                 count = leaf.search(key).err().map_or(0, |index| leaf.insert_run(index, &run));

@@ -1,0 +1,72 @@
+//! Changes of index entries that wait until their leaves can be fetched side by side.
+//!
+//! A statement that changes many rows learns of each entry only at its row, and would wait for one leaf
+//! after another. An entry in an index that is not unique can't be refused, and only a later statement could
+//! miss it. So it may be changed at any time before its own statement ends or runs another.
+
+use std::cell::RefCell;
+
+use baton_transactions::{Inserted, LEAVES_AT_ONCE};
+use baton_values::{Result, sql_error};
+
+use super::Rows;
+use super::layout::Entry;
+use crate::OrSqlError;
+
+#[derive(Clone, Copy)]
+pub(super) enum Upkeep {
+    Delete,
+    Insert,
+}
+
+/// For one table, with the position of each entry's index.
+#[derive(Default)]
+pub struct Backlog(RefCell<Vec<(usize, Upkeep, Entry)>>);
+
+impl<'a> Rows<'a> {
+    /// The caller must [clear](Self::clear_backlog) it before anything reads the table's indexes anew.
+    pub fn with_backlog(self, backlog: &'a Backlog) -> Self {
+        Self { backlog: Some(backlog), ..self }
+    }
+
+    /// Puts off a change if that may save a wait, and says whether it has.
+    pub(super) async fn put_off(&self, at: usize, upkeep: Upkeep, entry: &Entry) -> Result<bool> {
+        let index = &self.table.indexes[at];
+        let Some(Backlog(changes)) = self.backlog.filter(|_| index.takes_any_entry()) else {
+            return Ok(false);
+        };
+        // Changes keep their order, since one row may take the key that another has left.
+        if changes.borrow().is_empty() && !self.statement.lacks_leaf(index.tree, &entry.key) {
+            return Ok(false);
+        }
+        changes.borrow_mut().push((at, upkeep, entry.clone()));
+        if changes.borrow().len() == LEAVES_AT_ONCE {
+            Box::pin(self.clear_backlog()).await?;
+        }
+        Ok(true)
+    }
+
+    pub async fn clear_backlog(&self) -> Result<()> {
+        let changes = self.backlog.map(|backlog| backlog.0.take()).unwrap_or_default();
+        let tree = |at: usize| self.table.indexes[at].tree;
+        let keys = changes.iter().map(|(at, _, entry)| (tree(*at), &entry.key[..]));
+        if changes.len() > 1 {
+            self.statement.fetch_leaves(keys).await.or_sql()?;
+        }
+        for (at, upkeep, Entry { key, value }) in changes {
+            match upkeep {
+                Upkeep::Delete => _ = self.statement.delete(tree(at), &key).await.or_sql()?,
+                Upkeep::Insert => {
+                    if let Inserted::Duplicate(_) = self.claim(tree(at), &key, &value).await? {
+                        let name = &self.table.indexes[at].name;
+                        return Err(sql_error!(
+                            DATA_CORRUPTED,
+                            "index \"{name}\" has a stale entry"
+                        ));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,58 @@
+//! Costs that must not grow with a table, its history or a crowd. Each test counts work, or round trips
+//! by the simulated clock.
+
+use std::time::Duration;
+
+use baton_host::{now, sleep};
+use baton_simhost::{Delay, times_reached};
+
+use crate::harness::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(2);
+
+fn run_far_apart(test: impl Future<Output = ()> + 'static) {
+    let network_delay = Delay::exactly_micros(1000);
+    baton_simhost::run_with(
+        baton_simhost::Config { network_delay, ..baton_simhost::Config::new(1) },
+        test,
+    );
+}
+
+#[test]
+fn a_statement_fetches_the_leaves_of_its_index_entries_side_by_side() {
+    run_far_apart(async {
+        let cluster = Cluster::with_large_journal();
+        let fill =
+            |ids| format!("INSERT INTO t SELECT g, md5(g::text) FROM generate_series({ids}) g");
+        let index = "CREATE INDEX ON t (repeat(payer, 20))";
+        let schema = format!(
+            "CREATE TABLE t (id int PRIMARY KEY, payer text); {}; {index}",
+            fill("1, 20000")
+        );
+        let first = cluster.start_node(1).await;
+        first.connect().await.run(&schema).await;
+        for (node, sql) in [
+            (2, &*fill("20001, 20500")),
+            (3, "UPDATE t SET payer = md5(payer), id = id - 1 WHERE id <= 500"),
+            (4, "DELETE FROM t WHERE id BETWEEN 1001 AND 1500"),
+        ] {
+            let mut session = cluster.start_node(node).await.connect().await;
+            let began = now();
+            assert!(session.ask(sql).await.ends_with(" 500"));
+            let round_trips = began.elapsed().div_duration_f32(ROUND_TRIP);
+            assert!(round_trips < 150.0, "{sql} took {round_trips}");
+        }
+        assert_eq!(first.check_indexes().await, [""; 0]);
+    });
+}
+
+#[test]
+fn a_large_scattered_batch_remembers_its_own_keys_and_no_others() {
+    with_session(async |session| {
+        let sql = "CREATE TABLE t (id int PRIMARY KEY, n int);
+            INSERT INTO t SELECT generate_series(1, 20010); COMMIT;
+            DO 'BEGIN FOR i IN 1..20010 LOOP UPDATE t SET n = 1 WHERE id = i * 7919 % 20011; END LOOP; END'";
+        session.run(sql).await;
+        assert_eq!(times_reached("spans-merged"), 0);
+    });
+}
