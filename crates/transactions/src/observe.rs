@@ -26,7 +26,7 @@ const SAMPLE: u64 = 16;
 pub type RowHeat = Heat<(TreeId, Vec<u8>), 2>;
 
 /// What a lock is on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lockable {
     Table(u64),
     Advisory(AdvisoryKey),

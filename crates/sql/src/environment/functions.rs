@@ -1,6 +1,5 @@
 //! Functions of the session, of transactions and their outcomes, and of advisory locks.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_catalog::{OrSqlError, PG_CATALOG, to_sql_error};
@@ -12,6 +11,7 @@ use super::{Environment, declare_functions};
 use crate::DATABASE;
 use crate::engine::{Activity, Answer, Question, Which};
 use crate::settings::SERVER_VERSION;
+use crate::system::Blockers;
 
 declare_functions! {
     version() -> Text, Stable;
@@ -212,16 +212,13 @@ impl Environment {
         Ok(answers.iter().any(|(_, answer)| matches!(answer, Answer::Done)))
     }
 
-    /// The session that one is directly behind, and its other rivals.
     async fn blocking_pids(&self, pid: i32) -> Result<Value> {
-        let waiter = self.sessions(Which::Pid(pid)).await?.pop();
-        let mut pids = BTreeSet::new();
-        if let Some(wait) = waiter.as_ref().and_then(Activity::lock_wait) {
-            if let Some(next) = self.connection.blocker(wait).await.or_sql()? {
-                pids.extend(self.sessions(Which::Connection(next)).await?.iter().map(|it| it.pid));
-            }
-            pids.extend(crate::system::rivals(self, pid, wait).await?);
-        }
+        let blockers = match self.blockers.take().filter(|it| it.is_fresh()) {
+            Some(blockers) => blockers,
+            None => Box::new(Blockers::survey(self).await?),
+        };
+        let pids = blockers.of(self, pid).await?;
+        self.blockers.set(Some(blockers));
         Ok(Value::array(pids.into_iter().map(Value::from).collect()))
     }
 

@@ -68,6 +68,8 @@ pub(crate) struct Environment {
     listing: RefCell<Option<Arc<Listing>>>,
     /// Whether a routine has run a statement for which the outermost one's `listing` was dropped.
     owes_listing: Cell<bool>,
+    /// The running statement's last survey.
+    blockers: Cell<Option<Box<crate::system::Blockers>>>,
     /// As of the transaction's one snapshot. `pg_dump` sends thousands of queries so.
     snapshots_listing: RefCell<Option<Arc<Listing>>>,
     snapshots_directory: RefCell<Option<Arc<Directory>>>,
@@ -96,6 +98,7 @@ impl Environment {
             this: this.clone(),
             frames: Frames::default(),
             owes_listing: Cell::new(false),
+            blockers: Cell::default(),
             session,
             local,
             access: Access::new(service.catalog.clone()),
@@ -136,6 +139,7 @@ impl Environment {
         self.new_labels.take();
         self.missing_label.take();
         self.listing.take();
+        self.blockers.take();
         self.snapshots_listing.take();
         self.snapshots_directory.take();
         self.last_read.take();
@@ -155,6 +159,7 @@ impl Environment {
         self.start_clock();
         self.frames.start_epoch();
         self.last_read.take();
+        self.blockers.take();
         let had_listing = self.listing.take().is_some();
         if self.frames.are_any_open() {
             self.owes_listing.update(|owes| owes || had_listing);

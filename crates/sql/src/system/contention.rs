@@ -45,13 +45,13 @@ fn catalog_of(env: &Environment, lock: u64) -> Option<&'static str> {
 }
 
 /// A session, with its open transactions and the table and advisory locks that it holds.
-struct Holder {
-    session: Activity,
-    xids: Vec<Xid>,
-    held: Vec<Lock>,
+pub(super) struct Holder {
+    pub session: Activity,
+    pub xids: Vec<Xid>,
+    pub held: Vec<Lock>,
 }
 
-async fn holders(env: &Environment) -> Result<Vec<Holder>> {
+pub(super) async fn holders(env: &Environment) -> Result<Vec<Holder>> {
     let (mut stored, mut pace) = (HashMap::<_, Vec<_>>::default(), Pace::start());
     for (xid, lock) in env.connection.stored_locks().await.or_sql()? {
         stored.entry(xid).or_default().push(lock);
@@ -77,31 +77,6 @@ async fn holders(env: &Environment) -> Result<Vec<Holder>> {
         pace.step(&env.connection).await?;
     }
     Ok(holders)
-}
-
-/// The sessions that hold what one waits for, or have waited longer for it, in a conflicting mode.
-pub(crate) async fn rivals(env: &Environment, pid: i32, wait: &LockWait) -> Result<Vec<i32>> {
-    let (own, others): (Vec<_>, Vec<_>) =
-        holders(env).await?.into_iter().partition(|it| it.session.pid == pid);
-    // Its wait is measured again, together with the others'.
-    let Some((own, wait)) = own
-        .first()
-        .and_then(|own| Some((own, own.session.lock_wait().filter(|now| now.lock == wait.lock)?)))
-    else {
-        return Ok(Vec::new());
-    };
-    let has_rival = |held: &[Lock], lock: &Lock| held.iter().any(|it| it.conflicts_with(lock));
-    // A session passes those that it is holding up.
-    let is_ahead = |other: &LockWait| {
-        other.waited > wait.waited
-            && other.lock.conflicts_with(&wait.lock)
-            && !has_rival(&own.held, &other.lock)
-            && other.row_holder().is_none_or(|xid| !own.xids.contains(&xid))
-    };
-    let blocks = |other: &&Holder| {
-        has_rival(&other.held, &wait.lock) || other.session.lock_wait().is_some_and(is_ahead)
-    };
-    Ok(others.iter().filter(blocks).map(|other| other.session.pid).collect())
 }
 
 impl Source<'_> {

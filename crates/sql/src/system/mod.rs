@@ -3,6 +3,7 @@
 //! Nothing here is stored. A table's rows are computed from the statement's [`Listing`] of the
 //! catalog, and the ordinary executor queries them. `tables.txt` declares the tables.
 
+mod blockers;
 mod built_ins;
 mod cluster;
 mod contention;
@@ -31,7 +32,7 @@ use baton_values::meter::metered;
 use baton_values::{
     Context, EnumType, IntervalStyle, Oid, Result, SqlError, TimeZone, Type, Value,
 };
-pub(crate) use contention::rivals;
+pub(crate) use blockers::Blockers;
 pub(crate) use functions::{FUNCTIONS, call};
 use futures::stream::{LocalBoxStream, iter, once};
 use futures::{Stream, StreamExt, TryStreamExt};

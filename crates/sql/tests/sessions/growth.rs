@@ -56,3 +56,21 @@ fn a_large_scattered_batch_remembers_its_own_keys_and_no_others() {
         assert_eq!(times_reached("spans-merged"), 0);
     });
 }
+
+#[test]
+fn one_survey_of_locks_finds_the_blockers_of_many_sessions() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+        let (mut holder, mut waiters) = (nodes[0].connect().await, Vec::new());
+        holder.run("CREATE TABLE t (id int); COMMIT; BEGIN; LOCK t").await;
+        for node in nodes.iter().cycle().take(300) {
+            waiters.push(node.connect().await);
+        }
+        waiters.iter().for_each(|waiter| waiter.send([query("TABLE t")]));
+        sleep(Duration::from_millis(300)).await;
+        let sql = "SELECT count(*) FROM pg_stat_activity WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))";
+        assert_eq!(holder.ask(sql).await, "300, SELECT 1");
+        assert!((1..20).contains(&times_reached("sql: all locks are surveyed for blockers")));
+    });
+}
