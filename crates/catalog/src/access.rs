@@ -16,11 +16,11 @@ use crate::cache::{Cached, Definitions, Listed};
 use crate::plans::Recording;
 use crate::store::{self, Store};
 use crate::{
-    Catalog, Directory, Header, OrSqlError, PG_CATALOG, Privileges, Relation, SUPERUSER, Schema,
-    Table,
+    Catalog, Database, Directory, Header, OrSqlError, PG_CATALOG, Privileges, Relation, SUPERUSER,
+    Schema, Table,
 };
 
-/// The table lock that stands for the directory. Readers hold it in the weakest mode, which no
+/// The table lock that stands for all directories. Readers hold it in the weakest mode, which no
 /// change of the directory conflicts with.
 pub const DIRECTORY_LOCK: Oid = 0;
 
@@ -66,6 +66,7 @@ pub struct Access {
     /// Each as the session's statements last found it under its relation's lock.
     pub(crate) row_types: RefCell<HashMap<Oid, Arc<RowType>>>,
     pub(crate) is_upgrading: Cell<bool>,
+    pub(crate) temporary_of: Cell<Option<u64>>,
 }
 
 impl Access {
@@ -82,6 +83,7 @@ impl Access {
             recording: RefCell::default(),
             row_types: RefCell::default(),
             is_upgrading: Cell::default(),
+            temporary_of: Cell::default(),
         }
     }
 
@@ -159,14 +161,26 @@ impl Access {
         if self.directory.borrow().0 == Some(version) {
             return Ok(());
         }
-        let directory = match self.cached(|cache| cache.directory.clone()) {
+        let mut directory = match self.cached(|cache| cache.directory.clone()) {
             Some((cached, directory)) if cached == version => directory,
-            _ => {
-                let directory = Arc::new(Box::pin(self.store().directory()).await?);
+            older => {
+                let read = Box::pin(self.store().directory()).await?;
+                // A change in another database leaves this one's plans as they are.
+                let same = older.map(|(_, older)| older).filter(|older| **older == read);
+                let directory = same.unwrap_or_else(|| Arc::new(read));
                 self.remember(|cache| cache.directory = Some((version, Arc::clone(&directory))));
                 directory
             }
         };
+        if let Some(session) = self.temporary_of.get()
+            && let Some(own) =
+                Box::pin(self.store().get::<crate::Temporary>(&store::temporary_key(session)))
+                    .await?
+        {
+            let directory = Arc::make_mut(&mut directory);
+            directory.schemas.push(Schema::temporary(own.schema));
+            directory.temporary = Some(own);
+        }
         self.directory.replace((Some(version), directory));
         Ok(())
     }
@@ -175,26 +189,31 @@ impl Access {
     /// `pg_catalog`.
     pub fn search_path(&self) -> Vec<Oid> {
         let (directory, viewpoint) = (self.directory(), self.viewpoint());
-        let user = directory.role(self.role()).map_or("", |role| &role.name);
+
         let mut path = Vec::new();
         for name in &viewpoint.search_path {
-            baton_values::meter::spend(directory.schemas.len());
-            if let Some(schema) = directory.schema_named(if name == "$user" { user } else { name })
-                && self.require_on_schema(schema, Privileges::USAGE).is_ok()
-                && !path.contains(&schema.oid)
-            {
-                path.push(schema.oid);
-            }
+            path.extend(self.schema_in_path(&directory, name).filter(|it| !path.contains(it)));
         }
         path
+    }
+
+    /// The schema that an entry of the search path stands for, if it may be used.
+    pub(crate) fn schema_in_path(&self, directory: &Directory, name: &str) -> Option<Oid> {
+        baton_values::meter::spend(directory.schemas.len());
+        let name = if name == "$user" { &directory.role(self.role())?.name } else { name };
+        let schema = directory.schema_named(name)?;
+        self.require_on_schema(schema, Privileges::USAGE).ok().map(|()| schema.oid)
     }
 
     /// Where to look for a name with this qualifier, in order. Nowhere if there is no such schema.
     pub fn schemas_for(&self, qualifier: Option<&str>) -> Result<Vec<Oid>> {
         let Some(name) = qualifier else {
             let mut path = self.search_path();
-            if !path.contains(&PG_CATALOG) {
-                path.insert(0, PG_CATALOG);
+            let temporary = self.directory.borrow().1.temporary.as_ref().map(|own| own.schema);
+            for implied in [PG_CATALOG].into_iter().chain(temporary) {
+                if !path.contains(&implied) {
+                    path.insert(0, implied);
+                }
             }
             return Ok(path);
         };
@@ -318,7 +337,7 @@ impl Access {
                 return Ok(Some(Named::Index(table, at)));
             }
             // An index can be made or renamed under a weak lock's feet.
-            self.transaction().forget_schema_version(oid.into());
+            self.transaction().forget_schema_version(self.lock_of(oid));
         }
     }
 
@@ -421,7 +440,8 @@ impl Access {
             return Ok(known);
         }
         if sight == Sight::Latest {
-            store = Store::read_by(self.transaction().fresh_statement().await.or_sql()?);
+            store =
+                Store::new(self.transaction().fresh_statement().await.or_sql()?, self.database());
         }
         let listed = Listed {
             relations: store.list(store::RELATION_PREFIX, Sight::Snapshot).await?.into(),
@@ -466,7 +486,9 @@ impl Access {
     }
 
     pub fn require_on_schema(&self, schema: &Schema, wanted: Privileges) -> Result<()> {
-        if self.directory.borrow().1.allows(self.role(), wanted, schema.owner, &schema.acl) {
+        if Schema::is_temporary(schema.oid)
+            || self.directory.borrow().1.allows(self.role(), wanted, schema.owner, &schema.acl)
+        {
             return Ok(());
         }
         Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied for schema {}", schema.name))
@@ -496,17 +518,32 @@ impl Access {
         self.directory.borrow_mut().0 = None;
     }
 
+    /// The number under which one of the database's objects is locked.
+    pub fn lock_of(&self, object: impl Into<u64>) -> u64 {
+        match object.into() {
+            shared if shared == DIRECTORY_LOCK.into() => shared,
+            own => own ^ u64::from(Database::realm(self.database())) << 32,
+        }
+    }
+
+    /// Locks one of the database's objects, or a role, which has the same lock in all databases.
+    pub async fn lock_object(&self, object: Oid, mode: TableLock) -> Result<()> {
+        let is_role = self.directory.borrow().1.role(object).is_some();
+        let lock = if is_role { object.into() } else { self.lock_of(object) };
+        self.transaction().lock_table(lock, mode, Wait::Block).await.or_sql().map(drop)
+    }
+
     pub(crate) async fn lock(
         &self,
         object: impl Into<u64>,
         mode: TableLock,
         wait: Wait,
     ) -> Result<SchemaVersion> {
-        self.transaction().lock_table(object.into(), mode, wait).await.or_sql()
+        self.transaction().lock_table(self.lock_of(object), mode, wait).await.or_sql()
     }
 
     pub(crate) fn store(&self) -> Store {
-        Store::of(&self.transaction())
+        Store::new(self.transaction().statement(), self.database())
     }
 
     pub(crate) fn cached<T>(&self, read: impl FnOnce(&Definitions) -> T) -> T {

@@ -17,7 +17,9 @@ use crate::{Directory, Relation, Routine, VirtualTable};
 /// Entries of dropped relations are never asked for again, so a full cache starts afresh.
 const MAX_ENTRIES: usize = 100_000;
 
+/// That of one database.
 pub struct Catalog {
+    pub(crate) database: Oid,
     pub(crate) committed: RwLock<Definitions>,
     /// Every relation and routine as last read, with the stamps that stood then.
     pub(crate) listed: RwLock<Option<Listed>>,
@@ -66,9 +68,10 @@ impl Definitions {
 }
 
 impl Catalog {
-    pub fn new(virtual_tables: Vec<Arc<VirtualTable>>) -> Arc<Self> {
+    pub fn new(database: Oid, virtual_tables: Vec<Arc<VirtualTable>>) -> Arc<Self> {
         let (committed, listed, generations, has_unchecked, met_unchecked) = Default::default();
         Arc::new(Self {
+            database,
             committed,
             listed,
             virtual_tables,

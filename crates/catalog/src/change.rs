@@ -121,6 +121,11 @@ impl Access {
             store.delete(&store::name_key(schema, name)).await?;
         }
         store.delete(&store::relation_key(relation.oid)).await?;
+        self.free(relation).await
+    }
+
+    /// Has a relation's rows, indexes or counter go with the commit.
+    pub(crate) async fn free(&self, relation: &Relation) -> Result<()> {
         let transaction = self.transaction();
         match relation {
             Relation::Table(table) => {
@@ -158,10 +163,7 @@ impl Access {
             self.note_checked(None).await?;
         }
         let records = self.begin_change(DIRECTORY_LOCK).await?;
-        records.put(store::DIRECTORY_KEY, directory).await?;
-        if directory.settings != old.settings {
-            records.put(store::SETTINGS_KEY, &directory.settings).await?;
-        }
+        records.put_directory(old, directory).await?;
         self.refresh().await
     }
 
@@ -179,7 +181,7 @@ impl Access {
         if matches!(object, crate::SUPERUSER | crate::PUBLIC_ROLE) {
             return Ok(());
         }
-        self.lock(object, TableLock::RowShare, Wait::Block).await?;
+        self.lock_object(object, TableLock::RowShare).await?;
         self.refresh().await?;
         if self.directory().has(object)
             || self.find_routine(object).await?.is_some()
@@ -192,7 +194,7 @@ impl Access {
 
     /// Waits for every transaction that has pinned `object`, and keeps new ones out.
     pub async fn seize(&self, object: Oid) -> Result<()> {
-        self.lock(object, TableLock::AccessExclusive, Wait::Block).await?;
+        self.lock_object(object, TableLock::AccessExclusive).await?;
         self.refresh().await
     }
 
@@ -220,7 +222,7 @@ impl Access {
 
     async fn begin_change(&self, oid: Oid) -> Result<Store> {
         self.changed();
-        self.transaction().change_schema(oid.into()).await.or_sql()?;
+        self.transaction().change_schema(self.lock_of(oid)).await.or_sql()?;
         Ok(self.store())
     }
 }

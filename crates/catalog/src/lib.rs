@@ -9,6 +9,7 @@ mod access;
 mod cache;
 mod change;
 mod checked;
+mod databases;
 mod error;
 mod pace;
 mod plans;
@@ -18,6 +19,7 @@ mod schema;
 mod snapshot;
 mod store;
 mod table;
+mod temporary;
 mod types;
 
 pub use access::{Access, DIRECTORY_LOCK, Named, Viewpoint};
@@ -32,3 +34,4 @@ pub use table::{
     Backlog, Conflict, Edit, EntryEncoder, IndexExpressions, KeyRange, LockedRow, Missed, Modified,
     Refused, RowKey, Rows, Scan, Tally, TreeBuilder, Wanted, key_prefix,
 };
+pub use temporary::{PG_TEMP, Temporary};

@@ -34,6 +34,13 @@ impl Dependencies {
     pub fn relations(&self) -> impl Iterator<Item = Oid> {
         self.recording.locks.iter().filter_map(|(object, ..)| Oid::try_from(*object).ok())
     }
+
+    /// Those whose rows the plan may lock or change.
+    pub fn targets(&self) -> impl Iterator<Item = Oid> {
+        let locks =
+            self.recording.locks.iter().filter(|(_, mode, _)| *mode > TableLock::AccessShare);
+        locks.filter_map(|(object, ..)| Oid::try_from(*object).ok())
+    }
 }
 
 #[derive(Debug)]

@@ -1,5 +1,5 @@
 //! The changes of the directory that an ordinary role may make: to its own password, default
-//! settings and default privileges, and to the types and schemas that it owns.
+//! settings and default privileges, and to the types, schemas and databases that it owns.
 //!
 //! These are parts of records that all roles share, so whoever stores one holds the directory's lock
 //! until its transaction ends. An unprivileged client could thus keep a superuser from locking out
@@ -13,8 +13,8 @@ use baton_values::{Oid, Result, sql_error};
 
 use crate::store::{self, Store};
 use crate::{
-    Access, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, OrSqlError, Privileges,
-    Schema, ScramVerifier,
+    Access, Database, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, OrSqlError,
+    Privileges, Schema, ScramVerifier,
 };
 
 /// Any role may set its own, and every node keeps them all in memory.
@@ -28,6 +28,7 @@ pub(crate) struct Postponed {
     pub enums: BTreeMap<Oid, Option<Enum>>,
     pub schemas: BTreeMap<Oid, Option<Schema>>,
     pub domains: BTreeMap<Oid, Option<Domain>>,
+    pub databases: BTreeMap<Oid, Option<Database>>,
     /// More names for [`Directory::overloaded`].
     pub overloaded: BTreeSet<String>,
 }
@@ -38,6 +39,7 @@ impl Postponed {
             && self.enums.is_empty()
             && self.schemas.is_empty()
             && self.domains.is_empty()
+            && self.databases.is_empty()
             && self.overloaded.is_empty()
     }
 
@@ -46,6 +48,7 @@ impl Postponed {
         replace(&mut directory.enums, self.enums, |it| it.oid);
         replace(&mut directory.schemas, self.schemas, |it| it.oid);
         replace(&mut directory.domains, self.domains, |it| it.oid);
+        replace(&mut directory.databases, self.databases, |it| it.oid);
         directory.overloaded.extend(self.overloaded);
     }
 
@@ -143,10 +146,15 @@ impl Access {
         self.postpone(Postponed { domains: [(oid, new)].into(), ..Postponed::default() }).await
     }
 
-    /// Likewise for a schema, whose default privileges are dropped with it. A new name takes the
-    /// directory's lock as well.
+    /// Likewise for a schema, whose default privileges are dropped with it. A new name must
+    /// be held as well.
     pub async fn set_schema(&self, oid: Oid, new: Option<Schema>) -> Result<()> {
         self.postpone(Postponed { schemas: [(oid, new)].into(), ..Postponed::default() }).await
+    }
+
+    /// Likewise for a database, apart from what is in it.
+    pub async fn set_database(&self, oid: Oid, new: Option<Database>) -> Result<()> {
+        self.postpone(Postponed { databases: [(oid, new)].into(), ..Postponed::default() }).await
     }
 
     pub(crate) async fn note_overloaded(&self, name: &str) -> Result<()> {
@@ -164,6 +172,7 @@ impl Access {
         changes.enums.extend(more.enums);
         changes.schemas.extend(more.schemas);
         changes.domains.extend(more.domains);
+        changes.databases.extend(more.databases);
         changes.overloaded.extend(more.overloaded);
         self.require_room("roles, schemas and enums", Some(&*self.directory()), &directory)?;
         self.require_room("this transaction's changes of roles", None, &changes.roles)?;
@@ -195,7 +204,7 @@ impl Access {
             store.put(store::DEFAULT_PRIVILEGES_KEY, &privileges).await?;
         }
         let stored = store.directory().await?;
-        if stored != *directory {
+        if stored != directory.without_temporary() {
             self.store_directory(&stored, &directory).await?;
         }
         Ok(())

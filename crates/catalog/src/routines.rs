@@ -16,12 +16,14 @@ use siphasher::sip::SipHasher13;
 use crate::store::{overloads_key, routine_key};
 use crate::{Access, OrSqlError, Privileges, Routine, Schema};
 
+const NAME_LOCK: u64 = 1 << 62;
+
 /// The lock of the name with this key. It is above every OID. Two names may share one, and then only
 /// wait for each other's changes.
-fn name_lock(key: &[u8]) -> u64 {
+pub(crate) fn name_lock(key: &[u8]) -> u64 {
     let mut hasher = SipHasher13::new();
     hasher.write(key);
-    hasher.finish() >> 2 | 1 << 62
+    hasher.finish() >> 2 | NAME_LOCK
 }
 
 impl Access {
@@ -32,7 +34,9 @@ impl Access {
         if self.is_only_built_in(name) {
             return Ok(visible);
         }
-        for schema in self.schemas_for(qualifier)? {
+        // A temporary routine must be called with its schema, so that it can't stand in for another.
+        let is_searched = |schema: &Oid| qualifier.is_some() || !Schema::is_temporary(*schema);
+        for schema in self.schemas_for(qualifier)?.into_iter().filter(is_searched) {
             let mut found = self.overloads(schema, name).await?;
             found.retain(|it| !visible.iter().any(|seen| seen.input_types().eq(it.input_types())));
             visible.extend(found);
@@ -42,7 +46,7 @@ impl Access {
 
     /// Whether a lock is that of a name of routines, or of a routine that this node has met.
     pub fn is_lock_of_routines(&self, lock: u64) -> bool {
-        Oid::try_from(lock).map_or(true, |oid| self.cached(|it| it.routines.contains_key(&oid)))
+        lock & NAME_LOCK != 0 || self.cached(|it| it.routines.contains_key(&(lock as Oid)))
     }
 
     fn is_only_built_in(&self, name: &str) -> bool {
@@ -75,7 +79,7 @@ impl Access {
     }
 
     async fn latest_version(&self, object: u64) -> Result<baton_transactions::SchemaVersion> {
-        self.transaction().forget_schema_version(object);
+        self.transaction().forget_schema_version(self.lock_of(object));
         self.lock(object, TableLock::AccessShare, Wait::Block).await
     }
 
@@ -147,8 +151,8 @@ impl Access {
     async fn list_overload(&self, routine: &Routine, is_listed: bool) -> Result<u64> {
         let (transaction, key) = (self.transaction(), overloads_key(routine.schema, &routine.name));
         self.changed();
-        transaction.change_schema(name_lock(&key)).await.or_sql()?;
-        let version = transaction.change_schema(routine.oid.into()).await.or_sql()?;
+        transaction.change_schema(self.lock_of(name_lock(&key))).await.or_sql()?;
+        let version = transaction.change_schema(self.lock_of(routine.oid)).await.or_sql()?;
         let store = self.store();
         store.stamp().await?;
         let mut listed: Vec<Oid> = store.get(&key).await?.unwrap_or_default();

@@ -59,6 +59,11 @@ pub fn reply(out: &mut Vec<u8>, reply: Reply<'_>) {
             out.put_i32(key.pid);
             out.put_i32(key.secret);
         }),
+        Reply::Notification { sender, channel, payload } => message(out, b'A', |out| {
+            out.put_i32(sender);
+            string(out, channel);
+            string(out, payload);
+        }),
         Reply::Notice { severity, notice } => report(out, b'N', severity, notice),
         Reply::Error(error) => report(out, b'E', "ERROR", error),
         Reply::Fatal(error) => report(out, b'E', "FATAL", error),

@@ -128,6 +128,10 @@ impl Proxy for Shared<'_> {
         self.0.borrow().proxied.as_ref().is_some_and(|it| it.is_recalled)
     }
 
+    fn has_said_goodbye(&self) -> bool {
+        self.0.borrow().has_said_goodbye
+    }
+
     fn hand_over(&mut self) {
         self.0.borrow_mut().hand_over();
     }

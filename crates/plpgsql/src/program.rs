@@ -22,6 +22,8 @@ pub(crate) type Address = usize;
 
 #[derive(Debug)]
 pub struct Program {
+    /// The name of the one that it runs in.
+    pub(crate) database: String,
     pub(crate) signature: Signature,
     pub(crate) language: Language,
     pub(crate) conflicts: Conflicts,
@@ -211,11 +213,11 @@ impl From<Slot> for Target {
 
 impl Piece {
     /// SQL that Baton lacks is refused only here, so that it may stand in a branch that never runs.
-    pub fn statement(&self) -> Result<&Statement> {
+    pub fn statement(&self, program: &Program) -> Result<&Statement> {
         if let Some(statement) = self.parsed.get() {
             return Ok(statement);
         }
-        let statement = parse(&self.text)?.pop().expect("a piece is not empty");
+        let statement = program.parse(&self.text)?.pop().expect("a piece is not empty");
         Ok(self.parsed.get_or_init(|| statement))
     }
 }
@@ -226,13 +228,14 @@ pub(crate) fn unplaced(mut error: SqlError) -> SqlError {
     error
 }
 
-pub(crate) fn parse(text: &str) -> Result<Vec<Statement>> {
-    metered(|| baton_syntax::parse(text)).map_err(unplaced)
-}
-
 impl Program {
+    pub(crate) fn parse(&self, text: &str) -> Result<Vec<Statement>> {
+        metered(|| baton_syntax::parse_in(&self.database, text)).map_err(unplaced)
+    }
+
     /// One with no code yet, and the scope in which its parameters are in sight.
     pub(crate) fn new(
+        database: &str,
         signature: Signature,
         language: Language,
         conflicts: Conflicts,
@@ -255,7 +258,21 @@ impl Program {
         if language == Language::PlPgSql {
             names.add(&mut scope, Entry::Variable("found".into(), found));
         }
-        (Self { signature, language, conflicts, variables, names, pieces, code, found }, scope)
+        let database = database.to_owned();
+        (
+            Self {
+                database,
+                signature,
+                language,
+                conflicts,
+                variables,
+                names,
+                pieces,
+                code,
+                found,
+            },
+            scope,
+        )
     }
 }
 

@@ -9,7 +9,7 @@ use baton_values::{
 };
 
 use crate::layout::Layout;
-use crate::program::{Instruction, Op, Piece, PieceId, Purpose, Source, parse};
+use crate::program::{Instruction, Op, Piece, PieceId, Purpose, Source};
 use crate::scope::InSight;
 use crate::signature::Kind;
 use crate::{Program, Signature};
@@ -21,12 +21,13 @@ pub(crate) enum ResultForm {
     WholeRow,
 }
 
-pub fn compile_sql(mut signature: Signature, body: &str) -> Result<Program> {
+pub fn compile_sql(database: &str, mut signature: Signature, body: &str) -> Result<Program> {
     // Outputs only shape the result here, and have neither names nor numbers.
     signature.parameters.retain(|parameter| parameter.mode.is_input());
     let has_result = signature.result.ty != Type::Void;
-    let (mut program, scope) = Program::new(signature, Language::Sql, Conflicts::UseColumn);
-    let statements = parse(body)?;
+    let (mut program, scope) =
+        Program::new(database, signature, Language::Sql, Conflicts::UseColumn);
+    let statements = program.parse(body)?;
     let count = statements.len();
     for (at, statement) in statements.into_iter().enumerate() {
         let line = at + 1;
@@ -50,7 +51,7 @@ pub async fn check_sql(env: &dyn Environment, program: &Program) -> Result<()> {
     let (signature, mut columns) = (&program.signature, None);
     for piece in &program.pieces {
         let variables = InSight { program, scope: piece.scope, values: &[], layouts: &[] };
-        columns = match piece.statement()? {
+        columns = match piece.statement(program)? {
             Statement::Query(query) => baton_query::columns_of(env, query, &variables).await?,
             _ => None,
         };

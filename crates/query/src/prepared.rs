@@ -46,6 +46,7 @@ pub struct Prepared {
     pub(crate) locks_rows: bool,
     /// Whether it calls a user's routine, or has a trigger to fire.
     pub(crate) runs_code: bool,
+    notifies: bool,
     output_arguments: Vec<Option<usize>>,
     /// Whether it reads rows at a snapshot, or a stable routine does in its name. A plain `INSERT`
     /// and a change by key don't.
@@ -103,6 +104,7 @@ pub(crate) async fn prepare_with(
         routines.extend(op.rules().iter().flat_map(|it| &it.triggers).map(|it| it.routine.clone()));
         false
     });
+    let notifies = runs && plan.notifies();
     let runs_code = runs && !routines.is_empty();
     let shares_snapshot = routines.iter().any(|it| it.volatility == Volatility::Stable);
     let reads_rows =
@@ -124,6 +126,7 @@ pub(crate) async fn prepare_with(
         changes_rows,
         locks_rows,
         runs_code,
+        notifies,
         output_arguments,
         reads_rows,
         is_for_one_row,
@@ -187,7 +190,7 @@ impl Prepared {
     /// Whether it [writes](Self::writes), or calls code that might. Even a stable function may call
     /// a volatile one.
     pub fn may_write(&self) -> bool {
-        self.writes() || self.runs_code
+        self.writes() || self.runs_code || self.notifies
     }
 
     pub fn runs_code(&self) -> bool {

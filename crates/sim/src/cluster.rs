@@ -286,7 +286,15 @@ impl Cluster {
         };
         let crowded = self.scenario.stack == Stack::Sql && baton_simhost::random::one_in(8);
         let crowd = crowded.then(|| baton_host::spawn_task(sql::crowd(self.clone())));
-        (0..self.scenario.clients).map(start).chain(crowd).collect()
+        let mut clients = Vec::from_iter((0..self.scenario.clients).map(start).chain(crowd));
+        if self.scenario.has_listeners {
+            clients.extend((0..4).map(|_| baton_host::spawn_task(sql::listener(self.clone()))));
+        }
+        if self.scenario.has_lodgers {
+            clients.extend((0..3).map(|_| baton_host::spawn_task(sql::keep_notes(self.clone()))));
+            clients.push(baton_host::spawn_task(sql::copy_databases(self.clone())));
+        }
+        clients
     }
 
     /// Writes the registers in one transaction on `node`, retrying until it commits.

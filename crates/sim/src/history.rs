@@ -152,6 +152,8 @@ pub struct FinalState {
 pub struct History {
     pub attempts: Vec<Attempt>,
     pub serials: Vec<Serial>,
+    /// The writes that each listening session was told of, in order.
+    pub heard: Vec<Vec<Register>>,
     pub silences: Vec<Silence>,
     pub outages: Vec<Outage>,
     /// Times with no fault, in which no client holds its locks for long.

@@ -60,6 +60,10 @@ impl Pace {
         self.orderly.set(false);
     }
 
+    pub fn is_stopped(&self) -> bool {
+        self.stopped.get()
+    }
+
     pub fn stop(&self) {
         self.stopped.set(true);
         self.granted.notify_waiters();

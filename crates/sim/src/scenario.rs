@@ -49,6 +49,10 @@ pub enum Workload {
     FillingMirrors,
     /// Most clients go through proxies, as they do by themselves in one seed of four.
     Proxied,
+    /// Each write sends a notification, and some clients listen.
+    Notifications,
+    /// Some clients keep temporary tables, and one copies and drops a database.
+    Lodgers,
 }
 
 /// The block servers that a database starts with.
@@ -99,6 +103,8 @@ pub struct Scenario {
     pub has_code: bool,
     pub has_transfers: bool,
     pub has_reservable: bool,
+    pub has_listeners: bool,
+    pub has_lodgers: bool,
     pub tiny_transaction_limits: bool,
     /// Older snapshots may lose their row versions.
     pub snapshot_lifetime: Duration,
@@ -164,6 +170,8 @@ impl Scenario {
             has_code: false,
             has_transfers: false,
             has_reservable: false,
+            has_listeners: false,
+            has_lodgers: false,
             tiny_transaction_limits: !(seed / 2).is_multiple_of(4),
             weather: if outages { Weather::Outages } else { Weather::Storm },
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
@@ -203,6 +211,8 @@ impl Scenario {
             has_code: false,
             has_transfers: false,
             has_reservable: false,
+            has_listeners: false,
+            has_lodgers: false,
             tiny_transaction_limits: false,
             weather: Weather::Storm,
             faults: 0,
@@ -240,6 +250,10 @@ impl Scenario {
             },
             Workload::BadDisks => single(Weather::BadDisks),
             Workload::Functions => Self { has_code: true, ..self },
+            Workload::Notifications => {
+                Self { has_listeners: true, ..self.with_proxy_and_no_disaster() }
+            }
+            Workload::Lodgers => Self { has_lodgers: true, ..self.with_proxy_and_no_disaster() },
             Workload::Impatient => Self { has_impatience: true, ..self },
             Workload::Proxied => Self { proxies: self.proxies.max(1), ..self },
             Workload::LongLogs => Self {
@@ -257,6 +271,10 @@ impl Scenario {
                 ..single(Weather::FillingMirrors)
             },
         }
+    }
+
+    fn with_proxy_and_no_disaster(self) -> Self {
+        Self { ends_in_disaster: false, ..self.with_workload(Workload::Proxied) }
     }
 
     /// Adds block servers, whose shape the seed draws too.

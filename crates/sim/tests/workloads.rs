@@ -88,3 +88,29 @@ fn a_proxy_that_drops_or_doubles_a_transaction_is_noticed() {
     let of_doubling = [Checker::Atomicity, Checker::Outcome, Checker::Interface];
     assert!(is_caught("proxy-forgets-its-echo", &of_doubling));
 }
+
+#[test]
+fn listeners_hear_of_every_commit_in_order() {
+    all_pass(Stack::Sql, Workload::Notifications, 8);
+}
+
+#[test]
+fn a_listener_that_is_told_wrongly_is_noticed() {
+    for bug in [
+        "notifications-in-order-of-keys",
+        "notifications-overtaken-are-skipped",
+        "notifications-outlast-a-savepoint",
+    ] {
+        let is_caught = (0..40).any(|seed| {
+            let (workload, bug) = (Workload::Notifications, Some(bug.to_owned()));
+            let sweep = Sweep { workload, bug, ..Sweep::new(Stack::Sql, seed..seed + 1) };
+            sweep.run(|_, _, _| {}).failures.values().any(|it| it.checker == Checker::Notifications)
+        });
+        assert!(is_caught, "{bug} went unnoticed");
+    }
+}
+
+#[test]
+fn temporary_tables_and_copies_of_databases_stay_whole() {
+    all_pass(Stack::Sql, Workload::Lodgers, 8);
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_catalog::{Index, IndexState, OrSqlError, Relation, Rows, Table, Tally};
+use baton_catalog::{FIRST_DATABASE, Index, IndexState, OrSqlError, Relation, Rows, Table, Tally};
 use baton_model::Timestamp;
 use baton_query::TableExpressions;
 use baton_transactions::{KeySpan, Sight, TableLock, Timeouts, Wait};
@@ -24,6 +24,7 @@ const PIECE_LOCK_WAIT: Duration = Duration::from_secs(2);
 pub struct TablePiece {
     /// The leader's definition, since a concurrent build or drop of an index may change it meanwhile.
     table: Arc<[u8]>,
+    database: Oid,
     index: Option<usize>,
     keys: KeySpan,
     snapshot: Timestamp,
@@ -34,7 +35,7 @@ impl TablePiece {
         let Relation::Table(table) = Relation::from_bytes(&self.table)? else {
             unreachable!("a piece is of a table")
         };
-        let env = Session::internal(engine).await?;
+        let env = Session::internal(engine, self.database).await?;
         env.begin();
         let tally = async {
             env.start_statement().await?;
@@ -50,9 +51,12 @@ impl TablePiece {
     }
 }
 
-/// The database's tables, views and sequences, as last committed.
+/// The first database's tables, views and sequences, as last committed.
 pub async fn relations(engine: &Arc<Engine>) -> Result<Arc<[Relation]>> {
-    let env = Session::internal(engine).await?;
+    relations_in(&*Session::internal(engine, FIRST_DATABASE).await?).await
+}
+
+async fn relations_in(env: &Environment) -> Result<Arc<[Relation]>> {
     env.begin();
     env.start_statement().await?;
     let relations = env.access.all_relations(Sight::Latest).await;
@@ -77,14 +81,31 @@ pub async fn check_indexes_by(
     engine: &Arc<Engine>,
     tally: impl AsyncFn(&str, Vec<TablePiece>) -> Result<Tally>,
 ) -> Result<Vec<String>> {
-    const PASSING: [SqlState; 2] = [SqlState::SERIALIZATION_FAILURE, SqlState::LOCK_NOT_AVAILABLE];
-    let env = Session::internal(engine).await?;
     let mut problems = Vec::new();
-    for relation in relations(engine).await?.iter() {
+    for database in &engine.admit().await?.1.databases {
+        let place = if database.oid == FIRST_DATABASE {
+            String::new()
+        } else {
+            format!("database {}: ", database.name)
+        };
+        let found =
+            check_database(&*Session::internal(engine, database.oid).await?, &tally).await?;
+        problems.extend(found.iter().map(|problem| format!("{place}{problem}")));
+    }
+    Ok(problems)
+}
+
+async fn check_database(
+    env: &Environment,
+    tally: &impl AsyncFn(&str, Vec<TablePiece>) -> Result<Tally>,
+) -> Result<Vec<String>> {
+    const PASSING: [SqlState; 2] = [SqlState::SERIALIZATION_FAILURE, SqlState::LOCK_NOT_AVAILABLE];
+    let mut problems = Vec::new();
+    for relation in relations_in(env).await?.iter() {
         let mut attempts = 0;
         problems.extend(loop {
             env.begin();
-            let checked = check_table(&env, relation.oid, &tally).await;
+            let checked = check_table(env, relation.oid, tally).await;
             env.end();
             attempts += 1;
             match checked {
@@ -108,7 +129,13 @@ async fn compare_trees(
     let (snapshot, mut pieces) = (statement.snapshot().await.or_sql()?, Vec::new());
     let stored: Arc<[u8]> = Relation::Table(table.clone()).to_bytes().into();
     for (index, tree) in Tally::trees(table) {
-        let piece = |keys| TablePiece { table: stored.clone(), index, keys, snapshot };
+        let piece = |keys| TablePiece {
+            table: stored.clone(),
+            database: env.access.database(),
+            index,
+            keys,
+            snapshot,
+        };
         pieces.extend(env.transaction().divide(tree).await.or_sql()?.into_iter().map(piece));
     }
     if pieces.len() == Tally::trees(table).count() {
@@ -127,6 +154,10 @@ async fn check_table(
     tally: &impl AsyncFn(&str, Vec<TablePiece>) -> Result<Tally>,
 ) -> Result<Vec<String>> {
     env.start_statement().await?;
+    env.access.lock_database(env.access.database(), TableLock::AccessShare).await?;
+    if env.access.directory().own_database().is_none() {
+        return Ok(Vec::new());
+    }
     match env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await? {
         Some(Relation::Table(table)) => {
             let mut problems = compare_trees(env, &table, tally).await?;

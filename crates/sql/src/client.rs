@@ -113,6 +113,12 @@ pub enum Reply<'a> {
         value: &'a str,
     },
     BackendKey(CancelKey),
+    /// `sender` is the process ID of the session that has notified.
+    Notification {
+        sender: i32,
+        channel: &'a str,
+        payload: &'a str,
+    },
     /// `severity` is `DEBUG`, `NOTICE` or `WARNING`.
     Notice {
         severity: &'a str,
@@ -199,6 +205,9 @@ pub trait Proxy {
 
     /// Whether the proxy has asked for the session back.
     fn is_recalled(&self) -> bool;
+
+    /// Whether the client has ended the session. A connection that is merely lost may be resumed.
+    fn has_said_goodbye(&self) -> bool;
 
     /// Says that the session is not over, though it ends on this node.
     fn hand_over(&mut self);

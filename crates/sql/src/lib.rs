@@ -20,7 +20,7 @@ mod settings;
 mod system;
 
 pub use baton_catalog::{ScramVerifier, Tally};
-use baton_syntax::DATABASE;
+
 pub use baton_values::SqlError;
 pub use check::{TablePiece, check_indexes, check_indexes_by, relations};
 pub use client::{

@@ -34,6 +34,15 @@ pub(crate) async fn verifier(password: &str) -> ScramVerifier {
     .await
 }
 
+/// As `pg_authid` shows it, and as [`verifier`] takes it back.
+pub(crate) fn spell(
+    ScramVerifier { iterations, salt, stored_key, server_key }: &ScramVerifier,
+) -> String {
+    let [salt, stored, server] =
+        [&salt[..], stored_key, server_key].map(|it| BASE64_STANDARD.encode(it));
+    format!("SCRAM-SHA-256${iterations}:{salt}${stored}:{server}")
+}
+
 /// SASLprep as PostgreSQL and libpq do it: they judge the characters before normalizing them, where
 /// RFC 4013 judges them after. A password that fails is used as it stands.
 fn prepare(password: &str) -> Option<String> {

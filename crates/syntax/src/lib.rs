@@ -21,12 +21,19 @@ mod statement;
 use baton_values::Result;
 
 pub use limits::too_deep;
-pub use name::{DATABASE, Name, read_name, read_name_list};
+pub use name::{Name, read_name, read_name_list};
 use parser::Parser;
 pub use shown::in_usual_form;
 pub use statement::*;
 
-/// Reads every statement of a client's text, leaving out empty ones.
+/// Reads every statement of a text for a session of this database, leaving out empty ones.
+pub fn parse_in(database: &str, sql: &str) -> Result<Vec<Statement>> {
+    let mut parser = Parser::new(sql)?;
+    parser.database = Some(database);
+    parser.statements()
+}
+
+/// The same for a text that is not to be run, whose names may begin with any database's.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
     Parser::new(sql)?.statements()
 }

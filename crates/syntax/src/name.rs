@@ -2,11 +2,8 @@
 
 use std::fmt;
 
-use baton_catalog::Collation;
+use baton_catalog::{Collation, PG_TEMP};
 use baton_values::{Result, SqlError, quote_ident, sql_error};
-
-/// A cluster has one database.
-pub const DATABASE: &str = "baton";
 
 /// The name of an object in a schema.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,12 +21,24 @@ impl Name {
         Self { schema: None, name: name.to_owned() }
     }
 
-    pub fn from_parts(parts: &[impl AsRef<str>]) -> Result<Self> {
+    pub fn make_temporary(&mut self) -> Result<()> {
+        if !self.schema.get_or_insert_with(|| PG_TEMP.to_owned()).starts_with(PG_TEMP) {
+            let message = "cannot create temporary relation in non-temporary schema";
+            return Err(sql_error!(INVALID_TABLE_DEFINITION, "{message}"));
+        }
+        Ok(())
+    }
+
+    /// The first of three parts must be the session's `database`. That is `None` for text that has been
+    /// checked, or will be.
+    pub fn from_parts(database: Option<&str>, parts: &[impl AsRef<str>]) -> Result<Self> {
         let whole = || parts.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(".");
         let (schema, name) = match parts {
             [name] => (None, name),
             [schema, name] => (Some(schema), name),
-            [database, schema, name] if database.as_ref() == DATABASE => (Some(schema), name),
+            [first, schema, name] if database.is_none_or(|own| own == first.as_ref()) => {
+                (Some(schema), name)
+            }
             [_, _, _] => {
                 let feature = format!("the cross-database reference \"{}\"", whole());
                 return Err(SqlError::unsupported(feature));
@@ -66,9 +75,12 @@ impl fmt::Display for Name {
 }
 
 /// Reads a name from a string, as `regclass` and `nextval` do.
-pub fn read_name(text: &str) -> Result<Name> {
+pub fn read_name(database: &str, text: &str) -> Result<Name> {
     let parts = read_name_list(text, '.').filter(|parts| !parts.is_empty());
-    Name::from_parts(&parts.ok_or_else(|| sql_error!(INVALID_NAME, "invalid name syntax"))?)
+    Name::from_parts(
+        Some(database),
+        &parts.ok_or_else(|| sql_error!(INVALID_NAME, "invalid name syntax"))?,
+    )
 }
 
 /// Splits a string into identifiers, which are folded to lower case unless they are in quotes.

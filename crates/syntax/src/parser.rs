@@ -28,6 +28,8 @@ pub(crate) struct Parser<'s> {
     pub places_operands: bool,
     /// No parenthesis that opens before this place, and is still to be read, holds just a query.
     pub no_query_before: usize,
+    /// See [`Name::from_parts`].
+    pub database: Option<&'s str>,
 }
 
 impl<'s> Parser<'s> {
@@ -43,6 +45,7 @@ impl<'s> Parser<'s> {
             deepest: 0,
             queries: 0,
             no_query_before: 0,
+            database: None,
         })
     }
 
@@ -281,7 +284,12 @@ impl<'s> Parser<'s> {
     }
 
     pub fn name(&mut self) -> Result<Name> {
-        Name::from_parts(&self.dotted()?)
+        let parts = self.dotted()?;
+        self.name_of(&parts)
+    }
+
+    pub fn name_of(&self, parts: &[impl AsRef<str>]) -> Result<Name> {
+        Name::from_parts(self.database, parts)
     }
 
     /// `ONLY` and `*` mean nothing without inheritance.

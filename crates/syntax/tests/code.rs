@@ -86,11 +86,13 @@ fn a_trigger_keeps_its_events_its_condition_and_its_arguments_as_text() {
 }
 
 #[test]
-fn a_client_is_refused_by_the_statements_name_unless_it_is_malformed() {
-    for (text, name) in [("LISTEN jobs", "LISTEN"), ("NOTIFY jobs, 'new'", "NOTIFY")] {
-        let error = baton_syntax::parse(&format!("SELECT; {text}")).unwrap_err();
-        let expected = (format!("{name} is not supported"), Some(9));
-        assert_eq!((error.message.to_string(), error.position), expected);
+fn listen_and_notify_are_commands_unless_they_are_malformed() {
+    for (text, read) in [
+        ("LISTEN jobs", r#"Listen("jobs")"#),
+        ("NOTIFY jobs, 'new'", r#"Notify { channel: "jobs", payload: "new" }"#),
+    ] {
+        let statements = baton_syntax::parse(&format!("SELECT; {text}")).unwrap();
+        assert_eq!(format!("{:?}", statements[1]), format!("Command({read})"));
         let malformed = baton_syntax::parse(&format!("{text} ]")).unwrap_err();
         assert_eq!(malformed.state, SqlState::SYNTAX_ERROR, "{text}");
     }

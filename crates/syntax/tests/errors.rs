@@ -46,9 +46,9 @@ fn what_only_postgresql_has_is_refused_by_its_name() {
             "CREATE OR REPLACE AGGREGATE total (int) (SFUNC = int4pl, STYPE = int)",
             "CREATE AGGREGATE",
         ),
-        ("CREATE LOCAL TEMP TABLE t ()", "CREATE TEMPORARY TABLE"),
+        ("CREATE LOCAL TEMP RECURSIVE VIEW v (n) AS SELECT 1", "CREATE RECURSIVE VIEW"),
         ("ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ALTER TABLE ... ENABLE ROW LEVEL SECURITY"),
-        ("CREATE ROLE r CREATEDB", "CREATEDB for a role"),
+        ("CREATE ROLE r CREATEROLE", "CREATEROLE for a role"),
     ] {
         let error = error(sql);
         assert_eq!(error.state, SqlState::FEATURE_NOT_SUPPORTED, "{sql}");

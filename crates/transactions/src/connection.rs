@@ -48,6 +48,7 @@ pub struct State {
     pub database: Database,
     pub session: Arc<Session>,
     pub timeouts: Cell<Timeouts>,
+    realm: Cell<u32>,
     pub advisory: RefCell<BTreeMap<(AdvisoryKey, AdvisoryMode), Held>>,
     /// The ID that the next writing transaction will get, if that has been promised.
     pub reserved: RefCell<Option<Arc<Writer>>>,
@@ -97,6 +98,7 @@ impl Connection {
             debts: Debts::new(database.0.pipeline.rounds.next()),
             database,
             timeouts: Cell::default(),
+            realm: Cell::new(0),
             advisory: RefCell::default(),
             reserved: RefCell::default(),
             shown: Cell::new(None),
@@ -160,6 +162,17 @@ impl Connection {
             polled
         })
         .await
+    }
+
+    /// The keys of advisory locks and the names of channels mean the same only
+    /// to connections with the same realm. It starts as zero.
+    pub fn realm(&self) -> u32 {
+        self.0.realm.get()
+    }
+
+    /// Call it before anything is locked.
+    pub fn set_realm(&self, realm: u32) {
+        self.0.realm.set(realm);
     }
 
     pub fn set_timeouts(&self, timeouts: Timeouts) {

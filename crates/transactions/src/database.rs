@@ -17,6 +17,7 @@ use crate::errands::Errands;
 use crate::locks::gate::Gates;
 use crate::locks::groups::Groups;
 use crate::locks::table_cells::StrongLocks;
+use crate::notifications::Notifications;
 use crate::observe::RowHeat;
 use crate::peers::Asked;
 use crate::row::addition::folding::Folders;
@@ -45,7 +46,10 @@ pub mod system {
     /// Each home's tree of receipts, by its life.
     pub const RECEIPT_TREES: Tree = Tree::system(5);
 
-    pub const OF_CELLS: [Tree; 5] = [ROOT, TABLE_LOCKS, ADVISORY_LOCKS, OWNED_TREES, RECEIPT_TREES];
+    pub const NOTIFICATIONS: Tree = Tree::system(6);
+
+    pub const OF_CELLS: [Tree; 6] =
+        [ROOT, TABLE_LOCKS, ADVISORY_LOCKS, OWNED_TREES, RECEIPT_TREES, NOTIFICATIONS];
 }
 
 /// The version of this crate's stored formats, kept in [`system::SEQUENCES`] under the empty key.
@@ -80,6 +84,8 @@ pub struct Config {
     pub vacuum_delay: Duration,
     /// How long a dead life's receipts are kept for the sessions that proxies may yet resume.
     pub receipt_time: Duration,
+    /// How long notifications are kept at least, for listeners that move to another node.
+    pub notification_time: Duration,
     /// The writes a second that make a leaf contended, if they come from several nodes.
     pub contended_rate: f32,
     /// A contended leaf takes additions while its rows are locked no more than this many times a second.
@@ -108,6 +114,7 @@ impl Default for Config {
             keys_before_portions: 64,
             vacuum_delay: Duration::from_secs(120),
             receipt_time: Duration::from_secs(600),
+            notification_time: Duration::from_secs(60),
             contended_rate: 10.0,
             locks_beside_additions: 1.0,
             queue_for_posts: 1.0,
@@ -154,6 +161,7 @@ pub struct NodeState {
     pub groups: Groups,
     pub history: History,
     pub horizon: Horizon,
+    pub(crate) notifications: Notifications,
     pub pipeline: Pipeline,
     pub row_heat: RowHeat,
     pub scratch: Scratch,
@@ -191,6 +199,7 @@ impl NodeState {
     fn adopt(&self, view: &Arc<View>) {
         self.asked.give_up_on_fenced(view);
         self.sequences.ordered.adopt(view);
+        self.notifications.view_changed();
         if let Some(forest) = self.forest.get() {
             forest.view_changed(view);
         }
@@ -247,6 +256,7 @@ impl Database {
             groups: Groups::default(),
             history: History::default(),
             horizon: Horizon::default(),
+            notifications: Notifications::default(),
             pipeline: Pipeline::default(),
             row_heat: RowHeat::default(),
             scratch: Scratch::new(life.member().slot, config.spare_blocks),
@@ -293,6 +303,9 @@ impl Database {
         node.keep_running(async |node| node.sweep().await);
         node.keep_running(async |node| node.end_idle_groups().await);
         node.keep_running(async |node| node.vacuum_when_asked().await);
+        node.keep_running(async |node| node.announce_notifications().await);
+        node.keep_running(async |node| node.feed_listeners().await);
+        node.keep_running(async |node| node.keep_trimming_notifications().await);
         // A first tick gives the horizon somewhere to move to, even if no client comes.
         node.life.until_ended(node.pipeline.snapshot()).await??;
         Ok(())

@@ -12,6 +12,7 @@
 //! - `locks`: lock modes, queues, waits and deadlocks, for rows, tables and advisory locks.
 //! - `errands`: transactions that run on another node, where their hot leaf is.
 //! - `posts`: single changes that are made there, for a transaction that stays where it is.
+//! - `notifications`: messages that listeners on any node get in the order of their commits.
 
 mod commit;
 mod connection;
@@ -23,6 +24,7 @@ mod leaves;
 mod locks;
 mod mend;
 mod nested;
+mod notifications;
 mod observe;
 mod peers;
 mod posts;
@@ -34,6 +36,7 @@ mod row;
 mod scratch;
 mod sequences;
 mod session;
+mod snapshots;
 mod spans;
 mod statement;
 mod statistics;
@@ -60,6 +63,7 @@ pub use error::{CommitError, Error, Result};
 pub use locks::advisory::{AdvisoryKey, AdvisoryMode};
 pub use locks::mode::{RowLock, TableLock};
 pub use locks::tables::SchemaVersion;
+pub use notifications::{Channel, Listener, Missed, Notification, Subscription};
 pub use observe::{HotRow, Lock, LockWait, Lockable};
 pub use posts::offer::{Added, Ground, Offer};
 pub use promises::{Promises, Settlement};

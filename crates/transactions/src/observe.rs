@@ -29,7 +29,8 @@ pub type RowHeat = Heat<(TreeId, Vec<u8>), 2>;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Lockable {
     Table(u64),
-    Advisory(AdvisoryKey),
+    /// With its [realm](crate::Connection::realm).
+    Advisory(u32, AdvisoryKey),
     Row(TreeId, Vec<u8>),
 }
 
@@ -73,7 +74,7 @@ impl Lock {
     fn of(tree: TreeId, key: &[u8], mode: Mode) -> Self {
         let on = match (key.try_into(), AdvisoryKey::decode(key)) {
             (Ok(table), _) if tree == TABLE_LOCKS.id => Lockable::Table(u64::from_be_bytes(table)),
-            (_, Some(key)) if tree == ADVISORY_LOCKS.id => Lockable::Advisory(key),
+            (_, Some((realm, key))) if tree == ADVISORY_LOCKS.id => Lockable::Advisory(realm, key),
             _ => Lockable::Row(tree, key.into()),
         };
         Self { on, mode }
@@ -99,8 +100,8 @@ impl Lock {
         ];
         let code = usize::from(self.mode.code());
         match self.on {
-            Lockable::Advisory(_) if self.mode.conflicts_with(self.mode) => "ExclusiveLock",
-            Lockable::Advisory(_) => "ShareLock",
+            Lockable::Advisory(..) if self.mode.conflicts_with(self.mode) => "ExclusiveLock",
+            Lockable::Advisory(..) => "ShareLock",
             _ if Modes::BACKFILL.has(self.mode) => "RowShareLock",
             _ if self.mode == Mode::ADDITION => "ExclusiveLock",
             _ if code < ROW.len() => ROW[code],

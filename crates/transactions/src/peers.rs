@@ -75,6 +75,8 @@ pub enum Message {
         oldest: Timestamp,
         latest: Timestamp,
     },
+    /// A transaction with notifications has ended here.
+    Notified,
 }
 
 /// The questions that await their answers.
@@ -206,6 +208,7 @@ impl NodeState {
                     drop(asker.send(answer));
                 }
             }
+            Ok(Message::Notified) => self.notifications.feed.wake(),
             Ok(Message::Cancel(number)) => self.sessions.cancel_errand(number),
             Ok(Message::Samples(samples)) => self.errands.routing.receive(from, samples),
             Ok(Message::Plan(plan)) => self.errands.routing.adopt(plan),

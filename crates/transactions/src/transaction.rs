@@ -14,6 +14,7 @@ use crate::commit::writers::{Phase, Writer};
 use crate::database::{NodeState, system};
 use crate::locks::advisory::{AdvisoryKey, AdvisoryMode, Held};
 use crate::locks::groups::Group;
+use crate::notifications::Unfinished;
 use crate::posts::outlook::Outlook;
 use crate::posts::sender::Posts;
 use crate::row::addition::absorbed::Absorbed;
@@ -38,7 +39,7 @@ pub struct State {
     ended: Cell<bool>,
     writer: OnceCell<Arc<Writer>>,
     /// Above read committed, the one snapshot of all its statements.
-    snapshot: RefCell<Option<Arc<Snapshot>>>,
+    pub(crate) snapshot: RefCell<Option<Arc<Snapshot>>>,
     has_read: Cell<bool>,
     /// It has locked a row that was there before, and that others may want.
     pub has_locked: Cell<bool>,
@@ -53,6 +54,7 @@ pub struct State {
     pub writes: RefCell<Writes>,
     pub posts: RefCell<Posts>,
     pub outlook: RefCell<Outlook>,
+    pub(crate) notifying: Cell<Option<Unfinished>>,
     logged: Tally,
     /// Kept at serializable only.
     reads: RefCell<Spans>,
@@ -110,6 +112,7 @@ impl State {
         }
         self.snapshot.take();
         self.skipping.take();
+        self.notifying.take();
         // A holder ends in the middle of its connection's real transaction, whose waits still count.
         if self.writer.get().is_none_or(|writer| !writer.is_holder) {
             connection.leaves.borrow_mut().forget_queues();
@@ -149,6 +152,7 @@ impl Transaction {
             writes: RefCell::default(),
             posts: RefCell::default(),
             outlook: RefCell::default(),
+            notifying: Cell::new(None),
             logged: Tally::default(),
             reads: RefCell::default(),
             fresh_reads: RefCell::default(),

@@ -1,4 +1,4 @@
-SELECT rolname, rolsuper, rolinherit, rolcanlogin FROM pg_roles ORDER BY 1
+SELECT rolname, rolsuper, rolinherit, rolcanlogin FROM pg_roles WHERE rolname <> 'pg_database_owner' ORDER BY 1
 SELECT roleid::regrole, member::regrole FROM pg_auth_members
 SELECT setdatabase <> 0, setrole, setconfig FROM pg_db_role_setting ORDER BY 1, 2
 SELECT nspowner::regrole, nspacl, obj_description(oid) FROM pg_namespace WHERE nspname = 'shop'

@@ -1,23 +1,33 @@
 //! Schemas, enums, domains and roles: the few objects that any statement may need without naming them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use baton_values::{EnumType, Oid};
 
-use super::{Acl, Domain, Header, PUBLIC_ROLE, Privileges};
+use super::{Acl, Database, Domain, FIRST_DATABASE, Header, PUBLIC_ROLE, Privileges};
+use crate::{PG_TEMP, Temporary};
 
 pub const SUPERUSER: Oid = 10;
 pub const PG_CATALOG: Oid = 11;
 pub const PUBLIC_SCHEMA: Oid = 2200;
 pub const INFORMATION_SCHEMA: Oid = 13000;
 
-/// Stored as one record, and cached whole on each node.
+/// A role that is stored nowhere. Its one member is the owner of the session's database.
+pub static DATABASE_OWNER: LazyLock<Role> = LazyLock::new(|| Role::new(6171, "pg_database_owner"));
+
+/// One database's. It is stored as one record, and cached whole on each node. The roles, the databases
+/// and the settings are the same in all, and only the first database's records hold them.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Directory {
     pub schemas: Vec<Schema>,
     pub enums: Vec<Enum>,
     pub roles: Vec<Role>,
+    pub databases: Vec<Database>,
+    /// The one that it is of.
+    pub database: Oid,
+    /// That of the session which has read it. Its schema is then among the others.
+    pub temporary: Option<Temporary>,
     pub domains: Vec<Domain>,
     /// The names of PostgreSQL's own functions that a user's routine has had. A call of any other
     /// such name needs no look-up, and its plan no lock.
@@ -31,8 +41,8 @@ pub struct Directory {
 pub struct DefaultScope {
     /// `None` is every role.
     pub role: Option<Oid>,
-    /// Whether the one database was named.
-    pub in_database: bool,
+    /// `None` is every database.
+    pub database: Option<Oid>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -60,6 +70,7 @@ pub struct Role {
     pub superuser: bool,
     pub login: bool,
     pub inherit: bool,
+    pub creates_databases: bool,
     pub password: Option<ScramVerifier>,
     /// The roles that were granted to this one.
     pub member_of: Vec<Oid>,
@@ -81,7 +92,7 @@ impl std::fmt::Debug for ScramVerifier {
 }
 
 impl Directory {
-    /// That of a new database, whose one role is a superuser.
+    /// That of a new cluster, whose one role is a superuser.
     pub fn initial(superuser: &str) -> Self {
         let schema = |(oid, name): (Oid, &str)| {
             let mut acl = Acl::default();
@@ -95,7 +106,21 @@ impl Directory {
             (INFORMATION_SCHEMA, "information_schema"),
         ];
         let role = Role { superuser: true, login: true, ..Role::new(SUPERUSER, superuser) };
-        Self { schemas: schemas.map(schema).into(), roles: vec![role], ..Self::default() }
+        Self {
+            schemas: schemas.map(schema).into(),
+            roles: vec![role],
+            databases: Database::initial(),
+            database: FIRST_DATABASE,
+            ..Self::default()
+        }
+    }
+
+    /// A database's own part of it, while it has stored none.
+    pub(crate) fn of_empty_database() -> Self {
+        let mut empty = Self::initial("");
+        let public = empty.schemas.iter_mut().filter(|schema| schema.oid == PUBLIC_SCHEMA);
+        public.for_each(|schema| schema.owner = DATABASE_OWNER.oid);
+        empty
     }
 
     pub fn has(&self, oid: Oid) -> bool {
@@ -110,7 +135,10 @@ impl Directory {
     }
 
     pub fn schema_named(&self, name: &str) -> Option<&Schema> {
-        self.schemas.iter().find(|schema| schema.name == name)
+        match &self.temporary {
+            Some(own) if name == PG_TEMP => self.schema(own.schema),
+            _ => self.schemas.iter().find(|schema| schema.name == name),
+        }
     }
 
     /// Empty if the schema has been dropped.
@@ -135,16 +163,23 @@ impl Directory {
     }
 
     pub fn role(&self, oid: Oid) -> Option<&Role> {
-        self.roles.iter().find(|role| role.oid == oid)
+        self.all_roles().find(|role| role.oid == oid)
+    }
+
+    pub fn all_roles(&self) -> impl Iterator<Item = &Role> {
+        self.roles.iter().chain([&*DATABASE_OWNER])
     }
 
     pub fn role_named(&self, name: &str) -> Option<&Role> {
-        self.roles.iter().find(|role| role.name == name)
+        self.all_roles().find(|role| role.name == name)
     }
 
     /// The default settings of a role's sessions. Those that prevail come last.
     pub fn settings_of(&self, role: Oid) -> impl Iterator<Item = &(String, String)> {
-        let applies = move |scope: &DefaultScope| scope.role.is_none_or(|only| only == role);
+        let applies = move |scope: &DefaultScope| {
+            scope.role.is_none_or(|only| only == role)
+                && scope.database.is_none_or(|only| only == self.database)
+        };
         self.settings.iter().filter(move |(scope, _)| applies(scope)).flat_map(|(_, list)| list)
     }
 
@@ -177,7 +212,9 @@ impl Directory {
 
     /// Memberships form no cycle: `GRANT` refuses to close one.
     fn reaches(&self, from: Oid, goal: &dyn Fn(Oid) -> bool, by_inheritance: bool) -> bool {
+        let is_owner = || self.own_database().is_some_and(|database| database.owner == from);
         goal(from)
+            || goal(DATABASE_OWNER.oid) && is_owner()
             || self.role(from).is_some_and(|role| {
                 (role.inherit || !by_inheritance)
                     && role.member_of.iter().any(|&next| self.reaches(next, goal, by_inheritance))
@@ -200,6 +237,7 @@ impl Role {
             superuser: false,
             login: false,
             inherit: true,
+            creates_databases: false,
             password: None,
             member_of: Vec::new(),
         }

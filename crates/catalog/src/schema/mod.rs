@@ -1,6 +1,7 @@
 //! The definitions of schema objects. The module `store` says how they are stored.
 
 mod collation;
+mod database;
 mod directory;
 mod part;
 mod privileges;
@@ -17,9 +18,10 @@ use std::sync::Arc;
 use baton_values::{Oid, Type};
 
 pub use collation::Collation;
+pub use database::{DEFAULT_TEMPLATE, Database, FIRST_DATABASE, FIRST_DATABASE_NAME};
 pub use directory::{
-    DefaultScope, Directory, Enum, INFORMATION_SCHEMA, PG_CATALOG, PUBLIC_SCHEMA, Role, SUPERUSER,
-    Schema, ScramVerifier,
+    DATABASE_OWNER, DefaultScope, Directory, Enum, INFORMATION_SCHEMA, PG_CATALOG, PUBLIC_SCHEMA,
+    Role, SUPERUSER, Schema, ScramVerifier,
 };
 pub use part::{IndexPart, Key, PatternClass};
 pub use privileges::{Acl, DefaultPrivileges, ObjectClass, PUBLIC_ROLE, Privileges};

@@ -19,17 +19,20 @@ bitflags::bitflags! {
         const USAGE = 1 << 7;
         const CREATE = 1 << 8;
         const EXECUTE = 1 << 9;
+        const TEMPORARY = 1 << 10;
+        const CONNECT = 1 << 11;
     }
 }
 
 impl Privileges {
     pub const ALL_ON_TABLE: Self = Self::from_bits_retain(Self::USAGE.bits() - 1);
     pub const ALL_ON_SEQUENCE: Self = Self::SELECT.union(Self::UPDATE).union(Self::USAGE);
+    pub const ALL_ON_DATABASE: Self = Self::CREATE.union(Self::TEMPORARY).union(Self::CONNECT);
     pub const ALL_ON_SCHEMA: Self = Self::USAGE.union(Self::CREATE);
 
     /// As in an `aclitem`, such as `arw`.
     pub fn letters(self) -> String {
-        let letters = Self::all().iter().zip("arwdDxtUCX".chars());
+        let letters = Self::all().iter().zip("arwdDxtUCXTc".chars());
         letters.filter(|(one, _)| self.contains(*one)).map(|(_, letter)| letter).collect()
     }
 }

@@ -10,8 +10,8 @@ use super::relations::{StoredCheck, StoredDeclared, StoredHeader, StoredText};
 use crate::checked::Checked;
 use crate::postponed::Postponed;
 use crate::{
-    Acl, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, ObjectClass, Privileges, Role,
-    RoleChange, Schema, ScramVerifier,
+    Acl, Database, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, FIRST_DATABASE,
+    ObjectClass, Privileges, Role, RoleChange, Schema, ScramVerifier, Temporary,
 };
 
 pub type Settings = BTreeMap<DefaultScope, Vec<(String, String)>>;
@@ -29,17 +29,30 @@ pub struct StoredDirectory {
     pub domains: Vec<StoredDomain>,
     #[prost(string, repeated, tag = 5)]
     pub overloaded: Vec<String>,
+    #[prost(message, repeated, tag = 6)]
+    pub databases: Vec<StoredDatabase>,
 }
 
 impl Stores<Directory> for StoredDirectory {
     fn store(directory: &Directory) -> Self {
-        let Directory { schemas, enums, roles, domains, overloaded, settings: _ } = directory;
+        let Directory {
+            schemas,
+            enums,
+            roles,
+            domains,
+            overloaded,
+            databases,
+            settings: _,
+            database: _,
+            temporary: _,
+        } = directory;
         Self {
             schemas: Stores::store(schemas),
             enums: Stores::store(enums),
             roles: Stores::store(roles),
             domains: Stores::store(domains),
             overloaded: Stores::store(overloaded),
+            databases: Stores::store(databases),
         }
     }
 
@@ -50,7 +63,10 @@ impl Stores<Directory> for StoredDirectory {
             roles: self.roles.load()?,
             domains: self.domains.load()?,
             overloaded: self.overloaded.load()?,
+            databases: self.databases.load()?,
             settings: Settings::new(),
+            database: FIRST_DATABASE,
+            temporary: None,
         })
     }
 }
@@ -70,6 +86,28 @@ impl Stores<(i64, Text)> for StoredLabel {
 
     fn load(self) -> Result<(i64, Text), Malformed> {
         Ok((self.position, self.label.into()))
+    }
+}
+
+#[derive(Clone, prost::Message)]
+pub struct StoredScope {
+    #[prost(uint32, optional, tag = 1)]
+    pub role: Option<u32>,
+    #[prost(bool, tag = 2)]
+    pub in_database: bool,
+    /// Earlier releases had only the first.
+    #[prost(uint32, optional, tag = 3)]
+    pub database: Option<u32>,
+}
+
+impl Stores<DefaultScope> for StoredScope {
+    fn store(&DefaultScope { role, database }: &DefaultScope) -> Self {
+        Self { role, in_database: database.is_some(), database }
+    }
+
+    fn load(self) -> Result<DefaultScope, Malformed> {
+        let database = self.in_database.then(|| self.database.unwrap_or(FIRST_DATABASE));
+        Ok(DefaultScope { role: self.role, database })
     }
 }
 
@@ -123,6 +161,7 @@ message! {
         #[prost(bool, tag = 5)] inherit: bool,
         #[prost(message, optional, tag = 6)] password: Option<StoredVerifier>,
         #[prost(uint32, repeated, tag = 7)] member_of: Vec<u32>,
+        #[prost(bool, tag = 8)] creates_databases: bool,
     }
     StoredVerifier for ScramVerifier {
         #[prost(uint32, tag = 1)] iterations: u32,
@@ -156,9 +195,29 @@ message! {
         #[prost(message, required, tag = 1)] scope: StoredScope,
         #[prost(message, repeated, tag = 2)] settings: Vec<StoredSetting>,
     }
-    StoredScope for DefaultScope {
-        #[prost(uint32, optional, tag = 1)] role: Option<u32>,
-        #[prost(bool, tag = 2)] in_database: bool,
+    StoredDatabase for Database {
+        #[prost(uint32, tag = 1)] oid: u32,
+        #[prost(string, tag = 2)] name: String,
+        #[prost(uint32, tag = 3)] owner: u32,
+        #[prost(message, required, tag = 4)] acl: StoredAcl,
+        #[prost(string, optional, tag = 5)] comment: Option<String>,
+        #[prost(bool, tag = 6)] is_template: bool,
+        #[prost(bool, tag = 7)] allows_connections: bool,
+        #[prost(uint32, optional, tag = 8)] connection_limit: Option<u32>,
+    }
+
+    StoredDatabaseChange for (Oid, Option<Database>) [(oid, new)] {
+        #[prost(uint32, tag = 1)] oid: u32,
+        #[prost(message, optional, tag = 2)] new: Option<StoredDatabase>,
+    }
+
+    StoredTemporary for Temporary {
+        #[prost(uint64, tag = 1)] session: u64,
+        #[prost(uint32, tag = 2)] database: u32,
+        #[prost(uint32, tag = 3)] schema: u32,
+        #[prost(bool, tag = 4)] is_resumable: bool,
+        #[prost(uint32, repeated, tag = 5)] dropped_at_commit: Vec<u32>,
+        #[prost(uint32, repeated, tag = 6)] emptied_at_commit: Vec<u32>,
     }
     StoredSetting for (String, String) [(name, value)] {
         #[prost(string, tag = 1)] name: String,
@@ -176,6 +235,7 @@ message! {
         #[prost(message, repeated, tag = 3)] schemas: Vec<StoredSchemaChange>,
         #[prost(message, repeated, tag = 4)] domains: Vec<StoredDomainChange>,
         #[prost(string, repeated, tag = 5)] overloaded: Vec<String>,
+        #[prost(message, repeated, tag = 6)] databases: Vec<StoredDatabaseChange>,
     }
     StoredRoleChanges for Vec<RoleChange> [changes] {
         #[prost(message, repeated, tag = 1)] changes: Vec<StoredRoleChange>,

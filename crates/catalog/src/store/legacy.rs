@@ -146,4 +146,10 @@ macro_rules! never_by_position {
     )+};
 }
 
-never_by_position!(StoredPostponed, StoredRoleChanges, StoredRoutine, StoredOverloads);
+never_by_position!(
+    StoredPostponed,
+    StoredTemporary,
+    StoredRoleChanges,
+    StoredRoutine,
+    StoredOverloads
+);

@@ -11,9 +11,11 @@
 //! | `o`, schema's OID, name | the OIDs of the routines with that name |
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
+//! | `t`, session | its [`Temporary`] schema |
 //! | `u` | nothing: it is there if those checks had to pass over definitions that couldn't be read |
 //! | `v` | the relations that they did check then |
 //! | `w`, transaction ID | its postponed changes of the directory, which it deletes before it commits |
+//! | `x`, database's OID, key | another database's record: see `databases` |
 //! | `r`, OID | a [`crate::Relation`] |
 //! | `n`, schema's OID, name | the OID of the relation with that name, or with an index of that name |
 //!
@@ -21,6 +23,7 @@
 //! numbered fields. A record of an earlier format is converted as it is read, and stays in that format
 //! until its definition changes.
 
+mod databases;
 mod directory;
 mod legacy;
 mod relations;
@@ -32,8 +35,7 @@ use baton_format::Stores;
 use baton_format::legacy::{Positional, Reader};
 use baton_model::Timestamp;
 use baton_transactions::{
-    Approach, Change, Current, Direction, Error, Inserted, RowLock, Sight, Statement, Transaction,
-    Tree, Wait,
+    Approach, Change, Current, Direction, Error, Inserted, RowLock, Sight, Statement, Tree, Wait,
 };
 use baton_values::{Oid, Result, SqlState, sql_error};
 
@@ -41,7 +43,9 @@ use prost::Message;
 
 use crate::checked::Checked;
 use crate::postponed::Postponed;
-use crate::{DefaultPrivileges, Directory, OrSqlError, Relation, RoleChange, Routine, Semantics};
+use crate::{
+    DefaultPrivileges, Directory, OrSqlError, Relation, RoleChange, Routine, Semantics, Temporary,
+};
 
 pub(crate) use legacy::CHECKED_BY_0_5_KEY;
 
@@ -58,6 +62,7 @@ pub(crate) const CHECKED_KEY: &[u8] = b"v";
 pub(crate) const NAME_PREFIX: u8 = b'n';
 pub(crate) const RELATION_PREFIX: u8 = b'r';
 pub(crate) const ROUTINE_PREFIX: u8 = b'f';
+pub(crate) const TEMPORARY_PREFIX: u8 = b't';
 const OVERLOADS_PREFIX: u8 = b'o';
 
 /// What the root tree can hold.
@@ -83,10 +88,19 @@ records! {
     directory::Settings => directory::StoredSettings,
     Vec<DefaultPrivileges> => directory::StoredDefaults,
     Postponed => directory::StoredPostponed,
+    Temporary => directory::StoredTemporary,
     Vec<RoleChange> => directory::StoredRoleChanges,
     Relation => relations::StoredRelation,
     Routine => routines::StoredRoutine,
     Vec<Oid> => routines::StoredOverloads,
+}
+
+fn stamp_key(xid: u64) -> Vec<u8> {
+    [&[STAMP_PREFIX], &xid.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn temporary_key(session: u64) -> Vec<u8> {
+    [&[TEMPORARY_PREFIX], &session.to_be_bytes()[..]].concat()
 }
 
 pub(crate) fn retry_key(table: Oid) -> Vec<u8> {
@@ -109,34 +123,46 @@ pub(crate) fn name_key(schema: Oid, name: &str) -> Vec<u8> {
     [&[NAME_PREFIX], &schema.to_be_bytes()[..], name.as_bytes()].concat()
 }
 
-/// The root tree as one transaction sees it: the latest commits, and its own changes.
+/// One database's records as a transaction sees them: the latest commits, and its own changes.
 pub(crate) struct Store {
     statement: Statement,
     tree: Tree,
+    database: Oid,
 }
 
 impl Store {
-    pub fn of(transaction: &Transaction) -> Self {
-        Self::read_by(transaction.statement())
-    }
-
-    pub fn read_by(statement: Statement) -> Self {
-        Self { tree: statement.transaction().connection().database().root_tree(), statement }
+    pub fn new(statement: Statement, database: Oid) -> Self {
+        Self {
+            tree: statement.transaction().connection().database().root_tree(),
+            statement,
+            database,
+        }
     }
 
     /// A record with the time of its commit, unless it has none yet.
     pub async fn get_dated<T: Record>(&self, key: &[u8]) -> Result<Option<(T, Option<Timestamp>)>> {
-        let row = self.statement.get(self.tree, key, Sight::Latest).await.or_sql()?;
+        let row = self.statement.get(self.tree, &self.placed(key), Sight::Latest).await.or_sql()?;
         row.map(|row| Ok((decode(&row.value)?, row.committed))).transpose()
     }
 
     pub async fn get<T: Record>(&self, key: &[u8]) -> Result<Option<T>> {
-        Ok(self.get_dated(key).await?.map(|(record, _)| record))
+        self.get_in(key, Sight::Latest).await
+    }
+
+    async fn get_in<T: Record>(&self, key: &[u8], sight: Sight) -> Result<Option<T>> {
+        let row = self.statement.get(self.tree, &self.placed(key), sight).await.or_sql()?;
+        row.map(|row| decode(&row.value)).transpose()
+    }
+
+    /// Gives another database the same record under this key.
+    pub async fn copy_to(&self, other: &Self, key: &[u8]) -> Result<()> {
+        let row = self.statement.get(self.tree, &self.placed(key), Sight::Latest).await.or_sql()?;
+        let Some(row) = row else { return Ok(()) };
+        other.statement.put(self.tree, &other.placed(key), &row.value).await.or_sql()
     }
 
     pub async fn directory(&self) -> Result<Directory> {
-        let mut directory: Directory = self.get(DIRECTORY_KEY).await?.unwrap_or_default();
-        directory.settings = self.get(SETTINGS_KEY).await?.unwrap_or_default();
+        let mut directory = self.stored_directory(Sight::Latest).await?;
         self.postponed().await?.apply_to_directory(&mut directory);
         Ok(directory)
     }
@@ -150,6 +176,14 @@ impl Store {
     pub async fn has_first_format(&self) -> Result<bool> {
         let row = self.statement.get(self.tree, DIRECTORY_KEY, Sight::Latest).await.or_sql()?;
         Ok(row.is_some_and(|row| row.value.first() == Some(&legacy::FIRST_FORMAT)))
+    }
+
+    /// Whether some key lies from `first` on and before `end`.
+    pub async fn has_any(&self, first: &[u8], end: &[u8]) -> Result<bool> {
+        let (from, to) =
+            (Bound::Included(self.placed(first).into()), Bound::Excluded(self.placed(end).into()));
+        let mut scan = self.statement.scan(self.tree, from, to, Direction::Forward, Sight::Latest);
+        Ok(scan.next().await.or_sql()?.is_some())
     }
 
     /// Every record whose key starts with `prefix`, in key order.
@@ -176,7 +210,9 @@ impl Store {
         direction: Direction,
         sight: Sight,
     ) -> Result<()> {
-        let (from, to) = (Bound::Included(vec![prefix]), Bound::Excluded(vec![prefix + 1]));
+        let first = self.placed(&[prefix]).into_owned();
+        let beyond = [&first[..first.len() - 1], &[prefix + 1]].concat();
+        let (from, to) = (Bound::Included(first), Bound::Excluded(beyond));
         let mut scan = self.statement.scan(self.tree, from, to, direction, sight);
         while let Some(entry) = scan.next().await.or_sql()? {
             records.push(decode(entry.value)?);
@@ -188,9 +224,8 @@ impl Store {
     /// and removes the earlier ones, so two states of the relations never have the same stamps.
     /// One counter would do as well, but would make all DDL run in turn.
     pub async fn stamp(&self) -> Result<()> {
-        let key = |id: u64| [&[STAMP_PREFIX], &id.to_be_bytes()[..]].concat();
         let own = self.statement.transaction().xid().or_sql()?.0;
-        if !self.insert(&key(own), &own).await? {
+        if !self.insert(&stamp_key(own), &own).await? {
             return Ok(());
         }
         let unless_taken =
@@ -199,7 +234,7 @@ impl Store {
             if earlier != own {
                 let delete = |_: Current<'_>| Ok::<_, Error>(Change::Delete);
                 self.statement
-                    .change(self.tree, &key(earlier), unless_taken, delete)
+                    .change(self.tree, &self.placed(&stamp_key(earlier)), unless_taken, delete)
                     .await
                     .or_sql()?;
             }
@@ -209,16 +244,17 @@ impl Store {
 
     /// False if the key is taken. Waits for a rival that is taking it.
     pub async fn insert(&self, key: &[u8], record: &impl Record) -> Result<bool> {
-        let inserted = self.statement.insert(self.tree, key, &encode(record)).await.or_sql()?;
+        let inserted =
+            self.statement.insert(self.tree, &self.placed(key), &encode(record)).await.or_sql()?;
         Ok(inserted == Inserted::Done)
     }
 
     pub async fn put(&self, key: &[u8], record: &impl Record) -> Result<()> {
-        self.statement.put(self.tree, key, &encode(record)).await.or_sql()
+        self.statement.put(self.tree, &self.placed(key), &encode(record)).await.or_sql()
     }
 
     pub async fn delete(&self, key: &[u8]) -> Result<()> {
-        self.statement.delete(self.tree, key).await.or_sql().map(drop)
+        self.statement.delete(self.tree, &self.placed(key)).await.or_sql().map(drop)
     }
 }
 

@@ -72,6 +72,7 @@ pub struct Connection {
     /// Why the connection must close, if the client is to be told.
     complaint: Option<SqlError>,
     said_fatal: bool,
+    pub has_said_goodbye: bool,
     /// It is to be reset. See [`Client::break_off`].
     pub is_broken_off: bool,
 }
@@ -94,6 +95,7 @@ impl Connection {
             copies_in: false,
             complaint: None,
             said_fatal: false,
+            has_said_goodbye: false,
             is_broken_off: false,
         }
     }
@@ -269,7 +271,9 @@ impl Connection {
             });
             let taken = match frame {
                 Ok(None) => return,
-                Ok(Some((decode::TERMINATE, _))) => return self.ended = true,
+                Ok(Some((decode::TERMINATE, _))) => {
+                    return (self.ended, self.has_said_goodbye) = (true, true);
+                }
                 Ok(Some((kind, body))) => self.take(kind, body, into),
                 Err(error) => Err(error),
             };

@@ -38,13 +38,14 @@ pub fn sync() -> Vec<u8> {
     message(b'S', b"")
 }
 
-/// A message as a word: its type, with the code of an error, the text of a one-column row or the
-/// status of a `ReadyForQuery`.
+/// A message as a word: its type, with the code of an error, the text of a one-column row, the
+/// payload of a notification or the status of a `ReadyForQuery`.
 pub fn word(kind: u8, body: &[u8]) -> String {
     let detail = match kind {
         b'E' => &body.split(|&byte| byte == 0).find(|field| field[0] == b'C').unwrap()[1..],
         b'D' => &body[6..],
         b'Z' => body,
+        b'A' => body[4..].split(|&byte| byte == 0).nth(1).unwrap(),
         _ => return char::from(kind).into(),
     };
     format!("{}({})", char::from(kind), String::from_utf8_lossy(detail))

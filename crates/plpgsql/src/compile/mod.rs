@@ -55,12 +55,14 @@ pub async fn compile(
         unplaced(error)
             .with_context(format!("compilation of PL/pgSQL function \"{name}\" near line {line}"))
     };
-    let tree = metered(|| tree::parse(body)).map_err(|error: SqlError| {
+    let directory = host.env().access().directory();
+    let database = directory.database_name();
+    let tree = metered(|| tree::parse_in(Some(database), body)).map_err(|error: SqlError| {
         let before = body.chars().take(error.position.unwrap_or(0));
         near(error, 1 + before.filter(|it| *it == '\n').count())
     })?;
     let (program, scope) =
-        Program::new(signature, Language::PlPgSql, tree.conflicts.unwrap_or(conflicts));
+        Program::new(database, signature, Language::PlPgSql, tree.conflicts.unwrap_or(conflicts));
     let line_ends = body.match_indices('\n').map(|(at, _)| at).collect();
     let (exits, depth, line, activity) = (Vec::new(), 0, 1, "");
     let mut compiler = Compiler { host, program, scope, exits, depth, line_ends, line, activity };

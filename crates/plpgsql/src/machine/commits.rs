@@ -18,7 +18,7 @@ impl Program {
         match op {
             Op::EndTransaction { .. } => true,
             Op::Run(Source::Static(piece), Purpose::Effect) => {
-                match self.pieces[piece.0].statement() {
+                match self.pieces[piece.0].statement(self) {
                     Ok(Statement::Query(query)) => matches!(query.tree.body, ast::Body::Call(_)),
                     Ok(Statement::Command(command)) => matches!(**command, Command::Do { .. }),
                     _ => false,

@@ -6,7 +6,7 @@ use baton_values::{Result, SqlError, Text, Type, Value, sql_error};
 use super::Machine;
 use super::statements::returns_no_rows;
 use crate::layout::Layout;
-use crate::program::{Destination, Slot, Source, parse};
+use crate::program::{Destination, Slot, Source};
 use crate::{Host, Moved, Planned, Program};
 
 impl<H: Host> Machine<H> {
@@ -29,7 +29,7 @@ impl<H: Host> Machine<H> {
         let no_query = || SqlError::unsupported("a cursor for anything but one query");
         let (plan, parameters) = match source {
             Source::Static(piece) => {
-                let Statement::Query(query) = program.pieces[piece.0].statement()? else {
+                let Statement::Query(query) = program.pieces[piece.0].statement(program)? else {
                     return Err(no_query());
                 };
                 let plan = self.bind(host, program, (piece, query)).await?.plan.clone();
@@ -38,7 +38,9 @@ impl<H: Host> Machine<H> {
             }
             Source::Dynamic { using } => {
                 let (text, using) = self.pop_command(host, using)?;
-                let [Statement::Query(query)] = &parse(&text)?[..] else { return Err(no_query()) };
+                let [Statement::Query(query)] = &program.parse(&text)?[..] else {
+                    return Err(no_query());
+                };
                 let plan = host.plan(query, &using).await?;
                 let parameters = plan.prepared().parameters_from(&using.values);
                 (plan, parameters)

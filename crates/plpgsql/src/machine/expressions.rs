@@ -82,7 +82,7 @@ impl<H: Host> Machine<H> {
         program: &Program,
         piece: PieceId,
     ) -> Result<()> {
-        let Statement::Query(query) = program.pieces[piece.0].statement()? else {
+        let Statement::Query(query) = program.pieces[piece.0].statement(program)? else {
             return Err(sql_error!(SYNTAX_ERROR, "INTO is not allowed in an expression"));
         };
         let bound = self.bind(host, program, (piece, query)).await?;

@@ -7,7 +7,7 @@ use baton_values::{Result, SqlError, Text, Type, Value, sql_error};
 use super::rows::Rows;
 use super::{Machine, Operand};
 use crate::layout::Layout;
-use crate::program::{Destination, PieceId, Purpose, Source, parse};
+use crate::program::{Destination, PieceId, Purpose, Source};
 use crate::scope::Using;
 use crate::{Host, Planned, Program};
 
@@ -24,7 +24,9 @@ impl<H: Host> Machine<H> {
         }
         let (mut rows, is_static) = match source {
             Source::Static(piece) => (self.start_static(host, program, piece).await?, true),
-            Source::Dynamic { using } => (Box::pin(self.start_dynamic(host, using)).await?, false),
+            Source::Dynamic { using } => {
+                (Box::pin(self.start_dynamic(host, program, using)).await?, false)
+            }
         };
         // The rows that it gives have the types that it has left.
         self.follow_epoch(host);
@@ -70,7 +72,7 @@ impl<H: Host> Machine<H> {
     async fn start_static(&mut self, host: &H, program: &Program, id: PieceId) -> Result<Rows> {
         let piece = &program.pieces[id.0];
         self.position.sql.replace(Some(piece.text.clone()));
-        let query = match piece.statement()? {
+        let query = match piece.statement(program)? {
             Statement::Query(query) => query,
             other => {
                 // The query within it may read any variable.
@@ -99,11 +101,11 @@ impl<H: Host> Machine<H> {
     }
 
     /// Of several statements, the last gives the rows.
-    async fn start_dynamic(&mut self, host: &H, using: usize) -> Result<Rows> {
+    async fn start_dynamic(&mut self, host: &H, program: &Program, using: usize) -> Result<Rows> {
         let (text, using) = self.pop_command(host, using)?;
         self.position.sql.replace(Some(text.clone()));
         let mut rows = Rows::default();
-        for statement in parse(&text)? {
+        for statement in program.parse(&text)? {
             std::mem::take(&mut rows).discard().await?;
             host.pace().await?;
             rows = start_once(host, &statement, &using).await?;
@@ -120,7 +122,9 @@ impl<H: Host> Machine<H> {
         mut rows: Rows,
     ) -> Result<()> {
         let piece = &program.pieces[id.0];
-        let Statement::Query(query) = piece.statement()? else { unreachable!("it is a CALL") };
+        let Statement::Query(query) = piece.statement(program)? else {
+            unreachable!("it is a CALL")
+        };
         let ast::Body::Call(call) = &query.tree.body else { unreachable!("it is a CALL") };
         let (bound, mut targets) = (self.bind(host, program, (id, query)).await?, Vec::new());
         for (number, at) in (1..).zip(bound.plan.prepared().output_arguments()) {

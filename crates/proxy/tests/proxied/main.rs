@@ -1,5 +1,6 @@
 //! What a client of the proxy sees, byte for byte, while simulated nodes fail at chosen moments.
 
+mod belongings;
 mod failover;
 mod history;
 mod hot_rows;

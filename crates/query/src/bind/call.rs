@@ -32,6 +32,13 @@ fn require_row(function: &str, ty: Type) -> Result<()> {
     })
 }
 
+/// The session's functions that return sets. It gives each as an array.
+const SESSION_SETS: [&str; 1] = ["pg_listening_channels"];
+
+pub(super) fn returns_set(name: &str) -> bool {
+    function_kind(name) == Some(FunctionKind::Set) || SESSION_SETS.contains(&name)
+}
+
 /// A built-in function's name, without its schema.
 pub(super) fn function_name(name: &Name) -> Result<&str> {
     match name.qualifier() {
@@ -131,7 +138,7 @@ impl Binder<'_, '_> {
                     _ => ty,
                 })
             }
-            _ if function_kind(name) == Some(FunctionKind::Set) => {
+            _ if returns_set(name) => {
                 self.require_place_for_set()?;
                 let (call, row) = self.set_call(name, args)?;
                 Ok(self.set_in_expression(call, &row))
@@ -251,6 +258,10 @@ impl Binder<'_, '_> {
 
     /// A call of a set-returning function, and a stand-in that has the type of its rows.
     pub(super) fn set_call(&mut self, name: &str, args: Vec<Expr>) -> Result<(SetCall, Expr)> {
+        if SESSION_SETS.contains(&name) {
+            let array = self.scalar(name, args)?;
+            return self.set_call("unnest", vec![array]);
+        }
         let function = SetFunction::resolve(name, &types_of(&args))?;
         let args = self.coerce_each(args, &function.arg_types)?;
         let mut row = Expr::null(function.result);

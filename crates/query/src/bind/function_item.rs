@@ -1,7 +1,7 @@
 //! A function in FROM.
 
 use baton_syntax::ast::{self, CallForm};
-use baton_values::{FunctionKind, Result, Text, Type, function_kind, sql_error};
+use baton_values::{Result, Text, Type, sql_error};
 
 use super::call::function_name;
 use super::json::record_source;
@@ -109,7 +109,7 @@ impl Binder<'_, '_> {
         own_name: &str,
         ordinality: Option<Slot>,
     ) -> Result<Rows> {
-        if function_kind(function) != Some(FunctionKind::Set) {
+        if !super::call::returns_set(function) {
             let value = self.scalar(function, args)?;
             return self.one_row(value, own_name, ordinality);
         }

@@ -60,15 +60,29 @@ impl Plan {
     /// The users' routines that its expressions call, those of the tables' rules included.
     pub fn routines(&mut self) -> Vec<Arc<Routine>> {
         let mut found = Vec::new();
+        self.each_part(|part| found.extend(part.as_routine().map(|call| call.routine.clone())));
+        found
+    }
+
+    /// Whether it calls `pg_notify`, which gives its transaction something to store.
+    pub fn notifies(&mut self) -> bool {
+        let mut found = false;
+        self.each_part(|part| {
+            found |= matches!(part.kind, Kind::Apply(Op::Session(it), _) if it.name == "pg_notify")
+        });
+        found
+    }
+
+    /// Visits every part of every expression, those of its tables' rules included.
+    fn each_part(&mut self, mut visit: impl FnMut(&Expr)) {
         let mut note = |expr: &Expr| {
             expr.any(&mut |part| {
-                found.extend(part.as_routine().map(|call| call.routine.clone()));
+                visit(part);
                 false
             })
         };
         self.has(|operator| operator.rules().into_iter().flat_map(Rules::exprs).any(&mut note));
         self.each_expr(&mut |expr| _ = note(expr));
-        found
     }
 
     /// See [`Expr::names_relations`].

@@ -3,6 +3,7 @@
 mod availability;
 mod data;
 pub(crate) mod losses;
+mod notifications;
 mod order;
 mod outcomes;
 pub mod rules;
@@ -38,6 +39,8 @@ pub enum Checker {
     Interface,
     /// A connection to a proxy outlasts its node, and a transaction that is sent whole is run again.
     Continuity,
+    /// A listener hears of every commit once, whole and in the same order as the others.
+    Notifications,
     /// Once the faults heal, every node commits again and every dead log is retired.
     Progress,
     /// Blocks, trees and indexes are sound at the end.
@@ -87,6 +90,7 @@ pub fn check(history: &History) -> Verdict {
     data::no_commit_is_lost(history)?;
     data::only_whole_commits_are_seen(history)?;
     order::commits_and_snapshots_fit_one_timeline(history)?;
+    notifications::listeners_hear_whole_commits_in_one_order(history)?;
     availability::survivors_keep_answering(history)?;
     availability::nobody_waits_long_in_a_calm(history)?;
     availability::victims_stop_committing(history)?;

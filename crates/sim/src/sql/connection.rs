@@ -1,5 +1,6 @@
 //! A small PostgreSQL client over a simulated socket, with all values as text.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind::UnexpectedEof};
 use std::net::SocketAddr;
 
@@ -121,6 +122,8 @@ pub struct Connection {
     in_transaction: bool,
     /// How many `ReadyForQuery`s the last batch has yet to get.
     unanswered: u32,
+    /// The payloads of those that have arrived.
+    notifications: VecDeque<String>,
 }
 
 /// Sends a cancel, and waits for the server to close the connection.
@@ -147,6 +150,7 @@ impl Connection {
             names_made: 0,
             in_transaction: false,
             unanswered: 0,
+            notifications: VecDeque::new(),
         };
         let mut output = BytesMut::new();
         let settings = [("user", "baton"), ("database", "baton"), ("deadlock_timeout", "20")];
@@ -179,12 +183,24 @@ impl Connection {
         loop {
             if let Some(message) = Message::parse(&mut self.input).expect("replies are well formed")
             {
+                if let Message::NotificationResponse(body) = &message {
+                    self.notifications.push_back(body.message()?.to_owned());
+                }
                 return Ok(message);
             }
             self.input.reserve(1024);
             if self.stream.read_buf(&mut self.input).await? == 0 {
                 return Err(UnexpectedEof.into());
             }
+        }
+    }
+
+    pub async fn next_notification(&mut self) -> io::Result<String> {
+        loop {
+            if let Some(payload) = self.notifications.pop_front() {
+                return Ok(payload);
+            }
+            self.next_message().await?;
         }
     }
 

@@ -3,6 +3,8 @@
 mod code;
 mod connection;
 mod impatience;
+mod listeners;
+mod lodgers;
 mod migrations;
 mod program;
 mod scram;
@@ -28,6 +30,8 @@ use statement::{SCHEMA, SCRATCH, TABLES};
 
 pub use connection::{Failure, Query};
 pub(crate) use impatience::stop_long_transactions;
+pub(crate) use listeners::listener;
+pub(crate) use lodgers::{copy_databases, keep_notes};
 pub use program::{Delivery, Program};
 pub use scram::PASSWORD;
 pub use session::Session;
@@ -85,6 +89,9 @@ pub async fn set_up(cluster: &Rc<Cluster>) {
     let fill = format!("INSERT INTO registers (key) VALUES {}", keys.join(", "));
     let migrated = migrations::SCHEMA.iter().filter(|_| cluster.scenario.changes_schema);
     let code = code::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_code);
+    let code =
+        code.chain(listeners::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_listeners));
+    let code = code.chain(lodgers::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_lodgers));
     let accounts = transfers::SCHEMA.iter().filter(|_| cluster.scenario.has_transfers);
     let accounts = accounts.chain(cluster.scenario.has_reservable.then_some(&transfers::DECLARE));
     for sql in

@@ -62,7 +62,7 @@ fn linger() -> Duration {
     Duration::from_millis(pick(&[0, 0, 5, 50, 400]))
 }
 
-fn register(row: &[String]) -> Register {
+pub(super) fn register(row: &[String]) -> Register {
     Register { key: number(&row[0]), version: number(&row[1]), writer: AttemptId(number(&row[2])) }
 }
 
@@ -133,6 +133,11 @@ impl Session {
                 let _ = timeout(LONGEST_STALL, connection::cancel(address, key)).await;
             }
         }
+    }
+
+    /// Its payload, or `None` once the connection has ended.
+    pub(super) async fn next_notification(&mut self) -> Option<String> {
+        self.connection.as_mut()?.next_notification().await.ok()
     }
 
     pub fn node(&self) -> usize {

@@ -104,13 +104,13 @@ impl Frame {
 
     async fn body_for(&self, routine: &Arc<Routine>, types: &CallTypes) -> Result<Arc<Body>> {
         let env = &self.runner.env;
-        let (access, plans) = (&env.access, &env.local.engine.worker().plans);
+        let access = &env.access;
         let setting = Setting {
             role: access.role(),
             viewpoint: access.viewpoint(),
             conflicts: env.conflicts(),
         };
-        let known = plans.lock().bodies.find(routine, types, &setting);
+        let known = env.plans().bodies.find(routine, types, &setting);
         if let Some(body) = known
             && access.still_hold(&body.dependencies).await?
         {
@@ -122,7 +122,7 @@ impl Frame {
         let (routine, types, compiled) =
             (routine.clone(), types.clone(), Compiled::new(program?).into());
         let body = Arc::new(Body { routine, types, setting, dependencies, compiled });
-        plans.lock().bodies.add(body.clone());
+        env.plans().bodies.add(body.clone());
         Ok(body)
     }
 
@@ -137,7 +137,9 @@ impl Frame {
             false => Signature::of_call(env, routine, types),
         };
         match routine.language {
-            Language::Sql => baton_plpgsql::compile_sql(signature, &routine.body),
+            Language::Sql => {
+                baton_plpgsql::compile_sql(&env.database.name, signature, &routine.body)
+            }
             Language::PlPgSql => {
                 baton_plpgsql::compile(self, signature, &routine.body, env.conflicts()).await
             }

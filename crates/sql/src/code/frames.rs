@@ -171,14 +171,14 @@ impl Environment {
     }
 
     /// Notes that DDL is running, until the result is dropped. Most DDL works on copies of
-    /// definitions, so a change by a routine that it calls would be overwritten.
-    pub fn start_defining(&self, ddl: &Ddl, mut in_use: Vec<Oid>) -> Result<impl Drop> {
+    /// definitions, so a change by a routine that it calls would be overwritten. `None` is `DISCARD`.
+    pub fn start_defining(&self, ddl: Option<&Ddl>, mut in_use: Vec<Oid>) -> Result<impl Drop> {
         let frames = &self.frames;
         if frames.is_under_ddl.get() {
             return Err(SqlError::unsupported("DDL in a routine that other DDL has called"));
         }
-        let only_writes_rows = matches!(ddl, Ddl::Truncate { .. })
-            || matches!(ddl, Ddl::CreateTable(create) if create.from_query.is_some());
+        let only_writes_rows = matches!(ddl, Some(Ddl::Truncate { .. }))
+            || matches!(ddl, Some(Ddl::CreateTable(create)) if create.from_query.is_some());
         frames.is_under_ddl.set(!only_writes_rows);
         in_use.extend(frames.relations_in_use());
         let outer = (self.read_by_cursors.replace(in_use), frames.marking());

@@ -192,7 +192,10 @@ impl Host for Frame {
         {
             self.permit_change("a statement that is no query")?;
         }
-        self.require_session("a statement that is no query")?;
+        match statement {
+            Statement::Command(it) if matches!(**it, baton_syntax::Command::Notify { .. }) => {}
+            _ => self.require_session("a statement that is no query")?,
+        }
         self.runner.run_nested(statement, variables).await
     }
 

@@ -53,7 +53,7 @@ pub(crate) async fn run(client: &mut Link<'_>, env: &Rc<Environment>, copy: &Cop
     if !copy.from_client {
         return copy_out(client, env, copy, &select(name, table, &columns)?).await;
     }
-    env.require_writable("COPY FROM")?;
+    env.require_right_to_change(table, "COPY FROM")?;
     let _in_use = env.frames.using(table.oid);
     env.access.require(env.access.role(), Privileges::INSERT, &relation)?;
     let names: Vec<_> = columns.iter().map(|&at| table.columns[at].name.as_str()).collect();

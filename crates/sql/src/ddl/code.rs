@@ -1,7 +1,7 @@
 //! Hands each statement about routines, triggers, domains and composite types to its module.
 
 use baton_syntax::code::{Code, Object};
-use baton_values::{Result, SqlError, sql_error};
+use baton_values::{Result, sql_error};
 
 use super::types::{self, composite, domain};
 use super::{Env, routine, skip_or_fail, trigger};
@@ -56,6 +56,5 @@ pub(super) async fn run(env: &Env, code: &Code) -> Result<()> {
             skip_or_fail(env, *if_not_exists, error)
         }
         Code::KeepPlPgSqlComment => env.require_superuser("comment on extension plpgsql"),
-        other => Err(SqlError::unsupported(other.tag())),
     }
 }

@@ -42,7 +42,7 @@ pub(super) async fn retire(env: &Env, table: Oid, index: Oid) -> Result<()> {
         draft.save().await?;
         super::commit_and_begin(env).await?;
         env.transaction()
-            .wait_for_users(table.into(), TableLock::AccessExclusive)
+            .wait_for_users(env.access.lock_of(table), TableLock::AccessExclusive)
             .await
             .or_sql()?;
     }
@@ -158,7 +158,11 @@ impl Backfill<'_> {
         if baton_host::planted!("index-built-before-old-writers-end") {
             return Ok(());
         }
-        self.env.transaction().wait_for_users(self.table.into(), TableLock::Share).await.or_sql()
+        self.env
+            .transaction()
+            .wait_for_users(self.env.access.lock_of(self.table), TableLock::Share)
+            .await
+            .or_sql()
     }
 
     /// Returns the keys that it found no row to lock at.

@@ -222,6 +222,7 @@ impl Draft<'_> {
         let parent =
             granted_table(env, &to.table, Privileges::REFERENCES, TableLock::ShareRowExclusive)
                 .await?;
+        super::temporary::require_like_parent(&self.table, &parent)?;
         let (parent_index, parent_columns) = referenced_key(&parent, &to.columns)?;
         if parent_columns.len() != columns.len() {
             let message = "number of referencing and referenced columns for foreign key disagree";

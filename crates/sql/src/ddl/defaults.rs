@@ -1,20 +1,24 @@
-//! The settings with which new sessions start: those of a role, and those of the whole cluster.
+//! The settings with which new sessions start: those of a role, of a database, and of the whole cluster.
 
 use baton_catalog::{DefaultScope, RoleChange};
 use baton_syntax::{DefaultSetting, SettingScope};
-use baton_values::{Result, SqlError, sql_error};
+use baton_transactions::TableLock;
+use baton_values::{Result, SqlError};
 
-use super::{Env, resolve, role};
-use crate::DATABASE;
+use super::{Env, database, resolve, role};
+
 use crate::settings::{Settings, join_values};
 
 pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
-    if let Some(other) = change.database.as_ref().filter(|name| *name != DATABASE) {
-        return Err(sql_error!(INVALID_CATALOG_NAME, "database \"{other}\" does not exist"));
+    let mut database = None;
+    if let Some(name) = &change.database {
+        let find = if change.role.is_some() { database::find } else { database::owned };
+        database =
+            Some(database::locked(env, TableLock::AccessShare, || find(env, name)).await?.oid);
     }
     let find = || {
         let role = change.role.as_ref().map(|name| role::resolve(env, name)).transpose()?;
-        if role != Some(env.access.role()) {
+        if role.map_or(database.is_none(), |role| role != env.access.role()) {
             env.require_superuser("set the defaults of other roles")?;
         }
         Ok(role)
@@ -22,7 +26,7 @@ pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
     let role =
         resolve::locked(env, find, async |_| resolve::lock_directory_if_superuser(env).await)
             .await?;
-    let scope = DefaultScope { role, in_database: change.database.is_some() };
+    let scope = DefaultScope { role, database };
     let setting = change.name.as_ref().map(|name| check(env, name, &change.values)).transpose()?;
     let directory = env.access.directory();
     let changed = match setting {

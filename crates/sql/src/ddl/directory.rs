@@ -1,11 +1,11 @@
 //! Creates and alters schemas.
 
-use baton_catalog::{Acl, Directory, Schema};
+use baton_catalog::{Acl, Directory, Privileges, Schema};
 use baton_syntax::Alteration;
 use baton_values::{Oid, Result, SqlError, sql_error};
 
 use super::rename::new_owner;
-use super::{Env, no_schema, require_owner, resolve, role, skip_or_fail};
+use super::{Env, no_schema, require_owner, resolve, skip_or_fail};
 
 pub(super) async fn create_schema(
     env: &Env,
@@ -14,14 +14,15 @@ pub(super) async fn create_schema(
     owner: Option<&str>,
 ) -> Result<()> {
     let find = || {
-        env.require_superuser("create a schema")?;
-        let owner = owner.map_or(Ok(env.access.role()), |name| role::resolve(env, name))?;
+        env.access.require_on_database(Privileges::CREATE)?;
+        let me = env.access.role();
+        let owner = owner.map_or(Ok(me), |name| new_owner(env, name, me, None))?;
         Ok((owner, env.access.directory().schema_named(name).is_some()))
     };
     let lock = async |&(owner, exists): &(Oid, bool)| {
         resolve::pin(env, [owner]).await?;
         // Applications say IF NOT EXISTS at every start, and that should wait for nobody.
-        if exists { Ok(()) } else { env.access.lock_directory().await }
+        if exists { Ok(()) } else { hold_schema_name(env, name).await }
     };
     let (owner, _) = resolve::locked(env, find, lock).await?;
     if let Err(error) = require_free_schema_name(&env.access.directory(), name) {
@@ -30,6 +31,13 @@ pub(super) async fn create_schema(
     let (oid, name) = (env.access.new_oid().await?, name.to_owned());
     let schema = Schema { oid, name, owner, acl: Acl::default(), comment: None };
     env.access.set_schema(oid, Some(schema)).await
+}
+
+/// Makes whoever gives a schema this name wait until the transaction ends.
+async fn hold_schema_name(env: &Env, name: &str) -> Result<()> {
+    resolve::lock_directory_if_superuser(env).await?;
+    // No schema has the OID zero, so this is no relation's name.
+    env.access.hold_name(0, name).await.map(drop)
 }
 
 fn require_free_schema_name(directory: &Directory, name: &str) -> Result<()> {
@@ -57,6 +65,9 @@ pub(super) async fn change_schema(
 pub(super) fn owned_schema(env: &Env, name: &str) -> Result<Schema> {
     let schema =
         env.access.directory().schema_named(name).cloned().ok_or_else(|| no_schema(name))?;
+    if Schema::is_temporary(schema.oid) {
+        return Err(SqlError::unsupported("changing a temporary schema"));
+    }
     require_owner(env, schema.owner, "schema", name).map(|()| schema)
 }
 
@@ -78,7 +89,7 @@ pub(super) async fn alter_schema(env: &Env, name: &str, how: &Alteration) -> Res
                 let Schema { oid, owner: old, .. } = find()?;
                 let new = new_owner(env, role, old, None)?;
                 if new != old {
-                    env.require_superuser("give a schema to another role")?;
+                    env.access.require_on_database(Privileges::CREATE)?;
                 }
                 Ok((oid, new))
             };
@@ -89,11 +100,14 @@ pub(super) async fn alter_schema(env: &Env, name: &str, how: &Alteration) -> Res
         Alteration::Rename(to) => {
             let lock = async |schema: &Oid| {
                 env.access.seize(*schema).await?;
-                env.access.lock_directory().await
+                hold_schema_name(env, to).await
             };
             // A schema that takes a role's name gets that role's statements, by `$user` in its path.
-            let find =
-                || find().and_then(|it| env.require_superuser("rename a schema").and(Ok(it.oid)));
+            let find = || {
+                find().and_then(|it| {
+                    env.access.require_on_database(Privileges::CREATE).and(Ok(it.oid))
+                })
+            };
             resolve::locked(env, find, lock).await?;
             require_free_schema_name(&env.access.directory(), to)?;
             change_schema(env, name, |schema| schema.name.clone_from(to)).await

@@ -177,6 +177,7 @@ async fn take_survey(
 pub(super) struct Dropping {
     subject: String,
     cascade: bool,
+    is_silent: bool,
     /// The objects that the statement drops anyway.
     listed: Rc<HashSet<Oid>>,
     survey: Rc<OnceCell<Survey>>,
@@ -190,11 +191,17 @@ impl Dropping {
         Self {
             subject,
             cascade,
+            is_silent: false,
             listed: Rc::default(),
             survey: Rc::default(),
             begun: RefCell::default(),
             depth: Cell::new(0),
         }
+    }
+
+    /// For temporary objects whose time is up, which take their dependents along without a notice.
+    pub fn silently() -> Self {
+        Self { is_silent: true, ..Self::new("temporary objects".to_owned(), true) }
     }
 
     /// For a statement that drops all of these objects.
@@ -233,7 +240,9 @@ impl Dropping {
                 .refusal(&dependent)
                 .with_hint("Use DROP ... CASCADE to drop the dependent objects too."));
         }
-        env.notice(sql_error!(SUCCESSFUL_COMPLETION, "drop cascades to {dependent}"));
+        if !self.is_silent {
+            env.notice(sql_error!(SUCCESSFUL_COMPLETION, "drop cascades to {dependent}"));
+        }
         Ok(())
     }
 
@@ -413,7 +422,7 @@ impl Dropping {
                 return Ok(None);
             };
             require_owner(env, schema.owner, "schema", name)?;
-            if Schema::is_system(schema.oid) {
+            if Schema::is_system(schema.oid) || Schema::is_temporary(schema.oid) {
                 return Err(self.refusal("the database system"));
             }
             Ok(Some(schema.oid))
@@ -421,6 +430,12 @@ impl Dropping {
         let Some(schema) = resolve::seized(env, find).await? else {
             return Ok(Err(no_schema(name)));
         };
+        self.contents(env, schema).await?;
+        env.access.set_schema(schema, None).await.map(Ok)
+    }
+
+    /// Drops all that is in a schema, to which nobody else can add anything.
+    pub async fn contents(&self, env: &Env, schema: Oid) -> Result<()> {
         let _ = self
             .survey
             .set(take_survey(env, Some(schema), |relation| relation.schema == schema).await?);
@@ -449,7 +464,6 @@ impl Dropping {
             }
         }
         Box::pin(self.dependent_domains(env, |domain| domain.schema == schema)).await?;
-        Box::pin(self.users_of(env, schema)).await?;
-        env.access.set_schema(schema, None).await.map(Ok)
+        Box::pin(self.users_of(env, schema)).await
     }
 }

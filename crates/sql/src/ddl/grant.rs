@@ -8,10 +8,9 @@ use baton_transactions::{Sight, TableLock};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
 use super::{
-    Env, directory, find_owned, no_relation, no_schema, owned_relations, require_owner, resolve,
-    role, routine,
+    Env, database, directory, find_owned, no_relation, no_schema, owned_relations, require_owner,
+    resolve, role, routine,
 };
-use crate::DATABASE;
 
 /// It keeps out other DDL, and nobody else. Others' next statements see the change.
 const LOCK: TableLock = TableLock::ShareUpdateExclusive;
@@ -66,6 +65,12 @@ impl Parties {
                 resolve::lock_directory_if_superuser(env).await
             }
             GrantTarget::Future { .. } => resolve::lock_directory_if_superuser(env).await,
+            GrantTarget::Databases(names) => {
+                for name in names {
+                    database::to_change(env, name).await?;
+                }
+                Ok(())
+            }
             GrantTarget::Routines(_) | GrantTarget::RoutinesIn { .. } => {
                 self.routines(env, target).await.map(drop)
             }
@@ -177,12 +182,11 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
                 }
             }
         }
-        GrantTarget::Connect(databases) => {
-            if let Some(other) = databases.iter().find(|name| *name != DATABASE) {
-                return Err(sql_error!(
-                    INVALID_CATALOG_NAME,
-                    "database \"{other}\" does not exist"
-                ));
+        GrantTarget::Databases(names) => {
+            for name in names {
+                let mut it = database::to_change(env, name).await?;
+                apply(grant, grantees, Privileges::ALL_ON_DATABASE, it.owner, &mut it.acl)?;
+                database::save(env, it).await?;
             }
         }
         GrantTarget::Roles(_) => unreachable!("it was dealt with above"),

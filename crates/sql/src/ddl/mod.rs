@@ -11,6 +11,7 @@ mod code;
 mod column;
 mod concurrently;
 mod constraint;
+mod database;
 mod defaults;
 mod directory;
 mod drop;
@@ -28,6 +29,7 @@ pub(crate) mod routine;
 mod sequence;
 mod stored;
 mod table;
+pub(crate) mod temporary;
 mod trigger;
 mod types;
 pub(crate) mod upgrade;
@@ -96,6 +98,7 @@ pub(crate) async fn run(env: &Env, ddl: &Ddl, call: Call<'_>) -> Result<String> 
             Box::pin(index::reindex_concurrently(env, *kind, name)).await?
         }
         Ddl::Grant(grant) => Box::pin(grant::run(env, grant)).await?,
+        Ddl::Database(name, action) => Box::pin(database::run(env, name, action)).await?,
         Ddl::Code(code) => Box::pin(code::run(env, code)).await?,
     }
     Ok(tag)
@@ -118,6 +121,7 @@ fn tag(ddl: &Ddl) -> String {
         Ddl::DefaultSetting(change) => (change.tag, None),
         Ddl::Code(code) => return code.tag(),
         Ddl::Comment { .. } => ("COMMENT", None),
+        Ddl::Database(_, action) => (action.tag(), None),
         Ddl::Reindex { .. } => ("REINDEX", None),
         Ddl::Grant(Grant { target: GrantTarget::Future { .. }, .. }) => {
             ("ALTER DEFAULT PRIVILEGES", None)
@@ -328,6 +332,9 @@ fn skip_or_fail(env: &Env, skip: bool, mut error: SqlError) -> Result<()> {
 
 /// The schema in which a new object of this name goes, kept from being dropped or renamed.
 async fn creation_schema(env: &Env, qualifier: Option<&str>) -> Result<Oid> {
+    if env.access.creates_temporary(qualifier) {
+        Box::pin(temporary::open(env)).await?;
+    }
     let pin = async |schema: &Oid| resolve::pin(env, [*schema]).await;
     let schema = resolve::locked(env, || find_creation_schema(env, qualifier), pin).await?;
     env.access.pin(env.access.role()).await.map(|()| schema)

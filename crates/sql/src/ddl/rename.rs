@@ -78,7 +78,13 @@ pub(super) async fn change_header(env: &Env, header: &mut Header, how: &Alterati
             super::require_right_to_name(env, header.schema)?;
             header.name.clone_from(name);
         }
-        Alteration::SetSchema(schema) => header.schema = creation_schema(env, Some(schema)).await?,
+        Alteration::SetSchema(schema) => {
+            let to = creation_schema(env, Some(schema)).await?;
+            super::temporary::require_permanent_move(
+                std::mem::replace(&mut header.schema, to),
+                to,
+            )?;
+        }
         Alteration::SetOwner(name) => {
             let find = || new_owner(env, name, header.owner, Some(header.schema));
             let pin = async |owner: &Oid| resolve::pin(env, [*owner]).await;

@@ -1,8 +1,7 @@
 //! Finds schemas, enums and roles by name. While a statement waits for a lock, a name may pass to
 //! another object and rights may change, so what counts is what the name means after the wait.
 
-use baton_catalog::OrSqlError;
-use baton_transactions::{TableLock, Wait};
+use baton_transactions::TableLock;
 use baton_values::{Oid, Result};
 
 use super::Env;
@@ -39,7 +38,7 @@ async fn lock_each(
     mode: TableLock,
 ) -> Result<()> {
     for object in objects {
-        env.transaction().lock_table(object.into(), mode, Wait::Block).await.or_sql()?;
+        env.access.lock_object(object, mode).await?;
     }
     Ok(())
 }

@@ -1,13 +1,15 @@
 //! Creates, alters and drops roles. Only a superuser may, except that a role sets its own password.
 
-use baton_catalog::{Acl, Directory, Relation, Role, RoleChange, SUPERUSER, ScramVerifier};
+use baton_catalog::{
+    Access, Acl, DATABASE_OWNER, Directory, Role, RoleChange, SUPERUSER, ScramVerifier,
+};
 use baton_syntax::{Alteration, RoleOption};
 use baton_transactions::Sight;
 use baton_values::{Oid, Result, SqlError, sql_error};
 
+use super::Env;
 use super::drop::Found;
 use super::resolve::{in_locked_directory, lock_directory_if_superuser, locked};
-use super::{Env, relations_where};
 use crate::password;
 
 /// Every caller that begins a log-in is sent the salt, and a password may be a verifier with any salt.
@@ -87,6 +89,7 @@ fn role_mut(directory: &mut Directory, oid: Oid) -> Result<&mut Role> {
 
 /// Unless only a password is set, the directory is locked, so the role keeps its name.
 async fn set_options(env: &Env, oid: Oid, name: &str, options: &[RoleOption]) -> Result<()> {
+    require_stored(oid)?;
     for option in options {
         match option {
             RoleOption::Password(password) => {
@@ -112,6 +115,7 @@ async fn set_options(env: &Env, oid: Oid, name: &str, options: &[RoleOption]) ->
                 RoleOption::Superuser(on) => role.superuser = on,
                 RoleOption::Login(on) => role.login = on,
                 RoleOption::Inherit(on) => role.inherit = on,
+                RoleOption::CreateDatabases(on) => role.creates_databases = on,
                 RoleOption::Password(_) | RoleOption::InRoles(_) => {}
             }
             Ok(())
@@ -143,6 +147,7 @@ pub(super) async fn set_memberships(
         groups.iter().flat_map(|group| members.iter().map(move |it| (group, it)))
     {
         let (group, member) = (resolve(env, group_name)?, resolve(env, member)?);
+        require_stored(group).and(require_stored(member))?;
         let change = |directory: &mut Directory| {
             if grant && directory.is_member(group, member) {
                 let message = format!("role \"{group_name}\" would be a member of itself");
@@ -181,26 +186,17 @@ pub(super) async fn drop(env: &Env, name: &str) -> Found {
         env.access.lock_directory().await
     };
     let Some(oid) = locked(env, find, lock).await? else { return Ok(Err(no_role(name))) };
-    let (directory, has) =
-        (env.access.directory(), |owner: Oid, acl: &Acl| owner == oid || !acl.of(oid).is_empty());
-    let needs = |it: &Relation| has(it.owner, &it.acl) || super::stored::refers_to(it, oid);
-    if oid == SUPERUSER
-        || directory.schemas.iter().any(|schema| has(schema.owner, &schema.acl))
-        || env.access.default_privileges().await?.iter().any(|it| has(it.creator, &it.acl))
-        || directory.enums.iter().any(|found| found.owner == oid)
-        || directory.domains.iter().any(|domain| domain.owner == oid || domain.refers_to(oid))
-        || !relations_where(env, needs).await?.is_empty()
-        || env
-            .access
-            .list(Sight::Latest)
-            .await?
-            .routines
-            .iter()
-            .any(|it| has(it.owner, &it.acl) || it.objects().any(|it| it == oid))
-    {
-        let message =
-            format!("role \"{name}\" cannot be dropped because some objects depend on it");
-        return Err(sql_error!(DEPENDENT_OBJECTS_STILL_EXIST, "{message}"));
+    for database in &env.access.directory().databases {
+        let is_needed = match database.oid == env.access.database() {
+            true => is_needed_in(&env.access, oid).await?,
+            false => is_needed_in(&env.access.visit(database.oid).await?, oid).await?,
+        };
+        if is_needed || [SUPERUSER, DATABASE_OWNER.oid].contains(&oid) {
+            let message =
+                format!("role \"{name}\" cannot be dropped because some objects depend on it");
+            let error = sql_error!(DEPENDENT_OBJECTS_STILL_EXIST, "{message}");
+            return Err(error.with_detail(format!("Some are in database {}.", database.name)));
+        }
     }
     let remove = |directory: &mut Directory| {
         directory.roles.retain(|role| role.oid != oid);
@@ -209,4 +205,33 @@ pub(super) async fn drop(env: &Env, name: &str) -> Found {
         Ok(Ok(()))
     };
     env.access.change_directory(remove).await
+}
+
+/// Whether a database or something in it belongs to a role, grants it a privilege or names it.
+async fn is_needed_in(access: &Access, role: Oid) -> Result<bool> {
+    let (directory, listed) = (access.directory(), access.list(Sight::Latest).await?);
+    let has = |owner: Oid, acl: &Acl| owner == role || !acl.of(role).is_empty();
+    Ok(directory.own_database().is_some_and(|it| has(it.owner, &it.acl))
+        || directory.schemas.iter().any(|schema| has(schema.owner, &schema.acl))
+        || access.default_privileges().await?.iter().any(|it| has(it.creator, &it.acl))
+        || directory.enums.iter().any(|found| found.owner == role)
+        || directory.domains.iter().any(|domain| domain.owner == role || domain.refers_to(role))
+        || listed
+            .relations
+            .iter()
+            .any(|it| has(it.owner, &it.acl) || super::stored::refers_to(it, role))
+        || listed
+            .routines
+            .iter()
+            .any(|it| has(it.owner, &it.acl) || it.objects().any(|it| it == role)))
+}
+
+pub(super) fn require_stored(role: Oid) -> Result<()> {
+    if role == DATABASE_OWNER.oid {
+        return Err(SqlError::unsupported(format_args!(
+            "this use of the role \"{}\"",
+            DATABASE_OWNER.name
+        )));
+    }
+    Ok(())
 }

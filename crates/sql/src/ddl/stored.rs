@@ -109,7 +109,7 @@ async fn find_relation(env: &Env, value: &mut Value) -> Result<()> {
         *value = oid.into();
         return Ok(());
     }
-    let name = read_name(text)?;
+    let name = read_name(&env.database.name, text)?;
     let found = env.access.find(name.qualifier(), &name.name, TableLock::AccessShare, Wait::Block);
     *value = match found.await?.ok_or_else(|| no_relation(&name))? {
         Named::Relation(relation) => relation.oid.into(),

@@ -44,6 +44,9 @@ pub(super) async fn create(env: &Env, create: &CreateTable, call: Call<'_>) -> R
     };
     env.access.create(table.clone()).await?;
     super::require_own_type_name(env, &table).await?;
+    if let Some(action) = create.on_commit {
+        super::temporary::set_on_commit(env, &table, action).await?;
+    }
     let mut draft = Draft { env, table };
     if let (Some((names, _, with_data)), Some((plan, params))) = (&create.from_query, plan) {
         return draft.define_by(names, &plan, params, *with_data).await;

@@ -21,7 +21,7 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
     }
     let columns = result_columns(&plan, &create.columns)?;
     let mut view = View {
-        header: header(env, create, &columns).await?,
+        header: header(env, create, &plan, &columns).await?,
         query: stored::query(env, &create.text).await?,
         columns,
         sources: plan.prepared.relations().iter().map(|source| source.oid).collect(),
@@ -55,10 +55,21 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
 }
 
 /// That of the view that is being replaced, or else a new one.
-async fn header(env: &Env, create: &CreateView, columns: &[Column]) -> Result<Header> {
-    let schema = creation_schema(env, create.name.qualifier()).await?;
+async fn header(env: &Env, create: &CreateView, plan: &Plan, columns: &[Column]) -> Result<Header> {
+    let mut name = create.name.clone();
+    if plan.prepared.relations().iter().any(|it| it.is_temporary())
+        && !env.access.creates_temporary(name.qualifier())
+    {
+        env.notice(sql_error!(
+            SUCCESSFUL_COMPLETION,
+            "view \"{}\" will be a temporary view",
+            name.name
+        ));
+        name.make_temporary()?;
+    }
+    let schema = creation_schema(env, name.qualifier()).await?;
     let qualifier = env.access.directory().schema_name(schema).to_owned();
-    let name = Name { schema: Some(qualifier), ..create.name.clone() };
+    let name = Name { schema: Some(qualifier), ..name };
     let old = match create.replace {
         true => find_owned(env, &name, TableLock::AccessExclusive).await?,
         false => None,

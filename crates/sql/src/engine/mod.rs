@@ -1,6 +1,8 @@
 //! What a process's sessions share, and how it passes from one life of the node to the next.
 
 mod crowds;
+mod databases;
+mod orphans;
 mod peers;
 mod registry;
 mod statistics;
@@ -14,14 +16,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use baton_cache::Cache;
-use baton_catalog::{Access, Catalog, Directory, SUPERUSER, ScramVerifier, to_sql_error};
+use baton_catalog::{
+    Access, Catalog, Directory, FIRST_DATABASE, SUPERUSER, ScramVerifier, to_sql_error,
+};
 use baton_membership::Life;
 use baton_model::NodeId;
 use baton_query::MemoryPool;
-use baton_transactions::{CommitError, Database, Isolation, Timeouts};
+use baton_transactions::{CommitError, Database, Timeouts};
 use baton_values::{Result, SqlError, SqlState, sql_error};
 use parking_lot::Mutex;
 
+pub(crate) use databases::{OpenDatabase, no_database};
 pub(crate) use peers::{Answer, Peers, Question};
 pub(crate) use registry::{Activity, Handle, Phase, Registry, SHOWN_QUERY_BYTES, Signal, Which};
 pub use statistics::Statistics;
@@ -30,7 +35,7 @@ pub use waits::Waits;
 pub(crate) use waits::{Stopwatch, WaitTable};
 
 use crate::huge::Converters;
-use crate::runner::PlanCache;
+
 use crate::session::receive_errands;
 use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
 
@@ -64,7 +69,6 @@ pub struct Engine {
 #[derive(Default)]
 #[repr(align(128))]
 pub(crate) struct Worker {
-    pub plans: Mutex<PlanCache>,
     pub turnstile: Arc<Turnstile>,
     pub statistics: Mutex<Statistics>,
 }
@@ -74,9 +78,9 @@ pub(crate) struct Service {
     pub life: Arc<Life>,
     pub cache: Cache,
     pub database: Database,
-    pub catalog: Arc<Catalog>,
-    /// The last one that a session made of committed definitions.
-    pub listing: Mutex<Option<Arc<system::Listing>>>,
+    /// The first database's.
+    catalog: Arc<Catalog>,
+    open_databases: Mutex<Vec<Arc<OpenDatabase>>>,
     pub peers: Arc<Peers>,
 }
 
@@ -113,8 +117,8 @@ impl Engine {
             life: life.clone(),
             cache: cache.clone(),
             database: database.clone(),
-            catalog: Catalog::new(system::definitions()),
-            listing: Mutex::default(),
+            catalog: Catalog::new(FIRST_DATABASE, system::definitions()),
+            open_databases: Mutex::default(),
             peers: Peers::start(life, cache, database, &self.sessions, &self.waits),
         };
         Attached { engine: self.clone(), service: Arc::new(service) }
@@ -200,7 +204,7 @@ impl Engine {
                 "password authentication failed for user \"{user}\""
             ));
         }
-        Session::new(self, service, &directory, user, client, parameters)
+        Session::new(self, service, &directory, user, client, parameters).await
     }
 
     /// Cancels the statement of a session, which may be on another node. A client takes the end of
@@ -229,13 +233,20 @@ impl Engine {
             let access = service.begin();
             access.refresh().await?;
             access.transaction().connection().confirm().await.map_err(to_sql_error)?;
+            service.keep_only(&access.directory());
             Ok::<_, SqlError>(access.directory())
         };
+        let directory = self.for_login(read).await?;
+        Ok((service, directory))
+    }
+
+    /// Sends the client to another node unless this one can do that part of a log-in soon.
+    pub(crate) async fn for_login<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
         const PASSING: [SqlState; 2] = [SqlState::SERIALIZATION_FAILURE, SqlState::ADMIN_SHUTDOWN];
         match baton_host::timeout(LOGIN_PATIENCE, read).await {
             Ok(Err(error)) if !PASSING.contains(&error.state) => Err(error),
             // A drain that has begun meanwhile would miss the new session.
-            Ok(Ok(directory)) if self.is_serving() => Ok((service, directory)),
+            Ok(Ok(found)) if self.is_serving() => Ok(found),
             _ => Err(not_serving()),
         }
     }
@@ -245,7 +256,7 @@ impl Engine {
         life.ended().await;
         let ended = self.service.lock().take_if(|service| Arc::ptr_eq(&service.life, &life));
         drop(ended);
-        self.workers.iter().for_each(|worker| worker.plans.lock().clear());
+
         self.sessions.wake_all();
     }
 }
@@ -255,12 +266,9 @@ fn not_serving() -> SqlError {
 }
 
 impl Service {
-    /// A transaction outside any session.
+    /// For what all databases share, or what earlier releases have left.
     fn begin(&self) -> Access {
-        let (access, connection) = (Access::new(self.catalog.clone()), self.database.connect());
-        connection.start_request(None);
-        access.set_transaction(Some(connection.begin(Isolation::ReadCommitted)));
-        access
+        self.begin_in(&self.catalog)
     }
 
     /// Gives a new database its schemas and its superuser. Nodes may race to do it.
@@ -306,6 +314,7 @@ impl Attached {
             let (engine, service) = (engine.clone(), service.clone());
             life.spawn_on(worker, || receive_errands(engine, service));
         }
+        life.spawn(service.clone().watch_for_orphans(engine.clone()));
         *engine.service.lock() = Some(service);
         baton_host::spawn(engine.outlive(life));
         Ok(())

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, SetOnce};
 
 use crate::CancelKey;
+use crate::environment::Exported;
 
 /// A session's process ID is its node's ID times this, plus a serial number.
 const PIDS_PER_NODE: i32 = 1_000_000;
@@ -29,6 +30,9 @@ pub(crate) enum Which {
     Pid(i32),
     /// By the number under which it holds locks.
     Connection(u64),
+    /// By [`Activity::origin`].
+    Origin(u64),
+    Database(Oid),
 }
 
 pub(crate) struct Registry {
@@ -75,6 +79,10 @@ pub(crate) struct Activity {
     pub pid: i32,
     pub node: NodeId,
     pub role: Oid,
+    /// Zero until it has been let in.
+    pub database: Oid,
+    /// Names the session for as long as it lasts, on whichever nodes.
+    pub origin: u64,
     pub client: Option<SocketAddr>,
     pub application: String,
     pub phase: Phase,
@@ -83,6 +91,7 @@ pub(crate) struct Activity {
     pub transaction_started: Option<i64>,
     pub query_started: Option<i64>,
     pub phase_started: i64,
+    pub exported: Vec<Exported>,
     /// Known only in what [`Handle::report`] returns.
     pub locks: Option<Locks>,
 }
@@ -221,6 +230,8 @@ impl Handle {
         let canceller = self.canceller.lock().clone();
         let is_wanted = match wanted {
             Which::All => true,
+            Which::Origin(origin) => origin == self.activity.lock().origin,
+            Which::Database(oid) => oid == self.activity.lock().database,
             Which::Pid(pid) => pid == self.key.pid,
             Which::Connection(id) => canceller.as_ref().is_some_and(|it| it.connection() == id),
         };

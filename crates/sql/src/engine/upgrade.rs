@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_values::{Result, SqlState};
 
-use super::{Engine, Service, commit};
+use super::{Engine, OpenDatabase, Service, commit};
 use crate::Session;
 use crate::ddl::upgrade::{self, generated};
 use crate::environment::Environment;
@@ -48,7 +48,16 @@ impl Service {
         engine: &Arc<Engine>,
         work: impl AsyncFnOnce(&Rc<Environment>) -> Result<()>,
     ) -> Result<()> {
-        let env = Session::unlisted(engine, self.clone());
+        self.transact_in(engine, self.open_first(), work).await
+    }
+
+    pub(super) async fn transact_in(
+        self: &Arc<Self>,
+        engine: &Arc<Engine>,
+        database: Arc<OpenDatabase>,
+        work: impl AsyncFnOnce(&Rc<Environment>) -> Result<()>,
+    ) -> Result<()> {
+        let env = Session::unlisted(engine, self.clone(), database);
         env.begin();
         env.start_statement().await?;
         Box::pin(work(&env)).await.inspect_err(|_| env.transaction().rollback())?;

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use baton_catalog::{OrSqlError, PG_CATALOG, to_sql_error};
+use baton_catalog::{OrSqlError, to_sql_error};
 use baton_syntax::SettingScope;
 use baton_transactions::{AdvisoryKey, AdvisoryMode, Status, Wait, Xid};
 use baton_values::{Result, Value, sql_error};
 
 use super::{Environment, declare_functions};
-use crate::DATABASE;
+
 use crate::engine::{Activity, Answer, Question, Which};
 use crate::settings::SERVER_VERSION;
 use crate::system::Blockers;
@@ -31,6 +31,10 @@ declare_functions! {
     pg_cancel_backend(Int4) -> Bool, Volatile;
     pg_terminate_backend(Int4) -> Bool, Volatile;
     pg_sleep(Float8) -> Void, Volatile;
+    pg_notify(Text, Text) -> Void, Volatile, strict: false;
+    pg_listening_channels() -> Array(Text.oid()), Stable;
+    pg_notification_queue_usage() -> Float8, Volatile;
+    pg_export_snapshot() -> Text, Volatile;
     baton_node_id() -> Int4, Stable;
     baton_hold_spare_locks(Int4) -> Void, Volatile;
     pg_current_xact_id() -> Xid8, Stable;
@@ -109,15 +113,16 @@ impl Environment {
             }
             "current_user" => role(self.access.role()),
             "session_user" => role(self.session.settings.borrow().current.session_role),
-            "current_database" => DATABASE.into(),
+            "current_database" => self.database.name.as_str().into(),
             "current_schema" => {
                 self.access.search_path().first().map(|oid| directory.schema_name(*oid)).into()
             }
             "current_schemas" => {
-                let mut path = self.access.search_path();
-                if args[0].as_bool() && !path.contains(&PG_CATALOG) {
-                    path.insert(0, PG_CATALOG);
-                }
+                let path = if args[0].as_bool() {
+                    self.access.schemas_for(None)?
+                } else {
+                    self.access.search_path()
+                };
                 Value::array(path.iter().map(|oid| directory.schema_name(*oid).into()).collect())
             }
             "current_setting" => match self.session.settings.borrow().get(args[0].as_str()) {
@@ -149,6 +154,16 @@ impl Environment {
             "pg_blocking_pids" => self.blocking_pids(args[0].as_int() as i32).await?,
             "pg_cancel_backend" => self.interrupt(args[0].as_int() as i32, false).await?.into(),
             "pg_terminate_backend" => self.interrupt(args[0].as_int() as i32, true).await?.into(),
+            "pg_notify" => {
+                let text = |at: usize| if args[at].is_null() { "" } else { args[at].as_str() };
+                self.notify(text(0), text(1)).map(|()| Value::VOID)?
+            }
+            "pg_listening_channels" => {
+                Value::array(self.notifications.channels().into_iter().map(Value::from).collect())
+            }
+            // No listener holds notifications back, so there is no shared queue that could fill up.
+            "pg_notification_queue_usage" => 0.0.into(),
+            "pg_export_snapshot" => self.export_snapshot().await?.into(),
             "pg_sleep" => {
                 let time = Duration::try_from_secs_f64(args[0].as_float().clamp(0.0, 1e9))
                     .unwrap_or_default();
@@ -195,7 +210,7 @@ impl Environment {
     }
 
     /// Cancels or ends a session on any node, if it belongs to a role whose rights this one has.
-    async fn interrupt(&self, pid: i32, terminate: bool) -> Result<bool> {
+    pub async fn interrupt(&self, pid: i32, terminate: bool) -> Result<bool> {
         self.require_first_run("a signal to a session")?;
         let Some(target) = self.sessions(Which::Pid(pid)).await?.pop() else {
             self.notice(sql_error!(WARNING, "PID {pid} is not a session"));

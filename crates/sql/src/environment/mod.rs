@@ -2,15 +2,18 @@
 
 mod functions;
 mod notices;
+mod notifications;
 mod sequences;
+mod snapshots;
 mod state;
+mod temporaries;
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use baton_catalog::{Access, Directory, Identity, OrSqlError, Relation, Viewpoint};
+use baton_catalog::{Access, Database, Directory, Identity, OrSqlError, Relation, Viewpoint};
 use baton_query::{DeferredChecks, Firing, Invocation, MemoryPool, SessionFunction, Set};
 use baton_syntax::SettingScope;
 use baton_transactions::{Connection, Isolation, Sight, Statement, Transaction};
@@ -22,10 +25,12 @@ use futures::future::{LocalBoxFuture, ready};
 use futures::stream::{LocalBoxStream, once};
 use futures::{FutureExt, StreamExt};
 
+pub(crate) use notifications::{ChannelChange, NotificationMark, Notifications};
+pub(crate) use snapshots::Exported;
 pub(crate) use state::{Drawn, Local, SessionState};
 
 use crate::code::Frames;
-use crate::engine::Service;
+use crate::engine::{OpenDatabase, Service};
 use crate::runner::Runner;
 use crate::settings::{Modes, Settings, Values};
 use crate::system::{self, Listing, Names};
@@ -35,7 +40,10 @@ fn suits_guests(function: &str, args: &[Value]) -> bool {
     match function {
         // Roles travel by their OIDs, and not as settings.
         "current_setting" => !crate::settings::is_role(args[0].as_str()),
-        _ => matches!(function, "nextval" | "current_user" | "session_user"),
+        _ => matches!(
+            function,
+            "nextval" | "pg_notify" | "current_database" | "current_user" | "session_user"
+        ),
     }
 }
 
@@ -44,10 +52,17 @@ pub(crate) struct Environment {
     pub session: SessionState,
     pub local: Local,
     pub service: Arc<Service>,
+    pub database: Arc<OpenDatabase>,
+    pub temporaries: temporaries::Temporaries,
     pub connection: Connection,
     pub access: Access,
     pub deferred: DeferredChecks,
     pub frames: Frames,
+    pub notifications: Notifications,
+    /// How many the transaction has, with those of blocks that have handlers.
+    pub savepoints: Rc<Cell<usize>>,
+    /// They hold the snapshots that the transaction has exported.
+    exported: RefCell<Vec<Statement>>,
     this: Weak<Self>,
     /// Set when a value is computed from the clock, the time zone or a name, and so may differ
     /// for another session or at another time.
@@ -89,19 +104,33 @@ pub(crate) fn wall_clock() -> i64 {
 }
 
 impl Environment {
-    pub fn new(session: SessionState, local: Local, service: Arc<Service>) -> Rc<Self> {
+    pub fn new(
+        session: SessionState,
+        local: Local,
+        service: Arc<Service>,
+        database: Arc<OpenDatabase>,
+    ) -> Rc<Self> {
         let connection = service.database.connect();
+        connection.set_realm(Database::realm(database.oid));
+        local.handle.activity.lock().origin = connection.handle().connection();
         connection.set_user(local.handle.activity.lock().role);
         *local.handle.canceller.lock() = Some(connection.handle());
         let (deferred, consulted, queried, last_read, applied, listing) = Default::default();
+        let notifications = Notifications::default();
+        notifications.sender.set(local.handle.key.pid);
         Rc::new_cyclic(|this| Self {
+            notifications,
+            savepoints: Rc::default(),
+            exported: RefCell::default(),
             this: this.clone(),
             frames: Frames::default(),
             owes_listing: Cell::new(false),
             blockers: Cell::default(),
             session,
             local,
-            access: Access::new(service.catalog.clone()),
+            access: Access::new(database.catalog.clone()),
+            database,
+            temporaries: Default::default(),
             service,
             connection,
             deferred,
@@ -136,6 +165,9 @@ impl Environment {
         self.access.set_transaction(None);
         self.deferred.clear();
         self.frames.end_transaction();
+        self.notifications.end_transaction(false);
+        self.withdraw_snapshots();
+        self.settle_temporaries();
         self.new_labels.take();
         self.missing_label.take();
         self.listing.take();
@@ -272,6 +304,15 @@ impl Environment {
         Ok(())
     }
 
+    /// The same, unless the relation is temporary.
+    pub fn require_right_to_change(
+        &self,
+        relation: &baton_catalog::Header,
+        action: &str,
+    ) -> Result<()> {
+        if relation.is_temporary() { Ok(()) } else { self.require_writable(action) }
+    }
+
     /// Call it before anything that the statement has computed is sent or kept.
     pub fn require_labels(&self) -> Result<()> {
         match self.missing_label.take() {
@@ -323,9 +364,9 @@ impl Environment {
         if let Some(listing) = kept.borrow().clone() {
             return Ok(listing);
         }
-        let listing = Listing::read_now(&self.access, sight, &self.service.listing).await?;
+        let listing = Listing::read_now(&self.access, sight, &self.database.listing).await?;
         if !self.access.has_changes() {
-            *self.service.listing.lock() = Some(listing.clone());
+            *self.database.listing.lock() = Some(listing.clone());
         }
         kept.replace(Some(listing.clone()));
         Ok(listing)

@@ -51,7 +51,7 @@ impl Environment {
         )?;
         Ok(Value::Int(match name {
             "nextval" => {
-                self.require_writable("nextval()")?;
+                self.require_right_to_change(&sequence, "nextval()")?;
                 self.draw(&sequence).await?
             }
             "setval" => {
@@ -78,7 +78,7 @@ impl Environment {
     /// Text is a name, even if it is all digits. But a parameter of no stated type arrives as text
     /// too, where PostgreSQL would take a `regclass`, so digits that name nothing are an OID.
     async fn sequence_named(&self, text: &str) -> Result<Arc<Sequence>> {
-        let name = read_name(text)?;
+        let name = read_name(&self.database.name, text)?;
         match self.access.relation(name.qualifier(), &name.name, TableLock::RowExclusive).await {
             Err(error) if error.state == SqlState::UNDEFINED_TABLE => match text.parse() {
                 Ok(oid) => self.sequence(oid).await,
@@ -118,7 +118,7 @@ impl Environment {
         last_value: i64,
         is_called: bool,
     ) -> Result<i64> {
-        self.require_writable("setval()")?;
+        self.require_right_to_change(sequence, "setval()")?;
         self.require_first_run("setval()")?;
         let Sequence { min, max, .. } = *sequence;
         if !(min..=max).contains(&last_value) {

@@ -13,7 +13,7 @@ use super::execute::prepare_for_commits;
 use super::statements::no_statement;
 use super::{Call, Caller, Outcome, Prepared, Ran, Runner, Source, Stop, needs_catalog};
 use crate::ddl;
-use crate::environment::Environment;
+use crate::environment::{ChannelChange, Environment};
 use crate::settings::{KNOWN, Known, join_values};
 
 impl Runner {
@@ -145,6 +145,20 @@ impl Runner {
                 env.session.drawn.take();
                 "DISCARD SEQUENCES"
             }
+            Command::Listen(channel) => {
+                env.change_channels(ChannelChange::Listen(channel.clone())).map(|()| "LISTEN")?
+            }
+            Command::Unlisten(channel) => env
+                .change_channels(ChannelChange::Unlisten(channel.clone()))
+                .map(|()| "UNLISTEN")?,
+            Command::Notify { channel, payload } => {
+                env.notify(channel, payload).map(|()| "NOTIFY")?
+            }
+            Command::ImportSnapshot(name) => {
+                require_block("SET TRANSACTION").unwrap_or_else(|it| env.notice(it));
+                Box::pin(env.import_snapshot(name)).await.map(|()| "SET")?
+            }
+            Command::DiscardTemporary => self.discard_temporary().await.map(|()| "DISCARD TEMP")?,
             Command::Vacuous(tag) => tag,
             Command::Lock { tables, mode, wait } => {
                 require_block("LOCK TABLE")?;
@@ -238,6 +252,15 @@ impl Runner {
         self.run_plan(caller, plan, Call { params, ..Call::default() }, env.statement()).await
     }
 
+    async fn discard_temporary(&self) -> Result<()> {
+        if self.env.access.may_see_temporary() {
+            let _defining =
+                self.env.start_defining(None, self.block.portals.relations_being_read())?;
+            Box::pin(ddl::temporary::discard(&self.env)).await?;
+        }
+        Ok(())
+    }
+
     /// It commits at once, so that no later error brings the settings back.
     async fn discard_all(&self, caller: &mut impl Caller) -> Outcome {
         let Runner { env, block } = self;
@@ -248,6 +271,8 @@ impl Runner {
         env.local.note_lock_change(env.connection.holds_advisory_locks());
         env.connection.advisory_unlock_all();
         env.connection.abort_next_xid();
+        self.discard_temporary().await?;
+        env.change_channels(ChannelChange::Unlisten(None))?;
         env.set("session_authorization", None, SettingScope::Session)?;
         env.session.settings.borrow_mut().reset_all(&env.access.directory())?;
         block.commit(caller).await

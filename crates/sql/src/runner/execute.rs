@@ -179,7 +179,8 @@ impl Runner {
         }
         self.start_statement(caller).await?;
         let tag = {
-            let _defining = env.start_defining(ddl, self.block.portals.relations_being_read())?;
+            let _defining =
+                env.start_defining(Some(ddl), self.block.portals.relations_being_read())?;
             Box::pin(ddl::run(env, ddl, call)).await?
         };
         env.require_labels()?;

@@ -133,8 +133,8 @@ impl Plan {
         params: Vec<Value>,
         statement: baton_transactions::Statement,
     ) -> Result<Execution> {
-        if self.prepared.writes() {
-            env.require_writable(self.action())?;
+        if self.prepared.writes() && env.session.modes().read_only {
+            Box::pin(self.require_temporary_targets(env)).await?;
         }
         // DDL may have come between the making of a parameter and this run.
         if env.access.has_changes() {
@@ -146,6 +146,19 @@ impl Plan {
         let execution = Execution::new(env.clone(), self.prepared.clone(), params, statement);
         env.frames.note_query(&execution, self);
         Ok(execution)
+    }
+
+    /// A read-only transaction may change only those.
+    async fn require_temporary_targets(&self, env: &Environment) -> Result<()> {
+        if !env.access.may_see_temporary() {
+            return env.require_writable(self.action());
+        }
+        for oid in self.dependencies.targets() {
+            if let Some(target) = env.access.peek_at(oid).await? {
+                env.require_right_to_change(&target, self.action())?;
+            }
+        }
+        Ok(())
     }
 
     /// The statements that its routines are likely to run, with their parameters.
@@ -309,11 +322,11 @@ impl PlanCache {
     }
 
     /// Parses what a `Parse` message holds, unless that has been done.
-    pub fn source(&mut self, text: &str, oids: &[u32]) -> Result<Arc<Source>> {
+    pub fn source(&mut self, database: &str, text: &str, oids: &[u32]) -> Result<Arc<Source>> {
         if let Some(source) = self.find(text, oids) {
             return Ok(source);
         }
-        let mut statements = metered(|| baton_syntax::parse(text))?;
+        let mut statements = metered(|| baton_syntax::parse_in(database, text))?;
         if statements.len() > 1 {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(sql_error!(SYNTAX_ERROR, "{message}"));
@@ -340,8 +353,11 @@ impl PlanCache {
         }
         Ok(source)
     }
+}
 
-    pub fn clear(&mut self) {
-        *self = Self::default();
+impl Environment {
+    /// See [`PlanCache::source`].
+    pub fn source(&self, text: &str, oids: &[u32]) -> Result<Arc<Source>> {
+        self.plans().source(&self.database.name, text, oids)
     }
 }

@@ -1,11 +1,12 @@
 //! The savepoints of one transaction, and what a rollback to one restores.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use baton_transactions::Error;
 use baton_values::{Result, sql_error};
 
-use crate::environment::Environment;
+use crate::environment::{Environment, NotificationMark};
 use crate::settings::{Modes, Settings};
 
 const MAX_SAVEPOINTS: usize = 100_000;
@@ -19,6 +20,9 @@ pub(crate) struct Savepoint {
     mark: Rc<baton_transactions::Savepoint>,
     deferred: baton_query::DeferredMark,
     new_labels: usize,
+    notifications: NotificationMark,
+    /// It is counted in [`Environment::savepoints`].
+    count: Rc<Cell<usize>>,
     settings: Settings,
     /// That of the portals and cursors which were opened right after it.
     pub(super) epoch: u64,
@@ -59,9 +63,18 @@ impl Savepoints {
     }
 }
 
+impl Drop for Savepoint {
+    fn drop(&mut self) {
+        self.count.update(|count| count - 1);
+    }
+}
+
 impl Savepoint {
     pub(super) fn new(env: &Environment, epoch: u64) -> Self {
+        env.savepoints.update(|count| count + 1);
         Self {
+            notifications: env.notifications.mark(),
+            count: env.savepoints.clone(),
             mark: Rc::new(env.transaction().savepoint()),
             deferred: env.deferred.mark(),
             new_labels: env.new_labels.borrow().len(),
@@ -84,6 +97,7 @@ impl Savepoint {
         let Savepoint { mark, deferred, new_labels, settings, .. } = self;
         env.session.settings.borrow_mut().roll_back_to(settings.clone());
         env.deferred.roll_back_to(deferred);
+        env.notifications.roll_back_to(self.notifications);
         env.new_labels.borrow_mut().truncate(*new_labels);
         env.last_read.take();
         let (env, transaction, mark) = (env.clone(), env.transaction(), mark.clone());

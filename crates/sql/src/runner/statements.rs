@@ -165,8 +165,7 @@ impl Waking {
     fn parse(env: &Environment, name: &[u8], encoded: &[u8]) -> Result<Self> {
         let lost = || sql_error!(SERIALIZATION_FAILURE, "the statement was lost with its node");
         let definition: Definition = baton_wire::decode(encoded).map_err(|_| lost())?;
-        let plans = &env.local.engine.worker().plans;
-        let mut source = plans.lock().source(definition.sql, &definition.declared)?;
+        let mut source = env.source(definition.sql, &definition.declared)?;
         if definition.is_from_prepare {
             let (name, query) = (String::from_utf8_lossy(name), source.statement.clone());
             let (declared, query) = (source.declared.clone(), query.ok_or_else(lost)?);

@@ -479,11 +479,18 @@ impl Block {
             env.start_clock();
             env.connection.check().or_sql()?;
         }
-        if self.portals.has_cursors() || !env.deferred.is_empty() || env.access.has_changes() {
+        if self.portals.has_cursors()
+            || !env.deferred.is_empty()
+            || env.access.has_changes()
+            || env.has_touched_temporaries()
+        {
             caller.expect_data();
             Box::pin(self.finish_deferred_work()).await?;
         }
         self.open().savepoints.release(0);
+        if env.notifications.are_any_pending() {
+            Box::pin(env.prepare_notifications()).await?;
+        }
         let stores = env.transaction().xid_if_assigned().is_some();
         if stores {
             caller.prepare_commit().await?;
@@ -503,6 +510,8 @@ impl Block {
             }
         }
         let open = self.open.take().expect("a transaction is open");
+        env.notifications.end_transaction(true);
+        env.temporaries.note_commit();
         env.end();
         self.portals.outlive_transaction();
         env.session.settings.borrow_mut().end_transaction();
@@ -519,6 +528,9 @@ impl Block {
         env.deferred.run(env).await?;
         while self.portals.read_cursors_to_hold(env).await? {
             env.deferred.run(env).await?;
+        }
+        if env.has_touched_temporaries() {
+            Box::pin(crate::ddl::temporary::prepare_commit(&self.env)).await?;
         }
         env.access.finish_changes().await
     }

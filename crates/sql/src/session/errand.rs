@@ -40,6 +40,10 @@ pub(super) struct Order<'a> {
     pub settings: &'a [u8],
     /// The origin's clock, for `now()`.
     pub time: i64,
+    /// The session's process ID, for its notifications.
+    pub pid: i32,
+    /// The OID and the name of its database.
+    pub database: (u32, &'a str),
     #[serde(borrow)]
     pub steps: SmallVec<[Step<'a>; 5]>,
     /// What the reply is to begin with, so that a node which resumes the session knows its receipt.
@@ -173,6 +177,8 @@ impl Conversation<'_> {
             && (self.link.notes.is_none() || self.link.is_at_note())
             && self.link.replies.withheld.is_confirmed()
             && self.runner.env.connection.may_send_errands()
+// On another node, the name of a temporary table could find a permanent one.
+&& (!self.runner.env.access.may_see_temporary() || baton_host::planted!("temporary-table-in-an-errand"))
             && self.runner.env.service.life.view().members.len() > 1
     }
 
@@ -188,7 +194,7 @@ impl Conversation<'_> {
         for (at, request) in self.link.requests.iter().enumerate() {
             match request {
                 Request::Parse { statement, sql, param_types } if statement.is_empty() => {
-                    let plans = self.runner.env.local.engine.worker().plans.lock();
+                    let plans = self.runner.env.plans();
                     let source = plans.find(str::from_utf8(sql).ok()?, param_types)?;
                     let is_followed_by_its_bind = matches!(
                         self.link.requests.get(at + 1)?,
@@ -274,8 +280,15 @@ impl Conversation<'_> {
             }
         });
         let time = self.runner.env.local.statement_time.get();
-        let order =
-            Order { settings: settings.for_errands()?, time, steps: steps.collect(), heading };
+        let (pid, open) = (self.runner.env.local.handle.key.pid, &self.runner.env.database);
+        let order = Order {
+            settings: settings.for_errands()?,
+            time,
+            pid,
+            database: (open.oid, &open.name),
+            steps: steps.collect(),
+            heading,
+        };
         let params = order.steps.iter().flat_map(|step| step.params.iter().flatten());
         let texts = order.steps.iter().map(|step| step.text.len());
         let size = params.map(|param| param.0.len()).chain(texts).sum::<usize>();

@@ -28,7 +28,7 @@ impl Conversation<'_> {
 
     pub(super) async fn prepare(&mut self, sql: &str, oids: &[u32]) -> Outcome<Prepared> {
         let env = &self.runner.env;
-        let source = env.local.engine.worker().plans.lock().source(sql, oids)?;
+        let source = env.source(sql, oids)?;
         self.note_purpose(source.statement.as_deref());
         self.refuse_if_failed(&source)?;
         if source.query().is_some() {

@@ -43,15 +43,28 @@ const UNDER_WAY: usize = 128;
 const STALLED: Duration = Duration::from_millis(250);
 
 /// What one worker keeps between errands.
-#[derive(Default)]
 struct Lodge {
+    engine: Arc<Engine>,
+    service: Arc<Service>,
     guests: Vec<Rc<Environment>>,
     settings: HashMap<Box<[u8]>, Settings>,
 }
 
+impl Lodge {
+    fn guest_for(&mut self, &Order { database: (oid, name), .. }: &Order<'_>) -> Rc<Environment> {
+        match self.guests.iter().rposition(|guest| guest.database.is(oid, name)) {
+            Some(at) => self.guests.remove(at),
+            None => {
+                Session::unlisted(&self.engine, self.service.clone(), self.service.open(oid, name))
+            }
+        }
+    }
+}
+
 /// Serves this worker's share of the errands, for as long as the life lasts.
 pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) {
-    let lodge = Rc::new(RefCell::new(Lodge::default()));
+    let (guests, settings) = Default::default();
+    let lodge = Rc::new(RefCell::new(Lodge { engine, service: service.clone(), guests, settings }));
     // Guests don't queue behind this node's own clients, or a busy home would hold up all nodes.
     let turnstile = Arc::new(Turnstile::default());
     let seats = Arc::new(Semaphore::new(UNDER_WAY));
@@ -59,14 +72,20 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
         let errand = service.database.next_errand().await;
         let seat = seats.clone().acquire_owned().await.expect("it is never closed");
         turnstile.pass().await;
-        let guest = lodge.borrow_mut().guests.pop();
-        let guest = guest.unwrap_or_else(|| Session::unlisted(&engine, service.clone()));
         let lodge = lodge.clone();
         service.life.spawn(async move {
+            let request = errand.request.clone();
+            let Ok(order) = baton_wire::decode::<Order>(&request) else {
+                tracing::warn!(
+                    "a forwarded transaction could not be read, so its own node runs it"
+                );
+                return errand.decline(Bytes::new());
+            };
+            let guest = lodge.borrow_mut().guest_for(&order);
             let local = &guest.local;
             local.stopwatch.add(Cause::Admission, errand.arrived.elapsed());
             let is_sound = {
-                let errand = pin!(run(&guest, &lodge, errand));
+                let errand = pin!(run(&guest, &lodge, &order, errand));
                 let mut running = pin!(local.run(errand));
                 let in_time = baton_host::timeout(STALLED, &mut running).await;
                 drop(seat);
@@ -77,21 +96,21 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
             };
             local.engine.waits.enter(&local.stopwatch, true);
             let guests = &mut lodge.borrow_mut().guests;
-            if is_sound && guests.len() < MAX_KEPT {
-                guests.push(guest);
+            if guests.len() == MAX_KEPT {
+                guests.remove(0);
             }
+            guests.extend(is_sound.then_some(guest));
         });
     }
 }
 
 /// Says whether the guest can be used again.
-async fn run(env: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand) -> bool {
-    let request = errand.request.clone();
-    let Ok(order) = baton_wire::decode::<Order>(&request) else {
-        tracing::warn!("a forwarded transaction could not be read, so its own node runs it");
-        errand.decline(Bytes::new());
-        return true;
-    };
+async fn run(
+    env: &Rc<Environment>,
+    lodge: &RefCell<Lodge>,
+    order: &Order<'_>,
+    mut errand: Errand,
+) -> bool {
     let settings = {
         let known = &mut lodge.borrow_mut().settings;
         if !known.contains_key(order.settings) {
@@ -108,13 +127,14 @@ async fn run(env: &Rc<Environment>, lodge: &RefCell<Lodge>, mut errand: Errand) 
     };
     env.session.settings.replace(settings);
     env.local.statement_time.set(order.time);
+    env.notifications.sender.set(order.pid);
     env.session.drawn.take();
     env.connection.forget_cancel();
     errand.run_on(&env.connection);
 
     let runner = &Runner::new(env.clone());
     let mut guest = Guest::new(runner);
-    let ran = baton_host::contain(pin!(guest.run(&order, &mut errand))).await;
+    let ran = baton_host::contain(pin!(guest.run(order, &mut errand))).await;
     let is_sound = ran.is_ok();
     match ran.unwrap_or(Err(Stop::Close)) {
         Ok(reply) => errand.answer(reply),
@@ -166,8 +186,7 @@ impl<'r> Guest<'r> {
         let mut steps = SmallVec::<[(Prepared, Vec<Value>); 5]>::new();
         for step in &order.steps {
             self.step = steps.len() as u8;
-            let source =
-                env.local.engine.worker().plans.lock().source(step.text, &step.declared)?;
+            let source = env.source(step.text, &step.declared)?;
             let prepared = match Prepared::unchecked(source.clone()).filter(|it| step.fits(it)) {
                 Some(prepared) => prepared,
                 None => {

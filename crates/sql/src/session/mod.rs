@@ -11,6 +11,7 @@ mod errand;
 mod extended;
 mod guest;
 mod link;
+mod listening;
 mod output;
 mod parameters;
 mod parting;
@@ -37,6 +38,7 @@ use futures::FutureExt;
 pub(crate) use guest::receive_errands;
 pub(crate) use link::Link;
 use link::await_client;
+use listening::POSITION_PERIOD;
 pub(crate) use output::write_value;
 use output::{FLUSH_BYTES, Sink};
 use parting::{PARTING_SILENCE, check_signal, leaving};
@@ -217,7 +219,7 @@ impl Conversation<'_> {
         let Runner { env, block } = self.runner;
         env.session.statements.close(&mut self.link, b"");
         block.portals.remove_portal(b"");
-        let statements = metered(|| baton_syntax::parse(sql))?;
+        let statements = metered(|| baton_syntax::parse_in(&env.database.name, sql))?;
         if statements.is_empty() {
             self.link.reply(Reply::EmptyQuery);
         }
@@ -296,6 +298,9 @@ impl Conversation<'_> {
 
     async fn ready(&mut self) -> Outcome {
         let Runner { env, block } = self.runner;
+        if let Some(listener) = self.idle_listener() {
+            Box::pin(self.catch_up(listener)).await;
+        }
         if let Some(notes) = &mut self.link.notes {
             notes.affinity.observe(env, block.is_idle());
         }
@@ -385,6 +390,8 @@ impl Conversation<'_> {
             return Ok(());
         }
         check_signal(env)?;
+        let listener = self.waiting_listener();
+        listener.map_or(Ok(()), |it| it.check())?;
         if self.must_move() {
             return Err(Stop::Evicted);
         } else if !self.link.requests.is_empty() {
@@ -410,27 +417,45 @@ impl Conversation<'_> {
         let spent = || self.link.notes.as_ref().map(|it| it.carried.idle_time).unwrap_or_default();
         let limit = limit.map(|limit| limit.saturating_sub(spent()));
         let (mut timer, mut parting) = (limit.map(baton_host::sleep), None);
-        let arrival = poll_fn(|cx| {
-            env.local.handle.waker.register(cx.waker());
-            check_signal(env)?;
-            if self.must_move() {
-                return Poll::Ready(Err(Stop::Evicted));
-            } else if self.link.poll_receive(cx)?.is_ready() {
-                return Poll::Ready(Ok(()));
-            }
-            let wait = || baton_host::sleep(PARTING_SILENCE);
-            if self.is_dismissed() && parting.get_or_insert_with(wait).poll_unpin(cx).is_ready() {
-                return Poll::Ready(Err(Stop::Fatal(leaving())));
-            }
-            match timer.as_mut().map(|timer| timer.poll_unpin(cx)) {
-                Some(Poll::Ready(())) => {
-                    let message = format!("terminating connection due to {what} timeout");
-                    Poll::Ready(Err(Stop::Fatal(SqlError::new(state, message))))
+        loop {
+            let since = listener.and(self.link.notes.as_ref()).map(|_| baton_host::now());
+            let mut report = since.map(|since| baton_host::sleep_until(since + POSITION_PERIOD));
+            let arrival = poll_fn(|cx| {
+                env.local.handle.waker.register(cx.waker());
+                check_signal(env)?;
+                if self.must_move() {
+                    return Poll::Ready(Err(Stop::Evicted));
+                } else if self.link.poll_receive(cx)?.is_ready() {
+                    return Poll::Ready(Ok(None));
                 }
-                _ => Poll::Pending,
+                let wait = || baton_host::sleep(PARTING_SILENCE);
+                if self.is_dismissed() && parting.get_or_insert_with(wait).poll_unpin(cx).is_ready()
+                {
+                    return Poll::Ready(Err(Stop::Fatal(leaving())));
+                }
+                match timer.as_mut().map(|timer| timer.poll_unpin(cx)) {
+                    Some(Poll::Ready(())) => {
+                        let message = format!("terminating connection due to {what} timeout");
+                        Poll::Ready(Err(Stop::Fatal(SqlError::new(state, message))))
+                    }
+                    _ if self.has_notifications(cx.waker())?
+                        || report.as_mut().is_some_and(|it| it.poll_unpin(cx).is_ready()) =>
+                    {
+                        Poll::Ready(Ok(listener))
+                    }
+                    _ => Poll::Pending,
+                }
+            });
+            let Some(listener) = Cause::Client.during(await_client(runner, arrival)).await? else {
+                break;
+            };
+            if let Some((notes, since)) = self.link.notes.as_mut().zip(since) {
+                notes.carried.idle_time += since.elapsed();
             }
-        });
-        Cause::Client.during(await_client(runner, arrival)).await?;
+            self.pass_notifications(listener);
+            Box::pin(self.link.flush()).await?;
+            baton_query::end_long_turn().await;
+        }
         // A cancel that came while the client had all its replies was too late for its target.
         if self.link.buffered() == 0 {
             env.connection.forget_cancel();

@@ -5,9 +5,11 @@
 use std::future::poll_fn;
 use std::time::Duration;
 
+use baton_catalog::Temporary;
 use baton_continuity::FromNode;
 use baton_values::meter::metered;
 use baton_values::{SqlError, sql_error};
+use futures::FutureExt;
 
 use super::Conversation;
 use super::replies::{Dismissal, Ending};
@@ -102,9 +104,31 @@ impl Conversation<'_> {
         }
     }
 
+    /// Has the session's temporary objects dropped, unless it goes on elsewhere. A client may take its
+    /// end to mean that they are gone, so this waits a moment for that.
+    async fn leave_temporaries(&mut self, stop: &Stop) {
+        let env = &self.runner.env;
+        let is_resumable = self.is_handed_over(stop)
+            || self.link.notes.is_some()
+                && matches!(stop, Stop::Close)
+                && !self.link.proxy().has_said_goodbye();
+        let (session, database) = (env.local.handle.activity.lock().origin, env.access.database());
+        let left = Temporary { session, database, is_resumable, ..Temporary::default() };
+        let ending = (!is_resumable).then_some(env.local.handle.key.pid);
+        let dropping = env.service.clone().drop_if_orphaned(env.local.engine.clone(), left, ending);
+        let (done, dropped) = tokio::sync::oneshot::channel::<()>();
+        env.service.life.spawn(dropping.map(|()| drop(done)));
+        if !is_resumable {
+            let _goes_on = baton_host::timeout(PARTING_SILENCE, dropped).await;
+        }
+    }
+
     pub(super) async fn end(mut self, stop: Stop) {
         self.link.take_back_unconfirmed();
         self.runner.block.roll_back();
+        if self.runner.env.access.may_see_temporary() {
+            Box::pin(self.leave_temporaries(&stop)).await;
+        }
         let env = &self.runner.env;
         if self.is_handed_over(&stop) {
             if !env.local.engine.is_serving() || self.link.proxy().is_recalled() {

@@ -53,7 +53,7 @@ impl Conversation<'_> {
                     }
                 }
                 Request::Parse { statement, sql, param_types } => {
-                    let plans = env.local.engine.worker().plans.lock();
+                    let plans = env.plans();
                     let source =
                         str::from_utf8(sql).ok().and_then(|sql| plans.find(sql, param_types));
                     parsed = source.map(|source| (&statement[..], source));

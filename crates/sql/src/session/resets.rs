@@ -42,8 +42,10 @@ pub(super) fn may_reset(statement: &Statement) -> bool {
                 | Reset(_)
                 | DiscardAll
                 | DiscardSequences
+                | DiscardTemporary
                 | Close(_)
                 | Deallocate(_)
+                | Unlisten(_)
                 | Vacuous(_)
         ),
         Statement::Query(_) => plain_select(statement).is_some_and(|select| {

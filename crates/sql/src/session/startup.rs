@@ -4,17 +4,18 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use baton_catalog::{Directory, Role, SUPERUSER};
-use baton_values::{Result, sql_error};
+use baton_catalog::{Database, Directory, FIRST_DATABASE, Privileges, Role, SUPERUSER};
+use baton_transactions::TableLock;
+use baton_values::{Oid, Result, sql_error};
 
 use super::Session;
-use crate::engine::{Handle, Service};
+use crate::Engine;
+use crate::engine::{Handle, OpenDatabase, Service, Which, no_database};
 use crate::environment::{Environment, Local, SessionState, wall_clock};
 use crate::settings::Settings;
-use crate::{DATABASE, Engine};
 
 impl Session {
-    pub(crate) fn new(
+    pub(crate) async fn new(
         engine: &Arc<Engine>,
         service: Arc<Service>,
         directory: &Directory,
@@ -31,10 +32,7 @@ impl Session {
             return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}"));
         };
         let database = given("database").unwrap_or(user);
-        if database != DATABASE {
-            let error = sql_error!(INVALID_CATALOG_NAME, "database \"{database}\" does not exist");
-            return Err(error.with_hint(format!("A cluster has one database, \"{DATABASE}\".")));
-        }
+        let database = directory.database_named(database).ok_or_else(|| no_database(database))?;
         let is_off = |value: &str| ["false", "off", "no", "0"].contains(&&*value.to_lowercase());
         if !given("replication").is_none_or(is_off) {
             return Err(baton_values::SqlError::unsupported("a replication connection"));
@@ -44,9 +42,18 @@ impl Session {
             !matches!(name, "database" | "options" | "replication") && !name.starts_with("_pq_.")
         };
         settings.extend(parameters.iter().filter(|(name, _)| is_setting(name)).cloned());
+        let env = Self::enter(engine, service, role, database).await?;
+        require_right_to_connect(&env, role).await?;
+        let (directory, mut warnings) = (env.access.directory(), Vec::new());
         let defaults: Vec<_> = directory.settings_of(role.oid).collect();
-        let env = Self::for_role(engine, service, directory, role, &defaults, &settings)?;
-        env.local.handle.activity.lock().client = client;
+        let settings = Settings::new(role, &directory, &defaults, &settings, &mut warnings)?;
+        {
+            let mut activity = env.local.handle.activity.lock();
+            (activity.client, activity.application) =
+                (client, settings.get("application_name")?.1.to_owned());
+        }
+        env.session.settings.replace(settings);
+        warnings.into_iter().for_each(|warning| env.notice(warning));
         Ok(Self::direct(env))
     }
 
@@ -55,46 +62,92 @@ impl Session {
     }
 
     /// The superuser's connection to the current life, for the node's own work.
-    pub(crate) async fn internal(engine: &Arc<Engine>) -> Result<Rc<Environment>> {
-        let (service, directory) = engine.admit().await?;
-        let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
-        Self::for_role(engine, service, &directory, superuser, &[], &[])
+    pub(crate) async fn internal(engine: &Arc<Engine>, database: Oid) -> Result<Rc<Environment>> {
+        Self::of_superuser(engine, database, || engine.sessions.add(SUPERUSER, wall_clock())).await
     }
 
     /// The same, but not listed among the node's sessions, so that it can't be seen in what it reports.
     pub(crate) async fn observer(engine: &Arc<Engine>) -> Result<Rc<Environment>> {
+        Self::of_superuser(engine, FIRST_DATABASE, Handle::unlisted).await
+    }
+
+    async fn of_superuser(
+        engine: &Arc<Engine>,
+        database: Oid,
+        handle: impl FnOnce() -> Arc<Handle>,
+    ) -> Result<Rc<Environment>> {
         let (service, directory) = engine.admit().await?;
         let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
         let settings = Settings::new(superuser, &directory, &[], &[], &mut Vec::new())?;
-        let local = Local::new(engine, Handle::unlisted());
-        Ok(Environment::new(SessionState::new(settings), local, service))
+        let database =
+            service.open(database, directory.find_database(database).map_or("", |it| &it.name));
+        Ok(Environment::new(
+            SessionState::new(settings),
+            Local::new(engine, handle()),
+            service,
+            database,
+        ))
     }
 
     /// The same with no role yet, for a guest or for a life that admits no sessions yet.
-    pub(crate) fn unlisted(engine: &Arc<Engine>, service: Arc<Service>) -> Rc<Environment> {
-        let local = Local::new(engine, Handle::unlisted());
-        local.statement_time.set(wall_clock());
-        Environment::new(SessionState::new(Settings::default()), local, service)
-    }
-
-    pub(super) fn for_role(
+    pub(crate) fn unlisted(
         engine: &Arc<Engine>,
         service: Arc<Service>,
-        directory: &Directory,
-        role: &Role,
-        defaults: &[&(String, String)],
-        given: &[(String, String)],
-    ) -> Result<Rc<Environment>> {
-        let mut warnings = Vec::new();
-        let settings = Settings::new(role, directory, defaults, given, &mut warnings)?;
-        let application = settings.get("application_name")?.1.to_owned();
-        let handle = engine.sessions.add(role.oid, wall_clock());
-        handle.activity.lock().application = application;
-        let env =
-            Environment::new(SessionState::new(settings), Local::new(engine, handle), service);
-        warnings.into_iter().for_each(|warning| env.notice(warning));
-        Ok(env)
+        database: Arc<OpenDatabase>,
+    ) -> Rc<Environment> {
+        let local = Local::new(engine, Handle::unlisted());
+        local.statement_time.set(wall_clock());
+        Environment::new(SessionState::new(Settings::default()), local, service, database)
     }
+
+    /// Lets a role into a database, with no settings yet. Its [`Access::directory`](baton_catalog::Access::directory) is that database's.
+    pub(super) async fn enter(
+        engine: &Arc<Engine>,
+        service: Arc<Service>,
+        role: &Role,
+        database: &Database,
+    ) -> Result<Rc<Environment>> {
+        let local = Local::new(engine, engine.sessions.add(role.oid, wall_clock()));
+        let open = service.open(database.oid, &database.name);
+        let env = Environment::new(SessionState::new(Settings::default()), local, service, open);
+        env.begin();
+        let locked =
+            engine.for_login(env.access.lock_database(database.oid, TableLock::RowExclusive)).await;
+        // Whoever drops, renames or copies the database waits for that lock, and then finds the session.
+        env.local.handle.activity.lock().database = database.oid;
+        env.end();
+        locked?;
+        match env.access.directory().database_named(&database.name) {
+            Some(now) if now.oid == database.oid => Ok(env),
+            _ => Err(no_database(&database.name)),
+        }
+    }
+}
+
+/// As in PostgreSQL, these rules are for new sessions only.
+async fn require_right_to_connect(env: &Environment, role: &Role) -> Result<()> {
+    let directory = env.access.directory();
+    let Database { oid, name, owner, acl, allows_connections, connection_limit, .. } =
+        directory.own_database().expect("the session is in it");
+    if !allows_connections {
+        let message = format!("database \"{name}\" is not currently accepting connections");
+        return Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}"));
+    } else if !directory.allows(role.oid, Privileges::CONNECT, *owner, acl) {
+        return Err(sql_error!(
+            INSUFFICIENT_PRIVILEGE,
+            "permission denied for database \"{name}\""
+        )
+        .with_detail("User does not have CONNECT privilege."));
+    } else if let Some(limit) = connection_limit.filter(|_| !role.superuser)
+        && env.local.engine.for_login(env.sessions(Which::Database(*oid))).await?.len()
+            > limit as usize
+    {
+        return Err(sql_error!(
+            TOO_MANY_CONNECTIONS,
+            "too many connections for database \"{name}\""
+        ));
+    }
+    Ok(())
 }
 
 /// Reads `-c name=value` and `--name=value`, in which a backslash keeps a space.

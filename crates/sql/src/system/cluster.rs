@@ -6,9 +6,8 @@ use baton_cache::RecoveryReport;
 use baton_model::waits::Cause;
 use baton_values::{Result, Value, timestamp_from_unix_micros};
 
-use super::directory::DATABASE_OID;
 use super::table::{Output, array, row, set};
-use crate::DATABASE;
+
 use crate::engine::{Answer, Phase, Question, Which};
 use crate::environment::Environment;
 use crate::settings::{Form, KNOWN, duration};
@@ -96,7 +95,9 @@ pub async fn recoveries(env: &Environment, out: &mut Output) -> Result<()> {
 pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
     let directory = env.access.directory();
     for session in env.sessions(Which::All).await? {
-        row!(out, datid = DATABASE_OID, datname = DATABASE, node_id = i32::from(session.node.0));
+        let database = directory.find_database(session.database);
+        row!(out, datid = database.map(|it| it.oid), datname = database.map(|it| &it.name));
+        set!(out, node_id = i32::from(session.node.0));
         set!(out, pid = session.pid, application_name = &session.application);
         set!(
             out,

@@ -12,7 +12,7 @@ use baton_values::{Oid, Result, Value, to_text};
 use futures::future::try_join_all;
 
 use super::Source;
-use super::directory::DATABASE_OID;
+
 use super::table::{Output, class, row, set};
 use crate::engine::{Activity, Answer, Question, Which};
 use crate::environment::{Environment, wall_clock};
@@ -26,7 +26,7 @@ fn kind(env: &Environment, lock: &Lock) -> &'static str {
     match lock.on {
         Lockable::Table(oid) if catalog_of(env, oid).is_some() => "object",
         Lockable::Table(_) => "relation",
-        Lockable::Advisory(_) => "advisory",
+        Lockable::Advisory(_, _) => "advisory",
         Lockable::Row(..) => "tuple",
     }
 }
@@ -36,7 +36,7 @@ fn catalog_of(env: &Environment, lock: u64) -> Option<&'static str> {
     let (directory, oid) = (env.access.directory(), lock as Oid);
     let catalogs = [
         ("pg_proc", env.access.is_lock_of_routines(lock)),
-        ("pg_database", oid == DIRECTORY_LOCK),
+        ("pg_database", oid == DIRECTORY_LOCK || directory.find_database(oid).is_some()),
         ("pg_roles", directory.role(oid).is_some()),
         ("pg_namespace", directory.schemas.iter().any(|schema| schema.oid == oid)),
         ("pg_type", directory.has(oid)),
@@ -89,7 +89,7 @@ impl Source<'_> {
             };
             for lock in &held {
                 start(out, true);
-                self.describe_lock(out, lock);
+                self.describe_lock(out, lock, session.database);
                 self.after_lock(out, &mut pace).await?;
             }
             for xid in xids {
@@ -106,7 +106,7 @@ impl Source<'_> {
                     set!(out, locktype = "transactionid", transactionid = Value::Xid8(xid.0));
                     set!(out, mode = "ShareLock");
                 }
-                None => self.describe_lock(out, &wait.lock),
+                None => self.describe_lock(out, &wait.lock, session.database),
             }
         }
         Ok(())
@@ -118,20 +118,20 @@ impl Source<'_> {
         pace.step(&self.env.connection).await
     }
 
-    fn describe_lock(&self, out: &mut Output, lock: &Lock) {
-        set!(out, locktype = kind(self.env, lock), mode = lock.mode(), database = DATABASE_OID);
+    fn describe_lock(&self, out: &mut Output, lock: &Lock, database: Oid) {
+        set!(out, locktype = kind(self.env, lock), mode = lock.mode(), database = database);
         match lock.on {
             Lockable::Table(oid) => match (oid as Oid, catalog_of(self.env, oid)) {
                 (oid, None) => set!(out, relation = oid),
                 (DIRECTORY_LOCK, Some(catalog)) => {
-                    set!(out, classid = class(catalog), objid = DATABASE_OID, objsubid = 0)
+                    set!(out, classid = class(catalog), objid = database, objsubid = 0)
                 }
                 (oid, Some(it)) => set!(out, classid = class(it), objid = oid, objsubid = 0),
             },
-            Lockable::Advisory(AdvisoryKey::One(key)) => {
+            Lockable::Advisory(_, AdvisoryKey::One(key)) => {
                 set!(out, classid = (key >> 32) as u32, objid = key as u32, objsubid = 1)
             }
-            Lockable::Advisory(AdvisoryKey::Two(high, low)) => {
+            Lockable::Advisory(_, AdvisoryKey::Two(high, low)) => {
                 set!(out, classid = high as u32, objid = low as u32, objsubid = 2)
             }
             Lockable::Row(tree, _) => {
@@ -161,9 +161,12 @@ impl Source<'_> {
                 blocking_node_id = blocker.map(|it| i32::from(it.node.0)),
             );
             match &wait.lock.on {
+                Lockable::Table(_) if waiter.database != self.env.access.database() => {}
                 Lockable::Table(oid) => set!(out, table_name = self.spell(*oid as Oid)),
-                Lockable::Advisory(AdvisoryKey::One(key)) => set!(out, key = key.to_string()),
-                Lockable::Advisory(AdvisoryKey::Two(a, b)) => set!(out, key = format!("{a}, {b}")),
+                Lockable::Advisory(_, AdvisoryKey::One(key)) => set!(out, key = key.to_string()),
+                Lockable::Advisory(_, AdvisoryKey::Two(a, b)) => {
+                    set!(out, key = format!("{a}, {b}"))
+                }
                 Lockable::Row(tree, key) => self.describe_row(out, *tree, key).await?,
             }
         }

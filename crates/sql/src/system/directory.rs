@@ -1,4 +1,6 @@
-//! The catalogs of schemas, roles and comments, and of the things of which there is only one.
+//! The catalogs of databases, schemas, roles and comments, and of the things of which there is only one.
+
+use std::collections::BTreeSet;
 
 use baton_catalog::{DefaultScope, Relation, SUPERUSER, Schema};
 use baton_syntax::code::PLPGSQL_COMMENT;
@@ -7,18 +9,12 @@ use baton_values::{Oid, Type, Value};
 use super::Source;
 use super::listing::columns_of;
 use super::table::{Output, array, class, row, set};
-use crate::DATABASE;
 
-pub const DATABASE_OID: Oid = 5;
 pub const HEAP: Oid = 2;
 pub const BTREE: Oid = 403;
 
 pub fn assignments(settings: &[(String, String)]) -> Value {
     array(settings.iter().map(|(name, value)| format!("{name}={value}")))
-}
-
-pub fn database(out: &mut Output) {
-    row!(out, oid = DATABASE_OID, datname = DATABASE, datdba = SUPERUSER);
 }
 
 /// Tables go by PostgreSQL's default method, so that a dump of them loads there.
@@ -40,36 +36,77 @@ pub struct Comment {
 }
 
 impl Source<'_> {
+    pub(super) fn databases(&self, out: &mut Output) {
+        for database in &self.names.directory.databases {
+            row!(out, oid = database.oid, datname = &database.name, datdba = database.owner);
+            set!(
+                out,
+                datistemplate = database.is_template,
+                datallowconn = database.allows_connections
+            );
+            set!(out, datconnlimit = database.connection_limit.map_or(-1, i64::from));
+            set!(out, datacl = self.database_acl(database));
+        }
+    }
+
+    pub(super) fn shared_descriptions(&self, out: &mut Output) {
+        for database in self.names.directory.databases.iter().filter(|it| it.comment.is_some()) {
+            row!(out, objoid = database.oid, classoid = class("pg_database"));
+            set!(out, description = database.comment.as_ref());
+        }
+    }
+
+    /// Other sessions' temporary schemas are known by what is in them.
     pub(super) fn namespaces(&self, out: &mut Output) {
-        for schema in &self.names.directory.schemas {
+        let directory = &self.names.directory;
+        let of_types = directory
+            .enums
+            .iter()
+            .map(|it| it.schema)
+            .chain(directory.domains.iter().map(|it| it.schema));
+        let mut others =
+            BTreeSet::from_iter(of_types.chain(self.listing.temporary_schemas.keys().copied()));
+        others.retain(|oid| Schema::is_temporary(*oid) && directory.schema(*oid).is_none());
+        let others = Vec::from_iter(others.into_iter().map(Schema::temporary));
+        for schema in directory.schemas.iter().chain(&others) {
             row!(out, oid = schema.oid, nspname = &schema.name, nspowner = schema.owner);
             set!(out, nspacl = self.schema_acl(schema));
         }
     }
 
     pub(super) fn roles(&self, out: &mut Output) {
-        for role in &self.names.directory.roles {
+        for role in self.names.directory.all_roles() {
             row!(out, oid = role.oid, rolname = &role.name, rolsuper = role.superuser);
             set!(out, rolinherit = role.inherit, rolcanlogin = role.login);
-            set!(out, rolcreaterole = role.superuser, rolconfig = self.own_settings(role.oid));
+            set!(out, rolcreaterole = role.superuser, rolcreatedb = role.creates_databases);
+            match out.name() {
+                "pg_authid" => {
+                    set!(out, rolpassword = role.password.as_ref().map(crate::password::spell))
+                }
+                _ => set!(out, rolconfig = self.own_settings(role.oid)),
+            }
         }
     }
 
     pub(super) fn users(&self, out: &mut Output) {
         for role in self.names.directory.roles.iter().filter(|role| role.login) {
             row!(out, usesysid = role.oid, usename = &role.name, usesuper = role.superuser);
-            set!(out, useconfig = self.own_settings(role.oid));
+            set!(
+                out,
+                usecreatedb = role.creates_databases,
+                useconfig = self.own_settings(role.oid)
+            );
         }
     }
 
     fn own_settings(&self, role: Oid) -> Option<Value> {
-        let scope = DefaultScope { role: Some(role), in_database: false };
+        let scope = DefaultScope { role: Some(role), database: None };
         self.names.directory.settings.get(&scope).map(|settings| assignments(settings))
     }
 
     pub(super) fn default_settings(&self, out: &mut Output) {
         for (scope, settings) in &self.names.directory.settings {
-            row!(out, setdatabase = if scope.in_database { DATABASE_OID } else { 0 });
+            row!(out, setdatabase = scope.database.unwrap_or(0));
             set!(out, setrole = scope.role.unwrap_or(0), setconfig = assignments(settings));
         }
     }

@@ -29,7 +29,7 @@ impl Source<'_> {
     }
 
     pub(super) fn name_domain(&self, domain: &Domain, out: &mut Output) {
-        set!(out, domain_catalog = crate::DATABASE, domain_name = &domain.name);
+        set!(out, domain_catalog = &self.env.database.name, domain_name = &domain.name);
         set!(out, domain_schema = self.names.schema(domain.schema));
     }
 

@@ -4,7 +4,7 @@
 //! while the statement is planned.
 
 use baton_catalog::{OrSqlError, Relation};
-use baton_syntax::read_name;
+
 use baton_transactions::Tree;
 use baton_values::{FIRST_USER_OID, Oid, Result, Type, Value, parse_type};
 
@@ -26,6 +26,7 @@ declare_functions! {
     pg_type_is_visible(Oid) -> Bool, Stable;
     pg_function_is_visible(Oid) -> Bool, Stable;
     pg_collation_is_visible(Oid) -> Bool, Stable;
+    shobj_description(Oid, Name) -> Text, Stable;
     pg_my_temp_schema() -> Oid, Stable;
     pg_is_other_temp_schema(Oid) -> Bool, Stable;
     pg_encoding_to_char(Int4) -> Name, Stable;
@@ -120,7 +121,6 @@ declare_functions! {
     pg_has_role(Oid, Oid, Text) -> Bool, Stable;
 
     // No OID names an object of these kinds, but tools' queries mention the functions.
-    shobj_description(Oid, Name) -> Text, Stable;
     pg_get_ruledef(Oid) -> Text, Stable;
     pg_get_ruledef(Oid, Bool) -> Text, Stable;
     pg_get_partkeydef(Oid) -> Text, Stable;
@@ -165,6 +165,11 @@ pub(crate) async fn call(env: &Environment, name: &str, args: &[Value]) -> Resul
 }
 
 impl Source<'_> {
+    pub(super) fn is_of_other_session(&self, schema: Oid) -> bool {
+        baton_catalog::Schema::is_temporary(schema)
+            && self.env.access.directory().schema(schema).is_none()
+    }
+
     pub(super) fn relation_given(&self, relation: &Value) -> Result<Oid> {
         match relation {
             Value::Int(oid) => Ok(*oid as Oid),
@@ -177,7 +182,7 @@ impl Source<'_> {
         let (oid, text) = (|| args[0].as_int() as Oid, || args[0].as_str());
         let pretty = args.last().is_some_and(Value::is_true);
         Ok(match function {
-            "to_regclass" => listing.look_up(&self.env.access, &read_name(text())?)?.into(),
+            "to_regclass" => listing.look_up(&self.env.access, &names.name(text())?)?.into(),
             // The error is for a type of PostgreSQL's that doesn't exist here.
             "to_regtype" => match parse_type(text()) {
                 Ok(Some((ty, _))) => ty.oid().into(),
@@ -205,8 +210,14 @@ impl Source<'_> {
                 listing.trigger(oid()).and_then(spell).into()
             }
             "pg_collation_is_visible" => true.into(),
-            "pg_my_temp_schema" => 0.into(),
-            "pg_is_other_temp_schema" | "pg_relation_is_publishable" => false.into(),
+            "pg_my_temp_schema" => {
+                names.directory.temporary.as_ref().map_or(0, |own| own.schema).into()
+            }
+            "pg_is_other_temp_schema" => self.is_of_other_session(oid()).into(),
+            "shobj_description" if args[1].as_str() == "pg_database" => {
+                names.directory.find_database(oid()).and_then(|it| it.comment.clone()).into()
+            }
+            "pg_relation_is_publishable" => false.into(),
             "pg_encoding_to_char" => if args[0].as_int() == UTF8 { "UTF8" } else { "" }.into(),
             "pg_char_to_encoding" if text().replace('-', "").eq_ignore_ascii_case("utf8") => {
                 UTF8.into()
@@ -267,8 +278,16 @@ impl Source<'_> {
     /// A primary key that orders its table takes no room of its own.
     async fn size(&self, function: &str, object: &Value) -> Result<Option<i64>> {
         let trees: Vec<Tree> = if function == "pg_database_size" {
-            self.has_privilege("has_database_privilege", &[object.clone(), "connect".into()])?;
-            self.listing.tables().flat_map(|table| table.trees()).collect()
+            let Some(database) = self.database_given(object)? else { return Ok(None) };
+            let visitor = self.env.access.visit(database.oid).await?;
+            visitor.set_viewpoint(self.env.access.viewpoint());
+            visitor.require_on_database(baton_catalog::Privileges::CONNECT)?;
+            let relations = visitor.all_relations(baton_transactions::Sight::Latest).await?;
+            relations
+                .iter()
+                .filter_map(super::listing::as_table)
+                .flat_map(|table| table.trees())
+                .collect()
         } else {
             let oid = self.relation_given(object)?;
             match (self.listing.table(oid), self.listing.index(oid)) {

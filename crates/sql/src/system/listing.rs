@@ -1,11 +1,12 @@
 //! The catalog as one statement sees it.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_catalog::{
-    Access, Check, Column, Directory, ForeignKey, Index, Listed, Relation, Routine, Sequence,
-    StoredSql, Table, Trigger, View,
+    Access, Check, Column, Directory, ForeignKey, Index, Listed, Relation, Routine, Schema,
+    Sequence, StoredSql, Table, Trigger, View,
 };
 use baton_model::HashMap;
 use baton_syntax::{Name, read_name};
@@ -36,6 +37,8 @@ pub(crate) struct Listing {
     by_name: HashMap<Oid, HashMap<String, Oid>>,
     /// For each of `relations`, how many columns those before it have.
     columns_before: Vec<usize>,
+    /// Those of all sessions, if they hold a relation or a routine.
+    pub(super) temporary_schemas: BTreeMap<Oid, Schema>,
     /// It has the enums of the relations' constants, which may have been dropped since.
     pub(super) directory: Arc<Directory>,
 }
@@ -163,7 +166,10 @@ impl Listing {
         }
         let widths = relations.iter().map(|relation| columns_of(relation).len());
         let before = widths.scan(0, |sum, width| Some(std::mem::replace(sum, *sum + width)));
+        let schemas = stored.iter().map(|it| it.schema).chain(routines.iter().map(|it| it.schema));
+        let temporary = schemas.filter(|oid| Schema::is_temporary(*oid));
         Self {
+            temporary_schemas: temporary.map(|oid| (oid, Schema::temporary(oid))).collect(),
             stored,
             routines,
             overloads,
@@ -278,7 +284,7 @@ impl Listing {
 
     /// Reads a `regclass`.
     pub fn read(&self, access: &Access, text: &str) -> Result<Oid> {
-        let name = read_name(text)?;
+        let name = read_name(access.directory().database_name(), text)?;
         if let Some(schema) =
             name.qualifier().filter(|it| access.directory().schema_named(it).is_none())
         {
@@ -330,7 +336,7 @@ impl Source<'_> {
     }
 }
 
-fn as_table(relation: &Relation) -> Option<&Arc<Table>> {
+pub(super) fn as_table(relation: &Relation) -> Option<&Arc<Table>> {
     match relation {
         Relation::Table(table) => Some(table),
         _ => None,

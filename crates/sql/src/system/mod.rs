@@ -120,7 +120,7 @@ pub(crate) fn rows<'a>(
     table: Oid,
     key: Option<&'a Value>,
 ) -> LocalBoxStream<'a, Result<Rows>> {
-    match Output::new(table).name() {
+    match Output::new(env, table).name() {
         // There may be millions of columns, and each relation's rows depend on no other's.
         "pg_attribute" | "columns" => {
             once(column_rows(env, table, key)).try_flatten().boxed_local()
@@ -143,7 +143,7 @@ async fn column_rows(
         let mut source = Source { scope, ..Source::new(env, &listing) };
         source.names.directory = directory.clone();
         metered(|| {
-            let mut out = Output::new(table);
+            let mut out = Output::new(env, table);
             match out.name() {
                 "columns" => source.standard_columns(&mut out),
                 _ => source.attributes(&mut out),
@@ -154,7 +154,7 @@ async fn column_rows(
 }
 
 async fn all_rows(env: &Environment, table: Oid, key: Option<&Value>) -> Result<Rows> {
-    let mut output = Output::new(table);
+    let mut output = Output::new(env, table);
     let out = &mut output;
     // These need no catalog, so they still answer while its blocks are being recovered.
     match out.name() {
@@ -201,14 +201,15 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "pg_collation" => types::collations(out),
 
         "pg_namespace" => source.namespaces(out),
-        "pg_roles" => source.roles(out),
+        "pg_roles" | "pg_authid" => source.roles(out),
         "pg_db_role_setting" => source.default_settings(out),
         "pg_user" => source.users(out),
         "pg_auth_members" => source.memberships(out),
         "pg_description" => source.descriptions(out),
         "pg_init_privs" => source.initial_privileges(out),
         "pg_default_acl" => source.default_privileges(out).await?,
-        "pg_database" => directory::database(out),
+        "pg_database" => source.databases(out),
+        "pg_shdescription" => source.shared_descriptions(out),
         "pg_am" => directory::access_methods(out),
         "pg_tablespace" => directory::tablespace(out),
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Access, Directory, PG_CATALOG, Routine};
+use baton_catalog::{Access, Directory, PG_CATALOG, Routine, Schema};
 use baton_syntax::{Name, read_name};
 use baton_values::{
     Context, Oid, Postgres, Result, SqlError, Type, parse_type, quote_ident, sql_error, to_text,
@@ -25,8 +25,15 @@ impl<'a> Names<'a> {
         Self { directory: access.directory(), path, listing }
     }
 
+    pub(super) fn name(&self, text: &str) -> Result<Name> {
+        read_name(self.directory.database_name(), text)
+    }
+
     pub(super) fn schema(&self, oid: Oid) -> &str {
-        self.directory.schema_name(oid)
+        match self.listing.and_then(|listing| listing.temporary_schemas.get(&oid)) {
+            Some(temporary) => &temporary.name,
+            None => self.directory.schema_name(oid),
+        }
     }
 
     pub(super) fn role(&self, oid: Oid) -> Option<&str> {
@@ -34,7 +41,9 @@ impl<'a> Names<'a> {
     }
 
     pub(super) fn qualify(&self, schema: Oid, name: &str) -> String {
-        format!("{}.{}", quote_ident(self.schema(schema)), quote_ident(name))
+        let is_own = self.directory.temporary.as_ref().is_some_and(|own| own.schema == schema);
+        let schema = if is_own { baton_catalog::PG_TEMP } else { self.schema(schema) };
+        format!("{}.{}", quote_ident(schema), quote_ident(name))
     }
 
     fn qualify_unless(&self, is_visible: bool, schema: Oid, name: &str) -> String {
@@ -79,7 +88,9 @@ impl<'a> Names<'a> {
     /// The functions of this name in these schemas with their inputs, except those that are hidden.
     fn overloads(&self, schemas: &[Oid], name: &str) -> Vec<(Oid, Vec<Oid>)> {
         let mut visible: Vec<(Oid, Vec<Oid>)> = Vec::new();
-        for &schema in schemas {
+        // A temporary routine is found only by its qualified name. A search path always has `pg_catalog`.
+        for &schema in schemas.iter().filter(|it| schemas.len() == 1 || !Schema::is_temporary(**it))
+        {
             let own = self.listing.iter().flat_map(|listing| listing.routines_named(name));
             let own =
                 own.filter(|it| it.schema == schema).map(|it| (it.oid, it.input_types().collect()));
@@ -135,7 +146,7 @@ impl<'a> Names<'a> {
             return Ok(found);
         }
         if matches!(alias, Type::RegProc | Type::RegProcedure) {
-            let name = read_name(split_signature(text).map_or(text, |(name, _)| name))?;
+            let name = self.name(split_signature(text).map_or(text, |(name, _)| name))?;
             let overloads = self.overloads(&self.schemas_for(&name), &name.name).len();
             if alias == Type::RegProc && overloads > 1 {
                 return Err(sql_error!(
@@ -155,7 +166,7 @@ impl<'a> Names<'a> {
             Type::RegType => return self.look_up_type(text),
             _ => {}
         }
-        let name = read_name(text)?;
+        let name = self.name(text)?;
         Ok(match (alias, name.qualifier()) {
             (Type::RegNamespace, None) => self.directory.schema_named(&name.name).map(|it| it.oid),
             (Type::RegRole, None) => self.directory.role_named(&name.name).map(|role| role.oid),
@@ -169,7 +180,7 @@ impl<'a> Names<'a> {
 
     fn look_up_type(&self, text: &str) -> Result<Option<Oid>> {
         let element = text.trim_end().strip_suffix("[]");
-        let name = read_name(element.unwrap_or(text))?;
+        let name = self.name(element.unwrap_or(text))?;
         let find = |own: &str| self.find_type(&self.schemas_for(&name), own);
         let array = || Some(find(name.name.strip_prefix('_').filter(|_| element.is_none())?)? + 1);
         Ok(find(&name.name).map(|oid| oid + Oid::from(element.is_some())).or_else(array))
@@ -185,7 +196,7 @@ impl<'a> Names<'a> {
                 .map_or_else(|| self.read(Type::RegType, text.trim()), |it| Ok(it.0.oid())),
         };
         let (name, wanted) =
-            (read_name(name)?, types.into_iter().map(read_type).collect::<Result<Vec<_>>>()?);
+            (self.name(name)?, types.into_iter().map(read_type).collect::<Result<Vec<_>>>()?);
         let overloads = self.overloads(&self.schemas_for(&name), &name.name);
         Ok(overloads.iter().find(|(_, inputs)| *inputs == wanted).map(|(oid, _)| *oid))
     }

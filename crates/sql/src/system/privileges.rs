@@ -1,16 +1,16 @@
 //! Privileges as `aclitem`s, and the functions that ask about them.
 
 use baton_catalog::{
-    Acl, Header, ObjectClass, PUBLIC_ROLE, Privileges, Relation, SUPERUSER, Schema,
+    Acl, Database, Header, ObjectClass, PUBLIC_ROLE, Privileges, Relation, SUPERUSER, Schema,
 };
 use baton_values::{Oid, Result, Type, Value, sql_error};
 
 use super::Source;
-use super::directory::DATABASE_OID;
+
 use super::listing::columns_of;
 use super::names::missing;
 use super::table::{Output, array, row};
-use crate::DATABASE;
+use crate::engine::no_database;
 
 pub fn all_on(relation: &Relation) -> Privileges {
     match relation {
@@ -52,7 +52,7 @@ impl Source<'_> {
         let mut grants: Vec<_> =
             acl.grants().iter().copied().filter(|&(grantee, _)| grantee != owner).collect();
         let first_granted =
-            grants.iter().take_while(|grant| initial.grants().contains(grant)).count();
+            grants.iter().take_while(|(grantee, _)| !initial.of(*grantee).is_empty()).count();
         grants.insert(first_granted, (owner, all));
         let items = grants
             .into_iter()
@@ -62,6 +62,27 @@ impl Source<'_> {
 
     pub(super) fn relation_acl(&self, relation: &Relation) -> Option<Value> {
         self.acl(relation.owner, all_on(relation), &relation.acl, Acl::default())
+    }
+
+    pub(super) fn database_acl(&self, database: &Database) -> Option<Value> {
+        self.acl(
+            database.owner,
+            Privileges::ALL_ON_DATABASE,
+            &database.acl,
+            Database::initial_acl(),
+        )
+    }
+
+    /// An unknown OID gives `None`, and an unknown name an error.
+    pub(super) fn database_given(&self, database: &Value) -> Result<Option<&Database>> {
+        let directory = &self.names.directory;
+        match database {
+            Value::Int(oid) => Ok(directory.find_database(*oid as Oid)),
+            name => directory
+                .database_named(name.as_str())
+                .map(Some)
+                .ok_or_else(|| no_database(name.as_str())),
+        }
     }
 
     pub(super) fn schema_acl(&self, schema: &Schema) -> Option<Value> {
@@ -125,7 +146,8 @@ impl Source<'_> {
     /// Whether the session has at least one of `wanted`.
     pub(super) fn may_any(&self, wanted: Privileges, relation: &Header) -> bool {
         let role = self.env.access.role();
-        wanted.iter().any(|one| self.env.access.directory().allows_on(role, one, relation))
+        !self.is_of_other_session(relation.schema)
+            && wanted.iter().any(|one| self.env.access.directory().allows_on(role, one, relation))
     }
 
     fn role_given(&self, role: &Value) -> Result<Oid> {
@@ -154,6 +176,7 @@ impl Source<'_> {
         };
         let granted = |all: Privileges, owner, acl: &Acl| {
             any(&|name, to_grant| {
+                let name = if name == "TEMP" { "TEMPORARY" } else { name };
                 let wanted = Privileges::from_name(name).filter(|&wanted| all.contains(wanted))?;
                 let may_grant = !to_grant || directory.acts_as(role, owner);
                 Some(may_grant && directory.allows(role, wanted, owner, acl))
@@ -169,18 +192,10 @@ impl Source<'_> {
                     _ => None,
                 })
             }
-            "has_database_privilege" => match object {
-                Value::Int(oid) if *oid != i64::from(DATABASE_OID) => return Ok(None),
-                Value::Text(name) if name != DATABASE => {
-                    Err(sql_error!(INVALID_CATALOG_NAME, "database \"{name}\" does not exist"))
-                }
-                _ => any(&|name, to_grant| match name {
-                    "CONNECT" => Some(!to_grant || directory.is_superuser(role)),
-                    "CREATE" => Some(directory.is_superuser(role)),
-                    "TEMP" | "TEMPORARY" => Some(false),
-                    _ => None,
-                }),
-            },
+            "has_database_privilege" => {
+                let Some(database) = self.database_given(object)? else { return Ok(None) };
+                granted(Privileges::ALL_ON_DATABASE, database.owner, &database.acl)
+            }
             "has_function_privilege" => {
                 let oid = match object {
                     Value::Int(oid) => *oid as Oid,

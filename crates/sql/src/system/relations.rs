@@ -59,6 +59,8 @@ impl Source<'_> {
             let Header { oid, schema, name, owner, .. } = &**relation;
             row!(out, oid = *oid, relname = name, relnamespace = *schema, relowner = *owner);
             set!(out, relnatts = columns_of(relation).len(), relacl = self.relation_acl(relation));
+            let persistence = if relation.is_temporary() { "t" } else { "p" };
+            set!(out, relpersistence = persistence);
             if has_row_type(relation) {
                 set!(out, reltype = Type::Composite(*oid).oid());
             }
@@ -86,6 +88,7 @@ impl Source<'_> {
                 row!(out, oid = index.oid, relname = &index.name, relnamespace = *schema);
                 set!(out, relowner = *owner, relkind = "i", relam = BTREE, relfilenode = index.oid);
                 set!(out, relnatts = index.parts.len() + index.include.len());
+                set!(out, relpersistence = persistence);
             }
         }
     }

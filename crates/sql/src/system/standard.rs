@@ -11,7 +11,6 @@ use super::Source;
 use super::definitions::{action_name, enclosed};
 use super::listing::{Constraint, columns_of};
 use super::table::{Output, row, set};
-use crate::DATABASE;
 
 /// Those that PostgreSQL can grant on a column.
 const ON_COLUMNS: Privileges = Privileges::SELECT
@@ -66,7 +65,7 @@ impl Source<'_> {
         for schema in &self.names.directory.schemas {
             let may = |wanted| self.env.access.require_on_schema(schema, wanted).is_ok();
             if Privileges::ALL_ON_SCHEMA.iter().any(may) {
-                row!(out, catalog_name = DATABASE, schema_name = &schema.name);
+                row!(out, catalog_name = &self.env.database.name, schema_name = &schema.name);
                 set!(out, schema_owner = self.names.role(schema.owner));
             }
         }
@@ -76,7 +75,8 @@ impl Source<'_> {
         for relation in self.visible_tables() {
             let is_table = matches!(relation, Relation::Table(_));
             self.start_table_row(relation, out);
-            set!(out, table_type = if is_table { "BASE TABLE" } else { "VIEW" });
+            let kind = if is_table { "BASE TABLE" } else { "VIEW" };
+            set!(out, table_type = if relation.is_temporary() { "LOCAL TEMPORARY" } else { kind });
             set!(out, is_insertable_into = yes_or_no(is_table));
         }
     }
@@ -141,9 +141,11 @@ impl Source<'_> {
             None => declared.ty.to_string(),
         };
         set!(out, data_type = data_type);
-        for (part, value) in
-            [("catalog", DATABASE), ("schema", self.names.schema(schema)), ("name", &name)]
-        {
+        for (part, value) in [
+            ("catalog", &*self.env.database.name),
+            ("schema", self.names.schema(schema)),
+            ("name", &name),
+        ] {
             out.set(&format!("{prefix}udt_{part}"), value);
         }
     }
@@ -154,7 +156,7 @@ impl Source<'_> {
         out: &mut Output,
     ) {
         if let Some(named) = collation.filter(|it| *it != Collation::Default) {
-            set!(out, collation_catalog = crate::DATABASE, collation_schema = "pg_catalog");
+            set!(out, collation_catalog = &self.env.database.name, collation_schema = "pg_catalog");
             set!(out, collation_name = named.name());
         }
         let spelled = format_type(self.env, ty, typmod);

@@ -8,6 +8,8 @@ use baton_catalog::{
 };
 use baton_values::{Category, NoSession, Oid, Type, Value, parse_text};
 
+use crate::environment::Environment;
+
 struct Declared {
     table: Arc<VirtualTable>,
     blank_row: Vec<Value>,
@@ -32,7 +34,10 @@ fn declare(paragraph: &str) -> Declared {
     let [schema, name, oid, columns @ ..] = &words[..] else { panic!("no table: {paragraph}") };
     let schema = if *schema == "pg_catalog" { PG_CATALOG } else { INFORMATION_SCHEMA };
     let mut header = Header::new(oid.parse().expect("an OID"), schema, name, SUPERUSER);
-    header.acl.grant(PUBLIC_ROLE, Privileges::SELECT);
+    // It shows the verifiers of passwords.
+    if *name != "pg_authid" {
+        header.acl.grant(PUBLIC_ROLE, Privileges::SELECT);
+    }
     let keys = (0..columns.len()).filter(|at| columns[*at].starts_with('*')).collect();
     let (columns, blank_row) =
         columns.iter().map(|word| declare_column(word.trim_start_matches('*'))).unzip();
@@ -63,13 +68,23 @@ fn declare_column(word: &str) -> (Column, Value) {
 /// The rows of one table.
 pub struct Output {
     declared: &'static Declared,
+    blank_row: Vec<Value>,
     pub rows: Vec<Vec<Value>>,
 }
 
 impl Output {
-    pub fn new(table: Oid) -> Self {
+    pub fn new(env: &Environment, table: Oid) -> Self {
         let declared = TABLES.iter().find(|declared| declared.table.oid == table);
-        Self { declared: declared.expect("a system table"), rows: Vec::new() }
+        let declared = declared.expect("a system table");
+        let fill = |value: &Value| match value {
+            Value::Text(text) if text == "$database" => Value::text(env.database.name.as_str()),
+            other => other.clone(),
+        };
+        Self {
+            declared,
+            blank_row: declared.blank_row.iter().map(fill).collect(),
+            rows: Vec::new(),
+        }
     }
 
     pub fn name(&self) -> &'static str {
@@ -78,7 +93,7 @@ impl Output {
 
     pub fn start_row(&mut self) {
         baton_values::meter::spend(8 * self.declared.blank_row.len());
-        self.rows.push(self.declared.blank_row.clone());
+        self.rows.push(self.blank_row.clone());
     }
 
     /// Sets a column of the last row.

@@ -162,6 +162,10 @@ impl Node {
         self.connect_with(&[("user", "baton")]).await.expect("the superuser connects")
     }
 
+    pub async fn connect_to(&self, database: &str) -> Connection {
+        self.connect_with(&[("user", "baton"), ("database", database)]).await.expect(database)
+    }
+
     pub async fn connect_with(&self, parameters: &[(&str, &str)]) -> Result<Connection, SqlError> {
         let mut parameters: Vec<_> =
             parameters.iter().map(|(name, value)| (name.to_string(), value.to_string())).collect();
@@ -283,6 +287,9 @@ fn spell(reply: Reply<'_>) -> String {
             let fields: Vec<_> =
                 fields.iter().map(|it| format!("{}:{}", it.name, it.type_oid)).collect();
             format!("<columns {}>", fields.join(" "))
+        }
+        Reply::Notification { sender, channel, payload } => {
+            format!("{channel}({payload}) from {sender}")
         }
         Reply::BackendKey(key) => format!("{} {}", key.pid, key.secret),
         Reply::ParameterDescription(oids) => format!("<parameters {oids:?}>"),

@@ -237,7 +237,7 @@ fn what_is_not_implemented_is_refused_as_such() {
     with_session(async |session| {
         session.run("CREATE TABLE t (k int)").await;
         for sql in [
-            "CREATE TEMP TABLE u (k int)",
+            "CREATE TABLE u () INHERITS (t)",
             "CREATE TABLE u (k int) PARTITION BY RANGE (k)",
             "CREATE TABLE u (k int) INHERITS (t)",
             "CREATE TABLE u (k int UNIQUE DEFERRABLE)",
@@ -254,7 +254,7 @@ fn what_is_not_implemented_is_refused_as_such() {
             "SET datestyle = german",
             "SET session_replication_role = replica",
             "PREPARE TRANSACTION 'x'",
-            "LISTEN channel",
+            "CLUSTER t",
         ] {
             assert_eq!(session.ask(sql).await, "ERROR:  0A000", "{sql}");
         }

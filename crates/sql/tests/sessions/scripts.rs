@@ -178,6 +178,7 @@ scripts!(
     shown_as_declared,
     stored_meaning,
     syntax,
+    temporary,
     transactions,
     trigger_firing,
     views

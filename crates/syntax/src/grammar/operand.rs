@@ -2,7 +2,6 @@
 
 use baton_values::{KeywordClass, Result, Text, sql_error};
 
-use crate::Name;
 use crate::ast::{Access, BaseType, Expr, Ident, Literal, Operands, SubqueryKind, TypeName};
 use crate::lexer::Kind;
 use crate::parser::Parser;
@@ -98,7 +97,7 @@ impl Parser<'_> {
         if !self.at("(") && !self.at_string() {
             return self.with_path(Expr::Column(parts));
         }
-        let name = Name::from_parts(&parts.iter().map(|part| &part.name).collect::<Vec<_>>())?;
+        let name = self.name_of(&parts.iter().map(|part| &part.name).collect::<Vec<_>>())?;
         let after = self.after_parens(0).unwrap_or(0);
         if self.peek(after).kind != Kind::String {
             let span = parts[0].span.through(parts[parts.len() - 1].span);

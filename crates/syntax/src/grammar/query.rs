@@ -177,14 +177,14 @@ impl Parser<'_> {
 
     /// The table of `SELECT ... INTO`.
     fn new_table(&mut self) -> Result<Name> {
-        if self.is_ident(1) || self.is_ahead(1, "TABLE") {
-            if matches!(self.peek(0).bare(), "temp" | "temporary" | "local" | "global") {
-                return self.unsupported("a temporary table");
-            }
-            self.take("UNLOGGED");
-        }
+        let has_more = self.is_ident(1) || self.is_ahead(1, "TABLE");
+        let is_temporary = has_more && !self.take("UNLOGGED") && self.temporary()?;
         self.take("TABLE");
-        self.name()
+        let mut name = self.name()?;
+        if is_temporary {
+            name.make_temporary()?;
+        }
+        Ok(name)
     }
 
     fn group_key(&mut self) -> Result<Expr> {

@@ -2,7 +2,6 @@
 
 use baton_values::{Result, Text};
 
-use crate::Name;
 use crate::ast::{BaseType, Expr, Literal, Span, TypeName};
 use crate::lexer::Kind;
 use crate::parser::Parser;
@@ -99,7 +98,7 @@ impl Parser<'_> {
         while self.take(".") {
             parts.push(self.label()?);
         }
-        let base = BaseType::Named(Name::from_parts(&parts)?, self.span_since(start));
+        let base = BaseType::Named(self.name_of(&parts)?, self.span_since(start));
         Ok(TypeName { base, modifiers: self.type_modifiers()?, is_array: false })
     }
 

@@ -145,7 +145,8 @@ impl Reader<'_> {
             let variable = self.variable()?;
             self.parser.expect("% TYPE").map(|()| DeclaredType::Of(variable))
         } else if self.parser.is_ahead(after, "% ROWTYPE") {
-            let table = crate::Name::from_parts(&self.variable()?)?;
+            let parts = self.variable()?;
+            let table = self.parser.name_of(&parts)?;
             self.parser.expect("% ROWTYPE").map(|()| DeclaredType::RowOf(table))
         } else {
             self.parser.type_name().map(DeclaredType::Named)

@@ -17,8 +17,14 @@ use crate::parser::Parser;
 
 /// Reads a body. An error's position counts from its start.
 pub fn parse(body: &str) -> Result<Program> {
-    Reader { parser: Parser::new(body)?, enclosures: Vec::new(), declared: Vec::new(), depth: 0 }
-        .program()
+    parse_in(None, body)
+}
+
+/// The same, with the `database` of [`Name::from_parts`](crate::Name::from_parts).
+pub fn parse_in(database: Option<&str>, body: &str) -> Result<Program> {
+    let mut parser = Parser::new(body)?;
+    parser.database = database;
+    Reader { parser, enclosures: Vec::new(), declared: Vec::new(), depth: 0 }.program()
 }
 
 /// A parser that knows what encloses its place.

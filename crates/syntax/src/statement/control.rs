@@ -68,7 +68,17 @@ pub enum Command {
     Fetch(Fetch),
     DiscardAll,
     DiscardSequences,
-    /// Has nothing to act on here, such as `UNLISTEN`. Holds its command tag.
+    DiscardTemporary,
+    Listen(String),
+    /// `None` is every channel.
+    Unlisten(Option<String>),
+    Notify {
+        channel: String,
+        payload: String,
+    },
+    /// `SET TRANSACTION SNAPSHOT`.
+    ImportSnapshot(String),
+    /// Has nothing to act on here, such as `DISCARD PLANS`. Holds its command tag.
     Vacuous(&'static str),
     Lock {
         tables: Vec<Name>,
@@ -196,13 +206,15 @@ impl Parser<'_> {
             ("DISCARD ALL", |_| Ok(Command::DiscardAll)),
             ("DISCARD SEQUENCES", |_| Ok(Command::DiscardSequences)),
             ("DISCARD PLANS", |_| Ok(Command::Vacuous("DISCARD PLANS"))),
-            ("DISCARD TEMP", |_| Ok(Command::Vacuous("DISCARD TEMP"))),
-            ("DISCARD TEMPORARY", |_| Ok(Command::Vacuous("DISCARD TEMP"))),
-            ("UNLISTEN", |this| {
-                if !this.take("*") {
-                    this.identifier()?;
-                }
-                Ok(Command::Vacuous("UNLISTEN"))
+            ("DISCARD TEMP", |_| Ok(Command::DiscardTemporary)),
+            ("DISCARD TEMPORARY", |_| Ok(Command::DiscardTemporary)),
+            ("LISTEN", |this| this.identifier().map(Command::Listen)),
+            ("UNLISTEN *", |_| Ok(Command::Unlisten(None))),
+            ("UNLISTEN", |this| Ok(Command::Unlisten(Some(this.identifier()?)))),
+            ("NOTIFY", |this| {
+                let channel = this.identifier()?;
+                let payload = this.after(",", Self::string)?.unwrap_or_default();
+                Ok(Command::Notify { channel, payload })
             }),
             ("LOCK", Self::lock),
             ("VACUUM", |this| this.maintain("VACUUM")),
@@ -268,7 +280,10 @@ impl Parser<'_> {
 
     /// The forms of `SET` that have neither `TO` nor `=`.
     fn set_by_keywords(&mut self, scope: SettingScope) -> Result<Command> {
-        self.refuse(&["TRANSACTION SNAPSHOT", "XML OPTION", "CATALOG"])?;
+        self.refuse(&["XML OPTION", "CATALOG"])?;
+        if let Some(name) = self.after("TRANSACTION SNAPSHOT", Self::string)? {
+            return Ok(Command::ImportSnapshot(name));
+        }
         let of_modes = self.choose(&[
             ("TRANSACTION", ("", SettingScope::Transaction)),
             ("SESSION CHARACTERISTICS AS TRANSACTION", ("default_", scope)),

@@ -3,17 +3,19 @@
 pub mod code;
 mod control;
 mod copy;
+mod database;
 mod explain;
 mod option;
 mod role;
 mod schema;
 mod table;
 
-use baton_values::{Result, SqlError};
+use baton_values::Result;
 
 pub use code::DeclaredType;
 pub use control::{Command, Control, Declare, Fetch, Movement, SettingScope};
 pub use copy::{Copy, CopyOption, CopySource};
+pub use database::{DatabaseAction, DatabaseOptions};
 pub use explain::Explain;
 pub use role::{Grant, GrantTarget, RoleOption};
 pub use schema::{
@@ -21,7 +23,7 @@ pub use schema::{
 };
 pub use table::{
     ColumnChange, ColumnDefinition, Constraint, ConstraintKind, CreateTable, Generation, Like,
-    Reference, TableChange, Triggers,
+    OnCommit, Reference, TableChange, Triggers,
 };
 
 use crate::parser::Parser;
@@ -109,13 +111,10 @@ impl Parser<'_> {
         if let Some(command) = self.command()? {
             return Ok(Statement::Command(Box::new(command)));
         }
-        let start = self.peek(0).span.bytes().start;
+
         if let Some(code) = self.code()? {
             self.expect_end()?;
-            use code::Code::{Listen, Notify};
-            if matches!(code, Listen(_) | Notify { .. }) {
-                return Err(lexer::placed(SqlError::unsupported(code.tag()), self.source(), start));
-            }
+
             return Ok(Statement::Ddl(Box::new(Ddl::Code(code))));
         }
         if let Some(ddl) = self.ddl()? {
@@ -142,6 +141,7 @@ impl Parser<'_> {
             if_not_exists: false,
             columns: Vec::new(),
             likes: Vec::new(),
+            on_commit: None,
             constraints: Vec::new(),
             from_query: Some((Vec::new(), query, true)),
         }))))

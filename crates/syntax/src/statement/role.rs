@@ -13,6 +13,7 @@ pub enum RoleOption {
     Superuser(bool),
     Login(bool),
     Inherit(bool),
+    CreateDatabases(bool),
     Password(Option<String>),
     InRoles(Vec<String>),
 }
@@ -53,8 +54,7 @@ pub enum GrantTarget {
         schemas: Vec<String>,
         class: ObjectClass,
     },
-    /// `CONNECT`, which every role that may log in has.
-    Connect(Vec<String>),
+    Databases(Vec<String>),
 }
 
 impl Parser<'_> {
@@ -82,17 +82,23 @@ impl Parser<'_> {
                 ("NOLOGIN", RoleOption::Login(false)),
                 ("INHERIT", RoleOption::Inherit(true)),
                 ("NOINHERIT", RoleOption::Inherit(false)),
+                ("CREATEDB", RoleOption::CreateDatabases(true)),
+                ("NOCREATEDB", RoleOption::CreateDatabases(false)),
                 ("PASSWORD NULL", RoleOption::Password(None)),
             ]);
-            let lacking = ["NOCREATEDB", "NOCREATEROLE", "NOREPLICATION", "NOBYPASSRLS"];
+            let lacking = ["NOCREATEROLE", "NOREPLICATION", "NOBYPASSRLS"];
+            // A superuser has these anyway, and `pg_dumpall` lists them.
+            let is_superuser = options.iter().any(|it| matches!(it, RoleOption::Superuser(true)));
+            let implied =
+                ["CREATEROLE", "REPLICATION", "BYPASSRLS"].into_iter().filter(|_| is_superuser);
             if let Some(flag) = flag {
                 options.push(flag);
             } else if self.take("PASSWORD") || self.take("ENCRYPTED PASSWORD") {
                 options.push(RoleOption::Password(Some(self.string()?)));
             } else if self.take("IN ROLE") || self.take("IN GROUP") {
                 options.push(RoleOption::InRoles(self.list(Self::role)?));
-            } else if !lacking.iter().any(|power| self.take(power)) {
-                const OTHERS: &str = "ADD USER,ADMIN,BYPASSRLS,CONNECTION LIMIT,CREATEDB,CREATEROLE,\
+            } else if !lacking.into_iter().chain(implied).any(|power| self.take(power)) {
+                const OTHERS: &str = "ADD USER,ADMIN,BYPASSRLS,CONNECTION LIMIT,CREATEROLE,\
                     DROP USER,REPLICATION,ROLE,SYSID,UNENCRYPTED PASSWORD,\
                     USER,VALID UNTIL";
                 if let Some(clause) = OTHERS.split(',').find(|clause| self.at(clause)) {
@@ -159,11 +165,10 @@ impl Parser<'_> {
                 return Err(self.unexpected());
             }
             (None, GrantTarget::Roles(words))
-        } else if !revoke && words == ["connect"] && self.take("DATABASE") {
-            (None, GrantTarget::Connect(self.list(Self::identifier)?))
         } else {
             let target = target(self)?;
             let named = words.iter().map(|word| {
+                let word = if word == "temp" { "temporary" } else { word };
                 Privileges::from_name(&word.to_ascii_uppercase()).ok_or_else(|| {
                     baton_values::sql_error!(SYNTAX_ERROR, "unrecognized privilege type \"{word}\"")
                 })
@@ -194,6 +199,9 @@ impl Parser<'_> {
         if let Some(sequences) = self.choose(&all) {
             return Ok(GrantTarget::AllIn { schemas: self.list(Self::identifier)?, sequences });
         }
+        if self.take_before_name("DATABASE") {
+            return Ok(GrantTarget::Databases(self.list(Self::identifier)?));
+        }
         if self.take_before_name("SCHEMA") {
             return Ok(GrantTarget::Schemas(self.list(Self::identifier)?));
         }
@@ -209,7 +217,7 @@ impl Parser<'_> {
         if !is_table && let Some(kind) = self.choose(&RoutineKind::WORDS) {
             return self.list(|this| this.signature(kind)).map(GrantTarget::Routines);
         }
-        const OTHERS: &str = "DATABASE,DOMAIN,FOREIGN DATA WRAPPER,FOREIGN SERVER,LANGUAGE,\
+        const OTHERS: &str = "DOMAIN,FOREIGN DATA WRAPPER,FOREIGN SERVER,LANGUAGE,\
             LARGE OBJECT,PARAMETER,TABLESPACE,TYPE";
         if let Some(kind) = OTHERS.split(',').find(|kind| self.at(kind) && !is_table) {
             return self.unsupported(format_args!("this privilege ON {kind}"));

@@ -3,7 +3,7 @@
 use baton_catalog::{Collation, PatternClass};
 use baton_values::{KeywordClass, Result, SortOrder};
 
-use super::{CreateTable, Grant, Query, RoleOption, TableChange};
+use super::{CreateTable, DatabaseAction, Grant, Query, RoleOption, TableChange};
 use crate::Name;
 use crate::ast::{BaseType, TypeName};
 use crate::lexer;
@@ -61,6 +61,7 @@ pub enum Ddl {
     Comment { target: CommentTarget, text: Option<String> },
     Reindex { kind: Kind, name: Name, concurrently: bool },
     Grant(Grant),
+    Database(String, DatabaseAction),
     Code(super::code::Code),
 }
 
@@ -76,12 +77,16 @@ pub struct DefaultSetting {
 }
 
 impl Ddl {
-    /// What it is called, if it runs as several transactions.
+    /// What it is called, if it may share no transaction with other statements.
     pub fn commits_by_itself(&self) -> Option<&'static str> {
         match self {
             Ddl::CreateIndex(create) if create.concurrently => Some("CREATE INDEX CONCURRENTLY"),
             Ddl::DropIndexConcurrently { .. } => Some("DROP INDEX CONCURRENTLY"),
             Ddl::Reindex { concurrently: true, .. } => Some("REINDEX CONCURRENTLY"),
+            Ddl::Database(
+                _,
+                action @ (DatabaseAction::Create(_) | DatabaseAction::Drop { .. }),
+            ) => Some(action.tag()),
             _ => None,
         }
     }
@@ -169,6 +174,10 @@ impl Parser<'_> {
     pub(super) fn ddl(&mut self) -> Result<Option<Ddl>> {
         type Read<'s> = fn(&mut Parser<'s>) -> Result<Ddl>;
         let readers: &[(&str, Read<'_>)] = &[
+            ("CREATE DATABASE", Self::create_database),
+            ("ALTER DATABASE", Self::alter_database),
+            ("DROP DATABASE", Self::drop_database),
+            ("COMMENT ON DATABASE", Self::comment_on_database),
             ("CREATE", Self::create),
             ("ALTER DEFAULT PRIVILEGES", Self::default_privileges),
             ("ALTER", Self::alter),
@@ -185,7 +194,7 @@ impl Parser<'_> {
     /// The kind of object that `verb` is about.
     fn kind(&mut self, verb: &str) -> Result<Kind> {
         const OTHERS: &str = "ACCESS METHOD,AGGREGATE,CAST,COLLATION,CONSTRAINT,\
-            CONVERSION,DATABASE,DEFAULT CONVERSION,EVENT TRIGGER,EXTENSION,\
+            CONVERSION,DEFAULT CONVERSION,EVENT TRIGGER,EXTENSION,\
             FOREIGN DATA WRAPPER,FOREIGN TABLE,LANGUAGE,LARGE OBJECT,MATERIALIZED VIEW,\
             OPERATOR CLASS,OPERATOR FAMILY,OPERATOR,OWNED,POLICY,PROCEDURAL LANGUAGE,\
             PUBLICATION,RECURSIVE VIEW,RULE,SERVER,STATISTICS,SUBSCRIPTION,SYSTEM,\
@@ -202,14 +211,31 @@ impl Parser<'_> {
 
     fn create(&mut self) -> Result<Ddl> {
         let replace = self.take("OR REPLACE");
-        let is_scoped = self.take("LOCAL") || self.take("GLOBAL");
-        if self.take("TEMP") || self.take("TEMPORARY") {
-            self.take("RECURSIVE");
-            let kind = self.expect_one_of(&Kind::WORDS)?;
-            return self.unsupported(format_args!("CREATE TEMPORARY {}", kind.word()));
-        } else if is_scoped {
+        if !self.temporary()? {
+            return self.create_object(replace);
+        }
+        if !matches!(self.peek(0).bare(), "table" | "view" | "recursive" | "sequence") {
             return Err(self.unexpected());
         }
+        let mut ddl = self.create_object(replace)?;
+        if let Ddl::CreateTable(CreateTable { name, .. })
+        | Ddl::CreateView(CreateView { name, .. })
+        | Ddl::CreateSequence { name, .. } = &mut ddl
+        {
+            name.make_temporary()?;
+        }
+        Ok(ddl)
+    }
+
+    pub(crate) fn temporary(&mut self) -> Result<bool> {
+        let is_scoped = self.take("LOCAL") || self.take("GLOBAL");
+        match self.take("TEMP") || self.take("TEMPORARY") {
+            false if is_scoped => Err(self.unexpected()),
+            is_temporary => Ok(is_temporary),
+        }
+    }
+
+    fn create_object(&mut self, replace: bool) -> Result<Ddl> {
         // Every table is logged, which keeps each promise that an unlogged one makes.
         if self.take("UNLOGGED")
             && !matches!(self.peek(0).bare(), "table" | "sequence" | "materialized")
@@ -376,16 +402,10 @@ impl Parser<'_> {
         let Some(column) = parts.pop().filter(|_| !parts.is_empty()) else {
             return self.malformed("column name must be qualified");
         };
-        Ok((Name::from_parts(&parts)?, column.into()))
+        Ok((self.name_of(&parts)?, column.into()))
     }
 
     fn alter(&mut self) -> Result<Ddl> {
-        if let Some(database) = self.after("DATABASE", Self::identifier)? {
-            if self.at("SET TABLESPACE") && self.is_ident(2) {
-                return self.unsupported_action("DATABASE");
-            }
-            return self.default_setting("ALTER DATABASE", None, Some(database));
-        }
         let kind = self.kind("ALTER")?;
         if kind == Kind::Role && self.take("ALL") {
             return self.role_default(None);
@@ -453,7 +473,7 @@ impl Parser<'_> {
         self.default_setting("ALTER ROLE", role, database)
     }
 
-    fn default_setting(
+    pub(super) fn default_setting(
         &mut self,
         tag: &'static str,
         role: Option<String>,

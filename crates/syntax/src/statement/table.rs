@@ -18,6 +18,15 @@ pub struct CreateTable {
     pub constraints: Vec<Constraint>,
     /// `AS`: names for the first columns, the query, and whether to fill the table.
     pub from_query: Option<(Vec<String>, Query, bool)>,
+    pub on_commit: Option<OnCommit>,
+}
+
+/// What each commit does to a temporary table.
+#[derive(Clone, Copy, Debug)]
+pub enum OnCommit {
+    PreserveRows,
+    DeleteRows,
+    Drop,
 }
 
 /// `LIKE source`, which stands for the columns of another table.
@@ -156,7 +165,14 @@ impl Parser<'_> {
         if !self.take("WITHOUT OIDS") {
             self.after("WITH", Self::storage_parameters)?;
         }
-        self.refuse(&["ON COMMIT", "TABLESPACE"])?;
+        let on_commit = self.after("ON COMMIT", |this| {
+            this.expect_one_of(&[
+                ("PRESERVE ROWS", OnCommit::PreserveRows),
+                ("DELETE ROWS", OnCommit::DeleteRows),
+                ("DROP", OnCommit::Drop),
+            ])
+        })?;
+        self.refuse(&["TABLESPACE"])?;
         let mut from_query = None;
         if !defines {
             self.expect("AS")?;
@@ -166,7 +182,7 @@ impl Parser<'_> {
             let query = self.plannable(Self::query)?;
             from_query = Some((names, query, self.take("WITH DATA") || !self.take("WITH NO DATA")));
         }
-        Ok(CreateTable { name, if_not_exists, columns, likes, constraints, from_query })
+        Ok(CreateTable { name, if_not_exists, columns, likes, constraints, from_query, on_commit })
     }
 
     fn like(&mut self, place: usize) -> Result<Like> {

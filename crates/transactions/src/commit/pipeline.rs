@@ -182,6 +182,13 @@ impl Pipeline {
         held
     }
 
+    /// Keeps the horizon from passing an older timestamp, unless it has already.
+    pub fn hold_horizon_at(&self, at: Timestamp) -> Arc<Snapshot> {
+        let held = Arc::new(Snapshot(at));
+        self.queue.lock().snapshots.push((baton_host::now(), Arc::downgrade(&held)));
+        held
+    }
+
     /// Marks a serializable transaction as committing, and then gets its timestamp.
     pub async fn timestamp(&self, writer: &Arc<Writer>) -> Result<Timestamp> {
         if !writer.enter_if(|phase| phase == Phase::Running, Phase::Certifying(None)) {

@@ -35,17 +35,27 @@ pub enum AdvisoryMode {
 }
 
 impl AdvisoryKey {
-    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+    /// With its realm.
+    pub(crate) fn decode(bytes: &[u8]) -> Option<(u32, Self)> {
         let (&form, rest) = bytes.split_first()?;
-        let key = i64::from_be_bytes(rest.try_into().ok()?);
-        Some(if form == 1 { Self::One(key) } else { Self::Two((key >> 32) as i32, key as i32) })
+        let (key, realm) = rest.split_first_chunk()?;
+        let (key, realm) =
+            (i64::from_be_bytes(*key), realm.try_into().map_or(0, u32::from_be_bytes));
+        Some((
+            realm,
+            if form == 1 { Self::One(key) } else { Self::Two((key >> 32) as i32, key as i32) },
+        ))
     }
 
-    fn encode(self) -> Vec<u8> {
-        match self {
+    fn encode(self, realm: u32) -> Vec<u8> {
+        let mut bytes = match self {
             Self::One(key) => [&[1][..], &key.to_be_bytes()].concat(),
             Self::Two(high, low) => [&[2][..], &high.to_be_bytes(), &low.to_be_bytes()].concat(),
+        };
+        if realm != 0 {
+            bytes.extend(realm.to_be_bytes());
         }
+        bytes
     }
 }
 
@@ -53,12 +63,13 @@ impl AdvisoryKey {
 pub struct Held {
     writer: Arc<Writer>,
     count: u64,
+    realm: u32,
 }
 
 impl Held {
     pub fn release(self, node: &NodeState, key: AdvisoryKey) {
         node.writers.abort(&self.writer);
-        node.sweeper.sweep_soon([Span::point(ADVISORY_LOCKS, &key.encode())]);
+        node.sweeper.sweep_soon([Span::point(ADVISORY_LOCKS, &key.encode(self.realm))]);
     }
 }
 
@@ -105,7 +116,7 @@ impl Transaction {
             AdvisoryMode::Exclusive => RowLock::Update,
         };
         let wait = if wait == Wait::Block { wait } else { Wait::SkipLocked };
-        let key = key.encode();
+        let key = key.encode(self.connection().realm());
         let request =
             Request { wait, ..Request::new(ADVISORY_LOCKS, &key, Expects::Anything, lock) };
         Ok(self.write(request, |_| Ok::<_, Error>(Edit::Lock)).await? == Found::Row(()))
@@ -143,7 +154,7 @@ impl Connection {
     async fn hold(&self, key: AdvisoryKey, mode: AdvisoryMode, wait: Wait) -> Result<Option<Held>> {
         let holder = Transaction::holder(self.clone());
         let is_locked = holder.lock_key(key, mode, wait).await?;
-        Ok(is_locked.then(|| Held { writer: holder.into_writer(), count: 1 }))
+        Ok(is_locked.then(|| Held { writer: holder.into_writer(), count: 1, realm: self.realm() }))
     }
 
     /// False if the connection doesn't hold that lock.

@@ -48,7 +48,7 @@ pub(crate) async fn declared_type(env: &Environment, written: &DeclaredType) -> 
         DeclaredType::RowOf(name) => env.access.row_type_of(&relation(name).await?).await,
         DeclaredType::Of(parts) => {
             let (column, table) = parts.split_last().expect("a name has a part");
-            let table = relation(&Name::from_parts(table)?).await?;
+            let table = relation(&Name::from_parts(Some(&env.database.name), table)?).await?;
             let mut columns = table.row_columns().into_iter().flatten();
             let found = columns.find(|it| it.name == *column && !it.dropped).ok_or_else(|| {
                 let table = &table.name;

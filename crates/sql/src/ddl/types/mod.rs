@@ -110,7 +110,10 @@ pub(super) async fn alter(env: &Env, name: &Name, how: &Alteration) -> Result<()
         let mut new = old.clone();
         match how {
             Alteration::Rename(to) => new.name.clone_from(to),
-            Alteration::SetSchema(schema) => new.schema = find_creation_schema(env, Some(schema))?,
+            Alteration::SetSchema(schema) => {
+                new.schema = find_creation_schema(env, Some(schema))?;
+                super::temporary::require_permanent_move(old.schema, new.schema)?;
+            }
             Alteration::SetOwner(role) => {
                 new.owner = new_owner(env, role, old.owner, Some(old.schema))?
             }

@@ -1,4 +1,4 @@
-//! A [`SessionState`] as its proxy keeps it: a map, of which each note carries the changes.
+//! A session's state as its proxy keeps it: a map, of which each note carries the changes.
 //!
 //! Changes are found by looking at the state, whatever made them. A new part of the state needs a
 //! first byte for its keys, and its lines in [`Noted::changes`] and [`restore`]. One that can't follow
@@ -9,16 +9,20 @@ use std::collections::BTreeSet;
 use baton_catalog::{Directory, Role};
 use baton_continuity::{Blob, Entry, MAX_STATE_BYTES};
 use baton_model::HashMap;
+use baton_transactions::Subscription;
 use baton_values::{Result, sql_error};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::environment::SessionState;
-use crate::runner::Kept;
+use crate::environment::Environment;
+use crate::runner::{Kept, Outcome, Stop};
 use crate::settings::Settings;
 
 const SETTINGS: u8 = b's';
 const DRAWN: u8 = b'd';
+const CHANNELS: u8 = b'l';
+/// It is there if the session has temporary objects.
+const TEMPORARIES: u8 = b't';
 /// The statement's name follows.
 const STATEMENT: u8 = b'p';
 
@@ -40,6 +44,8 @@ pub(super) struct Change {
 #[derive(Default)]
 pub(super) struct Noted {
     settings: Option<Settings>,
+    has_temporaries: bool,
+    subscription: Option<Subscription>,
     /// Nearly every payment draws, so that entry's size is kept apart from the others.
     drawn_size: usize,
     sizes: HashMap<Bytes, usize>,
@@ -72,13 +78,25 @@ impl From<Entry<'_>> for Change {
 
 impl Noted {
     /// What has changed, if the session is to go on with the lasting part of these `settings`.
-    pub fn changes(&self, state: &SessionState, settings: &Settings) -> Vec<Change> {
+    pub fn changes(&self, env: &Environment, settings: &Settings) -> Vec<Change> {
+        let state = &env.session;
         let (mut changes, drawn) = (Vec::new(), state.drawn.borrow());
         if !self.settings.as_ref().is_some_and(|noted| noted.lasts_as(settings)) {
             changes.push(Change::encoded(&[SETTINGS], |out| settings.encode_lasting(out)));
         }
         if !drawn.is_noted {
             changes.push(Change::encoded(&[DRAWN], |out| baton_wire::encode(&*drawn, out)));
+        }
+        let subscription = env.notifications.subscription();
+        if subscription != self.subscription {
+            changes.push(Change::encoded(&[CHANNELS], |out| {
+                subscription.iter().for_each(|it| baton_wire::encode(it, out))
+            }));
+        }
+        if env.temporaries.exist() != self.has_temporaries {
+            changes.push(Change::encoded(&[TEMPORARIES], |out| {
+                out.extend(env.temporaries.exist().then_some(1))
+            }));
         }
         state.statements.for_each_change(|name, kept| {
             let value = kept.map_or(Some(Bytes::new()), |it| it.definition(LONGEST_STATEMENT));
@@ -90,11 +108,17 @@ impl Noted {
     }
 
     /// The proxy is being told of these changes, but for those that there is no room for.
-    pub fn record(&mut self, changes: &mut [Change], state: &SessionState, settings: Settings) {
+    pub fn record(&mut self, changes: &mut [Change], env: &Environment, settings: Settings) {
+        let state = &env.session;
         self.settings = Some(settings);
         state.statements.track_changes();
         state.drawn.borrow_mut().is_noted = true;
         for Change { key, value } in changes {
+            if key[..] == [CHANNELS] {
+                self.subscription = value.as_ref().and_then(|it| baton_wire::decode(it).ok());
+            } else if key[..] == [TEMPORARIES] {
+                self.has_temporaries = value.as_ref().is_some_and(|it| !it.is_empty());
+            }
             self.total -= self.replace_size(key, 0);
             self.missing.remove(key);
             let size = |value: &Bytes| key.len() + value.len() + ENTRY_BYTES;
@@ -125,13 +149,32 @@ impl Noted {
     }
 }
 
+/// The parts of a restored state that lie in the database too, and have yet to be found there.
+#[derive(Default)]
+pub(super) struct Belongings {
+    subscription: Option<Subscription>,
+    has_temporaries: bool,
+}
+
+impl Belongings {
+    /// Says whether the session still has its temporary objects, if it had any.
+    pub async fn claim(self, env: &Environment) -> Outcome<bool> {
+        if let Some(subscription) = self.subscription {
+            env.listener().resume(subscription).await.map_err(|_| Stop::Evicted)?;
+        }
+        Ok(!self.has_temporaries || env.claim_temporaries().await.map_err(|_| Stop::Evicted)?)
+    }
+}
+
 /// Makes the changes to a session of `user`. Its client may have made them up.
 pub(super) fn restore(
     changes: &[Change],
-    state: &SessionState,
+    env: &Environment,
     user: &Role,
     directory: &Directory,
+    belongings: &mut Belongings,
 ) -> Result<()> {
+    let state = &env.session;
     let malformed = || sql_error!(PROTOCOL_VIOLATION, "the session's state is malformed");
     let mut settings = None;
     for Change { key, value } in changes {
@@ -142,6 +185,11 @@ pub(super) fn restore(
                 let drawn = value.map(|it| baton_wire::decode(&it).map_err(|_| malformed()));
                 state.drawn.replace(drawn.transpose()?.unwrap_or_default());
             }
+            ([CHANNELS], value) => {
+                let decoded = value.map(|it| baton_wire::decode(&it).map_err(|_| malformed()));
+                belongings.subscription = decoded.transpose()?;
+            }
+            ([TEMPORARIES], value) => belongings.has_temporaries = value.is_some(),
             ([STATEMENT, name @ ..], value) => state.statements.put(name, value.map(Kept::Dormant)),
             _ => return Err(malformed()),
         }

@@ -221,8 +221,8 @@ impl Link<'_> {
         let Runner { env, block } = self.runner;
         let (settings, notes) = (block.settings_at_start(), self.notes());
         let mut changes = std::mem::take(&mut notes.carried.changes);
-        changes.extend(notes.noted.changes(&env.session, &settings));
-        notes.noted.record(&mut changes, &env.session, settings.clone());
+        changes.extend(notes.noted.changes(env, &settings));
+        notes.noted.record(&mut changes, env, settings.clone());
 
         let stage = match self.serving {
             Some(stage) => stage,
@@ -337,7 +337,7 @@ impl Link<'_> {
         self.client.retract(before);
 
         let settings = env.session.settings.borrow();
-        let changes = self.notes().noted.changes(&env.session, &settings);
+        let changes = self.notes().noted.changes(env, &settings);
         let work = if chains { Work::Begun(settings.modes) } else { Work::Nothing };
         let mut standing =
             Standing { has_committed: true, ..self.standing(stage, work, &settings) };

@@ -15,12 +15,13 @@ use baton_values::{Oid, Result, SqlError, sql_error};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
-use super::changes::{Change, ENTRY_BYTES, restore};
+use super::changes::{Belongings, Change, ENTRY_BYTES, restore};
 use super::mark::{Doubt, Mark, Stage, Standing, Work};
 use super::notes::{Notes, Receipt, heading};
 use crate::engine::Signal;
 use crate::runner::{Caller, Commit, Outcome, Runner, Stop, terminated};
 use crate::session::{Conversation, Session};
+use crate::settings::Settings;
 use crate::{Engine, Request, TransactionStatus};
 
 /// No pipeline that was sent as an errand has more requests.
@@ -29,7 +30,10 @@ const MAX_ERRAND_REQUESTS: usize = 1024;
 /// Whose a session is, and where it was. A node believes it only under the cluster's seal.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Identity {
-    database: u64,
+    cluster: u64,
+    database: Oid,
+    /// See [`Activity::origin`](crate::engine::Activity::origin).
+    origin: u64,
     life: LifeId,
     pid: i32,
     connection: u64,
@@ -96,7 +100,7 @@ impl Engine {
         seal: impl FnOnce(&Identity) -> Vec<u8>,
     ) -> Result<Session> {
         let (service, directory) = self.admit().await?;
-        if identity.database != service.life.database() {
+        if identity.cluster != service.life.database() {
             return Err(sql_error!(CANNOT_CONNECT_NOW, "this node serves another database"));
         }
         let role = directory.role(identity.role).filter(|role| {
@@ -106,10 +110,19 @@ impl Engine {
             let message = "Its role has been dropped, has a new password, or may no longer log in.";
             return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}"));
         };
-        let env = Session::for_role(self, service, &directory, role, &[], &[])?;
+        let Some(database) = directory.find_database(identity.database) else {
+            return Err(sql_error!(
+                INVALID_AUTHORIZATION_SPECIFICATION,
+                "Its database has been dropped."
+            ));
+        };
+        let env = Session::enter(self, service, role, database).await?;
+        env.session.settings.replace(Settings::new(role, &directory, &[], &[], &mut Vec::new())?);
+        let directory = env.access.directory();
         {
             let mut activity = env.local.handle.activity.lock();
             (activity.client, activity.connected) = (identity.client, identity.connected);
+            activity.origin = identity.origin;
         }
         let session = Session::direct(env).with_ticket(identity.password, seal);
         Ok(Session { forerunner: Some(Forerunner { identity, kept, directory }.into()), ..session })
@@ -131,7 +144,9 @@ impl Session {
         let (life, activity) =
             (&self.env.service.life, self.env.local.handle.activity.lock().clone());
         let identity = |place| Identity {
-            database: life.database(),
+            cluster: life.database(),
+            database: activity.database,
+            origin: activity.origin,
             life: life.id(),
             pid: activity.pid,
             connection: self.env.connection.handle().connection(),
@@ -141,6 +156,7 @@ impl Session {
             client: activity.client,
             connected: activity.connected,
         };
+        self.env.temporaries.is_resumable.set(true);
         let notes = Notes::new(&self.env, |place| seal(&identity(place)));
         Self { notes: Some(notes.into()), ..self }
     }
@@ -171,15 +187,16 @@ impl Conversation<'_> {
             return Err(Stop::Fatal(terminated("it was told to end")));
         }
         let user = directory.role(identity.role).expect("it was admitted");
-        let restore = |changes: &[Change]| {
-            restore(changes, &env.session, user, &directory).map_err(|error| {
+        let mut belongings = Belongings::default();
+        let mut restore = |changes: &[Change]| {
+            restore(changes, env, user, &directory, &mut belongings).map_err(|error| {
                 let fatal = terminated("its node was lost, and its state can't be restored");
                 Stop::Fatal(fatal.with_detail(error.message.clone()))
             })
         };
         restore(&kept.state)?;
         let settings = env.session.settings.borrow().clone();
-        self.link.notes().noted.record(&mut kept.state, &env.session, settings);
+        self.link.notes().noted.record(&mut kept.state, env, settings);
 
         if let Settlement::Committed(receipt) = settlement {
             let receipt = receipt.ok_or(Stop::Close)?;
@@ -214,6 +231,7 @@ impl Conversation<'_> {
                 carried.idle_time = kept.waited.saturating_add(standing.idle_time);
             }
         }
+        standing.is_tied |= !belongings.claim(env).await?;
         self.stand_at(standing).await
     }
 

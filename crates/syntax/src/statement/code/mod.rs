@@ -1,5 +1,4 @@
-//! The statements that define and run users' code: routines, triggers, domains, composite types and
-//! notifications.
+//! The statements that define and run users' code: routines, triggers, domains and composite types.
 
 mod routine;
 mod trigger;
@@ -56,11 +55,6 @@ pub enum Code {
     /// `COMMENT ON EXTENSION plpgsql` with the comment that it has, as older dumps say.
     KeepPlPgSqlComment,
     Comment(Object, Option<String>),
-    Listen(String),
-    Notify {
-        channel: String,
-        payload: String,
-    },
 }
 
 #[derive(Debug)]
@@ -95,8 +89,6 @@ impl Code {
             Code::DropDomains { .. } => ("DROP", "DOMAIN"),
             Code::CreatePlPgSql { .. } => ("CREATE", "EXTENSION"),
             Code::Comment(..) | Code::KeepPlPgSqlComment => return "COMMENT".to_owned(),
-            Code::Listen(_) => return "LISTEN".to_owned(),
-            Code::Notify { .. } => return "NOTIFY".to_owned(),
         };
         format!("{verb} {noun}")
     }
@@ -127,12 +119,7 @@ impl Parser<'_> {
             "alter" if names_object(self, 1) => Self::alter_code,
             "drop" if names_object(self, 1) => Self::drop_code,
             "comment" if self.is_ahead(1, "ON") && names_object(self, 2) => Self::comment_on_code,
-            "listen" => |this| this.identifier().map(Code::Listen),
-            "notify" => |this| {
-                let channel = this.identifier()?;
-                let payload = this.after(",", Self::string)?.unwrap_or_default();
-                Ok(Code::Notify { channel, payload })
-            },
+
             _ => return Ok(None),
         };
         self.skip();

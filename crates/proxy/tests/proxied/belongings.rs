@@ -1,0 +1,90 @@
+//! A session's channels and temporary tables follow it to another node, or else it ends.
+
+use crate::raw::{Raw, query, word};
+use crate::stage::{millis, tell, tell_against, within};
+
+async fn next(client: &mut Raw) -> String {
+    let (kind, body) = within(2000, client.receive()).await.expect("the connection lasts");
+    word(kind, &body)
+}
+
+#[test]
+fn a_listener_misses_nothing_and_hears_nothing_twice() {
+    tell_against(&["notifications-unread-stay-behind"], async |stage| {
+        let mut client = stage.client().await;
+        stage.lose_replies(&mut client, &query("LISTEN jobs; NOTIFY jobs, 'own'")).await;
+        assert_eq!(client.replies().await, "C C A(own) Z(I)");
+        (0..3)
+            .filter(|&it| !stage.nodes[it].machine.is_running())
+            .for_each(|it| stage.start_node(it));
+        millis(3000).await;
+        let node = stage.node_of(&mut client).await;
+        stage.direct().await.say("NOTIFY jobs, 'heard'").await;
+        assert_eq!(next(&mut client).await, "A(heard)");
+        client.say("BEGIN").await;
+        stage.direct().await.say("NOTIFY jobs, 'unread'").await;
+        millis(100).await;
+        client.say("SELECT 1").await;
+        node.kill();
+        stage.direct().await.say("NOTIFY jobs, 'meanwhile'").await;
+        assert_eq!(client.say("ROLLBACK").await, "C A(unread) A(meanwhile) Z(I)");
+    });
+}
+
+#[test]
+fn an_idle_listener_can_move_however_long_ago_it_heard_anything() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say("LISTEN jobs").await;
+        let node = client.node().await;
+        stage.direct().await.say("NOTIFY other").await;
+        millis(130_000).await;
+        stage.nodes[node].stop().await;
+        stage.direct().await.say("NOTIFY jobs, 'at last'").await;
+        assert_eq!(next(&mut client).await, "A(at last)");
+    });
+}
+
+#[test]
+fn a_listener_whose_notifications_are_gone_loses_its_connection() {
+    tell_against(&["notifications-trimmed-unnoticed"], async |stage| {
+        let mut client = stage.client().await;
+        let node = stage.node_of(&mut client).await;
+        client.say("LISTEN jobs").await;
+        client.say("BEGIN").await;
+        stage.direct().await.say("NOTIFY jobs").await;
+        millis(130_000).await;
+        node.kill();
+        assert_eq!(client.say("ROLLBACK").await, "C Z(I)");
+        assert_eq!(next(&mut client).await, "E(57P01)");
+    });
+}
+
+#[test]
+fn temporary_tables_outlast_their_node_and_go_with_their_client() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        stage
+            .lose_replies(&mut client, &query("CREATE TEMP TABLE paid AS SELECT 7 AS invoice"))
+            .await;
+        assert_eq!(client.replies().await, "C Z(I)");
+        millis(70_000).await;
+        stage.nodes[client.node().await].stop().await;
+        assert_eq!(client.value("SELECT invoice FROM paid").await, "7");
+        let mut polite = stage.client().await;
+        polite.say("CREATE TEMP TABLE paid ()").await;
+        polite.send(&crate::raw::message(b'X', b"")).await;
+        drop(client);
+        for (wait, left) in [(1000, "1"), (70_000, "0")] {
+            millis(wait).await;
+            assert_eq!(
+                stage
+                    .direct()
+                    .await
+                    .value("SELECT count(*) FROM pg_class WHERE relpersistence = 't'")
+                    .await,
+                left
+            );
+        }
+    });
+}

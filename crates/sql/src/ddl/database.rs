@@ -1,0 +1,250 @@
+//! Creates, alters and drops databases (journal/databases.md). Each is one transaction, so a crash leaves
+//! no half of a database behind.
+
+use std::time::Duration;
+
+use baton_catalog::{DEFAULT_TEMPLATE, Database, Directory, OrSqlError, Temporary};
+use baton_syntax::{DatabaseAction, DatabaseOptions};
+use baton_transactions::TableLock;
+use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
+
+use super::{Env, require_owner, resolve, role, skip_or_fail};
+use crate::engine::{Which, no_database};
+
+/// How long sessions that are just ending are waited for, as in PostgreSQL.
+const PATIENCE: Duration = Duration::from_secs(5);
+const POLL_PERIOD: Duration = Duration::from_millis(20);
+
+pub(super) async fn run(env: &Env, name: &str, action: &DatabaseAction) -> Result<()> {
+    match action {
+        DatabaseAction::Create(options) => create(env, name, options).await,
+        DatabaseAction::Drop { if_exists, force } => drop(env, name, *if_exists, *force).await,
+        DatabaseAction::Rename(to) => rename(env, name, to).await,
+        DatabaseAction::Comment(text) => {
+            save(env, Database { comment: text.clone(), ..to_change(env, name).await? }).await
+        }
+        DatabaseAction::Alter(options) => {
+            let mut database = to_change(env, name).await?;
+            apply(env, &mut database, options).await?;
+            save(env, database).await
+        }
+    }
+}
+
+pub(super) async fn save(env: &Env, database: Database) -> Result<()> {
+    env.access.set_database(database.oid, Some(database)).await
+}
+
+pub(super) fn find(env: &Env, name: &str) -> Result<Database> {
+    env.access.directory().database_named(name).cloned().ok_or_else(|| no_database(name))
+}
+
+pub(super) fn owned(env: &Env, name: &str) -> Result<Database> {
+    let database = find(env, name)?;
+    require_owner(env, database.owner, "database", name).map(|()| database)
+}
+
+pub(super) async fn locked(
+    env: &Env,
+    mode: TableLock,
+    find: impl Fn() -> Result<Database>,
+) -> Result<Database> {
+    resolve::locked(env, find, async |found| env.access.lock_database(found.oid, mode).await).await
+}
+
+/// Finds a database that the session's role owns, and keeps others from changing it.
+pub(super) async fn to_change(env: &Env, name: &str) -> Result<Database> {
+    locked(env, TableLock::ShareUpdateExclusive, || owned(env, name)).await
+}
+
+fn require_creator(env: &Env, action: &str) -> Result<()> {
+    match env.access.directory().role(env.access.role()) {
+        Some(role) if role.creates_databases => Ok(()),
+        _ => env.require_superuser(action),
+    }
+}
+
+fn require_free_name(env: &Env, name: &str) -> Result<()> {
+    match env.access.directory().database_named(name) {
+        Some(_) => Err(sql_error!(DUPLICATE_DATABASE, "database \"{name}\" already exists")),
+        None => Ok(()),
+    }
+}
+
+async fn take_name(env: &Env, name: &str) -> Result<()> {
+    require_free_name(env, name)?;
+    env.access.hold_database_name(name).await?;
+    require_free_name(env, name)
+}
+
+async fn apply(env: &Env, database: &mut Database, options: &DatabaseOptions) -> Result<()> {
+    if let Some(name) = &options.owner {
+        let find = || super::rename::new_owner(env, name, database.owner, None);
+        let owner =
+            resolve::locked(env, find, async |owner: &Oid| resolve::pin(env, [*owner]).await)
+                .await?;
+        if owner != database.owner {
+            require_creator(env, "change owner of database")?;
+            role::require_stored(owner)?;
+            database.acl.change_owner(&mut database.owner, owner);
+        }
+    }
+    if let Some(name) = options.tablespace.as_ref().filter(|name| *name != "pg_default") {
+        return Err(sql_error!(UNDEFINED_OBJECT, "tablespace \"{name}\" does not exist"));
+    }
+    match options.connection_limit {
+        Some(limit @ ..-1) => {
+            return Err(sql_error!(INVALID_PARAMETER_VALUE, "invalid connection limit: {limit}"));
+        }
+        Some(limit) => database.connection_limit = limit.try_into().ok(),
+        None => {}
+    }
+    if options.allows_connections == Some(false) && database.oid == env.access.database() {
+        return Err(sql_error!(
+            INVALID_PARAMETER_VALUE,
+            "cannot disallow connections for current database"
+        ));
+    }
+    database.allows_connections = options.allows_connections.unwrap_or(database.allows_connections);
+    database.is_template = options.is_template.unwrap_or(database.is_template);
+    Ok(())
+}
+
+/// The name of an encoding or a locale, without what may be spelled in several ways.
+fn plainly(name: &str) -> String {
+    name.chars().filter(char::is_ascii_alphanumeric).collect::<String>().to_ascii_lowercase()
+}
+
+fn require_known_text(options: &DatabaseOptions) -> Result<()> {
+    const IN_ORDER_OF_BYTES: &[&str] = &["c", "posix", "cutf8"];
+    let choices = [
+        ("encoding", &options.encoding, &["utf8", "unicode", "6"][..]),
+        ("collation", &options.collate, IN_ORDER_OF_BYTES),
+        ("locale", &options.ctype, &["c", "posix"]),
+    ];
+    for (what, name, known) in choices {
+        if let Some(name) = name.as_ref().filter(|name| !known.contains(&&*plainly(name))) {
+            return Err(SqlError::unsupported(format_args!(
+                "a database with the {what} \"{name}\""
+            )));
+        }
+    }
+    Ok(())
+}
+
+async fn create(env: &Env, name: &str, options: &DatabaseOptions) -> Result<()> {
+    let access = &env.access;
+    require_creator(env, "create database")?;
+    require_known_text(options)?;
+    access.pin(access.role()).await?;
+    let mut new = Database::new(access.new_oid().await?, name, access.role());
+    apply(env, &mut new, options).await?;
+    let template = options.template.as_deref().unwrap_or(DEFAULT_TEMPLATE);
+    let find_template = || match find(env, template) {
+        Ok(found)
+            if found.is_template || access.directory().acts_as(access.role(), found.owner) =>
+        {
+            Ok(found)
+        }
+        Ok(_) => Err(sql_error!(
+            INSUFFICIENT_PRIVILEGE,
+            "permission denied to copy database \"{template}\""
+        )),
+        Err(missing) => Err(sql_error!(INVALID_CATALOG_NAME, "template {}", missing.message)),
+    };
+    let template = locked(env, TableLock::Share, find_template).await?;
+    take_name(env, name).await?;
+    require_unused(env, "source database", &template).await?;
+    let own = env.local.handle.activity.lock().origin;
+    for left in access.all_temporary().await?.into_iter().filter(|it| it.database == template.oid) {
+        if left.session == own {
+            return Err(SqlError::unsupported(
+                "copying a database in which the session has temporary objects",
+            ));
+        }
+        let (engine, left) = (env.local.engine.clone(), Temporary { is_resumable: false, ..left });
+        let dropping = env.service.clone().drop_if_orphaned(engine, left, None);
+        env.connection.interruptible(dropping).await.or_sql()?;
+    }
+    let directory = access.visit(template.oid).await?.directory();
+    access.copy_database(template.oid, new.oid, &directory).await?;
+    save(env, new).await
+}
+
+async fn other_sessions(env: &Env, database: &Database) -> Result<Vec<i32>> {
+    let sessions = env.sessions(Which::Database(database.oid)).await?;
+    Ok(sessions.iter().map(|it| it.pid).filter(|pid| *pid != env.local.handle.key.pid).collect())
+}
+
+/// The caller's lock keeps new sessions out.
+async fn require_unused(env: &Env, what: &str, database: &Database) -> Result<()> {
+    let since = baton_host::now();
+    loop {
+        match other_sessions(env, database).await?.len() {
+            0 => return Ok(()),
+            count if since.elapsed() > PATIENCE => {
+                let name = &database.name;
+                return Err(sql_error!(
+                    OBJECT_IN_USE,
+                    "{what} \"{name}\" is being accessed by other users"
+                )
+                .with_detail(match count {
+                    1 => "There is 1 other session using the database.".to_owned(),
+                    _ => format!("There are {count} other sessions using the database."),
+                }));
+            }
+            _ => env.connection.interruptible(baton_host::sleep(POLL_PERIOD)).await.or_sql()?,
+        }
+    }
+}
+
+async fn rename(env: &Env, name: &str, to: &str) -> Result<()> {
+    let find = || {
+        let found = owned(env, name)?;
+        require_creator(env, "rename database")?;
+        require_free_name(env, to)?;
+        if found.oid == env.access.database() {
+            return Err(SqlError::raised(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "current database cannot be renamed",
+            ));
+        }
+        Ok(found)
+    };
+    let database = locked(env, TableLock::AccessExclusive, find).await?;
+    take_name(env, to).await?;
+    require_unused(env, "database", &database).await?;
+    save(env, Database { name: to.to_owned(), ..database }).await
+}
+
+async fn drop(env: &Env, name: &str, if_exists: bool, force: bool) -> Result<()> {
+    let find = || match owned(env, name)? {
+        found if found.is_template => {
+            Err(sql_error!(WRONG_OBJECT_TYPE, "cannot drop a template database"))
+        }
+        found if found.oid == env.access.database() => {
+            Err(sql_error!(OBJECT_IN_USE, "cannot drop the currently open database"))
+        }
+        found => Ok(found),
+    };
+    let database = match locked(env, TableLock::AccessExclusive, find).await {
+        Err(error) if error.state == SqlState::INVALID_CATALOG_NAME => {
+            return skip_or_fail(env, if_exists, error);
+        }
+        found => found?,
+    };
+    if force {
+        for pid in other_sessions(env, &database).await? {
+            env.interrupt(pid, true).await?;
+        }
+    }
+    require_unused(env, "database", &database).await?;
+    env.access.lock_directory().await?;
+    env.access.empty_database(database.oid).await?;
+    let remove = |directory: &mut Directory| {
+        directory.databases.retain(|other| other.oid != database.oid);
+        directory.settings.retain(|scope, _| scope.database != Some(database.oid));
+        Ok(())
+    };
+    env.access.change_directory(remove).await
+}

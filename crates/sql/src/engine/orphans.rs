@@ -1,0 +1,105 @@
+//! Drops the temporary objects of sessions that have ended.
+//!
+//! Nothing records where a session is. Whoever drops its schema locks that, and then asks every member
+//! for the session. A session that is resumed is listed first, and then looks for its schema under the
+//! same lock. So it keeps all of its objects, or learns that they are gone and ends.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_catalog::Temporary;
+use baton_host::{planted, rare, sleep};
+use baton_transactions::TableLock;
+use baton_values::Result;
+
+use super::{Engine, Service, Which};
+use crate::ddl;
+use crate::environment::Environment;
+
+/// How long a session behind a proxy may be on no node. A proxy holds its client for half of that.
+const ABSENCE: Duration = Duration::from_secs(60);
+/// A session that was on its way to another node has got there by then.
+const MOVE_TIME: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
+
+impl Service {
+    /// Whenever a life has ended, the oldest member looks after the sessions that were lost with it.
+    pub(super) async fn watch_for_orphans(self: Arc<Self>, engine: Arc<Engine>) {
+        let (life, mut seen) = (&self.life, 0);
+        let ended = |view: &baton_model::View| view.last_life.0 as usize - view.members.len();
+        while let Ok(view) = life
+            .wait_for_view(|view| view.lives().next() == Some(life.id()) && ended(view) > seen)
+            .await
+        {
+            let Ok(all) = self.begin().all_temporary().await else {
+                sleep(RETRY_PAUSE).await;
+                continue;
+            };
+            seen = ended(&view);
+            for temporary in all {
+                life.spawn(self.clone().drop_if_orphaned(engine.clone(), temporary, None));
+                baton_host::yield_now().await;
+            }
+        }
+    }
+
+    /// `ending` is the process ID under which the session is still listed, though it is over.
+    pub async fn drop_if_orphaned(
+        self: Arc<Self>,
+        engine: Arc<Engine>,
+        temporary: Temporary,
+        ending: Option<i32>,
+    ) {
+        while let Err(error) = Box::pin(self.try_to_drop(&engine, &temporary, ending)).await {
+            tracing::warn!(
+                cause = error.message,
+                "could not drop a session's temporary objects yet"
+            );
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn try_to_drop(
+        self: &Arc<Self>,
+        engine: &Arc<Engine>,
+        temporary: &Temporary,
+        ending: Option<i32>,
+    ) -> Result<()> {
+        let is_alive = async |env: &Environment| {
+            let found = env.sessions(Which::Origin(temporary.session)).await;
+            found.map(|found| {
+                found.iter().any(|it| Some(it.pid) != ending)
+                    && !planted!("temporary-dropped-under-its-session")
+            })
+        };
+        let access = self.begin();
+        access.refresh().await?;
+        let name = access.directory().find_database(temporary.database).map(|it| it.name.clone());
+        drop(access);
+        let database = self.open(temporary.database, &name.unwrap_or_default());
+        let pauses =
+            if temporary.is_resumable { &[MOVE_TIME, ABSENCE][..] } else { &[Duration::ZERO] };
+        for &pause in pauses {
+            sleep(pause).await;
+            if is_alive(&crate::Session::unlisted(engine, self.clone(), database.clone())).await? {
+                return Ok(());
+            }
+        }
+        self.transact_in(engine, database, async |env| {
+            env.access.see_temporary_of(Some(temporary.session));
+            env.access.lock_database(temporary.database, TableLock::AccessShare).await?;
+            // The session may have emptied its schema since, and made another.
+            let Some(schema) = env.access.directory().temporary.as_ref().map(|it| it.schema) else {
+                return Ok(());
+            };
+            env.access.seize(schema).await?;
+            if !is_alive(env).await? {
+                rare!("temporary: an ended session's objects are dropped");
+                ddl::temporary::discard(env).await?;
+                env.access.set_temporary(None).await?;
+            }
+            env.access.finish_changes().await
+        })
+        .await
+    }
+}

@@ -1,0 +1,227 @@
+//! Notifications in their system tree.
+//!
+//! One transaction's are encoded together, and cut into pieces that each fit in a leaf. A piece's key
+//! is its life (4 bytes), the transaction's serial number there (8) and its own number (4). Its value
+//! starts with its *floor* (8): the life's lowest serial number that had not ended when this one was
+//! given out. All are big-endian. Whatever lies below the floor of a row has committed before it, if
+//! at all. So a reader goes back from each life's end, and stops at the floor of a row that it has had.
+//!
+//! Old rows are removed outside any transaction, after a mark has been raised to their timestamps.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use baton_host::{planted, rare};
+use baton_model::{LifeId, Timestamp, heap};
+use futures::future::try_join_all;
+
+use super::{Notification, Placed, Position};
+use crate::database::NodeState;
+use crate::database::system::NOTIFICATIONS;
+use crate::row::cell::Settled;
+use crate::row::fit::max_inline;
+use crate::{
+    Direction, Entry, Error, Isolation, Result, Scan, Sight, Statement, Transaction,
+    encode_loaded_row,
+};
+
+/// The key of the mark. It lies before those of the first life.
+const TRIMMED: &[u8] = &[0];
+const FIRST_LIFE: LifeId = LifeId(1);
+/// The most that is read at once. Listeners that are further behind have missed it.
+const MAX_READ_BYTES: usize = 256 << 20;
+/// How many times more memory short notifications take than their encoding.
+const EXPANSION: usize = 8;
+
+fn key(life: LifeId, serial: u64, piece: u32) -> Vec<u8> {
+    [&life.0.to_be_bytes()[..], &serial.to_be_bytes(), &piece.to_be_bytes()].concat()
+}
+
+struct Piece {
+    life: LifeId,
+    serial: u64,
+    floor: u64,
+    committed: Timestamp,
+    bytes: Vec<u8>,
+}
+
+impl Piece {
+    fn of(Entry { key, value, committed }: Entry<'_>) -> Result<Self> {
+        let parse = || {
+            let ((life, rest), (floor, bytes)) =
+                (key.split_first_chunk()?, value.split_first_chunk()?);
+            Some(Self {
+                life: LifeId(u32::from_be_bytes(*life)),
+                serial: u64::from_be_bytes(*rest.first_chunk()?),
+                floor: u64::from_be_bytes(*floor),
+                committed: committed?,
+                bytes: bytes.to_vec(),
+            })
+        };
+        parse().ok_or_else(|| Error::malformed("notification"))
+    }
+}
+
+fn scan(statement: &Statement, from: Vec<u8>, to: Vec<u8>, direction: Direction) -> Scan {
+    let (from, to) = (Bound::Included(from), Bound::Excluded(to));
+    statement.scan(NOTIFICATIONS, from, to, direction, Sight::Snapshot)
+}
+
+pub(super) async fn write(
+    transaction: &Transaction,
+    serial: u64,
+    floor: u64,
+    notifications: &[&Notification],
+) -> Result<()> {
+    let (node, mut encoded) = (transaction.node(), Vec::new());
+    notifications.iter().for_each(|it| baton_wire::encode(it, &mut encoded));
+    let room = max_inline(node.forest().limits()) - size_of_val(&floor);
+    for (number, bytes) in (0..).zip(encoded.chunks(room)) {
+        let value = [&floor.to_be_bytes(), bytes].concat();
+        transaction.put(NOTIFICATIONS, &key(node.id, serial, number), &value).await?;
+    }
+    Ok(())
+}
+
+/// In order, those that the statement's snapshot shows and that committed `after` a time. They are
+/// durable. It fails with [`Error::SnapshotTooOld`] unless it can tell which those are.
+pub(super) async fn read(statement: &Statement, after: Timestamp) -> Result<Vec<Placed>> {
+    let (connection, node) = (statement.transaction().connection(), statement.transaction().node());
+    statement.snapshot().await?;
+    // Each member has the last leaf of its own rows, so all are asked at once.
+    let mut borders =
+        Vec::from_iter(node.life.view().lives().chain([FIRST_LIFE, LifeId(u32::MAX)]));
+    borders.sort_unstable();
+    borders.dedup();
+    let parts = borders.windows(2).map(|lives| read_lives(statement, lives[0], lives[1], after));
+    let mut pieces = Vec::from_iter(try_join_all(parts).await?.into_iter().flatten().rev());
+    if node.trimmed_up_to().await? > after && !planted!("notifications-trimmed-unnoticed") {
+        rare!("notifications: a listener is behind the trimming");
+        return Err(Error::SnapshotTooOld);
+    }
+    if !planted!("notifications-before-durable") {
+        connection.confirm().await?;
+    }
+    if !planted!("notifications-in-order-of-keys") {
+        pieces.sort_by_key(|piece| piece.committed);
+    }
+    let mut placed = Vec::new();
+    for pieces in pieces.chunk_by(|a, b| (a.life, a.serial) == (b.life, b.serial)) {
+        let encoded = Vec::from_iter(pieces.iter().flat_map(|piece| &piece.bytes).copied());
+        for (index, decoded) in baton_wire::decode_each(&encoded).enumerate() {
+            let notification = decoded.map_err(|_| Error::malformed("notification"))?;
+            placed
+                .push((Position { committed: pieces[0].committed, index }, Arc::new(notification)));
+            connection.pace().await?;
+        }
+    }
+    Ok(placed)
+}
+
+/// The new pieces of the lives from `first` up to `end`, in falling order of their keys.
+async fn read_lives(
+    statement: &Statement,
+    first: LifeId,
+    end: LifeId,
+    after: Timestamp,
+) -> Result<Vec<Piece>> {
+    let before = |end| scan(statement, key(first, 0, 0), key(end, 0, 0), Direction::Backward);
+    let (mut rows, mut new, mut bytes, mut stop) = (before(end), Vec::new(), 0, None);
+    while let Some(piece) = rows.next().await?.map(Piece::of).transpose()? {
+        let (life, serial) = (piece.life, piece.serial);
+        stop = stop.filter(|(known, _)| *known == life);
+        if piece.committed > after {
+            bytes += piece.bytes.len();
+            if bytes > MAX_READ_BYTES || !heap::has_room(EXPANSION * bytes) {
+                return Err(Error::OutOfMemory);
+            }
+            new.push(piece);
+            continue;
+        }
+        let floor =
+            if planted!("notifications-overtaken-are-skipped") { serial } else { piece.floor };
+        stop = stop.max(Some((life, floor)));
+        if stop >= Some((life, serial)) {
+            if life == first {
+                break;
+            }
+            rows = before(life);
+        }
+    }
+    for of_life in new.chunk_by(|a, b| a.life == b.life) {
+        require_exact_times(statement, of_life, after).await?;
+    }
+    Ok(new)
+}
+
+/// A commit whose time has been forgotten shows a later one, and so may pass for new. By rule 21, a
+/// reader as of `after` is refused if any of these rows could be such a one.
+async fn require_exact_times(
+    statement: &Statement,
+    falling: &[Piece],
+    after: Timestamp,
+) -> Result<()> {
+    let (last, first) = (&falling[0], &falling[falling.len() - 1]);
+    let database = statement.transaction().connection().database();
+    let earlier = database.connect().begin(Isolation::RepeatableRead);
+    earlier.read_as_of(after);
+    let (from, to) = (key(first.life, first.serial, 0), key(last.life, last.serial + 1, 0));
+    let mut rows = scan(&earlier.statement(), from, to, Direction::Forward);
+    while rows.next().await?.is_some() {}
+    Ok(())
+}
+
+fn parse_mark(cell: Option<&[u8]>) -> Result<Timestamp> {
+    let Some(cell) = cell else { return Ok(Timestamp(0)) };
+    let bytes = Settled::of(cell).and_then(|row| cell[row.value].try_into().ok());
+    bytes.map(|it| Timestamp(u64::from_be_bytes(it))).ok_or_else(|| Error::malformed("mark"))
+}
+
+impl NodeState {
+    async fn trimmed_up_to(&self) -> Result<Timestamp> {
+        parse_mark(self.forest().read(NOTIFICATIONS, TRIMMED).await?.get(TRIMMED))
+    }
+
+    async fn raise_trimmed(&self, to: Timestamp) -> Result<()> {
+        let mut cell = Vec::new();
+        encode_loaded_row(&to.0.to_be_bytes(), &mut cell);
+        loop {
+            let mut leaf = self.forest().write(NOTIFICATIONS, TRIMMED).await?;
+            if parse_mark(leaf.get(TRIMMED))? >= to || leaf.put(TRIMMED, &cell).is_ok() {
+                return Ok(());
+            }
+            drop(leaf);
+            self.forest().make_room(NOTIFICATIONS, TRIMMED, cell.len()).await?;
+        }
+    }
+
+    /// Removes this life's rows that had committed by `due`. The oldest member takes the dead lives'
+    /// too. Says whether any of theirs are left.
+    pub(super) async fn trim_notifications(self: &Arc<Self>, due: Timestamp) -> Result<bool> {
+        let (view, statement) = (self.life.view(), self.own_statement());
+        let next = |life: LifeId| LifeId(life.0 + 1);
+        let (first, end) = match view.lives().next() == Some(self.id) {
+            true => (FIRST_LIFE, LifeId(u32::MAX)),
+            false => (self.id, next(self.id)),
+        };
+        let from = |life| scan(&statement, key(life, 0, 0), key(end, 0, 0), Direction::Forward);
+        let (mut rows, mut is_marked, mut are_any_left) = (from(first), false, false);
+        let logged = baton_cache::Tally::default();
+        while let Some(row) = rows.next().await? {
+            let Piece { life, committed, .. } = Piece::of(row)?;
+            if life != self.id && !view.fences(life) {
+                rows = from(next(life));
+            } else if committed > due {
+                are_any_left = true;
+            } else {
+                if !std::mem::replace(&mut is_marked, true) {
+                    self.raise_trimmed(due).await?;
+                }
+                self.cache.pace(&logged, row.key.len()).await?;
+                self.forest().remove(NOTIFICATIONS, row.key).await?;
+                statement.transaction().connection().pace().await?;
+            }
+        }
+        Ok(are_any_left)
+    }
+}
