@@ -241,3 +241,5 @@ Read, and not run, by a model that wrote none of these changes.
 | transactions `additions` | A refusal names its reason. |
 | `protocol.rs`, and `errors.rs` and `code.rs` in `syntax` | They expected `0A000` for `LISTEN`, `NOTIFY`, temporary tables and `CREATEDB`, which now work. Other refused statements took their places, and `code.rs` checks what is parsed. | Meant to be as strict. Only its author has checked. |
 | `tests/cli/definitions/questions.sql` | It leaves out the new built-in role `pg_database_owner`, and lists every stored role as before. | Meant to be as strict. Only its author has checked. |
+| `tests/compare.sh` | PostgreSQL's `LC_CTYPE` is `C.UTF-8`, as a new Baton database's is. The generators have more types and GIN indexes. | As strict. Only its author has checked it. |
+| `syntax/tests/errors.rs`, `sessions/protocol.rs` | Bit strings and GIN are no longer among what must be refused. GiST takes GIN's place. | As strict. Only its author has checked it. |

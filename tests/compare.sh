@@ -33,7 +33,7 @@ compare() {
 
 cargo build --release --manifest-path "$root/Cargo.toml" --package batondb --package baton-compare
 ((EUID != 0)) || chown postgres "$dir"
-postgres initdb --locale=C --encoding=UTF8 --auth=trust --username=postgres --no-sync
+postgres initdb --locale=C --lc-ctype=C.UTF-8 --encoding=UTF8 --auth=trust --username=postgres --no-sync
 fsync=$([[ ${1:-} == timing ]] && echo on || echo off)
 postgres pg_ctl start -l "$dir/postgres.log" \
     -o "-k $dir -p $port -c jit=off -c fsync=$fsync -c shared_buffers=512MB -c timezone=UTC"

@@ -63,6 +63,8 @@ pub struct Access {
     private: RefCell<Definitions>,
     /// What has been looked up since [`Access::start_recording`].
     pub(crate) recording: RefCell<Option<Recording>>,
+    /// What has been changed within [`Access::watching`].
+    pub(crate) watched: RefCell<Option<crate::Changes>>,
     /// Each as the session's statements last found it under its relation's lock.
     pub(crate) row_types: RefCell<HashMap<Oid, Arc<RowType>>>,
     pub(crate) is_upgrading: Cell<bool>,
@@ -81,6 +83,7 @@ impl Access {
             generation: Cell::default(),
             private: RefCell::default(),
             recording: RefCell::default(),
+            watched: RefCell::default(),
             row_types: RefCell::default(),
             is_upgrading: Cell::default(),
             temporary_of: Cell::default(),

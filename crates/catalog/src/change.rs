@@ -10,7 +10,9 @@ use baton_values::{FIRST_USER_OID, Oid, ROW_TYPE_OFFSET, Result, sql_error};
 
 use crate::access::DIRECTORY_LOCK;
 use crate::store::{self, Record, Store};
-use crate::{Access, DefaultPrivileges, Directory, Header, ObjectClass, OrSqlError, Relation};
+use crate::{
+    Access, DefaultPrivileges, Definition, Directory, Header, ObjectClass, OrSqlError, Relation,
+};
 
 const MAX_RECORD_BYTES: usize = 8 << 20;
 
@@ -93,6 +95,9 @@ impl Access {
         let old = store.get::<Relation>(&key).await?;
         let what = format_args!("{} \"{}\"", relation.kind(), relation.name);
         self.require_room(what, old.as_ref(), &relation)?;
+        self.note_change(relation.oid, || {
+            [old.clone(), Some(relation.clone())].map(|it| it.map(Definition::Relation))
+        });
         let mut old_names = old.iter().flat_map(names).collect::<Vec<_>>();
         let mut new_names = Vec::new();
         for name in names(&relation) {
@@ -121,6 +126,7 @@ impl Access {
             store.delete(&store::name_key(schema, name)).await?;
         }
         store.delete(&store::relation_key(relation.oid)).await?;
+        self.note_change(relation.oid, || [Some(Definition::Relation(relation.clone())), None]);
         self.free(relation).await
     }
 

@@ -21,6 +21,7 @@ mod store;
 mod table;
 mod temporary;
 mod types;
+mod watch;
 
 pub use access::{Access, DIRECTORY_LOCK, Named, Viewpoint};
 pub use cache::{Catalog, Listed};
@@ -32,6 +33,7 @@ pub use postponed::RoleChange;
 pub use schema::*;
 pub use table::{
     Backlog, Conflict, Edit, EntryEncoder, IndexExpressions, KeyRange, LockedRow, Missed, Modified,
-    Refused, RowKey, Rows, Scan, Tally, TreeBuilder, Wanted, key_prefix,
+    Probe, Refused, RowKey, Rows, Scan, Sought, Tally, TreeBuilder, Wanted, key_prefix,
 };
 pub use temporary::{PG_TEMP, Temporary};
+pub use watch::{Changes, Definition};

@@ -167,6 +167,8 @@ impl Access {
         let mut directory = Directory::clone(&self.directory());
         more.clone().apply_to_directory(&mut directory);
         more.roles.iter().try_for_each(|change| change.require_room(&directory))?;
+        let changed = more.enums.keys().chain(more.schemas.keys()).chain(more.domains.keys());
+        changed.for_each(|oid| self.note_change_in(&directory, *oid));
         let mut changes = store.postponed().await?;
         changes.roles.extend(more.roles);
         changes.enums.extend(more.enums);

@@ -14,7 +14,7 @@ use baton_values::{Oid, Postgres, Result, sql_error};
 use siphasher::sip::SipHasher13;
 
 use crate::store::{overloads_key, routine_key};
-use crate::{Access, OrSqlError, Privileges, Routine, Schema};
+use crate::{Access, Definition, OrSqlError, Privileges, Routine, Schema};
 
 const NAME_LOCK: u64 = 1 << 62;
 
@@ -138,12 +138,16 @@ impl Access {
             self.list_overload(old, false).await?;
         }
         routine.revision = self.list_overload(&routine, true).await?;
+        self.note_change(routine.oid, || {
+            [old, Some(&routine)].map(|it| it.cloned().map(Definition::Routine))
+        });
         self.store().put(&routine_key(routine.oid), &routine).await
     }
 
     /// The transaction holds its name, and has seized it. What refers to it is the caller's business.
     pub async fn remove_routine(&self, routine: &Routine) -> Result<()> {
         self.list_overload(routine, false).await?;
+        self.note_change(routine.oid, || [Some(Definition::Routine(routine.clone())), None]);
         self.store().delete(&routine_key(routine.oid)).await
     }
 

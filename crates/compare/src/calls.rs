@@ -85,7 +85,12 @@ impl Arguments {
                 false => rest.rsplit_once('?')?,
             };
             let value = if random.u32(..40) == 0 { "NULL".into() } else { quote(value) };
-            let ty = if ty == "character" { "bpchar" } else { ty };
+            // These two names would mean a length of one.
+            let ty = match ty {
+                "character" => "bpchar",
+                "bit" => "\"bit\"",
+                other => other,
+            };
             sql += &format!("{before}({value}::{ty})");
             rest = after;
         }

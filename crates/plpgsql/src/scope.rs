@@ -83,6 +83,11 @@ impl Variables for InSight<'_> {
         Some(Variable { slot, parts, ty: self.program.variables[slot].ty, shape })
     }
 
+    fn table(&self, name: &str) -> Option<Variable> {
+        let &(_, slot) = self.program.signature.tables.iter().find(|(table, _)| table == name)?;
+        Some(Variable { slot, parts: 1, ty: self.program.variables[slot].ty, shape: None })
+    }
+
     fn conflicts(&self) -> Conflicts {
         self.program.conflicts
     }
@@ -97,16 +102,29 @@ impl Variables for InSight<'_> {
 pub(crate) struct Using {
     pub values: Vec<Value>,
     pub types: Vec<Type>,
+    /// The names of the last values, which are a trigger's transition tables.
+    pub tables: Vec<Text>,
+}
+
+impl Using {
+    fn numbered(&self) -> &[Value] {
+        &self.values[..self.values.len() - self.tables.len()]
+    }
 }
 
 impl Variables for Using {
     fn find(&self, name: &[Text]) -> Option<Variable> {
         let slot = name[0].strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1)?;
-        let shape = match self.values.get(slot)? {
+        let shape = match self.numbered().get(slot)? {
             Value::Record(record) => Some(record.shape.clone()),
             _ => None,
         };
         Some(Variable { slot, parts: 1, ty: self.types[slot].into(), shape })
+    }
+
+    fn table(&self, name: &str) -> Option<Variable> {
+        let slot = self.numbered().len() + self.tables.iter().position(|table| table == name)?;
+        Some(Variable { slot, parts: 1, ty: self.types[slot].into(), shape: None })
     }
 
     fn conflicts(&self) -> Conflicts {

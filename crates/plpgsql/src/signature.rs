@@ -16,6 +16,8 @@ pub struct Signature {
     pub(crate) shown: String,
     pub(crate) kind: Kind,
     pub(crate) parameters: Vec<Parameter>,
+    /// The names of a trigger's transition tables, each with the parameter that holds its rows.
+    pub(crate) tables: Vec<(Text, usize)>,
     pub(crate) result: Declared,
     /// The fields that a `record` result must have, if any are known.
     pub(crate) columns: Option<Arc<Layout>>,
@@ -65,6 +67,7 @@ impl Signature {
             shown: format!("{}({})", shown_name(env, routine), inputs.join(",")),
             kind: if routine.is_procedure { Kind::Procedure } else { Kind::Function },
             parameters,
+            tables: Vec::new(),
             result: resolved(routine.result, types.result),
             columns,
             may_commit: routine.is_procedure
@@ -83,6 +86,7 @@ impl Signature {
             shown: NAME.into(),
             kind: Kind::Function,
             parameters: Vec::new(),
+            tables: Vec::new(),
             result: Type::Void.into(),
             columns: None,
             may_commit: true,

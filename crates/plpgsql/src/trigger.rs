@@ -1,7 +1,7 @@
 //! The variables that a trigger's function starts with, and the row that it gives back.
 
 use baton_catalog::{ParameterMode, Routine, Timing};
-use baton_query::{Environment, Firing};
+use baton_query::{CallTypes, Environment, Firing};
 use baton_values::{RowType, Type, Value};
 
 use crate::Signature;
@@ -21,21 +21,35 @@ const VARIABLES: [(&str, Type); 10] = [
     ("tg_argv", Type::TEXT_ARRAY),
 ];
 
+fn input(name: Option<&str>, ty: Type) -> Parameter {
+    Parameter { name: name.map(Into::into), ty: ty.into(), mode: ParameterMode::In }
+}
+
 impl Signature {
-    /// `row` is the type of `NEW` and `OLD`.
-    pub fn of_trigger(env: &dyn Environment, routine: &Routine, row: Type) -> Self {
-        let parameter = |(name, ty): (&str, Type)| Parameter {
-            name: Some(name.into()),
-            ty: ty.into(),
-            mode: ParameterMode::In,
-        };
+    /// The result among `types` is that of `NEW` and `OLD`, and its columns are the transition tables.
+    pub fn of_trigger(env: &dyn Environment, routine: &Routine, types: &CallTypes) -> Self {
+        let (row, tables) = (types.result, types.columns.as_deref().unwrap_or_default());
         let variables = [("new", row), ("old", row)].into_iter().chain(VARIABLES);
+        let variables = variables.map(|(name, ty)| input(Some(name), ty));
+        Self {
+            kind: Kind::Trigger,
+            parameters: variables.chain(tables.iter().map(|(_, ty)| input(None, *ty))).collect(),
+            tables: tables
+                .iter()
+                .map(|(name, _)| name.clone())
+                .zip(2 + VARIABLES.len()..)
+                .collect(),
+            result: row.into(),
+            ..Self::of_event_trigger(env, routine)
+        }
+    }
+
+    /// Its arguments are the event's name and the command's tag.
+    pub fn of_event_trigger(env: &dyn Environment, routine: &Routine) -> Self {
         Self {
             name: routine.name.as_str().into(),
             shown: format!("{}()", shown_name(env, routine)),
-            kind: Kind::Trigger,
-            parameters: variables.map(parameter).collect(),
-            result: row.into(),
+            parameters: ["tg_event", "tg_tag"].map(|name| input(Some(name), Type::Text)).into(),
             may_commit: false,
             ..Self::anonymous()
         }
@@ -51,7 +65,8 @@ pub fn trigger_arguments(env: &dyn Environment, firing: &Firing, row: &RowType) 
     };
     let (operation, _) = firing.event.iter_names().next().expect("an event has fired it");
     let arguments: Vec<_> = trigger.arguments.iter().map(|it| Value::text(it.as_str())).collect();
-    vec![
+    let tables = trigger.transition_tables().into_iter().zip(firing.tables.iter().flatten());
+    let mut values = vec![
         record(firing.new),
         record(firing.old),
         Value::text(trigger.name.as_str()),
@@ -64,7 +79,9 @@ pub fn trigger_arguments(env: &dyn Environment, firing: &Firing, row: &RowType) 
         Value::text(env.access().directory().schema_name(relation.schema)),
         Value::Int(arguments.len() as i64),
         if arguments.is_empty() { Value::Null } else { Value::vector(arguments) },
-    ]
+    ];
+    values.extend(tables.filter_map(|(name, rows)| name.map(|_| rows.clone())));
+    values
 }
 
 /// The row that the function has `returned`, as wide as those that it was given.

@@ -44,6 +44,8 @@ pub struct Firing<'a> {
     /// Rows have a value for each of the relation's columns, dropped ones included.
     pub old: Option<&'a [Value]>,
     pub new: Option<&'a [Value]>,
+    /// The statement's old rows and its new ones, as arrays of records, if the trigger names either.
+    pub tables: Option<[Value; 2]>,
     pub statement: Option<&'a Statement>,
 }
 

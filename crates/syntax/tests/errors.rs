@@ -34,7 +34,6 @@ fn what_only_postgresql_has_is_refused_by_its_name() {
         ("SELECT FROM t x TABLESAMPLE system (1)", "TABLESAMPLE"),
         ("SELECT FROM ROWS FROM (f(), g())", "ROWS FROM"),
         ("SELECT xmlelement(NAME a)", "XMLELEMENT"),
-        ("SELECT X'ff'", "a bit string"),
         ("SELECT f() OVER (ROWS CURRENT ROW EXCLUDE TIES)", "EXCLUDE in a window frame"),
         (
             "WITH RECURSIVE c AS (SELECT) CYCLE a SET b USING p TABLE c",

@@ -1,5 +1,6 @@
 //! Conversions between types, and where SQL applies them unasked.
 
+use crate::bits::Bits;
 use crate::codec::text::{char_from_byte, char_to_byte};
 use crate::error::out_of_range;
 use crate::number::{fit_float, fit_integer, float_to_integer, parse_float};
@@ -59,6 +60,9 @@ fn least_context(from: Type, to: Type) -> Option<CastContext> {
         (Text | Varchar | Bpchar, Char) | (Json, Jsonb) | (Jsonb, Json) => Assignment,
         (Timestamp | Timestamptz, Date | Time | Timestamp) | (Interval, Time) => Assignment,
         (Bool | Char, Int4) | (Int4, Bool | Char) | (Xid8, Xid) | (Jsonb, Bool) => Explicit,
+        (Cidr, Inet) | (Bit, Varbit) | (Varbit, Bit) => Implicit,
+        (Inet, Cidr) => Assignment,
+        (Int4 | Int8, Bit) | (Bit, Int4 | Int8) => Explicit,
         (Jsonb, _) if number_rank(to).is_some() => Explicit,
         _ if to.category() == Category::String => Assignment,
         _ if from.category() == Category::String => Explicit,
@@ -103,7 +107,7 @@ impl Cast {
         use Type::*;
         match (self.from, self.to) {
             (Int2, Int4) | (Int2 | Int4, Int8) | (Float4, Float8) | (_, Any) => true,
-            (Composite(_), Record) => true,
+            (Composite(_), Record) | (Cidr, Inet) | (Bit, Varbit) | (Varbit, Bit) => true,
             (Unknown | Text | Varchar | Name | Char | NodeTree, Text | Varchar) => true,
             (Array(_), Array(_)) => self.of_elements().is_some_and(|cast| cast.is_identity()),
             (from, to) => from == to || (is_oid(from) && (is_oid(to) || to == Int8)),
@@ -154,6 +158,12 @@ impl Cast {
                 u32::try_from(number).map_err(|_| out_of_range("OID"))?.into()
             }
             (&Value::Int(number), _) if is_oid(to) => (number as u32).into(),
+            (&Value::Int(number), Bit) => Bits::from_integer(number, 1)?.into(),
+            (Value::Bytea(bits), Int4 | Int8) => Bits::of(bits).to_integer(to)?.into(),
+            (Value::Bytea(inet), Cidr) => crate::inet::Inet::of(inet).network().into(),
+            (Value::Bytea(_), Text | Varchar | Bpchar) if from == Inet => {
+                parse_text(cx, to, &to_text(cx, Cidr, &value))?
+            }
             (&Value::Xid8(number), Xid) => (number as u32).into(),
             (&Value::Float(number), Int2 | Int4 | Int8) => {
                 fit_integer(float_to_integer(number), to)?.into()

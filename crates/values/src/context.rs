@@ -46,6 +46,11 @@ pub trait Context {
         None
     }
 
+    /// What there is to tell of the running event trigger's event, unless that is not the named one.
+    fn report_of(&self, _event: &str) -> Option<Vec<Vec<Value>>> {
+        None
+    }
+
     /// How a call of a user's function must spell its name.
     fn function_name(&self, _oid: Oid) -> Option<String> {
         None

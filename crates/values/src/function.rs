@@ -4,7 +4,7 @@ use std::any::Any;
 use std::cmp::Ordering;
 
 use crate::registry::{AggregateBody, Call, Definition, REGISTRY, ScalarBody, SetBody};
-use crate::{Context, Result, Type, Value};
+use crate::{Context, Ctype, Result, Type, Value, sql_error};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Volatility {
@@ -137,6 +137,9 @@ pub struct Function {
     /// Set if the function is exactly this test of `Value::cmp` on its two cast arguments, so
     /// that an index, a hash or a sort can serve it.
     pub comparison: Option<Comparison>,
+    ctype: Ctype,
+    /// Whether the last argument is an array of the variadic ones.
+    is_spread: bool,
     definition: &'static Definition<ScalarBody>,
 }
 
@@ -162,12 +165,55 @@ impl Function {
         REGISTRY.scalars.resolve(name, args).map(Function::new)
     }
 
+    /// A call with `VARIADIC` before its last argument. That means nothing to most functions.
+    pub fn spread(name: &str, args: &[Type]) -> Result<Function> {
+        let variadic = REGISTRY.scalars.signatures(name).find(|it| it.variadic);
+        let (Some(variadic), [fixed @ .., given]) = (variadic, args) else {
+            return Self::scalar(name, args);
+        };
+        let array = match variadic.params[variadic.params.len() - 1] {
+            Type::Any => *given,
+            element => element.array().expect("it is a scalar"),
+        };
+        let params = [&variadic.params[..variadic.params.len() - 1], &[array]].concat();
+        crate::resolve_overload(
+            name,
+            args,
+            &[crate::Signature { params: &params, variadic: false, ..variadic }],
+        )?;
+        let element = array
+            .element()
+            .ok_or_else(|| sql_error!(DATATYPE_MISMATCH, "VARIADIC argument must be an array"))?;
+        Ok(Function {
+            arg_types: params,
+            is_spread: true,
+            ..Self::scalar(name, &[fixed, &[element]].concat())?
+        })
+    }
+
+    /// A function of one of the [`crate::EXTENSIONS`].
+    pub fn of_extension(name: &str, args: &[Type]) -> Result<Function> {
+        let mut tables = crate::EXTENSIONS.iter().map(|it| &it.registry.scalars);
+        let table = tables.find(|table| table.has(name));
+        let table = table
+            .ok_or_else(|| crate::SqlError::unsupported(format_args!("the function {name}")))?;
+        table.resolve(name, args).map(Function::new)
+    }
+
+    /// Gives it the letters of its arguments' collation, if that makes a difference to it.
+    #[must_use]
+    pub fn with_ctype(self, ctype: impl FnOnce() -> Ctype) -> Self {
+        if self.definition.knows_letters { Self { ctype: ctype(), ..self } } else { self }
+    }
+
     fn new((definition, overload): (&'static Definition<ScalarBody>, crate::Overload)) -> Function {
         Function {
             name: definition.name,
             strict: definition.strict,
             volatility: definition.volatility(&overload.arg_types),
             comparison: definition.comparison,
+            ctype: Ctype::C,
+            is_spread: false,
             arg_types: overload.arg_types,
             result: overload.result,
             definition,
@@ -187,8 +233,32 @@ impl Function {
         if self.strict && args.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
-        (self.definition.body)(&Call { cx, args, types: &self.arg_types, result: self.result })?
-            .afforded()
+        if self.is_spread {
+            return self.call_spread(cx, args);
+        }
+        (self.definition.body)(&Call {
+            cx,
+            args,
+            types: &self.arg_types,
+            result: self.result,
+            ctype: self.ctype,
+        })?
+        .afforded()
+    }
+
+    #[cold]
+    fn call_spread(&self, cx: &dyn Context, args: &[Value]) -> Result<Value> {
+        let (array, fixed) = args.split_last().expect("it has the array");
+        let args = match array {
+            Value::Array(array) => [fixed, &array.items].concat(),
+            // Only this one takes NULL for an empty list.
+            _ if self.name == "format" => fixed.to_vec(),
+            _ => return Ok(Value::Null),
+        };
+        let mut arg_types = self.arg_types.clone();
+        let element = arg_types.pop().and_then(Type::element).expect("it is an array");
+        arg_types.resize(args.len(), element);
+        Self { arg_types, is_spread: false, ..*self }.call(cx, &args)
     }
 }
 
@@ -204,6 +274,7 @@ pub struct SetFunction {
     /// The named output columns. With none or one, rows are plain values and not records.
     pub columns: &'static [(&'static str, Type)],
     pub volatility: Volatility,
+    ctype: Ctype,
     definition: &'static Definition<SetBody>,
 }
 
@@ -216,15 +287,28 @@ impl SetFunction {
             arg_types: overload.arg_types,
             result: overload.result,
             columns: &definition.columns,
+            ctype: Ctype::C,
             definition,
         })
+    }
+
+    /// See [`Function::with_ctype`].
+    #[must_use]
+    pub fn with_ctype(self, ctype: impl FnOnce() -> Ctype) -> Self {
+        if self.definition.knows_letters { Self { ctype: ctype(), ..self } } else { self }
     }
 
     pub fn call(&self, cx: &dyn Context, args: &[Value]) -> Result<Rows> {
         if self.definition.strict && args.iter().any(Value::is_null) {
             return Ok(Box::new(std::iter::empty()));
         }
-        (self.definition.body)(&Call { cx, args, types: &self.arg_types, result: self.result })
+        (self.definition.body)(&Call {
+            cx,
+            args,
+            types: &self.arg_types,
+            result: self.result,
+            ctype: self.ctype,
+        })
     }
 }
 

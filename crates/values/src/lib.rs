@@ -1,14 +1,18 @@
 //! SQL types and values with PostgreSQL 15's meaning: codecs, casts, operators and functions.
-//! Nothing here does I/O. Collation is C, and the encoding is UTF-8.
+//! Nothing here does I/O. The encoding is UTF-8, and text sorts by its bytes.
 
 mod array;
+mod bits;
 mod cast;
 mod char_order;
 mod codec;
 mod context;
+mod ctype;
 mod error;
+mod extensions;
 mod function;
 mod functions;
+mod inet;
 mod json;
 mod like_records;
 mod limits;
@@ -36,7 +40,9 @@ pub use codec::key::{SortOrder, encode_key};
 pub use codec::row::{decode_row, decode_whole_row, encode_row};
 pub use codec::text::{check_utf8, parse_literal, parse_text, to_text, write_text};
 pub use context::{Context, EnumType, NoSession};
+pub use ctype::Ctype;
 pub use error::{ErrorCause, ErrorFields, Result, SqlError};
+pub use extensions::{EXTENSIONS, Extension};
 pub use function::{
     Accumulator, Aggregate, BuiltIn, Comparison, Function, FunctionKind, LOCAL_TIME_BOUND,
     RECORD_FIELD, Rows, SET_ELEMENT, SetFunction, Volatility, built_in_signatures, function_kind,
@@ -57,6 +63,7 @@ pub use time::{Interval, IntervalStyle, TimeZone, timestamp_from_unix_micros};
 pub use types::{Category, FIRST_USER_OID, Oid, ROW_TYPE_OFFSET, Type};
 pub use typmod::{
     NO_TYPMOD, Typmod, always_fits, apply_typmod, exact_range, format_type, parse_type,
+    unlimited_type_name,
 };
 pub use value::{Array, Record, Text, Value};
 

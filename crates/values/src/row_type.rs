@@ -28,6 +28,8 @@ pub struct RowField {
     pub typmod: Typmod,
     /// The domain, or the array of one, that the field was declared with.
     pub domain: Option<Oid>,
+    /// Whether it was declared with a collation other than the database's.
+    pub is_collated_c: bool,
 }
 
 impl RowType {

@@ -22,11 +22,13 @@ pub enum Category {
     Composite = b'C',
     DateTime = b'D',
     Enum = b'E',
+    Network = b'I',
     Numeric = b'N',
     Pseudo = b'P',
     String = b'S',
     Timespan = b'T',
     User = b'U',
+    BitString = b'V',
     Unknown = b'X',
     Internal = b'Z',
 }
@@ -118,10 +120,12 @@ types! {
     Json: 114, 199, "json", "json", -1, User;
     /// An expression in a catalog, which Baton keeps as SQL text.
     NodeTree: 194, 0, "pg_node_tree", "pg_node_tree", -1, Internal;
+    Cidr: 650, 651, "cidr", "cidr", -1, Network;
     Float4: 700, 1021, "float4", "real", 4, Numeric;
     Float8: 701, 1022, "float8", "double precision", 8, Numeric;
     /// A quoted literal, a bare NULL or an untyped parameter, until its place gives it a type.
     Unknown: 705, 0, "unknown", "unknown", -2, Unknown;
+    Inet: 869, 1041, "inet", "inet", -1, Network;
     AclItem: 1033, 1034, "aclitem", "aclitem", 12, User;
     /// SQL's blank-padded `char(n)`.
     Bpchar: 1042, 1014, "bpchar", "character", -1, String;
@@ -131,6 +135,8 @@ types! {
     Timestamp: 1114, 1115, "timestamp", "timestamp without time zone", 8, DateTime;
     Timestamptz: 1184, 1185, "timestamptz", "timestamp with time zone", 8, DateTime;
     Interval: 1186, 1187, "interval", "interval", 16, Timespan;
+    Bit: 1560, 1561, "bit", "bit", -1, BitString;
+    Varbit: 1562, 1563, "varbit", "bit varying", -1, BitString;
     Numeric: 1700, 1231, "numeric", "numeric", -1, Numeric;
     /// The name of a cursor.
     RefCursor: 1790, 2201, "refcursor", "refcursor", -1, User;
@@ -149,6 +155,8 @@ types! {
     Uuid: 2950, 2951, "uuid", "uuid", 16, User;
     AnyEnum: 3500, 0, "anyenum", "anyenum", 4, Pseudo;
     Jsonb: 3802, 3807, "jsonb", "jsonb", -1, User;
+    /// The result of a function that only an event trigger can call.
+    EventTrigger: 3838, 0, "event_trigger", "event_trigger", 4, Pseudo;
     RegNamespace: 4089, 4090, "regnamespace", "regnamespace", 4, Numeric;
     RegRole: 4096, 4097, "regrole", "regrole", 4, Numeric;
     Xid8: 5069, 271, "xid8", "xid8", 8, User;
@@ -199,7 +207,25 @@ impl Type {
     /// Whether overload resolution favours this type within its category.
     pub const fn is_preferred(self) -> bool {
         use Type::*;
-        matches!(self, Bool | Text | Float8 | Oid | Timestamptz | Interval)
+        matches!(self, Bool | Text | Float8 | Oid | Timestamptz | Interval | Inet | Varbit)
+    }
+
+    /// Whether it is text, or an array of that.
+    pub fn is_collatable(self) -> bool {
+        self.element().unwrap_or(self).category() == Category::String
+    }
+
+    /// The name of the function that does `in`, `out`, `recv` or `send` for it.
+    pub fn codec_name(self, verb: &str) -> String {
+        use Category::{BitString, Composite, DateTime, Network, Pseudo};
+        use Type::{Array, Enum, Interval, Json, Jsonb, NodeTree, Numeric, Uuid};
+        let is_separated =
+            matches!(self.category(), DateTime | Pseudo | Composite | Network | BitString)
+                || matches!(
+                    self,
+                    Array(_) | Enum(_) | Interval | Numeric | Uuid | Json | Jsonb | NodeTree
+                );
+        [self.name(), verb].join(if is_separated { "_" } else { "" })
     }
 
     /// Whether its values are records, of a named type or not.

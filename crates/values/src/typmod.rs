@@ -11,14 +11,15 @@ pub const NO_TYPMOD: Typmod = -1;
 /// What the modifiers of strings and numerics are offset by.
 const HEADER: i32 = 4;
 const MAX_LENGTH: i32 = 10 << 20;
+pub(crate) const MAX_BITS: i32 = 8 * MAX_LENGTH;
 /// The lower half of the modifier of an interval that gives no precision.
 const FULL_PRECISION: i32 = 0xFFFF;
 
 /// PostgreSQL's types that Baton lacks.
-const MISSING: &str = "bit,bit varying,varbit,box,cid,cidr,circle,cstring,daterange,\
+const MISSING: &str = "box,cid,circle,cstring,daterange,\
     anyrange,anymultirange,anycompatiblenonarray,anycompatiblerange,anycompatiblemultirange,\
-    datemultirange,inet,int4range,int4multirange,int8range,int8multirange,jsonpath,line,lseg,\
-    macaddr,macaddr8,money,numrange,nummultirange,path,pg_lsn,pg_snapshot,point,polygon,event_trigger,\
+    datemultirange,int4range,int4multirange,int8range,int8multirange,jsonpath,line,lseg,\
+    macaddr,macaddr8,money,numrange,nummultirange,path,pg_lsn,pg_snapshot,point,polygon,\
     regcollation,regconfig,regdictionary,regoper,regoperator,tid,timetz,\
     time with time zone,tsquery,tsrange,tsmultirange,tstzrange,tstzmultirange,tsvector,\
     txid_snapshot,xml";
@@ -45,6 +46,7 @@ fn encode(ty: Type, modifiers: &[i32]) -> Result<Typmod> {
     match (ty, modifiers) {
         (_, []) => Ok(NO_TYPMOD),
         (Bpchar | Varchar, &[length]) => Ok(within("length", length, 1, MAX_LENGTH)? + HEADER),
+        (Bit | Varbit, &[length]) => within("length", length, 1, MAX_BITS),
         (Numeric, &[precision]) => encode(ty, &[precision, 0]),
         (Numeric, &[precision, scale]) => {
             let precision = within("precision", precision, 1, 1000)?;
@@ -53,9 +55,10 @@ fn encode(ty: Type, modifiers: &[i32]) -> Result<Typmod> {
         (Time | Timestamp | Timestamptz | Interval, &[precision]) => {
             within("precision", precision.min(6), 0, 6)
         }
-        (Bpchar | Varchar | Numeric | Time | Timestamp | Timestamptz | Interval, _) => {
-            Err(invalid_modifier("invalid type modifier".into()))
-        }
+        (
+            Bpchar | Varchar | Bit | Varbit | Numeric | Time | Timestamp | Timestamptz | Interval,
+            _,
+        ) => Err(invalid_modifier("invalid type modifier".into())),
         _ => {
             Err(sql_error!(SYNTAX_ERROR, "type modifier is not allowed for type \"{}\"", ty.name()))
         }
@@ -89,7 +92,7 @@ pub fn always_fits((from, had): (Type, Typmod), (to, typmod): (Type, Typmod)) ->
     use Type::*;
     match (from, to) {
         _ if typmod == NO_TYPMOD || (from, had) == (to, typmod) => true,
-        (Varchar, Varchar) => (0..=typmod).contains(&had),
+        (Varchar, Varchar) | (Varbit, Varbit) => (0..=typmod).contains(&had),
         (Numeric, Numeric) if had != NO_TYPMOD => {
             let (old, new) = (precision_and_scale(had), precision_and_scale(typmod));
             old.0 <= new.0 && old.1 == new.1
@@ -128,6 +131,7 @@ fn parse_scalar_type(words: &str, modifiers: &[i32]) -> Result<Option<(Type, Typ
         ("float", [] | [25..=53]) => return Ok(Some((Type::Float8, NO_TYPMOD))),
         ("float", _) => return Err(invalid_modifier("invalid precision for type float".into())),
         ("char" | "character" | "nchar", []) => return Ok(Some((Type::Bpchar, 1 + HEADER))),
+        ("bit", []) => return Ok(Some((Type::Bit, 1))),
         ("char" | "nchar", _) => Some(Type::Bpchar),
         ("char varying" | "nchar varying", _) => Some(Type::Varchar),
         _ => Type::BUILT_IN.iter().copied().find(|ty| ty.sql_name() == name),
@@ -185,6 +189,7 @@ pub fn format_type(cx: &dyn Context, ty: Type, typmod: Typmod) -> String {
         }
         _ if typmod < 0 => ty.to_string(),
         Type::Bpchar | Type::Varchar if typmod > HEADER => format!("{ty}({})", typmod - HEADER),
+        Type::Bit | Type::Varbit => format!("{ty}({typmod})"),
         Type::Numeric if typmod >= HEADER => {
             let (precision, scale) = precision_and_scale(typmod);
             format!("numeric({precision},{scale})")
@@ -201,6 +206,16 @@ pub fn format_type(cx: &dyn Context, ty: Type, typmod: Typmod) -> String {
             }
         }
         _ => ty.to_string(),
+    }
+}
+
+/// A name that sets no limit on a value's length. A bare `character` or `bit` would mean a length of one.
+pub fn unlimited_type_name(cx: &dyn Context, ty: Type) -> String {
+    match (ty, ty.element()) {
+        (Type::Array(_), Some(element)) => unlimited_type_name(cx, element) + "[]",
+        (Type::Bpchar, _) => "bpchar".into(),
+        (Type::Bit, _) => "\"bit\"".into(),
+        _ => format_type(cx, ty, NO_TYPMOD),
     }
 }
 
@@ -243,6 +258,9 @@ pub fn apply_typmod(value: Value, ty: Type, typmod: Typmod, context: CastContext
     Ok(match value {
         Value::Text(text) if ty == Type::Varchar => Value::Text(fit(text)?),
         Value::Bpchar(text) => Value::Bpchar(fit(text)?),
+        Value::Bytea(bits) if ty.category() == crate::Category::BitString => {
+            crate::bits::Bits::of(&bits).fit(ty, typmod as usize, context)?.into()
+        }
         Value::Numeric(number) => {
             let (precision, scale) = precision_and_scale(typmod);
             number.fit(precision, scale)?.into()

@@ -29,6 +29,7 @@ pub enum Value {
     Text(Text),
     /// `char(n)`, with its padding, which comparisons ignore.
     Bpchar(Text),
+    /// `bytea`, and in forms that sort as they do, bit strings, `inet` and `cidr`.
     Bytea(Arc<[u8]>),
     Uuid([u8; 16]),
     /// Days since 2000-01-01. The extremes are the infinities.

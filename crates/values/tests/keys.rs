@@ -14,6 +14,8 @@ const LITERALS: &[(Type, &str)] = &[
     (Type::Bpchar, "[\x01 a]{0,4}"),
     (Type::Bytea, r"\\x(00|01|02|fe|ff){0,4}"),
     (Type::Bool, "t|f"),
+    (Type::Varbit, "[01]{0,3}|0{6,9}[01]{0,2}"),
+    (Type::Inet, r"(10|128)\.0\.[01]\.[01](/(0|1|8|23))?|(ff)?::[01](/(8|127))?"),
     (Type::Uuid, "[0f]{2}0{29}[0f]"),
     (Type::Date, "(1999|200[01])-0[12]-01( BC)?|-?infinity"),
     (Type::Timestamp, r"(1999|2000)-01-01 00:00:0[01]\.[01]|-?infinity"),

@@ -1,9 +1,8 @@
-//! The names of the one collation, which compares bytes.
+//! The collations, all of which compare bytes.
 
 use baton_values::Type;
 
-/// A name that a column or an index was given. It is kept only for dumps, since PostgreSQL's default
-/// may be another order, and for the tools that compare schemas.
+/// The default one has the letters of its database's [`baton_values::Ctype`], and the others those of C.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Collation {
     Default,

@@ -1,6 +1,6 @@
 //! A cluster's databases. Each has its own schemas and all that is in them, and they share the roles.
 
-use baton_values::Oid;
+use baton_values::{Ctype, Oid};
 
 use super::{Acl, Directory, PUBLIC_ROLE, Privileges, SUPERUSER};
 
@@ -22,6 +22,8 @@ pub struct Database {
     pub allows_connections: bool,
     /// The most sessions on all nodes together. Superusers are let in beyond it.
     pub connection_limit: Option<u32>,
+    /// That of its default collation. It never changes, since indexes depend on it.
+    pub ctype: Ctype,
 }
 
 impl Database {
@@ -35,6 +37,7 @@ impl Database {
             is_template: false,
             allows_connections: true,
             connection_limit: None,
+            ctype: Ctype::Utf8,
         }
     }
 
@@ -43,7 +46,7 @@ impl Database {
     }
 
     /// Those of a cluster that has stored no list. An empty database needs no record of its own.
-    pub(crate) fn initial() -> Vec<Self> {
+    pub(crate) fn initial(of_first: Ctype) -> Vec<Self> {
         let new = |oid, name, comment: Option<&str>| Self {
             comment: comment.map(str::to_owned),
             ..Self::new(oid, name, SUPERUSER)
@@ -57,7 +60,7 @@ impl Database {
         vec![
             template(1, DEFAULT_TEMPLATE, "default template for new databases"),
             template(4, "template0", "unmodifiable empty database"),
-            new(FIRST_DATABASE, FIRST_DATABASE_NAME, None),
+            Self { ctype: of_first, ..new(FIRST_DATABASE, FIRST_DATABASE_NAME, None) },
             new(6, "postgres", Some("default administrative connection database")),
         ]
     }

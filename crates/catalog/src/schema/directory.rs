@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
-use baton_values::{EnumType, Oid};
+use baton_values::{Ctype, EnumType, Oid};
 
 use super::{Acl, Database, Domain, FIRST_DATABASE, Header, PUBLIC_ROLE, Privileges};
 use crate::{PG_TEMP, Temporary};
@@ -29,6 +29,10 @@ pub struct Directory {
     /// That of the session which has read it. Its schema is then among the others.
     pub temporary: Option<Temporary>,
     pub domains: Vec<Domain>,
+    pub extensions: Vec<super::Extension>,
+    /// In the order of their names, in which they fire.
+    pub event_triggers: Vec<super::EventTrigger>,
+
     /// The names of PostgreSQL's own functions that a user's routine has had. A call of any other
     /// such name needs no look-up, and its plan no lock.
     pub overloaded: BTreeSet<String>,
@@ -109,7 +113,7 @@ impl Directory {
         Self {
             schemas: schemas.map(schema).into(),
             roles: vec![role],
-            databases: Database::initial(),
+            databases: Database::initial(Ctype::Utf8),
             database: FIRST_DATABASE,
             ..Self::default()
         }
@@ -121,6 +125,10 @@ impl Directory {
         let public = empty.schemas.iter_mut().filter(|schema| schema.oid == PUBLIC_SCHEMA);
         public.for_each(|schema| schema.owner = DATABASE_OWNER.oid);
         empty
+    }
+
+    pub fn ctype(&self) -> Ctype {
+        self.own_database().map(|it| it.ctype).unwrap_or_default()
     }
 
     pub fn has(&self, oid: Oid) -> bool {

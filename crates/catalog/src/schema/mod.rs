@@ -3,6 +3,8 @@
 mod collation;
 mod database;
 mod directory;
+mod event_trigger;
+mod extension;
 mod part;
 mod privileges;
 mod routine;
@@ -23,7 +25,9 @@ pub use directory::{
     DATABASE_OWNER, DefaultScope, Directory, Enum, INFORMATION_SCHEMA, PG_CATALOG, PUBLIC_SCHEMA,
     Role, SUPERUSER, Schema, ScramVerifier,
 };
-pub use part::{IndexPart, Key, PatternClass};
+pub use event_trigger::{DdlEvent, EventTrigger};
+pub use extension::{Extension, PLPGSQL_EXTENSION};
+pub use part::{IndexPart, Key, OperatorClass};
 pub use privileges::{Acl, DefaultPrivileges, ObjectClass, PUBLIC_ROLE, Privileges};
 pub use routine::{Hints, Language, Parallel, Parameter, ParameterMode, Routine};
 pub use semantics::Semantics;

@@ -26,6 +26,8 @@ pub struct Routine {
     /// The names and values of its `SET` clauses.
     pub settings: Vec<(String, String)>,
     pub hints: Hints,
+    /// The one that it is a part of.
+    pub extension: Option<Oid>,
 }
 
 /// What a routine tells PostgreSQL's planner. Baton keeps it for dumps.
@@ -48,6 +50,8 @@ pub enum Parallel {
 pub enum Language {
     Sql,
     PlPgSql,
+    /// As PostgreSQL lists an extension's function. The body names one of Baton's own.
+    C,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -81,12 +85,14 @@ impl ParameterMode {
 }
 
 impl Language {
+    /// Those in which a user can write.
     pub const ALL: [Self; 2] = [Self::Sql, Self::PlPgSql];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Sql => "sql",
             Self::PlPgSql => "plpgsql",
+            Self::C => "c",
         }
     }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use baton_values::{
     Context, NO_TYPMOD, NoSession, Type, Value, format_type, parse_text, quote_ident, to_text,
+    unlimited_type_name,
 };
 
 use super::{Mark, Meaning, StoredSql, Table};
@@ -112,9 +113,6 @@ pub fn spell_constant(context: &dyn Context, ty: Type, value: &Value, is_cast: b
         (_, Value::Bool(flag)) => flag.to_string(),
         (Type::Int4, _) if is_unsigned => text,
         (Type::Numeric, _) if is_unsigned && text.contains('.') => text,
-        // A bare `character` would mean a length of one.
-        (Type::Bpchar, _) => format!("{quoted}::bpchar"),
-        _ if ty.element() == Some(Type::Bpchar) => format!("{quoted}::bpchar[]"),
-        _ => format!("{quoted}::{}", format_type(context, ty, NO_TYPMOD)),
+        _ => format!("{quoted}::{}", unlimited_type_name(context, ty)),
     }
 }

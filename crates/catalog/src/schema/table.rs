@@ -99,6 +99,8 @@ pub enum IndexKind {
     UniqueConstraint,
     /// The same for `PRIMARY KEY`.
     PrimaryKey,
+    /// `USING gin`. It has no order, and a row may have any number of entries in it.
+    Inverted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -289,6 +291,13 @@ impl Column {
     }
 }
 
+impl IndexKind {
+    /// As it follows `USING`.
+    pub fn method(self) -> &'static str {
+        if self == Self::Inverted { "gin" } else { "btree" }
+    }
+}
+
 impl Index {
     /// Whether a new row's entry is sure to find its key free.
     pub fn takes_any_entry(&self) -> bool {
@@ -304,7 +313,11 @@ impl Index {
     }
 
     pub fn is_unique(&self) -> bool {
-        self.kind != IndexKind::Plain
+        !matches!(self.kind, IndexKind::Plain | IndexKind::Inverted)
+    }
+
+    pub fn is_inverted(&self) -> bool {
+        self.kind == IndexKind::Inverted
     }
 
     pub fn is_constraint(&self) -> bool {

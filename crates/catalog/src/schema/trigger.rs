@@ -16,6 +16,8 @@ pub struct Trigger {
     /// Those of `UPDATE OF`. With none, any update fires it.
     pub columns: Vec<usize>,
     pub for_each_row: bool,
+    pub old_table: Option<String>,
+    pub new_table: Option<String>,
     /// `WHEN`, over `OLD` and `NEW`.
     pub condition: Option<StoredSql>,
     pub function: Oid,
@@ -54,9 +56,20 @@ pub enum Enabled {
 }
 
 impl Trigger {
-    /// Whether it fires. No session is a replica's.
     pub fn is_enabled(&self) -> bool {
-        matches!(self.enabled, Enabled::OnOrigin | Enabled::Always)
+        self.enabled.fires()
+    }
+
+    /// The names of the old rows and of the new ones.
+    pub fn transition_tables(&self) -> [Option<&str>; 2] {
+        [self.old_table.as_deref(), self.new_table.as_deref()]
+    }
+}
+
+impl Enabled {
+    /// No session is a replica's.
+    pub fn fires(self) -> bool {
+        matches!(self, Self::OnOrigin | Self::Always)
     }
 }
 

@@ -128,7 +128,12 @@ impl Relation {
         let live = self.row_columns()?.iter().enumerate().filter(|(_, column)| !column.dropped);
         let shape = live.clone().map(|(_, it)| (it.name.as_str().into(), it.ty)).collect();
         let fields = live
-            .map(|(position, it)| RowField { position, typmod: it.typmod, domain: it.domain })
+            .map(|(position, it)| RowField {
+                position,
+                typmod: it.typmod,
+                domain: it.domain,
+                is_collated_c: it.collation.is_some_and(|it| it != Collation::Default),
+            })
             .collect();
         Some(RowType { oid: self.oid, schema: self.schema, name: self.name.clone(), shape, fields })
     }

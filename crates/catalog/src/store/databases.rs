@@ -41,7 +41,7 @@ impl Store {
         }
         // A session can't drop its own database, so only an earlier release stores an empty list.
         if directory.databases.is_empty() {
-            directory.databases = Database::initial();
+            directory.databases = Database::initial(baton_values::Ctype::C);
         }
         let settings = self.get_in(SETTINGS_KEY, sight).await?.unwrap_or_default();
         Ok(Directory { settings, database: self.database, ..directory })

@@ -4,14 +4,14 @@
 use std::collections::BTreeMap;
 
 use baton_format::{Malformed, Stores, codes, message, oneof};
-use baton_values::{EnumType, Oid, Text};
+use baton_values::{Ctype, EnumType, Oid, Text};
 
 use super::relations::{StoredCheck, StoredDeclared, StoredHeader, StoredText};
 use crate::checked::Checked;
 use crate::postponed::Postponed;
 use crate::{
-    Acl, Database, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, FIRST_DATABASE,
-    ObjectClass, Privileges, Role, RoleChange, Schema, ScramVerifier, Temporary,
+    Acl, Database, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, Extension,
+    FIRST_DATABASE, ObjectClass, Privileges, Role, RoleChange, Schema, ScramVerifier, Temporary,
 };
 
 pub type Settings = BTreeMap<DefaultScope, Vec<(String, String)>>;
@@ -31,6 +31,26 @@ pub struct StoredDirectory {
     pub overloaded: Vec<String>,
     #[prost(message, repeated, tag = 6)]
     pub databases: Vec<StoredDatabase>,
+    #[prost(message, repeated, tag = 21)]
+    pub extensions: Vec<StoredExtension>,
+    #[prost(message, repeated, tag = 22)]
+    pub event_triggers: Vec<super::routines::StoredEventTrigger>,
+}
+
+#[derive(Clone, prost::Message)]
+pub struct StoredCtype {
+    #[prost(bool, tag = 1)]
+    has_unicode_letters: bool,
+}
+
+impl Stores<Ctype> for StoredCtype {
+    fn store(ctype: &Ctype) -> Self {
+        Self { has_unicode_letters: *ctype == Ctype::Utf8 }
+    }
+
+    fn load(self) -> Result<Ctype, Malformed> {
+        Ok(if self.has_unicode_letters { Ctype::Utf8 } else { Ctype::C })
+    }
 }
 
 impl Stores<Directory> for StoredDirectory {
@@ -45,6 +65,8 @@ impl Stores<Directory> for StoredDirectory {
             settings: _,
             database: _,
             temporary: _,
+            extensions,
+            event_triggers,
         } = directory;
         Self {
             schemas: Stores::store(schemas),
@@ -53,6 +75,8 @@ impl Stores<Directory> for StoredDirectory {
             domains: Stores::store(domains),
             overloaded: Stores::store(overloaded),
             databases: Stores::store(databases),
+            extensions: Stores::store(extensions),
+            event_triggers: Stores::store(event_triggers),
         }
     }
 
@@ -64,6 +88,8 @@ impl Stores<Directory> for StoredDirectory {
             domains: self.domains.load()?,
             overloaded: self.overloaded.load()?,
             databases: self.databases.load()?,
+            extensions: self.extensions.load()?,
+            event_triggers: self.event_triggers.load()?,
             settings: Settings::new(),
             database: FIRST_DATABASE,
             temporary: None,
@@ -153,6 +179,9 @@ message! {
         #[prost(message, optional, tag = 5)] default: Option<StoredText>,
         #[prost(message, repeated, tag = 6)] checks: Vec<StoredCheck>,
     }
+    StoredExtension for Extension {
+        #[prost(message, required, tag = 1)] header: StoredHeader,
+    }
     StoredRole for Role {
         #[prost(uint32, tag = 1)] oid: u32,
         #[prost(string, tag = 2)] name: String,
@@ -204,6 +233,7 @@ message! {
         #[prost(bool, tag = 6)] is_template: bool,
         #[prost(bool, tag = 7)] allows_connections: bool,
         #[prost(uint32, optional, tag = 8)] connection_limit: Option<u32>,
+        #[prost(message, required, tag = 9)] ctype: StoredCtype,
     }
 
     StoredDatabaseChange for (Oid, Option<Database>) [(oid, new)] {

@@ -11,7 +11,7 @@ use super::routines::StoredTrigger;
 use crate::{
     Binding, Check, Collation, Column, ColumnDefault, Composite, Declared, Deferral, ForeignKey,
     Header, Identity, Implied, Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning,
-    PatternClass, ReferentialAction, Relation, Semantics, Sequence, Source, SourceColumn,
+    OperatorClass, ReferentialAction, Relation, Semantics, Sequence, Source, SourceColumn,
     StoredSql, Table, View, VirtualTable,
 };
 
@@ -64,9 +64,9 @@ impl Stores<Semantics> for u32 {
 
 codes! {
     Collation { Default = 1, C = 2, Posix = 3, UcsBasic = 4 }
-    PatternClass { Text = 1, Varchar = 2, Bpchar = 3 }
+    OperatorClass { Text = 1, Varchar = 2, Bpchar = 3, Jsonb = 4, JsonbPath = 5, Array = 6 }
     Identity { Always = 0, ByDefault = 1 }
-    IndexKind { Plain = 0, Unique = 1, UniqueConstraint = 2, PrimaryKey = 3 }
+    IndexKind { Plain = 0, Unique = 1, UniqueConstraint = 2, PrimaryKey = 3, Inverted = 4 }
     IndexState { Announced = 0, Building = 1, Ready = 2, Abandoned = 3, Doubted = 4 }
     Deferral { NotDeferrable = 0, InitiallyImmediate = 1, InitiallyDeferred = 2 }
 }

@@ -5,7 +5,8 @@ use baton_values::{Oid, Volatility};
 
 use super::relations::{StoredDeclared, StoredHeader, StoredText};
 use crate::{
-    Enabled, Events, Hints, Language, Parallel, Parameter, ParameterMode, Routine, Timing, Trigger,
+    DdlEvent, Enabled, EventTrigger, Events, Hints, Language, Parallel, Parameter, ParameterMode,
+    Routine, Timing, Trigger,
 };
 
 impl Stores<Events> for u32 {
@@ -20,11 +21,12 @@ impl Stores<Events> for u32 {
 }
 
 codes! {
-    Language { Sql = 0, PlPgSql = 1 }
+    Language { Sql = 0, PlPgSql = 1, C = 2 }
     Parallel { Unsafe = 0, Restricted = 1, Safe = 2 }
     ParameterMode { In = 0, Out = 1, InOut = 2, Variadic = 3, Table = 4 }
     Timing { Before = 0, After = 1, InsteadOf = 2 }
     Enabled { OnOrigin = 0, OnReplica = 1, Always = 2, Never = 3 }
+    DdlEvent { Start = 0, Rewrite = 1, Drop = 2, End = 3 }
 }
 
 message! {
@@ -42,6 +44,7 @@ message! {
         #[prost(bool, tag = 11)] security_definer: bool,
         #[prost(message, repeated, tag = 12)] settings: Vec<super::directory::StoredSetting>,
         #[prost(message, required, tag = 13)] hints: StoredHints,
+        #[prost(uint32, optional, tag = 14)] extension: Option<u32>,
     }
     StoredParameter for Parameter {
         #[prost(string, optional, tag = 1)] name: Option<String>,
@@ -72,6 +75,18 @@ message! {
         #[prost(uint32, optional, tag = 10)] deferral: Option<u32>,
         #[prost(uint32, tag = 11)] enabled: u32,
         #[prost(string, optional, tag = 12)] comment: Option<String>,
+        #[prost(string, optional, tag = 13)] old_table: Option<String>,
+        #[prost(string, optional, tag = 14)] new_table: Option<String>,
+    }
+    StoredEventTrigger for EventTrigger {
+        #[prost(uint32, tag = 1)] oid: u32,
+        #[prost(string, tag = 2)] name: String,
+        #[prost(uint32, tag = 3)] owner: u32,
+        #[prost(uint32, tag = 4)] event: u32,
+        #[prost(string, repeated, tag = 5)] tags: Vec<String>,
+        #[prost(uint32, tag = 6)] function: u32,
+        #[prost(uint32, tag = 7)] enabled: u32,
+        #[prost(string, optional, tag = 8)] comment: Option<String>,
     }
 }
 

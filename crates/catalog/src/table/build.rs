@@ -11,7 +11,7 @@ use baton_model::{Timestamp, heap};
 use baton_transactions::{Loader, Sight, Tree};
 use baton_values::{Result, SqlError, Value, sql_error};
 
-use super::{IndexExpressions, Rows, Wanted, layout};
+use super::{IndexExpressions, Rows, Wanted, inverted, layout};
 use crate::{OrSqlError, Pace};
 
 /// How much is sorted in memory at a time.
@@ -109,11 +109,24 @@ impl<'a> TreeBuilder<'a> {
             None => {
                 (entry.key, entry.value) = (self.rows.new_key(row)?, layout::encode(table, row))
             }
+            Some(at) if table.indexes[at].is_inverted() => {
+                for entry in inverted::entries(table, at, (key, row), self.expressions)? {
+                    self.entry = entry?;
+                    self.keep_entry().await?;
+                    self.pace.step(self.rows.statement.transaction().connection()).await?;
+                }
+                return Ok(());
+            }
             Some(at) if layout::make_entry(table, at, key, row, self.expressions, entry)? => {
                 entry.check()?
             }
             Some(_) => return Ok(()),
         }
+        self.keep_entry().await
+    }
+
+    async fn keep_entry(&mut self) -> Result<()> {
+        let entry = &self.entry;
         let must_grow = self.records.len() == self.records.capacity()
             || self.buffer.len() + 8 + entry.key.len() + entry.value.len() > self.buffer.capacity();
         // To grow is to double, and other work should still find room afterwards.

@@ -3,8 +3,11 @@
 use baton_transactions::Inserted;
 use baton_values::{SqlError, Value, encode_row};
 
-use super::{IndexExpressions, RowKey, Rows, layout};
-use crate::to_sql_error;
+use super::{IndexExpressions, RowKey, Rows, inverted, layout};
+use crate::{IndexState, to_sql_error};
+
+/// How many entries of an inverted index are sorted and inserted together.
+const MOST_INVERTED: usize = 1 << 14;
 
 /// Why one of several rows could not be inserted.
 #[derive(Debug)]
@@ -49,11 +52,30 @@ impl Rows<'_> {
             table.push(at, &key, |value| encode_row(row, value));
         }
         self.insert_entries(None, &table, rows, expressions).await?;
-        for (index, _) in self.table.secondary_indexes() {
+        for (index, definition) in self.table.secondary_indexes() {
             let mut entries = Entries::default();
             for (at, (row, bounds)) in rows.iter().zip(&table.bounds).enumerate() {
-                let entry = layout::entry(self.table, index, table.get(bounds).0, row, expressions);
-                if let Some(entry) = entry.map_err(|error| Refused { row: at, error })? {
+                let (key, refused) = (table.get(bounds).0, |error| Refused { row: at, error });
+                if definition.is_inverted() && definition.state != IndexState::Announced {
+                    for entry in inverted::entries(self.table, index, (key, row), expressions)
+                        .map_err(refused)?
+                    {
+                        entry
+                            .map(|it| entries.push(at, &it.key, |value| value.extend(&it.value)))
+                            .map_err(refused)?;
+                        if entries.bounds.len() == MOST_INVERTED {
+                            self.insert_entries(
+                                Some(index),
+                                &std::mem::take(&mut entries),
+                                rows,
+                                expressions,
+                            )
+                            .await?;
+                        }
+                    }
+                } else if let Some(entry) =
+                    layout::entry(self.table, index, key, row, expressions).map_err(refused)?
+                {
                     entries.push(at, &entry.key, |value| value.extend(&entry.value));
                 }
             }

@@ -139,11 +139,14 @@ pub(super) fn possible_entry(
     row: &[Value],
     expressions: &dyn IndexExpressions,
 ) -> Result<Option<Entry>> {
-    match computed_entry(table, at, row_key, row, expressions) {
-        // The row is older than the index, and holds a value that no build of it gets past.
+    unless_unindexed(&table.indexes[at], computed_entry(table, at, row_key, row, expressions))
+}
+
+/// Passes over a row that is older than the index, and holds a value that no build of it gets past.
+pub(super) fn unless_unindexed<T>(index: &Index, computed: Result<Option<T>>) -> Result<Option<T>> {
+    match computed {
         Err(error)
-            if table.indexes[at].state != crate::IndexState::Ready
-                && error.state.code().starts_with("22") =>
+            if index.state != crate::IndexState::Ready && error.state.code().starts_with("22") =>
         {
             Ok(None)
         }
@@ -170,9 +173,10 @@ pub(super) fn make_entry(
     row_key: &[u8],
     row: &[Value],
     expressions: &dyn IndexExpressions,
-    Entry { key, value }: &mut Entry,
+    entry: &mut Entry,
 ) -> Result<bool> {
-    let index = &table.indexes[at];
+    let (index, Entry { key, value }) = (&table.indexes[at], &mut *entry);
+    assert!(!index.is_inverted(), "a row has any number of entries there");
     if index.predicate.is_some() && !expressions.predicate(at, row)? {
         return Ok(false);
     }
@@ -191,6 +195,18 @@ pub(super) fn make_entry(
         may_repeat |= value.is_null() && index.nulls_distinct;
         encode_key(value, part.order, key);
     }
+    finish_entry(table, index, (row_key, row), may_repeat, entry).map(|()| true)
+}
+
+/// Completes an entry that so far has only the index's parts in its key.
+#[inline]
+pub(super) fn finish_entry(
+    table: &Table,
+    index: &Index,
+    (row_key, row): (&[u8], &[Value]),
+    may_repeat: bool,
+    Entry { key, value }: &mut Entry,
+) -> Result<()> {
     // Entries with equal parts go in the order of their rows' whole keys.
     let whole = (may_repeat && long::is_long(row_key)).then(|| whole_row_key(table, row)).flatten();
     let row_key = whole.as_deref().unwrap_or(row_key);
@@ -211,7 +227,7 @@ pub(super) fn make_entry(
         *value = [&(tail.len() as u32).to_le_bytes(), tail, value].concat();
         *key = long::shorten(std::mem::take(key));
     }
-    Ok(true)
+    Ok(())
 }
 
 /// The columns that the entries of an index with `INCLUDE` hold, in their order there.
@@ -232,10 +248,7 @@ pub(super) fn read_entry<'e>(key: &[u8], value: &'e [u8]) -> Result<(RowKey, &'e
             return Some((RowKey::from_slice(row_key), rest));
         }
         let row_key = &key[key.len().checked_sub(length.into())?..];
-        match long::is_long(row_key) {
-            true => Some((long::shorten(row_key.to_vec()).into(), rest)),
-            false => Some((RowKey::from_slice(row_key), rest)),
-        }
+        Some((long::stored_row_key(row_key), rest))
     };
     split().ok_or_else(malformed_entry)
 }

@@ -13,7 +13,7 @@ use baton_transactions::{self as transactions, Direction, Sight, Statement, Tree
 use baton_values::{Result, check_room, sql_error};
 use sha2::{Digest, Sha256};
 
-use super::{Wanted, layout};
+use super::{RowKey, Wanted, layout};
 use crate::{OrSqlError, Table};
 
 /// The longest key that is stored as it is. It is part of the stored format.
@@ -36,6 +36,12 @@ pub(super) fn shorten(mut key: Vec<u8>) -> Vec<u8> {
         key.extend_from_slice(&hash);
     }
     key
+}
+
+/// [`shorten`] for the whole key of a row.
+#[inline]
+pub(super) fn stored_row_key(key: &[u8]) -> RowKey {
+    if is_long(key) { shorten(key.to_vec()).into() } else { RowKey::from_slice(key) }
 }
 
 #[inline]

@@ -8,6 +8,7 @@
 mod backlog;
 mod build;
 mod bulk;
+mod inverted;
 mod layout;
 mod long;
 mod offline;
@@ -24,6 +25,7 @@ use smallvec::SmallVec;
 pub use backlog::Backlog;
 pub use build::TreeBuilder;
 pub use bulk::Refused;
+pub use inverted::{Probe, Sought};
 pub use layout::key_prefix;
 pub use offline::EntryEncoder;
 pub use scan::{KeyRange, Scan};

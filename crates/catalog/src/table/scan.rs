@@ -8,6 +8,7 @@ use std::sync::Arc;
 use baton_transactions::{Direction, Error, Sight, Statement};
 use baton_values::{Result, Value, decode_whole_row, encode_key, sql_error};
 
+use super::inverted::{Matches, Sought};
 use super::long::Entries;
 use super::{RowKey, Wanted, layout};
 use crate::{Index, OrSqlError, Table, to_sql_error};
@@ -84,6 +85,8 @@ struct Lookups {
     batch: usize,
     exhausted: bool,
     fetched: VecDeque<(RowKey, Vec<u8>)>,
+    /// Gives the rows' keys in place of the scan's entries, if the index is inverted.
+    matches: Option<Matches>,
 }
 
 impl Scan {
@@ -112,11 +115,30 @@ impl Scan {
                     batch: 4,
                     exhausted: false,
                     fetched: VecDeque::new(),
+                    matches: None,
                 })
             });
         }
         let entries = Entries::new(table, statement, tree, keys, direction, sight);
         Self { table: table.clone(), entries, wanted, key: RowKey::new(), lookups }
+    }
+
+    /// Reads at the snapshot the rows that an inverted index finds, and perhaps others.
+    pub fn search(
+        table: &Arc<Table>,
+        statement: &Statement,
+        index: usize,
+        sought: Sought,
+        wanted: Wanted,
+    ) -> Self {
+        let range = (!sought.is_everything()).then(|| KeyRange::with_prefix(index, &[]));
+        let mut scan =
+            Self::new(table, statement, range, Direction::Forward, Sight::Snapshot, wanted);
+        if let Some(lookups) = &mut scan.lookups {
+            lookups.matches =
+                Some(Matches::new(table, statement, table.indexes[index].tree, sought));
+        }
+        scan
     }
 
     /// Says how many rows the caller will probably take, as from a `LIMIT`.
@@ -206,7 +228,11 @@ impl Lookups {
                 }
                 Ok(())
             };
-            if entries.next(take).await?.is_none() {
+            let taken = match &mut self.matches {
+                Some(matches) => Box::pin(matches.next()).await?.map(|key| keys.push(key)),
+                None => entries.next(take).await?,
+            };
+            if taken.is_none() {
                 self.exhausted = true;
                 break;
             }

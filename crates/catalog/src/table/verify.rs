@@ -12,7 +12,7 @@ use baton_values::Result;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-use super::{IndexExpressions, Rows, Wanted, layout};
+use super::{IndexExpressions, Rows, Wanted, inverted, layout};
 use crate::{IndexState, OrSqlError, Pace, Table};
 
 /// Stands for a set of entries, whatever their order. Every node must compute the same one.
@@ -112,7 +112,14 @@ impl Rows<'_> {
                 u64::from(layout::row_key(table, &row).is_some_and(|key| key != stored.key));
             expressions.get_ready(None, &row).await?;
             for (at, digest) in &mut tally.expected {
-                if let Some(entry) = layout::entry(table, *at, stored.key, &row, expressions)? {
+                if table.indexes[*at].is_inverted() {
+                    for entry in inverted::entries(table, *at, (stored.key, &row), expressions)? {
+                        entry.map(|entry| digest.add(&entry.key, &entry.value))?;
+                        pace.step(self.statement.transaction().connection()).await?;
+                    }
+                } else if let Some(entry) =
+                    layout::entry(table, *at, stored.key, &row, expressions)?
+                {
                     digest.add(&entry.key, &entry.value);
                 }
             }

@@ -69,6 +69,10 @@ impl Rows<'_> {
         }
         self.insert_row(&key, row, expressions).await?;
         for (at, index) in self.table.secondary_indexes() {
+            if index.is_inverted() {
+                Box::pin(self.invert(at, None, Some((&key, row)), expressions)).await?;
+                continue;
+            }
             let Some(entry) = layout::entry(self.table, at, &key, row, expressions)? else {
                 continue;
             };
@@ -85,7 +89,8 @@ impl Rows<'_> {
 
     /// Fetches all the leaves of a new row at once. An entry that can't be made fails in its turn.
     async fn fetch_leaves(&self, key: &[u8], row: &[Value], expressions: &dyn IndexExpressions) {
-        let entries = self.table.secondary_indexes().filter_map(|(at, index)| {
+        let ordered = self.table.secondary_indexes().filter(|(_, index)| !index.is_inverted());
+        let entries = ordered.filter_map(|(at, index)| {
             Some((index.tree, layout::entry(self.table, at, key, row, expressions).ok()??.key))
         });
         let keys = Vec::from_iter([(self.table.tree, key.to_vec())].into_iter().chain(entries));
@@ -132,8 +137,10 @@ impl Rows<'_> {
         if !is_claimed(table.tree) {
             self.insert_row(&key, row, expressions).await?;
         }
-        for (at, _) in table.secondary_indexes().filter(|(_, index)| !is_claimed(index.tree)) {
-            if let Some(entry) = layout::entry(table, at, &key, row, expressions)? {
+        for (at, index) in table.secondary_indexes().filter(|(_, index)| !is_claimed(index.tree)) {
+            if index.is_inverted() {
+                Box::pin(self.invert(at, None, Some((&key, row)), expressions)).await?;
+            } else if let Some(entry) = layout::entry(table, at, &key, row, expressions)? {
                 self.insert_entry(at, &entry, row, expressions).await?;
             }
         }
@@ -262,6 +269,11 @@ impl Rows<'_> {
             {
                 continue;
             }
+            if index.is_inverted() {
+                let new = new.map(|new| (new_key.unwrap_or(key), &new[..]));
+                Box::pin(self.invert(at, Some((key, old)), new, expressions)).await?;
+                continue;
+            }
             let before = layout::possible_entry(self.table, at, key, old, expressions)?;
             let after = match new {
                 Some(new) => {
@@ -292,6 +304,9 @@ impl Rows<'_> {
         expressions: &dyn IndexExpressions,
     ) -> Result<()> {
         expressions.get_ready(Some(at), row).await?;
+        if self.table.indexes[at].is_inverted() {
+            return self.invert(at, None, Some((key, row)), expressions).await;
+        }
         let Some(entry) = layout::entry(self.table, at, key, row, expressions)? else {
             return Ok(());
         };
@@ -436,7 +451,7 @@ impl Rows<'_> {
         }
     }
 
-    async fn delete_entry(&self, at: usize, entry: &Entry) -> Result<()> {
+    pub(super) async fn delete_entry(&self, at: usize, entry: &Entry) -> Result<()> {
         let index = &self.table.indexes[at];
         if self.put_off(at, Upkeep::Delete, entry).await? {
             return Ok(());

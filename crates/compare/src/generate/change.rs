@@ -13,6 +13,7 @@ fn bounded(sql: &str, ty: Type) -> String {
         "float4" | "float8" => format!("({sql})::numeric % 100"),
         "text" | "varchar" | "bpchar" => format!("left({sql}, 12)"),
         "bytea" => format!("substr({sql}, 1, 8)"),
+        "varbit" => format!("({sql})::varbit(20)"),
         "int4[]" | "text[]" => format!("({sql})[1:4]"),
         "json" | "jsonb" => format!("CASE WHEN length(({sql})::text) < 200 THEN {sql} END"),
         "interval" => {

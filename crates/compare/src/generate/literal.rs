@@ -5,7 +5,7 @@ use super::{Generator, Type};
 /// The common types come more than once.
 const TYPES: &str = "int4|int4|int4|int4|int8|int8|int2|numeric|numeric|numeric|text|text|text|\
     varchar|bpchar|bool|bool|float8|float4|bytea|uuid|date|date|time|timestamp|timestamptz|\
-    interval|jsonb|json|mood|int4[]|text[]";
+    interval|jsonb|json|mood|int4[]|text[]|inet|varbit";
 
 pub fn quote(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
@@ -61,10 +61,14 @@ impl Generator {
             "numeric" => format!("{small}{}", self.one_of("||.0|.5|.25|.10|.333|.07|.99")),
             "float4" | "float8" => format!("{small}{}", self.one_of("|.5|.25|.1|e2|.7e-2")),
             "text" | "varchar" | "bpchar" => self
-                .one_of("|a|b|ab|abc|B|Abc|a b|b |it's|10|7|x,y|100%|a_c|é|zürich|foo bar")
+                .one_of("|a|b|ab|abc|B|Abc|a b|b |it's|10|7|x,y|100%|a_c|é|É|zürich|foo bar")
                 .into(),
             "bool" => self.one_of("t|f").into(),
             "bytea" => self.one_of(r"|a|abc|\x00|\x0001|\xff|\x01").into(),
+            "varbit" => self.one_of("|0|1|10|101|00000000|000000001|11110101").into(),
+            "inet" => self
+                .one_of("10.0.0.1|10.0.0.1/8|10.0.0.0/8|10.1.2.3/16|192.168.1.5|::1|fe80::1/10")
+                .into(),
             "uuid" => {
                 format!("{:08x}-0000-4000-8000-00000000000{}", small * 99991, self.one_of("0|f"))
             }

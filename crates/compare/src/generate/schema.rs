@@ -119,6 +119,16 @@ impl Generator {
 
     fn create_index(&mut self, table: &Table) {
         let name = self.name("i");
+        let has_parts = |column: &&Column| column.ty == "jsonb" || column.ty.ends_with("[]");
+        let wholes = Vec::from_iter(table.columns.iter().filter(has_parts));
+        if !wholes.is_empty() && self.chance(40) {
+            let Column { name: key, ty, .. } = self.pick(&wholes);
+            let class = if *ty == "jsonb" { self.one_of("| jsonb_path_ops") } else { "" };
+            return self.command(format!(
+                "CREATE INDEX {name} ON {} USING gin ({key}{class})",
+                table.name
+            ));
+        }
         let keys: Vec<_> = table.columns.iter().filter(|column| column.ty != "json").collect();
         let key = |this: &mut Self| {
             let column = this.pick(&keys);

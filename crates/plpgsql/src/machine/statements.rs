@@ -91,9 +91,12 @@ impl<H: Host> Machine<H> {
     /// Takes the text and the parameters of an `EXECUTE`.
     pub(super) fn pop_command(&mut self, host: &H, using: usize) -> Result<(Text, Using)> {
         let operands = self.pop_many(using).into_iter();
-        let (values, types) = operands.map(|Operand { value, ty }| (value, ty)).unzip();
+        let Program { signature, variables, .. } = &*self.compiled.program;
+        let (tables, slots): (_, Vec<_>) = signature.tables.iter().cloned().unzip();
+        let rows = slots.into_iter().map(|slot| (self.values[slot].clone(), variables[slot].ty.ty));
+        let (values, types) = operands.map(|Operand { value, ty }| (value, ty)).chain(rows).unzip();
         match self.pop_as(host, Type::Text)? {
-            Value::Text(text) => Ok((text, Using { values, types })),
+            Value::Text(text) => Ok((text, Using { values, types, tables })),
             _ => {
                 Err(sql_error!(NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null"))
             }

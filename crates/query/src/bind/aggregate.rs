@@ -110,11 +110,12 @@ impl Binder<'_, '_> {
             ));
         }
         let ty = call.function.result;
+        let collation = crate::plan::Collated::derived(ty, &call.args);
         let fingerprint = Expr::fingerprint(call.exprs().map(|expr| &*expr));
         let alike = level.calls.alike_aggregates.get(&fingerprint).into_iter().flatten();
         let same = alike.map(|&at| &level.calls.aggregates[at]).find(|(_, other)| *other == call);
         if let Some((slot, _)) = same {
-            return Ok(Expr::slot(*slot, ty));
+            return Ok(Expr::slot(*slot, ty).collated(collation));
         }
         let slot = self.new_slot(Source::Aggregate);
         self.slots[slot.0].depth = depth;
@@ -123,7 +124,7 @@ impl Binder<'_, '_> {
             calls.alike_aggregates.entry(fingerprint).or_default().push(calls.aggregates.len());
         }
         calls.aggregates.push((slot, call));
-        Ok(Expr::slot(slot, ty))
+        Ok(Expr::slot(slot, ty).collated(collation))
     }
 
     /// The keys of GROUP BY, or `None` if there is no such clause.

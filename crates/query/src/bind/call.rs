@@ -12,7 +12,7 @@ use super::coerce::types_of;
 use super::routine::Callee;
 use super::scope::Source;
 use super::{Binder, Place, refuse, window};
-use crate::plan::{Expr, Kind, Op, SetCall, Shape};
+use crate::plan::{Collated, Expr, Kind, Op, SetCall, Shape};
 
 const MAX_ARGUMENTS: usize = 100;
 
@@ -138,6 +138,9 @@ impl Binder<'_, '_> {
                     _ => ty,
                 })
             }
+            _ if call.is_variadic && function_kind(name) == Some(FunctionKind::Scalar) => {
+                self.spread(name, args)
+            }
             _ if returns_set(name) => {
                 self.require_place_for_set()?;
                 let (call, row) = self.set_call(name, args)?;
@@ -225,7 +228,16 @@ impl Binder<'_, '_> {
                 Err(_) => {}
             }
         }
-        let function = Function::scalar(name, &types)?;
+        self.built_in_call(Function::scalar(name, &types)?, args)
+    }
+
+    /// A call of a built-in function, with `VARIADIC` before its last argument.
+    pub(super) fn spread(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
+        self.built_in_call(Function::spread(name, &types_of(&args))?, args)
+    }
+
+    fn built_in_call(&mut self, function: Function, args: Vec<Expr>) -> Result<Expr> {
+        let (name, function) = (function.name, function.with_ctype(|| self.ctype(&args)));
         if !self.was_accepted_before() {
             function.require_supported()?;
         }
@@ -262,9 +274,11 @@ impl Binder<'_, '_> {
             let array = self.scalar(name, args)?;
             return self.set_call("unnest", vec![array]);
         }
-        let function = SetFunction::resolve(name, &types_of(&args))?;
+        let function =
+            SetFunction::resolve(name, &types_of(&args))?.with_ctype(|| self.ctype(&args));
         let args = self.coerce_each(args, &function.arg_types)?;
-        let mut row = Expr::null(function.result);
+        let mut row =
+            Expr::null(function.result).collated(Collated::derived(function.result, &args));
         if name.ends_with("_populate_recordset") {
             require_row(name, row.ty)?;
             refuse([(
@@ -281,6 +295,15 @@ impl Binder<'_, '_> {
     }
 
     fn routine_in_expression(&mut self, call: Expr) -> Result<Expr> {
+        // An extension's function needs no frame, unless that is to refuse the role.
+        let access = self.env.access();
+        if let Some(routine) = call.as_routine().map(|it| &it.routine)
+            && routine.language == baton_catalog::Language::C
+            && access.require_execute(access.role(), routine).is_ok()
+        {
+            let function = Function::of_extension(&routine.body, &types_of(call.args()))?;
+            return self.built_in_call(function, call.args().to_vec());
+        }
         if !call.as_routine().is_some_and(|it| it.routine.returns_set) {
             return Ok(call);
         }
@@ -310,7 +333,7 @@ impl Binder<'_, '_> {
             self.level().calls.sets.push((slot, call));
             slot
         });
-        Expr::slot(slot, row.ty).with_typmod(row.typmod)
+        Expr::slot(slot, row.ty).with_typmod(row.typmod).collated(row.collation)
     }
 
     pub(super) fn no_set_functions(&self, args: &[Expr], construct: &str) -> Result<()> {

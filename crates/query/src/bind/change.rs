@@ -46,6 +46,9 @@ impl Binder<'_, '_> {
         name: &Name,
         (privileges, event): (Privileges, Events),
     ) -> Result<(Arc<Table>, Option<Arc<View>>)> {
+        if self.transition_table(name).is_some() {
+            return Err(SqlError::unsupported("changing a transition table"));
+        }
         match self.relation(name, None, TableLock::RowExclusive, privileges)? {
             Relation::Table(table) => Ok((table, None)),
             Relation::View(view) if view.has_trigger_instead_of(event) => {

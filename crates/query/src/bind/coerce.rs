@@ -7,7 +7,7 @@ use baton_values::{
 };
 
 use super::{Binder, Bound};
-use crate::plan::{Expr, Kind, Op};
+use crate::plan::{Collated, Expr, Kind, Op};
 
 impl Binder<'_, '_> {
     /// `None` if `context` allows no such conversion.
@@ -22,6 +22,7 @@ impl Binder<'_, '_> {
         }
         let Some(cast) = Cast::find(expr.ty, to, context) else { return Ok(None) };
         self.look_up_rows_of(to)?;
+        let collation = Collated::derived(to, [&expr]);
         let converted = match expr.kind {
             Kind::Apply(Op::Row(_), items) if let Type::Composite(relation) = to => {
                 return self.composite(items, relation, context).map(Some);
@@ -38,7 +39,7 @@ impl Binder<'_, '_> {
             kind if cast.is_identity() => Expr::new(kind, to),
             _ => Expr::apply(Op::Cast(cast), vec![expr], to),
         };
-        self.constrain(converted, to.into()).map(Some)
+        self.constrain(converted.collated(collation), to.into()).map(Some)
     }
 
     fn infer_parameter(&mut self, at: usize, ty: Type) -> Result<()> {
@@ -96,9 +97,25 @@ impl Binder<'_, '_> {
             return Ok(Some(expr));
         }
         let expr = self.interval_literal(expr, (to.ty, to.typmod), context)?;
+        let expr = self.bits_of_integer(expr, to, context)?;
         let Some(expr) = self.try_coerce(expr, to.ty, context)? else { return Ok(None) };
         self.constrain_parts(Expr { domain: None, ..fit(expr, to.typmod, context) }, to, true)
             .map(Some)
+    }
+
+    /// The length of a bit string steers which of an integer's bits it gets.
+    fn bits_of_integer(&mut self, expr: Expr, to: Declared, context: CastContext) -> Result<Expr> {
+        match (expr.ty.element().unwrap_or(expr.ty), to.ty) {
+            (Type::Int4 | Type::Int8, Type::Bit)
+                if context == CastContext::Explicit && expr.ty.is_integer() =>
+            {
+                self.scalar("bit", vec![expr, Expr::constant(to.typmod, Type::Int4)])
+            }
+            (Type::Int4 | Type::Int8, _) if to.typmod > 1 && to.ty.element() == Some(Type::Bit) => {
+                Err(SqlError::unsupported("casting integers to an array of bit strings"))
+            }
+            _ => Ok(expr),
+        }
     }
 
     /// An interval's modifier steers how a literal is read: `'3'` may be days or seconds.

@@ -53,7 +53,7 @@ impl Binder<'_, '_> {
                 self.comparable(Expr::null(ty))?;
                 self.require_like_records([&left.expr, &right.expr])?;
             }
-            types.push((ty, typmod));
+            types.push((ty, typmod, crate::plan::Collated::derived(ty, [&left.expr, &right.expr])));
         }
         let sources = |side: &mut Bound| -> Vec<_> {
             side.columns.iter_mut().map(|column| column.expr.take()).collect()
@@ -80,8 +80,10 @@ impl Binder<'_, '_> {
                 slots
             }
         };
-        for ((column, slot), (ty, typmod)) in left.columns.iter_mut().zip(slots).zip(types) {
-            let expr = Expr::slot(slot, ty).with_typmod(typmod);
+        for ((column, slot), (ty, typmod, collation)) in
+            left.columns.iter_mut().zip(slots).zip(types)
+        {
+            let expr = Expr::slot(slot, ty).with_typmod(typmod).collated(collation.implicit());
             *column = Output { name: column.name.clone(), expr, origin: None };
         }
         Ok(left)

@@ -45,7 +45,8 @@ impl Binder<'_, '_> {
     /// Only the function itself notices records whose fields differ in type. So a hash or a set may
     /// stand in for it only if their shapes rule that out.
     pub(super) fn find_operator(&self, name: &str, args: &[Expr]) -> Result<Function> {
-        let mut function = Function::operator(name, &types_of(args))?;
+        let mut function =
+            Function::operator(name, &types_of(args))?.with_ctype(|| self.ctype(args));
         let is_plain = |arg: &Expr| match self.shape_of(arg) {
             Some(shape) => !shape.iter().any(|(_, ty)| has_records(*ty)),
             None => !has_records(arg.ty),
@@ -110,7 +111,10 @@ impl Binder<'_, '_> {
         for part in parts(&mut values).filter(|part| part.ty != Type::Unknown) {
             let subject = Expr::new(Kind::Subject, Type::Record);
             let field = Expr::apply(Op::Field(computed.len()), vec![subject], part.ty);
-            computed.push(std::mem::replace(part, field.with_typmod(part.typmod)));
+            computed.push(std::mem::replace(
+                part,
+                field.with_typmod(part.typmod).collated(part.collation),
+            ));
         }
         let (subject, body) = (self.row(computed), build(self, values)?);
         let (ty, typmod) = (body.ty, body.typmod);
@@ -320,7 +324,11 @@ impl Binder<'_, '_> {
                 sql_error!(WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side")
             })?,
         };
-        let function = self.find_operator(name, &[value.ty, element].map(Expr::null))?;
+        let sides = [
+            Expr::null(value.ty).collated(value.collation),
+            Expr::null(element).collated(array.collation),
+        ];
+        let function = self.find_operator(name, &sides)?;
         if function.result != Type::Bool {
             return Err(sql_error!(
                 WRONG_OBJECT_TYPE,

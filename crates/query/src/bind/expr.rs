@@ -8,11 +8,11 @@ use super::compare::is_row;
 use super::domains::common_domain;
 use super::literal;
 use super::{Binder, MAX_COLUMNS, Output, Place, refuse};
-use crate::plan::{Expr, Op, SubqueryKind};
+use crate::plan::{Collated, Expr, Op, SubqueryKind};
 
 impl Binder<'_, '_> {
     pub(super) fn expr(&mut self, expr: &ast::Expr) -> Result<Expr> {
-        match expr {
+        let mut bound = match expr {
             ast::Expr::Column(parts) if let Some(variable) = self.variable(parts)? => Ok(variable),
             ast::Expr::Column(parts) => self.written_column(parts),
             ast::Expr::Literal(literal) => self.literal(literal),
@@ -20,7 +20,12 @@ impl Binder<'_, '_> {
                 self.numbered_variable(*number).unwrap_or_else(|| self.parameter(*number))
             }
             _ => self.nested(|binder| binder.compound(expr)),
+        }?;
+        if bound.domain.is_some() && !bound.collation.is_explicit {
+            let declared = self.env.access().directory().collation_of(bound.declared());
+            bound.collation = bound.collation.max(Collated::implied(declared, bound.ty));
         }
+        Ok(bound)
     }
 
     pub(super) fn exprs<'x>(
@@ -238,7 +243,15 @@ impl Binder<'_, '_> {
         if !matches!(ty.category(), Category::String | Category::Unknown) {
             return Err(sql_error!(DATATYPE_MISMATCH, "collations are not supported by type {ty}"));
         }
-        collation.collation().map(|_| expr)
+        Ok(expr.collated(Collated {
+            is_explicit: true,
+            ..Collated::implied(Some(collation.collation()?), ty)
+        }))
+    }
+
+    /// Which characters a function of these arguments takes for letters.
+    pub(super) fn ctype(&self, args: &[Expr]) -> baton_values::Ctype {
+        Collated::ctype(args, self.env.access().directory().ctype())
     }
 
     /// Subscripts and fields.

@@ -11,7 +11,7 @@ use super::lock::ViewUse;
 use super::scope::{Item, Source};
 use super::{Binder, Bound, Output, Place, refuse};
 use crate::derived_name;
-use crate::plan::{Derived, Expr, Node, Operator, Scan, Slot, TableSlots};
+use crate::plan::{Collated, Derived, Expr, Node, Operator, Scan, Slot, TableSlots};
 
 /// Gives the first columns the names that an alias lists.
 pub(super) fn rename(columns: &mut [Output], alias: Option<&ast::Alias>) -> Result<()> {
@@ -34,7 +34,9 @@ pub(super) fn rename(columns: &mut [Output], alias: Option<&ast::Alias>) -> Resu
 fn relation_columns(oid: Oid, columns: &[Column], first: Slot) -> Vec<Output> {
     let output = |(at, column): (usize, &Column)| Output {
         name: column.name.as_str().into(),
-        expr: Expr::slot(Slot(first.0 + at), column.ty).declared_as(column.declared()),
+        expr: Expr::slot(Slot(first.0 + at), column.ty)
+            .declared_as(column.declared())
+            .collated(Collated::implied(column.collation, column.ty)),
         origin: Some((oid, at)),
     };
     columns.iter().enumerate().filter(|(_, column)| !column.dropped).map(output).collect()
@@ -124,6 +126,9 @@ impl Binder<'_, '_> {
         {
             return Ok((node, Item::new(Some(written.name.as_str().into()), columns)));
         }
+        if let Some(rows) = self.transition_table(written) {
+            return self.array_item(rows, &written.name);
+        }
         let recorded = self.recorded_relation(span).map(|source| source.oid);
         let relation = self.relation(written, recorded, self.table_lock, Privileges::SELECT)?;
         let is_noting = self.is_noting();
@@ -180,7 +185,8 @@ impl Binder<'_, '_> {
                 values.push((slot, expr.clone()));
                 slot
             });
-            expr.kind = crate::plan::Kind::Slot(slot);
+            (expr.kind, expr.collation) =
+                (crate::plan::Kind::Slot(slot), expr.collation.implicit());
             let info = &mut self.slots[slot.0];
             (info.depth, info.source) = (depth, Source::Input);
         }

@@ -58,7 +58,15 @@ impl Binder<'_, '_> {
                     Rows { node, columns, whole: None }
                 } else {
                     refuse([(defined.is_some(), "a column definition list")])?;
-                    self.built_in_rows(name, args, own_name, ordinality)?
+                    if call.is_variadic
+                        && baton_values::function_kind(name)
+                            == Some(baton_values::FunctionKind::Scalar)
+                    {
+                        let value = self.spread(name, args)?;
+                        self.one_row(value, own_name, ordinality)?
+                    } else {
+                        self.built_in_rows(name, args, own_name, ordinality)?
+                    }
                 }
             }
             None => {
@@ -71,14 +79,27 @@ impl Binder<'_, '_> {
         for column in columns.iter().take(alias.map_or(0, |alias| alias.columns.len())) {
             self.note_read(column, false);
         }
-        let mut values = Vec::new();
-        for column in &mut columns {
-            self.compute(&mut column.expr, Source::Input, &mut values);
-        }
+        let node = self.computed_columns(node, &mut columns);
         columns.extend(ordinality.map(|slot| plain("ordinality", Expr::slot(slot, Type::Int8))));
-        let node = node.extend(values).derived(Derived { is_function: true, ..Derived::default() });
+
         let whole = whole.filter(|_| !with_ordinality);
         Ok((node, Item { whole, ..Item::new(Some(function), columns) }))
+    }
+
+    /// The rows in an array of a composite type, as if they were a table.
+    pub(super) fn array_item(&mut self, array: Expr, name: &str) -> Result<(Node, Item)> {
+        let Rows { node, mut columns, .. } =
+            self.built_in_rows("unnest", vec![array], name, None)?;
+        let node = self.computed_columns(node, &mut columns);
+        Ok((node, Item::new(Some(name.into()), columns)))
+    }
+
+    fn computed_columns(&mut self, rows: Node, columns: &mut [Output]) -> Node {
+        let mut values = Vec::new();
+        for column in columns {
+            self.compute(&mut column.expr, Source::Input, &mut values);
+        }
+        rows.extend(values).derived(Derived { is_function: true, ..Derived::default() })
     }
 
     /// Runs set-returning calls side by side. Each comes with a stand-in for its rows, and gets a slot.

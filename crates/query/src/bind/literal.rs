@@ -37,6 +37,9 @@ impl Binder<'_, '_> {
                 }
                 other => other,
             },
+            ast::Literal::Bits(digits) => {
+                Expr::constant(baton_values::parse_text(self.env, Type::Bit, digits)?, Type::Bit)
+            }
             ast::Literal::Field(name) => Expr::constant(name.clone(), Type::Text),
         })
     }
@@ -56,23 +59,32 @@ impl Binder<'_, '_> {
     pub(super) fn cast_expr(&mut self, expr: &ast::Expr, ty: &ast::TypeName) -> Result<Expr> {
         let target = self.written_type(ty)?;
         let expr = match (expr.unnested(), target.ty) {
-            (ast::Expr::Array(array), Type::Array(_)) => self.array(array, target.ty.element())?,
+            (ast::Expr::Array(array), Type::Array(_)) => {
+                // Only a cast to bits needs its modifier at once.
+                let element =
+                    |ty| (ty, if ty == Type::Bit { target.typmod } else { NO_TYPMOD }).into();
+                self.array(array, target.ty.element().map(element))?
+            }
             _ => self.expr(expr)?,
         };
         self.cast(expr, target)
     }
 
     /// `ARRAY[...]`, whose elements take the type that it is cast to, if it is.
-    pub(super) fn array(&mut self, elements: &[ast::Expr], element: Option<Type>) -> Result<Expr> {
+    pub(super) fn array(
+        &mut self,
+        elements: &[ast::Expr],
+        element: Option<Declared>,
+    ) -> Result<Expr> {
         let is_nested = elements.iter().any(|item| matches!(item, ast::Expr::Array(_)));
         refuse([(is_nested, "an array of more than one dimension")])?;
         let mut items = self.exprs(elements)?;
         let (element, typmod) = match element {
             Some(element) => {
                 for item in &mut items {
-                    *item = self.cast(item.take(), element.into())?;
+                    *item = self.cast(item.take(), element)?;
                 }
-                (element, NO_TYPMOD)
+                (element.ty, NO_TYPMOD)
             }
             None if items.is_empty() => {
                 return Err(sql_error!(

@@ -87,10 +87,11 @@ impl Binder<'_, '_> {
                 self.unify("VALUES", rows.iter_mut().map(|row| &mut row[at]).collect())?;
             let slot = self.new_slot(Source::Input);
             let name = Text::from(format!("column{}", at + 1));
+            let collation = crate::plan::Collated::derived(ty, rows.iter().map(|row| &row[at]));
             slots.push(slot);
             columns.push(Output {
                 name,
-                expr: Expr::slot(slot, ty).with_typmod(typmod),
+                expr: Expr::slot(slot, ty).with_typmod(typmod).collated(collation),
                 origin: None,
             });
         }

@@ -13,7 +13,7 @@ use super::call::{check_count, function_name};
 use super::coerce::types_of;
 use super::literal::array_of;
 use super::overloads::{Candidate, choose};
-use super::{Binder, Bound, Place, refuse};
+use super::{Binder, Bound, Place};
 use crate::CallTypes;
 use crate::plan::{Expr, Op, RoutineCall, SetCall, Shape};
 
@@ -35,7 +35,6 @@ impl Binder<'_, '_> {
         };
         let is_positional = call.arg_names.is_empty() && !call.is_variadic;
         let built_in = |args: Option<Vec<Expr>>| {
-            refuse([(call.is_variadic, "VARIADIC in a call of a built-in function")])?;
             Ok(Callee::BuiltIn(args.filter(|_| is_positional && call.name.name != "make_interval")))
         };
         let is_bare = is_positional && call.name.schema.is_none();

@@ -70,7 +70,8 @@ impl Binder<'_, '_> {
         let volatile = is_correlated && (node.is_volatile() || output.is_volatile());
         let id = SubqueryId(self.subqueries.len());
         let used = SubqueryUse { id, outer, known_as: Vec::new(), volatile };
-        let used = Expr::new(Kind::Subquery(Box::new(used)), output.ty);
+        let used = Expr::new(Kind::Subquery(Box::new(used)), output.ty)
+            .collated(output.collation.implicit());
         let used = match kind {
             SubqueryKind::Scalar | SubqueryKind::Exists => used.with_typmod(output.typmod),
             _ => Expr { ty: output.ty.array().unwrap_or(Type::AnyArray), ..used },

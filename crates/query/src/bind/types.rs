@@ -90,10 +90,11 @@ impl Binder<'_, '_> {
             shape.ok_or_else(|| SqlError::unsupported("taking apart a record of unknown shape"))?;
         let field = |(at, (name, ty)): (usize, &(Text, Type))| {
             let declared = row.as_ref().map_or((*ty).into(), |row| Declared::of_field(row, at));
-            let expr = match &record.kind {
+            let mut expr = match &record.kind {
                 Kind::Apply(Op::WholeRow(_), columns) => columns[at].clone(),
                 _ => Expr::apply(Op::Field(at), vec![record.clone()], *ty).declared_as(declared),
             };
+            expr.collation.is_c |= row.as_ref().is_some_and(|row| row.fields[at].is_collated_c);
             Output { name: name.clone(), expr, origin: None }
         };
         Ok(shape.iter().enumerate().map(field).collect())

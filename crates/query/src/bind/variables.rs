@@ -20,6 +20,9 @@ pub trait Variables {
     /// The one that a dotted name starts with. `$1` is a name too.
     fn find(&self, name: &[Text]) -> Option<Variable>;
 
+    /// The one that holds the rows of a trigger's transition table, as an array.
+    fn table(&self, name: &str) -> Option<Variable>;
+
     fn conflicts(&self) -> Conflicts;
 
     /// What they hold, by their slots.
@@ -58,6 +61,12 @@ impl<'e> Binder<'_, 'e> {
         let found = self.variables()?.find(&[format!("${number}").into()]);
         let missing = || sql_error!(UNDEFINED_PARAMETER, "there is no parameter ${number}");
         Some(found.map(|variable| self.read_variable(&variable)).ok_or_else(missing))
+    }
+
+    /// The rows of the transition table of this name, as an array.
+    pub(super) fn transition_table(&mut self, name: &baton_syntax::Name) -> Option<Expr> {
+        let variable = self.variables().filter(|_| name.schema.is_none())?.table(&name.name)?;
+        Some(self.read_variable(&variable))
     }
 
     /// The variable, or the field of one, that is meant by what is written as a column.

@@ -116,6 +116,7 @@ impl Binder<'_, '_> {
             self.in_place(Place::WindowDefinition, |binder| binder.window_keys(&spec))?;
         let (start, end) = self.frame(spec.frame.as_ref(), &order)?;
         let is_volatile = args.iter().chain(&filter).any(Expr::is_volatile);
+        let collation = crate::plan::Collated::derived(ty, &args);
         let call = WindowCall { function, args, filter, start, end };
 
         let fresh = self.new_slot(Source::Window);
@@ -130,7 +131,7 @@ impl Binder<'_, '_> {
         let same =
             calls.iter().find(|(_, other)| !is_volatile && *other == call).map(|(slot, _)| *slot);
         calls.extend(same.is_none().then_some((fresh, call)));
-        Ok(Expr::slot(same.unwrap_or(fresh), ty))
+        Ok(Expr::slot(same.unwrap_or(fresh), ty).collated(collation))
     }
 
     fn window_keys(&mut self, spec: &ast::Window) -> Result<(Vec<Expr>, Vec<SortKey>)> {

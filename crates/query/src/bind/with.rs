@@ -277,6 +277,7 @@ impl Binder<'_, '_> {
         for column in &mut columns {
             let slot = self.new_slot(Source::Input);
             column.expr.kind = crate::plan::Kind::Slot(slot);
+            column.expr.collation = column.expr.collation.implicit();
             slots.push(slot);
         }
         let scan = CteScan { id, name: name.to_string(), slots, generation };

@@ -13,7 +13,7 @@ use super::Reservation;
 use super::link::Side;
 use super::triggers::Transition;
 use crate::Environment;
-use crate::plan::BoundTrigger;
+use crate::plan::{BoundTrigger, Rules};
 
 /// Something that a write has left to be done.
 #[derive(Clone)]
@@ -177,6 +177,7 @@ pub(super) struct Unfinished {
     begun: Vec<(Oid, Events)>,
     /// Where each of its `AFTER` triggers for the statement was last queued.
     last_places: Vec<(Oid, Duty, u64)>,
+    transitions: super::transitions::Transitions,
 }
 
 /// A statement's [`Unfinished`] work, which its foreign keys' actions add to. Most have none.
@@ -218,6 +219,37 @@ impl Pending {
     pub(super) fn push_for_statement(&self, env: &dyn Environment, event: Event) -> Result<()> {
         self.change(env, |it| it.last_places.push((event.constraint, event.duty, it.queue.end)));
         self.push(env, event)
+    }
+
+    /// Keeps those versions of a written row that these triggers read in transition tables.
+    pub(super) fn capture(
+        &self,
+        env: &dyn Environment,
+        rules: &Rules,
+        event: Events,
+        row: Transition<'_>,
+    ) -> Result<()> {
+        let is_read = |version: usize| {
+            rules
+                .triggers
+                .iter()
+                .any(|it| it.event == event && it.trigger.transition_tables()[version].is_some())
+        };
+        if !is_read(0) && !is_read(1) {
+            return Ok(());
+        }
+        let row =
+            Transition { old: row.old.filter(|_| is_read(0)), new: row.new.filter(|_| is_read(1)) };
+        self.change(env, |it| it.transitions.add(env, &rules.row.table, event, it.queue.end, row))
+    }
+
+    pub(super) fn transition_tables(
+        &self,
+        env: &dyn Environment,
+        of: (Oid, Events),
+        place: u64,
+    ) -> Option<[Value; 2]> {
+        self.change(env, |it| it.transitions.read(of, place))
     }
 
     /// True the first time that it is asked about this table and event.

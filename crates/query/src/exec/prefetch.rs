@@ -77,7 +77,13 @@ pub fn add_to_route(
             let first = index.parts[0].column().map(|column| &insert.values[column]);
             first.is_some_and(|value| draws_in_order(env, value))
         };
-        let indexes = insert.rules.row.table.indexes.iter().filter(|it| !it.parts.is_empty());
+        let indexes = insert
+            .rules
+            .row
+            .table
+            .indexes
+            .iter()
+            .filter(|it| !it.parts.is_empty() && !it.is_inverted());
         indexes.filter(rises).for_each(|index| route.add_edge(index.tree));
     }
 }
@@ -131,8 +137,11 @@ fn find_places<'p>(
             let key = |index: &Index| -> Option<Prefix> {
                 index.parts.iter().map(|part| value(&insert.values[part.column()?])).collect()
             };
-            let indexes =
-                table.indexes.iter().enumerate().filter(|(_, index)| index.predicate.is_none());
+            let indexes = table
+                .indexes
+                .iter()
+                .enumerate()
+                .filter(|(_, index)| index.predicate.is_none() && !index.is_inverted());
             places.extend(indexes.filter_map(|(at, index)| Some(Place(table, at, key(index)?))));
         }
         Operator::Join(_) | Operator::With { .. } => {}

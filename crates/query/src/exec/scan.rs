@@ -19,7 +19,7 @@ use crate::plan::{Expr, IndexPath, KeyLimit, KeyMatch, Node, Operator, Scan};
 pub(super) trait Sieve: FnMut() -> Result<bool> {}
 impl<F: FnMut() -> Result<bool>> Sieve for F {}
 
-fn wanted_columns(scan: &Scan) -> impl Iterator<Item = usize> {
+pub(super) fn wanted_columns(scan: &Scan) -> impl Iterator<Item = usize> {
     (0..scan.row.table.columns.len()).filter(|column| scan.wanted[*column])
 }
 
@@ -50,7 +50,7 @@ impl<'a> Cx<'a> {
         self.emit().await
     }
 
-    fn take_row(
+    pub(super) fn take_row(
         self,
         scan: &Scan,
         columns: impl Iterator<Item = usize>,
@@ -103,6 +103,9 @@ impl<'a> Cx<'a> {
         let Some(path) = &scan.path else {
             return self.read(scan, None, expected, &mut sieve).await;
         };
+        if !path.probes.is_empty() {
+            return Box::pin(self.search(scan, path, expected, &mut sieve)).await;
+        }
         let (Some(choices), Some(low), Some(high)) = (
             self.choices(scan, path).await?,
             self.tightest(&path.lower, true).await?,

@@ -40,6 +40,7 @@ impl Cx<'_> {
             if place >= sorted_to {
                 sorted_to = self.pass_on_deferred().await?;
             } else if let Some(event) = pending.with_queue(*env, |queue| queue.remove(place)) {
+                settler.place = place;
                 settler.search.take_if(|_| place >= settler.covered);
                 settler.settle(&event).await?;
                 self.step().await?;
@@ -71,6 +72,8 @@ pub(super) struct Settler<'a> {
     /// The statement whose events these are, unless they were deferred.
     statement: Option<&'a Statement>,
     pending: Pending,
+    /// That of the event in hand, in that queue.
+    place: u64,
     plans: Vec<Planned>,
     /// The last search for children. Its snapshot serves every parent that was locked before it,
     /// until a user's code has run, which may have written over later commits.
@@ -93,7 +96,7 @@ struct Planned {
 impl<'a> Settler<'a> {
     pub fn new(env: &'a dyn Environment, statement: Option<&'a Statement>) -> Self {
         let (pending, plans, search, covered, restricts, has_run_code) = Default::default();
-        Self { env, statement, pending, plans, search, covered, restricts, has_run_code }
+        Self { env, statement, pending, place: 0, plans, search, covered, restricts, has_run_code }
     }
 
     pub async fn settle(&mut self, event: &Event) -> Result<()> {
@@ -119,8 +122,18 @@ impl<'a> Settler<'a> {
             _ => Some(values.split_at(values.len() / 2)).unzip(),
         };
         self.search = None;
-        let firing =
-            Firing { routine, trigger, relation, event, old, new, statement: self.statement };
+        let read = || self.pending.transition_tables(self.env, (queued.table, event), self.place);
+        let tables = (trigger.transition_tables() != [None; 2]).then(read).flatten();
+        let firing = Firing {
+            routine,
+            trigger,
+            relation,
+            event,
+            old,
+            new,
+            tables,
+            statement: self.statement,
+        };
         self.env.call_trigger(firing).await.map(drop)
     }
 

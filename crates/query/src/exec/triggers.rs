@@ -55,7 +55,8 @@ impl<'a> Cx<'a> {
     ) -> Result<Option<Vec<Value>>> {
         let (relation, statement) =
             (&Relation::Table(rules.row.table.clone()), Some(self.statement()));
-        let firing = Firing { routine, trigger, relation, event: *event, old, new, statement };
+        let firing =
+            Firing { routine, trigger, relation, event: *event, old, new, tables: None, statement };
         self.step().await?;
         self.nesting(async { self.run.env.call_trigger(firing).await }).await
     }
@@ -90,6 +91,7 @@ impl<'a> Cx<'a> {
         row: Transition<'_>,
     ) -> Result<()> {
         let (table, mut encoded) = (&rules.row.table, None);
+        self.run.pending.capture(self.run.env, rules, row.event(), row)?;
         for precede_keys in [true, false] {
             for bound in rules.row_triggers(Timing::After) {
                 if (*bound.trigger.name < *FOREIGN_KEYS) == precede_keys
@@ -140,6 +142,7 @@ impl<'a> Cx<'a> {
         for bound in triggers {
             let event = Event::of_trigger(rules.row.table.oid, bound, Arc::default());
             self.run.pending.withdraw(self.run.env, &event);
+            self.run.pending.capture(self.run.env, rules, bound.event, Transition::default())?;
             if self.applies(rules, bound, Transition::default()).await? {
                 self.run.pending.push_for_statement(self.run.env, event)?;
             }

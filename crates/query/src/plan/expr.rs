@@ -12,6 +12,7 @@ use baton_values::{
     Volatility,
 };
 
+use super::Collated;
 use crate::{CallTypes, SessionFunction};
 
 /// A place in the frame, the one array in which a running statement keeps its current values.
@@ -34,6 +35,7 @@ pub struct Expr {
     pub typmod: Typmod,
     /// See [`Expr::declared`].
     pub domain: Option<NonZeroU32>,
+    pub collation: Collated,
 }
 
 impl Clone for Expr {
@@ -220,7 +222,7 @@ pub fn sort_set(mut items: Vec<Value>, rows: bool) -> Vec<Value> {
 
 impl Expr {
     pub fn new(kind: Kind, ty: Type) -> Self {
-        Self { kind, ty, typmod: NO_TYPMOD, domain: None }
+        Self { kind, ty, typmod: NO_TYPMOD, domain: None, collation: Collated::implied(None, ty) }
     }
 
     pub fn constant(value: impl Into<Value>, ty: Type) -> Self {
@@ -236,7 +238,8 @@ impl Expr {
     }
 
     pub fn apply(op: Op, args: Vec<Expr>, ty: Type) -> Self {
-        Self::new(Kind::Apply(op, args), ty)
+        let collation = Collated::derived(ty, &args);
+        Self::new(Kind::Apply(op, args), ty).collated(collation)
     }
 
     /// An operation whose result is boolean.
@@ -264,7 +267,7 @@ impl Expr {
 
     #[must_use]
     pub fn declared_as(self, Declared { ty, typmod, domain }: Declared) -> Self {
-        Self { kind: self.kind, ty, typmod, domain: domain.and_then(NonZeroU32::new) }
+        Self { ty, typmod, domain: domain.and_then(NonZeroU32::new), ..self }
     }
 
     /// Moves the expression out, leaving NULL.

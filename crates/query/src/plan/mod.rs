@@ -7,6 +7,7 @@
 
 mod addition;
 mod catalog;
+mod collation;
 mod expr;
 mod node;
 mod read;
@@ -18,6 +19,7 @@ use baton_catalog::Routine;
 
 pub use addition::Additive;
 pub use catalog::Lookup;
+pub use collation::Collated;
 pub use expr::*;
 pub use node::*;
 pub use read::*;

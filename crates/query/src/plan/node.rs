@@ -386,7 +386,8 @@ impl IndexPath {
             KeyMatch::Null => None,
         });
         let limits = self.lower.iter_mut().chain(&mut self.upper).map(|limit| &mut limit.value);
-        equal.chain(limits).chain(&mut self.conditions)
+        let probed = self.probes.iter_mut().map(|probe| &mut probe.value);
+        equal.chain(limits).chain(probed).chain(&mut self.conditions)
     }
 }
 

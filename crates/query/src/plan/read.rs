@@ -83,8 +83,18 @@ pub struct IndexPath {
     pub lower: Vec<KeyLimit>,
     pub upper: Vec<KeyLimit>,
     pub backward: bool,
+    /// An inverted index has these, in place of all the above.
+    pub probes: Vec<IndexProbe>,
     /// The conditions that the path stands for, which EXPLAIN shows.
     pub conditions: Vec<Expr>,
+}
+
+/// A test of one part of an inverted index against a value.
+#[derive(Clone, Debug)]
+pub struct IndexProbe {
+    pub part: usize,
+    pub probe: baton_catalog::Probe,
+    pub value: Expr,
 }
 
 #[derive(Clone, Debug)]

@@ -16,6 +16,7 @@ mod exists;
 mod fold;
 mod group;
 mod implication;
+mod inverted;
 mod join;
 mod lateral;
 mod matched;

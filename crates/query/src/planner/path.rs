@@ -226,6 +226,9 @@ impl Candidate<'_> {
 
     /// `None` if the index is of no use.
     fn fit(&self, conditions: &[Expr], goal: &Goal) -> Option<Choice> {
+        if self.index.is_inverted() {
+            return self.search(conditions);
+        }
         let (mut path, served) = self.narrow(conditions);
         let direction = self.direction(&path, &goal.order);
         let is_narrowed =
@@ -240,6 +243,17 @@ impl Candidate<'_> {
             Estimate { rows, cost: (rows + 1.0) * row_cost, is_ordered: direction.is_some() };
         let estimate = estimate.filtered(conditions.len().saturating_sub(served.len()));
         Some(Choice { is_exact: self.is_exact(&path), path: Some(path), served, estimate })
+    }
+
+    fn search(&self, conditions: &[Expr]) -> Option<Choice> {
+        let is_part = |at, part: &IndexPart, expr: &Expr| self.is_part(at, part, expr);
+        let (path, served) =
+            super::inverted::search(&self.scan.row, (self.at, self.index), is_part, conditions)?;
+        // A little more than for an equality, which a plain index serves exactly.
+        let rows = 2.0 + TABLE_ROWS * 0.002 * 0.3f64.powi(served.len() as i32 - 1);
+        let estimate = Estimate::new(rows, (rows + 1.0) * LOOKUP_COST)
+            .filtered(conditions.len() - served.len());
+        Some(Choice { is_exact: false, path: Some(path), served, estimate })
     }
 
     fn rows(&self, path: &IndexPath) -> f64 {

@@ -129,17 +129,19 @@ impl Frame {
     /// A trigger's function has its table's row type as the result among its `types`.
     async fn compile(&self, routine: &Routine, types: &CallTypes) -> Result<Program> {
         let env = &*self.runner.env;
-        let signature = match routine.is_for_triggers() {
-            true if types.result == Type::Trigger => {
+        let signature = match (routine.result.ty, types.result) {
+            (_, Type::Trigger | Type::EventTrigger) => {
                 return Err(SqlError::unsupported("calling a trigger's function by its name"));
             }
-            true => Signature::of_trigger(env, routine, types.result),
-            false => Signature::of_call(env, routine, types),
+            (Type::Trigger, _) => Signature::of_trigger(env, routine, types),
+            (Type::EventTrigger, _) => Signature::of_event_trigger(env, routine),
+            _ => Signature::of_call(env, routine, types),
         };
         match routine.language {
             Language::Sql => {
                 baton_plpgsql::compile_sql(&env.database.name, signature, &routine.body)
             }
+            Language::C => unreachable!("an extension's function has no frame"),
             Language::PlPgSql => {
                 baton_plpgsql::compile(self, signature, &routine.body, env.conflicts()).await
             }
@@ -157,6 +159,7 @@ pub(crate) async fn check_body(env: &Environment, routine: &Routine) -> Result<(
     let example = |ty: Type| match ty {
         Type::AnyArray | Type::AnyCompatibleArray => Type::TEXT_ARRAY,
         Type::Trigger => Type::Record,
+        Type::EventTrigger => Type::Void,
         Type::Record | Type::Void => ty,
         _ if ty.category() == Category::Pseudo => Type::Text,
         _ => ty,

@@ -10,7 +10,7 @@ use baton_plpgsql::Position;
 use baton_query::Expression;
 use baton_query::{Execution, Watch};
 use baton_syntax::Ddl;
-use baton_values::{Oid, Result, RowType, SqlError, sql_error};
+use baton_values::{Oid, Result, RowType, SqlError, Value, sql_error};
 
 use super::bodies::Ready;
 use super::footprint::Sample;
@@ -29,6 +29,8 @@ pub(crate) struct Frames {
     pub(super) positions: RefCell<Vec<Rc<Position>>>,
     /// The owner of the innermost `SECURITY DEFINER` routine.
     pub definer: Cell<Option<Oid>>,
+    /// What has fired the innermost event trigger, with the rows that tell of it.
+    pub event: RefCell<Option<(baton_catalog::DdlEvent, Vec<Vec<Value>>)>>,
     /// Whether they have been called by DDL that is half-way through a change.
     pub(super) is_under_ddl: Cell<bool>,
     /// Whether all that is left of that change is to check the table's rows.

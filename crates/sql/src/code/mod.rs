@@ -12,11 +12,12 @@ mod stack;
 
 use std::sync::Arc;
 
-use baton_catalog::{Language, Routine};
+use baton_catalog::{DdlEvent, Language, Routine};
 use baton_plpgsql::{Compiled, Machine, Returned, Signature};
 use baton_query::{CallTypes, Firing, Invocation, Set};
 use baton_transactions::Statement;
-use baton_values::{Result, SqlError, Type, Value, Volatility, sql_error};
+use baton_values::meter::metered;
+use baton_values::{Function, Result, SqlError, Type, Value, Volatility, sql_error};
 
 pub(crate) use bodies::{Bodies, check_body};
 pub(crate) use footprint::Footprint;
@@ -27,6 +28,10 @@ use crate::environment::Environment;
 
 impl Environment {
     pub(crate) async fn run_routine(&self, call: Invocation<'_>) -> Result<Value> {
+        if call.routine.language == Language::C {
+            let function = Function::of_extension(&call.routine.body, &call.types.arguments)?;
+            return metered(|| function.call(self, &call.arguments));
+        }
         let Returned::Value(value) = self.invoke(call).await? else { unreachable!("it is no set") };
         Ok(value)
     }
@@ -39,12 +44,28 @@ impl Environment {
     pub(crate) async fn run_trigger(&self, firing: Firing<'_>) -> Result<Option<Vec<Value>>> {
         let Firing { routine, relation, statement, .. } = firing;
         let (row, _in_use) = (self.row_type_of(relation).await?, self.frames.using(relation.oid));
-        let types =
-            &CallTypes { arguments: Vec::new(), result: Type::Composite(row.oid), columns: None };
+        let result = Type::Composite(row.oid);
+        let names = firing.trigger.transition_tables().into_iter().flatten();
+        let columns = firing
+            .tables
+            .as_ref()
+            .map(|_| names.map(|name| (name.into(), Type::Array(result.oid()))).collect());
+        let types = &CallTypes { arguments: Vec::new(), result, columns };
         let arguments = baton_plpgsql::trigger_arguments(self, &firing, &row);
         let returned =
             self.run_routine(Invocation { routine, types, arguments, statement }).await?;
         Ok(baton_plpgsql::trigger_result(&firing, &row, &returned))
+    }
+
+    pub(crate) async fn run_event_trigger(
+        &self,
+        routine: &Arc<Routine>,
+        event: DdlEvent,
+        tag: &str,
+    ) -> Result<()> {
+        let types = &CallTypes { arguments: Vec::new(), result: Type::Void, columns: None };
+        let arguments = vec![event.name().into(), tag.into()];
+        self.run_routine(Invocation { routine, types, arguments, statement: None }).await.map(drop)
     }
 
     /// `DO`.

@@ -1,10 +1,10 @@
 //! Hands each statement about routines, triggers, domains and composite types to its module.
 
 use baton_syntax::code::{Code, Object};
-use baton_values::{Result, sql_error};
+use baton_values::Result;
 
 use super::types::{self, composite, domain};
-use super::{Env, routine, skip_or_fail, trigger};
+use super::{Env, extension, routine, trigger};
 
 pub(super) async fn run(env: &Env, code: &Code) -> Result<()> {
     match code {
@@ -51,10 +51,7 @@ pub(super) async fn run(env: &Env, code: &Code) -> Result<()> {
             Box::pin(super::drop::run(env, baton_syntax::Kind::Type, names, *if_exists, *cascade))
                 .await
         }
-        Code::CreatePlPgSql { if_not_exists } => {
-            let error = sql_error!(DUPLICATE_OBJECT, "extension \"plpgsql\" already exists");
-            skip_or_fail(env, *if_not_exists, error)
-        }
-        Code::KeepPlPgSqlComment => env.require_superuser("comment on extension plpgsql"),
+        Code::EventTrigger(command) => Box::pin(super::events::define::run(env, command)).await,
+        Code::Extension(command) => Box::pin(extension::run(env, command)).await,
     }
 }

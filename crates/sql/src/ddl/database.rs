@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_catalog::{DEFAULT_TEMPLATE, Database, Directory, OrSqlError, Temporary};
 use baton_syntax::{DatabaseAction, DatabaseOptions};
 use baton_transactions::TableLock;
-use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
+use baton_values::{Ctype, Oid, Result, SqlError, SqlState, sql_error};
 
 use super::{Env, require_owner, resolve, role, skip_or_fail};
 use crate::engine::{Which, no_database};
@@ -120,7 +120,7 @@ fn require_known_text(options: &DatabaseOptions) -> Result<()> {
     let choices = [
         ("encoding", &options.encoding, &["utf8", "unicode", "6"][..]),
         ("collation", &options.collate, IN_ORDER_OF_BYTES),
-        ("locale", &options.ctype, &["c", "posix"]),
+        ("locale", &options.ctype, IN_ORDER_OF_BYTES),
     ];
     for (what, name, known) in choices {
         if let Some(name) = name.as_ref().filter(|name| !known.contains(&&*plainly(name))) {
@@ -130,6 +130,23 @@ fn require_known_text(options: &DatabaseOptions) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// A template's indexes may depend on how it folds case, unless it is the one that stays empty.
+fn ctype_of_copy(template: &Database, wanted: Option<&str>) -> Result<Ctype> {
+    let Some(name) = wanted else { return Ok(template.ctype) };
+    let ctype = if plainly(name) == "cutf8" { Ctype::Utf8 } else { Ctype::C };
+    if ctype != template.ctype && template.name != "template0" {
+        return Err(sql_error!(
+            INVALID_PARAMETER_VALUE,
+            "new LC_CTYPE ({name}) is incompatible with the LC_CTYPE of the template database ({})",
+            template.ctype.name()
+        )
+        .with_hint(
+            "Use the same LC_CTYPE as in the template database, or use template0 as template.",
+        ));
+    }
+    Ok(ctype)
 }
 
 async fn create(env: &Env, name: &str, options: &DatabaseOptions) -> Result<()> {
@@ -153,6 +170,7 @@ async fn create(env: &Env, name: &str, options: &DatabaseOptions) -> Result<()> 
         Err(missing) => Err(sql_error!(INVALID_CATALOG_NAME, "template {}", missing.message)),
     };
     let template = locked(env, TableLock::Share, find_template).await?;
+    new.ctype = ctype_of_copy(&template, options.ctype.as_deref())?;
     take_name(env, name).await?;
     require_unused(env, "source database", &template).await?;
     let own = env.local.handle.activity.lock().origin;

@@ -448,6 +448,13 @@ impl Dropping {
                 self.relation(env, oid).await?;
             }
         }
+        for listed in env.access.directory().extensions.iter().filter(|it| it.schema == schema) {
+            env.access.seize(listed.oid).await?;
+            if env.access.directory().extension(listed.oid).is_some_and(|it| it.schema == schema) {
+                self.allow(env, format!("extension {}", listed.name))?;
+                Box::pin(super::extension::remove(env, listed.oid, self)).await?;
+            }
+        }
         for listed in self.survey.get().iter().flat_map(|(_, listed)| listed.routines.iter()) {
             if listed.schema == schema {
                 Box::pin(self.dependent_routine(env, listed.oid, |_| true)).await?;

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use baton_catalog::{
-    Collation, Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning, Named, OrSqlError,
-    PatternClass, Semantics, StoredSql, Table,
+    Collation, Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning, Named, OperatorClass,
+    OrSqlError, Semantics, StoredSql, Table,
 };
 use baton_query::Purpose;
 use baton_syntax::{CreateIndex, Kind, Name};
 use baton_transactions::TableLock;
-use baton_values::{Oid, Result, SqlError, Type, sql_error};
+use baton_values::{Oid, Result, SortOrder, SqlError, Type, sql_error};
 
 use super::column::require_collatable;
 use super::concurrently::{Backfill, locate, retire};
@@ -51,10 +51,12 @@ pub(super) fn label(sql: &StoredSql) -> Result<String> {
     })
 }
 
-fn require_accepted(class: PatternClass, ty: Type) -> Result<()> {
+fn require_accepted(class: OperatorClass, ty: Type) -> Result<()> {
     let name = class.name();
     match (class.input(), ty) {
         (Type::Text, Type::Text | Type::Varchar) | (Type::Bpchar, Type::Bpchar) => Ok(()),
+        (Type::Jsonb, Type::Jsonb) => Ok(()),
+        (Type::AnyArray, Type::Array(_)) if ty.is_ordered() => Ok(()),
         // It would ignore trailing spaces.
         (Type::Bpchar, Type::Text | Type::Varchar) => {
             Err(SqlError::unsupported(format_args!("the operator class \"{name}\" on {ty}")))
@@ -106,9 +108,10 @@ impl Draft<'_> {
             Some(name) => name.clone(),
             None => self.unused_name(&[labels, create.include.clone()].concat(), "idx").await?,
         };
-        let kind = if create.unique { IndexKind::Unique } else { IndexKind::Plain };
-        let mut index =
-            self.new_index(name, kind, parts, positions(&self.table, &create.include)?).await?;
+
+        let mut index = self
+            .new_index(name, create.kind, parts, positions(&self.table, &create.include)?)
+            .await?;
         index.columns_used.extend(read);
         index.columns_used.sort_unstable();
         index.columns_used.dedup();
@@ -120,14 +123,19 @@ impl Draft<'_> {
         &self,
         name: String,
         kind: IndexKind,
-        parts: Vec<IndexPart>,
+        mut parts: Vec<IndexPart>,
         include: Vec<usize>,
     ) -> Result<Index> {
         if parts.len() + include.len() > MAX_INDEX_COLUMNS {
             let message = format!("cannot use more than {MAX_INDEX_COLUMNS} columns in an index");
             return Err(sql_error!(TOO_MANY_COLUMNS, "{message}"));
         }
-        self.require_ordered(&parts)?;
+        let is_sorted = |part: &IndexPart| part.order != SortOrder::ASCENDING;
+        if kind == IndexKind::Inverted && (!include.is_empty() || parts.iter().any(is_sorted)) {
+            return Err(SqlError::unsupported("an order or INCLUDE in a GIN index"));
+        }
+        self.require_indexable(kind, &parts)?;
+        parts.iter_mut().for_each(|part| _ = part.class.take_if(|class| class.is_default()));
         let mut columns_used: Vec<_> =
             parts.iter().filter_map(IndexPart::column).chain(include.clone()).collect();
         columns_used.sort_unstable();
@@ -149,21 +157,28 @@ impl Draft<'_> {
         })
     }
 
-    pub(super) fn require_ordered(&self, parts: &[IndexPart]) -> Result<()> {
+    pub(super) fn require_indexable(&self, kind: IndexKind, parts: &[IndexPart]) -> Result<()> {
+        let (is_inverted, method) = (kind == IndexKind::Inverted, kind.method());
         for part in parts {
             let ty = match part.key {
                 Key::Column(column) => self.table.columns[column].ty,
                 Key::Expression { ty, .. } => ty,
             };
             require_collatable(ty, part.collation)?;
-            if let Some(class) = part.class {
-                require_accepted(class, ty)?;
-            } else if !ty.is_ordered() {
-                return Err(sql_error!(
-                    UNDEFINED_OBJECT,
-                    "data type {ty} has no default operator class for access method \"btree\""
-                ));
-            }
+            let has_default =
+                ty.is_ordered() && (!is_inverted || matches!(ty, Type::Jsonb | Type::Array(_)));
+            let fault = match part.class {
+                Some(class) if class.is_inverted() != is_inverted => {
+                    format!("operator class \"{}\" does not exist", class.name())
+                }
+                Some(class) => {
+                    require_accepted(class, ty)?;
+                    continue;
+                }
+                None if has_default => continue,
+                None => format!("data type {ty} has no default operator class"),
+            };
+            return Err(sql_error!(UNDEFINED_OBJECT, "{fault} for access method \"{method}\""));
         }
         Ok(())
     }
@@ -262,7 +277,7 @@ pub(super) async fn reindex_concurrently(env: &Env, kind: Kind, name: &Name) -> 
         let twin = Index {
             oid: env.access.new_oid().await?,
             name: draft.unused_name(&[], "ccnew").await?,
-            kind: if model.is_unique() { IndexKind::Unique } else { IndexKind::Plain },
+            kind: if model.is_unique() { IndexKind::Unique } else { model.kind },
             complete_since: None,
             computed_by: Semantics::CURRENT,
             ..model.clone()

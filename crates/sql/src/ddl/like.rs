@@ -149,7 +149,9 @@ impl Draft<'_> {
         let name = match old.kind {
             IndexKind::PrimaryKey => self.unused_name(&[], "pkey").await?,
             IndexKind::UniqueConstraint => self.unused_name(&labels, "key").await?,
-            IndexKind::Plain | IndexKind::Unique => self.unused_name(&labels, "idx").await?,
+            IndexKind::Plain | IndexKind::Unique | IndexKind::Inverted => {
+                self.unused_name(&labels, "idx").await?
+            }
         };
         let predicate = match &old.predicate {
             Some(sql) => Some(self.adopt(sql, &model.table).await?),

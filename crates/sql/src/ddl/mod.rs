@@ -15,6 +15,8 @@ mod database;
 mod defaults;
 mod directory;
 mod drop;
+pub(crate) mod events;
+mod extension;
 mod grant;
 mod index;
 mod like;
@@ -57,8 +59,7 @@ type Env = Rc<Environment>;
 /// Returns the command's tag. Only the query of a `CREATE TABLE AS` can use the call's parameters.
 pub(crate) async fn run(env: &Env, ddl: &Ddl, call: Call<'_>) -> Result<String> {
     let tag = tag(ddl);
-    env.require_writable(&tag)?;
-    env.access.refresh().await?;
+
     match ddl {
         Ddl::CreateTable(create) => {
             if let Some(rows) = Box::pin(table::create(env, create, call)).await? {

@@ -73,6 +73,8 @@ impl Draft<'_> {
                 self.rebuild_index(index).await?;
             }
         } else {
+            let (fills, converts) = (!refill.fills.is_empty(), !refill.conversions.is_empty());
+            super::events::before_rewrite(self.env, original.oid, fills, converts).await?;
             let read = refill.conversions.iter().flat_map(|(_, conversion)| conversion.columns());
             refill.dropped = read.filter(|at| stored.columns[*at].dropped).collect();
             // Dropping the primary key has rewritten the rows, and left those columns out.

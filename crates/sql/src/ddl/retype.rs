@@ -140,8 +140,11 @@ impl Draft<'_> {
     ) -> Result<()> {
         let among =
             |used: &[usize]| retypes.iter().filter(|it| used.contains(&it.at)).collect::<Vec<_>>();
-        // An expression may compute something else from the same value of another type.
-        let matters = |retype: &&Retype| !retype.keeps_values || retype.to.ty != retype.before.ty;
+        // An expression may compute something else from the same value of another type, or collation.
+        let matters = |Retype { keeps_values, to, collation, before, .. }: &&Retype| {
+            !keeps_values
+                || (to.ty, to.domain, *collation) != (before.ty, before.domain, before.collation)
+        };
         let Table { mut checks, mut indexes, .. } = self.table.clone();
         for check in &mut checks {
             let retypes = among(&check.columns_used);
@@ -164,7 +167,7 @@ impl Draft<'_> {
             if let Some(sql) = &mut index.predicate {
                 self.keep_meaning(old, sql, Purpose::IndexPredicate, &retypes).await?;
             }
-            self.require_ordered(&index.parts)?;
+            self.require_indexable(index.kind, &index.parts)?;
         }
         (self.table.checks, self.table.indexes) = (checks, indexes);
         Ok(())

@@ -215,6 +215,8 @@ async fn is_needed_in(access: &Access, role: Oid) -> Result<bool> {
         || directory.schemas.iter().any(|schema| has(schema.owner, &schema.acl))
         || access.default_privileges().await?.iter().any(|it| has(it.creator, &it.acl))
         || directory.enums.iter().any(|found| found.owner == role)
+        || directory.extensions.iter().any(|extension| extension.owner == role)
+        || directory.event_triggers.iter().any(|trigger| trigger.owner == role)
         || directory.domains.iter().any(|domain| domain.owner == role || domain.refers_to(role))
         || listed
             .relations

@@ -177,12 +177,7 @@ pub(super) fn cast_operands(sql: &mut StoredSql, casts: Vec<(Range<usize>, Type)
     let binding = Arc::make_mut(sql.binding.as_mut().expect("it has just been bound"));
     let mut insertions = BTreeMap::<usize, String>::new();
     for (bytes, ty) in casts {
-        // A bare `character` would mean a length of one.
-        let name = match (ty, ty.element()) {
-            (Type::Bpchar, _) => "bpchar".to_owned(),
-            (_, Some(Type::Bpchar)) => "bpchar[]".to_owned(),
-            _ => ty.to_string(),
-        };
+        let name = baton_values::unlimited_type_name(&baton_values::NoSession, ty);
         let is_a_name = binding.marks.iter().any(|mark| mark.bytes == bytes);
         let (open, close) = if is_a_name { ("(", "") } else { ("((", ")") };
         *insertions.entry(bytes.start).or_default() += open;

@@ -4,7 +4,7 @@ use baton_catalog::{Enabled, Events, Named, Privileges, Relation, Table, Timing,
 use baton_syntax::code::{CreateTrigger, Event};
 use baton_syntax::{Alteration, Name, Triggers};
 use baton_transactions::TableLock;
-use baton_values::{Oid, Result, SqlError, sql_error};
+use baton_values::{Oid, Result, SqlError, Type, sql_error};
 
 use super::naming::has_constraint;
 use super::stored::names_column;
@@ -21,6 +21,7 @@ pub(super) async fn create(env: &Env, create: &CreateTrigger) -> Result<()> {
         _ => unreachable!("only tables and views bear triggers"),
     };
     let (events, columns) = events(create, &table)?;
+    let [old_table, new_table] = transition_tables(create, &relation)?;
     let mut trigger = Trigger {
         oid: env.access.new_oid().await?,
         name: create.name.clone(),
@@ -28,8 +29,10 @@ pub(super) async fn create(env: &Env, create: &CreateTrigger) -> Result<()> {
         events,
         columns,
         for_each_row: create.is_for_each_row,
+        old_table,
+        new_table,
         condition: None,
-        function: function(env, &create.function).await?,
+        function: function(env, &create.function, Type::Trigger).await?,
         arguments: create.arguments.clone(),
         deferral: create.deferral,
         enabled: Enabled::OnOrigin,
@@ -121,6 +124,44 @@ fn check_form(create: &CreateTrigger, relation: &Relation) -> Result<()> {
     }
 }
 
+/// The names of the old rows and of the new ones.
+fn transition_tables(create: &CreateTrigger, relation: &Relation) -> Result<[Option<String>; 2]> {
+    let invalid = |message: &str| Err(sql_error!(INVALID_OBJECT_DEFINITION, "{message}"));
+    let mut names = [None, None];
+    for (name, is_new) in &create.transition_tables {
+        match &create.events[..] {
+            _ if matches!(relation, Relation::View(_)) => {
+                return Err(sql_error!(
+                    WRONG_OBJECT_TYPE,
+                    "triggers on views cannot have transition tables"
+                ));
+            }
+            _ if create.timing != Timing::After => {
+                return invalid("only an AFTER trigger can have transition tables");
+            }
+            [Event::Insert] if !is_new => {
+                return invalid("an INSERT trigger cannot have an OLD TABLE");
+            }
+            [Event::Delete] if *is_new => {
+                return invalid("a DELETE trigger cannot have a NEW TABLE");
+            }
+            [Event::Insert | Event::Delete] => {}
+            [Event::Update(columns)] if columns.is_empty() => {}
+            _ => {
+                return Err(SqlError::unsupported(
+                    "a transition table for TRUNCATE, for several events or for a list of columns",
+                ));
+            }
+        }
+        if names[usize::from(*is_new)].replace(name.clone()).is_some() || names[0] == names[1] {
+            return invalid(
+                "OLD TABLE and NEW TABLE can each be given once, and with different names",
+            );
+        }
+    }
+    Ok(names)
+}
+
 /// With the columns of `UPDATE OF`.
 fn events(create: &CreateTrigger, table: &Table) -> Result<(Events, Vec<usize>)> {
     let (mut events, mut columns) = (Events::empty(), Vec::new());
@@ -144,7 +185,8 @@ fn events(create: &CreateTrigger, table: &Table) -> Result<(Events, Vec<usize>)>
     Ok((events, columns))
 }
 
-async fn function(env: &Env, name: &Name) -> Result<Oid> {
+/// The one without inputs, which must return this type.
+pub(super) async fn function(env: &Env, name: &Name, result: Type) -> Result<Oid> {
     let overloads = env.access.routines(name.qualifier(), &name.name).await?;
     let Some(function) = overloads.iter().find(|it| it.inputs().next().is_none()) else {
         return Err(match baton_values::Postgres::Function.has(&name.name) {
@@ -155,10 +197,10 @@ async fn function(env: &Env, name: &Name) -> Result<Oid> {
         });
     };
     env.access.require_execute(env.access.role(), function)?;
-    if !function.is_for_triggers() {
+    if function.result.ty != result {
         return Err(sql_error!(
             INVALID_OBJECT_DEFINITION,
-            "function {name} must return type trigger"
+            "function {name} must return type {result}"
         ));
     }
     env.access.pin(function.oid).await.map(|()| function.oid)
@@ -201,7 +243,11 @@ pub(super) async fn drop(env: &Env, name: &str, table: &Name, if_exists: bool) -
     let mut relation = bearer(Some(found), table)?;
     let at = match position(&relation, name) {
         Ok(at) => at,
-        Err(missing) => return skip_or_fail(env, if_exists, missing),
+        Err(missing) if !if_exists => return Err(missing),
+        Err(_) => {
+            let message = format!("trigger \"{name}\" for relation \"{table}\" does not exist");
+            return skip_or_fail(env, true, sql_error!(UNDEFINED_OBJECT, "{message}"));
+        }
     };
     if let Relation::Table(table) = &relation {
         super::require_not_in_use(env, "drop a trigger of", table)?;

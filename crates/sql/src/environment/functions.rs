@@ -27,6 +27,9 @@ declare_functions! {
     getdatabaseencoding() -> Name, Stable;
     pg_is_in_recovery() -> Bool, Volatile;
     pg_backend_pid() -> Int4, Stable;
+    current_query() -> Text, Volatile;
+    inet_client_addr() -> Inet, Stable;
+    inet_client_port() -> Int4, Stable;
     pg_blocking_pids(Int4) -> Array(Int4.oid()), Volatile;
     pg_cancel_backend(Int4) -> Bool, Volatile;
     pg_terminate_backend(Int4) -> Bool, Volatile;
@@ -143,6 +146,11 @@ impl Environment {
             "getdatabaseencoding" => "UTF8".into(),
             "pg_is_in_recovery" => false.into(),
             "pg_backend_pid" => self.local.handle.key.pid.into(),
+            "current_query" => self.local.handle.activity.lock().query.as_deref().into(),
+            "inet_client_addr" => self.local.handle.activity.lock().client.map(|it| it.ip()).into(),
+            "inet_client_port" => {
+                self.local.handle.activity.lock().client.map(|it| i32::from(it.port())).into()
+            }
             "baton_node_id" => i32::from(self.service.life.node().0).into(),
             "baton_hold_spare_locks" => {
                 self.require_superuser("hold spare locks")?;

@@ -372,6 +372,14 @@ impl Environment {
         Ok(listing)
     }
 
+    /// Has the code that a statement runs next see that statement's own changes of definitions.
+    pub fn forget_listings(&self) {
+        self.frames.start_epoch();
+        self.snapshots_listing.take();
+        let had_listing = self.listing.take().is_some();
+        self.owes_listing.update(|owes| owes || had_listing);
+    }
+
     pub fn has_listing(&self) -> bool {
         self.listing.borrow().is_some()
     }
@@ -428,6 +436,16 @@ impl Context for Environment {
 
     fn is_label_uncommitted(&self, oid: Oid, position: i64) -> bool {
         self.new_labels.borrow().contains(&(oid, position))
+    }
+
+    fn report_of(&self, event: &str) -> Option<Vec<Vec<Value>>> {
+        match &*self.frames.event.borrow() {
+            Some((running, report)) if running.name() == event => Some(report.clone()),
+            // Any event trigger may ask for the commands that are done.
+            running => {
+                (running.is_some() && event == baton_catalog::DdlEvent::End.name()).then(Vec::new)
+            }
+        }
     }
 
     fn object_name(&self, alias: Type, oid: Oid) -> Option<String> {

@@ -178,11 +178,12 @@ impl Runner {
             prepare_for_commits(caller).await?;
         }
         self.start_statement(caller).await?;
-        let tag = {
+        let statement = async {
             let _defining =
                 env.start_defining(Some(ddl), self.block.portals.relations_being_read())?;
-            Box::pin(ddl::run(env, ddl, call)).await?
+            Box::pin(ddl::run(env, ddl, call)).await
         };
+        let tag = Box::pin(ddl::events::around(env, ddl, statement)).await?;
         env.require_labels()?;
         if alone.is_some() {
             self.block.commit(caller).await?;

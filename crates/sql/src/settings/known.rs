@@ -108,7 +108,7 @@ pub(crate) static KNOWN: &[Known] = &[
     reported("is_superuser", "off", Form::ReadOnly),
     quiet("jit", "off", Form::Bool),
     quiet("lc_collate", "C", Form::ReadOnly),
-    quiet("lc_ctype", "C", Form::ReadOnly),
+    quiet("lc_ctype", "C.UTF-8", Form::ReadOnly),
     quiet("lc_messages", "C", Form::Fixed(&["posix", "en_us.utf-8"])),
     quiet("lc_monetary", "C", Form::Fixed(&["posix"])),
     quiet("lc_numeric", "C", Form::Fixed(&["posix"])),

@@ -258,6 +258,9 @@ impl Settings {
     ) -> Result<Self> {
         let mut values = Values::of(user.oid);
         values.put("session_authorization", &user.name, directory)?;
+        if values.get("lc_ctype") != Some(directory.ctype().name()) {
+            values.put("lc_ctype", directory.ctype().name(), directory)?;
+        }
         let mut settings = Self::from(Rc::new(values));
         for (name, value) in defaults {
             warnings

@@ -66,15 +66,7 @@ impl Procedure {
 /// The names of a type's input, output, receive and send functions, by which some drivers choose
 /// their codecs.
 pub fn codec_names(ty: Type) -> [String; 4] {
-    use Type::*;
-    let separated =
-        matches!(ty.category(), Category::DateTime | Category::Pseudo | Category::Composite)
-            || matches!(
-                ty,
-                Array(_) | Enum(_) | Interval | Numeric | Uuid | Json | Jsonb | NodeTree
-            );
-    let separator = if separated { "_" } else { "" };
-    ["in", "out", "recv", "send"].map(|verb| format!("{}{separator}{verb}", ty.name()))
+    ["in", "out", "recv", "send"].map(|verb| ty.codec_name(verb))
 }
 
 fn codecs(ty: Type) -> impl Iterator<Item = Procedure> {
@@ -82,9 +74,8 @@ fn codecs(ty: Type) -> impl Iterator<Item = Procedure> {
     let (more, own): (&[Type], _) = match ty {
         Array(_) => (&[Oid, Int4], AnyArray),
         Enum(_) => (&[Oid], AnyEnum),
-        Bpchar | Varchar | Numeric | Time | Timestamp | Timestamptz | Interval | Record => {
-            (&[Oid, Int4], ty)
-        }
+        Bit | Varbit | Bpchar | Varchar | Numeric | Time | Timestamp | Timestamptz | Interval
+        | Record => (&[Oid, Int4], ty),
         _ => (&[], ty),
     };
     let [cstring, internal] = CODEC_TYPES.map(|(oid, name)| (oid, name.to_owned()));
@@ -117,7 +108,9 @@ fn window_functions() -> impl Iterator<Item = Procedure> {
 /// The codecs come first, under the OIDs that stored `regproc` values know. The others follow in
 /// order of name and arguments, so that every node gives them the same OIDs.
 static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
-    let last = [Type::TEXT_ARRAY, Type::Enum(0), Type::RefCursor, Type::Trigger];
+    use Type::{Bit, Cidr, Enum, EventTrigger, Inet, RefCursor, Trigger, Varbit};
+    let last =
+        [Type::TEXT_ARRAY, Enum(0), RefCursor, Trigger, EventTrigger, Bit, Varbit, Inet, Cidr];
     let types = Type::BUILT_IN.iter().copied().filter(|ty| !last.contains(ty)).chain(last);
     let codecs: Vec<_> = types.flat_map(codecs).collect();
     let mut all: Vec<_> = window_functions().collect();

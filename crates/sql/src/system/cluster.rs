@@ -116,7 +116,7 @@ pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
         };
         set!(
             out,
-            client_addr = session.client.map(|client| client.ip().to_canonical().to_string()),
+            client_addr = session.client.map(|client| Value::from(client.ip())),
             client_port = session.client.map(|client| i32::from(client.port())),
             backend_type = "client backend",
             backend_start = Value::Timestamp(session.connected),

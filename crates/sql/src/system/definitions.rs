@@ -121,10 +121,11 @@ impl Source<'_> {
         let predicate =
             |sql: String| format!(" WHERE {}", if pretty { sql } else { enclosed(&sql) });
         format!(
-            "CREATE {}INDEX {} ON {} USING btree ({parts}){}{}{}",
+            "CREATE {}INDEX {} ON {} USING {} ({parts}){}{}{}",
             when(index.is_unique(), "UNIQUE "),
             quote_ident(&index.name),
             short.unwrap_or_else(|| self.names.qualify(table.schema, &table.name)),
+            index.kind.method(),
             included(table, index),
             when(!index.nulls_distinct, " NULLS NOT DISTINCT"),
             index

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use baton_catalog::{ColumnDefault, Language, Relation, StoredSql, Table};
+use baton_catalog::{ColumnDefault, Language, PLPGSQL_EXTENSION, Relation, StoredSql, Table};
 use baton_values::{Oid, Type};
 
 use super::Source;
 use super::listing::{Constraint, columns_of};
 use super::relations::has_row_type;
-use super::routines::{PLPGSQL_EXTENSION, language_oid};
+use super::routines::language_oid;
 use super::table::{Output, class, row, set};
 
 /// A catalog, an OID in it, and a column's number or else zero.
@@ -94,7 +94,16 @@ impl Source<'_> {
     fn dependencies_of_code(&self, out: &mut Output) {
         let language = ("pg_language", language_oid(Language::PlPgSql), 0);
         depends(out, language, ("pg_extension", PLPGSQL_EXTENSION, 0), "e");
+        for trigger in &self.names.directory.event_triggers {
+            self.needs(out, ("pg_event_trigger", trigger.oid, 0), [trigger.function]);
+        }
+        for extension in &self.names.directory.extensions {
+            self.needs(out, ("pg_extension", extension.oid, 0), [extension.schema]);
+        }
         for routine in self.listing.routines.iter() {
+            if let Some(extension) = routine.extension {
+                depends(out, ("pg_proc", routine.oid, 0), ("pg_extension", extension, 0), "e");
+            }
             self.needs(out, ("pg_proc", routine.oid, 0), routine.objects().chain([routine.schema]));
         }
         for (relation, trigger) in self.each_trigger() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use baton_catalog::{DefaultScope, Relation, SUPERUSER, Schema};
-use baton_syntax::code::PLPGSQL_COMMENT;
+
 use baton_values::{Oid, Type, Value};
 
 use super::Source;
@@ -11,7 +11,12 @@ use super::listing::columns_of;
 use super::table::{Output, array, class, row, set};
 
 pub const HEAP: Oid = 2;
-pub const BTREE: Oid = 403;
+const BTREE: Oid = 403;
+const GIN: Oid = 2742;
+
+pub fn index_method(is_inverted: bool) -> Oid {
+    if is_inverted { GIN } else { BTREE }
+}
 
 pub fn assignments(settings: &[(String, String)]) -> Value {
     array(settings.iter().map(|(name, value)| format!("{name}={value}")))
@@ -21,6 +26,7 @@ pub fn assignments(settings: &[(String, String)]) -> Value {
 pub fn access_methods(out: &mut Output) {
     row!(out, oid = HEAP, amname = "heap", amtype = "t");
     row!(out, oid = BTREE, amname = "btree", amtype = "i");
+    row!(out, oid = GIN, amname = "gin", amtype = "i");
 }
 
 pub fn tablespace(out: &mut Output) {
@@ -41,6 +47,7 @@ impl Source<'_> {
             row!(out, oid = database.oid, datname = &database.name, datdba = database.owner);
             set!(
                 out,
+                datctype = database.ctype.name(),
                 datistemplate = database.is_template,
                 datallowconn = database.allows_connections
             );
@@ -141,12 +148,11 @@ impl Source<'_> {
         directory.enums.iter().for_each(|it| add("pg_type", it.oid, 0, &it.comment));
         directory.domains.iter().for_each(|it| add("pg_type", it.oid, 0, &it.comment));
         self.listing.routines.iter().for_each(|it| add("pg_proc", it.oid, 0, &it.comment));
-        add(
-            "pg_extension",
-            super::routines::PLPGSQL_EXTENSION,
-            0,
-            &Some(PLPGSQL_COMMENT.to_owned()),
-        );
+        directory
+            .event_triggers
+            .iter()
+            .for_each(|it| add("pg_event_trigger", it.oid, 0, &it.comment));
+        directory.all_extensions().for_each(|it| add("pg_extension", it.oid, 0, &it.comment));
         for relation in relations {
             match relation {
                 Relation::Composite(_) => {

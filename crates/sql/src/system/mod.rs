@@ -11,6 +11,7 @@ mod definitions;
 mod dependencies;
 mod directory;
 mod domains;
+mod extensions;
 mod functions;
 mod listing;
 mod names;
@@ -39,7 +40,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 pub(crate) use listing::Listing;
 pub(crate) use names::Names;
 pub use page::{HotRow, hot_rows};
-pub(crate) use table::definitions;
+pub(crate) use table::{class, definitions};
 
 use crate::environment::Environment;
 use table::Output;
@@ -193,10 +194,14 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "pg_enum" => source.enum_labels(out),
         "pg_proc" => source.routines(key, out),
         "pg_trigger" => source.triggers(out),
+        "pg_event_trigger" => source.event_triggers(out),
         "pg_operator" => built_ins::operators(out),
         "pg_cast" => built_ins::casts(out),
         "pg_language" => routines::languages(out),
-        "pg_extension" => routines::extensions(out),
+        "pg_extension" => source.extensions(out),
+        "pg_available_extensions" | "pg_available_extension_versions" => {
+            source.available_extensions(out)
+        }
         "pg_opclass" => types::operator_classes(out),
         "pg_collation" => types::collations(out),
 

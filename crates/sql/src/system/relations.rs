@@ -2,11 +2,11 @@
 
 use baton_catalog::{
     Column, ColumnDefault, Deferral, Header, Identity, Index, IndexKind, IndexState, Key,
-    Privileges, ReferentialAction, Relation, Sequence, Table,
+    OperatorClass, Privileges, ReferentialAction, Relation, Sequence, Table,
 };
 use baton_values::{Oid, Result, Type};
 
-use super::directory::{BTREE, HEAP};
+use super::directory::{HEAP, index_method};
 use super::listing::{Constraint, columns_of};
 use super::table::{Output, array, row, set, vector};
 use super::{Source, types};
@@ -86,7 +86,8 @@ impl Source<'_> {
             }
             for index in relation.indexes() {
                 row!(out, oid = index.oid, relname = &index.name, relnamespace = *schema);
-                set!(out, relowner = *owner, relkind = "i", relam = BTREE, relfilenode = index.oid);
+                set!(out, relowner = *owner, relkind = "i", relfilenode = index.oid);
+                set!(out, relam = index_method(index.is_inverted()));
                 set!(out, relnatts = index.parts.len() + index.include.len());
                 set!(out, relpersistence = persistence);
             }
@@ -168,7 +169,13 @@ impl Source<'_> {
                 i32::from(order.descending) + 2 * i32::from(order.nulls_first)
             };
             let classes = parts.iter().zip(&columns).map(|(part, column)| {
-                part.class.map_or_else(|| types::operator_class(column.ty), types::pattern_class)
+                let implied = if column.ty == Type::Jsonb {
+                    OperatorClass::Jsonb
+                } else {
+                    OperatorClass::Array
+                };
+                let class = part.class.or(index.is_inverted().then_some(implied));
+                class.map_or_else(|| types::operator_class(column.ty), types::named_class)
             });
             let expressions = parts.iter().filter_map(|part| match &part.key {
                 Key::Expression { sql, .. } => Some(self.expression_text(table, sql)),

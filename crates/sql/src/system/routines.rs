@@ -1,8 +1,8 @@
 //! Users' functions and procedures in the catalogs, and as the SQL that would create them.
 
 use baton_catalog::{
-    Declared, Language, PG_CATALOG, PUBLIC_ROLE, Parallel, Parameter, ParameterMode, Privileges,
-    Routine, SUPERUSER,
+    Declared, Language, PLPGSQL_EXTENSION, PUBLIC_ROLE, Parallel, Parameter, ParameterMode,
+    Privileges, Routine, SUPERUSER,
 };
 use baton_syntax::read_name_list;
 use baton_values::{Oid, Type, Value, Volatility, quote_ident, quote_literal};
@@ -13,10 +13,9 @@ use super::standard::yes_or_no;
 use super::table::{Output, array, row, set, vector};
 use super::{Source, built_ins};
 
-pub const PLPGSQL_EXTENSION: Oid = 13559;
-
 pub fn language_oid(language: Language) -> Oid {
     match language {
+        Language::C => 13,
         Language::Sql => 14,
         Language::PlPgSql => 13563,
     }
@@ -24,6 +23,7 @@ pub fn language_oid(language: Language) -> Oid {
 
 pub fn languages(out: &mut Output) {
     row!(out, oid = built_ins::INTERNAL, lanname = "internal", lanowner = SUPERUSER);
+    row!(out, oid = language_oid(Language::C), lanname = Language::C.name(), lanowner = SUPERUSER);
     for language in Language::ALL {
         row!(out, oid = language_oid(language), lanname = language.name(), lanowner = SUPERUSER);
         set!(out, lanpltrusted = true);
@@ -32,11 +32,6 @@ pub fn languages(out: &mut Output) {
             set!(out, lanispl = true, lanplcallfoid = PLPGSQL_EXTENSION + 1);
         }
     }
-}
-
-pub fn extensions(out: &mut Output) {
-    row!(out, oid = PLPGSQL_EXTENSION, extname = "plpgsql", extversion = "1.0");
-    set!(out, extowner = SUPERUSER, extnamespace = PG_CATALOG);
 }
 
 /// Its letter in `pg_proc`, and its word in a definition.

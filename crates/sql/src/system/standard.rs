@@ -170,6 +170,7 @@ impl Source<'_> {
                 let bytes = first.map_or(1 << 30, |length| 4 * length);
                 return set!(out, character_maximum_length = first, character_octet_length = bytes);
             }
+            Type::Bit | Type::Varbit => return set!(out, character_maximum_length = first),
             Type::Date => return set!(out, datetime_precision = 0),
             Type::Time | Type::Timestamp | Type::Timestamptz | Type::Interval => {
                 set!(out, interval_type = spelled.strip_prefix("interval ").map(str::to_uppercase));

@@ -7,13 +7,44 @@ use super::Source;
 use super::definitions::{enclosed, when};
 use super::listing::columns_of;
 use super::standard::BEYOND_READING;
-use super::table::{Output, row, set, vector};
+use super::table::{Output, array, row, set, vector};
 
 fn orientation(trigger: &Trigger) -> &'static str {
     if trigger.for_each_row { "ROW" } else { "STATEMENT" }
 }
 
+fn enabled_code(enabled: Enabled) -> &'static str {
+    match enabled {
+        Enabled::OnOrigin => "O",
+        Enabled::OnReplica => "R",
+        Enabled::Always => "A",
+        Enabled::Never => "D",
+    }
+}
+
+fn referencing(trigger: &Trigger) -> String {
+    let tables = ["OLD", "NEW"].into_iter().zip(trigger.transition_tables());
+    let tables: String = tables
+        .filter_map(|(word, name)| Some(format!("{word} TABLE AS {} ", quote_ident(name?))))
+        .collect();
+    when(!tables.is_empty(), "REFERENCING ").to_owned() + &tables
+}
+
 impl Source<'_> {
+    pub(super) fn event_triggers(&self, out: &mut Output) {
+        for it in &self.names.directory.event_triggers {
+            row!(
+                out,
+                oid = it.oid,
+                evtname = &it.name,
+                evtevent = it.event.name(),
+                evtowner = it.owner
+            );
+            set!(out, evtfoid = it.function, evtenabled = enabled_code(it.enabled));
+            set!(out, evttags = (!it.tags.is_empty()).then(|| array(&it.tags)));
+        }
+    }
+
     pub(super) fn each_trigger(&self) -> impl Iterator<Item = (&Relation, &Trigger)> {
         self.scope.iter().flat_map(|it| it.triggers().iter().map(move |trigger| (it, trigger)))
     }
@@ -25,12 +56,7 @@ impl Source<'_> {
                 Timing::Before => 1 << 1,
                 Timing::InsteadOf => 1 << 6,
             };
-            let enabled = match trigger.enabled {
-                Enabled::OnOrigin => "O",
-                Enabled::OnReplica => "R",
-                Enabled::Always => "A",
-                Enabled::Never => "D",
-            };
+
             let arguments: Vec<u8> =
                 trigger.arguments.iter().flat_map(|it| it.bytes().chain([0])).collect();
             row!(
@@ -40,7 +66,9 @@ impl Source<'_> {
                 tgname = &trigger.name,
                 tgfoid = trigger.function,
                 tgtype = i32::from(trigger.events.bits() | u8::from(trigger.for_each_row) | timing),
-                tgenabled = enabled,
+                tgenabled = enabled_code(trigger.enabled),
+                tgoldtable = trigger.old_table.as_ref(),
+                tgnewtable = trigger.new_table.as_ref(),
                 tgconstraint = trigger.deferral.map_or(0, |_| trigger.oid + 1),
                 tgdeferrable = trigger.deferral.is_some_and(|it| it != Deferral::NotDeferrable),
                 tginitdeferred = trigger.deferral == Some(Deferral::InitiallyDeferred),
@@ -85,7 +113,7 @@ impl Source<'_> {
         let condition =
             condition.map(|sql| format!("WHEN ({}) ", if pretty { sql } else { enclosed(&sql) }));
         Some(format!(
-            "CREATE {}TRIGGER {} {} {} ON {} {}FOR EACH {} {}{}",
+            "CREATE {}TRIGGER {} {} {} ON {} {}{}FOR EACH {} {}{}",
             when(trigger.deferral.is_some(), "CONSTRAINT "),
             quote_ident(&trigger.name),
             trigger.timing.words(),
@@ -96,6 +124,7 @@ impl Source<'_> {
                 Deferral::InitiallyImmediate => "DEFERRABLE INITIALLY IMMEDIATE ",
                 Deferral::InitiallyDeferred => "DEFERRABLE INITIALLY DEFERRED ",
             }),
+            referencing(trigger),
             orientation(trigger),
             condition.unwrap_or_default(),
             self.action_text(trigger)?,
@@ -132,6 +161,8 @@ impl Source<'_> {
                     action_statement = self.action_text(trigger),
                     action_orientation = orientation(trigger),
                     action_timing = trigger.timing.words(),
+                    action_reference_old_table = trigger.old_table.as_ref(),
+                    action_reference_new_table = trigger.new_table.as_ref(),
                 );
             }
         }

@@ -1,12 +1,12 @@
 //! The catalogs of types, and of the collations that `pg_type` refers to.
 
-use baton_catalog::{Collation, Column, Domain, PG_CATALOG, PatternClass, SUPERUSER};
+use baton_catalog::{Collation, Column, Domain, OperatorClass, PG_CATALOG, SUPERUSER};
 use baton_values::{Category, Oid, Type};
 
 use super::Source;
 use super::built_ins::{codec_names, first_procedure_named};
 use super::definitions::enclosed;
-use super::directory::BTREE;
+use super::directory::index_method;
 use super::relations::has_row_type;
 use super::table::{Output, row, set};
 
@@ -36,7 +36,7 @@ impl Layout {
             _ => (false, "i"),
         };
         let storage = match ty {
-            Type::Numeric => "m",
+            Type::Numeric | Type::Inet | Type::Cidr => "m",
             _ if ty.length() == -1 => "x",
             _ => "p",
         };
@@ -84,6 +84,7 @@ pub fn collations(out: &mut Output) {
 fn ordered_as(ty: Type) -> Type {
     match ty {
         Type::Varchar => Type::Text,
+        Type::Cidr => Type::Inet,
         Type::Enum(_) => Type::AnyEnum,
         Type::Composite(_) => Type::Record,
         Type::Array(_) => Type::AnyArray,
@@ -95,11 +96,14 @@ pub fn operator_class(ty: Type) -> Oid {
     FIRST_OPERATOR_CLASS + ordered_as(ty).oid()
 }
 
-pub fn pattern_class(class: PatternClass) -> Oid {
+pub fn named_class(class: OperatorClass) -> Oid {
     match class {
-        PatternClass::Text => 4217,
-        PatternClass::Varchar => 4218,
-        PatternClass::Bpchar => 4219,
+        OperatorClass::Text => 4217,
+        OperatorClass::Varchar => 4218,
+        OperatorClass::Bpchar => 4219,
+        OperatorClass::Array => 9900,
+        OperatorClass::Jsonb => 9901,
+        OperatorClass::JsonbPath => 9902,
     }
 }
 
@@ -118,14 +122,20 @@ pub fn operator_classes(out: &mut Output) {
         row!(
             out,
             oid = operator_class(ty),
-            opcmethod = BTREE,
+            opcmethod = index_method(false),
             opcname = name,
             opcintype = ty.oid()
         );
         set!(out, opcnamespace = PG_CATALOG, opcowner = SUPERUSER, opcdefault = true);
     }
-    for class in PatternClass::ALL {
-        row!(out, oid = pattern_class(class), opcmethod = BTREE, opcname = class.name());
+    for class in OperatorClass::ALL {
+        row!(
+            out,
+            oid = named_class(class),
+            opcname = class.name(),
+            opcdefault = class.is_default()
+        );
+        set!(out, opcmethod = index_method(class.is_inverted()));
         set!(out, opcnamespace = PG_CATALOG, opcowner = SUPERUSER, opcintype = class.input().oid());
     }
 }

@@ -178,3 +178,18 @@ fn an_errand_runs_in_its_sessions_database() {
         }
     });
 }
+
+#[test]
+fn each_database_folds_case_its_own_way() {
+    story(async |nodes, mut admin| {
+        refuses(&mut admin, &[("CREATE DATABASE ascii LOCALE 'C'", "22023")]).await;
+        admin.run("CREATE DATABASE ascii LOCALE 'C' TEMPLATE template0").await;
+        admin.run("CREATE DATABASE copy TEMPLATE ascii").await;
+        admin.run("CREATE DATABASE unicode LC_CTYPE 'C.utf8'").await;
+        let sql = "SELECT lower('ÉA'), current_setting('lc_ctype') = datctype FROM pg_database
+            WHERE datname = current_database()";
+        for (database, answer) in [("ascii", "Éa|t"), ("copy", "Éa|t"), ("unicode", "éa|t")] {
+            assert_eq!(nodes[1].connect_to(database).await.ask(sql).await, answer);
+        }
+    });
+}

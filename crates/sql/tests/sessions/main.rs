@@ -27,6 +27,7 @@ mod harness;
 mod hot_rows;
 mod index_builds;
 mod interruptions;
+mod inverted;
 mod lives;
 mod metering;
 mod migrations;

@@ -243,7 +243,7 @@ fn what_is_not_implemented_is_refused_as_such() {
             "CREATE TABLE u (k int UNIQUE DEFERRABLE)",
             "CREATE TABLE u (v text COLLATE \"de_DE\")",
             "CREATE TABLE u (k int, EXCLUDE (k WITH =))",
-            "CREATE INDEX ON t USING gin (k)",
+            "CREATE INDEX ON t USING gist (k)",
             "CREATE MATERIALIZED VIEW v AS SELECT 1",
             "CREATE VIEW v AS SELECT * FROM t WITH CHECK OPTION",
             "CREATE FUNCTION f() RETURNS int AS $$ int4pl; $$ LANGUAGE internal",

@@ -133,6 +133,7 @@ macro_rules! scripts {
 scripts!(
     alter_table,
     alter_together,
+    bits_and_networks,
     bulk_inserts,
     calls,
     catalog_contents,
@@ -150,9 +151,12 @@ scripts!(
     cursors,
     domains,
     enums_and_schemas,
+    event_triggers,
+    extensions,
     foreign_key_checks,
     frameworks,
     indexes,
+    inverted_indexes,
     kept_constraints,
     long_keys,
     privileges,
@@ -180,6 +184,8 @@ scripts!(
     syntax,
     temporary,
     transactions,
+    transition_tables,
     trigger_firing,
+    unicode_case,
     views
 );

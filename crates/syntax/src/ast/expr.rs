@@ -128,6 +128,8 @@ pub enum Literal {
     /// A minus sign is part of it, so `-2147483648` is an integer.
     Number(Text),
     String(Text, Span),
+    /// A `b` and binary digits, or an `x` and hexadecimal ones.
+    Bits(Text),
     /// The field that `EXTRACT` takes, which is text whether or not it has quotes.
     Field(Text),
 }

@@ -12,7 +12,7 @@ impl Parser<'_> {
         let operand = match self.peek(0).kind {
             Kind::Number => Expr::Literal(Literal::Number(self.text())),
             Kind::String => self.string_literal(),
-            Kind::Bits => return self.unsupported("a bit string"),
+            Kind::Bits => Expr::Literal(Literal::Bits(self.text())),
             Kind::Parameter => {
                 let parameter = self.parameter()?;
                 self.with_path(parameter)?

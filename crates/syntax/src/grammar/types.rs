@@ -173,11 +173,14 @@ impl Parser<'_> {
         let mut ty = self.keyword_type()?.ok_or_else(|| self.unexpected())?;
         let (span, text) = (self.peek(0).span, self.string()?);
         self.interval_fields(&mut ty)?;
-        // Here alone, `char` without a length doesn't mean `char(1)`.
-        if matches!(ty.base, BaseType::Keywords("character" | "char" | "nchar"))
-            && ty.modifiers.is_empty()
-        {
-            ty.base = BaseType::Keywords("bpchar");
+        // Here alone, `char` without a length doesn't mean `char(1)`, and likewise for `bit`.
+        match ty.base {
+            _ if !ty.modifiers.is_empty() => {}
+            BaseType::Keywords("character" | "char" | "nchar") => {
+                ty.base = BaseType::Keywords("bpchar")
+            }
+            BaseType::Keywords("bit") => ty.base = BaseType::Keywords("\"bit\""),
+            _ => {}
         }
         Ok((text.into(), span, ty))
     }

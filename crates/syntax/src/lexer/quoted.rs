@@ -20,7 +20,9 @@ impl Lexer<'_> {
             text = self.with_code_points(&text, escape)?;
         }
         match (prefix, quote) {
-            (b'b' | b'x', _) => self.push(Kind::Bits, text),
+            (b'b' | b'x', _) => {
+                self.push(Kind::Bits, format!("{}{text}", char::from(prefix)).into())
+            }
             (_, b'\'') => self.push(Kind::String, text),
             _ if text.is_empty() => return Err(self.error("zero-length delimited identifier")),
             _ => self.push(Kind::QuotedName, cut_name(&text)),

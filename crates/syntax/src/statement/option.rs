@@ -74,8 +74,15 @@ impl Parser<'_> {
 
     /// `(name [= value], ...)`: tuning that changes no result and has no counterpart here.
     pub(super) fn storage_parameters(&mut self) -> Result<()> {
-        const TUNING: [&str; 5] =
-            ["fillfactor", "deduplicate_items", "parallel_workers", "autovacuum_", "toast"];
+        const TUNING: [&str; 7] = [
+            "fillfactor",
+            "fastupdate",
+            "gin_pending_list_limit",
+            "deduplicate_items",
+            "parallel_workers",
+            "autovacuum_",
+            "toast",
+        ];
         let one = |this: &mut Self| {
             let name = this.word()?;
             if !TUNING.iter().any(|known| name.starts_with(known)) {

@@ -1,6 +1,6 @@
 //! `CREATE`, `ALTER`, `DROP`, `TRUNCATE` and `COMMENT`, apart from the insides of tables and roles.
 
-use baton_catalog::{Collation, PatternClass};
+use baton_catalog::{Collation, IndexKind, OperatorClass};
 use baton_values::{KeywordClass, Result, SortOrder};
 
 use super::{CreateTable, DatabaseAction, Grant, Query, RoleOption, TableChange};
@@ -121,7 +121,7 @@ pub enum Alteration {
 pub struct CreateIndex {
     pub name: Option<String>,
     pub table: Name,
-    pub unique: bool,
+    pub kind: IndexKind,
     pub concurrently: bool,
     pub if_not_exists: bool,
     pub items: Vec<IndexItem>,
@@ -135,7 +135,7 @@ pub struct IndexItem {
     /// The text of a column's name or an expression.
     pub key: String,
     pub order: SortOrder,
-    pub class: Option<PatternClass>,
+    pub class: Option<OperatorClass>,
     pub collation: Option<Collation>,
 }
 
@@ -194,7 +194,7 @@ impl Parser<'_> {
     /// The kind of object that `verb` is about.
     fn kind(&mut self, verb: &str) -> Result<Kind> {
         const OTHERS: &str = "ACCESS METHOD,AGGREGATE,CAST,COLLATION,CONSTRAINT,\
-            CONVERSION,DEFAULT CONVERSION,EVENT TRIGGER,EXTENSION,\
+            CONVERSION,DEFAULT CONVERSION,\
             FOREIGN DATA WRAPPER,FOREIGN TABLE,LANGUAGE,LARGE OBJECT,MATERIALIZED VIEW,\
             OPERATOR CLASS,OPERATOR FAMILY,OPERATOR,OWNED,POLICY,PROCEDURAL LANGUAGE,\
             PUBLICATION,RECURSIVE VIEW,RULE,SERVER,STATISTICS,SUBSCRIPTION,SYSTEM,\
@@ -305,11 +305,15 @@ impl Parser<'_> {
         let name = (if_not_exists || !self.at("ON")).then(|| self.identifier()).transpose()?;
         self.expect("ON")?;
         let table = self.table_name()?;
-        if let Some(method) =
-            self.after("USING", Self::identifier)?.filter(|method| method != "btree")
-        {
-            return self.unsupported(format_args!("the index method \"{method}\""));
-        }
+        let kind = match (self.after("USING", Self::identifier)?.as_deref(), unique) {
+            (None | Some("btree"), false) => IndexKind::Plain,
+            (None | Some("btree"), true) => IndexKind::Unique,
+            (Some("gin"), false) => IndexKind::Inverted,
+            (Some("gin"), true) => return self.unsupported("a unique GIN index"),
+            (Some(method), _) => {
+                return self.unsupported(format_args!("the index method \"{method}\""));
+            }
+        };
         let items = self.list_in_parens(Self::index_item)?;
         let include =
             self.after("INCLUDE", |this| this.list_in_parens(Self::included))?.unwrap_or_default();
@@ -320,7 +324,7 @@ impl Parser<'_> {
         Ok(Ddl::CreateIndex(CreateIndex {
             name,
             table,
-            unique,
+            kind,
             concurrently,
             if_not_exists,
             items,
@@ -353,7 +357,7 @@ impl Parser<'_> {
         let (collation, mut class) = (self.collation()?, None);
         if self.is_ident(0) && !self.at("NULLS FIRST") && !self.at("NULLS LAST") {
             let name = self.name()?;
-            class = PatternClass::ALL.into_iter().find(|class| class.name() == name.name);
+            class = OperatorClass::ALL.into_iter().find(|class| class.name() == name.name);
             if class.is_none() || name.qualifier().is_some_and(|schema| schema != "pg_catalog") {
                 return self.unsupported(format_args!("the operator class \"{name}\""));
             }

@@ -2,7 +2,9 @@
 
 use super::text::{char_from_byte, char_to_byte};
 use crate::array::multidimensional;
+use crate::bits::Bits;
 use crate::error::time_out_of_range;
+use crate::inet::Inet;
 use crate::limits::check_items;
 use crate::time::{DAY, timestamp};
 use crate::{
@@ -112,6 +114,12 @@ fn read(cx: &dyn Context, ty: Type, bytes: &mut &[u8], room: usize) -> Result<Va
         Type::Float8 => f64::from_be_bytes(take(bytes)?).into(),
         Type::Numeric => Numeric::parse_binary(std::mem::take(bytes)).ok_or_else(malformed)?.into(),
         Type::Bytea => std::mem::take(bytes).into(),
+        Type::Bit | Type::Varbit => {
+            Bits::parse_binary(std::mem::take(bytes)).ok_or_else(malformed)?.into()
+        }
+        Type::Inet | Type::Cidr => {
+            Inet::parse_binary(ty, std::mem::take(bytes)).ok_or_else(malformed)?.into()
+        }
         Type::Uuid => Value::Uuid(take(bytes)?),
         Type::Date => Value::Date(match take_i32(bytes)? {
             date if timestamp::is_finite_date(date) => timestamp::checked_date(date.into())?,
@@ -168,7 +176,11 @@ pub fn write_binary(cx: &dyn Context, ty: Type, value: &Value, out: &mut Vec<u8>
         Value::Numeric(number) => number.write_binary(out),
         Value::Text(text) if ty == Type::Char => out.push(char_to_byte(text)),
         Value::Text(_) | Value::Bpchar(_) | Value::Enum(_) => write_text(cx, ty, value, out),
-        Value::Bytea(bytes) => out.extend(&bytes[..]),
+        Value::Bytea(bytes) => match ty {
+            Type::Bit | Type::Varbit => Bits::of(bytes).write_binary(out),
+            Type::Inet | Type::Cidr => Inet::of(bytes).write_binary(ty, out),
+            _ => out.extend(&bytes[..]),
+        },
         Value::Uuid(uuid) => out.extend(uuid),
         Value::Date(days) => out.extend(days.to_be_bytes()),
         Value::Time(micros) | Value::Timestamp(micros) => out.extend(micros.to_be_bytes()),

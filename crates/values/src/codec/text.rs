@@ -3,7 +3,9 @@
 use std::io::Write;
 
 use super::{bytes, composite};
+use crate::bits::Bits;
 use crate::error::invalid_input;
+use crate::inet::Inet;
 use crate::meter::{spend, spend_bytes};
 use crate::time::output::{self, Style};
 use crate::{
@@ -119,6 +121,8 @@ pub fn parse_text(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
         Uuid => Value::Uuid(bytes::parse_uuid(text).ok_or_else(invalid)?),
         Date | Time | Timestamp | Timestamptz => time::parse::parse(cx, ty, text)?,
         Interval => self::Interval::parse(text, NO_TYPMOD)?.into(),
+        Bit | Varbit => Bits::parse(text)?.into(),
+        Inet | Cidr => self::Inet::parse(ty, text)?.into(),
         Json => json::parse::check(text).map(|()| text.into())?,
         Jsonb => self::Jsonb::parse(text)?.into(),
         Enum(oid) => parse_enum(cx, oid, text)?,
@@ -126,8 +130,8 @@ pub fn parse_text(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
         Void => Value::VOID,
         Record => return Err(SqlError::unsupported("input of anonymous composite types")),
         Composite(relation) => composite::parse_record(cx, relation, text)?,
-        Trigger | Any | AnyArray | AnyElement | AnyNonArray | AnyEnum | AnyCompatible
-        | AnyCompatibleArray => {
+        Trigger | EventTrigger | Any | AnyArray | AnyElement | AnyNonArray | AnyEnum
+        | AnyCompatible | AnyCompatibleArray => {
             return Err(sql_error!(FEATURE_NOT_SUPPORTED, "cannot accept a value of type {ty}"));
         }
     })
@@ -170,10 +174,14 @@ pub fn write_text(cx: &dyn Context, ty: Type, value: &Value, out: &mut Vec<u8>) 
         Value::Bool(truth) => out.push(if *truth { b't' } else { b'f' }),
         Value::Float(number) => number::write_float(ty, *number, out),
         Value::Numeric(number) => write!(out, "{number}").expect("a vector takes any write"),
-        Value::Bytea(data) => {
-            out.extend(b"\\x");
-            bytes::write_hex(data, out);
-        }
+        Value::Bytea(data) => match ty {
+            Type::Bit | Type::Varbit => Bits::of(data).write_text(out),
+            Type::Inet | Type::Cidr => out.extend(Inet::of(data).to_text(ty).bytes()),
+            _ => {
+                out.extend(b"\\x");
+                bytes::write_hex(data, out);
+            }
+        },
         Value::Uuid(uuid) => bytes::write_uuid(uuid, out),
         Value::Date(date) => output::write_date(*date, out),
         Value::Time(micros) => output::write_time(*micros, out),

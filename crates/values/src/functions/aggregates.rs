@@ -32,7 +32,7 @@ impl Accumulator for Count {
 }
 
 /// Starts from the first input that is not NULL, and folds the others into it.
-struct Fold<F> {
+pub struct Fold<F> {
     state: Value,
     count: i64,
     step: F,
@@ -86,7 +86,7 @@ fn fold<F: Fn(&mut Value, &Value) -> Result<()>>(step: F) -> Fold<F> {
     }
 }
 
-fn combine<T: Into<Value>>(
+pub fn combine<T: Into<Value>>(
     step: impl Fn(&Value, &Value) -> Result<T>,
 ) -> Fold<impl Fn(&mut Value, &Value) -> Result<()>> {
     fold(move |state, next| step(state, next).map(|result| *state = result.into()))
@@ -233,6 +233,7 @@ fn extremes(r: &mut Registry) {
         Interval,
         Oid,
         Xid8,
+        Type::Inet,
         AnyArray,
         AnyEnum,
     ] {

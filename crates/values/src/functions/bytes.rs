@@ -20,7 +20,14 @@ const BASE64: GeneralPurpose = GeneralPurpose::new(
 /// How many bytes make one line of base64.
 const BASE64_LINE: usize = 57;
 
-fn part(bytes: &[u8], range: Range<i64>) -> &[u8] {
+pub fn new_bit(value: i64) -> Result<bool> {
+    match value {
+        0 | 1 => Ok(value == 1),
+        _ => Err(sql_error!(INVALID_PARAMETER_VALUE, "new bit must be 0 or 1")),
+    }
+}
+
+pub fn part<T>(bytes: &[T], range: Range<i64>) -> &[T] {
     let clamp = |place: i64| place.clamp(0, bytes.len() as i64) as usize;
     &bytes[clamp(range.start)..clamp(range.end)]
 }
@@ -94,8 +101,8 @@ fn bits(r: &mut Registry) {
         });
         r.add(set, &[Bytea, index, Int4], Bytea, move |c| {
             let ((at, shift), mut bytes) = (locate(c, width)?, c.bytes(0).to_vec());
-            if width == 1 && !matches!(c.int(2), 0 | 1) {
-                return Err(sql_error!(INVALID_PARAMETER_VALUE, "new bit must be 0 or 1"));
+            if width == 1 {
+                new_bit(c.int(2))?;
             }
             bytes[at] = bytes[at] & !(mask << shift) | (c.int(2) as u8) << shift;
             Ok(bytes)
@@ -111,14 +118,7 @@ fn hashes(r: &mut Registry) {
     r.add("sha256", &[Bytea], Bytea, |c| Ok(sha2::Sha256::digest(c.bytes(0)).to_vec()));
     r.add("sha384", &[Bytea], Bytea, |c| Ok(sha2::Sha384::digest(c.bytes(0)).to_vec()));
     r.add("sha512", &[Bytea], Bytea, |c| Ok(sha2::Sha512::digest(c.bytes(0)).to_vec()));
-    r.add("gen_random_uuid", &[], Uuid, |c| {
-        let random = u128::from(c.cx.random_u64()) << 64 | u128::from(c.cx.random_u64());
-        let mut uuid = random.to_be_bytes();
-        // Version 4, variant 1.
-        (uuid[6], uuid[8]) = (uuid[6] & 0x0F | 0x40, uuid[8] & 0x3F | 0x80);
-        Ok(Value::Uuid(uuid))
-    })
-    .volatile();
+    r.add("gen_random_uuid", &[], Uuid, |c| Ok(crate::extensions::random_uuid(c.cx))).volatile();
 }
 
 pub fn register(r: &mut Registry) {
@@ -150,6 +150,9 @@ pub fn register(r: &mut Registry) {
             Ok(bytes[..bytes.len() - cut].to_vec())
         });
     }
+    r.add("bit_count", &[Bytea], Int8, |c| {
+        Ok(c.bytes(0).iter().map(|byte| i64::from(byte.count_ones())).sum::<i64>())
+    });
     r.add("position", &[Bytea; 2], Int4, |c| {
         Ok(memchr::memmem::find(c.bytes(0), c.bytes(1)).map_or(0, |at| at as i64 + 1))
     });

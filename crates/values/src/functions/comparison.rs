@@ -17,7 +17,10 @@ const OPERATORS: [(&str, Comparison); 6] = [
 
 /// The types of a family share a kind of value, so they compare without a cast.
 const FAMILIES: [&[Type]; 3] = [&[Int2, Int4, Int8], &[Float4, Float8], &[Text, Name]];
-const ALONE: [Type; 18] = [
+const ALONE: [Type; 21] = [
+    Bit,
+    Varbit,
+    Inet,
     Bool,
     Numeric,
     Bpchar,

@@ -36,8 +36,27 @@ fn casts(r: &mut Registry) {
     }
 }
 
+/// `int8send` and its kin, which give a value's binary form.
+fn senders(r: &mut Registry) {
+    let scalars = Type::BUILT_IN.iter().copied().filter(|ty| ty.category() != Category::Pseudo);
+    let families =
+        [(Type::TEXT_ARRAY, AnyArray), (Type::Enum(0), AnyEnum), (Type::Record, Type::Record)];
+    for (named_after, ty) in scalars.map(|ty| (ty, ty)).chain(families) {
+        let name = named_after.codec_name("send");
+        if crate::Postgres::Function.has(&name) {
+            r.add(name.leak(), &[ty], Type::Bytea, |c| {
+                let mut bytes = Vec::new();
+                crate::write_binary(c.cx, c.types[0], &c.args[0], &mut bytes);
+                crate::check_size(bytes.len()).map(|()| bytes)
+            })
+            .stable_if(matches!(ty.category(), Category::Pseudo | Category::String));
+        }
+    }
+}
+
 pub fn register(r: &mut Registry) {
     casts(r);
+    senders(r);
     r.lacks("timestamptz", &[Type::Date, Type::Time]);
     r.lacks("timestamptz", &[Type::Timestamptz, Int4]);
     r.lacks("length", &[Type::Bytea, Type::Name]);

@@ -16,12 +16,16 @@ use crate::{MAX_ARRAY_ITEMS, Result, SqlError, Type, Value, sql_error};
 fn options(c: &Call<'_>, flags: usize) -> Result<(Options, bool)> {
     let flags = c.optional(flags).map_or("", Value::as_str);
     let mut letters = flags.chars().filter(|letter| *letter != 'g');
-    let options = letters.try_fold(Options::default(), |options, letter| match letter {
-        'b' | 'e' => Err(SqlError::unsupported("a basic or extended regular expression")),
-        _ => options.with(letter).ok_or_else(|| {
-            sql_error!(INVALID_PARAMETER_VALUE, "invalid regular expression option: \"{letter}\"")
-        }),
-    });
+    let options =
+        letters.try_fold(Options::for_text(c.ctype, c.str(0)), |options, letter| match letter {
+            'b' | 'e' => Err(SqlError::unsupported("a basic or extended regular expression")),
+            _ => options.with(letter).ok_or_else(|| {
+                sql_error!(
+                    INVALID_PARAMETER_VALUE,
+                    "invalid regular expression option: \"{letter}\""
+                )
+            }),
+        });
     Ok((options?, flags.contains('g')))
 }
 
@@ -69,8 +73,18 @@ fn groups<'a>(text: &'a str, regex: &'a Regex) -> impl Iterator<Item = Result<Ve
     })
 }
 
-fn first_group(text: &str, pattern: &str) -> Result<Option<Value>> {
-    let found = groups(text, &*Regex::new(pattern, Options::default())?).next().transpose()?;
+fn is_like(c: &Call<'_>, mode: Mode) -> Result<bool> {
+    let (text, pattern) = (c.str(0), c.str(1));
+    if mode == Mode::IgnoreCase && !(text.is_ascii() && pattern.is_ascii()) {
+        let (text, pattern) = (c.ctype.lower_all(text)?, c.ctype.lower_all(pattern)?);
+        return like::matches(text.as_bytes(), pattern.as_bytes(), Mode::Text);
+    }
+    like::matches(text.as_bytes(), pattern.as_bytes(), mode)
+}
+
+fn first_group(c: &Call<'_>, pattern: &str) -> Result<Option<Value>> {
+    let regex = Regex::new(pattern, Options::for_text(c.ctype, c.str(0)))?;
+    let found = groups(c.str(0), &regex).next().transpose()?;
     Ok(found.map(|mut groups| groups.swap_remove(0)))
 }
 
@@ -135,16 +149,17 @@ fn operators(r: &mut Registry) {
         [(["~~", "!~~", "~", "!~"], false), (["~~*", "!~~*", "~*", "!~*"], true)]
     {
         let mode = if ignore_case { Mode::IgnoreCase } else { Mode::Text };
-        let mut options = Options::default();
-        options.ignore_case = ignore_case;
+
         for (index, wanted) in [(0, true), (1, false)] {
             for ty in [Text, Bpchar, Name] {
-                r.add(names[index], &[ty, Text], Bool, move |c| {
-                    Ok(like::matches(c.str(0).as_bytes(), c.str(1).as_bytes(), mode)? == wanted)
-                });
+                r.add(names[index], &[ty, Text], Bool, move |c| Ok(is_like(c, mode)? == wanted))
+                    .knows_letters = ignore_case;
                 r.add(names[2 + index], &[ty, Text], Bool, move |c| {
+                    let mut options = Options::for_text(c.ctype, c.str(0));
+                    options.ignore_case = ignore_case;
                     Ok(Regex::new(c.str(1), options)?.is_match(c.str(0))? == wanted)
-                });
+                })
+                .knows_letters();
             }
             if !ignore_case {
                 r.add(names[index], &[Bytea; 2], Bool, move |c| {
@@ -168,7 +183,8 @@ fn replacing(r: &mut Registry) {
                 &regex,
                 regex.find_all(c.str(0), 0).take(if global { usize::MAX } else { 1 }),
             )
-        });
+        })
+        .knows_letters();
     }
     for count in 4..=6 {
         r.add("regexp_replace", &[Text, Text, Text, Int4, Int4, Text][..count], Text, move |c| {
@@ -178,42 +194,50 @@ fn replacing(r: &mut Registry) {
             };
             let (start, regex) = (at_least(c, 3, 1)?, compile_global(c, 5)?.0);
             replace(c, &regex, matches_from(c.str(0), &regex, start).skip(skipped).take(taken))
-        });
+        })
+        .knows_letters();
     }
 }
 
 pub fn register(r: &mut Registry) {
     operators(r);
     replacing(r);
-    r.add("substring", &[Text; 2], Text, |c| first_group(c.str(0), c.str(1)));
+    r.add("substring", &[Text; 2], Text, |c| first_group(c, c.str(1))).knows_letters();
     r.add("substring", &[Text; 3], Text, |c| {
-        first_group(c.str(0), &like::similar_to_regex(c.str(1), c.str(2))?)
-    });
+        first_group(c, &like::similar_to_regex(c.str(1), c.str(2))?)
+    })
+    .knows_letters();
     for params in [&[Text; 2][..], &[Text; 3]] {
-        r.add("regexp_like", params, Bool, |c| compile(c, 2)?.is_match(c.str(0)));
+        r.add("regexp_like", params, Bool, |c| compile(c, 2)?.is_match(c.str(0))).knows_letters();
         r.add("regexp_match", params, Type::TEXT_ARRAY, |c| {
             Ok(groups(c.str(0), &*compile(c, 2)?).next().transpose()?.map(Value::array))
-        });
+        })
+        .knows_letters();
         r.add_set("regexp_matches", params, Type::TEXT_ARRAY, |c| {
             let (regex, global) = compile_global(c, 2)?;
             let found = groups(c.str(0), &regex).take(if global { MAX_ARRAY_ITEMS + 1 } else { 1 });
             let rows: Vec<_> = found.map(|found| found.map(Value::array)).collect();
             check_items(rows.len()).map(|()| rows)
-        });
-        r.add("regexp_split_to_array", params, Type::TEXT_ARRAY, |c| split(c).map(Value::array));
-        r.add_set("regexp_split_to_table", params, Text, |c| Ok(split(c)?.into_iter().map(Ok)));
+        })
+        .knows_letters();
+        r.add("regexp_split_to_array", params, Type::TEXT_ARRAY, |c| split(c).map(Value::array))
+            .knows_letters();
+        r.add_set("regexp_split_to_table", params, Text, |c| Ok(split(c)?.into_iter().map(Ok)))
+            .knows_letters();
     }
     for count in 2..=4 {
         r.add("regexp_count", &[Text, Text, Int4, Text][..count], Int4, |c| {
             let (start, regex) = (at_least(c, 2, 1)?, compile(c, 3)?);
             matches_from(c.str(0), &regex, start)
                 .try_fold(0, |count, found| found.map(|_| count + 1_i64))
-        });
+        })
+        .knows_letters();
     }
     for count in 2..=6 {
         r.add("regexp_substr", &[Text, Text, Int4, Int4, Text, Int4][..count], Text, |c| {
             Ok(nth_group(c, 4)?.map(|place| Value::text(&c.str(0)[place])))
-        });
+        })
+        .knows_letters();
     }
     for count in 2..=7 {
         r.add("regexp_instr", &[Text, Text, Int4, Int4, Int4, Text, Int4][..count], Int4, |c| {
@@ -226,6 +250,7 @@ pub fn register(r: &mut Registry) {
             }
             Ok(nth_group(c, 5)?
                 .map_or(0, |place| length(&c.str(0)[..[place.start, place.end][end]]) + 1))
-        });
+        })
+        .knows_letters();
     }
 }

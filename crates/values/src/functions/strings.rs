@@ -1,4 +1,4 @@
-//! Functions on text. Under the C collation, only ASCII letters have case.
+//! Functions on text.
 
 use std::ops::Range;
 
@@ -57,16 +57,6 @@ fn pad(c: &Call<'_>, on_left: bool) -> Result<Value> {
     check_size(missing)?;
     let padding: String = fill.chars().cycle().take(missing).collect();
     joined(&if on_left { [&padding, text] } else { [text, &padding] })
-}
-
-fn initcap(text: &str) -> String {
-    let mut in_word = false;
-    let convert = |c: char| {
-        let converted = if in_word { c.to_ascii_lowercase() } else { c.to_ascii_uppercase() };
-        in_word = c.is_ascii_alphanumeric();
-        converted
-    };
-    text.chars().map(convert).collect()
 }
 
 fn split_part(c: &Call<'_>) -> Result<Value> {
@@ -186,9 +176,9 @@ pub fn register(r: &mut Registry) {
         })
         .prints();
     }
-    r.add("lower", &[Text], Text, |c| Ok(c.str(0).to_ascii_lowercase()));
-    r.add("upper", &[Text], Text, |c| Ok(c.str(0).to_ascii_uppercase()));
-    r.add("initcap", &[Text], Text, |c| Ok(initcap(c.str(0))));
+    r.add("lower", &[Text], Text, |c| c.ctype.lower_all(c.str(0))).knows_letters();
+    r.add("upper", &[Text], Text, |c| c.ctype.upper_all(c.str(0))).knows_letters();
+    r.add("initcap", &[Text], Text, |c| c.ctype.capitalize(c.str(0))).knows_letters();
     r.add("reverse", &[Text], Text, |c| Ok(c.str(0).chars().rev().collect::<String>()));
     r.add("repeat", &[Text, Int4], Text, |c| {
         let count = c.int(1).max(0) as usize;

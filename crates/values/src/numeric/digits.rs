@@ -134,7 +134,10 @@ impl Numeric {
             _ if self.signum() < 0 => WIRE_NEGATIVE,
             _ => 0,
         };
-        let header = [groups.len() as u16, weight as u16, sign, self.scale() as u16];
+        // PostgreSQL reads a scale of 32 out of an infinity's flags, and `numeric_send` shows that.
+        let is_infinite = matches!(sign, WIRE_INFINITY | WIRE_NEGATIVE_INFINITY);
+        let scale = if is_infinite { 32 } else { self.scale() as u16 };
+        let header = [groups.len() as u16, weight as u16, sign, scale];
         out.extend(header.iter().chain(&groups).flat_map(|word| word.to_be_bytes()));
     }
 

@@ -8,10 +8,10 @@
 use std::ops::Range;
 
 use baton_model::{HashMap, HashSet};
+use regex_automata::Anchored;
 use regex_automata::hybrid::dfa::{Cache, DFA};
-use regex_automata::nfa::thompson::{self, WhichCaptures};
-use regex_automata::{Anchored, Input, MatchKind};
 
+use super::alphabet::Alphabet;
 use super::translate::{Branch, Piece, too_complex};
 use crate::meter::spend;
 use crate::{Result, sql_error};
@@ -37,6 +37,7 @@ pub struct Automata {
 
 pub struct Dissection<'a> {
     pub pattern: &'a str,
+    pub alphabet: &'a Alphabet,
     pub automata: &'a mut Automata,
     pub text: &'a str,
     /// By number, from 1.
@@ -55,12 +56,12 @@ impl Dissection<'_> {
         if !self.automata.made.contains_key(part) {
             let (least, most) = (part.1.0, part.1.1.map(|most| most.to_string()));
             let pattern = &self.pattern[part.0.clone()];
-            let config = DFA::config().match_kind(MatchKind::All).cache_capacity(CACHE_SIZE);
-            let dfa = DFA::builder()
-                .configure(config.skip_cache_capacity_check(true))
-                .thompson(thompson::Config::new().which_captures(WhichCaptures::None))
-                .build(&format!("(?:{pattern}){{{least},{}}}", most.unwrap_or_default()))
-                .map_err(|_| too_complex())?;
+            let pattern = format!("(?:{pattern}){{{least},{}}}", most.unwrap_or_default());
+            let dfa = self.alphabet.automaton(
+                &pattern,
+                false,
+                DFA::config().cache_capacity(CACHE_SIZE),
+            )?;
             spend(dfa.get_nfa().memory_usage());
             self.automata.memory += dfa.get_nfa().memory_usage() + CACHE_SIZE;
             if self.automata.memory > MAX_MEMORY {
@@ -72,13 +73,16 @@ impl Dissection<'_> {
         self.automata.steps += START_STEPS;
         spend(8);
         let (dfa, cache) = self.automata.made.get_mut(part).expect("it has been made");
-        let input = Input::new(self.text).range(within.clone()).anchored(Anchored::Yes);
-        let mut state = dfa.start_state_forward(cache, &input).map_err(|_| too_complex())?;
+        let mut state =
+            self.alphabet.start((dfa, cache), self.text, within.start, Anchored::Yes)?;
+        let mut place = Some(within.start);
         let steps = super::search::steps_per_byte(dfa);
         // The automaton reports a match one byte late, since an anchor may depend on that byte.
-        for at in within.start..=within.end {
-            let next = match self.text.as_bytes().get(at) {
-                Some(&byte) => dfa.next_state(cache, state, byte),
+        while let Some(at) = place.filter(|at| *at <= within.end) {
+            let byte;
+            (byte, place) = self.alphabet.read(self.text, at, false).unzip();
+            let next = match byte {
+                Some(byte) => dfa.next_state(cache, state, byte),
                 None => dfa.next_eoi_state(cache, state),
             };
             state = next.map_err(|_| too_complex())?;

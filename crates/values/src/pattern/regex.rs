@@ -6,10 +6,11 @@ use std::rc::Rc;
 
 use regex_automata::{Input, meta};
 
+use super::alphabet::Alphabet;
 use super::dissect::{Automata, Dissection};
 use super::search::Search;
 pub use super::translate::Options;
-use super::translate::{Translation, too_complex, translate};
+use super::translate::{Translation, too_complex, translate, word_class};
 use crate::Result;
 use crate::meter::spend;
 
@@ -28,8 +29,9 @@ thread_local! {
 
 pub struct Regex {
     source: (String, Options),
-    /// Finds quickly whether there is a match, and where it starts.
-    finder: meta::Regex,
+    /// Finds quickly whether there is a match, and where it starts. `None` if the text is not read as it is.
+    finder: Option<meta::Regex>,
+    alphabet: Alphabet,
     /// Roughly, the most steps that the finder takes for a byte.
     size: usize,
     /// They stand in for the finder on long texts, forwards and backwards.
@@ -54,16 +56,21 @@ impl Regex {
             return Err(too_complex());
         }
         let translation = translate(pattern, options)?;
-        let finder = meta::Builder::new()
-            .configure(meta::Config::new().nfa_size_limit(Some(MAX_PROGRAM_SIZE)))
-            .build(&translation.pattern);
-        let finder =
-            finder.ok().filter(|_| translation.groups <= MAX_GROUPS).ok_or_else(too_complex)?;
-        let source = (pattern.to_owned(), options);
-        spend(finder.memory_usage());
-        let (size, searches, automata) =
-            (finder.memory_usage() / 16, RefCell::default(), RefCell::default());
-        Ok(Regex { source, finder, size, searches, translation, automata })
+        if translation.groups > MAX_GROUPS {
+            return Err(too_complex());
+        }
+        let (finder, alphabet) = if translation.has_wide_classes {
+            (None, Alphabet::of(&translation.pattern, &word_class())?)
+        } else {
+            let config = meta::Config::new().nfa_size_limit(Some(MAX_PROGRAM_SIZE));
+            let finder = meta::Builder::new().configure(config).build(&translation.pattern);
+            (Some(finder.map_err(|_| too_complex())?), Alphabet::default())
+        };
+        let (source, memory) =
+            ((pattern.to_owned(), options), finder.as_ref().map_or(0, meta::Regex::memory_usage));
+        spend(memory);
+        let (size, searches, automata) = (memory / 16, RefCell::default(), RefCell::default());
+        Ok(Regex { source, finder, alphabet, size, searches, translation, automata })
     }
 
     pub fn new(pattern: &str, options: Options) -> Result<Rc<Regex>> {
@@ -80,11 +87,11 @@ impl Regex {
         })
     }
 
-    fn suits_finder(&self, text: &str) -> bool {
+    fn finder_for(&self, text: &str) -> Option<&meta::Regex> {
         let steps = text.len().saturating_mul(self.size);
         // It seldom takes nearly that many.
         spend(steps / 256);
-        steps <= MAX_FINDER_STEPS
+        self.finder.as_ref().filter(|_| steps <= MAX_FINDER_STEPS)
     }
 
     fn search(
@@ -96,14 +103,14 @@ impl Regex {
         let mut searches = self.searches.borrow_mut();
         let search = match &mut searches[usize::from(backwards)] {
             Some(search) => search,
-            none => none.insert(Search::new(&self.translation.pattern, backwards)?),
+            none => none.insert(Search::new(&self.translation.pattern, &self.alphabet, backwards)?),
         };
-        search.run(text, found)
+        search.run(text, &self.alphabet, found)
     }
 
     pub fn is_match(&self, text: &str) -> Result<bool> {
-        if self.suits_finder(text) {
-            return Ok(self.finder.is_match(text));
+        if let Some(finder) = self.finder_for(text) {
+            return Ok(finder.is_match(text));
         }
         Ok(self.search(text, false, |_| ControlFlow::Break(()))?.is_break())
     }
@@ -121,7 +128,7 @@ impl Regex {
 
     fn with_dissection<T>(&self, text: &str, work: impl FnOnce(Dissection<'_>) -> T) -> T {
         let (pattern, automata) = (&self.translation.pattern, &mut *self.automata.borrow_mut());
-        work(Dissection { pattern, automata, text, groups: Vec::new() })
+        work(Dissection { pattern, alphabet: &self.alphabet, automata, text, groups: Vec::new() })
     }
 
     fn match_at(&self, text: &str, start: usize) -> Result<Range<usize>> {
@@ -155,11 +162,12 @@ impl Regex {
     ) -> impl Iterator<Item = Result<Range<usize>>> + 'a {
         self.automata.borrow_mut().steps = 0;
         let mut from = Some(from);
-        let starts = (!self.suits_finder(text)).then(|| self.starts(text));
+        let finder = self.finder_for(text);
+        let starts = finder.is_none().then(|| self.starts(text));
         std::iter::from_fn(move || {
             let first = from.take()?;
             let start = match &starts {
-                None => self.finder.find(Input::new(text).range(first..))?.start(),
+                None => finder?.find(Input::new(text).range(first..))?.start(),
                 Some(Ok(starts)) => first + starts[first..].iter().position(|&starts| starts)?,
                 Some(Err(error)) => return Some(Err(error.clone())),
             };

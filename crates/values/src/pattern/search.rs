@@ -5,10 +5,10 @@
 
 use std::ops::ControlFlow;
 
+use regex_automata::Anchored;
 use regex_automata::hybrid::dfa::{Cache, DFA};
-use regex_automata::nfa::thompson::{self, WhichCaptures};
-use regex_automata::{Input, MatchKind};
 
+use super::alphabet::Alphabet;
 use super::translate::too_complex;
 use crate::Result;
 use crate::meter::spend;
@@ -25,13 +25,8 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn new(pattern: &str, backwards: bool) -> Result<Self> {
-        let nfa = thompson::Config::new().which_captures(WhichCaptures::None).reverse(backwards);
-        let dfa = DFA::builder()
-            .configure(DFA::config().match_kind(MatchKind::All).skip_cache_capacity_check(true))
-            .thompson(nfa)
-            .build(pattern)
-            .map_err(|_| too_complex())?;
+    pub fn new(pattern: &str, alphabet: &Alphabet, backwards: bool) -> Result<Self> {
+        let dfa = alphabet.automaton(pattern, backwards, DFA::config())?;
         Ok(Self { cache: dfa.create_cache(), dfa })
     }
 
@@ -39,20 +34,20 @@ impl Search {
     pub fn run(
         &mut self,
         text: &str,
+        alphabet: &Alphabet,
         mut found: impl FnMut(usize) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>> {
-        let (Self { dfa, cache }, input) = (self, Input::new(text));
+        let Self { dfa, cache } = self;
         let (backwards, steps) = (dfa.get_nfa().is_reverse(), steps_per_byte(dfa));
-        let start = match backwards {
-            true => dfa.start_state_reverse(cache, &input),
-            false => dfa.start_state_forward(cache, &input),
-        };
-        let mut state = start.map_err(|_| too_complex())?;
-        for read in 0..=text.len() {
+        let first = if backwards { text.len() } else { 0 };
+        let (mut state, mut place) =
+            (alphabet.start((dfa, cache), text, first, Anchored::No)?, Some(first));
+        while let Some(at) = place {
             spend(steps);
-            let at = if backwards { text.len() - read } else { read };
-            let next = match text.as_bytes().get(at.wrapping_sub(backwards.into())) {
-                Some(&byte) => dfa.next_state(cache, state, byte),
+            let byte;
+            (byte, place) = alphabet.read(text, at, backwards).unzip();
+            let next = match byte {
+                Some(byte) => dfa.next_state(cache, state, byte),
                 None => dfa.next_eoi_state(cache, state),
             };
             state = next.map_err(|_| too_complex())?;

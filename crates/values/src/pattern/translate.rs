@@ -1,12 +1,13 @@
 //! Rewrites PostgreSQL's regular expressions in the syntax of `regex-automata`.
 //!
 //! That engine runs in linear time, so it has no back references or look-around, and those are
-//! refused. Under the C collation, classes and case cover ASCII only.
+//! refused.
 
 use std::fmt::Write;
 use std::ops::Range;
 
-use crate::{Result, SqlError, split_while, sql_error};
+use crate::meter::spend;
+use crate::{Ctype, Result, SqlError, split_while, sql_error};
 
 const MAX_REPEAT: u32 = 255;
 const CLASSES: [&str; 14] = [
@@ -14,8 +15,39 @@ const CLASSES: [&str; 14] = [
     "space", "upper", "word", "xdigit",
 ];
 
+/// A class of Unicode takes some KiB while its pattern is compiled.
+const MAX_WIDE_CLASSES: usize = 256;
+/// No later character has another case.
+const LAST_CASED: char = '\u{1FFFF}';
+
+/// The members of a class under [`Ctype::Utf8`], within brackets, unless ASCII has them all.
+fn wide_class(name: &str) -> Option<String> {
+    const ALNUM: &str = r"\p{Alphabetic}\p{Nd}";
+    const SPACE: &str = r"[\t-\r\p{Z}--[\xA0\u2007\u202F]]";
+    const UNPRINTABLE: &str = r"\p{Cc}\p{Cn}\p{Zl}\p{Zp}";
+    Some(match name {
+        "alnum" => format!("[{ALNUM}]"),
+        "alpha" => format!("[{ALNUM}--0-9]"),
+        "word" => format!("[{ALNUM}_]"),
+        "lower" => r"[\p{Lowercase}\u01C5\u01C8\u01CB\u01F2]".into(),
+        "upper" => r"[\p{Uppercase}\p{Lt}]".into(),
+        "space" => SPACE.into(),
+        "print" => format!("[^{UNPRINTABLE}]"),
+        "graph" => format!("[^{UNPRINTABLE}{SPACE}]"),
+        "punct" => format!("[^{UNPRINTABLE}{SPACE}{ALNUM}]"),
+        _ => return None,
+    })
+}
+
+pub fn word_class() -> String {
+    wide_class("word").expect("words are not only ASCII")
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Options {
+    ctype: Ctype,
+    /// Whether classes must have their members beyond ASCII.
+    is_wide: bool,
     pub ignore_case: bool,
     /// `.` and negated brackets don't match a newline.
     stop_at_newline: bool,
@@ -26,6 +58,10 @@ pub struct Options {
 }
 
 impl Options {
+    pub fn for_text(ctype: Ctype, text: &str) -> Self {
+        Self { ctype, is_wide: ctype == Ctype::Utf8 && !text.is_ascii(), ..Self::default() }
+    }
+
     /// `None` if the letter is no option.
     pub fn with(mut self, letter: char) -> Option<Options> {
         match letter {
@@ -49,6 +85,8 @@ pub struct Translation {
     pub shortest: bool,
     pub branches: Vec<Branch>,
     pub groups: usize,
+    /// Whether it needs an [`super::alphabet::Alphabet`].
+    pub has_wide_classes: bool,
 }
 
 /// An alternative. This and the other spans are of the translated pattern.
@@ -106,7 +144,8 @@ pub fn invalid(why: &str) -> SqlError {
 
 enum Escape {
     Character(char),
-    Class(&'static str),
+    /// As it is written within brackets.
+    Class(String),
     Anchor(&'static str),
 }
 
@@ -114,6 +153,7 @@ struct Translator<'a> {
     rest: &'a str,
     options: Options,
     out: String,
+    wide_classes: usize,
     groups: usize,
 }
 
@@ -145,24 +185,33 @@ impl Translator<'_> {
         }
     }
 
+    fn class(&mut self, name: &str, is_negated: bool) -> Escape {
+        let not = if is_negated { "^" } else { "" };
+        let wide = wide_class(name).filter(|_| self.options.is_wide);
+        self.wide_classes += usize::from(wide.is_some());
+        Escape::Class(wide.map_or_else(|| format!("[:{not}{name}:]"), |it| format!("[{not}{it}]")))
+    }
+
+    fn boundary(&mut self, anchor: &'static str) -> Escape {
+        self.wide_classes = self.wide_classes.max(self.options.is_wide.into());
+        Escape::Anchor(anchor)
+    }
+
     fn escape(&mut self) -> Result<Escape> {
         let bad = || invalid("invalid escape \\ sequence");
         let code = |code: Option<u32>| {
             code.and_then(char::from_u32).map(Escape::Character).ok_or_else(bad)
         };
         Ok(match self.next().ok_or_else(bad)? {
-            'd' => Escape::Class("[:digit:]"),
-            'D' => Escape::Class("[:^digit:]"),
-            's' => Escape::Class("[:space:]"),
-            'S' => Escape::Class("[:^space:]"),
-            'w' => Escape::Class("[:word:]"),
-            'W' => Escape::Class("[:^word:]"),
+            c @ ('d' | 'D') => self.class("digit", c == 'D'),
+            c @ ('s' | 'S') => self.class("space", c == 'S'),
+            c @ ('w' | 'W') => self.class("word", c == 'W'),
             'A' => Escape::Anchor(r"\A"),
             'Z' => Escape::Anchor(r"\z"),
-            'm' => Escape::Anchor(r"(?-u:\b{start})"),
-            'M' => Escape::Anchor(r"(?-u:\b{end})"),
-            'y' => Escape::Anchor(r"(?-u:\b)"),
-            'Y' => Escape::Anchor(r"(?-u:\B)"),
+            'm' => self.boundary(r"(?-u:\b{start})"),
+            'M' => self.boundary(r"(?-u:\b{end})"),
+            'y' => self.boundary(r"(?-u:\b)"),
+            'Y' => self.boundary(r"(?-u:\B)"),
             'u' => code(self.number(16, 4))?,
             'U' | 'x' => code(self.number(16, 8))?,
             '0' => code(self.number(8, 2).or(Some(0)))?,
@@ -184,12 +233,10 @@ impl Translator<'_> {
             write!(self.out, r"\x{{{first:x}}}-\x{{{last:x}}}").expect("a string takes any write");
         };
         write(first, last);
-        for (a, z) in [('a', 'z'), ('A', 'Z')] {
-            let other_case = |c: char| char::from(c as u8 ^ 0x20);
-            if self.options.ignore_case && first.max(a) <= last.min(z) {
-                write(other_case(first.max(a)), other_case(last.min(z)));
-            }
-        }
+        let Options { ctype, ignore_case: true, .. } = self.options else { return };
+        let cased = first..=last.min(if ctype == Ctype::C { 'z' } else { LAST_CASED });
+        let cases = cased.inspect(|_| spend(4)).flat_map(|c| [ctype.lower(c), ctype.upper(c)]);
+        cases.filter(|c| !(first..=last).contains(c)).for_each(|c| write(c, c));
     }
 
     fn character(&mut self, c: char) {
@@ -206,8 +253,7 @@ impl Translator<'_> {
             let has_case = self.options.ignore_case && matches!(name, "lower" | "upper");
             let name =
                 CLASSES.iter().find(|class| **class == if has_case { "alpha" } else { name });
-            self.out += &format!("[:{}:]", name.ok_or_else(|| invalid("invalid character class"))?);
-            return Ok(Escape::Class(""));
+            return Ok(self.class(name.ok_or_else(|| invalid("invalid character class"))?, false));
         }
         if self.eat("[.") || self.eat("[=") {
             return Err(SqlError::unsupported("a collating element in a regular expression"));
@@ -227,7 +273,7 @@ impl Translator<'_> {
             let first = self.bracket_item()?;
             let is_range = !self.rest.starts_with("-]") && self.eat("-");
             match (first, is_range.then(|| self.bracket_item()).transpose()?) {
-                (Escape::Class(class), None) => self.out.push_str(class),
+                (Escape::Class(class), None) => self.out.push_str(&class),
                 (Escape::Character(c), None) => self.range(c, c),
                 (Escape::Character(first), Some(Escape::Character(last))) if first <= last => {
                     self.range(first, last);
@@ -302,8 +348,8 @@ impl Translator<'_> {
                 None
             }
             (_, '[') => self.brackets().map(|()| None)?,
-            (_, '.') if self.options.stop_at_newline => Some(Escape::Class(r"^\n")),
-            (_, '.') => Some(Escape::Class(r"\x00-\x{10FFFF}")),
+            (_, '.') if self.options.stop_at_newline => Some(Escape::Class(r"^\n".into())),
+            (_, '.') => Some(Escape::Class(r"\x00-\x{10FFFF}".into())),
             (_, '^') => Some(Escape::Anchor(if multiline { "(?m:^)" } else { r"\A" })),
             (_, '$') => Some(Escape::Anchor(if multiline { "(?m:$)" } else { r"\z" })),
             (_, '\\') => Some(self.escape()?),
@@ -312,7 +358,7 @@ impl Translator<'_> {
         match atom {
             Some(Escape::Anchor(anchor)) => self.out.push_str(anchor),
             Some(Escape::Character(c)) => self.character(c),
-            Some(Escape::Class(class)) => self.out.extend(["[", class, "]"]),
+            Some(Escape::Class(ref class)) => self.out.extend(["[", class, "]"]),
             None => {}
         }
         let shortest = group.as_ref().and_then(|group| group.shortest);
@@ -353,7 +399,8 @@ impl Translator<'_> {
 }
 
 pub fn translate(pattern: &str, options: Options) -> Result<Translation> {
-    let mut translator = Translator { rest: pattern, options, out: String::new(), groups: 0 };
+    let mut translator =
+        Translator { rest: pattern, options, out: String::new(), groups: 0, wide_classes: 0 };
     if !options.literal && translator.eat("***=") {
         translator.options.literal = true;
     } else if let Some((letters, rest)) =
@@ -375,5 +422,9 @@ pub fn translate(pattern: &str, options: Options) -> Result<Translation> {
         }
     }
     let shortest = preference(&branches) == Some(true);
-    Ok(Translation { pattern: translator.out, shortest, branches, groups: translator.groups })
+    let Translator { out: pattern, groups, wide_classes, .. } = translator;
+    if wide_classes > MAX_WIDE_CLASSES || pattern.len() > 1 << 20 {
+        return Err(too_complex());
+    }
+    Ok(Translation { pattern, shortest, branches, groups, has_wide_classes: wide_classes > 0 })
 }

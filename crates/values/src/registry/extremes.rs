@@ -13,7 +13,8 @@ const LITERALS: &str = "|0|1|-1|2|0.5|-32768|2147483647|-2147483648|922337203685
     -178956970 years -2147483648 days|9223372036854775807 us|-9223372036854775808 us|{}|[]|null|\
     {NULL}|{0,1}|[2147483645:2147483646]={1,2}|[-2147483648:-2147483648]={1}|{\"a\":[1,{}]}|\
     \"\\ud800\"|week|millennium|epoch|julian|Asia/Tokyo|+167|<+€>1|YYYY DDD|IYYY IDDD|J|HH MS US TZH|\
-    FMDDth RM Y,YYY CC W|S0G999D99th|FM.9PR|base64|g|a*?\\m";
+    FMDDth RM Y,YYY CC W|S0G999D99th|FM.9PR|base64|g|aes|sha1|bf|::/0|::ffff:0:0/97|255.255.255.255|10/8|x1F0|\
+    ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff|a*?\\m";
 
 struct Cases {
     random: fastrand::Rng,
@@ -73,6 +74,8 @@ fn no_operator_or_function_panics() {
     for (table, resolve) in [
         (&REGISTRY.operators, Function::operator as fn(&str, &[Type]) -> _),
         (&REGISTRY.scalars, Function::scalar),
+        (&crate::EXTENSIONS[0].registry.scalars, Function::of_extension),
+        (&crate::EXTENSIONS[2].registry.scalars, Function::of_extension),
     ] {
         cases().each(table, |cases, name, types| {
             let function = resolve(name, types)?;

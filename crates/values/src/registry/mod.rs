@@ -16,16 +16,7 @@ use crate::{
     Overload, Result, Rows, Signature, SqlError, Type, Value, Volatility, functions,
 };
 
-pub static REGISTRY: LazyLock<Registry> = LazyLock::new(|| {
-    let mut registry = Registry {
-        operators: Table::new(Syntax::Operator),
-        scalars: Table::new(Syntax::Function),
-        sets: Table::new(Syntax::Function),
-        aggregates: Table::new(Syntax::Function),
-    };
-    functions::register(&mut registry);
-    registry
-});
+pub static REGISTRY: LazyLock<Registry> = LazyLock::new(|| Registry::of(&[functions::register]));
 
 pub type ScalarBody = Box<dyn Fn(&Call<'_>) -> Result<Value> + Send + Sync>;
 pub type SetBody = Box<dyn Fn(&Call<'_>) -> Result<Rows> + Send + Sync>;
@@ -37,6 +28,7 @@ pub struct Call<'a> {
     pub args: &'a [Value],
     pub types: &'a [Type],
     pub result: Type,
+    pub ctype: crate::Ctype,
 }
 
 macro_rules! arguments {
@@ -71,7 +63,10 @@ pub struct Definition<B> {
     pub name: &'static str,
     params: Vec<Type>,
     result: Type,
-    variadic: bool,
+    pub variadic: bool,
+    pub parameter_names: &'static [&'static str],
+    /// Whether the body reads [`Call::ctype`].
+    pub knows_letters: bool,
     pub strict: bool,
     volatility: Volatility,
     /// Whether the body casts its arguments to text, which makes it as volatile as those casts.
@@ -93,6 +88,24 @@ impl<B> Definition<B> {
     pub fn takes_nulls(&mut self) -> &mut Self {
         self.strict = false;
         self
+    }
+
+    pub fn knows_letters(&mut self) -> &mut Self {
+        self.knows_letters = true;
+        self
+    }
+
+    fn described(&self) -> BuiltIn {
+        let Self { name, result, variadic, strict, .. } = *self;
+        let least = if self.prints { Volatility::Stable } else { Volatility::Immutable };
+        BuiltIn {
+            name,
+            params: self.params.clone(),
+            result,
+            variadic,
+            strict,
+            volatility: self.volatility.max(least),
+        }
     }
 
     pub fn stable(&mut self) -> &mut Self {
@@ -160,6 +173,8 @@ impl<B> Table<B> {
             params: params.to_vec(),
             result,
             variadic: false,
+            parameter_names: &[],
+            knows_letters: false,
             strict: true,
             volatility: Volatility::Immutable,
             prints: false,
@@ -173,20 +188,13 @@ impl<B> Table<B> {
     /// The overloads that can be called by a name that PostgreSQL has too, in no order.
     pub fn list(&self) -> impl Iterator<Item = BuiltIn> {
         let all = self.by_name.values().flatten();
-        all.filter(|it| !it.is_lacking && crate::Postgres::Function.has(it.name)).map(|it| {
-            BuiltIn {
-                name: it.name,
-                params: it.params.clone(),
-                result: it.result,
-                variadic: it.variadic,
-                strict: it.strict,
-                volatility: if it.prints {
-                    it.volatility.max(Volatility::Stable)
-                } else {
-                    it.volatility
-                },
-            }
-        })
+        all.filter(|it| !it.is_lacking && crate::Postgres::Function.has(it.name))
+            .map(Definition::described)
+    }
+
+    /// Every overload, in no order.
+    pub fn with_parameter_names(&self) -> impl Iterator<Item = (BuiltIn, &'static [&'static str])> {
+        self.by_name.values().flatten().map(|it| (it.described(), it.parameter_names))
     }
 
     pub fn has(&self, name: &str) -> bool {
@@ -230,6 +238,17 @@ pub struct Registry {
 }
 
 impl Registry {
+    pub fn of(subjects: &[fn(&mut Self)]) -> Self {
+        let mut registry = Registry {
+            operators: Table::new(Syntax::Operator),
+            scalars: Table::new(Syntax::Function),
+            sets: Table::new(Syntax::Function),
+            aggregates: Table::new(Syntax::Function),
+        };
+        subjects.iter().for_each(|register| register(&mut registry));
+        registry
+    }
+
     /// Adds an operator or a scalar function, as its name shows.
     pub fn add<T: Into<Value>>(
         &mut self,
@@ -245,8 +264,12 @@ impl Registry {
 
     /// Names an overload that Baton lacks, of a function that it has.
     pub fn lacks(&mut self, name: &'static str, params: &[Type]) {
+        self.lacks_giving(name, params, params[0]);
+    }
+
+    pub fn lacks_giving(&mut self, name: &'static str, params: &[Type], result: Type) {
         let refuse = move |c: &Call<'_>| Err::<Value, _>(lacking(name, c.types));
-        self.add(name, params, params[0], refuse).takes_nulls().is_lacking = true;
+        self.add(name, params, result, refuse).takes_nulls().is_lacking = true;
     }
 
     pub fn add_set<I: IntoIterator<Item = Result<Value>, IntoIter: 'static>>(

@@ -170,6 +170,7 @@ impl Dropping {
         env.access.seize_routine(oid).await?;
         env.connection.pace().await.or_sql()?;
         self.nested(self.users_of(env, oid)).await?;
+        Box::pin(crate::ddl::events::define::drop_users(env, oid, self)).await?;
         env.access.remove_routine(&found).await
     }
 }

@@ -99,6 +99,7 @@ pub(super) async fn routine(env: &Env, header: Header, create: &CreateRoutine) -
         security_definer: false,
         settings: Vec::new(),
         hints: Hints { leakproof: false, parallel: Parallel::Unsafe, cost: 100.0, rows },
+        extension: None,
     };
     apply_options(env, &mut routine, &create.options)?;
     check_pseudo_types(&routine).map(|()| routine)
@@ -239,10 +240,10 @@ fn check_pseudo_types(routine: &Routine) -> Result<()> {
             || family(ty).is_some()
     };
     match routine.result.ty {
-        Type::Trigger if !is_sql && routine.inputs().next().is_some() => {
+        Type::Trigger | Type::EventTrigger if !is_sql && routine.inputs().next().is_some() => {
             return Err(invalid("trigger functions cannot have declared arguments"));
         }
-        Type::Trigger if !is_sql => {}
+        Type::Trigger | Type::EventTrigger if !is_sql => {}
         Type::Record | Type::Void => {}
         ty if has_values(ty) => {}
         ty => return Err(refusal(format!("return type {ty}"))),

@@ -31,7 +31,7 @@ pub(super) async fn create(env: &Env, create: &CreateRoutine) -> Result<()> {
             let kind = old.kind().to_ascii_uppercase();
             error.with_hint(format!("Use DROP {kind} {} first.", find::signature(env, old)))
         })?;
-        routine.header = old.header.clone();
+        (routine.header, routine.extension) = (old.header.clone(), old.extension);
     }
     access.save_routine(old.as_ref(), routine.clone()).await?;
     Box::pin(crate::code::check_body(env, &routine)).await
@@ -97,15 +97,23 @@ pub(super) async fn alter(env: &Env, signature: &Signature, how: &Alteration) ->
     let mut new = old.clone();
     change_header(env, &mut new.header, how).await?;
     let takes_name = matches!(how, Alteration::Rename(_)) || new.schema != old.schema;
-    if takes_name && twin(env, &new).await?.is_some() {
-        let (routine, directory) = (described(env, &new), env.access.directory());
+    if takes_name {
+        require_free_signature(env, &new).await?;
+    }
+    env.access.save_routine(Some(&old), new).await
+}
+
+/// Holds the routine's name.
+pub(super) async fn require_free_signature(env: &Env, new: &Routine) -> Result<()> {
+    if twin(env, new).await?.is_some() {
+        let (routine, directory) = (described(env, new), env.access.directory());
         let schema = directory.schema_name(new.schema);
         return Err(sql_error!(
             DUPLICATE_FUNCTION,
             "{routine} already exists in schema \"{schema}\""
         ));
     }
-    env.access.save_routine(Some(&old), new).await
+    Ok(())
 }
 
 pub(super) async fn drop(
@@ -123,6 +131,7 @@ pub(super) async fn drop(
         }
     }
     for routine in &found {
+        super::extension::require_no_member(env, routine)?;
         let dropping = Dropping::new(described(env, routine), cascade);
         dropping.among(found.iter().map(|it| it.oid)).routine(env, routine.oid).await?;
     }

@@ -1,5 +1,8 @@
-//! The statements that define and run users' code: routines, triggers, domains and composite types.
+//! The statements that define and run users' code: routines, triggers, domains, composite types
+//! and extensions.
 
+mod event_trigger;
+mod extension;
 mod routine;
 mod trigger;
 mod types;
@@ -8,6 +11,8 @@ use baton_values::Result;
 
 pub use baton_catalog::Timing;
 pub use baton_values::Volatility;
+pub use event_trigger::{EventTriggerChange, EventTriggerCommand};
+pub use extension::{ExtensionChange, ExtensionCommand};
 pub use routine::{
     Argument, ArgumentMode, Body, CreateRoutine, Returns, RoutineKind, RoutineOption, Signature,
 };
@@ -17,8 +22,6 @@ pub use types::{CreateDomain, DeclaredType, DomainChange, DomainCheck, Field, Fi
 use super::Alteration;
 use crate::Name;
 use crate::parser::Parser;
-
-pub const PLPGSQL_COMMENT: &str = "PL/pgSQL procedural language";
 
 #[derive(Debug)]
 pub enum Code {
@@ -48,12 +51,8 @@ pub enum Code {
         if_exists: bool,
         cascade: bool,
     },
-    /// `CREATE EXTENSION` or `CREATE LANGUAGE` of what is always there.
-    CreatePlPgSql {
-        if_not_exists: bool,
-    },
-    /// `COMMENT ON EXTENSION plpgsql` with the comment that it has, as older dumps say.
-    KeepPlPgSqlComment,
+    Extension(ExtensionCommand),
+    EventTrigger(EventTriggerCommand),
     Comment(Object, Option<String>),
 }
 
@@ -87,8 +86,9 @@ impl Code {
             Code::DropRoutines { signatures, .. } => ("DROP", signatures[0].kind.word()),
             Code::DropTrigger { .. } => ("DROP", "TRIGGER"),
             Code::DropDomains { .. } => ("DROP", "DOMAIN"),
-            Code::CreatePlPgSql { .. } => ("CREATE", "EXTENSION"),
-            Code::Comment(..) | Code::KeepPlPgSqlComment => return "COMMENT".to_owned(),
+            Code::Extension(command) => return command.tag().to_owned(),
+            Code::EventTrigger(command) => return command.tag().to_owned(),
+            Code::Comment(..) => return "COMMENT".to_owned(),
         };
         format!("{verb} {noun}")
     }
@@ -97,6 +97,12 @@ impl Code {
 impl Parser<'_> {
     /// Takes nothing unless one of these statements comes next.
     pub(crate) fn code(&mut self) -> Result<Option<Code>> {
+        if let Some(command) = self.extension_command()? {
+            return Ok(Some(Code::Extension(command)));
+        }
+        if let Some(command) = self.event_trigger_command()? {
+            return Ok(Some(Code::EventTrigger(command)));
+        }
         let names_object = |this: &Self, ahead| {
             let word = this.peek(ahead).bare();
             matches!(word, "function" | "procedure" | "routine" | "trigger" | "domain")
@@ -107,15 +113,7 @@ impl Parser<'_> {
                 Self::create_code
             }
             "create" if self.at_composite() => Self::create_composite,
-            "create"
-                if matches!(
-                    self.peek(noun).bare(),
-                    "extension" | "trusted" | "procedural" | "language"
-                ) =>
-            {
-                Self::create_language
-            }
-            "comment" if self.is_ahead(1, "ON EXTENSION") => Self::comment_on_extension,
+
             "alter" if names_object(self, 1) => Self::alter_code,
             "drop" if names_object(self, 1) => Self::drop_code,
             "comment" if self.is_ahead(1, "ON") && names_object(self, 2) => Self::comment_on_code,
@@ -189,41 +187,6 @@ impl Parser<'_> {
                 Code::DropDomains { names, if_exists, cascade: self.cascade() }
             }
         })
-    }
-
-    fn create_language(&mut self) -> Result<Code> {
-        if self.take("EXTENSION") {
-            let if_not_exists = self.take("IF NOT EXISTS");
-            self.plpgsql("CREATE EXTENSION")?;
-            self.take("WITH");
-            self.after("SCHEMA", Self::identifier)?;
-            self.after("VERSION", Self::language)?;
-            self.take("CASCADE");
-            return Ok(Code::CreatePlPgSql { if_not_exists });
-        }
-        let if_not_exists = self.take("OR REPLACE");
-        self.take("TRUSTED");
-        self.take("PROCEDURAL");
-        self.expect("LANGUAGE")?;
-        self.plpgsql("CREATE LANGUAGE")?;
-        self.refuse(&["HANDLER"]).map(|()| Code::CreatePlPgSql { if_not_exists })
-    }
-
-    /// Takes the name of the only extension.
-    fn plpgsql(&mut self, statement: &str) -> Result<()> {
-        match self.language()? {
-            name if name == "plpgsql" => Ok(()),
-            name => self.unsupported(format_args!("{statement} \"{name}\"")),
-        }
-    }
-
-    fn comment_on_extension(&mut self) -> Result<Code> {
-        self.expect("ON EXTENSION")?;
-        self.plpgsql("COMMENT ON EXTENSION")?;
-        match self.comment_text()?.as_deref() {
-            Some(PLPGSQL_COMMENT) => Ok(Code::KeepPlPgSqlComment),
-            _ => self.unsupported("changing the comment on an extension"),
-        }
     }
 
     fn comment_on_code(&mut self) -> Result<Code> {

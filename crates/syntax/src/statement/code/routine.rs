@@ -293,4 +293,4 @@ impl Parser<'_> {
     }
 }
 
-const REDUNDANT: &str = "conflicting or redundant options";
+pub(super) const REDUNDANT: &str = "conflicting or redundant options";

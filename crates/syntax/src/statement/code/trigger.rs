@@ -19,6 +19,8 @@ pub struct CreateTrigger {
     /// Present for a constraint trigger.
     pub deferral: Option<Deferral>,
     pub is_for_each_row: bool,
+    /// What follows `REFERENCING`: each table's name, and whether it has the new rows.
+    pub transition_tables: Vec<(String, bool)>,
     /// The text of the condition after `WHEN`.
     pub condition: Option<String>,
     pub function: Name,
@@ -49,6 +51,12 @@ impl Parser<'_> {
         let events = self.trigger_events()?;
         self.expect("ON")?;
         let (table, mut deferral) = (self.name()?, None);
+        let mut transition_tables = Vec::new();
+        if !is_constraint && self.take("REFERENCING") {
+            while transition_tables.is_empty() || self.at("OLD") || self.at("NEW") {
+                transition_tables.push(self.transition_table()?);
+            }
+        }
         let is_for_each_row = if is_constraint {
             if self.at("FROM") {
                 return self.unsupported("FROM in a constraint trigger");
@@ -59,8 +67,6 @@ impl Parser<'_> {
             }
             deferral = Some(declared);
             self.expect("FOR EACH ROW").map(|()| true)?
-        } else if self.at("REFERENCING") {
-            return self.unsupported("a transition table");
         } else if self.take("FOR") {
             self.take("EACH");
             self.expect_one_of(&[("ROW", true), ("STATEMENT", false)])?
@@ -68,9 +74,8 @@ impl Parser<'_> {
             false
         };
         let condition = self.after("WHEN", |this| this.in_parens(Self::expression_text))?;
-        self.expect("EXECUTE")?;
-        self.expect_one_of(&[("FUNCTION", ()), ("PROCEDURE", ())])?;
-        let (function, arguments) = (self.routine_name()?, self.items(Self::trigger_argument)?);
+        let (function, arguments) =
+            (self.executed_function()?, self.items(Self::trigger_argument)?);
         Ok(CreateTrigger {
             name,
             replace,
@@ -79,10 +84,27 @@ impl Parser<'_> {
             table,
             deferral,
             is_for_each_row,
+            transition_tables,
             condition,
             function,
             arguments,
         })
+    }
+
+    pub(super) fn executed_function(&mut self) -> Result<Name> {
+        self.expect("EXECUTE")?;
+        self.expect_one_of(&[("FUNCTION", ()), ("PROCEDURE", ())])?;
+        self.routine_name()
+    }
+
+    fn transition_table(&mut self) -> Result<(String, bool)> {
+        let is_new = self.expect_one_of(&[("OLD", false), ("NEW", true)])?;
+        if self.at("ROW") {
+            return self.unsupported("naming a row after REFERENCING");
+        }
+        self.expect("TABLE")?;
+        self.take("AS");
+        Ok((self.identifier()?, is_new))
     }
 
     fn trigger_events(&mut self) -> Result<Vec<Event>> {
