@@ -27,7 +27,7 @@ The options on the right were judged by reading, and not built.
 All 39 permutations of PostgreSQL 15's isolation spec `eval-plan-qual-trigger` matched, on one node and on three.
 
 Two habits of PostgreSQL were not copied. It calls a function beside a set once more when the set ends. And it checks an unchanged foreign key again if the transaction has written the row before.
-The second can matter. A `BEFORE` trigger that undoes a cascade's new key leaves an orphan, and PostgreSQL catches that if the row is such a one. `code --seed 328` shows it. The fix is for the writer to learn whose version it replaced.
+The second can matter. A `BEFORE` trigger that undoes a cascade's new key leaves an orphan, and PostgreSQL catches that if the row is such a one. `code --seed 328` showed it. So such a row is checked again if its table has a `BEFORE` trigger.
 
 ## Cost
 

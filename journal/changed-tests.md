@@ -243,3 +243,4 @@ Read, and not run, by a model that wrote none of these changes.
 | `tests/cli/definitions/questions.sql` | It leaves out the new built-in role `pg_database_owner`, and lists every stored role as before. | Meant to be as strict. Only its author has checked. |
 | `tests/compare.sh` | PostgreSQL's `LC_CTYPE` is `C.UTF-8`, as a new Baton database's is. The generators have more types and GIN indexes. | As strict. Only its author has checked it. |
 | `syntax/tests/errors.rs`, `sessions/protocol.rs` | Bit strings and GIN are no longer among what must be refused. GiST takes GIN's place. | As strict. Only its author has checked it. |
+`test_the_page_passes_off_no_part_as_the_whole_and_forgets_no_node` now supplies a recovery whose parts have been added up, since the node does that. The adding has a test in `system/recoveries.rs`. The browser tests read `/metrics` with the stricter OpenMetrics parser.

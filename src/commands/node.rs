@@ -49,6 +49,10 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", default_value_t = baton_node::DRAIN_SECONDS)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=86_400))]
     drain_seconds: u64,
+    /// Log the statements that take this long, without their constants
+    #[arg(long, value_name = "MS", env = "BATON_LOG_SLOW_MS")]
+    #[arg(default_value_t = baton_node::SLOW_STATEMENT_MS)]
+    log_slow_ms: u64,
     #[command(flatten)]
     tls: TlsOptions,
     /// The certificates of proxies, in PEM, to which their clients may bind their passwords
@@ -118,6 +122,7 @@ fn configure(options: Options) -> Result<Config> {
     let mut config = Config::new(membership);
     config.advertised_sql = options.advertise_sql;
     config.http = options.http;
+    config.slow_statement_ms = options.log_slow_ms;
     config.drain_time = Duration::from_secs(options.drain_seconds);
     config.first_password = options::variable(options::PASSWORD);
     config.clients = clients;

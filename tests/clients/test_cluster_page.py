@@ -10,12 +10,14 @@ import signal
 import subprocess
 import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
+import psycopg
 import pytest
 from playwright.sync_api import Page, Route, expect, sync_playwright
-from prometheus_client.parser import text_string_to_metric_families
+from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 from cluster import SECRET, Node, baton_up, eventually, freeze, own_processes
 
@@ -143,6 +145,32 @@ def test_the_page_shows_hot_rows_an_outage_and_a_restarted_mirror(page: Page) ->
         expect(page.locator("#summary.bad")).to_contain_text(re.compile(r"started \d+ s ago"))
 
 
+def test_the_page_names_what_is_slow_and_who_is_silent(page: Page) -> None:
+    with baton_up() as (node, *others):
+        page.goto(f"http://127.0.0.1:{node.http_port()}/#{page_key(node)}")
+        node.psql("CREATE TABLE tills (k int PRIMARY KEY, n int); INSERT INTO tills VALUES (1, 0);")
+        expect(page.locator("#summary.good")).to_contain_text("3 of 3 members serving")
+        update = "UPDATE tills SET n = 4711 WHERE k = 1"
+        with ThreadPoolExecutor() as pool, psycopg.connect(node.url()) as holder:
+            holder.execute("SELECT FROM tills FOR UPDATE")
+            pool.submit(others[0].psql, update)
+            expect(page.locator("#summary.bad")).to_contain_text("1 waiting over 3 s for locks")
+        expect(page.locator("#summary.good")).to_be_visible()
+        slowest = page.locator("#statements tr", has_text="UPDATE tills SET n = $1 WHERE k = $2")
+        expect(slowest.locator("td").nth(1)).to_have_text("1")
+        expect(page.locator("#tables td")).to_have_text(["public.tills", "1", "1", "1", "1", "0"])
+
+        frozen = [other.pid() for other in others]
+        for pid in frozen:
+            freeze(pid)
+        try:
+            expect(page.locator("#summary.bad")).to_contain_text(re.compile(r"[23] silent"))
+            expect(page.locator("#summary")).not_to_contain_text("node 1")
+        finally:
+            for pid in frozen:
+                os.kill(pid, signal.SIGCONT)
+
+
 def test_the_page_passes_off_no_part_as_the_whole_and_forgets_no_node(page: Page) -> None:
     with baton_up() as nodes:
         address, key = f"http://127.0.0.1:{nodes[0].http_port()}/", page_key(nodes[0])
@@ -150,21 +178,25 @@ def test_the_page_passes_off_no_part_as_the_whole_and_forgets_no_node(page: Page
         cluster = page.request.get(f"{address}cluster.json", headers=headers).json()
         members = cluster["nodes"]
         cluster["storage"][0]["uptime_s"] = 10_000
-        part = {"view": 9, "started_us": 0, "remaster_ms": 1, "scan_ms": 0, "replay_ms": 0}
-        for member, total in zip(members, [1587, 0, 0], strict=True):
-            counts = {"locks_total": total, "locks_touched": 1000}
-            member["report"] |= {"recoveries": [part | counts], "changes": [], "can_commit": True}
+        times = {"view": 9, "started_us": 0, "remaster_ms": 1, "scan_ms": 0, "replay_ms": 0}
+        locks = {"locks_total": 4587, "locks_touched": 3000, "are_locks_counted": False}
+        cluster["recoveries"] = [times | locks | {"reporting": 3}]
+        for member in members:
+            member["report"] |= {"changes": [], "can_commit": True}
 
         def answer(route: Route) -> None:
             """Each member has committed 100 times a second, however late the answer comes."""
             for report in filter(None, (member["report"] for member in members)):
                 report["uptime_ms"] += 5000
                 report["sql"]["commits"] += 500
+                # They took between 2^26 and 2^27 microseconds.
+                report["sql"]["latency"][26] += 500
             route.fulfill(json=cluster)
 
         page.route("**/cluster.json", answer)
         page.goto(f"{address}#{key}")
         expect(page.locator("#commits output")).to_have_text("300")
+        expect(page.locator("#latency output")).to_have_text("133,291 ms / 94,906 ms")
         expect(page.locator("article")).to_contain_text(". 3,000 locks touched")
         members[2]["report"] = None
         expect(page.locator("#commits output")).to_have_text("at least 200")
@@ -189,9 +221,10 @@ def test_with_encryption_on_the_page_needs_https_and_monitors_do_not(
 
         node.psql("CREATE TABLE t (k int); INSERT INTO t VALUES (1);")
         text = urllib.request.urlopen(f"http://{address}/metrics").read().decode()
-    families = {family.name: family for family in text_string_to_metric_families(text)}
+    parsed = text_string_to_metric_families(text)  # type: ignore[no-untyped-call]
+    families = {family.name: family for family in parsed}
     assert all(it.documentation and it.type != "unknown" for it in families.values())
-    *buckets, seconds, count = (it.value for it in families["baton_transaction_seconds"].samples)
+    seconds, count, *buckets = (it.value for it in families["baton_transaction_seconds"].samples)
     assert [it.value for it in families["baton_storage_in_sync"].samples] == [1]
     assert buckets == sorted(buckets) and seconds > 0
     assert buckets[-1] == count == families["baton_commits"].samples[0].value == 2

@@ -1,28 +1,97 @@
-//! Prometheus's text format.
+//! One scrape's figures, for Prometheus.
 
-use std::fmt::Write;
+use std::fmt;
 
-#[derive(Default)]
-pub struct Exposition(String);
+use prometheus_client::encoding::text::encode;
+use prometheus_client::encoding::{
+    EncodeCounterValue, EncodeGaugeValue, EncodeMetric, MetricEncoder, NoLabelSet,
+};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+pub type Labels = Vec<(&'static str, String)>;
+
+/// A figure is a counter if its name ends in `_total`, and otherwise a gauge.
+pub struct Exposition(Registry);
+
+impl Default for Exposition {
+    fn default() -> Self {
+        Self(Registry::with_prefix("baton"))
+    }
+}
 
 impl Exposition {
-    /// A gauge, or a counter if its name says so.
     pub fn figure(&mut self, name: &str, help: &str, value: u64) {
-        self.family(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
-        self.sample(name, "", value as f64);
+        match name.strip_suffix("_total") {
+            Some(name) => self.0.register(name, help, ConstCounter::new(value)),
+            None => self.0.register(name, help, ConstGauge::new(value)),
+        }
     }
 
-    pub fn family(&mut self, name: &str, kind: &str, help: &str) {
-        let _ = writeln!(self.0, "# HELP baton_{name} {help}.\n# TYPE baton_{name} {kind}");
+    pub fn family<N>(
+        &mut self,
+        name: &str,
+        help: &str,
+        samples: impl IntoIterator<Item = (Labels, N)>,
+    ) where
+        N: EncodeCounterValue + EncodeGaugeValue + fmt::Debug + Send + Sync + 'static,
+    {
+        let counter = name.strip_suffix("_total");
+        let family = Family { is_counter: counter.is_some(), samples: Vec::from_iter(samples) };
+        self.0.register(counter.unwrap_or(name), help, family);
     }
 
-    pub fn sample(&mut self, name: &str, suffix: &str, value: f64) {
-        let _ = writeln!(self.0, "baton_{name}{suffix} {value}");
+    /// Each bucket is its upper end, and how many values are in it and in no earlier one.
+    pub fn histogram(&mut self, name: &str, help: &str, sum: f64, buckets: Vec<(f64, u64)>) {
+        self.0.register(name, help, Histogram { sum, buckets });
     }
 }
 
 impl From<Exposition> for String {
-    fn from(text: Exposition) -> Self {
-        text.0
+    fn from(Exposition(registry): Exposition) -> Self {
+        let mut text = String::new();
+        encode(&mut text, &registry).expect("a string takes any text");
+        text
+    }
+}
+
+#[derive(Debug)]
+struct Family<N> {
+    is_counter: bool,
+    samples: Vec<(Labels, N)>,
+}
+
+impl<N: EncodeCounterValue + EncodeGaugeValue> EncodeMetric for Family<N> {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.samples.iter().try_for_each(|(labels, value)| {
+            let mut sample = encoder.encode_family(labels)?;
+            match self.is_counter {
+                true => sample.encode_counter::<NoLabelSet, _, u64>(value, None),
+                false => sample.encode_gauge(value),
+            }
+        })
+    }
+
+    fn metric_type(&self) -> MetricType {
+        if self.is_counter { MetricType::Counter } else { MetricType::Gauge }
+    }
+}
+
+#[derive(Debug)]
+struct Histogram {
+    sum: f64,
+    buckets: Vec<(f64, u64)>,
+}
+
+impl EncodeMetric for Histogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        let count = self.buckets.iter().map(|(_, within)| within).sum();
+        encoder.encode_histogram::<NoLabelSet>(self.sum, count, &self.buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_host::{TcpListener, TcpStream, timeout};
 use baton_wire::{Lobby, Stranger};
-pub use exposition::Exposition;
+pub use exposition::{Exposition, Labels};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const LONGEST_REQUEST: usize = 8 << 10;
@@ -34,7 +34,7 @@ impl Response {
     }
 
     pub fn metrics(text: String) -> Self {
-        Self::ok("text/plain; version=0.0.4", text)
+        Self::ok("application/openmetrics-text; version=1.0.0", text)
     }
 
     pub fn redirect(to: String, why: &str) -> Self {

@@ -1,11 +1,12 @@
 // Asks this node for the whole cluster's figures each second, and shows them.
 
 import { absentNodes, dismiss } from "./absent.js";
+import { showBusiest } from "./busiest.js";
 import { addSample } from "./charts.js";
 import { count, duration, fillTable, find, html, millis, sum, tell } from "./draw.js";
 import { showRecoveries } from "./recoveries.js";
 
-/** @import { Cluster, HotRow, Member, Report, Spread, StorageServer } from "./types.js" */
+/** @import { Busiest, Cluster, Member, Report, Spread, StorageServer } from "./types.js" */
 /** @typedef {ReturnType<typeof ratesOf>} Rates */
 /** @typedef {Member & { rates: Rates }} Rated */
 
@@ -151,17 +152,6 @@ function showBlockServers(spread) {
   fillTable("#block-servers", headings, rows);
 }
 
-/** @param {HotRow[] | null} hot */
-function showHotRows(hot) {
-  const rows = (hot ?? []).map((it) => [
-    it.table ?? "–",
-    it.index ? `an entry of ${it.index}` : (it.key ?? "–"),
-    ...[it.locks_per_s, it.waits_per_s].map(count),
-  ]);
-  if (rows.length === 0) rows.push([hot ? "None" : "Not known just now", "", "", ""]);
-  fillTable("#hot-rows", ["Table", "Key", "Locks/s", "Waits/s"], rows);
-}
-
 /** @param {Cluster} cluster */
 function show(cluster) {
   const { view, unretired, nodes: members, storage, blocks, sick } = cluster;
@@ -175,7 +165,14 @@ function show(cluster) {
     absent.map((it) => it.id),
     "out",
   );
-  for (const { id, why } of sick) troubles.push(`node ${id} is sick (${why})`);
+  const silent = nodes.filter((node) => !node.report).map((node) => node.id);
+  troubles.push(...tell(silent, "silent"));
+  // A node that hears few others suspects itself, though it may be the only sound one.
+  const suspects =
+    2 * silent.length < nodes.length ? sick : sick.filter((it) => silent.includes(it.id));
+  for (const { id, why } of suspects) troubles.push(`node ${id} is sick (${why})`);
+  const waiting = sum(nodes.map((node) => node.report?.long_waits ?? 0));
+  if (waiting) troubles.push(`${count(waiting)} waiting over 3 s for locks`);
   if (unretired.length) troubles.push("recovering");
   if (behind) troubles.push(`${behind} of ${storage.length} storage servers not in sync`);
   const [short, unavailable] = [blocks?.short_slices.length, blocks?.unavailable_slices.length];
@@ -192,7 +189,10 @@ function show(cluster) {
   showTraffic(nodes);
   showStorage(storage, restarted);
   showBlockServers(blocks);
-  showRecoveries(members.map((member) => member.report).filter((report) => report !== null));
+  showRecoveries(
+    cluster.recoveries,
+    members.map((member) => member.report).filter((report) => report !== null),
+  );
 }
 
 /** Takes back every figure that would pass for a present one. */
@@ -243,11 +243,11 @@ async function refresh() {
   say(key ? "That is not this cluster's key" : "This page needs a key", false);
 }
 
-async function refreshHotRows() {
-  /** @type {HotRow[] | null | "locked" | "silent"} */
-  const answer = find("main").hidden ? null : await ask("hot-rows.json");
-  setTimeout(refreshHotRows, 2000);
-  showHotRows(Array.isArray(answer) ? answer : null);
+async function refreshBusiest() {
+  /** @type {Busiest | "locked" | "silent"} */
+  const answer = find("main").hidden ? "locked" : await ask("busiest.json");
+  setTimeout(refreshBusiest, 2000);
+  showBusiest(typeof answer === "string" ? {} : answer);
 }
 
 find("form").addEventListener("submit", (event) => {
@@ -255,4 +255,4 @@ find("form").addEventListener("submit", (event) => {
   sessionStorage.setItem("key", document.querySelector("input")?.value.trim() ?? "");
 });
 await refresh();
-await refreshHotRows();
+await refreshBusiest();

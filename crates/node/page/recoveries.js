@@ -1,14 +1,14 @@
 // Draws each recovery as a timeline of its phases.
 
-import { count, find, html, millis, sum, svg, tell } from "./draw.js";
+import { count, find, html, millis, svg, tell } from "./draw.js";
 
-/** @import { Change, RecoveryPart, Report } from "./types.js" */
-/** @typedef {RecoveryPart & { cause: string, detect_ms: number, reporting: number, members: number }} Step The work for one view, of those members that still report it. */
+/** @import { Change, Recovery, Report } from "./types.js" */
+/** @typedef {Recovery & { cause: string, detect_ms: number, members: number }} Step The work for one view, of those members that still report it. */
 
 const SHOWN = 6;
 const LABELS = new Map([
   ["detect", "detect and fence, at most"],
-  ["replay", "background replay"],
+  ["replay", "end of background replay"],
 ]);
 const [WIDTH, LEFT, RIGHT, ROW] = [1060, 20, 200, 17];
 
@@ -18,45 +18,18 @@ function causeOf(changes) {
   return [...tell(gone, "out"), ...tell(joined, "in")].join(", ");
 }
 
-/**
- * The counts add up, and a phase ends when the last node ends it. All starts are read from the
- * oldest member's clock, since the nodes' clocks may differ.
- * @param {Report[]} reports In order of admission.
- * @returns {Step[]}
- */
-function stepsOf(reports) {
-  const byView = Map.groupBy(
-    reports.flatMap((it) => it.recoveries),
-    (part) => part.view,
-  );
+/** @param {Recovery[]} recoveries @param {Report[]} reports @returns {Step[]} */
+function stepsOf(recoveries, reports) {
   const changes = reports.flatMap((it) => it.changes);
-  const steps = [...byView].map(([view, parts]) => {
-    /** @param {(part: RecoveryPart) => number} pick */
-    const total = (pick) => sum(parts.map(pick));
-    /** @param {(part: RecoveryPart) => number | null} pick */
-    const last = (pick) => {
-      const ends = parts.map(pick).filter((end) => end !== null);
-      return ends.length < parts.length ? null : Math.max(...ends);
-    };
-    const seen = changes.filter((change) => change.view === view);
+  return recoveries.map((recovery) => {
+    const seen = changes.filter((change) => change.view === recovery.view);
     return {
-      view,
+      ...recovery,
       cause: causeOf(seen),
       detect_ms: Math.max(0, ...seen.map((change) => change.silence_ms ?? 0)),
-      started_us: parts[0].started_us,
-      reporting: parts.length,
-      members: Math.max(parts.length, ...seen.map((change) => change.members)),
-      // A node counts its locks some time after its part is done, and says zero until then.
-      locks_total: parts.every((it) => it.locks_total > 0) ? total((it) => it.locks_total) : 0,
-      locks_touched: total((it) => it.locks_touched),
-      blocks_replayed: total((it) => it.blocks_replayed),
-      blocks_from_past_image: total((it) => it.blocks_from_past_image),
-      remaster_ms: last((it) => it.remaster_ms),
-      scan_ms: last((it) => it.scan_ms),
-      replay_ms: last((it) => it.replay_ms),
+      members: Math.max(recovery.reporting, ...seen.map((change) => change.members)),
     };
   });
-  return steps.toSorted((a, b) => a.view - b.view);
 }
 
 /** @param {Step} step */
@@ -92,7 +65,7 @@ function phasesOf({ detect_ms, remaster_ms, scan_ms, replay_ms }) {
 /** @param {Step} step */
 function caption(step) {
   const { reporting, members, locks_touched, locks_total } = step;
-  const hasTotal = reporting === members && locks_total > 0 && locks_total >= locks_touched;
+  const hasTotal = reporting === members && step.are_locks_counted && locks_total >= locks_touched;
   const facts = [
     `${count(locks_touched)}${hasTotal ? ` of ${count(locks_total)}` : ""} locks touched`,
   ];
@@ -131,7 +104,7 @@ function timeline(steps) {
         svg(
           "text",
           { x: right + 6, y: y + 12 },
-          `${label} ${to === null ? unfinished : millis(to - from)}`,
+          `${label} ${to === null ? unfinished : millis(to - Math.min(from, 0))}`,
         ),
       );
       y += ROW;
@@ -159,9 +132,9 @@ function article(steps) {
   return html("article", "", html("h3", "", began), timeline(steps));
 }
 
-/** @param {Report[]} reports In order of admission. */
-export function showRecoveries(reports) {
+/** @param {Recovery[]} recoveries @param {Report[]} reports */
+export function showRecoveries(recoveries, reports) {
   find("#recoveries").replaceChildren(
-    ...chain(stepsOf(reports)).slice(-SHOWN).toReversed().map(article),
+    ...chain(stepsOf(recoveries, reports)).slice(-SHOWN).toReversed().map(article),
   );
 }

@@ -11,6 +11,8 @@ export interface Cluster {
   blocks: Spread | null;
   /** The running nodes that call themselves sick, members or not. */
   sick: { id: number; why: string }[];
+  /** In order of view. */
+  recoveries: Recovery[];
 }
 
 export interface Member {
@@ -46,10 +48,34 @@ export interface BlockServer {
   percent_full: number | null;
 }
 
-/** `/hot-rows.json` holds a list of these, or null. */
+/** What `/busiest.json` holds. A list is null if it could not be read. */
+export interface Busiest {
+  rows: HotRow[] | null;
+  statements: StatementCost[] | null;
+  tables: TableUse[] | null;
+}
+
+export interface StatementCost {
+  query: string;
+  calls: number;
+  total_exec_time: number;
+  mean_exec_time: number;
+  max_exec_time: number;
+}
+
+export interface TableUse {
+  schemaname: string;
+  relname: string;
+  seq_scan: number;
+  idx_scan: number | null;
+  n_tup_ins: number;
+  n_tup_upd: number;
+  n_tup_del: number;
+}
+
 export interface HotRow {
-  table: string | null;
-  index: string | null;
+  table_name: string | null;
+  index_name: string | null;
   key: string | null;
   locks_per_s: number;
   waits_per_s: number;
@@ -64,6 +90,8 @@ export interface Report {
   /** When the figures were taken, by that node's clock. */
   uptime_ms: number;
   can_commit: boolean;
+  /** Its transactions that have waited 3 s for a lock. */
+  long_waits: number;
   life: number | null;
   sql: { sessions: number; commits: number; latency: number[] };
   cache: {
@@ -74,14 +102,15 @@ export interface Report {
     blocks_sent_to: [node: number, blocks: number][];
     blocks_received: number;
   };
-  recoveries: RecoveryPart[];
   changes: Change[];
   /** By node ID. */
   departures: Record<string, Departure>;
 }
 
-/** One node's part in the recovery of one view. A phase that has not ended is null. */
-export interface RecoveryPart {
+/** A row of `baton_recoveries`. A phase that has not ended is null. */
+export interface Recovery {
+  reporting: number;
+  are_locks_counted: boolean;
   view: number;
   started_us: number;
   locks_total: number;

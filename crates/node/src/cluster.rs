@@ -6,6 +6,7 @@ use std::time::Duration;
 use baton_host::timeout;
 use baton_membership::Membership;
 use baton_model::{LifeId, Member, NodeId, View, ViewNumber};
+use baton_sql::Recovery;
 use baton_storage::{Mirror, Spread};
 use futures::future::{join_all, join3};
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,8 @@ use crate::operator;
 /// A member that takes longer to report is shown as silent.
 const REPORT_TIME: Duration = Duration::from_millis(400);
 const CHANGES_KEPT: usize = 32;
-const HOT_ROWS_SHOWN: usize = 5;
+/// A wait for a lock that has lasted this long needs attention.
+const LONG_WAIT: Duration = Duration::from_secs(3);
 
 /// A node's figures. The counts of its cache start from zero with each life.
 #[derive(Serialize, Deserialize)]
@@ -26,6 +28,7 @@ pub(crate) struct Report {
     pub uptime_ms: f64,
     pub can_commit: bool,
     pub is_sick: bool,
+    pub long_waits: usize,
     pub life: Option<LifeId>,
     pub view: ViewNumber,
     pub members: usize,
@@ -110,6 +113,7 @@ impl Report {
             uptime_ms: state.started.elapsed().as_secs_f64() * 1e3,
             can_commit: state.can_commit(),
             is_sick: state.sickness().is_some(),
+            long_waits: parts.map_or(0, |parts| parts.database.waiting_for(LONG_WAIT)),
             life: parts.map(|parts| parts.life.id()),
             view: view.number,
             members: view.members.len(),
@@ -126,18 +130,21 @@ impl Report {
 /// `page/types.d.ts` describes it.
 pub(crate) async fn describe(state: &State) -> Value {
     let view = state.view();
-    let describe = async |member: &Member| {
+    let ask = async |member: &Member| {
         let report = operator::report(state.membership().storage(), &member.peer, &state.secret);
-        let report = timeout(REPORT_TIME, report).await;
+        timeout(REPORT_TIME, report).await.ok().and_then(Result::ok)
+    };
+    let (reports, mirrors, spread) =
+        join3(join_all(view.members.iter().map(ask)), state.mirrors(), state.spread()).await;
+    let recoveries =
+        Recovery::from_parts(reports.iter().flatten().flat_map(|it| it.recoveries.clone()));
+    let nodes = Vec::from_iter(view.members.iter().zip(reports).map(|(member, report)| {
         let buckets = view.buckets.iter().filter(|bucket| bucket.master == member.life).count();
-        let report = report.ok().and_then(Result::ok);
         json!({
             "id": member.node, "life": member.life, "sql": member.sql, "buckets": buckets,
             "report": report,
         })
-    };
-    let (nodes, mirrors, spread) =
-        join3(join_all(view.members.iter().map(describe)), state.mirrors(), state.spread()).await;
+    }));
     let storage = mirrors.iter().map(|Mirror { address, state, disk_use, uptime, .. }| {
         json!({
             "address": address, "state": state.to_string(), "percent": state.percent(),
@@ -149,7 +156,7 @@ pub(crate) async fn describe(state: &State) -> Value {
     let sick: Vec<_> = sick.map(|(id, why)| json!({ "id": id, "why": why.to_string() })).collect();
     json!({
         "view": view.number, "unretired": view.unretired, "nodes": nodes, "storage": storage,
-        "sick": sick, "blocks": spread.as_ref().map(describe_spread),
+        "sick": sick, "blocks": spread.as_ref().map(describe_spread), "recoveries": recoveries,
     })
 }
 
@@ -171,8 +178,13 @@ pub fn describe_spread(spread: &Spread) -> Value {
     })
 }
 
-/// Null if they can't be read now. They need locks and blocks, so the page asks for them apart.
-pub(crate) async fn hot_rows(state: &State) -> Value {
-    let rows = baton_sql::hot_rows(&state.engine).await;
-    json!(rows.ok().map(|rows| Vec::from_iter(rows.into_iter().take(HOT_ROWS_SHOWN))))
+/// Each is null if it can't be read now. They need locks and blocks, so the page asks for them apart.
+pub(crate) async fn busiest(state: &State) -> Value {
+    let uses = ["seq_tup_read", "idx_tup_fetch", "n_tup_ins", "n_tup_upd", "n_tup_del"];
+    let leading = async |view, by| baton_sql::leading_rows(&state.engine, view, by).await.ok();
+    json!({
+        "rows": leading("baton_hot_rows", &[]).await,
+        "statements": leading("pg_stat_statements", &["total_exec_time"]).await,
+        "tables": leading("pg_stat_user_tables", &uses).await,
+    })
 }

@@ -22,12 +22,13 @@ use crate::metrics;
 use crate::node::State;
 
 const PAGE_KEY: &str = "cluster page";
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html", include_str!("../page/index.html")),
     ("/page.css", "text/css", include_str!("../page/page.css")),
     ("/page.js", "text/javascript", include_str!("../page/page.js")),
     ("/charts.js", "text/javascript", include_str!("../page/charts.js")),
     ("/absent.js", "text/javascript", include_str!("../page/absent.js")),
+    ("/busiest.js", "text/javascript", include_str!("../page/busiest.js")),
     ("/draw.js", "text/javascript", include_str!("../page/draw.js")),
     ("/recoveries.js", "text/javascript", include_str!("../page/recoveries.js")),
 ];
@@ -115,14 +116,14 @@ impl Server {
                 let to = format!("https://{}/", request.host);
                 Response::redirect(to, "the cluster page needs HTTPS")
             }
-            "/cluster.json" | "/hot-rows.json"
+            "/cluster.json" | "/busiest.json"
                 if !state.secret.is_token(PAGE_KEY, &request.bearer) =>
             {
                 caller.log_refusal("it lacks the page key");
                 Response::text("403 Forbidden", "`baton page-key` prints the key")
             }
             "/cluster.json" => json(&cluster::describe(state).await),
-            "/hot-rows.json" => json(&cluster::hot_rows(state).await),
+            "/busiest.json" => json(&cluster::busiest(state).await),
             path => match FILES.iter().find(|file| file.0 == path) {
                 Some(&(_, content_type, text)) => Response::ok(content_type, text.into()),
                 None => Response::text("404 Not Found", "try /, /health or /metrics"),

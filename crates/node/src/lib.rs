@@ -12,6 +12,7 @@ mod node;
 mod operator;
 mod ports;
 
+pub use baton_sql::SLOW_STATEMENT_MS;
 pub use check::{Findings, Progress};
 pub use cluster::describe_spread;
 pub use http::page_key;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_host::WorkerTimes;
-use baton_http::Exposition;
+use baton_http::{Exposition, Labels};
 use baton_model::waits::Cause;
 use baton_sql::Waits;
 use baton_storage::{BlockServerState, BlockServerStatus, Mirror, MirrorState, Spread};
@@ -44,6 +44,7 @@ pub(crate) fn render(
         ("ticks_total", "Round trips to the clock", transactions.ticks),
         ("questions_total", "Questions to other nodes about transactions", transactions.questions),
         ("lock_waits_total", "Waits for row, table and advisory locks", transactions.lock_waits),
+        ("long_lock_waits", "Those that have now lasted 3 s", report.long_waits as u64),
         ("deadlocks_total", "Deadlocks broken by this node", transactions.deadlocks),
         ("errands_total", "Transactions sent to the home of a hot leaf", transactions.errands),
         ("posts_total", "Changes sent to the home of a hot leaf", transactions.posts),
@@ -57,79 +58,77 @@ pub(crate) fn render(
         text.figure(name, help, value);
     }
 
-    let name = "blocks_sent_to_total";
-    text.family(name, "counter", "Blocks sent to each of the present members");
-    for (node, blocks) in &cache.blocks_sent_to {
-        text.sample(name, &format!("{{node=\"{node}\"}}"), *blocks as f64);
-    }
+    let sent = cache.blocks_sent_to.iter().map(|(node, blocks)| (label("node", node), *blocks));
+    text.family("blocks_sent_to_total", "Blocks sent to each of the present members", sent);
 
-    let name = "worker_seconds_total";
-    text.family(name, "counter", "Each worker's time at work, and polling for work in vain");
-    for worker in 0..baton_host::workers() {
+    let times = (0..baton_host::workers()).flat_map(|worker| {
         let WorkerTimes { working, polling } = baton_host::worker_times(worker);
-        for (state, time) in [("working", working), ("polling", polling)] {
-            let labels = format!("{{worker=\"{worker}\",state=\"{state}\"}}");
-            text.sample(name, &labels, time.as_secs_f64());
-        }
-    }
+        [("working", working), ("polling", polling)].map(|(state, time)| {
+            ([label("worker", worker), label("state", state)].concat(), time.as_secs_f64())
+        })
+    });
+    text.family(
+        "worker_seconds_total",
+        "Each worker's time at work, and polling for work in vain",
+        times,
+    );
 
-    let label = |mirror: &Mirror| format!("{{address={:?}}}", mirror.address);
-    let name = "storage_in_sync";
-    text.family(name, "gauge", "1 while this node reaches the storage server, and that is in sync");
-    for mirror in mirrors {
-        text.sample(name, &label(mirror), (mirror.state == MirrorState::InSync).into());
-    }
+    let in_sync = mirrors.iter().map(|it| (&*it.address, it.state == MirrorState::InSync));
     // A set that has begun to grow lacks its third mirror, whose address this node wasn't given.
-    if mirrors.len() == 2 {
-        text.sample(name, "{address=\"unknown\"}", 0.0);
-    }
-    let name = "storage_bytes";
-    text.family(name, "gauge", "The size of a storage server's blocks and logs");
-    for (mirror, used) in mirrors.iter().filter_map(|it| Some((it, it.disk_use?))) {
-        text.sample(name, &label(mirror), (used.block_bytes + used.log_bytes) as f64);
-    }
+    let in_sync = in_sync.chain((mirrors.len() == 2).then_some(("unknown", false)));
+    text.family(
+        "storage_in_sync",
+        "1 while this node reaches the storage server, and that is in sync",
+        in_sync.map(|(address, is_in_sync)| (label("address", address), u64::from(is_in_sync))),
+    );
+    let sizes = mirrors.iter().filter_map(|it| {
+        it.disk_use.map(|used| (label("address", &it.address), used.block_bytes + used.log_bytes))
+    });
+    text.family("storage_bytes", "The size of a storage server's blocks and logs", sizes);
     spread.inspect(|spread| block_servers(&mut text, spread));
 
-    let name = "transaction_seconds";
-    text.family(name, "histogram", "The time from a transaction's start to its commit");
-    let mut count = 0;
-    for (bucket, &within) in sql.latency.iter().enumerate() {
-        count += within;
-        // Bucket `i` ends at 2^(i + 1) microseconds, and the last has no end.
-        let is_last = bucket + 1 == sql.latency.len();
-        let end = if is_last { "+Inf".into() } else { ((2u64 << bucket) as f64 / 1e6).to_string() };
-        text.sample(name, &format!("_bucket{{le=\"{end}\"}}"), count as f64);
-    }
-    text.sample(name, "_sum", sql.busy.as_secs_f64());
-    text.sample(name, "_count", count as f64);
+    // Bucket `i` ends at 2^(i + 1) microseconds, and the last has no end.
+    let ends = (1..sql.latency.len()).map(|power| (1u64 << power) as f64 / 1e6);
+    text.histogram(
+        "transaction_seconds",
+        "The time from a transaction's start to its commit",
+        sql.busy.as_secs_f64(),
+        ends.chain([f64::INFINITY]).zip(sql.latency).collect(),
+    );
 
     for (name, help, least) in [
         ("wait_seconds_total", "What transactions have waited for", Duration::ZERO),
         ("slow_wait_seconds_total", "The same for those that waited 64 ms or more", SLOW),
     ] {
-        text.family(name, "counter", help);
-        for (cause, label) in Cause::ALL {
+        let seconds = Cause::ALL.map(|(cause, name)| {
             let classes = waits.classes().filter(|&(_, from, _)| from >= least);
             let micros: u64 = classes.map(|(.., class)| class.micros[cause as usize]).sum();
-            text.sample(name, &format!("{{cause=\"{label}\"}}"), micros as f64 / 1e6);
-        }
+            (label("cause", name), micros as f64 / 1e6)
+        });
+        text.family(name, help, seconds);
     }
 
     if let steps @ [first, ..] = report.since_last_loss() {
-        let name = "last_recovery_seconds";
-        text.family(name, "gauge", "When each phase ended, from the view that lost a member");
-        for (index, phase) in ["remaster", "scan", "replay"].into_iter().enumerate() {
-            // A later view takes over the phases that it finds unfinished.
-            let end = steps.iter().find_map(|step| {
-                let late = step.started_us.saturating_sub(first.started_us) as f64 / 1e6;
-                Some(late + [step.remaster_ms, step.scan_ms, step.replay_ms][index]? / 1e3)
+        let ends =
+            ["remaster", "scan", "replay"].into_iter().enumerate().filter_map(|(index, phase)| {
+                // A later view takes over the phases that it finds unfinished.
+                steps.iter().find_map(|step| {
+                    let late = step.started_us.saturating_sub(first.started_us) as f64 / 1e6;
+                    let end = [step.remaster_ms, step.scan_ms, step.replay_ms][index]? / 1e3;
+                    Some((label("phase", phase), late + end))
+                })
             });
-            if let Some(seconds) = end {
-                text.sample(name, &format!("{{phase=\"{phase}\"}}"), seconds);
-            }
-        }
+        text.family(
+            "last_recovery_seconds",
+            "When each phase ended, from the view that lost a member",
+            ends,
+        );
     }
     text.into()
+}
+
+fn label(name: &'static str, value: impl ToString) -> Labels {
+    vec![(name, value.to_string())]
 }
 
 fn block_servers(text: &mut Exposition, spread: &Spread) {
@@ -145,19 +144,20 @@ fn block_servers(text: &mut Exposition, spread: &Spread) {
         ("block_server_free_bytes", "The room on its disk", |it| Some(it.condition?.free_bytes)),
     ];
     for (name, help, figure) in figures {
-        text.family(name, "gauge", help);
-        for (server, value) in spread.servers.iter().filter_map(|it| Some((it, figure(it)?))) {
-            let BlockServerStatus { id, address, zone, .. } = server;
-            let labels = format!("{{id=\"{}\",address={address:?},zone={zone:?}}}", id.0 + 1);
-            text.sample(name, &labels, value as f64);
-        }
+        let samples = spread.servers.iter().filter_map(
+            |it @ BlockServerStatus { id, address, zone, .. }| {
+                let labels =
+                    [label("id", id.0 + 1), label("address", address), label("zone", zone)];
+                Some((labels.concat(), figure(it)?))
+            },
+        );
+        text.family(name, help, samples);
     }
     for (name, help, count) in [
         ("slices_short", "Slices that are short of copies", spread.short.len()),
         ("slices_unavailable", "Those that have no majority", spread.unavailable.len()),
         ("slices_moving", "Slices that are on their way to another server", spread.moving),
     ] {
-        text.family(name, "gauge", help);
-        text.sample(name, "", count as f64);
+        text.figure(name, help, count as u64);
     }
 }

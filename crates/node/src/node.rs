@@ -44,6 +44,8 @@ pub struct Config {
     pub clients: baton_pgwire::Config,
     /// How long open transactions get to finish when the node leaves.
     pub drain_time: Duration,
+    /// A statement that takes this long is logged.
+    pub slow_statement_ms: u64,
 }
 
 impl Config {
@@ -59,6 +61,7 @@ impl Config {
             transactions,
             clients,
             drain_time,
+            slow_statement_ms: baton_sql::SLOW_STATEMENT_MS,
         }
     }
 }
@@ -159,6 +162,7 @@ impl Node {
     pub async fn start(mut config: Config) -> Result<Self, StartError> {
         let (node, first_password) = (config.membership.node, config.first_password);
         let engine = Engine::new(baton_sql::Config { node, first_password });
+        engine.log_statements_from(config.slow_statement_ms);
         let secret = config.membership.secret.clone();
         config.clients.decoy_key = secret.token("unknown users");
         config.clients.ticket_key = Some(secret.token("tickets"));

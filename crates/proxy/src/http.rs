@@ -65,10 +65,8 @@ fn metrics(shared: &Shared) -> String {
     ] {
         text.figure(name, help, value);
     }
-    let name = "proxy_node_sessions";
-    text.family(name, "gauge", "This proxy's sessions on each node");
-    for node in &nodes {
-        text.sample(name, &format!("{{node=\"{}\"}}", node.id), node.sessions() as f64);
-    }
+    let sessions =
+        nodes.iter().map(|node| (vec![("node", node.id.to_string())], node.sessions() as u64));
+    text.family("proxy_node_sessions", "This proxy's sessions on each node", sessions);
     text.into()
 }

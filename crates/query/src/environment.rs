@@ -70,6 +70,9 @@ pub trait Environment: Context {
     /// The transaction's foreign-key checks that wait for its commit.
     fn deferred_checks(&self) -> &DeferredChecks;
 
+    /// Adds to what a table or an index has been used for.
+    fn count_usage(&self, relation: Oid, usage: crate::Usage);
+
     /// Running totals, such as blocks received, whose growth during a
     /// statement EXPLAIN ANALYZE shows under these names.
     fn counters(&self) -> Vec<(&'static str, u64)>;

@@ -27,9 +27,9 @@ pub use client::{
     Bind, CancelKey, Client, Disconnected, Field, Format, Formats, Proxy, Reply, Request,
     TransactionStatus,
 };
-pub use engine::{Attached, Config, Engine, Statistics, Waits};
+pub use engine::{Attached, Config, Engine, SLOW_STATEMENT_MS, Statistics, Waits};
 pub use session::{Identity, Resumption, Session};
-pub use system::{HotRow, hot_rows};
+pub use system::{Recovery, leading_rows};
 
 /// The crates whose bugs cost one connection, and not the node. See [`baton_host::abort_on_panic`].
 pub const SESSION_CRATES: &[&str] =

@@ -13,6 +13,7 @@ pub mod legacy;
 mod lexer;
 mod limits;
 mod name;
+mod outline;
 mod parser;
 pub mod plpgsql;
 mod shown;
@@ -22,20 +23,31 @@ use baton_values::Result;
 
 pub use limits::too_deep;
 pub use name::{Name, read_name, read_name_list};
+pub use outline::Outline;
 use parser::Parser;
 pub use shown::in_usual_form;
 pub use statement::*;
 
 /// Reads every statement of a text for a session of this database, leaving out empty ones.
 pub fn parse_in(database: &str, sql: &str) -> Result<Vec<Statement>> {
+    parser_in(database, sql)?.statements(|statement, _| statement)
+}
+
+fn parser_in<'s>(database: &'s str, sql: &'s str) -> Result<Parser<'s>> {
     let mut parser = Parser::new(sql)?;
     parser.database = Some(database);
-    parser.statements()
+    Ok(parser)
 }
 
 /// The same for a text that is not to be run, whose names may begin with any database's.
 pub fn parse(sql: &str) -> Result<Vec<Statement>> {
-    Parser::new(sql)?.statements()
+    Parser::new(sql)?.statements(|statement, _| statement)
+}
+
+/// Like [`parse_in`].
+pub fn parse_with_outlines(database: &str, sql: &str) -> Result<(Vec<Statement>, Vec<Outline>)> {
+    let outlined = |statement, tokens: &[_]| (statement, Outline::new(sql, tokens));
+    Ok(parser_in(database, sql)?.statements(outlined)?.into_iter().unzip())
 }
 
 /// Reads one statement that defines or runs users' code.

@@ -140,6 +140,15 @@ impl ConnectionHandle {
     }
 }
 
+impl crate::Database {
+    /// How many of this node's transactions have now waited this long for a lock.
+    pub fn waiting_for(&self, time: Duration) -> usize {
+        let waits =
+            self.0.sessions.all().into_iter().filter_map(|it| ConnectionHandle(it).lock_wait());
+        waits.filter(|wait| wait.waited >= time).count()
+    }
+}
+
 impl Transaction {
     pub(crate) fn sample_lock(&self, tree: Tree, key: &[u8]) {
         let lot = (self.connection().0.session.id, self.0.serial, key);

@@ -65,6 +65,9 @@ impl<'a> Cx<'a> {
         if let Some(offer) = statement.offer((tree, key), ground, addition)
             && let decided @ Some(_) = Box::pin(decide(offer, passes)).await?
         {
+            if decided == Some(true) {
+                self.run.env.count_usage(change.old.table.oid, crate::Usage::of_write(true, true));
+            }
             return Ok(decided);
         }
         statement.require_no_addition_by_tail(tree, key).or_sql().map(|()| None)

@@ -41,6 +41,7 @@ mod table;
 mod transitions;
 mod triggers;
 mod turn;
+mod usage;
 mod wait;
 mod window;
 mod write;
@@ -67,6 +68,7 @@ pub use prefetch::{add_to_route, prefetch};
 pub use regenerate::{find_stale, regenerate};
 pub use triggers::fire_truncate_triggers;
 pub use turn::{end_long_turn, taking_turns};
+pub use usage::Usage;
 
 use crate::Environment;
 use crate::explain::Measurements;

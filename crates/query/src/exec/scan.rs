@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::Cx;
 use super::relay::Stream;
+use super::usage::Reading;
 use crate::plan::{Expr, IndexPath, KeyLimit, KeyMatch, Node, Operator, Scan};
 
 /// Is called with each row in the scan's slots, and says whether to emit it.
@@ -42,9 +43,11 @@ impl<'a> Cx<'a> {
         let is_latest = self.run.is_for_one_row && is_held()
             || baton_host::planted!("rule-20-any-row-read-without-snapshot");
         let sight = if is_latest { Sight::Latest } else { Sight::Snapshot };
+        let mut reading = Reading::new(self, scan);
         let Some(mut row) = rows.get(&key, sight, wanted_columns(scan).collect()).await? else {
             return Ok(());
         };
+        reading.count_row();
         self.learn_labels(&scan.row.table, &row).await?;
         self.take_row(scan, wanted_columns(scan), &mut row, &key);
         self.emit().await
@@ -205,6 +208,7 @@ impl<'a> Cx<'a> {
         if let Some(expected) = expected {
             rows.expect_rows(expected);
         }
+        let mut reading = Reading::new(self, scan);
         let mut row = vec![Value::Null; table.columns.len()];
         loop {
             if !self.take_row_at_hand(scan, &mut rows)? {
@@ -213,6 +217,7 @@ impl<'a> Cx<'a> {
                 }
                 self.take_row(scan, columns.iter().copied(), &mut row, rows.key());
             }
+            reading.count_row();
             if sieve()? {
                 self.emit().await?;
             } else if self.is_turn_over() {

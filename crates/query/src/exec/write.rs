@@ -10,6 +10,7 @@ use baton_values::{Result, SqlError, Value};
 
 use super::Cx;
 use super::addition::Look;
+use super::usage::Reading;
 use super::writer::Writer;
 use crate::plan::{Change, Expr, LockTarget, Node, Slot, TableSlots, identical};
 
@@ -101,6 +102,7 @@ impl<'a> Cx<'a> {
         let (scan, conditions) = input.as_lookup().expect("the planner found a look-up");
         let Some(key) = self.named_key(scan).await? else { return Ok(()) };
         let writer = Writer::new(self, &change.rules);
+        let mut reading = Reading::new(self, scan);
         let passes = |row: &[Value]| -> Result<bool> {
             let read = (0..row.len()).filter(|column| scan.wanted[*column]);
             read.for_each(|column| self.set(scan.row.column(column), row[column].clone()));
@@ -156,6 +158,9 @@ impl<'a> Cx<'a> {
             baton_host::rare!("tag-ahead-of-the-commit-under-it");
             connection.postpone_since(seen_before);
             self.run.is_independent.set(true);
+        }
+        if !matches!(modified, Modified::Absent) {
+            reading.count_row();
         }
         writer.emit(modified).await
     }

@@ -151,6 +151,10 @@ impl<'a> Writer<'a> {
         new: Option<&[Value]>,
     ) -> Result<()> {
         let Table { foreign_keys, referenced_by, .. } = self.table;
+        self.cx
+            .run
+            .env
+            .count_usage(self.table.oid, crate::Usage::of_write(old.is_some(), new.is_some()));
         if !(foreign_keys.is_empty() && referenced_by.is_empty() && self.rules.triggers.is_empty())
         {
             Box::pin(self.cx.queue_for_row(self.rules, key, Transition { old, new })).await?;

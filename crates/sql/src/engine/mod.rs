@@ -5,14 +5,16 @@ mod databases;
 mod orphans;
 mod peers;
 mod registry;
+mod statements;
 mod statistics;
 mod turnstile;
 mod upgrade;
+mod usage;
 mod waits;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use baton_cache::Cache;
@@ -29,8 +31,10 @@ use parking_lot::Mutex;
 pub(crate) use databases::{OpenDatabase, no_database};
 pub(crate) use peers::{Answer, Peers, Question};
 pub(crate) use registry::{Activity, Handle, Phase, Registry, SHOWN_QUERY_BYTES, Signal, Which};
+pub(crate) use statements::{Cost, Costs, StatementKind, StatementTable, add_costs};
 pub use statistics::Statistics;
 pub(crate) use turnstile::Turnstile;
+use usage::UsageTable;
 pub use waits::Waits;
 pub(crate) use waits::{Stopwatch, WaitTable};
 
@@ -39,6 +43,8 @@ use crate::huge::Converters;
 use crate::session::receive_errands;
 use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
 
+/// The default of [`Engine::log_statements_from`].
+pub const SLOW_STATEMENT_MS: u64 = 1000;
 /// How long a reset of the password waits for a transaction whose client may never end it.
 const RESET_WAIT: Duration = Duration::from_secs(10);
 /// How long a login waits for storage before it sends the client to another node.
@@ -62,6 +68,9 @@ pub struct Engine {
     pub(crate) memory: MemoryPool,
     pub(crate) converters: Converters,
     pub(crate) waits: Arc<WaitTable>,
+    pub(crate) statements: Arc<StatementTable>,
+    pub(crate) usage: Arc<UsageTable>,
+    slow_ms: AtomicU64,
     workers: Box<[Worker]>,
 }
 
@@ -100,6 +109,9 @@ impl Engine {
             memory: MemoryPool::new(QUERY_MEMORY),
             converters: Converters::new(),
             waits: Arc::default(),
+            statements: Arc::default(),
+            usage: Arc::default(),
+            slow_ms: SLOW_STATEMENT_MS.into(),
             workers: (0..baton_host::workers()).map(|_| Worker::default()).collect(),
         })
     }
@@ -119,7 +131,7 @@ impl Engine {
             database: database.clone(),
             catalog: Catalog::new(FIRST_DATABASE, system::definitions()),
             open_databases: Mutex::default(),
-            peers: Peers::start(life, cache, database, &self.sessions, &self.waits),
+            peers: Peers::start(life, cache, database, self),
         };
         Attached { engine: self.clone(), service: Arc::new(service) }
     }
@@ -136,6 +148,15 @@ impl Engine {
     pub fn statistics(&self) -> Statistics {
         let sessions = Statistics { sessions: self.sessions.len() as u64, ..Statistics::default() };
         self.workers.iter().fold(sessions, |sum, worker| sum.plus(&worker.statistics.lock()))
+    }
+
+    /// Sets how long a statement must take to be logged.
+    pub fn log_statements_from(&self, ms: u64) {
+        self.slow_ms.store(ms, Ordering::Relaxed);
+    }
+
+    pub(crate) fn slow_time(&self) -> Duration {
+        Duration::from_millis(self.slow_ms.load(Ordering::Relaxed))
     }
 
     pub fn waits(&self) -> Waits {

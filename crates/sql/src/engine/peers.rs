@@ -8,6 +8,7 @@ use baton_cache::Cache;
 use baton_membership::{Channel, Life};
 use baton_model::{BlockId, Evicted, HashMap, LifeId, Member};
 use baton_transactions::{Database, HotRow, Xid};
+use baton_values::Oid;
 use futures::future::{Either, join_all, select};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,10 @@ use tokio::sync::oneshot;
 
 use super::crowds::{Crowd, Crowds};
 use super::registry::may_have_pid;
-use super::{Activity, Registry, Signal, WaitTable, Waits, Which};
+use super::{
+    Activity, Costs, Engine, Registry, Signal, StatementKind, StatementTable, UsageTable,
+    WaitTable, Waits, Which,
+};
 use crate::CancelKey;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,6 +47,11 @@ pub(crate) enum Question {
         connection: u64,
     },
     Crowd,
+    Statements,
+    ForgetStatements(StatementKind),
+    /// Each names a database.
+    Usage(Oid),
+    ForgetUsage(Oid),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,6 +70,8 @@ pub(crate) enum Answer {
     Crowd(Crowd),
     /// Some block servers are away, so the question may be asked again.
     Outage,
+    Statements(Costs),
+    Usage(Vec<(Oid, baton_query::Usage)>),
 }
 
 impl Answer {
@@ -92,6 +103,8 @@ pub(crate) struct Peers {
     database: Database,
     sessions: Arc<Registry>,
     waits: Arc<WaitTable>,
+    statements: Arc<StatementTable>,
+    usage: Arc<UsageTable>,
     asked: Mutex<Asked>,
 }
 
@@ -106,17 +119,18 @@ impl Peers {
         life: &Arc<Life>,
         cache: &Cache,
         database: &Database,
-        sessions: &Arc<Registry>,
-        waits: &Arc<WaitTable>,
+        engine: &Engine,
     ) -> Arc<Self> {
-        let (cache, sessions, asked) = (cache.clone(), sessions.clone(), Mutex::default());
+        let (cache, sessions, asked) = (cache.clone(), engine.sessions.clone(), Mutex::default());
         let peers = Arc::new(Self {
             life: life.clone(),
             crowds: Crowds::default(),
             cache,
             database: database.clone(),
             sessions,
-            waits: waits.clone(),
+            waits: engine.waits.clone(),
+            statements: engine.statements.clone(),
+            usage: engine.usage.clone(),
             asked,
         });
         let handler = peers.clone();
@@ -209,6 +223,16 @@ impl Peers {
             Question::HotBlocks => Answer::HotBlocks(self.cache.hot_blocks()),
             Question::HotRows => Answer::HotRows(self.database.hot_rows()),
             Question::Waits => Answer::Waits(self.waits.total().into()),
+            Question::Statements => Answer::Statements(self.statements.total()),
+            Question::ForgetStatements(which) => {
+                self.statements.forget(which);
+                Answer::Done
+            }
+            Question::Usage(database) => Answer::Usage(self.usage.total(database)),
+            Question::ForgetUsage(database) => {
+                self.usage.forget(database);
+                Answer::Done
+            }
             Question::Checkpoint => match self.cache.checkpoint().await {
                 Ok(()) => Answer::Done,
                 Err(baton_cache::CacheError::Outage) => Answer::Outage,

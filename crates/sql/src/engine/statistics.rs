@@ -11,7 +11,7 @@ pub struct Statistics {
     pub rollbacks: u64,
     /// Commits by how long their transactions took: element `n` counts those from 2^n
     /// microseconds up to twice that, and the last one all that are longer too.
-    pub latency: [u64; 24],
+    pub latency: [u64; 32],
     /// The sum of those times.
     pub busy: Duration,
 }

@@ -8,8 +8,7 @@ use baton_transactions::{AdvisoryKey, AdvisoryMode, Status, Wait, Xid};
 use baton_values::{Result, Value, sql_error};
 
 use super::{Environment, declare_functions};
-
-use crate::engine::{Activity, Answer, Question, Which};
+use crate::engine::{Activity, Answer, Question, StatementKind, Which};
 use crate::settings::SERVER_VERSION;
 use crate::system::Blockers;
 
@@ -33,6 +32,9 @@ declare_functions! {
     pg_blocking_pids(Int4) -> Array(Int4.oid()), Volatile;
     pg_cancel_backend(Int4) -> Bool, Volatile;
     pg_terminate_backend(Int4) -> Bool, Volatile;
+    pg_stat_reset() -> Void, Volatile;
+    pg_stat_statements_reset() -> Void, Volatile;
+    pg_stat_statements_reset(Oid, Oid, Int8) -> Void, Volatile;
     pg_sleep(Float8) -> Void, Volatile;
     pg_notify(Text, Text) -> Void, Volatile, strict: false;
     pg_listening_channels() -> Array(Text.oid()), Stable;
@@ -172,6 +174,22 @@ impl Environment {
             // No listener holds notifications back, so there is no shared queue that could fill up.
             "pg_notification_queue_usage" => 0.0.into(),
             "pg_export_snapshot" => self.export_snapshot().await?.into(),
+            "pg_stat_statements_reset" => {
+                self.require_superuser("reset statistics")?;
+                let number = |at: usize| args.get(at).map_or(0, Value::as_int);
+                let which = StatementKind {
+                    role: number(0) as u32,
+                    database: number(1) as u32,
+                    id: number(2) as u64,
+                };
+                self.ask_all(Question::ForgetStatements(which)).await.map(|_| Value::VOID)?
+            }
+            "pg_stat_reset" => {
+                self.require_superuser("reset statistics")?;
+                self.ask_all(Question::ForgetUsage(self.access.database()))
+                    .await
+                    .map(|_| Value::VOID)?
+            }
             "pg_sleep" => {
                 let time = Duration::try_from_secs_f64(args[0].as_float().clamp(0.0, 1e9))
                     .unwrap_or_default();

@@ -562,6 +562,10 @@ impl baton_query::Environment for Environment {
         &self.deferred
     }
 
+    fn count_usage(&self, relation: Oid, usage: baton_query::Usage) {
+        self.local.engine.usage.count(self.access.database(), relation, usage);
+    }
+
     fn counters(&self) -> Vec<(&'static str, u64)> {
         let node = self.service.cache.statistics();
         vec![

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
 use baton_query::{Command, Execution, Variables};
-use baton_syntax::{Control, Ddl, Query, Statement};
+use baton_syntax::{Control, Ddl, Outline, Query, Statement};
 use baton_transactions as transactions;
 use baton_values::{Result, Text, Value, sql_error};
 use futures::FutureExt;
 
+use super::account::{Stint, log_definition};
 use super::{Caller, Commit, Outcome, Plan, Prepared, Progress, Runner};
 use crate::environment::Environment;
 use crate::{TransactionStatus, ddl};
@@ -20,6 +21,8 @@ pub(crate) struct Call<'p> {
     /// The statement's own entry, if it was prepared.
     pub prepared: Option<&'p Prepared>,
     pub params: Vec<Value>,
+    /// What it is counted as, if a client sent it.
+    pub outline: Option<&'p Outline>,
     /// Its simple query has other statements, with which it shares a transaction.
     pub among_several: bool,
     /// It is a simple query by itself, and all of its transaction.
@@ -67,7 +70,12 @@ impl Ran {
 
 impl<'p> Call<'p> {
     pub fn prepared(prepared: &'p Prepared, params: Vec<Value>) -> Self {
-        Self { prepared: Some(prepared), params, ..Self::default() }
+        Self {
+            prepared: Some(prepared),
+            params,
+            outline: Some(&prepared.source.outline),
+            ..Self::default()
+        }
     }
 
     /// Plans the query within a statement of another kind, and gives its parameters.
@@ -93,6 +101,18 @@ impl Runner {
     }
 
     pub async fn run(
+        &self,
+        caller: &mut impl Caller,
+        statement: &Statement,
+        call: Call<'_>,
+    ) -> Outcome<Ran> {
+        let stint = call.outline.map(|outline| Stint::first(outline, caller));
+        let ran = self.dispatch(caller, statement, call).await;
+        stint.into_iter().for_each(|stint| stint.end(&self.env, &ran));
+        ran
+    }
+
+    async fn dispatch(
         &self,
         caller: &mut impl Caller,
         statement: &Statement,
@@ -162,17 +182,19 @@ impl Runner {
         prepared: &Prepared,
         params: Vec<Value>,
     ) -> Outcome<Progress> {
+        let stint = Stint::first(&prepared.source.outline, caller);
         let statement = self.start_query(caller).await?;
         let plan = prepared.plan(&self.env).await?;
         if !plan.prepared.is_plain_select() {
             return Ok(Progress::Bound(params));
         }
         statement.snapshot().await.or_sql()?;
+        stint.end_with(&self.env, Ok(0));
         Ok(Progress::Suspended(Box::new(plan.start(&self.env, params, statement).await?), plan))
     }
 
     async fn define(&self, caller: &mut impl Caller, ddl: &Ddl, call: Call<'_>) -> Outcome<Ran> {
-        let (env, alone) = (&self.env, ddl.commits_by_itself());
+        let (env, alone, outline) = (&self.env, ddl.commits_by_itself(), call.outline);
         if let Some(what) = alone {
             self.require_alone(what, &call)?;
             prepare_for_commits(caller).await?;
@@ -185,6 +207,7 @@ impl Runner {
         };
         let tag = Box::pin(ddl::events::around(env, ddl, statement)).await?;
         env.require_labels()?;
+        log_definition(env, &tag, outline);
         if alone.is_some() {
             self.block.commit(caller).await?;
         }

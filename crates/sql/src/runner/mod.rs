@@ -8,6 +8,7 @@
 //! a query runs. So a caller can use the runner from within a call, as it does to undo a statement
 //! whose replies it has taken back, and so can a statement that is itself running.
 
+mod account;
 mod command;
 mod cursor;
 mod execute;
@@ -33,6 +34,7 @@ use baton_syntax::Copy;
 use baton_transactions::Error;
 use baton_values::{ErrorCause, Result, SqlError, Value, sql_error};
 
+pub(crate) use account::Stint;
 use cursor::Cursor;
 pub(crate) use execute::{Call, Ran};
 pub(crate) use loss::Purpose;

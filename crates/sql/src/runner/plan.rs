@@ -12,7 +12,7 @@ use baton_catalog::{Dependencies, Relation};
 use baton_host::Instant;
 use baton_model::HashMap;
 use baton_query::{Execution, Variables};
-use baton_syntax::{Command, Ddl, Query, Statement};
+use baton_syntax::{Command, Ddl, Outline, Query, Statement};
 use baton_values::meter::metered;
 use baton_values::{Result, RowType, Type, Value, quote_ident, sql_error};
 use parking_lot::Mutex;
@@ -219,6 +219,7 @@ fn digest(value: &impl serde::Serialize) -> u64 {
 /// One statement's text with its declared parameter types, parsed.
 pub(crate) struct Source {
     pub text: Arc<str>,
+    pub outline: Outline,
     pub declared: Vec<Option<Type>>,
     /// `None` if the text is empty.
     pub statement: Option<Arc<Statement>>,
@@ -232,8 +233,8 @@ pub(crate) struct Source {
 
 impl Source {
     fn new(text: Arc<str>, declared: Vec<Option<Type>>, statement: Option<Arc<Statement>>) -> Self {
-        let (shared, grounded) = Default::default();
-        Self { text, declared, statement, query_text: None, shared, grounded }
+        let (outline, shared, grounded) = Default::default();
+        Self { text, outline, declared, statement, query_text: None, shared, grounded }
     }
 
     /// What `PREPARE` makes. Others see it by its name.
@@ -244,7 +245,8 @@ impl Source {
         text: &str,
     ) -> Self {
         let shown = format!("EXECUTE {}", quote_ident(name)).into();
-        Self { query_text: Some(text.into()), ..Self::new(shown, declared, Some(query)) }
+        let outline = Outline::of(text).unwrap_or_default();
+        Self { query_text: Some(text.into()), outline, ..Self::new(shown, declared, Some(query)) }
     }
 
     /// The text that `statement` was parsed from, unless that has been withheld.
@@ -326,7 +328,8 @@ impl PlanCache {
         if let Some(source) = self.find(text, oids) {
             return Ok(source);
         }
-        let mut statements = metered(|| baton_syntax::parse_in(database, text))?;
+        let (mut statements, mut outlines) =
+            metered(|| baton_syntax::parse_with_outlines(database, text))?;
         if statements.len() > 1 {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(sql_error!(SYNTAX_ERROR, "{message}"));
@@ -342,7 +345,8 @@ impl PlanCache {
         let statement = statements.pop().map(Arc::new);
         // DDL is seldom repeated, and its text may have been withheld.
         let is_ddl = matches!(statement.as_deref(), Some(Statement::Ddl(_)));
-        let source = Arc::new(Source::new(text.into(), declared, statement));
+        let outline = outlines.pop().unwrap_or_default();
+        let source = Arc::new(Source { outline, ..Source::new(text.into(), declared, statement) });
         if text.len() <= LONGEST_CACHED && !is_ddl && !oids.contains(&Type::Unknown.oid()) {
             let size = text.len() + oids.len() + 64;
             if self.bytes + size > CACHE_BYTES {

@@ -9,8 +9,8 @@ use super::output::Sink;
 use super::parameters::{check_formats, decode, decode_in_turns, is_long};
 use super::proxied::Stage;
 use crate::runner::{
-    Call, Caller, Outcome, Portal, Prepared, Progress, Ran, Runner, Source, Undo, cannot_be_run,
-    in_failed_block, needs_catalog,
+    Call, Caller, Outcome, Portal, Prepared, Progress, Ran, Runner, Source, Stint, Undo,
+    cannot_be_run, in_failed_block, needs_catalog,
 };
 use crate::{Bind, Format, Reply, Request, TransactionStatus};
 
@@ -218,7 +218,10 @@ impl Conversation<'_> {
         Ok(match progress {
             Progress::Suspended(execution, plan) => {
                 self.runner.start_statement(&mut self.link).await?;
-                self.runner.stream(&mut self.link, *execution, plan).await?
+                let stint = Stint::later(&prepared.source.outline, &self.link);
+                let ran = self.runner.stream(&mut self.link, *execution, plan).await;
+                stint.end(&self.runner.env, &ran);
+                ran?
             }
             Progress::Overflowed(rows, tag) => {
                 rows.iter().try_for_each(|row| self.link.sink.put(self.link.client, row))?;

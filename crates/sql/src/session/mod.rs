@@ -219,7 +219,8 @@ impl Conversation<'_> {
         let Runner { env, block } = self.runner;
         env.session.statements.close(&mut self.link, b"");
         block.portals.remove_portal(b"");
-        let statements = metered(|| baton_syntax::parse_in(&env.database.name, sql))?;
+        let (statements, outlines) =
+            metered(|| baton_syntax::parse_with_outlines(&env.database.name, sql))?;
         if statements.is_empty() {
             self.link.reply(Reply::EmptyQuery);
         }
@@ -233,6 +234,7 @@ impl Conversation<'_> {
             let among_several = statements.len() > 1;
             let call = Call {
                 among_several,
+                outline: outlines.get(number),
                 is_whole: !among_several && block.is_idle(),
                 ..Call::default()
             };

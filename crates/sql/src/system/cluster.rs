@@ -1,16 +1,15 @@
 //! The views of what is running: the members, their recoveries, the sessions, and the settings.
 
-use std::collections::BTreeMap;
-
-use baton_cache::RecoveryReport;
 use baton_model::waits::Cause;
 use baton_values::{Result, Value, timestamp_from_unix_micros};
 
+use super::Recovery;
 use super::table::{Output, array, row, set};
-
-use crate::engine::{Answer, Phase, Question, Which};
+use crate::engine::{Answer, Phase, Question, Which, add_costs};
 use crate::environment::Environment;
 use crate::settings::{Form, KNOWN, duration};
+
+const HIDDEN: &str = "<insufficient privilege>";
 
 pub async fn nodes(env: &Environment, out: &mut Output) -> Result<()> {
     for (member, answer) in env.ask_all(Question::Statistics).await? {
@@ -57,36 +56,49 @@ pub async fn waits(env: &Environment, out: &mut Output) -> Result<()> {
     Ok(())
 }
 
-/// Each member reports its own part. The counts add up, and a phase lasts until all have ended it.
 pub async fn recoveries(env: &Environment, out: &mut Output) -> Result<()> {
-    let mut by_view: BTreeMap<_, Vec<RecoveryReport>> = BTreeMap::new();
-    for (_, answer) in env.ask_all(Question::Recoveries).await? {
-        let Answer::Recoveries(reports) = answer else { continue };
-        reports.into_iter().for_each(|part| by_view.entry(part.view).or_default().push(part));
-    }
-    for (view, parts) in by_view {
-        let total = |count: fn(&RecoveryReport) -> u64| parts.iter().map(count).sum::<u64>();
-        let started = parts.iter().map(|part| part.started_us as i64).min();
-        let longest = |phase: fn(&RecoveryReport) -> Option<f64>| {
-            parts.iter().try_fold(0.0, |longest, part| {
-                let late_ms = (part.started_us as i64 - started?) as f64 / 1000.0;
-                Some((late_ms + phase(part)?).max(longest))
-            })
-        };
+    let parts = env.ask_all(Question::Recoveries).await?.into_iter().flat_map(|(_, answer)| {
+        if let Answer::Recoveries(parts) = answer { parts } else { Vec::new() }
+    });
+    for Recovery { whole, .. } in Recovery::from_parts(parts) {
         row!(
             out,
-            view = view.0,
-            started = started.map(timestamp_from_unix_micros).map(Value::Timestamp),
-            locks_total = total(|part| part.locks_total),
-            locks_touched = total(|part| part.locks_touched),
-            log_bytes = total(|part| part.log_bytes),
-            blocks_logged = total(|part| part.blocks_logged),
-            blocks_replayed = total(|part| part.blocks_replayed),
-            blocks_from_past_image = total(|part| part.blocks_from_past_image),
-            remaster_ms = longest(|part| part.remaster_ms),
-            scan_ms = longest(|part| part.scan_ms),
-            replay_ms = longest(|part| part.replay_ms),
+            view = whole.view.0,
+            started = Value::Timestamp(timestamp_from_unix_micros(whole.started_us as i64)),
+            locks_total = whole.locks_total,
+            locks_touched = whole.locks_touched,
+            log_bytes = whole.log_bytes,
+            blocks_logged = whole.blocks_logged,
+            blocks_replayed = whole.blocks_replayed,
+            blocks_from_past_image = whole.blocks_from_past_image,
+            remaster_ms = whole.remaster_ms,
+            scan_ms = whole.scan_ms,
+            replay_ms = whole.replay_ms,
         );
+    }
+    Ok(())
+}
+
+/// A statement's text is shown only to those with its role's rights.
+pub async fn statements(env: &Environment, out: &mut Output) -> Result<()> {
+    let lists =
+        env.ask_all(Question::Statements).await?.into_iter().map(|(_, answer)| {
+            if let Answer::Statements(costs) = answer { costs } else { Vec::new() }
+        });
+    let directory = env.access.directory();
+    for (kind, (text, cost)) in add_costs(lists) {
+        row!(out, userid = kind.role, dbid = kind.database, calls = cost.calls, rows = cost.rows);
+        set!(
+            out,
+            total_exec_time = cost.total,
+            min_exec_time = cost.least,
+            max_exec_time = cost.most
+        );
+        set!(out, mean_exec_time = cost.mean(), stddev_exec_time = cost.deviation());
+        match directory.acts_as(env.access.role(), kind.role) {
+            true => set!(out, queryid = kind.id as i64, query = &*text),
+            false => set!(out, query = HIDDEN),
+        }
     }
     Ok(())
 }
@@ -105,7 +117,7 @@ pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
             usename = directory.role(session.role).map(|it| &it.name)
         );
         if !directory.acts_as(env.access.role(), session.role) {
-            set!(out, query = "<insufficient privilege>");
+            set!(out, query = HIDDEN);
             continue;
         }
         let state = match session.phase {

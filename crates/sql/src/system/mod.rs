@@ -17,12 +17,14 @@ mod listing;
 mod names;
 mod page;
 mod privileges;
+mod recoveries;
 mod relations;
 mod routines;
 mod standard;
 mod table;
 mod triggers;
 mod types;
+mod usage;
 mod views;
 
 use std::cell::Cell;
@@ -39,7 +41,8 @@ use futures::stream::{LocalBoxStream, iter, once};
 use futures::{Stream, StreamExt, TryStreamExt};
 pub(crate) use listing::Listing;
 pub(crate) use names::Names;
-pub use page::{HotRow, hot_rows};
+pub use page::leading_rows;
+pub use recoveries::Recovery;
 pub(crate) use table::{class, definitions};
 
 use crate::environment::Environment;
@@ -163,6 +166,7 @@ async fn all_rows(env: &Environment, table: Oid, key: Option<&Value>) -> Result<
         "baton_waits" => cluster::waits(env, out).await?,
         "baton_recoveries" => cluster::recoveries(env, out).await?,
         "pg_stat_activity" => cluster::activity(env, out).await?,
+        "pg_stat_statements" => cluster::statements(env, out).await?,
         "pg_settings" => cluster::settings(env, out)?,
         _ => {
             let listing = env.snapshots_listing().await?;
@@ -218,6 +222,10 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "pg_am" => directory::access_methods(out),
         "pg_tablespace" => directory::tablespace(out),
 
+        "pg_stat_all_tables" | "pg_stat_user_tables" => source.table_usage(out).await?,
+        "pg_stat_all_indexes" | "pg_stat_user_indexes" => source.index_usage(out).await?,
+        "pg_statio_all_tables" | "pg_statio_user_tables" => source.used_tables(out, |_, _| ()),
+        "pg_statio_all_indexes" | "pg_statio_user_indexes" => source.used_indexes(out, |_, _| ()),
         "pg_locks" => source.locks(out).await?,
         "baton_lock_waits" => source.lock_waits(out).await?,
         "baton_hot_blocks" => source.hot_blocks(out).await?,

@@ -3,42 +3,39 @@
 use std::sync::Arc;
 
 use baton_values::{Result, Value};
-use serde::Serialize;
+use serde_json::{Map, Value as Json};
 
 use super::{all_rows, definitions};
 use crate::{Engine, Session};
 
-/// A row of `baton_hot_rows`.
-#[derive(Serialize)]
-pub struct HotRow {
-    table: Option<String>,
-    index: Option<String>,
-    key: Option<String>,
-    locks_per_s: f64,
-    waits_per_s: f64,
-}
+const SHOWN: usize = 5;
 
-/// The rows that the whole cluster locks most, hottest first.
-pub async fn hot_rows(engine: &Arc<Engine>) -> Result<Vec<HotRow>> {
-    let view = definitions().into_iter().find(|table| table.name == "baton_hot_rows");
+/// The rows of a view that have the highest sum of these columns, with their numbers and texts.
+pub async fn leading_rows(engine: &Arc<Engine>, view: &str, by: &[&str]) -> Result<Vec<Json>> {
+    let view = definitions().into_iter().find(|table| table.name == view).expect("it is declared");
     let env = Session::observer(engine).await?;
     env.begin();
     env.start_statement().await?;
-    let found = all_rows(&env, view.expect("it is declared").oid, None).await;
+    let found = all_rows(&env, view.oid, None).await;
     env.end();
-    let text = |value: &Value| match value {
-        Value::Text(text) => Some(text.to_string()),
-        _ => None,
+    let object = |row: Vec<Value>| {
+        let values = row.into_iter().map(|value| match value {
+            Value::Text(text) => Json::from(&*text),
+            Value::Int(number) => number.into(),
+            Value::Float(number) => number.into(),
+            _ => Json::Null,
+        });
+        Json::from(Map::from_iter(view.columns.iter().map(|it| it.name.to_string()).zip(values)))
     };
-    let row = |row: Vec<Value>| match &row[..] {
-        [table, index, key, Value::Float(locks), Value::Float(waits), ..] => HotRow {
-            table: text(table),
-            index: text(index),
-            key: text(key),
-            locks_per_s: *locks,
-            waits_per_s: *waits,
-        },
-        _ => unreachable!("`tables.txt` declares these columns"),
+    let weight = |row: &[Value]| {
+        let weighed = view.columns.iter().zip(row).filter(|(it, _)| by.contains(&&*it.name));
+        weighed.fold(0.0, |sum: f64, (_, value)| match *value {
+            Value::Int(number) => sum + number as f64,
+            Value::Float(number) => sum + number,
+            _ => sum,
+        })
     };
-    Ok(found?.into_iter().map(row).collect())
+    let mut rows = Vec::from_iter(found?.into_iter().map(|row| (weight(&row), row)));
+    rows.sort_by(|a, b| b.0.total_cmp(&a.0));
+    Ok(rows.into_iter().take(SHOWN).map(|(_, row)| object(row)).collect())
 }

@@ -64,11 +64,16 @@ fn take_into(query: &mut ast::Query) -> Option<Name> {
 }
 
 impl Parser<'_> {
-    pub(crate) fn statements(&mut self) -> Result<Vec<Statement>> {
+    /// `keep` is given each with its tokens.
+    pub(crate) fn statements<T>(
+        &mut self,
+        keep: impl Fn(Statement, &[lexer::Token]) -> T,
+    ) -> Result<Vec<T>> {
         let mut statements = Vec::new();
         while self.peek(0).kind != lexer::Kind::End {
             if !self.take(";") {
-                statements.push(self.statement()?);
+                let (start, statement) = (self.place(), self.statement()?);
+                statements.push(keep(statement, self.since(start)));
                 self.expect_end()?;
             }
         }

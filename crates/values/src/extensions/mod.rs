@@ -24,7 +24,7 @@ pub struct Extension {
 }
 
 /// In the order of their names.
-pub static EXTENSIONS: [Extension; 3] = [
+pub static EXTENSIONS: [Extension; 4] = [
     Extension {
         name: "pgcrypto",
         version: "1.3",
@@ -32,6 +32,13 @@ pub static EXTENSIONS: [Extension; 3] = [
         registry: LazyLock::new(|| {
             Registry::of(&[hashes::register, passwords::register, ciphers::register, pgp::register])
         }),
+    },
+    // Its view and its function are there without it, but migrations and dumps ask for it.
+    Extension {
+        name: "pg_stat_statements",
+        version: "1.10",
+        comment: "what each kind of statement has cost",
+        registry: LazyLock::new(|| Registry::of(&[])),
     },
     Extension {
         name: Extension::PLPGSQL,

@@ -1,0 +1,71 @@
+//! The views of how much each table and index is used, on all nodes together.
+
+use baton_catalog::{Relation, Table};
+use baton_model::HashMap;
+use baton_query::Usage;
+use baton_values::{Oid, Result};
+
+use super::Source;
+use super::table::{Output, row, set};
+use crate::engine::{Answer, Question};
+
+impl Source<'_> {
+    async fn usage(&self) -> Result<impl Fn(Oid) -> Usage> {
+        let mut sums = HashMap::<Oid, Usage>::default();
+        for (_, answer) in self.env.ask_all(Question::Usage(self.env.access.database())).await? {
+            let Answer::Usage(counts) = answer else { continue };
+            counts.into_iter().for_each(|(oid, usage)| sums.entry(oid).or_default().add(usage));
+        }
+        Ok(move |oid| sums.get(&oid).copied().unwrap_or_default())
+    }
+
+    /// Starts a row for each user's table, which `fill` completes.
+    pub(super) fn used_tables(&self, out: &mut Output, fill: impl Fn(&Table, &mut Output)) {
+        for table in self.users_tables() {
+            row!(out, relid = table.oid, relname = &table.name);
+            set!(out, schemaname = self.names.directory.schema_name(table.schema));
+            fill(table, out);
+        }
+    }
+
+    pub(super) fn used_indexes(&self, out: &mut Output, fill: impl Fn(Oid, &mut Output)) {
+        for table in self.users_tables() {
+            for index in &table.indexes {
+                row!(out, relid = table.oid, relname = &table.name);
+                set!(out, schemaname = self.names.directory.schema_name(table.schema));
+                set!(out, indexrelid = index.oid, indexrelname = &index.name);
+                fill(index.oid, out);
+            }
+        }
+    }
+
+    fn users_tables(&self) -> impl Iterator<Item = &Table> {
+        self.scope
+            .iter()
+            .filter_map(|it| if let Relation::Table(table) = it { Some(&**table) } else { None })
+    }
+
+    pub(super) async fn table_usage(&self, out: &mut Output) -> Result<()> {
+        let usage = self.usage().await?;
+        self.used_tables(out, |table, out| {
+            let Usage { scans, read, inserted, updated, deleted } = usage(table.oid);
+            set!(out, seq_scan = scans, seq_tup_read = read);
+            set!(out, n_tup_ins = inserted, n_tup_upd = updated, n_tup_del = deleted);
+            let mut indexed = Usage::default();
+            for index in &table.indexes {
+                indexed.add(usage(index.oid));
+                set!(out, idx_scan = indexed.scans, idx_tup_fetch = indexed.read);
+            }
+        });
+        Ok(())
+    }
+
+    pub(super) async fn index_usage(&self, out: &mut Output) -> Result<()> {
+        let usage = self.usage().await?;
+        self.used_indexes(out, |index, out| {
+            let Usage { scans, read, .. } = usage(index);
+            set!(out, idx_scan = scans, idx_tup_read = read, idx_tup_fetch = read);
+        });
+        Ok(())
+    }
+}
