@@ -244,3 +244,13 @@ Read, and not run, by a model that wrote none of these changes.
 | `tests/compare.sh` | PostgreSQL's `LC_CTYPE` is `C.UTF-8`, as a new Baton database's is. The generators have more types and GIN indexes. | As strict. Only its author has checked it. |
 | `syntax/tests/errors.rs`, `sessions/protocol.rs` | Bit strings and GIN are no longer among what must be refused. GiST takes GIN's place. | As strict. Only its author has checked it. |
 `test_the_page_passes_off_no_part_as_the_whole_and_forgets_no_node` now supplies a recovery whose parts have been added up, since the node does that. The adding has a test in `system/recoveries.rs`. The browser tests read `/metrics` with the stricter OpenMetrics parser.
+
+## With one line for each lock
+
+| Test | What changed |
+|-|-|
+| transactions `time_spent_waiting_for_a_table_counts_in_the_queue_for_a_row`, sessions `time_spent_at_the_home_counts_in_the_queue_on_its_own_node` | The older waiter had to come second, behind the head of a gate. It must now come first. |
+| transactions `leaders_keep_their_order_at_their_next_row` | The fifth leader had to wait for the gate's head. It must now pass it like the other four. |
+| transactions `leaders_that_pass_queues_make_no_deadlock` | It counts the line's mark for a passed waiter, and now on one node too. |
+| transactions `the_waiters_that_earlier_releases_stored_hold_no_lock` | The three stored kinds of claim are read as one, and written back as the plainest. |
+| sessions `a_load_of_slow_holders_does_not_crawl_on_eight_nodes`, `a_load_whose_waiters_hold_rows_does_not_crawl_on_eight_nodes` | They were expected to fail, and now pass unchanged. |

@@ -14,8 +14,8 @@ use crate::commit::horizon::Horizon;
 use crate::commit::pipeline::Pipeline;
 use crate::commit::writers::Writers;
 use crate::errands::Errands;
-use crate::locks::gate::Gates;
 use crate::locks::groups::Groups;
+use crate::locks::line::Lines;
 use crate::locks::table_cells::StrongLocks;
 use crate::notifications::Notifications;
 use crate::observe::RowHeat;
@@ -157,11 +157,11 @@ pub struct NodeState {
     pub counters: Statistics<Counter>,
     pub errands: Errands,
     pub folders: Folders,
-    pub gates: Gates,
     pub groups: Groups,
     pub history: History,
     pub horizon: Horizon,
     pub(crate) notifications: Notifications,
+    pub lines: Lines,
     pub pipeline: Pipeline,
     pub row_heat: RowHeat,
     pub scratch: Scratch,
@@ -198,6 +198,7 @@ impl NodeState {
 
     fn adopt(&self, view: &Arc<View>) {
         self.asked.give_up_on_fenced(view);
+        self.drop_the_dead_from_lines(view);
         self.sequences.ordered.adopt(view);
         self.notifications.view_changed();
         if let Some(forest) = self.forest.get() {
@@ -252,11 +253,11 @@ impl Database {
             counters: Statistics::default(),
             errands: Errands::default(),
             folders: Folders::default(),
-            gates: Gates::default(),
             groups: Groups::default(),
             history: History::default(),
             horizon: Horizon::default(),
             notifications: Notifications::default(),
+            lines: Lines::default(),
             pipeline: Pipeline::default(),
             row_heat: RowHeat::default(),
             scratch: Scratch::new(life.member().slot, config.spare_blocks),

@@ -24,6 +24,7 @@ use smallvec::SmallVec;
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
+use crate::locks::line::order::Tempo;
 use crate::row::cell::{self, Cell, Settled};
 use crate::spans::Key;
 use crate::{Connection, Result, RowLock, Statement, Xid};
@@ -256,6 +257,8 @@ impl Connection {
         let is_dashing = matches!(report, Report::Open { is_dashing: true, .. });
         if !is_dashing || xid.life() != node.id {
             self.0.leaves.borrow_mut().loosen();
+        } else {
+            self.0.leaves.borrow_mut().tempo = Tempo::Brisk;
         }
         if !is_dashing {
             before_long_wait().await?;

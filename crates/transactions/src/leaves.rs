@@ -9,6 +9,7 @@ use baton_model::BlockId;
 use baton_tree::{LeafMut, Tree};
 
 use crate::gather::Gathering;
+use crate::locks::line::order::Tempo;
 use crate::{Connection, Result};
 
 const MAX_KEPT: usize = 16;
@@ -35,10 +36,11 @@ pub struct Leaves {
     seniority: Seniority,
     /// It holds a row that a slow queue waits for.
     pub leads_queue: bool,
-    /// When it joined that queue, or was sent on an errand that has come back undone.
+    /// How closely others follow it at its rows, if it knows of any.
+    pub tempo: Tempo,
+    /// When it first waited for a row or a table, or was sent on an errand that has come back undone.
+    /// That is its age in the line for any row.
     pub queued_since: Option<Instant>,
-    /// When it began to wait for a table.
-    pub held_up_since: Option<Instant>,
     /// When it last found that the queue which it waits in had moved.
     pub queue_moved: Instant,
 }
@@ -108,7 +110,7 @@ impl Leaves {
 
     pub fn forget_queues(&mut self) {
         self.contested.clear();
-        (self.leads_queue, self.queued_since, self.held_up_since) = (false, None, None);
+        (self.leads_queue, self.tempo, self.queued_since) = (false, Tempo::Unknown, None);
     }
 
     /// Ends the pipeline at its commit, which waits for storage alone. Its leaves then stay for their
@@ -130,10 +132,22 @@ impl Leaves {
     }
 
     /// Whether a change at this key may wait for another node to make it. A pipeline has gathered its
-    /// leaves so as to hold its rows for microseconds. If it must fetch one after all, the pipelines behind
-    /// it find that here, whereas each of them would wait for a post of its own.
-    pub fn may_wait_for_a_post(&self, tree: Tree, key: &[u8]) -> bool {
-        self.gathering.as_ref().is_none_or(|it| !it.has_locked() && it.leaf_of(tree, key).is_none())
+    /// leaves so as to hold its hot rows for microseconds. If it must fetch one after all, the pipelines behind
+    /// it find that here, whereas each of them would wait for a post of its own. In a slow line they don't,
+    /// since they come too late and on any node.
+    pub fn may_wait_for_a_post(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        is_at_home: impl FnOnce() -> bool,
+    ) -> bool {
+        let has_hot_row = || match self.tempo {
+            Tempo::Unknown => is_at_home(),
+            tempo => tempo == Tempo::Brisk,
+        };
+        self.gathering
+            .as_ref()
+            .is_none_or(|it| it.leaf_of(tree, key).is_none() && !(it.has_locked() && has_hot_row()))
     }
 
     pub fn note_write(&mut self, tree: Tree, key: &[u8], leaf: &LeafMut<'_>, is_insert: bool) {
@@ -153,7 +167,7 @@ impl Leaves {
 
 impl Connection {
     /// Pins a key's leaf. One that is `known` is taken even if another node has asked for it, or a
-    /// gate would let only one waiter through each time that the leaf came by. `seniority` counts
+    /// line would let only one waiter through each time that the leaf came by. `seniority` counts
     /// only outside a pipeline.
     pub(crate) async fn pin_leaf(
         &self,

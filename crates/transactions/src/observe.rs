@@ -173,7 +173,7 @@ impl Connection {
 
     /// The [`ConnectionHandle::connection`] that a wait is for, unless that has let go by now.
     pub async fn blocker(&self, wait: &LockWait) -> Result<Option<u64>> {
-        let answer = self.node().ask(wait.party.life(), Question::Behind(wait.party));
+        let answer = self.node().ask_about(wait.party, Question::Behind);
         Ok(match self.interruptible(answer).await?? {
             Some(Answer::Behind(session)) => session.map(|session| session.0),
             _ => None,

@@ -3,6 +3,7 @@
 //! A question ends with its answer, or when a view fences the life that was asked.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_membership::Channel;
 use baton_model::waits::Cause;
@@ -17,6 +18,8 @@ use crate::database::NodeState;
 use crate::errands::placement::{Plan, Samples};
 use crate::errands::{Delivery, Dispatch};
 use crate::locks::deadlock::{Edge, Party};
+use crate::locks::line::Note;
+use crate::locks::line::order::PlaceId;
 use crate::locks::mode::Mode;
 use crate::locks::tables::User;
 use crate::posts::{Applied, Ending, Post};
@@ -31,6 +34,10 @@ pub enum Question {
     /// What is this party waiting for?
     WaitsFor(Party),
     Behind(Party),
+    /// Who holds back this waiter in this line of yours?
+    Ahead(Xid, PlaceId),
+    /// How long ago did a waiter in this line last get the lock?
+    LineMoved(Xid),
     /// Who uses this table in a way that conflicts with this mode?
     Users(u64, Mode),
     /// Answer when this use of a table has ended.
@@ -52,6 +59,8 @@ pub enum Answer {
     Status(Reports),
     WaitsFor(Option<Edge>),
     Behind(Option<SessionId>),
+    Ahead(Option<Party>),
+    Ago(Duration),
     Users(Vec<User>),
     Errand(Delivery),
     Post(Applied),
@@ -68,6 +77,7 @@ pub enum Message {
     Cancel(u64),
     Post(u64, Post),
     Ending(Ending),
+    Line(Xid, PlaceId, Note),
     Answer(u64, Result<Answer>),
     Samples(Samples),
     Plan(Plan),
@@ -159,6 +169,8 @@ impl NodeState {
         Ok(match question {
             Question::Status(xids, inquiry) => Answer::Status(self.reports(&xids, inquiry).await?),
             Question::Behind(party) => Answer::Behind(self.session_behind(party)),
+            Question::Ahead(line, place) => Answer::Ahead(self.ahead_in_line(line, place)),
+            Question::LineMoved(line) => Answer::Ago(self.time_since_line_moved(line)),
             Question::WaitsFor(party) => Answer::WaitsFor(self.edge_from(party)),
             Question::Users(table, mode) => Answer::Users(self.users(table, mode)),
             Question::Outwait(user) => {
@@ -202,6 +214,7 @@ impl NodeState {
                 });
             }
             Ok(Message::Ending(ending)) => self.clean_up_posts(ending),
+            Ok(Message::Line(line, place, note)) => self.receive_note(line, place, note),
             Ok(Message::Errand(id, dispatch)) => self.receive_errand(from, id, dispatch),
             Ok(Message::Answer(id, answer)) => {
                 if let Some((_, asker)) = self.asked.0.lock().remove(&id) {

@@ -345,6 +345,12 @@ impl Transaction {
         writes.spans.add(span, self.node().config.max_spans);
     }
 
+    /// False only if it has no lock on the row.
+    pub(crate) fn may_hold(&self, tree: Tree, key: &[u8]) -> bool {
+        self.0.writes.borrow().spans.0.iter().any(|span| span.has(tree, key))
+            || self.0.groups.borrow().iter().any(|(_, group)| group.row.has(tree, key))
+    }
+
     pub(crate) fn note_joined(&self, group: Arc<Group>) {
         self.0.groups.borrow_mut().push((self.0.boundaries.borrow().current(), group));
     }

@@ -163,7 +163,7 @@ fn time_spent_at_the_home_counts_in_the_queue_on_its_own_node() {
         }
         baton_host::sleep(Duration::from_secs(3)).await;
         stage.home.run("COMMIT").await;
-        assert_eq!(stage.origin.answer().await, "1|99, UPDATE 1");
+        assert_eq!(stage.origin.answer().await, "1|49, UPDATE 1");
     });
 }
 

@@ -65,6 +65,7 @@ impl Load {
     fn does_not_crawl(self) {
         for (nodes, place) in [(1, "one node"), (8, "eight nodes")] {
             let (waited, _) = self.longest_waits(nodes);
+            println!("on {place}, the longest wait was {waited:?}");
             assert!(waited < PROMISED, "on {place}, a payment waited {waited:?}");
         }
     }
@@ -94,9 +95,7 @@ fn a_load_that_one_node_serves_does_not_crawl_on_eight() {
     }
 }
 
-/// Expected to fail: the holder loses its leaf after 16 ms, and its rivals then log claims.
 #[test]
-#[should_panic(expected = "on eight nodes, a payment waited")]
 fn a_load_of_slow_holders_does_not_crawl_on_eight_nodes() {
     // A collapse needs bad luck to begin, so one run that escapes it shows nothing.
     for run in 0..8 {
@@ -105,9 +104,7 @@ fn a_load_of_slow_holders_does_not_crawl_on_eight_nodes() {
     }
 }
 
-/// Expected to fail: a rival that holds a row takes the leaf at once, and then logs a claim.
 #[test]
-#[should_panic(expected = "on eight nodes, a payment waited")]
 fn a_load_whose_waiters_hold_rows_does_not_crawl_on_eight_nodes() {
     Load { per_second: 45, has_own_row: true, ..Load::default() }.does_not_crawl();
 }

@@ -37,6 +37,8 @@ pub enum Inquiry {
     AsOf(Timestamp),
     /// Once it has ended, or its count of releases differs from this.
     Release(u64),
+    /// The same, or as soon as it has begun its commit.
+    Commit(u64),
     /// Once it has ended. It is aborted unless it has reached its commit, or is not the work of the
     /// user that is named here. One that only holds a lock is left running, and reported as open.
     Decide(Option<u32>),
@@ -79,7 +81,8 @@ impl Inquiry {
                 Self::AsOf(asked),
                 Phase::Certifying(Some(at)) | Phase::Queued(_, Some(at)) | Phase::Logged(at),
             ) if at > asked => open,
-            (Self::Release(seen), _) if seen != progress.releases => open,
+            (Self::Release(seen) | Self::Commit(seen), _) if seen != progress.releases => open,
+            (Self::Commit(_), Phase::Queued(..) | Phase::Logged(_)) => open,
             _ => None,
         }
     }

@@ -90,13 +90,16 @@ impl Database {
 }
 
 impl Connection {
+    pub(crate) fn is_errand(&self) -> bool {
+        self.0.session.errand.load(Ordering::Relaxed) != 0
+    }
+
     /// When a wait for a lock that has been wanted `since` times out. An errand gives up soon on a
     /// queue that stands still, unless it waits only for other pipelines.
     pub(crate) fn lock_deadline(&self, since: Instant) -> Option<Instant> {
         let leaves = self.0.leaves.borrow();
         let is_among_pipelines = leaves.gathering.as_ref().is_some_and(|it| it.is_among_pipelines);
-        let is_errand = self.0.session.errand.load(Ordering::Relaxed) != 0;
-        let stalled = (is_errand && !is_among_pipelines)
+        let stalled = (self.is_errand() && !is_among_pipelines)
             .then(|| since.max(leaves.queue_moved) + BEHIND_A_CLIENT);
         self.0.timeouts.get().lock.map(|limit| since + limit).into_iter().chain(stalled).min()
     }

@@ -201,6 +201,12 @@ impl NodeState {
         (home != self.id).then_some(home)
     }
 
+    /// Whether the pipelines that lock a leaf's rows come to this node.
+    pub(crate) fn is_home_of_locks(&self, leaf: BlockId) -> bool {
+        let placed = self.errands.routing.router().ranks.get(&leaf).map(|&(_, placed)| placed);
+        placed.is_some_and(|placed| self.other_home_of(&placed).is_none())
+    }
+
     /// `None` unless the key's spot takes posts on another node, and its leaf is not here anyway.
     pub(crate) fn post_target(&self, tree: Tree, key: &[u8]) -> Option<Target> {
         if self.errands.routing.router().post_homes.is_empty() {

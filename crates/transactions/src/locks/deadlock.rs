@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 use crate::commit::status::{Inquiry, Report};
 use crate::commit::writers::{Phase, Progress};
 use crate::database::NodeState;
+use crate::locks::line::order::PlaceId;
+use crate::locks::mode::Mode;
 use crate::locks::tables::{LOOK_FOR_HOLDER, User};
 use crate::peers::{Answer, Question};
 use crate::session::{Session, SessionId};
@@ -27,8 +29,10 @@ use crate::{Connection, Error, Result, Xid};
 
 /// When two sessions find one cycle at once, one of them gives the other this long to break it.
 const DEFERENCE: Duration = Duration::from_millis(20);
-/// A look can miss a cycle, as when a gate is changing its head.
+/// A look can miss a cycle, as when a line is changing its head.
 const LATER_LOOKS: Duration = Duration::from_millis(500);
+/// Thousands may stand in one line, so their looks grow rarer, until they are this far apart.
+const RAREST_LOOKS: Duration = Duration::from_secs(4);
 
 /// What a session can wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,16 +41,19 @@ pub enum Party {
     Transaction(Xid, u64),
     /// A transaction, until it ends.
     End(Xid),
-    /// Whoever is first at a gate.
-    Gate(LifeId, u64),
+    /// Whoever holds back this place in this line. The keeper names a [`Party::Waiter`].
+    Line(Xid, PlaceId),
+    /// A waiter, for as long as it has this place and holds back this mode.
+    Waiter(PlaceId, Mode),
     TableUser(User),
 }
 
 impl Party {
     pub fn life(self) -> LifeId {
         match self {
-            Party::Transaction(xid, _) | Party::End(xid) => xid.life(),
-            Party::Gate(life, _) | Party::TableUser(User { life, .. }) => life,
+            Party::Transaction(xid, _) | Party::End(xid) | Party::Line(xid, _) => xid.life(),
+            Party::Waiter(place, _) => place.life(),
+            Party::TableUser(User { life, .. }) => life,
         }
     }
 }
@@ -85,10 +92,10 @@ fn may_be_victim(start: &Edge, chain: &[Edge]) -> bool {
     if links().any(|link| is_change(&link)) {
         return links().filter(is_change).any(|(_, change)| change.session == start.session);
     }
-    // A gate's head is no use as a victim, since the next in line would take over its wait.
-    let is_gate = |edge: &Edge| matches!(edge.on, Party::Gate(..));
-    let mut others = before().zip(chain).filter(|(waiter, _)| !is_gate(waiter));
-    !chain.last().is_some_and(is_gate)
+    // A line's head is no use as a victim, since the next would take over its wait.
+    let is_in_line = |edge: &Edge| matches!(edge.on, Party::Line(..));
+    let mut others = before().zip(chain).filter(|(waiter, _)| !is_in_line(waiter));
+    !chain.last().is_some_and(is_in_line)
         && (!start.has_looked || others.all(|(_, edge)| edge.has_looked))
 }
 
@@ -103,8 +110,17 @@ impl Drop for Waiting<'_> {
 impl NodeState {
     /// Waits until a transaction has let go, or its count of releases is not `seen`.
     pub async fn released(&self, xid: Xid, seen: u64) -> Result<Report> {
+        self.released_by(xid, Inquiry::Release, seen).await
+    }
+
+    async fn released_by(
+        &self,
+        xid: Xid,
+        inquiry: fn(u64) -> Inquiry,
+        seen: u64,
+    ) -> Result<Report> {
         let Some(writer) = self.writers.get(xid).filter(|_| self.group(xid).is_none()) else {
-            return self.inquire(xid, Inquiry::Release(seen)).await;
+            return self.inquire(xid, inquiry(seen)).await;
         };
         let done = |now: &mut Progress| {
             let holds = matches!(now.phase, Phase::Running | Phase::Certifying(_));
@@ -129,16 +145,32 @@ impl NodeState {
                 let writer = self.writers.get(xid)?;
                 (writer.phase() == Phase::Running).then_some(writer.session)?
             }
-            Party::Gate(_, gate) => self.gates.first(gate)?,
+            Party::Line(..) => return None,
+            Party::Waiter(place, mode) => self.session_at(place, mode)?,
             Party::TableUser(user) => self.is_using(user).then_some(user.session)?,
         })
+    }
+
+    /// Asks a question about a party of the life that has its session. `None` if there is no such session.
+    pub async fn ask_about(
+        &self,
+        mut party: Party,
+        question: fn(Party) -> Question,
+    ) -> Result<Option<Answer>> {
+        if let Party::Line(line, place) = party {
+            match self.ask(line.life(), Question::Ahead(line, place)).await? {
+                Some(Answer::Ahead(Some(waiter))) => party = waiter,
+                _ => return Ok(None),
+            }
+        }
+        self.ask(party.life(), question(party)).await
     }
 
     /// The waits that lead from `start` back to it, if any do.
     async fn follow_chain(&self, start: Edge) -> Result<Option<Vec<Edge>>> {
         let (mut chain, mut on) = (Vec::<Edge>::new(), start.on);
         loop {
-            match self.ask(on.life(), Question::WaitsFor(on)).await? {
+            match self.ask_about(on, Question::WaitsFor).await? {
                 Some(Answer::WaitsFor(Some(edge))) if edge.session == start.session => {
                     return Ok(Some(chain).filter(|chain| !chain.is_empty()));
                 }
@@ -220,6 +252,7 @@ impl Connection {
         } else {
             baton_host::sleep(edge.patience).await;
         }
+        let mut pause = LATER_LOOKS;
         loop {
             if let Some(cycle) = self.node().look_for_cycle(edge).await?
                 && self.is_victim(edge, &cycle).await?
@@ -229,7 +262,10 @@ impl Connection {
             }
             edge.has_looked = true;
             *self.0.session.waiting.lock() = Some(edge);
-            baton_host::sleep(LATER_LOOKS).await;
+            baton_host::sleep(pause).await;
+            if matches!(edge.on, Party::Line(..)) {
+                pause = RAREST_LOOKS.min(2 * pause);
+            }
         }
     }
 
@@ -261,12 +297,23 @@ impl Connection {
         awaited: &mut Awaited,
         since: Instant,
     ) -> Result<Report> {
+        self.await_release_by(xid, Inquiry::Release, awaited, since).await
+    }
+
+    /// The same, with an `inquiry` that says when one on another node counts as having let go.
+    pub(crate) async fn await_release_by(
+        &self,
+        xid: Xid,
+        inquiry: fn(u64) -> Inquiry,
+        awaited: &mut Awaited,
+        since: Instant,
+    ) -> Result<Report> {
         let node = self.node();
         let seen = awaited.0.filter(|&(last, _)| last == xid).map_or(0, |(_, seen)| seen);
         if xid.life() != node.id {
             self.0.leaves.borrow_mut().loosen();
         }
-        let released = node.released(xid, seen);
+        let released = node.released_by(xid, inquiry, seen);
         let report = self.wait_for(Party::Transaction(xid, seen), since, released).await?;
         match report {
             Report::Open { releases, .. } => awaited.0 = Some((xid, releases)),

@@ -5,8 +5,8 @@
 
 pub mod advisory;
 pub mod deadlock;
-pub mod gate;
 pub mod groups;
+pub mod line;
 pub mod mode;
 pub mod table_cells;
 pub mod tables;

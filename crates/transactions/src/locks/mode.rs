@@ -24,10 +24,12 @@ pub enum TableLock {
 }
 
 /// A row mode or a table mode. The two kinds never conflict with each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Mode(u8);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub struct Modes(u16);
 
 const ROW_MODES: u8 = 4;
@@ -95,6 +97,7 @@ impl Mode {
 }
 
 impl Modes {
+    pub const ALL: Self = Self(u16::MAX);
     pub const BACKFILL: Self = Self(1 << BACKFILL);
 
     pub fn has(self, mode: Mode) -> bool {
@@ -103,6 +106,10 @@ impl Modes {
 
     pub fn union(self, other: Self) -> Self {
         Self(self.0 | other.0)
+    }
+
+    pub fn intersection(self, other: Self) -> Self {
+        Self(self.0 & other.0)
     }
 }
 

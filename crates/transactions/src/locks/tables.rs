@@ -185,8 +185,8 @@ impl Transaction {
                     ours.has_jumped |= jumps && !is_held;
                     std::mem::forget(tentative);
                     drop((uses, turn));
-                    if since.is_some() {
-                        connection.0.leaves.borrow_mut().held_up_since = since;
+                    if let Some(since) = since {
+                        connection.0.leaves.borrow_mut().queued_since.get_or_insert(since);
                     }
                     return Ok(version);
                 }

@@ -118,9 +118,19 @@ impl Transaction {
     pub(crate) fn post_target(&self, tree: Tree, key: &[u8]) -> Option<Target> {
         let target = self.node().post_target(tree, key)?;
         let posts = self.0.posts.borrow();
-        let is_worthwhile = self.connection().0.leaves.borrow().may_wait_for_a_post(tree, key)
-            && posts.to(tree).count() < MOST_POSTS_TO_A_TREE
-            && !posts.to(tree).any(Sent::is_refused);
+        let is_at_home = || {
+            self.0
+                .writes
+                .borrow()
+                .spans
+                .0
+                .iter()
+                .any(|span| self.node().is_home_of_locks(span.leaf))
+        };
+        let is_worthwhile =
+            self.connection().0.leaves.borrow().may_wait_for_a_post(tree, key, is_at_home)
+                && posts.to(tree).count() < MOST_POSTS_TO_A_TREE
+                && !posts.to(tree).any(Sent::is_refused);
         (is_worthwhile && self.is_new_to(tree, key)).then_some(target)
     }
 

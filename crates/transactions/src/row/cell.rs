@@ -31,10 +31,8 @@ use crate::{Error, Result, RowLock, Xid};
 const LOCKER: u8 = 0x80;
 const SPILL: u8 = 0xC0;
 const ADDITION: u8 = 0xC2;
-/// The roles of a locker that is a claim. A holder's is 0.
-const CLAIM: u8 = 0x10;
-const EXPRESS_CLAIM: u8 = 0x20;
-const URGENT_CLAIM: u8 = 0x30;
+/// A holder's role is 0. Earlier releases stored waiters with all three other roles, which are read as signs.
+const SIGN: u8 = 0x10;
 const STAMPED: u8 = 0x08;
 const WHOLE: u8 = 0x00;
 const DELTA: u8 = 0x10;
@@ -129,22 +127,23 @@ pub struct Version<'a> {
     pub body: Body<'a>,
 }
 
-/// A lock with no new version, or with `waiting`, a *claim*: a place in the queue for one.
+/// A lock with no new version, or with `waiting`, a *sign*: the [line](crate::locks::line) with this ID
+/// has had a waiter in this mode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Locker {
     pub xid: Xid,
     pub step: Step,
     pub mode: Mode,
     pub waiting: bool,
-    /// A claim that even dashing transactions must honour.
-    pub urgent: bool,
-    /// An urgent claim that breaks into any node's turn. These come before all other claims.
-    pub express: bool,
 }
 
 impl Locker {
     pub fn holder(xid: Xid, step: Step, mode: Mode) -> Self {
-        Self { xid, step, mode, waiting: false, urgent: false, express: false }
+        Self { xid, step, mode, waiting: false }
+    }
+
+    pub fn sign(line: Xid, mode: Mode) -> Self {
+        Self { xid: line, step: Step(0), mode, waiting: true }
     }
 }
 
@@ -235,14 +234,7 @@ impl<'a> Cell<'a> {
         let step = Step(input.number()?);
         if tag & LOCKER != 0 {
             let (mode, role) = (Mode::from_code(tag & 15)?, tag & 0x30);
-            self.lockers.push(Locker {
-                xid: Xid(first),
-                step,
-                mode,
-                waiting: role != 0,
-                urgent: role > CLAIM,
-                express: role == EXPRESS_CLAIM,
-            });
+            self.lockers.push(Locker { xid: Xid(first), step, mode, waiting: role != 0 });
             return Some(());
         }
         let body = match tag & 0x70 {
@@ -269,12 +261,7 @@ impl<'a> Cell<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.clear();
         for locker in &self.lockers {
-            let role = match locker {
-                Locker { express: true, .. } => EXPRESS_CLAIM,
-                Locker { urgent: true, .. } => URGENT_CLAIM,
-                Locker { waiting: true, .. } => CLAIM,
-                _ => 0,
-            };
+            let role = if locker.waiting { SIGN } else { 0 };
             out.push(LOCKER | role | locker.mode.code());
             out.extend_from_slice(&locker.xid.0.to_le_bytes());
             put_number(out, locker.step.0);
@@ -381,7 +368,11 @@ impl<'a> Cell<'a> {
         self.writers().chain(self.adders())
     }
 
-    /// Those, and the lockers.
+    pub fn signs(&self) -> impl Iterator<Item = &Locker> {
+        self.lockers.iter().filter(|locker| locker.waiting)
+    }
+
+    /// The authors and the lockers.
     pub fn parties(&self) -> impl Iterator<Item = Xid> {
         self.authors().chain(self.lockers.iter().map(|locker| locker.xid))
     }
@@ -479,15 +470,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn claims_keep_their_stored_tags() {
-        let tags = [(0x82, 0), (0x92, 1), (0xB2, 2), (0xA2, 3)];
-        for (tag, rank) in tags {
+    fn the_waiters_that_earlier_releases_stored_hold_no_lock() {
+        for (tag, locks) in [(0x82, 1), (0x92, 0), (0xB2, 0), (0xA2, 0)] {
             let (stored, mut encoded) = ([tag, 7, 0, 0, 0, 0, 0, 0, 0, 1], Vec::new());
             let cell = Cell::parse(&stored).unwrap();
-            let Locker { waiting, urgent, express, .. } = cell.lockers[0];
-            assert_eq!([waiting, urgent, express], [rank > 0, rank > 1, rank > 2]);
+            assert_eq!((cell.locks().count(), cell.signs().count()), (locks, 1 - locks));
             cell.encode(&mut encoded);
-            assert_eq!(encoded, stored);
+            assert_eq!((encoded[0], &encoded[1..]), (tag.min(0x92), &stored[1..]));
         }
     }
 

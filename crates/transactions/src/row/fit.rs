@@ -148,9 +148,9 @@ impl Attempt<'_> {
             (Some(index), _) if !joins_crowd || other.is_none() => {
                 Ok(self.values.move_to_overflow(cell, index, false).map(Next::Transfer))
             }
-            // A claim only keeps the queue fair, so it can go.
-            _ if let Some(claim) = cell.lockers.iter().rposition(|locker| locker.waiting) => {
-                cell.lockers.remove(claim);
+            // A sign only keeps the line fair, so it can go.
+            _ if let Some(sign) = cell.lockers.iter().rposition(|locker| locker.waiting) => {
+                cell.lockers.remove(sign);
                 Ok(None)
             }
             (_, Some(xid)) => {

@@ -45,7 +45,7 @@ impl<'a> Requester<'a> {
     /// Keeps its next questions to those whose answers could matter. A sharer that it does not
     /// conflict with is no concern of its, and a popular row has new ones at every visit.
     pub fn ignore_sharers(&mut self, cell: &Cell<'_>) {
-        let matters = |it: &&Locker| it.waiting || it.mode.conflicts_with(self.request.mode);
+        let matters = |it: &&Locker| !it.waiting && it.mode.conflicts_with(self.request.mode);
         let lockers = cell.lockers.iter().filter(matters).map(|locker| locker.xid);
         let adders = cell.adders().filter(|_| self.request.mode.bars_additions());
         self.knowledge.ask_only(cell.writers().chain(lockers).chain(adders));

@@ -69,10 +69,15 @@ impl Requester<'_> {
 
     pub fn has_a_lock(&self, cell: &Cell<'_>) -> bool {
         if self.request.is_for_row() {
-            cell.locks().any(|lock| self.is_own(lock))
+            self.own_modes(cell).next().is_some()
         } else {
             self.is_held_by(cell, self.session())
         }
+    }
+
+    /// The modes in which its transaction holds the row.
+    pub fn own_modes(&self, cell: &Cell<'_>) -> impl Iterator<Item = Mode> {
+        cell.locks().filter(|&lock| self.is_own(lock)).map(|(_, mode)| mode)
     }
 
     fn is_own(&self, lock: (Xid, Mode)) -> bool {

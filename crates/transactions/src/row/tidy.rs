@@ -30,9 +30,7 @@ impl Cell<'_> {
         // A queued commit has let go only for this node, whose later commits queue behind it. If
         // its lock vanished now, another node could write the row and get an earlier timestamp.
         self.lockers.retain(|locker| match standing(locker.xid) {
-            Standing::Queued(..) => {
-                !locker.waiting && !baton_host::planted!("rule-22-queued-commit-loses-its-lock")
-            }
+            Standing::Queued(..) => !baton_host::planted!("rule-22-queued-commit-loses-its-lock"),
             standing => !standing.has_let_go(),
         });
         self.additions.retain(|addition| standing(addition.xid) != Standing::Aborted);

@@ -41,14 +41,14 @@ impl Attempt<'_> {
         }
         let horizon = requester.node.horizon.get();
         let litter = cell.tidy(|xid| requester.look(xid), horizon);
-        waiter.observe(requester, &cell);
+        waiter.observe(&cell);
         if requester.skips_locked_rows()
             && let Some(strangers) = requester.strangers_to_survey(leaf, &cell)?
         {
             return Ok(Next::Survey(strangers));
         }
         if cell.writers().fold(false, |any, xid| any | (requester.look(xid) == Standing::Unknown)) {
-            return Ok(waiter.meet_strangers(requester, leaf, cell, &litter)?);
+            return Ok(waiter.meet_strangers(requester, leaf, cell, &litter));
         }
         if let Some(snapshot) = request.snapshot
             && request.expects != Expects::NoRow
@@ -205,7 +205,6 @@ impl Attempt<'_> {
         } else if let Some(queued) = cell.writers().next() {
             return Ok(Next::AwaitRecord(queued));
         }
-        waiter.leave_cell(&mut cell, xid);
         // Near a bound, it counts on the commits that it finds (rule 18).
         let standing = |xid| {
             let standing = requester.look(xid);
@@ -222,7 +221,7 @@ impl Attempt<'_> {
                 standing,
             ) {
                 Admission::Made => {
-                    waiter.finish(requester, leaf, &cell);
+                    waiter.finish(requester, leaf, xid);
                     requester.leaves().note_write(tree, key, leaf, true);
                     requester.transaction.note_addition(tree, key, leaf.block().id())?;
                     Next::Done(Found::Row(()))
@@ -245,7 +244,6 @@ impl Attempt<'_> {
     ) -> Result<Next> {
         let (transaction, locker) = (self.requester.transaction, self.requester.locker()?);
         let Request { tree, key, expects, .. } = self.requester.request;
-        self.waiter.leave_cell(&mut cell, locker.xid);
         let is_lock = matches!(edit, Edit::Lock);
         let (is_newcomer, lockers) =
             (is_lock && !self.requester.has_a_lock(&cell), cell.lockers.len());
@@ -295,7 +293,7 @@ impl Attempt<'_> {
         let has_overflow = cell.versions.iter().skip(1).any(Version::is_big);
         let is_insert = expects == Expects::NoRow;
         transaction.0.has_locked.update(|has| has || !is_insert);
-        self.waiter.finish(&self.requester, leaf, &cell);
+        self.waiter.finish(&self.requester, leaf, locker.xid);
         // A member of a group leaves nothing in the leaf for its commit to clear away.
         if !is_grouped {
             transaction.note_write(tree, key, leaf, ends_row || has_overflow);

@@ -87,6 +87,9 @@ impl Transaction {
             unread_rekeys: None,
             folder: None,
         };
+        if attempt.waiter.joins_unseen(&attempt.requester) {
+            Box::pin(attempt.follow(Next::Wait(Obstacle::Queue))).await?;
+        }
         loop {
             self.pace_writes(node.cache.body_size() / ROWS_PER_BLOCK).await?;
             connection.note_data();
@@ -103,9 +106,7 @@ impl Transaction {
                 next
             };
             match next {
-                Next::Done(found)
-                    if !attempt.waiter.has_claim() && attempt.unread_rekeys.is_none() =>
-                {
+                Next::Done(found) if attempt.unread_rekeys.is_none() => {
                     return Ok(found);
                 }
                 next => {
@@ -123,8 +124,8 @@ impl<'a> Attempt<'a> {
         let Self { requester, waiter, .. } = self;
         let (connection, Request { tree, key, .. }) = (requester.connection(), requester.request);
         let known = self.leaf.or_else(|| requester.leaves().likely_leaf(tree, key));
-        let blocks_others = waiter.is_next(requester) || requester.transaction.0.has_locked.get();
-        let pinning = connection.pin_leaf(tree, key, known, blocks_others, waiter.seniority());
+        let blocks_others = waiter.has_turn() || requester.transaction.0.has_locked.get();
+        let pinning = connection.pin_leaf(tree, key, known, blocks_others, waiter.seniority);
         let leaf = connection.interruptible(requester.hold_during(pin!(pinning))).await??;
         self.leaf = Some(leaf.block().id());
         Ok(leaf)
@@ -140,13 +141,11 @@ impl<'a> Attempt<'a> {
         }
         match next {
             Next::Done(found) => {
-                self.withdraw().await?;
                 let checking = self.requester.refuse_later_rekey(self.unread_rekeys);
                 connection.interruptible(checking).await??;
                 return Ok(Some(found));
             }
             Next::Trace(versions) => {
-                self.withdraw().await?;
                 return connection.interruptible(self.requester.trace(&versions)).await?.map(Some);
             }
             Next::Learn => connection.interruptible(self.requester.knowledge.learn(node)).await??,
@@ -177,16 +176,6 @@ impl<'a> Attempt<'a> {
             baton_host::yield_now().await;
         }
         self.requester.knowledge.refresh(node);
-        self.waiter.review_urgency(&self.requester);
         Ok(None)
-    }
-
-    /// Gives up a claim that has led to no lock. After an error, the rollback does this.
-    async fn withdraw(&mut self) -> Result<()> {
-        if self.waiter.give_up_claim() {
-            let leaf = self.pin().await?;
-            Waiter::remove_claim(&self.requester, leaf)?;
-        }
-        Ok(())
     }
 }

@@ -109,7 +109,9 @@ fn serve(crowd: Crowd) -> [(usize, Duration); 2] {
     let (network_delay, disk_delay) = (Delay::micros(100, 800), Delay::micros(300, 1000));
     let config =
         baton_simhost::Config { network_delay, disk_delay, ..baton_simhost::Config::new(1) };
-    baton_simhost::run_with(config, crowd.run()).output
+    let served = baton_simhost::run_with(config, crowd.run()).output;
+    println!("{crowd:?}: {served:?}");
+    served
 }
 
 #[test]

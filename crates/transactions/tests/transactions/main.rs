@@ -6,6 +6,7 @@ mod faults;
 mod full_cells;
 mod harness;
 mod isolation;
+mod lines;
 mod lock_groups;
 mod model;
 mod posts;

@@ -64,7 +64,7 @@ fn the_leader_of_a_queue_goes_first_at_its_next_row() {
 }
 
 #[test]
-fn a_leader_behind_four_others_is_as_old_at_its_next_row_as_at_the_first() {
+fn leaders_keep_their_order_at_their_next_row() {
     baton_simhost::run(1, async {
         let bed = baton_testbed::Cluster::new(8192, baton_cache::Config::default());
         let cluster = Cluster::start_on(bed, 1, Config::default()).await;
@@ -91,16 +91,12 @@ fn a_leader_behind_four_others_is_as_old_at_its_next_row_as_at_the_first() {
         for leader in &leaders {
             leading.push(leader.add(2, 1).blocks().await);
         }
-        let fifth = leading.pop().unwrap();
         first.commit().await.unwrap();
         for (leader, adding) in leaders.iter().zip(leading) {
             assert_eq!(adding.await, WRITTEN);
             leader.commit().await.unwrap();
         }
-        // It does not pass the head of the gate.
-        assert_eq!(next.await, WRITTEN);
-        second.commit().await.unwrap();
-        assert_eq!(timeout(millis(100), fifth).await.ok(), Some(WRITTEN));
+        assert_eq!(timeout(millis(100), next).await.ok(), Some(WRITTEN));
     });
 }
 
@@ -147,9 +143,9 @@ fn time_spent_waiting_for_a_table_counts_in_the_queue_for_a_row() {
         using.await.unwrap();
         let adding = early.add(1, 1).blocks().await;
         holder.commit().await.unwrap();
-        assert_eq!(heading.await, WRITTEN);
-        head.commit().await.unwrap();
         assert_eq!(timeout(millis(100), adding).await.ok(), Some(WRITTEN), "it began at the back");
+        early.commit().await.unwrap();
+        assert_eq!(heading.await, WRITTEN);
     });
 }
 
@@ -167,7 +163,6 @@ fn a_nodes_turn_goes_on_beside_a_key_sharer() {
         sharer.lock(1, RowLock::KeyShare, Wait::Block).await.unwrap();
         let rivalling = rival.add(1, 1).blocks().await;
         for (client, adding) in turn {
-            // Meanwhile the rival's claim becomes urgent.
             assert_eq!(timeout(millis(600), adding).await.ok(), Some(WRITTEN), "it lost its turn");
             sleep(millis(600)).await;
             client.commit().await.unwrap();
@@ -249,6 +244,7 @@ fn nobody_waits_five_seconds(network_delay: Delay, runs: u64) {
                 }));
             }
             let longest = join_all(clients).await.into_iter().max().expect("there are clients");
+            println!("{} entries, and the longest payment took {longest:?}", serial.get());
             assert!(longest < Duration::from_secs(5), "a payment took {longest:?}");
         });
     }
@@ -264,7 +260,7 @@ fn nobody_waits_five_seconds_for_rows_that_are_held_during_inserts() {
 #[test]
 #[should_panic(expected = "a payment took")]
 fn nobody_waits_five_seconds_for_such_rows_while_messages_are_slow() {
-    nobody_waits_five_seconds(Delay::micros(3000, 9000), 4);
+    nobody_waits_five_seconds(Delay::micros(3000, 9000), 16);
 }
 
 /// Updates some of three rows in the order of their keys, or locks them as a foreign key's check does.
@@ -350,9 +346,7 @@ fn leaders_that_pass_queues_make_no_deadlock() {
                 }
             };
             join_all(clients.iter().map(|client| client.call(work))).await;
-            // On one node a waiter seldom has a claim to be passed.
-            let passes = baton_simhost::times_reached("leader-passes-a-queue");
-            assert!(passes > 0 || cluster.nodes.len() == 1);
+            assert!(baton_simhost::times_reached("line: a waiter loses its turn") > 0);
         });
     }
 }

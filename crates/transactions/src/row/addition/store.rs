@@ -89,7 +89,7 @@ impl NodeState {
                 if cell.versions.len() > 1 && !self.spill(tree, &mut cell, 0) {
                     return Ok(Some(Lack::VersionBlock));
                 }
-                // Claims may have taken the room that was left for this, and only keep a queue fair.
+                // Signs may have taken the room that was left for this, and only keep a line fair.
                 cell.lockers.retain(|locker| !locker.waiting);
                 cell.encode(&mut encoded);
             }

@@ -1,43 +1,45 @@
 //! The lock waiter: whether it is a write's turn at its row, and the wait if it is not.
 //!
-//! It orders those who want a row, and no answer depends on the order that it chooses. Its one duty
-//! to correctness is that [`Waiter::contend`] lets no write past a conflicting holder. The rest of
-//! a write knows only this module's public items, so the way of queueing can change by itself.
+//! It has the write queue in the row's [line](crate::locks::line), and no answer depends on the order
+//! there. Its one duty to correctness is that [`Waiter::contend`] lets no write past a conflicting holder.
 
-mod delay;
-mod queue;
+mod contend;
+mod wait;
+
+use std::time::Duration;
 
 use baton_cache::Seniority;
 use baton_host::Instant;
+use baton_model::Timestamp;
 use baton_tree::LeafMut;
-use futures::FutureExt;
 
+use crate::commit::knowledge::LATEST;
 use crate::database::{NodeState, system};
-use crate::locks::deadlock::{Awaited, Party};
-use crate::locks::gate::Place;
-use crate::locks::mode::Mode;
-use crate::row::cell::Cell;
+use crate::locks::deadlock::Awaited;
+use crate::locks::line::order::{SLOW, Taker, Turn, Want};
+use crate::locks::line::place::Place;
+use crate::locks::mode::{Mode, Modes};
+use crate::row::cell::{Cell, Version};
 use crate::row::request::{Expects, Request};
 use crate::row::requester::Requester;
-use crate::row::tidy::Litter;
-use crate::row::waiter::delay::{Delay, OVERDUE_AFTER};
 use crate::row::write::Next;
-use crate::spans::Span;
-use crate::{Error, Result, Xid};
+use crate::{Isolation, Wait, Xid};
 
 const MAX_SPINS: u8 = 8;
+/// How often a pipeline gives up its turn to fetch the leaves that have left during its wait.
+const MAX_STEPS_ASIDE: u8 = 2;
+/// A transaction that a whole line is waiting for counts as this much older in any other line.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 /// What a waiter must wait for before it visits the leaf again.
 #[derive(Clone, Copy)]
 pub enum Obstacle {
-    /// A turn at the row's gate.
+    /// A turn in the row's line.
     Queue,
     /// This local transaction, which may let go within microseconds.
     Spin(Xid),
-    /// This transaction, until it lets go.
-    Rival(Xid),
-    /// The same, with no claim, and so only for a while.
-    StandBack(Xid),
+    /// This transaction, until it lets go of its lock in this mode.
+    Rival(Xid, Mode),
     /// This holder of a full cell. The waiter looks again now and then, since any other will do.
     Room(Xid),
     /// Some leaf or row of the pipeline is not at hand.
@@ -46,172 +48,148 @@ pub enum Obstacle {
 
 pub struct Waiter<'a> {
     place: Option<Place<'a>>,
-    /// It has a claim in the cell.
-    claimed: bool,
+    /// A line that it knows to have ended, whose sign may still be in the cell.
+    ended: Option<Xid>,
+    /// When a visit first failed to finish.
+    since: Option<Instant>,
+    /// Of its requests for the leaf, however many it makes.
+    pub seniority: Seniority,
+    /// The latest timestamp that its node had heard of when it began.
+    began: Timestamp,
+    /// Its first visit found that another node had just committed a change to the row.
+    was_beaten: bool,
     /// It has already had to ask about this row once.
     has_asked: bool,
     /// How many more rivals it may spin for before it sleeps.
     spins: u8,
-    /// It was let through the row's gate along with the first.
-    let_through: bool,
+    steps_aside: u8,
     awaited: Awaited,
-    delay: Delay,
-    is_urgent: bool,
-    /// It leads another row's queue, and so passes this one's.
-    is_express: bool,
 }
 
-impl Waiter<'_> {
+impl<'a> Waiter<'a> {
     pub fn new(node: &NodeState) -> Self {
         Self {
             place: None,
-            claimed: false,
+            ended: None,
+            since: None,
+            seniority: node.cache.seniority_now(),
+            began: node.cache.latest_heard_of(),
+            was_beaten: false,
             has_asked: false,
             spins: MAX_SPINS,
-            let_through: false,
+            steps_aside: 0,
             awaited: Awaited::default(),
-            delay: Delay::new(&node.cache),
-            is_urgent: false,
-            is_express: false,
         }
     }
 
-    /// Of its requests for the leaf.
-    pub fn seniority(&self) -> Seniority {
-        self.delay.seniority
+    fn turn(&self) -> Option<Turn> {
+        self.place.as_ref()?.turn()
     }
 
-    /// Whether others wait for it to get the leaf. One that is only in line for a client's turn must
-    /// not take the leaf from the row's holder.
-    pub fn is_next(&self, who: &Requester<'_>) -> bool {
-        self.claimed && (self.is_urgent || self.is_dashing(who) || !who.request.is_for_row())
+    /// If so, others wait for it to get the leaf.
+    pub fn has_turn(&self) -> bool {
+        self.turn().is_some()
     }
 
-    /// Call it as a visit begins. If the pipeline should gather first, this gives up its place.
+    fn since(&mut self) -> Instant {
+        *self.since.get_or_insert_with(baton_host::now)
+    }
+
+    /// At a row its age is its transaction's, counted from that one's first wait. All who wait for a
+    /// transaction share its later waits, so it must not begin each of them at the back.
+    fn join(&mut self, who: &Requester<'a>, line: Xid, passes: Modes) {
+        let (mut since, mut leaves) = (self.since(), who.leaves());
+        if who.request.is_for_row() {
+            since = *leaves.queued_since.get_or_insert(since);
+            if leaves.leads_queue {
+                since = since - HEAD_START;
+            }
+        }
+        let want = Want { mode: who.request.mode, passes, is_dashing: leaves.is_dashing() };
+        self.place = Some(who.node.join_line(line, who.session(), want, since));
+    }
+
+    /// Call it before the first visit. It joins the row's line, and says so, if it has a hint of one and
+    /// a visit would only tell it to.
+    pub fn joins_unseen(&mut self, who: &Requester<'a>) -> bool {
+        let Request { tree, key, expects, mode, wait, .. } = who.request;
+        if (expects, wait) == (Expects::Row, Wait::Block)
+            && mode.conflicts_with(mode)
+            && !who.leaves().is_dashing()
+            && let Some(line) = who.node.lines.hints.line_of(tree, key)
+            && !who.node.standing(line, LATEST).has_let_go()
+            && who.transaction.isolation() == Isolation::ReadCommitted
+            && !who.transaction.may_hold(tree, key)
+        {
+            baton_host::rare!("line: a waiter joins without a look at the row");
+            self.join(who, line, Modes::default());
+        }
+        self.place.is_some()
+    }
+
+    /// Call it as a visit begins. If the pipeline should gather first, this gives up its place. It keeps
+    /// its age, and so is soon at the head again.
     pub fn leaves_to_gather(&mut self, who: &Requester<'_>, leaf: &LeafMut<'_>) -> bool {
+        let may_step_aside = |place: &Place<'_>| {
+            self.steps_aside < MAX_STEPS_ASIDE && place.turn().is_some_and(|it| it.may_step_aside)
+        };
         let gathers = who.request.expects != Expects::NoRow
             && who.request.tree != system::TABLE_LOCKS
             && who.request.mode != Mode::ADDITION
-            && !self.keeps_its_place()
+            && self.place.as_ref().is_none_or(may_step_aside)
             && who.connection().must_gather(leaf);
-        self.place.take_if(|_| gathers);
+        if self.place.take_if(|_| gathers).is_some() {
+            baton_host::rare!("line: a pipeline steps aside");
+            self.steps_aside += 1;
+        }
         gathers
     }
 
     /// Call it with each visit's tidied cell.
-    pub fn observe(&mut self, who: &Requester<'_>, cell: &Cell<'_>) {
-        self.delay.note_visit(cell);
-        self.review_express(who, cell);
+    pub fn observe(&mut self, cell: &Cell<'_>) {
+        if self.since.is_none() {
+            self.was_beaten = cell.versions.iter().find_map(Version::stamp) > Some(self.began);
+        }
     }
 
     /// Call it after each visit that does not end the write at once.
     pub fn note_unfinished(&mut self, next: &Next) {
-        self.delay.since();
+        self.since();
         match next {
             Next::Learn => self.has_asked = true,
-            Next::Later | Next::Wait(Obstacle::Queue | Obstacle::Spin(_)) => {}
-            // One of a crowd that was let through goes back to its place, and has not had its turn yet.
-            _ if self.let_through => self.let_through = false,
-            _ => self.delay.setbacks += 1,
+            Next::Done(_) | Next::Trace(_) => self.place = None,
+            _ => {}
         }
     }
 
-    /// Call it once the cell has been stored with the write's lock.
-    pub fn finish(&mut self, who: &Requester<'_>, leaf: &LeafMut<'_>, cell: &Cell<'_>) {
-        if who.request.expects != Expects::NoRow {
-            self.take_over(who, leaf, cell);
+    /// Call it once the cell has been stored with the lock of the write's transaction, `xid`.
+    pub fn finish(&mut self, who: &Requester<'_>, leaf: &LeafMut<'_>, xid: Xid) {
+        if self.place.is_none() && !self.was_beaten {
+            return;
         }
-        self.claimed = false;
+        if who.request.is_for_row() && who.request.expects != Expects::NoRow {
+            self.take_contended_row(who, leaf);
+        }
         if let Some(place) = self.place.take() {
-            place.leave_with_turn();
+            let (mode, is_dashing) = (who.request.mode, who.leaves().is_dashing());
+            place.leave_with_lock(Taker { xid, mode, is_dashing });
         }
     }
 
-    pub async fn wait(&mut self, who: &mut Requester<'_>, obstacle: Obstacle) -> Result<()> {
-        let (connection, since) = (who.connection(), self.delay.since());
-        match obstacle {
-            Obstacle::Queue => self.wait_for(who, None, since).await,
-            Obstacle::Rival(xid) => self.wait_for(who, Some(xid), since).await,
-            Obstacle::StandBack(xid) => {
-                let waiting = self.wait_for(who, Some(xid), since);
-                baton_host::timeout(OVERDUE_AFTER, waiting).await.unwrap_or(Ok(()))
-            }
-            Obstacle::Room(xid) => {
-                // The later waits are long enough for a search for a deadlock.
-                let longest = connection.0.timeouts.get().deadlock + 2 * OVERDUE_AFTER;
-                let patience = since.elapsed().clamp(OVERDUE_AFTER / 4, longest);
-                let waiting = self.wait_for(who, Some(xid), since);
-                baton_host::timeout(patience, waiting).await.unwrap_or(Ok(()))
-            }
-            Obstacle::Spin(xid) => {
-                let is_over = who.node.writers.get(xid).is_none_or(|rival| rival.outspin());
-                self.spins = if is_over { self.spins - 1 } else { 0 };
-                Ok(())
-            }
-            Obstacle::Gather => {
-                // It is only a guess, and may be for an index that has been dropped.
-                if connection.clear_obstacles(async || who.hold_to_row().await).await.is_err() {
-                    who.leaves().gathering = None;
-                }
-                Ok(())
-            }
+    /// Has its transaction keep the hold short.
+    fn take_contended_row(&mut self, who: &Requester<'_>, leaf: &LeafMut<'_>) {
+        let (Request { tree, key, mode, .. }, mut leaves) = (who.request, who.leaves());
+        let far_line = self.place.as_ref().map(|it| it.line).filter(|it| it.life() != who.node.id);
+        let hints = &who.node.lines.hints;
+        if let Some(turn) = self.turn().filter(|turn| turn.is_followed) {
+            leaves.leads_queue |= self.since().elapsed() > SLOW;
+            leaves.tempo = leaves.tempo.max(turn.tempo);
+            far_line.inspect(|&line| hints.note(tree, key, line));
         }
-    }
-
-    /// Waits for a rival, or else for a turn at the gate.
-    async fn wait_for(
-        &mut self,
-        who: &mut Requester<'_>,
-        rival: Option<Xid>,
-        since: Instant,
-    ) -> Result<()> {
-        let (connection, Request { tree, key, mode, .. }) = (who.connection(), who.request);
-        who.leaves().loosen();
-        connection.announce_wait(tree, key, mode, since);
-        who.hold_to_row().await?;
-        if let Some(xid) = rival {
-            let report = connection.await_release(xid, &mut self.awaited, since).await?;
-            who.knowledge.note(xid, report.into());
-            who.leaves().queue_moved = baton_host::now();
-            self.place.iter().for_each(Place::note_move);
-            return Ok(());
+        let goes_round =
+            || self.was_beaten || far_line.is_some() || hints.line_of(tree, key).is_some();
+        if mode.conflicts_with(mode) && !leaves.is_dashing() && goes_round() {
+            leaves.keep_until_commit(leaf, self.seniority);
         }
-        let place = self.place.as_ref().expect("it has joined the gate");
-        let party = Party::Gate(who.node.id, place.gate());
-        loop {
-            let moves = place.moves();
-            let waited = connection.wait_for(party, since, place.turn().map(Ok)).await;
-            let has_moved = place.moves() != moves;
-            if has_moved {
-                who.leaves().queue_moved = baton_host::now();
-            }
-            // That puts off an errand's deadline.
-            if !(has_moved && matches!(waited, Err(Error::LockTimeout))) {
-                break waited?;
-            }
-        }
-        self.let_through = !place.is_first();
-        Ok(())
-    }
-
-    pub fn has_claim(&self) -> bool {
-        self.claimed
-    }
-
-    /// Says whether it had a claim, which the caller must then remove.
-    pub fn give_up_claim(&mut self) -> bool {
-        std::mem::take(&mut self.claimed)
-    }
-
-    pub fn remove_claim(who: &Requester<'_>, mut leaf: LeafMut<'_>) -> Result<()> {
-        baton_host::rare!("claim-withdrawn");
-        let (writer, Request { tree, key, .. }) = (who.transaction.writer()?, who.request);
-        who.node.revise(&mut leaf, &Span::point(tree, key), |cell| {
-            cell.lockers.retain(|locker| !(locker.waiting && locker.xid == writer.xid));
-            Litter::default()
-        })?;
-        drop(leaf);
-        writer.release_some();
-        Ok(())
     }
 }

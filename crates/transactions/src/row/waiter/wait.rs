@@ -1,0 +1,156 @@
+//! The waits between a write's visits to its leaf.
+
+use std::time::Duration;
+
+use baton_model::waits::Cause;
+use futures::FutureExt;
+
+use crate::commit::knowledge::LATEST;
+use crate::commit::status::Inquiry;
+use crate::locks::deadlock::Party;
+use crate::locks::line::Word;
+use crate::locks::line::order::{Taker, Tempo};
+use crate::locks::mode::Mode;
+use crate::peers::{Answer, Question};
+use crate::row::request::{Expects, Request};
+use crate::row::requester::Requester;
+use crate::row::waiter::{Obstacle, Waiter};
+use crate::{Error, Result, RowLock, Wait, Xid};
+
+/// A waiter for room in a cell first looks again after this long.
+const FIRST_LOOK_FOR_ROOM: Duration = Duration::from_millis(125);
+/// Its later waits outlast the deadlock timeout by this much, which is enough for a search.
+const TIME_TO_SEARCH: Duration = Duration::from_secs(1);
+
+impl Waiter<'_> {
+    pub async fn wait(&mut self, who: &mut Requester<'_>, obstacle: Obstacle) -> Result<()> {
+        let (connection, since) = (who.connection(), self.since());
+        match obstacle {
+            Obstacle::Queue => self.await_turn(who).await,
+            Obstacle::Rival(xid, held) => {
+                self.note_holder(who, xid, held);
+                self.outwait(who, xid).await?;
+                // An older waiter may have taken its turn meanwhile.
+                if self.has_turn() { Ok(()) } else { self.await_turn(who).await }
+            }
+            Obstacle::Room(xid) => {
+                // Those behind it may need no room, and the holders may be among them.
+                self.place = None;
+                let longest = connection.0.timeouts.get().deadlock + TIME_TO_SEARCH;
+                let patience = since.elapsed().clamp(FIRST_LOOK_FOR_ROOM, longest);
+                baton_host::timeout(patience, self.outwait(who, xid)).await.unwrap_or(Ok(()))
+            }
+            Obstacle::Spin(xid) => {
+                let is_over = who.node.writers.get(xid).is_none_or(|rival| rival.outspin());
+                self.spins = if is_over { self.spins - 1 } else { 0 };
+                Ok(())
+            }
+            Obstacle::Gather => {
+                who.leaves().queued_since.get_or_insert(since);
+                // It is only a guess, and may be for an index that has been dropped.
+                if connection.clear_obstacles(async || who.hold_to_row().await).await.is_err() {
+                    who.leaves().gathering = None;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    async fn prepare_to_sleep(&mut self, who: &mut Requester<'_>) -> Result<()> {
+        let Request { tree, key, mode, .. } = who.request;
+        who.leaves().loosen();
+        who.connection().announce_wait(tree, key, mode, self.since());
+        who.hold_to_row().await
+    }
+
+    /// Tells the line what it is about to wait for.
+    fn note_holder(&mut self, who: &Requester<'_>, xid: Xid, held: Mode) {
+        let Some(place) = &mut self.place else { return };
+        if who.request.is_for_row() {
+            // Later additions wait too, as they would if they were made as updates.
+            place.stall(
+                if held == Mode::ADDITION { RowLock::NoKeyUpdate.into() } else { held }.rivals(),
+            );
+        }
+        if xid.life() == who.node.id && who.leaves().is_dashing() {
+            place.slow_down();
+        }
+    }
+
+    async fn outwait(&mut self, who: &mut Requester<'_>, xid: Xid) -> Result<()> {
+        self.prepare_to_sleep(who).await?;
+        let since = self.since();
+        let report = who.connection().await_release(xid, &mut self.awaited, since).await?;
+        who.knowledge.note(xid, report.into());
+        who.leaves().queue_moved = baton_host::now();
+        Ok(())
+    }
+
+    /// Waits until it is worth a look at the leaf. A request that doesn't block waits only to hear
+    /// whether it has a turn.
+    async fn await_turn(&mut self, who: &mut Requester<'_>) -> Result<()> {
+        let Some(place) = &self.place else { return Ok(()) };
+        who.connection().interruptible(Cause::Question.during(place.hear(|_| true))).await?;
+        while who.request.wait == Wait::Block {
+            if self.is_held_back() {
+                self.stand_in_line(who).await?;
+            }
+            if let Some(taker) = self.turn().and_then(|turn| turn.after) {
+                self.await_commit_of(who, taker).await?;
+            }
+            if !self.is_held_back() {
+                break;
+            }
+        }
+        // The line waits for it to fetch the row's own leaf too.
+        who.leaves().leads_queue |=
+            self.turn().is_some_and(|it| it.tempo == Tempo::Slow && it.is_followed);
+        Ok(())
+    }
+
+    fn is_held_back(&self) -> bool {
+        self.place.as_ref().is_some_and(|place| place.word() == Some(Word::Wait))
+    }
+
+    async fn stand_in_line(&mut self, who: &mut Requester<'_>) -> Result<()> {
+        self.prepare_to_sleep(who).await?;
+        let (connection, since) = (who.connection(), self.since());
+        let place = self.place.as_ref().expect("it is held back");
+        loop {
+            let hearing = place.hear(|word| word != Word::Wait).map(Ok);
+            match connection.wait_for(Party::Line(place.line, place.id), since, hearing).await {
+                Err(Error::LockTimeout) if connection.is_errand() => {}
+                heard => break heard?,
+            }
+            // An errand gives up only on a line that stands still.
+            let asking = who.node.ask(place.line.life(), Question::LineMoved(place.line));
+            let Some(Answer::Ago(ago)) = connection.interruptible(asking).await?? else { break };
+            who.leaves().queue_moved = baton_host::now() - ago;
+            if connection.lock_deadline(since) <= Some(baton_host::now()) {
+                return Err(Error::LockTimeout);
+            }
+        }
+        who.leaves().queue_moved = baton_host::now();
+        Ok(())
+    }
+
+    /// Leaves the leaf with the row's last taker until that begins its commit. A request that is made
+    /// then gets the leaf as soon as the commit is durable, with its stamp.
+    async fn await_commit_of(&mut self, who: &mut Requester<'_>, taker: Taker) -> Result<()> {
+        if who.request.expects == Expects::Row
+            && who.request.mode.conflicts_with(taker.mode)
+            && !taker.is_dashing
+            && Some(taker.xid) != who.transaction.xid_if_assigned()
+            && !who.node.standing(taker.xid, LATEST).has_let_go()
+        {
+            self.note_holder(who, taker.xid, taker.mode);
+            self.prepare_to_sleep(who).await?;
+            let since = self.since();
+            who.connection()
+                .await_release_by(taker.xid, Inquiry::Commit, &mut self.awaited, since)
+                .await?;
+            who.leaves().queue_moved = baton_host::now();
+        }
+        Ok(())
+    }
+}
