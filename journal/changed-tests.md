@@ -254,3 +254,4 @@ Read, and not run, by a model that wrote none of these changes.
 | transactions `leaders_that_pass_queues_make_no_deadlock` | It counts the line's mark for a passed waiter, and now on one node too. |
 | transactions `the_waiters_that_earlier_releases_stored_hold_no_lock` | The three stored kinds of claim are read as one, and written back as the plainest. |
 | sessions `a_load_of_slow_holders_does_not_crawl_on_eight_nodes`, `a_load_whose_waiters_hold_rows_does_not_crawl_on_eight_nodes` | They were expected to fail, and now pass unchanged. |
+`syntax/tests/errors.rs` expects `0A000` for `EXPLAIN DECLARE`, since `EXPLAIN EXECUTE` works now.

@@ -8,7 +8,7 @@ use baton_values::{Oid, Result, SqlError, Text, Type, Typmod, Volatility};
 use crate::bind::{self, Binder, Lookups};
 use crate::exec::holds;
 use crate::plan::{Operator, Plan};
-use crate::{Environment, explain, planner};
+use crate::{Environment, planner};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Command {
@@ -110,7 +110,7 @@ pub(crate) async fn prepare_with(
     let reads_rows =
         shares_snapshot || !is_by_key && plan.has(|op| matches!(op, Operator::Scan(_)));
     let (command, columns) = match explain {
-        Some(_) => (Command::Explain, Some(vec![explain::column()])),
+        Some(options) => (Command::Explain, Some(vec![Column::of_plan(options)])),
         None => (command, columns),
     };
     let is_for_one_row = explain.is_none() && !runs_code && holds::is_for_one_row(&plan);

@@ -40,7 +40,7 @@ fn what_only_postgresql_has_is_refused_by_its_name() {
             "CYCLE in a recursive query",
         ),
         ("UPDATE t SET a = 1 WHERE CURRENT OF c", "WHERE CURRENT OF"),
-        ("EXPLAIN (COSTS off) EXECUTE p", "EXPLAIN EXECUTE"),
+        ("EXPLAIN (COSTS off) DECLARE c CURSOR FOR SELECT", "EXPLAIN DECLARE"),
         (
             "CREATE OR REPLACE AGGREGATE total (int) (SFUNC = int4pl, STYPE = int)",
             "CREATE AGGREGATE",

@@ -185,8 +185,9 @@ impl Outlet {
             totals =
                 Some(explain::Totals { time, pauses, paused: time.saturating_sub(busy), counters });
         }
-        let lines =
-            explain::describe(run.env, &prepared.plan, options, run.measurements.as_ref(), totals);
+        let (plan, measurements) = (&prepared.plan, run.measurements.as_ref());
+        let describe = || explain::describe(run.env, plan, options, measurements, totals);
+        let lines = baton_values::meter::metered(|| Result::<_>::Ok(describe()))?;
         self.count.set(lines.len() as u64);
         for line in lines {
             self.send(vec![Value::text(line)]).await;

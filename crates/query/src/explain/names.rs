@@ -75,11 +75,19 @@ impl<'a> Names<'a> {
         self.slots.extend(named.into_iter().filter(|(_, name)| name.len() <= MAX_SPELLED));
     }
 
-    pub fn list<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>, separator: &str) -> String {
-        exprs.into_iter().map(|expr| self.expr(expr)).collect::<Vec<_>>().join(separator)
+    pub fn slot(&self, slot: Slot) -> String {
+        self.slots.get(&slot).cloned().unwrap_or_else(|| format!("#{}", slot.0))
     }
 
-    pub fn sort_keys(&self, keys: &[SortKey]) -> String {
+    pub fn each<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Vec<String> {
+        exprs.into_iter().map(|expr| self.expr(expr)).collect()
+    }
+
+    pub fn list<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>, separator: &str) -> String {
+        self.each(exprs).join(separator)
+    }
+
+    pub fn sort_keys(&self, keys: &[SortKey]) -> Vec<String> {
         let key = |SortKey { expr, order }: &SortKey| {
             let suffix = match (order.descending, order.nulls_first) {
                 (false, false) => "",
@@ -89,7 +97,7 @@ impl<'a> Names<'a> {
             };
             self.expr(expr) + suffix
         };
-        keys.iter().map(key).collect::<Vec<_>>().join(", ")
+        keys.iter().map(key).collect()
     }
 
     pub fn expr(&self, expr: &Expr) -> String {
@@ -99,9 +107,7 @@ impl<'a> Names<'a> {
             Kind::Const(Constant(Value::Int(value))) => value.to_string(),
             Kind::Const(Constant(value)) => quote_literal(&to_text(self.context, expr.ty, value)),
             Kind::Param(at) => format!("${}", at + 1),
-            Kind::Slot(slot) => {
-                self.slots.get(slot).cloned().unwrap_or_else(|| format!("#{}", slot.0))
-            }
+            Kind::Slot(slot) => self.slot(*slot),
             Kind::Subject => "value".to_owned(),
             Kind::Element => "element".to_owned(),
             Kind::Subquery(used) => format!("(SubPlan {})", used.id.0 + 1),

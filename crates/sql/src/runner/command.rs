@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_catalog::{Deferral, Named, Privileges, Relation};
 use baton_query::{Column, Expression, Purpose, resolve_type};
 use baton_syntax::ast::Expr;
-use baton_syntax::{Command, Name, SettingScope};
+use baton_syntax::{Command, Explain, Name, SettingScope};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{NO_TYPMOD, Result, SqlState, Type, sql_error};
 
@@ -37,6 +37,9 @@ impl Runner {
                 let of_portal = || portals.portal(name)?.0.last_plan();
                 let plan = portals.cursor(name).map(|(plan, _)| plan).or_else(of_portal);
                 plan.and_then(|plan| Some(plan.prepared.columns()?.to_vec()))
+            }
+            Command::Execute { explain: Some(options), .. } => {
+                Some(vec![Column::of_plan(*options)])
             }
             // What `PREPARE` made is a query, so this goes no deeper.
             Command::Execute { name, .. } => {
@@ -108,8 +111,8 @@ impl Runner {
                 let prepared = Prepared::new(env, Arc::new(source)).await?;
                 statements.add(caller, name.as_bytes(), prepared).map(|()| "PREPARE")?
             }
-            Command::Execute { name, arguments } => {
-                return self.execute_prepared(caller, name, arguments).await;
+            Command::Execute { name, arguments, explain } => {
+                return self.execute_prepared(caller, name, arguments, *explain).await;
             }
             Command::Deallocate(Some(name)) => {
                 let found = statements.close(caller, name.as_bytes());
@@ -223,6 +226,7 @@ impl Runner {
         caller: &mut impl Caller,
         name: &str,
         arguments: &[Expr],
+        explain: Option<Explain>,
     ) -> Outcome<Ran> {
         let env = &self.env;
         Box::pin(self.wake(caller, name.as_bytes())).await?;
@@ -248,7 +252,10 @@ impl Runner {
                 Expression::bind(&**env, None, argument, Purpose::Argument, Some(ty.into()));
             params.push(bound.await?.eval(&**env, &[]).await?);
         }
-        let plan = prepared.plan(env).await?;
+        let plan = match explain {
+            Some(options) => prepared.explained(env, options).await?,
+            None => prepared.plan(env).await?,
+        };
         self.run_plan(caller, plan, Call { params, ..Call::default() }, env.statement()).await
     }
 

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use baton_syntax::Statement;
+use baton_syntax::{Explain, Query, Statement};
 use baton_values::{FIRST_USER_OID, Result, Type, sql_error};
 
 use super::{Plan, Source};
@@ -55,6 +55,13 @@ impl Prepared {
     pub async fn plan(&self, env: &Environment) -> Result<Arc<Plan>> {
         let last = self.last_plan().expect("only a query is planned");
         if last.holds(env).await? { Ok(last) } else { Box::pin(self.replan(env, &last)).await }
+    }
+
+    /// The plan of an `EXPLAIN` of its query.
+    pub async fn explained(&self, env: &Environment, options: Explain) -> Result<Arc<Plan>> {
+        let query = self.source.query().expect("only a query is explained");
+        let query = Query { tree: query.tree.clone(), explain: Some(options), ..*query };
+        Plan::new(env, &query, &Vec::from_iter(self.types.iter().copied().map(Some))).await
     }
 
     async fn replan(&self, env: &Environment, last: &Plan) -> Result<Arc<Plan>> {

@@ -220,3 +220,30 @@ fn analyze_shows_the_time_spent_waiting() {
         assert!(milliseconds >= 2_000.0, "{plan}");
     });
 }
+
+/// As sqlx asks, to learn which columns an outer join may leave NULL.
+#[test]
+fn a_prepared_statement_is_explained_in_json_with_each_side_of_its_join() {
+    with_session(async |session| {
+        session.run(SCHEMA).await;
+        session
+            .run(
+                "PREPARE p AS SELECT a.id, l.id, l.amount + 1
+                    FROM ledger l LEFT JOIN account a ON a.id = l.payer WHERE l.id = $1;
+                CREATE FUNCTION plan_of(statement text) RETURNS jsonb LANGUAGE plpgsql AS $$
+                DECLARE plans json;
+                BEGIN
+                    EXECUTE 'EXPLAIN (VERBOSE, FORMAT JSON) ' || statement INTO plans;
+                    RETURN plans -> 0 -> 'Plan';
+                END $$",
+            )
+            .await;
+        let parts = "SELECT p ->> 'Join Type', p -> 'Output', side ->> 'Parent Relationship',
+                side ->> 'Relation Name', side -> 'Output'
+            FROM plan_of('EXECUTE p(NULL)') p, LATERAL (SELECT p -> 'Plans' -> 1) s (side)";
+        assert_eq!(
+            session.ask(parts).await,
+            r#"Left|["a.id", "l.id", "(l.amount + 1)"]|Inner|account|["a.id"], SELECT 1"#
+        );
+    });
+}

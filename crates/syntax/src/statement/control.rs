@@ -63,6 +63,7 @@ pub enum Command {
     Execute {
         name: String,
         arguments: Vec<Expr>,
+        explain: Option<super::Explain>,
     },
     Declare(Box<Declare>),
     Fetch(Fetch),
@@ -192,7 +193,7 @@ impl Parser<'_> {
             ("RESET", |this| Ok(Command::Reset(this.unless_all(Self::setting)?))),
             ("SHOW", |this| Ok(Command::Show(this.unless_all(Self::setting)?))),
             ("PREPARE", Self::prepare),
-            ("EXECUTE", Self::execute),
+            ("EXECUTE", |this| this.execute(None)),
             ("DEALLOCATE", |this| {
                 if !this.is_end(1) {
                     this.take("PREPARE");
@@ -355,10 +356,10 @@ impl Parser<'_> {
         Ok(Command::Prepare { name, types, query, text })
     }
 
-    fn execute(&mut self) -> Result<Command> {
+    pub(super) fn execute(&mut self, explain: Option<super::Explain>) -> Result<Command> {
         let name = self.identifier()?;
         let arguments = self.optional_list(Self::expression)?;
-        Ok(Command::Execute { name, arguments })
+        Ok(Command::Execute { name, arguments, explain })
     }
 
     fn declare(&mut self) -> Result<Command> {

@@ -3,7 +3,7 @@
 use baton_values::{Result, SqlError, sql_error};
 
 use super::option::UtilityOption;
-use super::{Query, take_into};
+use super::{Query, Statement, take_into};
 use crate::parser::Parser;
 
 #[derive(Clone, Copy, Debug)]
@@ -11,6 +11,8 @@ pub struct Explain {
     pub analyze: bool,
     pub timing: bool,
     pub summary: bool,
+    pub verbose: bool,
+    pub json: bool,
 }
 
 impl Explain {
@@ -19,9 +21,10 @@ impl Explain {
             ("analyze", _) => self.analyze = option.flag()?,
             ("timing", _) => self.timing = option.flag()?,
             ("summary", _) => self.summary = option.flag()?,
-            ("verbose" | "costs" | "buffers" | "settings" | "wal", _) => _ = option.flag()?,
-            ("format", Some("text")) => {}
-            ("format", Some(format @ ("json" | "xml" | "yaml"))) => {
+            ("verbose", _) => self.verbose = option.flag()?,
+            ("costs" | "buffers" | "settings" | "wal", _) => _ = option.flag()?,
+            ("format", Some(format @ ("text" | "json"))) => self.json = format == "json",
+            ("format", Some(format @ ("xml" | "yaml"))) => {
                 return Err(SqlError::unsupported(format_args!("EXPLAIN in format {format}")));
             }
             ("format", Some(other)) => {
@@ -35,22 +38,26 @@ impl Explain {
 }
 
 impl Parser<'_> {
-    pub(super) fn explain(&mut self) -> Result<Query> {
+    pub(super) fn explain(&mut self) -> Result<Statement> {
         self.expect("EXPLAIN")?;
-        let mut explain = Explain { analyze: false, timing: true, summary: true };
+        let mut explain =
+            Explain { analyze: false, timing: true, summary: true, verbose: false, json: false };
         if self.at("(") && !self.at_query_in_parens() {
             self.utility_options()?.iter().try_for_each(|option| explain.set(option))?;
         } else {
             explain.analyze = self.take("ANALYZE") || self.take("ANALYSE");
-            self.take("VERBOSE");
+            explain.verbose = self.take("VERBOSE");
         }
-        if let verb @ ("create" | "declare" | "execute" | "refresh") = self.peek(0).bare() {
+        if self.take("EXECUTE") {
+            return Ok(Statement::Command(Box::new(self.execute(Some(explain))?)));
+        }
+        if let verb @ ("create" | "declare" | "refresh") = self.peek(0).bare() {
             return self.unsupported(format_args!("EXPLAIN {}", verb.to_uppercase()));
         }
         let mut query = self.plannable(Self::query_or_change)?;
         match take_into(&mut query.tree) {
             Some(_) => self.unsupported("EXPLAIN SELECT ... INTO"),
-            None => Ok(Query { explain: Some(explain), ..query }),
+            None => Ok(Statement::Query(Box::new(Query { explain: Some(explain), ..query }))),
         }
     }
 }

@@ -100,7 +100,7 @@ impl Parser<'_> {
         match self.peek(0).bare() {
             "select" | "insert" | "update" | "delete" | "merge" | "with" | "values" | "table"
             | "(" => return self.query_statement(),
-            "explain" => return Ok(Statement::Query(Box::new(self.explain()?))),
+            "explain" => return self.explain(),
             "call" => {
                 self.skip();
                 let query = self
