@@ -255,3 +255,9 @@ Read, and not run, by a model that wrote none of these changes.
 | transactions `the_waiters_that_earlier_releases_stored_hold_no_lock` | The three stored kinds of claim are read as one, and written back as the plainest. |
 | sessions `a_load_of_slow_holders_does_not_crawl_on_eight_nodes`, `a_load_whose_waiters_hold_rows_does_not_crawl_on_eight_nodes` | They were expected to fail, and now pass unchanged. |
 `syntax/tests/errors.rs` expects `0A000` for `EXPLAIN DECLARE`, since `EXPLAIN EXECUTE` works now.
+
+Rows now [spill](spilling.md), so three tests that expected a refusal changed:
+
+- `sessions/query_limits.rs` expects `53200` of two statements that still can't spill. Its three old ones are in `sessions/spilling.rs`, which checks their answers. Its `LIMIT` keeps 200 MB and not 300, to stay in memory.
+- `sessions/portals.rs` expects a `SCROLL` cursor to keep 160 MB, and not `54000`.
+- `cli/memory.rs` lets its sort end at the spill limit or in `53200`, and then requires `53200` of an `IN` over the same rows.

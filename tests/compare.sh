@@ -39,6 +39,7 @@ postgres pg_ctl start -l "$dir/postgres.log" \
     -o "-k $dir -p $port -c jit=off -c fsync=$fsync -c shared_buffers=512MB -c timezone=UTC"
 exec {output}< <(
     ulimit -d $((4 << 20))
+    export BATON_SPILL_LIMIT=1GiB
     exec "$root/target/release/baton" up --dir "$dir/baton" --port $((port + 1)) --threads 2 --cache 512MiB
 )
 cluster=$!

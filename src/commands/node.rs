@@ -38,6 +38,15 @@ pub struct Options {
     /// Memory for blocks [default: a quarter of the memory]
     #[arg(long, value_name = "SIZE", value_parser = options::size::<1>)]
     cache: Option<u64>,
+    /// Memory in which statements sort, hash and keep rows before those spill to disk [default: a sixth of the memory beside the cache, up to 512MiB]
+    #[arg(long, env = "BATON_QUERY_MEMORY", value_name = "SIZE", value_parser = options::size::<0>)]
+    query_memory: Option<u64>,
+    /// Where rows spill to, encrypted and in a file without a name
+    #[arg(long, env = "BATON_SPILL_DIR", value_name = "DIR", default_value = "/var/tmp")]
+    spill_dir: PathBuf,
+    /// The most that all statements may have there [default: a quarter of its free space]
+    #[arg(long, env = "BATON_SPILL_LIMIT", value_name = "SIZE", value_parser = options::size::<0>)]
+    spill_limit: Option<u64>,
     /// Worker threads [default: one for each core and 64 MiB of memory, up to 12]
     #[arg(long, value_name = "N", value_parser = options::threads)]
     threads: Option<usize>,
@@ -73,6 +82,7 @@ pub fn run(options: Options) -> Result<()> {
         options.threads.unwrap_or_else(|| memory::workers_for(baton_host::cores(), cache));
     let tls = options.tls.clone();
     let proxy_file = options.proxy_certs.clone();
+    let query_memory = options.query_memory;
     let mut config = configure(options)?;
     let proxies = config.clients.proxies.clone();
     proxy_file.as_ref().map(|file| list_proxies(&proxies, file)).transpose()?;
@@ -80,6 +90,8 @@ pub fn run(options: Options) -> Result<()> {
     let cache = memory::fit_cache(cache, threads, memory::Need::default())?;
     config.cache.capacity_bytes = cache as usize;
     config.cache.fit_logs_to(memory::spare(cache, threads) as usize);
+    let fitting = config.spill.memory_bytes.min(memory::for_work(cache as usize) / 2);
+    config.spill.memory_bytes = query_memory.map_or(fitting, |bytes| bytes as usize);
     config.clients.fit_to_files(machine::most_files());
     memory::expect_huge_values();
     memory::prepare(config.cache.capacity_bytes);
@@ -126,6 +138,11 @@ fn configure(options: Options) -> Result<Config> {
     config.drain_time = Duration::from_secs(options.drain_seconds);
     config.first_password = options::variable(options::PASSWORD);
     config.clients = clients;
+    // A folder that can't be used must not keep the node from serving. Each spill then says why it fails.
+    let free = rustix::fs::statvfs(&options.spill_dir).map(|disk| disk.f_bavail * disk.f_frsize);
+    let share = free.map_or(config.spill.disk_bytes, |bytes| bytes / 4);
+    config.spill.disk_bytes = options.spill_limit.unwrap_or(share);
+    config.spill.directory = options.spill_dir;
     Ok(config)
 }
 

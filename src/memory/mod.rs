@@ -227,11 +227,16 @@ fn cgroup_limit(mount: &Path, membership: &str) -> Option<u64> {
     membership.lines().filter_map(lowest).min()
 }
 
-/// Prepares the heap for a cache that will grow to `cache_bytes`. Call it before any thread starts.
-pub fn prepare(cache_bytes: usize) {
+/// What the heap may hold beside the cache.
+pub fn for_work(cache_bytes: usize) -> usize {
     // The rest of what is left allows for copies of logs, fragmentation, and work that is under way.
     let spare = (available() as usize).saturating_sub(cache_bytes) / 3;
-    heap::set_limit(cache_bytes + spare.min(WORK_BYTES + cache_bytes / 4));
+    spare.min(WORK_BYTES + cache_bytes / 4)
+}
+
+/// Prepares the heap for a cache that will grow to `cache_bytes`. Call it before any thread starts.
+pub fn prepare(cache_bytes: usize) {
+    heap::set_limit(cache_bytes + for_work(cache_bytes));
     set_purge_delay(NEVER);
     if !arenas::grow_by_pages() {
         fault_in_ahead(cache_bytes);

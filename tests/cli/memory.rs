@@ -156,7 +156,7 @@ fn a_limit_on_address_space_is_counted_or_refused() {
     cluster.start_storage();
     let (storage, node) = (&cluster.storage, &mut cluster.nodes[0]);
     let command = baton(&format!(
-        "node --id 0 --storage {storage} --sql {} --peer {} --http {} --silence-ms 5000 --threads 2",
+        "node --id 0 --storage {storage} --sql {} --peer {} --http {} --silence-ms 5000 --threads 2 --spill-limit 64MiB",
         node.sql, node.peer, node.http
     ));
     assert_advises(&mut under_ulimit("-v 550000", &command), "of address space");
@@ -168,6 +168,10 @@ fn a_limit_on_address_space_is_counted_or_refused() {
                 let sort = "SELECT count(*) FROM
                     (SELECT repeat(n::text, 400) FROM generate_series(1, 3000000) n ORDER BY 1) s";
                 let error = client.batch_execute(sort).unwrap_err();
+                assert!(error.code().unwrap().code().starts_with("53"), "{error:?}");
+                let set =
+                    "SELECT '' IN (SELECT repeat(n::text, 400) FROM generate_series(1, 3000000) n)";
+                let error = client.batch_execute(set).unwrap_err();
                 assert_eq!(error.code(), Some(&SqlState::OUT_OF_MEMORY));
             });
         }

@@ -57,6 +57,8 @@ pub trait FileOps: Send + Sync {
     /// Reserves disk space for the range, and grows the file to cover it. It fails with `Unsupported`
     /// on a file system that can't.
     fn allocate(&self, offset: u64, length: u64) -> io::Result<()>;
+    /// Gives the room of a range back to the file system. The range then reads as zeros.
+    fn deallocate(&self, offset: u64, length: u64) -> io::Result<()>;
     /// Has later reads come from the disk, unless a write of that part is still due. After a failed
     /// sync, the page cache keeps bytes that it will never write.
     fn drop_cache(&self) -> io::Result<()>;
@@ -66,6 +68,7 @@ pub trait FileOps: Send + Sync {
 
 pub trait Disk: Send + Sync {
     fn open(&self, path: &Path, options: OpenOptions) -> io::Result<File>;
+    fn open_unnamed(&self, directory: &Path) -> io::Result<File>;
     fn create_dir_all(&self, path: &Path) -> io::Result<()>;
     fn list(&self, directory: &Path) -> io::Result<Vec<String>>;
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
@@ -79,6 +82,11 @@ fn disk() -> Arc<dyn Disk> {
 
 pub fn open(path: &Path, options: OpenOptions) -> io::Result<File> {
     disk().open(path, options)
+}
+
+/// Makes a file that has no name, and is gone once it is closed or the process ends.
+pub fn open_unnamed(directory: &Path) -> io::Result<File> {
+    disk().open_unnamed(directory)
 }
 
 /// Reads a whole file.

@@ -39,7 +39,7 @@ pub struct Config {
     /// The superuser's password, if this node is the one to set up a new database.
     pub first_password: Option<String>,
     pub cache: baton_cache::Config,
-
+    pub spill: baton_sql::SpillConfig,
     pub transactions: baton_transactions::Config,
     pub clients: baton_pgwire::Config,
     /// How long open transactions get to finish when the node leaves.
@@ -50,7 +50,7 @@ pub struct Config {
 
 impl Config {
     pub fn new(membership: baton_membership::Config) -> Self {
-        let (cache, transactions, clients) = Default::default();
+        let (cache, spill, transactions, clients) = Default::default();
         let drain_time = Duration::from_secs(DRAIN_SECONDS);
         Self {
             membership,
@@ -58,6 +58,7 @@ impl Config {
             http: None,
             first_password: None,
             cache,
+            spill,
             transactions,
             clients,
             drain_time,
@@ -161,7 +162,7 @@ impl Node {
     /// Takes the node's ports and waits for storage. The node then joins, and serves, by itself.
     pub async fn start(mut config: Config) -> Result<Self, StartError> {
         let (node, first_password) = (config.membership.node, config.first_password);
-        let engine = Engine::new(baton_sql::Config { node, first_password });
+        let engine = Engine::new(baton_sql::Config { node, first_password, spill: config.spill });
         engine.log_statements_from(config.slow_statement_ms);
         let secret = config.membership.secret.clone();
         config.clients.decoy_key = secret.token("unknown users");

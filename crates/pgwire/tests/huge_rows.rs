@@ -66,7 +66,11 @@ fn with_node<T>(test: impl AsyncFnOnce(SocketAddr) -> T) -> T {
         let (life, cache) = baton_testbed::solo(dir.path(), 8192).await;
         let database = Database::start(&life, &cache, Default::default());
         let first_password = Some(PASSWORD.into());
-        let engine = Engine::new(baton_sql::Config { node: life.node(), first_password });
+        let engine = Engine::new(baton_sql::Config {
+            node: life.node(),
+            first_password,
+            spill: Default::default(),
+        });
         let attached = engine.attach(&life, &cache, &database);
         life.start();
         database.open().await.unwrap();

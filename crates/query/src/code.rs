@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use baton_catalog::{Events, Relation, Routine, Trigger};
+use baton_spill::{Bookmark, Spool};
 use baton_transactions::Statement;
 use baton_values::{Result, Type, Value};
 
-use crate::MemoryPool;
-use crate::exec::Reservation;
+use crate::Environment;
 use crate::plan::Shape;
 
 /// One call of a function or a procedure. The caller has seen to `STRICT` and to privileges.
@@ -49,25 +49,25 @@ pub struct Firing<'a> {
     pub statement: Option<&'a Statement>,
 }
 
-/// What a set-returning function has returned. It counts among the node's kept rows.
+/// What a set-returning function has returned.
 #[derive(Default)]
 pub struct Set {
-    members: std::collections::VecDeque<Value>,
-    memory: Reservation,
+    members: Spool,
+    mark: Bookmark,
+    taken: usize,
 }
 
 impl Set {
-    pub fn push(&mut self, pool: &MemoryPool, member: Value) -> Result<()> {
-        self.memory.grow(pool, size_of::<Value>() + member.memory_size())?;
-        self.members.push_back(member);
-        Ok(())
+    pub async fn push(&mut self, env: &dyn Environment, member: Value) -> Result<()> {
+        self.members.push(env, &[member]).await
     }
-}
 
-impl Iterator for Set {
-    type Item = Value;
-
-    fn next(&mut self) -> Option<Value> {
-        self.members.pop_front()
+    pub async fn next(&mut self, env: &dyn Environment) -> Result<Option<Value>> {
+        if self.taken == self.members.len() {
+            return Ok(None);
+        }
+        let member = self.members.get(env, &mut self.mark, self.taken).await?[0].clone();
+        self.taken += 1;
+        Ok(Some(member))
     }
 }

@@ -5,9 +5,9 @@ use baton_values::{Context, Oid, Result, Type, Value, Volatility};
 use futures::future::LocalBoxFuture;
 use futures::stream::LocalBoxStream;
 
-use crate::{DeferredChecks, Firing, Invocation, MemoryPool, Set};
+use crate::{DeferredChecks, Firing, Invocation, Set};
 
-pub trait Environment: Context {
+pub trait Environment: Context + baton_spill::Owner {
     /// The catalog, as the current transaction sees it.
     fn access(&self) -> &Access;
 
@@ -63,9 +63,6 @@ pub trait Environment: Context {
 
     /// Lets the context read and spell `regclass` values for the rest of the statement.
     fn load_relation_names(&self) -> LocalBoxFuture<'_, Result<()>>;
-
-    /// The node's memory for sorts, hashes and the like.
-    fn memory(&self) -> &MemoryPool;
 
     /// The transaction's foreign-key checks that wait for its commit.
     fn deferred_checks(&self) -> &DeferredChecks;

@@ -156,6 +156,9 @@ async fn whole_node(
     if scenario.tiny_transaction_limits {
         config.transactions = baton_transactions::Config::tiny();
     }
+    if scenario.always_spills {
+        config.spill.memory_bytes = 0;
+    }
     config.transactions.max_snapshot_age = scenario.snapshot_lifetime;
     let running = Rc::new(baton_node::Node::start(config).await?);
     let weak = Rc::downgrade(&running);

@@ -53,6 +53,8 @@ pub enum Workload {
     Notifications,
     /// Some clients keep temporary tables, and one copies and drops a database.
     Lodgers,
+    /// Functions and triggers, on nodes where every sort, grouping and queued trigger spills.
+    Spilling,
 }
 
 /// The block servers that a database starts with.
@@ -101,6 +103,8 @@ pub struct Scenario {
     pub has_impatience: bool,
     /// The registers have triggers, and many writes go through a function.
     pub has_code: bool,
+    /// Statements have no memory to keep rows in.
+    pub always_spills: bool,
     pub has_transfers: bool,
     pub has_reservable: bool,
     pub has_listeners: bool,
@@ -168,6 +172,7 @@ impl Scenario {
             has_drivers: true,
             has_impatience: false,
             has_code: false,
+            always_spills: false,
             has_transfers: false,
             has_reservable: false,
             has_listeners: false,
@@ -209,6 +214,7 @@ impl Scenario {
             has_drivers: false,
             has_impatience: false,
             has_code: false,
+            always_spills: false,
             has_transfers: false,
             has_reservable: false,
             has_listeners: false,
@@ -256,6 +262,7 @@ impl Scenario {
             Workload::Lodgers => Self { has_lodgers: true, ..self.with_proxy_and_no_disaster() },
             Workload::Impatient => Self { has_impatience: true, ..self },
             Workload::Proxied => Self { proxies: self.proxies.max(1), ..self },
+            Workload::Spilling => Self { has_code: true, always_spills: true, ..self },
             Workload::LongLogs => Self {
                 nodes: self.nodes.max(3),
                 cache_blocks: 1 << 16,

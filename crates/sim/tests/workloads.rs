@@ -57,6 +57,11 @@ fn the_cluster_keeps_its_promises_through_functions_and_triggers() {
 }
 
 #[test]
+fn the_cluster_keeps_its_promises_when_every_row_spills() {
+    all_pass(Stack::Sql, Workload::Spilling, 6);
+}
+
+#[test]
 fn the_bugs_that_are_planted_in_calls_and_triggers_are_caught() {
     for bug in [
         "trigger-fires-before-the-lock",

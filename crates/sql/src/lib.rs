@@ -20,7 +20,7 @@ mod settings;
 mod system;
 
 pub use baton_catalog::{ScramVerifier, Tally};
-
+pub use baton_spill::Config as SpillConfig;
 pub use baton_values::SqlError;
 pub use check::{TablePiece, check_indexes, check_indexes_by, relations};
 pub use client::{
@@ -33,6 +33,6 @@ pub use system::{Recovery, leading_rows};
 
 /// The crates whose bugs cost one connection, and not the node. See [`baton_host::abort_on_panic`].
 pub const SESSION_CRATES: &[&str] =
-    &["catalog", "pgwire", "plpgsql", "query", "sql", "syntax", "values"];
+    &["catalog", "pgwire", "plpgsql", "query", "spill", "sql", "syntax", "values"];
 
 const FIRST_SUPERUSER: &str = "baton";

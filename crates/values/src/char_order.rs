@@ -7,21 +7,13 @@ use std::cmp::Ordering;
 
 use crate::codec::text::char_to_byte;
 use crate::registry::Registry;
-use crate::{Result, Type, Value};
+use crate::{Array, Type, Value};
 
 /// The function that gives a value whose order is the one that SQL gives its argument. It takes the
 /// types that don't [sort as they are stored](Type::sorts_as_stored).
 pub const ORDER_KEY: &str = "order key";
 
 const CHARS: Type = Type::Array(Type::Char.oid());
-
-fn order_key(value: &Value) -> Result<Value> {
-    match value {
-        Value::Text(text) => Ok(vec![char_to_byte(text)].into()),
-        Value::Array(array) => array.map(|item| order_key(&item)),
-        _ => Ok(Value::Null),
-    }
-}
 
 fn compare(a: &Value, b: &Value) -> Ordering {
     match (a, b) {
@@ -41,6 +33,19 @@ impl Type {
         self != Type::Char && self != CHARS
     }
 
+    /// A value that sorts as it is stored, in the place that SQL gives this one.
+    pub(crate) fn in_order(self, value: &Value) -> Value {
+        match value {
+            _ if self.sorts_as_stored() => value.clone(),
+            Value::Text(text) => vec![char_to_byte(text)].into(),
+            Value::Array(array) => {
+                let items = array.items.iter().map(|item| self.in_order(item)).collect();
+                Value::Array(Array { items, lower: array.lower }.into())
+            }
+            _ => Value::Null,
+        }
+    }
+
     /// SQL's order of two values of this type.
     #[inline]
     pub fn compare(self, a: &Value, b: &Value) -> Ordering {
@@ -50,6 +55,6 @@ impl Type {
 
 pub(crate) fn register(r: &mut Registry) {
     for (from, to) in [(Type::Char, Type::Bytea), (CHARS, Type::Array(Type::Bytea.oid()))] {
-        r.add(ORDER_KEY, &[from], to, |c| order_key(&c.args[0]));
+        r.add(ORDER_KEY, &[from], to, |c| Ok(Type::Char.in_order(&c.args[0])));
     }
 }

@@ -348,6 +348,9 @@ pub trait Accumulator: Any {
     /// The result so far. More rows may follow, as in a window.
     fn finish(&self) -> Result<Value>;
 
+    /// Tells an ordered-set aggregate how many rows it is about to get, none of which is NULL.
+    fn expect_rows(&mut self, _count: usize) {}
+
     /// Whether [`Accumulator::merge`] works. It doesn't where it would round differently.
     fn can_merge(&self) -> bool {
         false

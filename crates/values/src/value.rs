@@ -135,20 +135,27 @@ impl Value {
     }
 
     /// About how many bytes of memory the value keeps alive, itself included.
+    #[inline]
     pub fn memory_size(&self) -> usize {
+        match self {
+            Value::Null | Value::Int(_) | Value::Timestamp(_) => size_of::<Value>(),
+            _ => size_of::<Value>() + self.heap_size(),
+        }
+    }
+
+    fn heap_size(&self) -> usize {
         let all = |values: &[Value]| 48 + values.iter().map(Value::memory_size).sum::<usize>();
-        size_of::<Value>()
-            + match self {
-                Value::Text(text) | Value::Bpchar(text) if text.len() > Text::INLINE_LIMIT => {
-                    16 + text.len()
-                }
-                Value::Bytea(bytes) => 16 + bytes.len(),
-                Value::Numeric(number) => number.heap_size(),
-                Value::Jsonb(json) => json.memory_size(),
-                Value::Array(array) => all(&array.items),
-                Value::Record(record) => all(&record.fields),
-                _ => 0,
+        match self {
+            Value::Text(text) | Value::Bpchar(text) if text.len() > Text::INLINE_LIMIT => {
+                16 + text.len()
             }
+            Value::Bytea(bytes) => 16 + bytes.len(),
+            Value::Numeric(number) => number.heap_size(),
+            Value::Jsonb(json) => json.memory_size(),
+            Value::Array(array) => all(&array.items),
+            Value::Record(record) => all(&record.fields),
+            _ => 0,
+        }
     }
 
     /// About how many bytes it takes, without what its parts point to.

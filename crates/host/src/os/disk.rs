@@ -42,6 +42,10 @@ impl Disk for OsDisk {
         }
     }
 
+    fn open_unnamed(&self, directory: &Path) -> io::Result<File> {
+        Ok(Arc::new(OsFile { file: Arc::new(tempfile::tempfile_in(directory)?), direct: false }))
+    }
+
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|directory| !directory.exists()).count();
@@ -118,6 +122,11 @@ impl FileOps for OsFile {
 
     fn allocate(&self, offset: u64, length: u64) -> io::Result<()> {
         reserve(|| rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length))
+    }
+
+    fn deallocate(&self, offset: u64, length: u64) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        reserve(|| rustix::fs::fallocate(&self.file, flags, offset, length))
     }
 
     fn drop_cache(&self) -> io::Result<()> {

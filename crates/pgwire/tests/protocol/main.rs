@@ -24,7 +24,11 @@ fn with_server(config: Config, test: impl AsyncFnOnce(SocketAddr) + 'static) {
         let (life, cache) = baton_testbed::solo("/data", 8192).await;
         let database = Database::start(&life, &cache, Default::default());
         let first_password = Some(PASSWORD.into());
-        let engine = Engine::new(baton_sql::Config { node: life.node(), first_password });
+        let engine = Engine::new(baton_sql::Config {
+            node: life.node(),
+            first_password,
+            spill: Default::default(),
+        });
         let attached = engine.attach(&life, &cache, &database);
         life.start();
         database.open().await.unwrap();

@@ -39,18 +39,18 @@ impl Default for Loop {
 impl Loop {
     /// Reads the rest of its rows, so that it can go on in another transaction.
     pub async fn hold(&mut self, host: &impl Host) -> Result<()> {
-        let pool = host.env().memory();
+        let env = host.env();
         match &mut self.course {
             Course::Rows(rows) if rows.changes_rows() => Err(sql_error!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "cannot perform transaction commands inside a cursor loop that is not read-only"
             )),
-            Course::Rows(rows) => rows.hold_all(pool).await,
+            Course::Rows(rows) => rows.hold_all(env).await,
             Course::Cursor(name) => {
                 let mut rows = Box::<Rows>::default();
                 while rows.layout.is_none() {
                     match host.move_cursor(name, Movement::By(1)).await? {
-                        Moved { row: Some(row), .. } => rows.hold(pool, row)?,
+                        Moved { row: Some(row), .. } => rows.hold(env, row).await?,
                         Moved { plan, .. } => {
                             rows.layout = plan.prepared().columns().map(Layout::of_columns)
                         }
@@ -187,8 +187,10 @@ impl<H: Host> Machine<H> {
                 goes_on
             }
             Course::Rows(rows) => {
-                rows.read_ahead(if has_turned { LATER_BATCHES } else { FIRST_BATCH }).await?;
-                let (row, layout) = (rows.next().await?, rows.layout.clone().expect("it has rows"));
+                rows.read_ahead(host.env(), if has_turned { LATER_BATCHES } else { FIRST_BATCH })
+                    .await?;
+                let (row, layout) =
+                    (rows.next(host.env()).await?, rows.layout.clone().expect("it has rows"));
                 let goes_on = row.is_some();
                 // With no rows at all, the variables become NULL.
                 if let Some(row) = row.or_else(|| (!has_turned).then(|| layout.nulls())) {

@@ -131,7 +131,7 @@ impl<H: Host> Machine<H> {
             member = Operand { value: layout.record(layout.nulls())?, ty: signature.result.ty };
         }
         let member = self.convert_result(host, signature, member).await?;
-        self.set.push(host.env().memory(), member)
+        self.set.push(host.env(), member).await
     }
 
     pub(super) async fn return_query(
@@ -154,10 +154,10 @@ impl<H: Host> Machine<H> {
         };
         let what = "structure of query does not match function result type";
         require_types(host.env(), &found.shape, &types, what)?;
-        while let Some(row) = rows.next().await? {
+        while let Some(row) = rows.next(host.env()).await? {
             let member =
                 self.result_from(host, signature, (form, &found, wanted.as_deref()), row).await?;
-            self.set.push(host.env().memory(), member)?;
+            self.set.push(host.env(), member).await?;
             count += 1;
         }
         self.position.sql.take();
@@ -175,13 +175,13 @@ impl<H: Host> Machine<H> {
         let (wanted, found) = (self.result_layout(host, signature).await?, rows.layout.clone());
         let form = result_form(host.env(), signature, wanted.as_deref(), found.as_deref())?;
         let (found, mut result) = (found.expect("it has a form"), Value::Null);
-        while let Some(row) = rows.next().await? {
+        while let Some(row) = rows.next(host.env()).await? {
             result =
                 self.result_from(host, signature, (form, &found, wanted.as_deref()), row).await?;
             if !signature.returns_set {
                 break;
             }
-            self.set.push(host.env().memory(), std::mem::take(&mut result))?;
+            self.set.push(host.env(), std::mem::take(&mut result)).await?;
         }
         self.push(result, signature.result.ty);
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use baton_query::{Command, Execution, MemoryPool, Prepared, Set};
+use baton_query::{Command, Environment, Execution, Prepared, Set};
 use baton_values::{Result, Type, Value};
 
 use crate::UtilityResult;
@@ -57,18 +57,18 @@ impl Rows {
         self.changes_rows() || self.command == Some(Command::Select)
     }
 
-    pub async fn next(&mut self) -> Result<Option<Vec<Value>>> {
+    pub async fn next(&mut self, env: &dyn Environment) -> Result<Option<Vec<Value>>> {
         match self.ready.pop_front() {
             Some(row) => Ok(Some(row)),
-            None => self.advance(<[Value]>::to_vec).await,
+            None => self.advance(env, <[Value]>::to_vec).await,
         }
     }
 
     /// Reads up to `count` rows, unless some have been read and not yet taken.
-    pub async fn read_ahead(&mut self, count: usize) -> Result<()> {
+    pub async fn read_ahead(&mut self, env: &dyn Environment, count: usize) -> Result<()> {
         if self.ready.is_empty() {
             while self.ready.len() < count
-                && let Some(row) = self.advance(<[Value]>::to_vec).await?
+                && let Some(row) = self.advance(env, <[Value]>::to_vec).await?
             {
                 baton_values::check_row(&row)?;
                 self.ready.push_back(row);
@@ -77,27 +77,31 @@ impl Rows {
         Ok(())
     }
 
-    pub fn hold(&mut self, pool: &MemoryPool, row: Vec<Value>) -> Result<()> {
-        self.held.push(pool, Value::array(row))
+    pub async fn hold(&mut self, env: &dyn Environment, row: Vec<Value>) -> Result<()> {
+        self.held.push(env, Value::array(row)).await
     }
 
-    pub async fn hold_all(&mut self, pool: &MemoryPool) -> Result<()> {
+    pub async fn hold_all(&mut self, env: &dyn Environment) -> Result<()> {
         let Some(mut execution) = self.execution.take() else { return Ok(()) };
         while let Some(row) = execution.next().await? {
-            self.hold(pool, row.to_vec())?;
+            self.hold(env, row.to_vec()).await?;
         }
         Ok(())
     }
 
     /// Runs the statement to its end.
-    pub async fn discard(&mut self) -> Result<()> {
-        while self.advance(|_| ()).await?.is_some() {}
+    pub async fn discard(&mut self, env: &dyn Environment) -> Result<()> {
+        while self.advance(env, |_| ()).await?.is_some() {}
         Ok(())
     }
 
-    async fn advance<T>(&mut self, take: impl FnOnce(&[Value]) -> T) -> Result<Option<T>> {
+    async fn advance<T>(
+        &mut self,
+        env: &dyn Environment,
+        take: impl FnOnce(&[Value]) -> T,
+    ) -> Result<Option<T>> {
         let Some(execution) = &mut self.execution else {
-            return Ok(self.held.next().map(|row| take(&row.as_array().items)));
+            return Ok(self.held.next(env).await?.map(|row| take(&row.as_array().items)));
         };
         let row = execution.next().await?.map(take);
         self.count = execution.count();

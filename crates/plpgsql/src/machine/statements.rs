@@ -36,10 +36,10 @@ impl<H: Host> Machine<H> {
             {
                 return Box::pin(self.store_outputs(host, program, piece, rows)).await;
             }
-            Purpose::Effect | Purpose::Discard => rows.discard().await?,
+            Purpose::Effect | Purpose::Discard => rows.discard(host.env()).await?,
             &Purpose::Into { ref destination, is_strict } => {
                 let is_single = is_strict || is_static && rows.changes_rows();
-                let row = self.first_row(&mut rows, is_strict, is_single).await;
+                let row = self.first_row(host, &mut rows, is_strict, is_single).await;
                 // `FOUND` is set even if `STRICT` then fails.
                 self.note_result(program, &rows, is_static);
                 return self.store_first(host, program, destination, &rows, row?).await;
@@ -109,7 +109,7 @@ impl<H: Host> Machine<H> {
         self.position.sql.replace(Some(text.clone()));
         let mut rows = Rows::default();
         for statement in program.parse(&text)? {
-            std::mem::take(&mut rows).discard().await?;
+            std::mem::take(&mut rows).discard(host.env()).await?;
             host.pace().await?;
             rows = start_once(host, &statement, &using).await?;
         }
@@ -143,8 +143,8 @@ impl<H: Host> Machine<H> {
                 )
             })?);
         }
-        let row = rows.next().await?;
-        rows.discard().await?;
+        let row = rows.next(host.env()).await?;
+        rows.discard(host.env()).await?;
         self.position.sql.take();
         match row {
             Some(_) => {
@@ -156,12 +156,13 @@ impl<H: Host> Machine<H> {
 
     async fn first_row(
         &self,
+        host: &H,
         rows: &mut Rows,
         is_required: bool,
         is_single: bool,
     ) -> Result<Option<Vec<Value>>> {
-        let row = rows.next().await?;
-        let has_more = is_single && rows.next().await?.is_some();
+        let row = rows.next(host.env()).await?;
+        let has_more = is_single && rows.next(host.env()).await?.is_some();
         self.position.sql.take();
         if rows.layout.is_none() {
             Err(sql_error!(SYNTAX_ERROR, "INTO used with a command that cannot return data"))

@@ -156,6 +156,7 @@ impl Binder<'_, '_> {
         let name = &call.name.name;
         if function_kind(name) == Some(FunctionKind::Aggregate) {
             let AggregateCall { function, args, filter, .. } = self.aggregate(call)?;
+            refuse([(function.is_ordered_set(), "OVER on an ordered-set aggregate")])?;
             let ty = function.result;
             return Ok((Aggregate(function), args, filter, ty));
         }

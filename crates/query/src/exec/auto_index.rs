@@ -9,11 +9,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use baton_spill::{RowList, row_size};
 use baton_values::{Result, Value};
 
 use super::join::MAX_ADAPTIVE_SIZE;
-use super::memory::row_size;
-use super::table::{RowList, Seen};
+use super::table::Seen;
 use super::{Cx, Reservation};
 use crate::plan::{Expr, Node, Operator, Slot};
 
@@ -116,7 +116,7 @@ impl<'a> Cx<'a> {
             self.save(&index.slots, &mut row);
             size += row_size(&key) + row_size(&row);
             let added = self.reserve(&mut index.memory, row_size(&row));
-            let added = added.and_then(|()| index.keys.add(self, &mut index.memory, &key));
+            let added = added.and_then(|()| index.keys.add(self, &key));
             let (Ok((number, _)), ..=MAX_ADAPTIVE_SIZE) = (added, size) else {
                 state.is_too_large.set(true);
                 return Ok(None);
@@ -129,7 +129,7 @@ impl<'a> Cx<'a> {
     }
 
     async fn read_index(self, index: &Index, conditions: &'a [Expr]) -> Result<()> {
-        if index.rows.len() == 0 {
+        if index.rows.is_empty() {
             return Ok(());
         }
         let mut key = Vec::new();

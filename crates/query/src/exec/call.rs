@@ -1,10 +1,10 @@
 //! Calls users' routines, which the session runs.
 
-use baton_values::{Result, Rows, Value};
+use baton_values::{Result, Value};
 
 use super::Cx;
-use crate::Invocation;
 use crate::plan::{Expr, RoutineCall};
+use crate::{Invocation, Set};
 
 impl<'a> Cx<'a> {
     pub(super) async fn call(self, call: &'a RoutineCall, arguments: Vec<Value>) -> Result<Value> {
@@ -13,18 +13,19 @@ impl<'a> Cx<'a> {
     }
 
     /// The set that a call returns, or else its one value.
-    pub(super) async fn call_for_rows(self, whole: &'a Expr) -> Result<Rows> {
+    pub(super) async fn call_for_rows(self, whole: &'a Expr) -> Result<Set> {
         let Some(call) = whole.as_routine().filter(|call| call.routine.returns_set) else {
-            return Ok(Box::new(std::iter::once(Ok(self.eval(whole).await?))));
+            let mut only = Set::default();
+            only.push(self.run.env, self.eval(whole).await?).await?;
+            return Ok(only);
         };
         let mut arguments = Vec::new();
         self.eval_all(whole.args(), &mut arguments).await?;
         if call.routine.strict && arguments.iter().any(Value::is_null) {
-            return Ok(Box::new(std::iter::empty()));
+            return Ok(Set::default());
         }
         let invocation = self.invocation(call, arguments)?;
-        let set = self.nesting(async { self.run.env.call_for_set(invocation).await }).await?;
-        Ok(Box::new(set.map(Ok)))
+        self.nesting(async { self.run.env.call_for_set(invocation).await }).await
     }
 
     fn invocation(self, call: &'a RoutineCall, arguments: Vec<Value>) -> Result<Invocation<'a>> {

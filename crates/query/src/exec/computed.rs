@@ -10,10 +10,10 @@ use std::rc::Rc;
 
 use baton_catalog::Relation;
 use baton_model::{HashMap, HashSet};
+use baton_spill::row_size;
 use baton_values::{Oid, Result, Value};
 use futures::TryStreamExt;
 
-use super::memory::row_size;
 use super::{Cx, Reservation};
 use crate::plan::{Expr, Lookup, Slot};
 

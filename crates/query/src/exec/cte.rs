@@ -2,21 +2,23 @@
 
 use std::cell::{Cell, RefCell};
 
+use baton_spill::{Bookmark, Spool};
 use baton_values::{Result, Value};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, ready};
 
-use super::memory::row_size;
+use super::Cx;
 use super::relay::Stream;
-use super::sort::Row;
 use super::table::Seen;
-use super::{Cx, Reservation};
 use crate::plan::{Combine, Cte, CteId, CteScan, Node, Slot};
 
 /// The CTEs that are in sight, as a chain from the innermost outward.
 pub(super) trait Scope {
-    /// Puts the CTE's row at `position` in the scan's slots, if there is one.
-    fn load<'s>(&'s self, scan: &'s CteScan, position: usize) -> LocalBoxFuture<'s, Result<bool>>;
+    fn find(&self, id: CteId) -> &dyn Scope;
+    /// Those that the innermost has so far.
+    fn rows(&self) -> &RefCell<Spool>;
+    /// Adds one to them, if it has any more.
+    fn extend(&self) -> LocalBoxFuture<'_, Result<bool>>;
 }
 
 struct Materialized<'a> {
@@ -24,31 +26,30 @@ struct Materialized<'a> {
     cte: &'a Cte,
     /// Taken out while it runs.
     stream: Cell<Option<Stream<'a>>>,
-    rows: RefCell<(Vec<Row>, Reservation)>,
+    rows: RefCell<Spool>,
 }
 
 impl Scope for Materialized<'_> {
-    fn load<'s>(&'s self, scan: &'s CteScan, position: usize) -> LocalBoxFuture<'s, Result<bool>> {
-        let cx = self.outer;
-        if scan.id != self.cte.id {
-            return cx.scope().load(scan, position);
-        }
+    fn find(&self, id: CteId) -> &dyn Scope {
+        if id == self.cte.id { self } else { self.outer.scope().find(id) }
+    }
+
+    fn rows(&self) -> &RefCell<Spool> {
+        &self.rows
+    }
+
+    fn extend(&self) -> LocalBoxFuture<'_, Result<bool>> {
         async move {
-            if position == self.rows.borrow().0.len() {
-                let mut stream = self.stream.take().expect("a CTE doesn't read itself");
-                let has_row = stream.next().await?;
-                self.stream.set(Some(stream));
-                if !has_row {
-                    return Ok(false);
-                }
-                let mut row = Vec::with_capacity(scan.slots.len());
-                cx.eval_all(&self.cte.outputs, &mut row).await?;
-                let (rows, memory) = &mut *self.rows.borrow_mut();
-                cx.reserve(memory, row_size(&row))?;
-                rows.push(row.into());
+            let mut stream = self.stream.take().expect("a CTE doesn't read itself");
+            let has_row = stream.next().await?;
+            self.stream.set(Some(stream));
+            if has_row {
+                let mut row = Vec::with_capacity(self.cte.outputs.len());
+                self.outer.eval_all(&self.cte.outputs, &mut row).await?;
+                let keeping = self.rows.borrow_mut().push(self.outer.run.env, &row);
+                keeping.await?;
             }
-            cx.restore(&scan.slots, &self.rows.borrow().0[position]);
-            Ok(true)
+            Ok(has_row)
         }
         .boxed_local()
     }
@@ -58,16 +59,20 @@ impl Scope for Materialized<'_> {
 struct LastRound<'a> {
     outer: Cx<'a>,
     id: CteId,
-    rows: &'a [Row],
+    rows: RefCell<Spool>,
 }
 
 impl Scope for LastRound<'_> {
-    fn load<'s>(&'s self, scan: &'s CteScan, position: usize) -> LocalBoxFuture<'s, Result<bool>> {
-        if scan.id != self.id {
-            return self.outer.scope().load(scan, position);
-        }
-        let row = self.rows.get(position).inspect(|row| self.outer.restore(&scan.slots, row));
-        ready(Ok(row.is_some())).boxed_local()
+    fn find(&self, id: CteId) -> &dyn Scope {
+        if id == self.id { self } else { self.outer.scope().find(id) }
+    }
+
+    fn rows(&self) -> &RefCell<Spool> {
+        &self.rows
+    }
+
+    fn extend(&self) -> LocalBoxFuture<'_, Result<bool>> {
+        ready(Ok(false)).boxed_local()
     }
 }
 
@@ -77,8 +82,11 @@ impl<'a> Cx<'a> {
     }
 
     pub(super) async fn cte_scan(self, scan: &CteScan) -> Result<()> {
-        let mut position = 0;
-        while self.scope().load(scan, position).await? {
+        let (cte, mut mark, mut position) = (self.scope().find(scan.id), Bookmark::default(), 0);
+        let rows = cte.rows();
+        let count = || rows.borrow().len();
+        while position < count() || cte.extend().await? {
+            self.recall(&scan.slots, rows, &mut mark, position).await?;
             position += 1;
             self.emit().await?;
         }
@@ -117,28 +125,23 @@ impl<'a> Cx<'a> {
         id: CteId,
         inputs: &'a [Node],
     ) -> Result<()> {
-        let (mut seen, mut memory, mut row) = (Seen::default(), Reservation::default(), Vec::new());
-        let (mut last, mut term) = (Vec::<Row>::new(), 0);
+        let (mut seen, mut row, mut last, mut term) =
+            (Seen::default(), vec![], Spool::default(), 0);
         while term == 0 || !last.is_empty() {
-            let mut found = Vec::new();
             self.run.starts.update(|starts| starts + 1);
-            {
-                let scope = LastRound { outer: self, id, rows: &last };
-                let cx = Cx { ctes: Some(&scope), ..self };
-                let mut rows = cx.open(&inputs[term]);
-                while rows.next().await? {
-                    row.clear();
-                    cx.eval_all(&combine.sources[term], &mut row).await?;
-                    if combine.all || seen.insert(self, &mut memory, &row)? {
-                        self.reserve(&mut memory, row_size(&row))?;
-                        self.restore(&combine.slots, &row);
-                        found.push(row.drain(..).collect());
-                        self.emit().await?;
-                    }
+            let scope = LastRound { outer: self, id, rows: std::mem::take(&mut last).into() };
+            let cx = Cx { ctes: Some(&scope), ..self };
+            let mut rows = cx.open(&inputs[term]);
+            while rows.next().await? {
+                row.clear();
+                cx.eval_all(&combine.sources[term], &mut row).await?;
+                if combine.all || seen.add(self, &row)?.1 {
+                    last.push(self.run.env, &row).await?;
+                    self.move_in(&combine.slots, &mut row);
+                    self.emit().await?;
                 }
             }
-            memory.shrink(last.iter().map(|row| row_size(row)).sum());
-            (last, term) = (found, 1);
+            term = 1;
         }
         Ok(())
     }

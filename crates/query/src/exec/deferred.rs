@@ -1,12 +1,14 @@
 //! The foreign keys' checks and the constraint triggers that wait for their transaction's commit.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 
 use baton_catalog::Deferral;
+use baton_spill::{Bookmark, Wait};
 use baton_values::{Oid, Result};
 
-use super::pending::{Event, Queue, Unfinished};
+use super::pending::{Cause, Event, Unfinished};
+use super::queue::{Queue, QueueMark};
 use super::settle::Settler;
 use crate::Environment;
 
@@ -14,56 +16,44 @@ use crate::Environment;
 #[derive(Default)]
 pub struct DeferredChecks {
     /// An event stays here once it is seen to, since a rollback to a savepoint may undo that.
-    queue: RefCell<Queue>,
+    queue: Queue,
     /// Whether a constraint, or every one, is deferred. The last entry that applies counts.
     modes: RefCell<Vec<(Option<Oid>, bool)>>,
-    /// How many times `SET CONSTRAINTS` has run checks.
-    rounds: Cell<u32>,
     /// The statements that are under way, each of which may have called the next.
-    statements: RefCell<Vec<Weak<RefCell<Unfinished>>>>,
+    statements: RefCell<Vec<Weak<Unfinished>>>,
 }
 
 /// How [`DeferredChecks`] stood at a savepoint.
 pub struct DeferredMark {
-    end: u64,
+    queue: QueueMark,
     modes: Vec<(Option<Oid>, bool)>,
-    rounds: u32,
 }
 
 impl DeferredChecks {
     pub fn mark(&self) -> DeferredMark {
-        let (end, modes) = (self.queue.borrow().end, self.modes.borrow().clone());
-        DeferredMark { end, modes, rounds: self.rounds.get() }
+        DeferredMark { queue: self.queue.mark(), modes: self.modes.borrow().clone() }
     }
 
+    /// What was checked since the savepoint is due again, since what satisfied it may be undone now.
     pub fn roll_back_to(&self, mark: &DeferredMark) {
-        let queue = &mut *self.queue.borrow_mut();
-        while let Some(undone) = queue.next_from(mark.end) {
-            queue.remove(undone);
-        }
-        // What satisfied a check since the savepoint may be undone now.
-        if self.rounds.replace(mark.rounds) > mark.rounds {
-            let since = queue.events.values_mut().filter(|event| event.checked_in > mark.rounds);
-            since.for_each(|event| event.checked_in = 0);
-        }
+        self.queue.roll_back_to(&mark.queue);
         self.modes.borrow_mut().clone_from(&mark.modes);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.borrow().events.is_empty()
+        self.queue.end() == 0
     }
 
     /// Whether a write to this table is still to be checked, or to have its triggers fired.
     pub fn concern(&self, table: Oid) -> bool {
-        self.queue.borrow().events.values().any(|it| it.table == table && it.checked_in == 0)
-            || self.any_statement(|it| it.tables.contains(&table))
+        self.first_unsettled(|cause| cause.table == table).is_some()
+            || self.statements().iter().any(|it| it.tables.borrow().contains(&table))
     }
 
     /// Call this when the transaction ends.
     pub fn clear(&self) {
-        self.queue.take();
+        self.queue.clear();
         self.modes.take();
-        self.rounds.take();
     }
 
     /// Call this before the transaction commits.
@@ -87,33 +77,38 @@ impl DeferredChecks {
                 self.modes.borrow_mut().extend(named.iter().map(|oid| (Some(*oid), deferred)))
             }
         }
-        if deferred { Ok(()) } else { self.drain(env, |event| !self.defers(event)).await }
+        if deferred { Ok(()) } else { self.drain(env, |cause| !self.defers(cause)).await }
+    }
+
+    /// A place that comes no later than any event of these causes which is still to be seen to.
+    fn first_unsettled(&self, is_meant: impl Fn(&Cause) -> bool) -> Option<usize> {
+        let causes = self.queue.causes.borrow();
+        let unsettled = causes.iter().filter(|it| it.settled_to < it.end && is_meant(&it.cause));
+        unsettled.map(|it| it.settled_to).min()
     }
 
     /// Sees to the events that are due, and to those that their triggers add meanwhile.
-    async fn drain(&self, env: &dyn Environment, is_due: impl Fn(&Event) -> bool) -> Result<()> {
-        self.rounds.update(|rounds| rounds.saturating_add(1));
-        let (round, mut settler, mut start) = (self.rounds.get(), Settler::new(env, None), 0);
-        let take_next = || {
-            let queue = &mut *self.queue.borrow_mut();
-            let mut rest = queue.events.range_mut(start..);
-            let (place, event) = rest.find(|(_, event)| event.checked_in == 0 && is_due(event))?;
-            (start, event.checked_in) = (place + 1, round);
-            Some(event.clone())
-        };
-        let most = match baton_host::planted!("trigger-deferred-by-a-trigger-is-dropped") {
-            true => self.queue.borrow().events.len(),
+    async fn drain(&self, env: &dyn Environment, is_due: impl Fn(&Cause) -> bool) -> Result<()> {
+        let Some(first) = self.first_unsettled(&is_due) else { return Ok(()) };
+        let (queue, mut settler, mut mark) =
+            (&self.queue, Settler::new(env, None), Bookmark::default());
+        let end = match baton_host::planted!("trigger-deferred-by-a-trigger-is-dropped") {
+            true => queue.end(),
             false => usize::MAX,
         };
-        for event in std::iter::from_fn(take_next).take(most) {
-            settler.settle(&event).await?;
+        for place in (first..end).take_while(|place| *place < queue.end()) {
+            let (event, cause) = queue.get(env, &mut mark, place).await?;
+            if queue.causes.borrow()[cause].settled_to <= place && is_due(&event.cause) {
+                queue.causes.borrow_mut()[cause].settled_to = place + 1;
+                settler.settle(&event).await?;
+            }
             super::end_long_turn().await;
         }
         Ok(())
     }
 
-    pub(super) fn defers(&self, event: &Event) -> bool {
-        self.is_deferred(event.constraint, event.deferral)
+    pub(super) fn defers(&self, cause: &Cause) -> bool {
+        self.is_deferred(cause.constraint, cause.deferral)
     }
 
     pub(super) fn is_deferred(&self, constraint: Oid, declared: Deferral) -> bool {
@@ -123,27 +118,28 @@ impl DeferredChecks {
             && said.map_or(declared == Deferral::InitiallyDeferred, |(_, deferred)| *deferred)
     }
 
-    pub(super) fn push(&self, env: &dyn Environment, event: Event) -> Result<()> {
-        self.queue.borrow_mut().push(env, event)
+    pub(super) fn push<'e>(&self, env: &'e dyn Environment, event: Event) -> Wait<'e> {
+        self.queue.push(env, event)
     }
 
     /// Whether this child's check waits anywhere in the transaction.
-    pub(super) fn has(&self, event: &Event) -> bool {
-        self.queue.borrow_mut().has(event) || self.any_statement(|it| it.queue.has(event))
+    pub(super) async fn has(&self, env: &dyn Environment, event: &Event) -> Result<bool> {
+        for statement in self.statements() {
+            if statement.queue.has(env, event, statement.taken.get()).await? {
+                return Ok(true);
+            }
+        }
+        self.queue.has(env, event, 0).await
     }
 
-    pub(super) fn begin_statement(&self) -> Rc<RefCell<Unfinished>> {
+    pub(super) fn begin_statement(&self) -> Rc<Unfinished> {
         let (mut statements, begun) = (self.statements.borrow_mut(), Rc::default());
         statements.retain(|it| it.strong_count() > 0);
         statements.push(Rc::downgrade(&begun));
         begun
     }
 
-    fn any_statement(&self, test: impl Fn(&mut Unfinished) -> bool) -> bool {
-        self.statements
-            .borrow()
-            .iter()
-            .filter_map(Weak::upgrade)
-            .any(|it| test(&mut it.borrow_mut()))
+    fn statements(&self) -> Vec<Rc<Unfinished>> {
+        self.statements.borrow().iter().filter_map(Weak::upgrade).collect()
     }
 }

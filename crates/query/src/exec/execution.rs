@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::OrSqlError;
+use baton_spill::{Bookmark, Spool};
 use baton_transactions::{Isolation, Statement};
 use baton_values::{Result, Value};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
-use super::memory::row_size;
+use super::Run;
 use super::relay::Relay;
-use super::{Reservation, Run};
 use crate::explain::{self, Measurements};
 use crate::{Environment, Prepared};
 
@@ -129,16 +129,16 @@ impl Outlet {
         if prepared.reads_rows && !run.is_for_one_row {
             cx.statement().snapshot().await.or_sql()?;
         }
-        let (mut rows, mut held, mut memory) =
-            (cx.open(&plan.root), Vec::new(), Reservation::default());
+        let (mut rows, mut held) = (cx.open(&plan.root), Spool::default());
         while rows.next().await? {
             self.count.update(|count| count + 1);
             let mut row = self.row.take();
             row.reserve_exact(plan.outputs.len());
             cx.eval_all(&plan.outputs, &mut row).await?;
             if sends_rows && prepared.changes_rows {
-                cx.reserve(&mut memory, row_size(&row))?;
-                held.push(row);
+                held.push(run.env, &row).await?;
+                row.clear();
+                self.row.set(row);
             } else if sends_rows {
                 self.send(row).await;
             }
@@ -153,7 +153,10 @@ impl Outlet {
             let is_whole = prepared.bare_count == Some(self.count.get()) && !run.has_run_code.get();
             self.is_bare.set(is_whole || baton_host::planted!("rule-17-count-of-zero-is-bare"));
         }
-        for row in held {
+        let mut mark = Bookmark::default();
+        for at in 0..held.len() {
+            let mut row = self.row.take();
+            row.extend_from_slice(held.get(run.env, &mut mark, at).await?);
             self.send(row).await;
         }
         Ok(())

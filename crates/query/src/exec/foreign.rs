@@ -11,12 +11,12 @@ use std::sync::Arc;
 use baton_catalog::ReferentialAction::{NoAction, Restrict};
 use baton_catalog::{ForeignKey, OrSqlError, Rows, Scan, Table, Timing};
 use baton_model::HashSet;
+use baton_spill::row_size;
 use baton_transactions::{Direction, Sight, TableLock, Wait};
 use baton_values::{Result, Value};
 
 use super::Cx;
 use super::link::{Link, Side, pick};
-use super::memory::row_size;
 use super::pending::Event;
 use super::triggers::Transition;
 use crate::Environment;
@@ -63,7 +63,7 @@ pub async fn validate_foreign_key(
 impl Cx<'_> {
     /// A `BEFORE` trigger can put back the key that a cascade has changed. As in PostgreSQL, that
     /// is noticed in a row which its transaction had written before.
-    pub(super) fn recheck_kept_keys(
+    pub(super) async fn recheck_kept_keys(
         self,
         rules: &Rules,
         row_id: &[u8],
@@ -83,7 +83,7 @@ impl Cx<'_> {
             {
                 let row = Rows::new(table, self.statement()).key_of(new);
                 let event = Event::of_child(table.oid, foreign, row.as_deref().unwrap_or(row_id));
-                self.run.pending.push(self.run.env, event)?;
+                self.run.pending.push(self.run.env, event).await?;
             }
         }
         Ok(())
@@ -122,8 +122,10 @@ impl Cx<'_> {
                 }
             }
             // As in PostgreSQL, the oldest constraint acts first, which can decide the outcome.
-            events.sort_by_key(|event| event.constraint);
-            events.into_iter().try_for_each(|event| pending.push(env, event))?;
+            events.sort_by_key(|event| event.cause.constraint);
+            for event in events {
+                pending.push(env, event).await?;
+            }
         }
         let Some(new) = new else { return Ok(()) };
         let (deferred, rows) = (env.deferred_checks(), Rows::new(table, self.statement()));
@@ -133,8 +135,11 @@ impl Cx<'_> {
             };
             // A check that is queued for a row must follow it to a new primary key. No other row
             // may get one, since it could run before the action that its parent's new key causes.
-            let was_queued = |old| deferred.has(&event(old));
-            if is_kept(&foreign.columns, Value::eq) && !(changes_key && old.is_some_and(was_queued))
+            let mut is_due = !is_kept(&foreign.columns, Value::eq);
+            if let Some(old) = old.filter(|_| changes_key && !is_due) {
+                is_due = Box::pin(deferred.has(env, &event(old))).await?;
+            }
+            if !is_due
                 || foreign.columns.iter().all(|at| new[*at].is_null())
                 || table.disabled_as_child.contains(&foreign.oid)
             {
@@ -143,8 +148,8 @@ impl Cx<'_> {
             if deferred.is_deferred(foreign.oid, foreign.deferral) {
                 // The statement's queue keeps it in order with the triggers, at twice the memory.
                 match rules.triggers.is_empty() {
-                    true => deferred.push(env, event(new))?,
-                    false => pending.push(env, event(new))?,
+                    true => deferred.push(env, event(new)).await?,
+                    false => pending.push(env, event(new)).await?,
                 }
                 continue;
             }
@@ -161,7 +166,7 @@ impl Cx<'_> {
                 other => other.is_ok(),
             };
             if !is_settled {
-                pending.push(env, event(new))?;
+                pending.push(env, event(new)).await?;
             }
         }
         Ok(())

@@ -2,17 +2,17 @@
 //!
 //! Nobody knows beforehand which input of a hash join is the smaller. So both are read in turns
 //! until one ends. That one is hashed, and the other streams past it. Memory is therefore at most
-//! about twice the smaller input.
+//! about twice the smaller input. If that is too much, both are sorted and [merged](super::merge_join).
 //!
 //! Nor does anybody know whether a long loop of look-ups costs more than hashing the inner table.
 //! So an adaptive join spends as much on reading that table as on its look-ups, and turns to the
 //! hash if it gets to the end. It then takes at most about twice the time of the better choice.
 
+use baton_spill::{RowList, row_size};
 use baton_values::{Result, Value};
 
-use super::memory::row_size;
 use super::relay::Stream;
-use super::table::{KeyIndex, RowList};
+use super::table::KeyIndex;
 use super::{Cx, Reservation};
 use crate::plan::{Expr, Join, JoinKind, Node, Slot};
 
@@ -26,17 +26,17 @@ const ROWS_PER_LOOKUP: usize = 16;
 pub(super) const MAX_ADAPTIVE_SIZE: usize = 128 << 20;
 
 /// One input of a hash join.
-struct Side<'a> {
-    rows: Stream<'a>,
-    keys: &'a [Expr],
-    slots: Vec<Slot>,
+pub(super) struct Side<'a> {
+    pub rows: Stream<'a>,
+    pub keys: &'a [Expr],
+    pub slots: Vec<Slot>,
     /// The rows read so far: each one's keys, and then its slots.
-    kept: RowList,
+    pub kept: RowList,
     scratch: Vec<Value>,
     size: usize,
     /// What to emit for a row of this side once it is known whether it has a match.
     emits_matched: bool,
-    emits_unmatched: bool,
+    pub emits_unmatched: bool,
 }
 
 impl Side<'_> {
@@ -164,13 +164,14 @@ impl<'a> Cx<'a> {
             // The right side has a head start, so that small joins keep the left side's order.
             let at = usize::from(sides[1].size <= sides[0].size + HEAD_START && sides[0].size > 0);
             match self.keep_next(&mut sides[at]).await? {
-                Some(size) => self.reserve(&mut memory, size)?,
+                Some(size) if memory.fits(self.run.env.memory(), size) => {}
+                Some(_) => return Box::pin(self.merge_join(join, sides, memory)).await,
                 None => break at,
             }
         };
         sides.swap(0, smaller);
         let [built, mut streamed] = sides;
-        if built.kept.len() == 0 && !streamed.emits_unmatched {
+        if built.kept.is_empty() && !streamed.emits_unmatched {
             return Ok(());
         }
         let mut hashed = self.hash(&built).await?;
@@ -241,7 +242,12 @@ impl<'a> Cx<'a> {
     }
 
     /// Emits a side's row alone, if the kind of join calls for that.
-    async fn settle(self, side: &Side<'_>, is_matched: bool, other_slots: &[Slot]) -> Result<()> {
+    pub(super) async fn settle(
+        self,
+        side: &Side<'_>,
+        is_matched: bool,
+        other_slots: &[Slot],
+    ) -> Result<()> {
         let emits = if is_matched { side.emits_matched } else { side.emits_unmatched };
         if !emits {
             return self.step().await;

@@ -2,12 +2,12 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
+use baton_spill::{Bookmark, Spool, row_size};
 use baton_values::{Result, Value};
 
-use super::memory::row_size;
-use super::table::RowList;
 use super::{Cx, Reservation};
 use crate::plan::{Materialize, Node, Slot};
 
@@ -16,22 +16,18 @@ pub(super) struct Materialized {
     /// How many runs and rows have been numbered.
     numbered: Cell<i64>,
     /// By [`Materialize::id`].
-    kept: RefCell<BTreeMap<Slot, KeptRun>>,
+    kept: RefCell<BTreeMap<Slot, Rc<KeptRun>>>,
 }
 
 #[derive(Default)]
 struct KeptRun {
     /// The value of [`Materialize::run`] for which the rows hold.
     run: Value,
-    /// By the values of [`Materialize::keys`].
-    rows: BTreeMap<Vec<Value>, Rc<KeptRows>>,
-    memory: Reservation,
-}
-
-#[derive(Default)]
-struct KeptRows {
     slots: Vec<Slot>,
-    rows: RowList,
+    rows: RefCell<Spool>,
+    /// Which of them belong to each value of [`Materialize::keys`].
+    places: RefCell<BTreeMap<Vec<Value>, Range<usize>>>,
+    memory: RefCell<Reservation>,
 }
 
 impl<'a> Cx<'a> {
@@ -58,39 +54,42 @@ impl<'a> Cx<'a> {
         let (id, mut key) = (materialize.id, Vec::new());
         let run = materialize.run.as_ref().map_or(Ok(Value::Null), |run| self.eval_now(run))?;
         self.eval_all(&materialize.keys, &mut key).await?;
-        let earlier = self.with_kept(id, |kept| {
-            if kept.run != run {
-                *kept = KeptRun { run, ..KeptRun::default() };
-            }
-            kept.rows.get(&key).cloned()
+        let all = &self.run.materialized.kept;
+        let earlier = all.borrow().get(&id).filter(|kept| kept.run == run).cloned();
+        let kept = earlier.unwrap_or_else(|| {
+            let kept = Rc::new(KeptRun { run, slots: input.row_slots(), ..KeptRun::default() });
+            all.borrow_mut().insert(id, kept.clone());
+            kept
         });
-        let kept = match earlier {
-            Some(kept) => kept,
-            None => Box::pin(self.keep_rows(input, id, key)).await?,
+        let places = kept.places.borrow().get(&key).cloned();
+        let places = match places {
+            Some(places) => places,
+            None => Box::pin(self.keep_rows(input, &kept, key)).await?,
         };
-        for at in 0..kept.rows.len() {
-            self.restore(&kept.slots, kept.rows.get(at));
+        let mut mark = Bookmark::default();
+        for at in places {
+            self.recall(&kept.slots, &kept.rows, &mut mark, at).await?;
             self.emit().await?;
         }
         Ok(())
     }
 
-    fn with_kept<T>(self, id: Slot, visit: impl FnOnce(&mut KeptRun) -> T) -> T {
-        visit(self.run.materialized.kept.borrow_mut().entry(id).or_default())
-    }
-
-    async fn keep_rows(self, input: &'a Node, id: Slot, key: Vec<Value>) -> Result<Rc<KeptRows>> {
-        let reserve = |bytes| self.with_kept(id, |kept| self.reserve(&mut kept.memory, bytes));
-        let mut kept = KeptRows { slots: input.row_slots(), ..KeptRows::default() };
-        reserve(row_size(&key) + size_of::<KeptRows>() + size_of_val(&kept.slots[..]))?;
-        let (mut rows, mut row) = (self.open(input), Vec::new());
+    async fn keep_rows(
+        self,
+        input: &'a Node,
+        kept: &KeptRun,
+        key: Vec<Value>,
+    ) -> Result<Range<usize>> {
+        self.reserve(&mut kept.memory.borrow_mut(), 2 * row_size(&key))?;
+        let (mut rows, mut row, first) = (self.open(input), Vec::new(), kept.rows.borrow().len());
         while rows.next().await? {
+            row.clear();
             self.save(&kept.slots, &mut row);
-            reserve(row_size(&row))?;
-            kept.rows.push(row.drain(..));
+            let keeping = kept.rows.borrow_mut().push(self.run.env, &row);
+            keeping.await?;
         }
-        let kept = Rc::new(kept);
-        self.with_kept(id, |run| run.rows.insert(key, kept.clone()));
-        Ok(kept)
+        let places = first..kept.rows.borrow().len();
+        kept.places.borrow_mut().insert(key, places.clone());
+        Ok(places)
     }
 }

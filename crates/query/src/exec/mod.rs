@@ -9,15 +9,17 @@ mod addition;
 mod aggregate;
 mod auto_index;
 mod call;
-mod chunks;
 mod combine;
 mod computed;
 mod cte;
 mod deferred;
+mod distinct;
 mod domains;
 mod eval;
 mod execution;
 mod foreign;
+mod frame;
+mod group;
 pub(crate) mod holds;
 mod insert;
 mod inverted;
@@ -26,10 +28,11 @@ mod labels;
 mod link;
 mod loader;
 mod materialize;
-mod memory;
+mod merge_join;
 mod moving;
 mod pending;
 mod prefetch;
+mod queue;
 mod race;
 mod regenerate;
 mod relay;
@@ -51,6 +54,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::time::Duration;
 
 use baton_catalog::{Backlog, OrSqlError};
+use baton_spill::{Bookmark, Reservation, Sorter, Spool, Wait};
 use baton_transactions::Statement;
 use baton_values::{Result, Value, meter};
 use futures::FutureExt;
@@ -62,7 +66,6 @@ pub use execution::{Execution, Watch};
 pub use foreign::validate_foreign_key;
 pub use link::can_refer;
 pub use loader::Loader;
-pub use memory::MemoryPool;
 use pending::Pending;
 pub use prefetch::{add_to_route, prefetch};
 pub use regenerate::{find_stale, regenerate};
@@ -73,7 +76,6 @@ pub use usage::Usage;
 use crate::Environment;
 use crate::explain::Measurements;
 use crate::plan::{Node, Operator, Plan, Slot, Subquery};
-pub(crate) use memory::Reservation;
 use relay::{Relay, Stream};
 
 /// Steps of work between two chances for the worker's other tasks, and for a cancel.
@@ -241,9 +243,10 @@ impl<'a> Cx<'a> {
             }
             Operator::Window(window) => self.window(&inputs[0], window).boxed_local(),
             Operator::Sort(keys) => self.sort(&inputs[0], keys, wanted).boxed_local(),
-            Operator::Distinct { keys, sorted } => {
-                self.distinct(&inputs[0], keys, *sorted).boxed_local()
+            Operator::Distinct { keys, sorted: true } => {
+                self.distinct_sorted(&inputs[0], keys).boxed_local()
             }
+            Operator::Distinct { keys, .. } => self.distinct(&inputs[0], keys).boxed_local(),
             Operator::Limit(limit) => self.limit(&inputs[0], limit).boxed_local(),
             Operator::Combine(combine) => self.combine(combine, inputs).boxed_local(),
             Operator::With { generation, ctes } => {
@@ -376,6 +379,45 @@ impl<'a> Cx<'a> {
 
     fn restore(self, slots: &[Slot], values: &[Value]) {
         self.load(slots.iter().copied(), values.iter().cloned());
+    }
+
+    /// Moves `values` into the slots, and leaves any others in their place.
+    #[inline]
+    fn move_in(self, slots: &[Slot], values: &mut [Value]) {
+        let mut frame = self.run.frame.borrow_mut();
+        slots
+            .iter()
+            .zip(values)
+            .for_each(|(slot, value)| std::mem::swap(&mut frame[slot.0], value));
+    }
+
+    /// Gives `sorter` a row of `first` and then the slots' values.
+    #[inline]
+    fn sort_row<'s>(
+        self,
+        sorter: &'s mut Sorter,
+        key: &[Value],
+        (first, slots): (&[Value], &[Slot]),
+    ) -> Wait<'s>
+    where
+        'a: 's,
+    {
+        let frame = self.run.frame.borrow();
+        sorter.push(self.run.env, key, first.iter().chain(slots.iter().map(|slot| &frame[slot.0])))
+    }
+
+    /// Restores a row of a spool that others may add to meanwhile.
+    async fn recall(
+        self,
+        slots: &[Slot],
+        rows: &RefCell<Spool>,
+        mark: &mut Bookmark,
+        at: usize,
+    ) -> Result<()> {
+        let fetching = rows.borrow().fetch(self.run.env, mark, at);
+        fetching.await?;
+        self.restore(slots, rows.borrow().fetched(mark, at));
+        Ok(())
     }
 
     fn clear(self, slots: &[Slot]) {

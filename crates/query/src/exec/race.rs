@@ -6,10 +6,10 @@
 //! those that are not yet emitted finish the scan. So the race takes at most a few times as long as
 //! the better index alone.
 
+use baton_spill::{RowList, row_size};
 use baton_values::Result;
 
-use super::memory::row_size;
-use super::table::{RowList, Seen};
+use super::table::Seen;
 use super::{Cx, Reservation};
 use crate::plan::{Expr, Node, Operator};
 
@@ -33,8 +33,7 @@ impl<'a> Cx<'a> {
             }
             let mut has_room = true;
             if self.holds(conditions).await? {
-                has_room =
-                    rival.is_some() && emitted.add(self, &mut memory, &[self.get(key)]).is_ok();
+                has_room = rival.is_some() && emitted.add(self, &[self.get(key)]).is_ok();
                 self.emit().await?;
             }
             if let Some(rival) =

@@ -7,11 +7,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_catalog::{Events, OrSqlError, ReferentialAction, Relation, Table};
+use baton_spill::Bookmark;
 use baton_transactions::{Statement, TableLock, Wait};
 use baton_values::{Oid, Result, Value};
 
 use super::link::{Link, Side};
-use super::pending::{Duty, Event, Pending, action_for};
+use super::pending::{Duty, Event, Pending, Unfinished, action_for};
 use super::{Cx, Run};
 use crate::bind::Lookups;
 use crate::prepared::prepare_with;
@@ -35,35 +36,43 @@ impl Cx<'_> {
             restricts,
             ..Settler::new(*env, statement.as_ref())
         };
-        let mut sorted_to = if restricts { u64::MAX } else { 0 };
-        while let Some(place) = pending.with_queue(*env, |queue| queue.next_from(0)) {
+        let Unfinished { queue, taken, withdrawn, .. } = pending.unfinished(*env);
+        let (mut sorted_to, mut passed_on) = (if restricts { usize::MAX } else { 0 }, Vec::new());
+        let mut mark = Bookmark::default();
+        while let place = taken.get()
+            && place < queue.end()
+        {
             if place >= sorted_to {
-                sorted_to = self.pass_on_deferred().await?;
-            } else if let Some(event) = pending.with_queue(*env, |queue| queue.remove(place)) {
+                (sorted_to, passed_on) = (queue.end(), self.pass_on_deferred(place).await?);
+            }
+            let (event, cause) = queue.get(*env, &mut mark, place).await?;
+            taken.set(place + 1);
+            if !passed_on.contains(&cause) && !withdrawn.borrow_mut().remove(&place) {
                 settler.place = place;
                 settler.search.take_if(|_| place >= settler.covered);
                 settler.settle(&event).await?;
-                self.step().await?;
             }
+            self.step().await?;
         }
         self.run.has_run_code.set(settler.has_run_code);
         pending.finish();
         Ok(())
     }
 
-    /// Hands the transaction the events that are deferred, and gives the end of the queue.
-    async fn pass_on_deferred(self) -> Result<u64> {
-        let (env, pending, mut start) = (self.run.env, &self.run.pending, 0);
-        let deferred = env.deferred_checks();
-        while let Some(place) = pending.with_queue(env, |queue| queue.next_from(start)) {
-            let passed = pending.with_queue(env, |queue| {
-                deferred.defers(&queue.events[&place]).then(|| queue.remove(place))?
-            });
-            passed.map_or(Ok(()), |event| deferred.push(env, event))?;
-            start = place + 1;
+    /// Hands the transaction the deferred events from `start` on, and gives the numbers of their causes.
+    async fn pass_on_deferred(self, start: usize) -> Result<Vec<usize>> {
+        let (env, mut mark) = (self.run.env, Bookmark::default());
+        let (deferred, queue) = (env.deferred_checks(), &self.run.pending.unfinished(env).queue);
+        let is_deferred = |number: &usize| deferred.defers(&queue.causes.borrow()[*number].cause);
+        let causes = Vec::from_iter((0..queue.causes.borrow().len()).filter(is_deferred));
+        for place in (start..queue.end()).take_while(|_| !causes.is_empty()) {
+            let (event, cause) = queue.get(env, &mut mark, place).await?;
+            if causes.contains(&cause) {
+                deferred.push(env, event).await?;
+            }
             self.step().await?;
         }
-        Ok(start)
+        Ok(causes)
     }
 }
 
@@ -73,13 +82,13 @@ pub(super) struct Settler<'a> {
     statement: Option<&'a Statement>,
     pending: Pending,
     /// That of the event in hand, in that queue.
-    place: u64,
+    place: usize,
     plans: Vec<Planned>,
     /// The last search for children. Its snapshot serves every parent that was locked before it,
     /// until a user's code has run, which may have written over later commits.
     search: Option<Statement>,
     /// The end of the queue when that snapshot was taken.
-    covered: u64,
+    covered: usize,
     /// Whether a parent that has children may not lose its key, whatever their constraint says.
     restricts: bool,
     /// Whether an action has had triggers, or users' functions among its table's rules.
@@ -100,7 +109,7 @@ impl<'a> Settler<'a> {
     }
 
     pub async fn settle(&mut self, event: &Event) -> Result<()> {
-        match event.duty {
+        match event.cause.duty {
             Duty::Reference { child, side } => self.settle_reference(event, child, side).await,
             Duty::Trigger(kind) => self.fire(event, kind).await,
         }
@@ -109,9 +118,9 @@ impl<'a> Settler<'a> {
     /// A trigger that has been dropped since doesn't fire.
     async fn fire(&mut self, queued: &Event, event: Events) -> Result<()> {
         let access = self.env.access();
-        let found = access.by_oid(queued.table, TableLock::RowExclusive, Wait::Block).await?;
+        let found = access.by_oid(queued.cause.table, TableLock::RowExclusive, Wait::Block).await?;
         let Some(relation) = &found else { return Ok(()) };
-        let found = relation.triggers().iter().find(|it| it.oid == queued.constraint);
+        let found = relation.triggers().iter().find(|it| it.oid == queued.cause.constraint);
         let Some(trigger) = found else { return Ok(()) };
         let routine = &access.routine(trigger.function).await?;
         let values = if trigger.for_each_row { queued.values()? } else { Vec::new() };
@@ -122,7 +131,8 @@ impl<'a> Settler<'a> {
             _ => Some(values.split_at(values.len() / 2)).unzip(),
         };
         self.search = None;
-        let read = || self.pending.transition_tables(self.env, (queued.table, event), self.place);
+        let read =
+            || self.pending.transition_tables(self.env, (queued.cause.table, event), self.place);
         let tables = (trigger.transition_tables() != [None; 2]).then(read).flatten();
         let firing = Firing {
             routine,
@@ -151,7 +161,7 @@ impl<'a> Settler<'a> {
 
     async fn settle_reference(&mut self, event: &Event, child: Oid, side: Side) -> Result<()> {
         use ReferentialAction::*;
-        let sought = (child, event.constraint);
+        let sought = (child, event.cause.constraint);
         let mut found = self.constraint(sought, TableLock::RowShare).await?;
         let Some((child, at)) = &found else { return Ok(()) };
         let (key, values) = (&child.foreign_keys[*at], event.values()?);
@@ -259,7 +269,7 @@ impl<'a> Settler<'a> {
         let statement = match self.search.take() {
             Some(last) => last.next_fresh().await,
             None => {
-                self.covered = self.pending.with_queue(self.env, |queue| queue.end);
+                self.covered = self.pending.unfinished(self.env).queue.end();
                 self.env.access().transaction().fresh_statement().await
             }
         };

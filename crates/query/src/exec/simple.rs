@@ -1,11 +1,17 @@
-//! The operators that keep no rows, or only their keys.
+//! The operators that keep no rows.
 
 use baton_values::meter::{meet, metered};
-use baton_values::{Result, Value, sql_error};
+use baton_values::{Result, Rows, Value, sql_error};
 
-use super::table::Seen;
-use super::{Cx, Reservation};
+use super::Cx;
+use crate::Set;
 use crate::plan::{Expr, Limit, Node, SetCall, Slot};
+
+/// What is left of a function's set.
+enum Members {
+    BuiltIn(std::iter::Fuse<Rows>),
+    OfRoutine(Set),
+}
 
 impl<'a> Cx<'a> {
     pub(super) async fn values(self, slots: &[Slot], rows: &'a [Vec<Expr>]) -> Result<()> {
@@ -58,21 +64,24 @@ impl<'a> Cx<'a> {
             let mut sets = Vec::with_capacity(calls.len());
             for (slot, call) in calls {
                 let set = match &call.function {
-                    None => Box::pin(self.call_for_rows(&call.args[0])).await?,
+                    None => Members::OfRoutine(Box::pin(self.call_for_rows(&call.args[0])).await?),
                     Some(function) => {
                         args.clear();
                         self.eval_all(&call.args, &mut args).await?;
                         meet(&args);
-                        metered(|| function.call(self.run.env, &args))?
+                        Members::BuiltIn(metered(|| function.call(self.run.env, &args))?.fuse())
                     }
                 };
-                sets.push((*slot, set.fuse()));
+                sets.push((*slot, set));
                 self.step().await?;
             }
             for number in 1.. {
                 let mut has_row = false;
                 for (slot, set) in &mut sets {
-                    let value = metered(|| set.next().transpose())?;
+                    let value = match set {
+                        Members::BuiltIn(rest) => metered(|| rest.next().transpose())?,
+                        Members::OfRoutine(rest) => rest.next(self.run.env).await?,
+                    };
                     meet(value.as_slice());
                     has_row |= value.is_some();
                     self.set(*slot, value.unwrap_or_default());
@@ -81,29 +90,6 @@ impl<'a> Cx<'a> {
                     break;
                 }
                 self.load(ordinality, [Value::Int(number)]);
-                self.emit().await?;
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) async fn distinct(
-        self,
-        input: &'a Node,
-        keys: &'a [Expr],
-        sorted: bool,
-    ) -> Result<()> {
-        let (mut rows, mut key, mut last) = (self.open(input), Vec::new(), None);
-        let (mut seen, mut memory) = (Seen::default(), Reservation::default());
-        while rows.next().await? {
-            key.clear();
-            self.eval_all(keys, &mut key).await?;
-            let is_new = match sorted {
-                true => last.as_ref() != Some(&key),
-                false => seen.insert(self, &mut memory, &key)?,
-            };
-            if is_new {
-                last = sorted.then(|| key.clone());
                 self.emit().await?;
             }
         }

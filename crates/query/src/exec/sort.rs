@@ -1,81 +1,26 @@
-//! A stable sort in short runs, which are merged as they are read, so that no single step keeps
-//! the worker from its other tasks for long.
+//! ORDER BY, and the sorted sets of `IN`.
 
 use std::cmp::{Ordering, Reverse};
-use std::collections::binary_heap::{BinaryHeap, PeekMut};
+use std::collections::BinaryHeap;
 
+use baton_spill::{Sorter, row_size};
 use baton_values::meter::metered;
-use baton_values::{LikeRecords, Result, SortOrder, SqlError, Value};
+use baton_values::{LikeRecords, Result, SortOrder, Value};
 
-use super::chunks::Chunks;
-use super::memory::row_size;
+use super::relay::Stream;
 use super::{Cx, Reservation};
-use crate::plan::{Node, SortKey, has_null, make_set, sort_set};
+use crate::plan::{Node, Slot, SortKey, has_null, make_set, sort_set};
 
-const RUN_ROWS: usize = 4096;
-const RUN_KEY_BYTES: usize = 2 << 20;
+/// With a `LIMIT` of up to this many rows, only the best so far are kept.
+const FEW_ROWS: usize = 1 << 16;
 const SET_RUN_BYTES: usize = 1 << 20;
 
 /// A row's sort keys, followed by whatever goes with them.
-pub(super) type Row = Box<[Value]>;
+type Row = Box<[Value]>;
 
 fn compare(orders: &[SortOrder], a: &[Value], b: &[Value]) -> Ordering {
     let mut columns = orders.iter().zip(a.iter().zip(b)).map(|(order, (a, b))| order.compare(a, b));
     columns.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
-}
-
-pub(super) struct Sorter<'o> {
-    orders: &'o [SortOrder],
-    runs: Chunks<std::vec::IntoIter<Row>>,
-    open: Vec<Row>,
-    /// The size of the open run's keys.
-    key_bytes: usize,
-    like: LikeRecords,
-}
-
-impl<'o> Sorter<'o> {
-    pub fn new(orders: &'o [SortOrder]) -> Self {
-        Self {
-            orders,
-            runs: Chunks::default(),
-            open: Vec::new(),
-            key_bytes: 0,
-            like: LikeRecords::default(),
-        }
-    }
-
-    pub fn push(&mut self, row: Row) -> Result<()> {
-        self.like.add(&row[..self.orders.len()])?;
-        self.key_bytes += row[..self.orders.len()].iter().map(Value::memory_size).sum::<usize>();
-        self.open.push(row);
-        let is_full = self.open.len() == RUN_ROWS || self.key_bytes >= RUN_KEY_BYTES;
-        if is_full { self.close_run() } else { Ok(()) }
-    }
-
-    fn close_run(&mut self) -> Result<()> {
-        metered(|| {
-            self.open.sort_by(|a, b| compare(self.orders, a, b));
-            self.runs.push(std::mem::take(&mut self.open).into_iter());
-            self.key_bytes = 0;
-            Ok(())
-        })
-    }
-
-    pub fn finish(mut self) -> Result<impl Iterator<Item = Row>> {
-        self.close_run()?;
-        let Self { orders, mut runs, .. } = self;
-        let heads = runs.iter_mut().enumerate();
-        let heads = heads
-            .filter_map(|(rank, run)| Some(Reverse(Ranked { row: run.next()?, rank, orders })));
-        let mut heads = metered(|| Ok::<BinaryHeap<_>, SqlError>(heads.collect()))?;
-        Ok(std::iter::from_fn(move || {
-            let mut first = heads.peek_mut()?;
-            Some(match runs[first.0.rank].next() {
-                Some(next) => std::mem::replace(&mut first.0.row, next),
-                None => PeekMut::pop(first).0.row,
-            })
-        }))
-    }
 }
 
 /// A row in a heap. Of equal rows, the one of lower rank comes first.
@@ -106,47 +51,77 @@ impl PartialEq for Ranked<'_> {
 impl Eq for Ranked<'_> {}
 
 impl<'a> Cx<'a> {
-    /// If few rows are `wanted`, only the best so far are kept.
     pub(super) async fn sort(
         self,
         input: &'a Node,
         keys: &'a [SortKey],
         wanted: Option<usize>,
     ) -> Result<()> {
-        let (slots, orders) =
-            (input.row_slots(), keys.iter().map(|key| key.order).collect::<Vec<_>>());
-        let (mut sorter, mut memory) = (Sorter::new(&orders), Reservation::default());
-        let (mut best, wanted) =
-            (BinaryHeap::<Ranked>::new(), wanted.filter(|rows| *rows <= 16 * RUN_ROWS));
-        let (mut rows, mut row, mut rank) = (self.open(input), Vec::new(), 0);
+        let (slots, orders) = (input.row_slots(), Vec::from_iter(keys.iter().map(|key| key.order)));
+        let (mut rows, mut sorter, mut key) = (self.open(input), Sorter::new(&orders), Vec::new());
+        if let Some(wanted) = wanted.filter(|rows| *rows <= FEW_ROWS) {
+            let (best, are_all) = self.best_rows(&mut rows, keys, &orders, &slots, wanted).await?;
+            for mut row in best.into_iter().rev() {
+                let (key, rest) = row.split_at_mut(keys.len());
+                if are_all {
+                    self.move_in(&slots, rest);
+                    self.emit().await?;
+                } else {
+                    self.sort_row(&mut sorter, key, (rest, &[])).await?;
+                    self.step().await?;
+                }
+            }
+            if are_all {
+                return Ok(());
+            }
+        }
         while rows.next().await? {
+            key.clear();
+            self.eval_all(keys.iter().map(|key| &key.expr), &mut key).await?;
+            self.sort_row(&mut sorter, &key, (&[], &slots)).await?;
+        }
+        self.emit_sorted(sorter, &slots).await
+    }
+
+    /// Reads rows while the `wanted` best of them fit in memory. Gives those, the best last, and says
+    /// whether it has read all.
+    async fn best_rows(
+        self,
+        rows: &mut Stream<'_>,
+        keys: &'a [SortKey],
+        orders: &[SortOrder],
+        slots: &[Slot],
+        wanted: usize,
+    ) -> Result<(Vec<Row>, bool)> {
+        let (mut best, mut like) = (BinaryHeap::<Ranked>::new(), LikeRecords::default());
+        let (mut memory, mut fits, mut row, mut rank) = (Reservation::default(), true, vec![], 0);
+        while fits && rows.next().await? {
             row.clear();
             self.eval_all(keys.iter().map(|key| &key.expr), &mut row).await?;
-            if wanted.is_some() {
-                sorter.like.add(&row)?;
-            }
-            if wanted == Some(best.len()) {
-                if best.peek().is_none_or(|worst| compare(&orders, &row, &worst.row).is_ge()) {
+            like.add(&row)?;
+            if best.len() == wanted {
+                if best.peek().is_none_or(|worst| compare(orders, &row, &worst.row).is_ge()) {
                     continue;
                 }
                 memory.shrink(best.pop().map_or(0, |worst| row_size(&worst.row)));
             }
-            self.save(&slots, &mut row);
-            self.reserve(&mut memory, row_size(&row))?;
-            let row = row.drain(..).collect();
+            self.save(slots, &mut row);
+            fits = memory.fits(self.run.env.memory(), row_size(&row));
             rank += 1;
-            match wanted {
-                Some(_) => best.push(Ranked { row, rank, orders: &orders }),
-                None => sorter.push(row)?,
-            }
+            best.push(Ranked { row: row.drain(..).collect(), rank, orders });
         }
         let mut sorted = Vec::new();
         while let Some(worst) = best.pop() {
             sorted.push(worst.row);
             self.step().await?;
         }
-        for row in sorted.into_iter().rev().chain(sorter.finish()?) {
-            self.load(slots.iter().copied(), row.into_iter().skip(keys.len()));
+        Ok((sorted, fits))
+    }
+
+    pub(super) async fn emit_sorted(self, sorter: Sorter<'_>, slots: &[Slot]) -> Result<()> {
+        let mut sorted = sorter.finish(self.run.env).await?;
+        while sorted.next(self.run.env).await? {
+            self.move_in(slots, sorted.row()?);
             self.emit().await?;
         }
         Ok(())

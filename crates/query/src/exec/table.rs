@@ -1,50 +1,18 @@
-//! The rows that joins, groups and DISTINCT keep, and the hash over them.
+//! The hash over the rows that joins, groups and DISTINCT keep in memory.
 //!
-//! Rows lie end to end, so a row costs no allocation of its own. The hash holds each row's number
-//! with its hash code, so that it grows without reading the rows, which would stall the worker.
+//! It holds each row's number with its hash code, so that it grows without reading the rows, which
+//! would stall the worker.
 
 use std::hash::BuildHasher;
 
+use baton_spill::{RowList, row_size};
 use baton_values::{LikeRecords, Result, Value};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 
-use super::chunks::Chunks;
-use super::memory::row_size;
 use super::{Cx, Reservation};
 
-/// Rows are allocated this many at a time, so that growing never copies them all.
-const CHUNK_ROWS: usize = 4096;
 const NONE: u32 = u32::MAX;
-
-/// Rows of one width.
-#[derive(Default)]
-pub(super) struct RowList {
-    chunks: Chunks<Vec<Value>>,
-    width: usize,
-    len: usize,
-}
-
-impl RowList {
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    pub fn push(&mut self, row: impl ExactSizeIterator<Item = Value>) {
-        assert!(self.len == 0 || row.len() == self.width, "a list's rows have one width");
-        assert!(self.len < NONE as usize, "the memory limit bounds the rows");
-        if self.len.is_multiple_of(CHUNK_ROWS) {
-            self.chunks.push(Vec::new());
-        }
-        self.width = row.len();
-        self.chunks[self.len / CHUNK_ROWS].extend(row);
-        self.len += 1;
-    }
-
-    pub fn get(&self, at: usize) -> &[Value] {
-        &self.chunks[at / CHUNK_ROWS][at % CHUNK_ROWS * self.width..][..self.width]
-    }
-}
 
 /// For each key, the number of a row that starts with it.
 #[derive(Default)]
@@ -88,6 +56,17 @@ pub(super) struct Seen {
     pub rows: RowList,
     numbers: Numbers,
     pub like: LikeRecords,
+    memory: Reservation,
+    is_full: bool,
+}
+
+/// Where a row is among those that were seen.
+#[derive(Clone, Copy)]
+pub(super) enum Sighting {
+    First(usize),
+    Again(usize),
+    /// It is none of those in memory, and can't join them. Nor can any later row.
+    NoRoom,
 }
 
 impl Seen {
@@ -96,26 +75,40 @@ impl Seen {
     }
 
     /// The row's number, and whether it is new.
-    pub fn add(
-        &mut self,
-        cx: Cx,
-        memory: &mut Reservation,
-        row: &[Value],
-    ) -> Result<(usize, bool)> {
-        self.like.add(row)?;
+    #[inline]
+    fn number(&mut self, row: &[Value]) -> (usize, bool) {
         let number = self.numbers.entry(&self.rows, row);
         if *number != NONE {
-            return Ok((*number as usize, false));
+            return (*number as usize, false);
         }
-        *number = self.rows.len as u32;
+        *number = self.rows.len().try_into().expect("the memory limit bounds the rows");
         self.rows.push(row.iter().cloned());
-        cx.reserve(memory, row_size(row))?;
-        Ok((self.rows.len - 1, true))
+        (self.rows.len() - 1, true)
     }
 
-    /// True the first time.
-    pub fn insert(&mut self, cx: Cx, memory: &mut Reservation, row: &[Value]) -> Result<bool> {
-        Ok(self.add(cx, memory, row)?.1)
+    /// For a caller that can spill. It keeps `more` bytes of its own for each row in memory.
+    #[inline]
+    pub fn meet(&mut self, cx: Cx, row: &[Value], more: usize) -> Result<Sighting> {
+        self.like.add(row)?;
+        if self.is_full {
+            return Ok(self.find(row).map_or(Sighting::NoRoom, Sighting::Again));
+        }
+        let (number, is_new) = self.number(row);
+        if !is_new {
+            return Ok(Sighting::Again(number));
+        }
+        self.is_full = !self.memory.fits(cx.run.env.memory(), row_size(row) + more);
+        Ok(Sighting::First(number))
+    }
+
+    /// For one that can't. Gives the row's number, and whether it is new.
+    pub fn add(&mut self, cx: Cx, row: &[Value]) -> Result<(usize, bool)> {
+        self.like.add(row)?;
+        let (number, is_new) = self.number(row);
+        if is_new {
+            cx.reserve(&mut self.memory, row_size(row))?;
+        }
+        Ok((number, is_new))
     }
 }
 
@@ -130,8 +123,8 @@ impl<'r> KeyIndex<'r> {
     pub fn new(rows: &'r RowList) -> Self {
         Self {
             rows,
-            first: Numbers(HashTable::with_capacity(rows.len)),
-            next: vec![NONE; rows.len],
+            first: Numbers(HashTable::with_capacity(rows.len())),
+            next: vec![NONE; rows.len()],
         }
     }
 

@@ -20,7 +20,7 @@ pub(super) struct Transitions {
 struct Capture {
     of: (Oid, Events),
     /// It is for the events from this place in the queue on.
-    since: u64,
+    since: usize,
     shape: Shape,
     /// The old rows and the new ones, as arrays of records.
     tables: [Value; 2],
@@ -35,7 +35,7 @@ impl Transitions {
         env: &dyn Environment,
         table: &Table,
         event: Events,
-        place: u64,
+        place: usize,
         row: Transition<'_>,
     ) -> Result<()> {
         let of = (table.oid, event);
@@ -63,7 +63,7 @@ impl Transitions {
     }
 
     /// The tables for the event at this place in the queue.
-    pub fn read(&mut self, of: (Oid, Events), place: u64) -> Option<[Value; 2]> {
+    pub fn read(&mut self, of: (Oid, Events), place: usize) -> Option<[Value; 2]> {
         let capture = self.captures.iter_mut().rfind(|it| it.of == of && it.since <= place)?;
         capture.is_read = true;
         Some(capture.tables.clone())

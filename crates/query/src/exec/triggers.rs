@@ -100,7 +100,7 @@ impl<'a> Cx<'a> {
                 {
                     let rows = encoded.get_or_insert_with(|| Event::encode_rows(row));
                     let event = Event::of_trigger(table.oid, bound, rows.clone());
-                    self.run.pending.push(self.run.env, event)?;
+                    self.run.pending.push(self.run.env, event).await?;
                 }
             }
             if precede_keys {
@@ -144,7 +144,7 @@ impl<'a> Cx<'a> {
             self.run.pending.withdraw(self.run.env, &event);
             self.run.pending.capture(self.run.env, rules, bound.event, Transition::default())?;
             if self.applies(rules, bound, Transition::default()).await? {
-                self.run.pending.push_for_statement(self.run.env, event)?;
+                self.run.pending.push_for_statement(self.run.env, event).await?;
             }
         }
         Ok(())

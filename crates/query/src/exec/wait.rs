@@ -40,6 +40,23 @@ impl<'a> Cx<'a> {
         self.with_inputs(None, |inputs| inputs.eval_now(expr))
     }
 
+    /// Makes `row` the values of expressions that are known not to wait.
+    #[inline]
+    pub(super) fn eval_all_now<'e>(
+        self,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+        row: &mut Vec<Value>,
+    ) -> Result<()> {
+        row.clear();
+        for expr in exprs {
+            row.push(match expr.as_slot() {
+                Some(slot) => self.get(slot),
+                None => self.eval_now(expr)?,
+            });
+        }
+        Ok(())
+    }
+
     /// For conditions that are known not to wait.
     #[inline(always)]
     pub(super) fn holds_now(self, conditions: &[Expr]) -> Result<bool> {

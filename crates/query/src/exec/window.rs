@@ -1,236 +1,182 @@
-//! Window functions: sorts the rows, and computes each call over one partition at a time.
+//! Window functions: sorts the rows, and goes through one partition at a time.
 
 use std::ops::Range;
 
-use baton_values::{Numeric, Result, SortOrder, SqlError, Value, sql_error};
+use baton_spill::{Bookmark, LastKey, Sorter};
+use baton_values::{Result, SortOrder, Value, encode_key, sql_error};
 
-use super::memory::row_size;
-use super::moving::Moving;
-use super::sort::{Row, Sorter};
-use super::{Cx, Reservation};
-use crate::plan::{FrameEdge, FrameOffset, Node, Slot, Window, WindowCall, WindowFunction};
+use super::Cx;
+use super::frame::{Edge, Partition, Position};
+use super::moving::{Arguments, Moving};
+use crate::plan::{Node, Slot, Window, WindowCall, WindowFunction};
 
-struct Partition<'w> {
-    /// The partition's keys, the order's, and then the values of `slots`.
-    rows: Vec<Row>,
-    slots: &'w [Slot],
-    order: Option<SortOrder>,
-    /// Where each group of rows that are equal in the order starts, and last where they all end.
-    starts: Vec<usize>,
+/// One call, on its way through the partitions.
+struct Running<'a> {
+    slot: Slot,
+    call: &'a WindowCall,
+    arguments: Arguments,
+    start: Edge<'a>,
+    end: Edge<'a>,
+    moving: Option<Moving<'a>>,
+    /// For the other row whose value it gives.
+    mark: Bookmark,
+    /// The argument of `ntile` in the partition's first row.
+    tiles: Value,
 }
 
-impl Partition<'_> {
-    fn group_of(&self, row: usize) -> usize {
-        self.starts.partition_point(|start| *start <= row) - 1
-    }
-}
-
-/// A [`FrameEdge`] with its values computed.
-enum Edge {
-    Unbounded,
-    Rows(i64),
-    Groups(i64),
-    Range { edges: Vec<Value>, keys: Vec<Value> },
-}
-
-impl Edge {
-    /// The position of the frame's first row or, for its end, of the first row beyond.
-    fn position(&self, partition: &Partition, row: usize, is_end: bool) -> usize {
-        let moved = |from: usize, by: i64, most: usize| {
-            (from as i64 + i64::from(is_end)).saturating_add(by).clamp(0, most as i64) as usize
-        };
-        let (rows, starts) = (partition.rows.len(), &partition.starts);
-        match self {
-            Edge::Unbounded => usize::from(is_end) * rows,
-            Edge::Rows(offset) => moved(row, *offset, rows),
-            Edge::Groups(offset) => {
-                starts[moved(partition.group_of(row), *offset, starts.len() - 1)]
-            }
-            Edge::Range { edges, keys } => {
-                let order = partition.order.expect("RANGE with an offset has a sort key");
-                keys.partition_point(|key| {
-                    let ordering = order.compare(key, &edges[row]);
-                    ordering.is_lt() || is_end && ordering.is_eq()
-                })
-            }
-        }
-    }
+/// What a function that is no aggregate gives.
+enum Answer {
+    Value(Value),
+    /// Its first argument in this row.
+    ArgumentOf(usize),
 }
 
 impl<'a> Cx<'a> {
     pub(super) async fn window(self, input: &'a Node, window: &'a Window) -> Result<()> {
-        let split = window.partition.len();
+        let (env, split, slots) = (self.run.env, window.partition.len(), input.row_slots());
         let orders = std::iter::repeat_n(SortOrder::ASCENDING, split);
         let orders: Vec<_> = orders.chain(window.order.iter().map(|key| key.order)).collect();
-        let (slots, mut sorter, mut memory) =
-            (input.row_slots(), Sorter::new(&orders), Reservation::default());
-        let (mut rows, mut row) = (self.open(input), Vec::new());
+        let (mut rows, mut sorter) = (self.open(input), Sorter::new(&orders));
+        let (mut row, mut encoded) = (Vec::new(), Vec::new());
         while rows.next().await? {
-            self.eval_all(
-                window.partition.iter().chain(window.order.iter().map(|key| &key.expr)),
-                &mut row,
-            )
-            .await?;
-            self.save(&slots, &mut row);
-            self.reserve(&mut memory, row_size(&row))?;
-            sorter.push(row.drain(..).collect())?;
+            row.clear();
+            let order = window.order.iter().map(|key| &key.expr);
+            self.eval_all(window.partition.iter().chain(order), &mut row).await?;
+            encoded.clear();
+            row[..split].iter().for_each(|it| encode_key(it, SortOrder::ASCENDING, &mut encoded));
+            // Each row says how much of its key is that of its partition.
+            self.sort_row(&mut sorter, &row, (&[Value::Int(encoded.len() as i64)], &slots)).await?;
         }
-        let mut sorted = sorter.finish()?.peekable();
-        while let Some(first) = sorted.next() {
-            let order = window.order.first().map(|key| key.order);
-            let mut partition =
-                Partition { rows: vec![first], slots: &slots, order, starts: vec![0] };
-            while let Some(row) = sorted.next_if(|row| row[..split] == partition.rows[0][..split]) {
-                let at = partition.rows.len();
-                if row[split..orders.len()] != partition.rows[at - 1][split..orders.len()] {
-                    partition.starts.push(at);
-                }
-                partition.rows.push(row);
-                self.step().await?;
-            }
-            partition.starts.push(partition.rows.len());
-            let (mut results, mut scratch) = (Vec::new(), Reservation::default());
-            for (_, call) in &window.calls {
-                results.push(self.window_call(call, &partition, &mut scratch).await?.into_iter());
-            }
-            for row in 0..partition.rows.len() {
-                self.visit(&partition, row);
-                let values = results.iter_mut().filter_map(Iterator::next);
-                self.load(window.calls.iter().map(|(slot, _)| *slot), values);
-                self.emit().await?;
-            }
+        if sorter.count() == 0 {
+            return Ok(());
         }
+        let (mut calls, order) = (Vec::new(), orders.get(split).copied().unwrap_or_default());
+        for (slot, call) in &window.calls {
+            let start = Edge::new(self, &call.start, order, false).await?;
+            let end = Edge::new(self, &call.end, order, true).await?;
+            let (arguments, moving, mark, tiles) = Default::default();
+            calls.push(Running { slot: *slot, call, arguments, start, end, moving, mark, tiles });
+        }
+        let (mut sorted, mut partition) = (sorter.finish(env).await?, Partition::default());
+        let (mut partition_key, mut whole_key) = (LastKey::default(), LastKey::default());
+        while sorted.next(env).await? {
+            let (length, values) = sorted.row()?.split_first_mut().expect("it has its length");
+            let length = length.as_int() as usize;
+            row.clear();
+            row.extend(values.iter_mut().map(std::mem::take));
+            if partition_key.changes_to(&sorted.key()[..length]) {
+                self.emit_partition(&mut partition, &slots, &mut calls).await?;
+            }
+            if whole_key.changes_to(sorted.key()) {
+                partition.starts.push(env, &[Value::Int(partition.rows.len() as i64)]).await?;
+            }
+            self.restore(&slots, &row);
+            for running in &mut calls {
+                running.compute(self, &mut row).await?;
+            }
+            partition.rows.push(env, &row).await?;
+            self.step().await?;
+        }
+        self.emit_partition(&mut partition, &slots, &mut calls).await
+    }
+
+    /// Leaves the partition empty.
+    async fn emit_partition(
+        self,
+        partition: &mut Partition,
+        slots: &[Slot],
+        calls: &mut [Running<'a>],
+    ) -> Result<()> {
+        let (mut position, [mut row_mark, mut group_mark]): (Position, _) = Default::default();
+        for row in 0..partition.rows.len() {
+            position.row = row;
+            if row == position.peers.end {
+                position.group += usize::from(row > 0);
+                position.peers =
+                    row..partition.start_of(self, &mut group_mark, position.group + 1).await?;
+            }
+            let values = partition.rows.get(self.run.env, &mut row_mark, row).await?;
+            for running in &mut *calls {
+                self.set(running.slot, running.value(self, partition, (&position, values)).await?);
+            }
+            self.restore(slots, values);
+            self.emit().await?;
+        }
+        calls.iter_mut().for_each(|running| running.moving = None);
+        partition.rows.truncate(0);
+        partition.starts.truncate(0);
         Ok(())
     }
+}
 
-    fn visit(self, partition: &Partition, row: usize) {
-        let row = &partition.rows[row];
-        self.restore(partition.slots, &row[row.len() - partition.slots.len()..]);
-    }
-
-    async fn offset(self, offset: Option<&'a FrameOffset>) -> Result<i64> {
-        let Some(FrameOffset { count, following }) = offset else { return Ok(0) };
-        match self.eval(count).await? {
-            Value::Int(count @ 0..) => Ok(if *following { count } else { -count }),
-            invalid => Err(invalid_offset(&invalid)),
+impl<'a> Running<'a> {
+    /// Adds to `row` what it will need of the input's row, so that all of that is computed just once.
+    #[inline]
+    async fn compute(&mut self, cx: Cx<'a>, row: &mut Vec<Value>) -> Result<()> {
+        let WindowCall { filter, args, .. } = self.call;
+        let passes = cx.holds(filter.as_slice()).await?;
+        let columns = row.len()..row.len() + args.len();
+        if passes {
+            cx.eval_all(args, row).await?;
         }
+        row.resize(columns.end, Value::Null);
+        row.extend(filter.as_ref().map(|_| Value::Bool(passes)));
+        self.arguments = Arguments { columns, are_filtered: filter.is_some() };
+        self.start.compute(cx, row).await?;
+        self.end.compute(cx, row).await
     }
 
-    async fn edge(
-        self,
-        (edge, is_end): (&'a FrameEdge, bool),
-        partition: &Partition<'_>,
-        memory: &mut Reservation,
-    ) -> Result<Edge> {
-        Ok(match edge {
-            FrameEdge::Unbounded => Edge::Unbounded,
-            FrameEdge::Rows(offset) => Edge::Rows(self.offset(offset.as_ref()).await?),
-            FrameEdge::Groups(offset) => Edge::Groups(self.offset(offset.as_ref()).await?),
-            FrameEdge::Range { is_valid, edge, key } => {
-                let is_valid = self.eval(is_valid).await?;
-                if !is_valid.is_true() {
-                    return Err(invalid_offset(&is_valid));
-                }
-                let (mut edges, mut keys) = (Vec::new(), Vec::new());
-                for row in 0..partition.rows.len() {
-                    self.visit(partition, row);
-                    keys.push(self.eval(key).await?);
-                    let is_upper = is_end != partition.order.is_some_and(|order| order.descending);
-                    edges.push(settle_infinities(self.eval(edge).await?, &keys[row], is_upper));
-                    self.reserve(memory, row_size(&keys[row..]))?;
-                    self.step().await?;
-                }
-                Edge::Range { edges, keys }
+    #[inline]
+    async fn value(
+        &mut self,
+        cx: Cx<'_>,
+        partition: &Partition,
+        row @ (position, values): (&Position, &[Value]),
+    ) -> Result<Value> {
+        let first = self.start.find(cx, partition, row).await?;
+        let frame = first..self.end.find(cx, partition, row).await?.max(first);
+        let (rows, columns) = (&partition.rows, self.arguments.columns.clone());
+        let mut args = &values[columns.clone()];
+        match &self.call.function {
+            WindowFunction::Aggregate(function) => {
+                let moving = self.moving.get_or_insert_with(|| Moving::new(function));
+                return moving.over(cx, frame, rows, &self.arguments).await;
+            }
+            WindowFunction::Ntile if position.row == 0 => self.tiles = args[0].clone(),
+            WindowFunction::Ntile => args = std::slice::from_ref(&self.tiles),
+            _ => {}
+        }
+        Ok(match positional(&self.call.function, position, rows.len(), frame, args)? {
+            Answer::Value(value) => value,
+            Answer::ArgumentOf(at) => {
+                rows.get(cx.run.env, &mut self.mark, at).await?[columns.start].clone()
             }
         })
     }
-
-    /// The call's value for each row of the partition.
-    async fn window_call(
-        self,
-        call: &'a WindowCall,
-        partition: &Partition<'_>,
-        memory: &mut Reservation,
-    ) -> Result<Vec<Value>> {
-        let (rows, width) = (partition.rows.len(), call.args.len());
-        let (mut args, mut passes) = (Vec::new(), Vec::new());
-        for row in 0..rows {
-            self.visit(partition, row);
-            passes.push(self.holds(call.filter.as_slice()).await?);
-            if passes[row] {
-                self.eval_all(&call.args, &mut args).await?;
-            }
-            args.resize((row + 1) * width, Value::Null);
-            self.reserve(memory, args[row * width..].iter().map(Value::memory_size).sum())?;
-            self.step().await?;
-        }
-        let start = self.edge((&call.start, false), partition, memory).await?;
-        let end = self.edge((&call.end, true), partition, memory).await?;
-        let mut results = Vec::<Value>::with_capacity(rows);
-        let mut moving = None;
-        for row in 0..rows {
-            let first = start.position(partition, row, false);
-            let frame = first..end.position(partition, row, true).max(first);
-            let value = match &call.function {
-                WindowFunction::Aggregate(function) => {
-                    let input = |at: usize| passes[at].then(|| &args[at * width..][..width]);
-                    let moving = moving.get_or_insert_with(|| Moving::new(function));
-                    moving.over(self, frame, input).await?
-                }
-                function => positional(function, partition, row, frame, |row| {
-                    &args[row * width..][..width]
-                })?,
-            };
-            self.reserve(memory, value.memory_size())?;
-            results.push(value);
-            self.step().await?;
-        }
-        Ok(results)
-    }
 }
 
-/// An infinite key, moved back by an infinite offset, is no number. Such an edge excludes no number.
-fn settle_infinities(edge: Value, key: &Value, is_upper: bool) -> Value {
-    match (&edge, key) {
-        (Value::Float(edge), Value::Float(key)) if edge.is_nan() && !key.is_nan() => {
-            Value::Float(if is_upper { f64::INFINITY } else { f64::NEG_INFINITY })
-        }
-        (Value::Numeric(edge), Value::Numeric(key)) if edge.is_nan() && !key.is_nan() => {
-            if is_upper { Numeric::INFINITY } else { Numeric::NEGATIVE_INFINITY }.into()
-        }
-        _ => edge,
-    }
-}
-
-fn invalid_offset(offset: &Value) -> SqlError {
-    match offset {
-        Value::Null => sql_error!(NULL_VALUE_NOT_ALLOWED, "frame offset must not be null"),
-        _ => sql_error!(INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative"),
-    }
-}
-
-/// A function that looks only at positions, and at the arguments that `args` gives for a row.
-fn positional<'v>(
+/// A function that looks only at positions, among so many `rows`, and at its own row's arguments.
+fn positional(
     function: &WindowFunction,
-    partition: &Partition,
-    row: usize,
+    &Position { row, group, ref peers }: &Position,
+    rows: usize,
     mut frame: Range<usize>,
-    args: impl Fn(usize) -> &'v [Value],
-) -> Result<Value> {
+    args: &[Value],
+) -> Result<Answer> {
     use WindowFunction::*;
-    let (rows, group) = (partition.rows.len(), partition.group_of(row));
-    let number = |position: usize| Value::Int(position as i64 + 1);
-    let value_at = |row: Option<usize>| row.map_or(Value::Null, |row| args(row)[0].clone());
-    let count = match if *function == Ntile { args(0).first() } else { args(row).get(1) } {
-        Some(Value::Null) => return Ok(Value::Null),
+    let number = |position: usize| Answer::Value(Value::Int(position as i64 + 1));
+    let share = |part: usize, whole: usize| Answer::Value(Value::Float(part as f64 / whole as f64));
+    let value_at = |row: Option<usize>| row.map_or(Answer::Value(Value::Null), Answer::ArgumentOf);
+    let count = match args.get(usize::from(!matches!(function, Ntile))) {
+        Some(Value::Null) => return Ok(value_at(None)),
         count => count.map_or(1, Value::as_int),
     };
     Ok(match function {
         RowNumber => number(row),
-        Rank => number(partition.starts[group]),
+        Rank => number(peers.start),
         DenseRank => number(group),
-        PercentRank => Value::Float(partition.starts[group] as f64 / (rows - 1).max(1) as f64),
-        CumeDist => Value::Float(partition.starts[group + 1] as f64 / rows as f64),
+        PercentRank => share(peers.start, (rows - 1).max(1)),
+        CumeDist => share(peers.end, rows),
         Ntile if count < 1 => {
             return Err(sql_error!(
                 INVALID_ARGUMENT_FOR_NTILE,
@@ -244,7 +190,7 @@ fn positional<'v>(
         Lag | Lead => {
             let other = usize::try_from(row as i64 + if *function == Lag { -count } else { count });
             match other.ok().filter(|other| *other < rows) {
-                None => args(row).get(2).cloned().unwrap_or_default(),
+                None => Answer::Value(args.get(2).cloned().unwrap_or_default()),
                 other => value_at(other),
             }
         }

@@ -294,7 +294,7 @@ impl<'a> Writer<'a> {
                 Modified::Updated { old, new, was_own } => {
                     self.follow_up(key, Some(old), Some(new)).await?;
                     if *was_own && self.rules.run_ahead {
-                        self.cx.recheck_kept_keys(self.rules, key, old, new)?;
+                        Box::pin(self.cx.recheck_kept_keys(self.rules, key, old, new)).await?;
                     }
                 }
                 Modified::Deleted { old } => self.follow_up(key, Some(old), None).await?,

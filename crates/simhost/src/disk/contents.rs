@@ -99,6 +99,12 @@ impl Contents {
         self.reserved.push(range);
     }
 
+    /// Drops the whole pages in a range, and counts them.
+    pub fn deallocate(&mut self, range: Range<u64>) -> u64 {
+        let pages = range.start.div_ceil(PAGE as u64)..range.end / PAGE as u64;
+        pages.filter(|page| self.pages.remove(page).is_some()).count() as u64
+    }
+
     pub fn resize(&mut self, size: u64) {
         if size < self.size {
             let mut cut: Vec<u64> = self.pages.keys().map(|page| page * PAGE as u64).collect();

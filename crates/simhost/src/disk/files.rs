@@ -79,12 +79,16 @@ impl Disk for Files {
                 inode
             }
         };
-        let _handle = look(|disk| {
-            disk.most_open = disk.most_open.max(Arc::strong_count(&disk.handle));
-            disk.handle.clone()
+        Ok(Arc::new(OpenFile::new(path, inode, options)))
+    }
+
+    fn open_unnamed(&self, directory: &Path) -> io::Result<File> {
+        let inode = Inode::default();
+        look(|disk| {
+            disk.unnamed.retain(|other| other.strong_count() > 0);
+            disk.unnamed.push(Arc::downgrade(&inode));
         });
-        let (path, holds_lock) = (path.to_owned(), AtomicBool::new(false));
-        Ok(Arc::new(OpenFile { path, inode, options, holds_lock, _handle }))
+        Ok(Arc::new(OpenFile::new(directory, inode, OpenOptions::default())))
     }
 
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
@@ -143,6 +147,14 @@ struct OpenFile {
 }
 
 impl OpenFile {
+    fn new(path: &Path, inode: Inode, options: OpenOptions) -> Self {
+        let _handle = look(|disk| {
+            disk.most_open = disk.most_open.max(Arc::strong_count(&disk.handle));
+            disk.handle.clone()
+        });
+        Self { path: path.to_owned(), inode, options, holds_lock: AtomicBool::new(false), _handle }
+    }
+
     fn require_alignment(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let aligned =
             (bytes.as_ptr().addr() | bytes.len() | offset as usize).is_multiple_of(ALIGNMENT);
@@ -219,6 +231,14 @@ impl FileOps for OpenFile {
                 || contents.space_held(offset, length as usize) as u64 == length;
             require(fits, ErrorKind::StorageFull)?;
             contents.reserve(offset..offset + length);
+            Ok(())
+        })
+    }
+
+    fn deallocate(&self, offset: u64, length: u64) -> io::Result<()> {
+        change(|disk| {
+            let freed = self.inode.lock().deallocate(offset..offset + length);
+            disk.room = disk.room.map(|room| room + freed);
             Ok(())
         })
     }

@@ -6,7 +6,7 @@ mod files;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -65,6 +65,7 @@ pub struct DiskState {
     names: Names,
     synced_names: Names,
     unsynced_names: Vec<NameChange>,
+    unnamed: Vec<Weak<Mutex<Contents>>>,
     full: bool,
     /// How many more pages may be taken, if that is limited.
     room: Option<u64>,
@@ -206,6 +207,24 @@ impl DiskControl {
         self.with(|disk| {
             disk.names.iter().map(|(path, inode)| (path.clone(), inode.lock().size())).collect()
         })
+    }
+
+    /// The bytes of each open file that has no name.
+    pub fn unnamed_files(self) -> Vec<Vec<u8>> {
+        let read = |inode: Inode| {
+            let contents = inode.lock();
+            let mut bytes = vec![0; contents.size() as usize];
+            contents.read(&mut bytes, 0);
+            bytes
+        };
+        self.with(|disk| disk.unnamed.iter().filter_map(Weak::upgrade).map(read).collect())
+    }
+
+    /// Flips the first bit of each of those.
+    pub fn spoil_unnamed_files(self) {
+        self.with(|disk| {
+            disk.unnamed.iter().filter_map(Weak::upgrade).for_each(|it| it.lock().flip_bit(0, 0));
+        });
     }
 
     pub fn read(self, path: &Path) -> Vec<u8> {

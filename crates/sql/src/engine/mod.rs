@@ -23,7 +23,7 @@ use baton_catalog::{
 };
 use baton_membership::Life;
 use baton_model::NodeId;
-use baton_query::MemoryPool;
+use baton_spill::MemoryPool;
 use baton_transactions::{CommitError, Database, Timeouts};
 use baton_values::{Result, SqlError, SqlState, sql_error};
 use parking_lot::Mutex;
@@ -51,13 +51,12 @@ const RESET_WAIT: Duration = Duration::from_secs(10);
 const LOGIN_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a leaving node waits for the sessions that it has told to end.
 const TERMINATION_TIME: Duration = Duration::from_secs(2);
-/// What all statements of a node together may hold for sorts, joins and groups.
-const QUERY_MEMORY: usize = 1 << 30;
 
 pub struct Config {
     pub node: NodeId,
     /// Given to the first superuser, if the database is new.
     pub first_password: Option<String>,
+    pub spill: baton_spill::Config,
 }
 
 pub struct Engine {
@@ -65,7 +64,7 @@ pub struct Engine {
     service: Mutex<Option<Arc<Service>>>,
     draining: AtomicBool,
     pub(crate) sessions: Arc<Registry>,
-    pub(crate) memory: MemoryPool,
+    pub memory: MemoryPool,
     pub(crate) converters: Converters,
     pub(crate) waits: Arc<WaitTable>,
     pub(crate) statements: Arc<StatementTable>,
@@ -103,10 +102,10 @@ impl Engine {
     pub fn new(config: Config) -> Arc<Self> {
         Arc::new(Self {
             sessions: Arc::new(Registry::new(config.node)),
+            memory: MemoryPool::new(config.spill.clone()),
             config,
             service: Mutex::default(),
             draining: AtomicBool::new(false),
-            memory: MemoryPool::new(QUERY_MEMORY),
             converters: Converters::new(),
             waits: Arc::default(),
             statements: Arc::default(),

@@ -5,6 +5,7 @@ mod notices;
 mod notifications;
 mod sequences;
 mod snapshots;
+mod spilling;
 mod state;
 mod temporaries;
 
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use baton_catalog::{Access, Database, Directory, Identity, OrSqlError, Relation, Viewpoint};
-use baton_query::{DeferredChecks, Firing, Invocation, MemoryPool, SessionFunction, Set};
+use baton_query::{DeferredChecks, Firing, Invocation, SessionFunction, Set};
 use baton_syntax::SettingScope;
 use baton_transactions::{Connection, Isolation, Sight, Statement, Transaction};
 use baton_values::{
@@ -554,10 +555,6 @@ impl baton_query::Environment for Environment {
         async move { self.listing().await.map(drop) }.boxed_local()
     }
 
-    fn memory(&self) -> &MemoryPool {
-        &self.local.engine.memory
-    }
-
     fn deferred_checks(&self) -> &DeferredChecks {
         &self.deferred
     }
@@ -572,6 +569,7 @@ impl baton_query::Environment for Environment {
             ("Node's Blocks Received", node.blocks_received),
             ("Node's Blocks Sent", node.blocks_sent),
             ("Node's Blocks Read", node.blocks_read),
+            ("Node's Kilobytes Spilled", self.local.engine.memory.bytes_spilled() >> 10),
         ]
     }
 }

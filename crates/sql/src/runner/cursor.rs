@@ -1,14 +1,13 @@
 //! One cursor, which reads its query only as far as it is moved. It keeps the rows behind it if it
 //! was declared `SCROLL`, and reads all those ahead at the commit if it was declared `WITH HOLD`.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use baton_query::Execution;
+use baton_spill::{Bookmark, Spool};
 use baton_syntax::{Declare, Movement};
 use baton_values::{Result, SqlError, Value, sql_error};
 
-use super::portals::{MAX_KEPT_BYTES, too_much_kept};
 use super::{Caller, Outcome, Plan, Portal, Progress, cannot_be_run};
 use crate::environment::Environment;
 use crate::{Format, Formats};
@@ -29,8 +28,10 @@ pub(crate) struct Cursor {
     /// `None` once it has given its last row.
     execution: Option<Execution>,
     /// The last of the rows that were read. Rows are numbered from 1.
-    kept: VecDeque<Vec<Value>>,
-    kept_bytes: usize,
+    kept: Spool,
+    mark: Bookmark,
+    /// It can't return to this row, or to any before it.
+    forgotten: i64,
     read: i64,
     /// The current row: 0 before the first, and one more than `read` after the last.
     position: i64,
@@ -50,8 +51,9 @@ impl Cursor {
             failed: false,
             plan,
             execution,
-            kept: VecDeque::new(),
-            kept_bytes: 0,
+            kept: Spool::default(),
+            mark: Bookmark::default(),
+            forgotten: 0,
             read: 0,
             position: 0,
             start: 0,
@@ -85,7 +87,13 @@ impl Cursor {
                 return Err(SqlError::unsupported("FETCH or MOVE in a portal other than a SELECT"));
             }
         };
-        Ok(Self { formats, read, position: read, ..Self::new(plan, execution, epoch) })
+        Ok(Self {
+            formats,
+            read,
+            forgotten: read,
+            position: read,
+            ..Self::new(plan, execution, epoch)
+        })
     }
 
     /// Takes back a held cursor's last movement.
@@ -118,36 +126,36 @@ impl Cursor {
         if self.plan.names_relations {
             env.listing().await?;
         }
-        while self.read_one().await? {}
+        while self.read_one(env).await? {}
         env.require_labels()
     }
 
-    async fn read_one(&mut self) -> Result<bool> {
+    async fn read_one(&mut self, env: &Environment) -> Result<bool> {
         let Some(execution) = &mut self.execution else { return Ok(false) };
         let Some(row) = execution.next().await? else {
             self.execution = None;
             return Ok(false);
         };
-        self.kept_bytes += size_of_row(row);
-        self.kept.push_back(row.to_vec());
+        self.kept.push(env, row).await?;
         self.read += 1;
-        // Any row that can be stored can be fetched.
-        let is_too_much = self.kept_bytes > MAX_KEPT_BYTES && self.kept.len() > 1;
-        if is_too_much { Err(too_much_kept()) } else { Ok(true) }
+        Ok(true)
     }
 
     /// Moves to a row, or as near as there is one, and says whether that is a row.
-    async fn seek(&mut self, target: i64) -> Result<bool> {
-        let is_forgotten = (1..self.first_kept()).contains(&target);
+    async fn seek(&mut self, env: &Environment, target: i64) -> Result<bool> {
+        let is_forgotten = (1..=self.forgotten).contains(&target);
         if is_forgotten || target < self.position && !self.scroll {
             return Err(only_forward());
         }
         let needed = if self.held { self.start } else { target };
         loop {
-            while !self.scroll && !self.kept.is_empty() && self.first_kept() < needed {
-                self.kept_bytes -= self.kept.pop_front().map_or(0, |row| size_of_row(&row));
+            if !self.scroll {
+                self.forgotten = (needed - 1).clamp(self.forgotten, self.read);
             }
-            if self.read >= target || !self.read_one().await? {
+            if self.forgotten == self.read {
+                self.kept.truncate(0);
+            }
+            if self.read >= target || !self.read_one(env).await? {
                 break;
             }
         }
@@ -155,12 +163,9 @@ impl Cursor {
         Ok((1..=self.read).contains(&self.position))
     }
 
-    fn first_kept(&self) -> i64 {
-        self.read + 1 - self.kept.len() as i64
-    }
-
-    fn current(&self) -> &[Value] {
-        &self.kept[(self.position - self.first_kept()) as usize]
+    async fn current(&mut self, env: &Environment) -> Result<&[Value]> {
+        let later = (self.read - self.position) as usize;
+        self.kept.get(env, &mut self.mark, self.kept.len() - 1 - later).await
     }
 
     /// The row that a movement reaches first, the step to the next, and how many it visits.
@@ -201,9 +206,9 @@ impl Cursor {
         }
         let (mut target, step, count) = self.route(env, movement).await?;
         let mut visited = 0;
-        while visited < count && self.seek(target).await? {
+        while visited < count && self.seek(env, target).await? {
             if let Some(caller) = &mut caller {
-                caller.send_row(columns, self.current()).await?;
+                caller.send_row(columns, self.current(env).await?).await?;
                 caller.flush_if_full().await?;
             }
             (target, visited) = (target + step, visited + 1);
@@ -211,10 +216,6 @@ impl Cursor {
         env.require_labels()?;
         Ok(visited)
     }
-}
-
-fn size_of_row(row: &[Value]) -> usize {
-    size_of::<Vec<Value>>() + row.iter().map(Value::memory_size).sum::<usize>()
 }
 
 fn only_forward() -> SqlError {

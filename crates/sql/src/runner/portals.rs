@@ -15,7 +15,7 @@ use super::{Caller, Plan, Prepared, Undo};
 use crate::Formats;
 use crate::environment::Environment;
 
-/// The most that a portal or a cursor keeps of rows that the client has yet to ask for.
+/// The most that the portal of a statement that has ended keeps of rows that the client has yet to ask for.
 pub(crate) const MAX_KEPT_BYTES: usize = 64 << 20;
 
 /// A cursor is taken out while it is read, and a portal's progress is.
@@ -179,8 +179,5 @@ pub(crate) fn cannot_be_run(name: &[u8]) -> SqlError {
 
 pub(crate) fn too_much_kept() -> SqlError {
     let megabytes = MAX_KEPT_BYTES >> 20;
-    sql_error!(
-        PROGRAM_LIMIT_EXCEEDED,
-        "a cursor or portal may keep at most {megabytes} MiB of rows"
-    )
+    sql_error!(PROGRAM_LIMIT_EXCEEDED, "a portal may keep at most {megabytes} MiB of rows")
 }

@@ -12,8 +12,8 @@ use baton_membership::{Life, Membership};
 use baton_model::{Lsn, NodeId};
 use baton_simhost::Machine;
 use baton_sql::{
-    Bind, CancelKey, Client, Config, Disconnected, Engine, Formats, Reply, Request, SqlError,
-    TransactionStatus,
+    Bind, CancelKey, Client, Config, Disconnected, Engine, Formats, Reply, Request, SpillConfig,
+    SqlError, TransactionStatus,
 };
 use baton_storage::{MAX_LOG_READ, ServerConfig, Storage};
 use baton_transactions::Database;
@@ -55,10 +55,18 @@ impl Cluster {
     }
 
     pub async fn start_node_with(&self, id: u16, config: baton_transactions::Config) -> Node {
+        self.start(id, config, SpillConfig::default()).await
+    }
+
+    pub async fn start_node_spilling(&self, id: u16, spill: SpillConfig) -> Node {
+        self.start(id, baton_transactions::Config::default(), spill).await
+    }
+
+    async fn start(&self, id: u16, config: baton_transactions::Config, spill: SpillConfig) -> Node {
         let (machine, storage) = (Machine::new(&format!("node {id}")), self.0.storage_address());
         machine.start(2, pending());
         let node = machine.call(async move {
-            let engine = Engine::new(Config { node: NodeId(id), first_password: None });
+            let engine = Engine::new(Config { node: NodeId(id), first_password: None, spill });
             let node = Node { machine, engine, life: Arc::default(), storage: storage.clone() };
             let peer = machine.address(7000).to_string();
             let membership = baton_testbed::membership(id, &storage, &peer).await;
@@ -420,7 +428,16 @@ pub async fn make_hot(sessions: &mut [Connection], requests: impl Fn() -> Vec<Re
 
 /// Runs a test with one session of a one-node cluster.
 pub fn with_session(test: impl AsyncFnOnce(&mut Connection) + 'static) {
+    with_memory(SpillConfig::default().memory_bytes, test);
+}
+
+/// The same, where statements have only so much memory before they spill.
+pub fn with_memory<T: 'static>(
+    memory_bytes: usize,
+    test: impl AsyncFnOnce(&mut Connection) -> T + 'static,
+) -> T {
     baton_simhost::run(1, async move {
-        test(&mut Cluster::new().start_node(1).await.connect().await).await
-    });
+        let spill = SpillConfig { memory_bytes, ..SpillConfig::default() };
+        test(&mut Cluster::new().start_node_spilling(1, spill).await.connect().await).await
+    })
 }

@@ -50,6 +50,7 @@ mod shared_check;
 mod shared_locks;
 mod short_holds;
 mod shown_definitions;
+mod spilling;
 mod statement_costs;
 mod stored_queries;
 mod temporary;

@@ -93,12 +93,12 @@ fn a_portal_can_be_fetched_from_and_a_cursor_executed() {
 }
 
 #[test]
-fn a_forward_cursor_passes_rows_larger_than_it_may_keep() {
+fn cursors_pass_huge_rows_and_return_to_them() {
     with_session(async |session| {
         let rows = "SELECT x, x FROM generate_series(1, 2) n, repeat(n::text, 40000000) x";
         session.run(&format!("BEGIN; DECLARE c CURSOR FOR {rows}")).await;
         assert_eq!(session.ask("MOVE ALL IN c").await, "MOVE 2");
         session.run(&format!("DECLARE s SCROLL CURSOR FOR {rows}")).await;
-        assert_eq!(session.ask("MOVE ALL IN s").await, "ERROR:  54000");
+        assert_eq!(session.ask("MOVE ALL IN s; MOVE BACKWARD ALL IN s").await, "MOVE 2, MOVE 2");
     });
 }

@@ -58,19 +58,18 @@ fn long_flat_lists_are_not_nesting() {
 
 /// The values share their text, so the test itself needs little memory.
 #[test]
-fn rows_that_must_be_kept_are_refused_at_the_memory_limit() {
+fn values_that_cannot_spill_are_refused_at_the_memory_limit() {
     const ROWS: &str = "(SELECT n, repeat('x', 1000000) AS big FROM generate_series(1, 700) n) r";
     with_session(async |session| {
         for keeps in [
-            format!("SELECT length(big) FROM (SELECT * FROM {ROWS} ORDER BY -n) s"),
-            format!("SELECT max(length(big)) OVER () FROM {ROWS}"),
-            format!("WITH c AS (SELECT * FROM {ROWS}) SELECT count(*) FROM c, (TABLE c) d"),
+            format!("SELECT 'x' NOT IN (SELECT big FROM {ROWS})"),
+            format!("SELECT cardinality(ARRAY(SELECT big FROM {ROWS}))"),
         ] {
             assert_eq!(session.ask(&keeps).await, "ERROR:  53200", "{keeps}");
         }
         let streams =
-            format!("SELECT count(big) FROM (SELECT * FROM {ROWS} ORDER BY -n LIMIT 300) s");
-        assert_eq!(session.ask(&streams).await, "300, SELECT 1");
+            format!("SELECT count(big) FROM (SELECT * FROM {ROWS} ORDER BY -n LIMIT 200) s");
+        assert_eq!(session.ask(&streams).await, "200, SELECT 1");
     });
 }
 

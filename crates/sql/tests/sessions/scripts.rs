@@ -8,9 +8,9 @@ use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use baton_sql::Request;
+use baton_sql::{Request, SpillConfig};
 
-use crate::harness::{Connection, bytes, query, with_session};
+use crate::harness::{Connection, bytes, query, with_memory};
 
 const ANSWER: &str = "-- =>";
 const QUIETLY: &str = "SET client_min_messages = warning;";
@@ -95,14 +95,14 @@ fn postgres_answers(url: &str, steps: &[Step]) -> Vec<Vec<String>> {
     answers
 }
 
-fn check(name: &str) {
+fn check(name: &str, memory_bytes: usize) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/scripts/{name}.sql"));
     let script = std::fs::read_to_string(&path).unwrap();
     let steps = steps(&script);
     if let Ok(url) = std::env::var("RECORD_WITH") {
         return std::fs::write(path, transcript(&steps, &postgres_answers(&url, &steps))).unwrap();
     }
-    with_session(async move |session| {
+    with_memory(memory_bytes, async move |session| {
         session.run(QUIETLY).await;
         let (mut rest, mut differences) = (script.as_str(), String::new());
         for step in steps {
@@ -122,12 +122,23 @@ fn check(name: &str) {
 }
 
 macro_rules! scripts {
-    ($($name:ident),+) => {$(
+    ($memory_bytes:expr => $($name:ident),+) => {$(
         #[test]
         fn $name() {
-            check(stringify!($name));
+            crate::scripts::check(stringify!($name), $memory_bytes);
         }
     )+};
+    ($($name:ident),+) => {
+        scripts!(SpillConfig::default().memory_bytes => $($name),+);
+    };
+}
+
+mod when_every_row_spills {
+    scripts!(0 =>
+        calls, char_order, code_commits, composite_types, cursors, foreign_key_checks, query_edges,
+        query_evaluation, query_foreign_keys, query_grouping, query_joins, query_rescans,
+        query_subqueries, query_windows, query_writes, trigger_firing
+    );
 }
 
 scripts!(

@@ -82,7 +82,13 @@ fn write(value: &Value, out: &mut Vec<u8>) {
             write_list(&array.items, out);
             write_integer(array.lower.into(), out);
         }
-        Value::Record(record) => write_list(&record.fields, out),
+        Value::Record(record) if record.shape.iter().all(|(_, ty)| ty.sorts_as_stored()) => {
+            write_list(&record.fields, out);
+        }
+        Value::Record(record) => {
+            let fields = record.shape.iter().zip(&record.fields);
+            write_list(&Vec::from_iter(fields.map(|((_, ty), field)| ty.in_order(field))), out);
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use std::ops::{Deref, DerefMut};
 /// Up to this many chunks are freed at once.
 const FEW: usize = 16;
 
-pub(super) struct Chunks<C: 'static>(Vec<C>);
+pub(crate) struct Chunks<C: 'static>(Vec<C>);
 
 impl<C> Default for Chunks<C> {
     fn default() -> Self {

@@ -1,0 +1,164 @@
+//! The file that all of a node's statements spill to.
+//!
+//! It is sparse, and no part of it is written twice. So there is no free list, and a page's offset
+//! serves as its nonce. The room of a page that is dropped goes back to the file system, and the file
+//! is closed with its last page.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use baton_host::disk::{self, ALIGNMENT};
+use baton_values::{Result, SqlError, sql_error};
+use parking_lot::Mutex;
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+/// Past this offset a new file is begun, with a new key, since file systems bound a file's size.
+const LONGEST_FILE: u64 = 1 << 38;
+
+pub(crate) struct SpillDisk {
+    directory: PathBuf,
+    limit: u64,
+    pub used: AtomicU64,
+    pub written: AtomicU64,
+    /// The file that new pages go to, and where its last page ends.
+    newest: Mutex<(Weak<SpillFile>, u64)>,
+}
+
+struct SpillFile {
+    disk: Arc<SpillDisk>,
+    key: LessSafeKey,
+    handle: Handle,
+    freed: UnboundedSender<Range<u64>>,
+}
+
+/// The first write opens the file, since a worker may not. Only threads that may block lock this.
+type Handle = Arc<Mutex<Option<disk::File>>>;
+
+/// The place of one page.
+pub(crate) struct Extent {
+    file: Arc<SpillFile>,
+    offset: u64,
+    /// With the tag that authenticates it.
+    length: usize,
+}
+
+fn room_for(length: usize) -> u64 {
+    length.next_multiple_of(ALIGNMENT) as u64
+}
+
+impl SpillDisk {
+    pub fn new(directory: PathBuf, limit: u64) -> Self {
+        let (used, written, newest) = Default::default();
+        Self { directory, limit, used, written, newest }
+    }
+
+    pub fn allocate(self: &Arc<Self>, bytes: usize) -> Result<Extent> {
+        let length = bytes + MAX_TAG_LEN;
+        let (room, (newest, end)) = (room_for(length), &mut *self.newest.lock());
+        if self.used.load(Relaxed) + room > self.limit {
+            let (limit, directory) = (self.limit >> 20, self.directory.display());
+            let message = format!("spilled rows exceed this node's limit of {limit} MiB");
+            return Err(sql_error!(CONFIGURATION_LIMIT_EXCEEDED, "{message}")
+                .with_detail(format!("All of its statements share that room in {directory}."))
+                .with_hint("Keep fewer rows, or start the node with a higher --spill-limit."));
+        }
+        self.used.fetch_add(room, Relaxed);
+        self.written.fetch_add(room, Relaxed);
+        let file = newest.upgrade().filter(|_| *end < LONGEST_FILE).unwrap_or_else(|| {
+            let file = Arc::new(SpillFile::new(self.clone()));
+            (*newest, *end) = (Arc::downgrade(&file), 0);
+            file
+        });
+        *end += room;
+        Ok(Extent { file, offset: *end - room, length })
+    }
+
+    fn failure(&self, error: io::Error) -> SqlError {
+        let message = format!("cannot spill rows to {}: {error}", self.directory.display());
+        let failure = match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => sql_error!(DISK_FULL, "{message}"),
+            _ => sql_error!(IO_ERROR, "{message}"),
+        };
+        failure.with_hint("A node's --spill-dir says where its statements spill to.")
+    }
+}
+
+impl SpillFile {
+    fn new(disk: Arc<SpillDisk>) -> Self {
+        let mut key = [0; 16];
+        baton_host::fill_random(&mut key);
+        let key = UnboundKey::new(&AES_128_GCM, &key).expect("the key has the right length");
+        let (handle, (freed, ranges)) = (Handle::default(), unbounded_channel());
+        baton_host::spawn(give_back(handle.clone(), ranges));
+        Self { disk, key: LessSafeKey::new(key), handle, freed }
+    }
+
+    fn open(&self) -> io::Result<disk::File> {
+        match &mut *self.handle.lock() {
+            Some(file) => Ok(file.clone()),
+            unopened => Ok(unopened.insert(disk::open_unnamed(&self.disk.directory)?).clone()),
+        }
+    }
+}
+
+/// Frees the room of dropped pages, and at last closes the file. Both may block.
+async fn give_back(handle: Handle, mut freed: UnboundedReceiver<Range<u64>>) {
+    let mut ranges = Vec::new();
+    while freed.recv_many(&mut ranges, usize::MAX).await > 0 && !freed.is_closed() {
+        let (handle, mut ranges) = (handle.clone(), std::mem::take(&mut ranges));
+        baton_host::blocking(move || {
+            let Some(file) = handle.lock().clone() else { return };
+            ranges.sort_unstable_by_key(|range| range.start);
+            for stretch in ranges.chunk_by(|one, next| one.end == next.start) {
+                let (start, end) = (stretch[0].start, stretch[stretch.len() - 1].end);
+                // A file system that has no holes gets the room back when the file is closed.
+                let _kept = file.deallocate(start, end - start);
+            }
+        })
+        .await;
+    }
+    baton_host::blocking(move || drop(handle.lock().take())).await;
+}
+
+impl Extent {
+    fn nonce(&self) -> Nonce {
+        let mut nonce = [0; NONCE_LEN];
+        nonce[..8].copy_from_slice(&self.offset.to_le_bytes());
+        Nonce::assume_unique_for_key(nonce)
+    }
+
+    /// It blocks, and may be called only once.
+    pub fn write(&self, page: &[u8]) -> Result<()> {
+        let (file, mut sealed) = (&self.file, Vec::with_capacity(self.length));
+        sealed.extend_from_slice(page);
+        let done = file.key.seal_in_place_append_tag(self.nonce(), Aad::empty(), &mut sealed);
+        done.expect("a page is far shorter than the cipher allows");
+        let written = file.open().and_then(|handle| handle.write_at(&sealed, self.offset));
+        written.map_err(|error| file.disk.failure(error))
+    }
+
+    /// It blocks.
+    pub fn read(&self) -> Result<Vec<u8>> {
+        let (file, mut page) = (&self.file, vec![0; self.length]);
+        let read = file.open().and_then(|handle| {
+            handle.read_at(&mut page, self.offset)?;
+            let opened = file.key.open_in_place(self.nonce(), Aad::empty(), &mut page);
+            opened.map(drop).map_err(|_| io::Error::other("the disk gave back other bytes"))
+        });
+        read.map_err(|error| file.disk.failure(error))?;
+        page.truncate(self.length - MAX_TAG_LEN);
+        Ok(page)
+    }
+}
+
+impl Drop for Extent {
+    fn drop(&mut self) {
+        let room = room_for(self.length);
+        self.file.disk.used.fetch_sub(room, Relaxed);
+        let _process_is_ending = self.file.freed.send(self.offset..self.offset + room);
+    }
+}
