@@ -15,6 +15,7 @@ use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, RowType, SqlError, sql
 use crate::cache::{Cached, Definitions, Listed};
 use crate::plans::Recording;
 use crate::store::{self, Store};
+use crate::temporary::is_temporary;
 use crate::{
     Catalog, Database, Directory, Header, OrSqlError, PG_CATALOG, Privileges, Relation, SUPERUSER,
     Schema, Table,
@@ -60,7 +61,7 @@ pub struct Access {
     pub(crate) directory: RefCell<(Option<SchemaVersion>, Arc<Directory>)>,
     /// Set once the transaction has changed a definition.
     pub(crate) generation: Cell<Option<u64>>,
-    private: RefCell<Definitions>,
+    pub(crate) private: RefCell<Definitions>,
     /// What has been looked up since [`Access::start_recording`].
     pub(crate) recording: RefCell<Option<Recording>>,
     /// What has been changed within [`Access::watching`].
@@ -69,6 +70,8 @@ pub struct Access {
     pub(crate) row_types: RefCell<HashMap<Oid, Arc<RowType>>>,
     pub(crate) is_upgrading: Cell<bool>,
     pub(crate) temporary_of: Cell<Option<u64>>,
+    /// The last OID that it has given to a temporary object.
+    pub(crate) last_temporary: Cell<Oid>,
 }
 
 impl Access {
@@ -87,6 +90,7 @@ impl Access {
             row_types: RefCell::default(),
             is_upgrading: Cell::default(),
             temporary_of: Cell::default(),
+            last_temporary: Cell::default(),
         }
     }
 
@@ -532,8 +536,11 @@ impl Access {
     /// Locks one of the database's objects, or a role, which has the same lock in all databases.
     pub async fn lock_object(&self, object: Oid, mode: TableLock) -> Result<()> {
         let is_role = self.directory.borrow().1.role(object).is_some();
-        let lock = if is_role { object.into() } else { self.lock_of(object) };
-        self.transaction().lock_table(lock, mode, Wait::Block).await.or_sql().map(drop)
+        match is_role {
+            true => self.transaction().lock_table(object.into(), mode, Wait::Block).await.or_sql(),
+            false => self.lock(object, mode, Wait::Block).await,
+        }
+        .map(drop)
     }
 
     pub(crate) async fn lock(
@@ -542,6 +549,8 @@ impl Access {
         mode: TableLock,
         wait: Wait,
     ) -> Result<SchemaVersion> {
+        let object = object.into();
+        let mode = if is_temporary(object) { self.lock_for_temporary(object as Oid) } else { mode };
         self.transaction().lock_table(self.lock_of(object), mode, wait).await.or_sql()
     }
 
@@ -549,15 +558,19 @@ impl Access {
         Store::new(self.transaction().statement(), self.database())
     }
 
+    fn has_own_cache(&self) -> bool {
+        self.has_changes() || self.may_see_temporary()
+    }
+
     pub(crate) fn cached<T>(&self, read: impl FnOnce(&Definitions) -> T) -> T {
-        match self.generation.get() {
-            Some(_) => read(&self.private.borrow()),
-            None => read(&self.catalog.committed.read()),
+        match self.has_own_cache() {
+            true => read(&self.private.borrow()),
+            false => read(&self.catalog.committed.read()),
         }
     }
 
     pub(crate) fn remember<T>(&self, write: impl FnOnce(&mut Definitions) -> T) {
-        if self.generation.get().is_some() {
+        if self.has_own_cache() {
             write(&mut self.private.borrow_mut());
         } else {
             let mut cache = self.catalog.committed.write();

@@ -6,10 +6,11 @@
 use std::fmt::Display;
 
 use baton_transactions::{Sequence, TableLock, Wait};
-use baton_values::{FIRST_USER_OID, Oid, ROW_TYPE_OFFSET, Result, sql_error};
+use baton_values::{FIRST_USER_OID, Oid, Result, sql_error};
 
 use crate::access::DIRECTORY_LOCK;
 use crate::store::{self, Record, Store};
+use crate::temporary::FIRST_TEMPORARY_OID;
 use crate::{
     Access, DefaultPrivileges, Definition, Directory, Header, ObjectClass, OrSqlError, Relation,
 };
@@ -23,7 +24,7 @@ const OIDS: Sequence = Sequence {
     start: FIRST_USER_OID as i64,
     increment: 2,
     min: FIRST_USER_OID as i64,
-    max: ROW_TYPE_OFFSET as i64 - 2,
+    max: FIRST_TEMPORARY_OID as i64 - 2,
     cycle: false,
     ordered: true,
 };
@@ -64,7 +65,7 @@ impl Access {
         owner: Oid,
         class: ObjectClass,
     ) -> Result<Header> {
-        let mut header = Header::new(self.new_oid().await?, schema, name, owner);
+        let mut header = Header::new(self.new_oid_in(schema).await?, schema, name, owner);
         let mut defaults = self.default_privileges().await?;
         defaults.retain(|it| {
             (it.creator, it.class) == (owner, class) && it.schema.is_none_or(|only| only == schema)
@@ -227,8 +228,7 @@ impl Access {
     }
 
     async fn begin_change(&self, oid: Oid) -> Result<Store> {
-        self.changed();
-        self.transaction().change_schema(self.lock_of(oid)).await.or_sql()?;
+        self.renew_version(oid.into()).await?;
         Ok(self.store())
     }
 }

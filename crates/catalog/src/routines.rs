@@ -14,7 +14,7 @@ use baton_values::{Oid, Postgres, Result, sql_error};
 use siphasher::sip::SipHasher13;
 
 use crate::store::{overloads_key, routine_key};
-use crate::{Access, Definition, OrSqlError, Privileges, Routine, Schema};
+use crate::{Access, Definition, Privileges, Routine, Schema};
 
 const NAME_LOCK: u64 = 1 << 62;
 
@@ -24,6 +24,14 @@ pub(crate) fn name_lock(key: &[u8]) -> u64 {
     let mut hasher = SipHasher13::new();
     hasher.write(key);
     hasher.finish() >> 2 | NAME_LOCK
+}
+
+fn overloads_lock(schema: Oid, name: &str) -> u64 {
+    if Schema::is_temporary(schema) {
+        schema.into()
+    } else {
+        name_lock(&overloads_key(schema, name))
+    }
 }
 
 impl Access {
@@ -59,8 +67,8 @@ impl Access {
             return Ok(Vec::new());
         }
         let key = overloads_key(schema, name);
-        let version =
-            self.lock_for_plan(name_lock(&key), TableLock::AccessShare, Wait::Block).await?;
+        let lock = overloads_lock(schema, name);
+        let version = self.lock_for_plan(lock, TableLock::AccessShare, Wait::Block).await?;
         match self.cached(|cache| cache.overloads.get(&key).cloned()) {
             Some((cached, routines)) if cached == version => return Ok(routines),
             _ => {}
@@ -71,7 +79,7 @@ impl Access {
             routines.extend(routine.map(Arc::new));
         }
         // A commit between those reads may have dropped a routine and made another in its place.
-        if self.latest_version(name_lock(&key)).await? != version {
+        if self.latest_version(lock).await? != version {
             return Box::pin(self.overloads(schema, name)).await;
         }
         self.remember(|cache| cache.overloads.insert(key, (version, routines.clone())));
@@ -115,7 +123,7 @@ impl Access {
 
     /// Keeps others from creating, changing or dropping a routine of this name.
     pub async fn hold_overloads(&self, schema: Oid, name: &str) -> Result<()> {
-        let lock = name_lock(&overloads_key(schema, name));
+        let lock = overloads_lock(schema, name);
         self.lock(lock, TableLock::ShareUpdateExclusive, Wait::Block).await?;
         self.refresh().await
     }
@@ -153,10 +161,9 @@ impl Access {
 
     /// Puts a routine on its name's list or takes it off, and returns its own new version.
     async fn list_overload(&self, routine: &Routine, is_listed: bool) -> Result<u64> {
-        let (transaction, key) = (self.transaction(), overloads_key(routine.schema, &routine.name));
-        self.changed();
-        transaction.change_schema(self.lock_of(name_lock(&key))).await.or_sql()?;
-        let version = transaction.change_schema(self.lock_of(routine.oid)).await.or_sql()?;
+        let key = overloads_key(routine.schema, &routine.name);
+        self.renew_version(overloads_lock(routine.schema, &routine.name)).await?;
+        let version = self.renew_version(routine.oid.into()).await?;
         let store = self.store();
         store.stamp().await?;
         let mut listed: Vec<Oid> = store.get(&key).await?.unwrap_or_default();

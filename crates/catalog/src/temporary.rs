@@ -1,18 +1,48 @@
 //! A session's temporary schema (journal/temporary-tables.md).
 //!
-//! What is in it is stored and locked like any other object, so it follows its session to another node.
+//! What is in it is stored like any other object, so it follows its session to another node.
 //! The schema itself is in no stored directory, whose change would void every session's plans. It has a
 //! record under its session's number, and is added to that session's directory alone. So no other
 //! session can name it, and no plan that was made with it holds for another.
+//!
+//! Some applications make a temporary object for each request. That must neither use up the OIDs, nor
+//! write to the table locks, whose leaves every statement on every node reads. So:
+//!
+//! 1. Temporary objects have a range of OIDs that wraps around. A schema claims *runs* of them.
+//! 2. Their own session locks them only weakly, gives them no versions, and caches them for itself.
+//! 3. Any other session, such as one whose `DROP` cascades, takes the strongest lock and keeps nothing.
 
-use baton_transactions::Sight;
-use baton_values::{FIRST_USER_OID, Oid, Result};
+use std::collections::BTreeSet;
 
-use crate::store::{TEMPORARY_PREFIX, name_key, overloads_key, temporary_key};
-use crate::{Access, Acl, Directory, Header, SUPERUSER, Schema};
+use baton_transactions::{SchemaVersion, Sequence, Sight, TableLock};
+use baton_values::{Oid, ROW_TYPE_OFFSET, Result};
+
+use crate::store::{TEMPORARY_PREFIX, name_key, overloads_key, run_key, temporary_key};
+use crate::{Access, Acl, Directory, Header, OrSqlError, SUPERUSER, Schema};
 
 /// What a session calls its own.
 pub const PG_TEMP: &str = "pg_temp";
+
+pub(crate) const FIRST_TEMPORARY_OID: Oid = ROW_TYPE_OFFSET / 2;
+const RUN_LENGTH: Oid = 64;
+/// The first OID of each run.
+const RUNS: Sequence = Sequence {
+    id: 1,
+    start: FIRST_TEMPORARY_OID as i64,
+    increment: RUN_LENGTH as i64,
+    min: FIRST_TEMPORARY_OID as i64,
+    max: (ROW_TYPE_OFFSET - RUN_LENGTH) as i64,
+    cycle: true,
+    ordered: false,
+};
+
+fn run_of(oid: Oid) -> Oid {
+    oid - oid % RUN_LENGTH
+}
+
+pub(crate) fn is_temporary(object: u64) -> bool {
+    (u64::from(FIRST_TEMPORARY_OID)..u64::from(ROW_TYPE_OFFSET)).contains(&object)
+}
 
 /// It exists for as long as there is something in the schema.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -20,6 +50,7 @@ pub struct Temporary {
     pub session: u64,
     pub database: Oid,
     pub schema: Oid,
+    pub runs: BTreeSet<Oid>,
     /// Whether the session can outlast its node.
     pub is_resumable: bool,
     /// The tables with `ON COMMIT DROP` and `ON COMMIT DELETE ROWS`. Some may have been dropped.
@@ -28,9 +59,8 @@ pub struct Temporary {
 }
 
 impl Schema {
-    /// Such a schema takes the odd number of its pair, so that an object's header tells what it is.
     pub fn is_temporary(oid: Oid) -> bool {
-        oid > FIRST_USER_OID && oid % 2 == 1
+        is_temporary(oid.into())
     }
 
     pub fn temporary(oid: Oid) -> Self {
@@ -57,12 +87,97 @@ impl Header {
 impl Access {
     /// Says whose temporary schema it is to see, if that has one. The next refresh reads its record.
     pub fn see_temporary_of(&self, session: Option<u64>) {
-        self.temporary_of.set(session);
+        if self.temporary_of.replace(session) != session {
+            self.private.take();
+        }
         self.directory.borrow_mut().0 = None;
     }
 
     pub fn may_see_temporary(&self) -> bool {
         self.temporary_of.get().is_some()
+    }
+
+    /// Makes the schema that it is to see.
+    pub async fn create_temporary(&self, is_resumable: bool) -> Result<()> {
+        let (session, schema) =
+            (self.temporary_of.get().expect("it sees a session's"), self.claim_run().await?);
+        let (database, runs) = (self.database(), [schema].into());
+        self.set_temporary(Some(&Temporary {
+            session,
+            database,
+            schema,
+            runs,
+            is_resumable,
+            ..Temporary::default()
+        }))
+        .await
+    }
+
+    /// Returns the run's first OID, which counts as used.
+    async fn claim_run(&self) -> Result<Oid> {
+        loop {
+            let run = self.transaction().connection().next_value(&RUNS).await.or_sql()? as Oid;
+            if self.store().insert(&run_key(run), &()).await? {
+                self.last_temporary.set(run);
+                return Ok(run);
+            }
+        }
+    }
+
+    /// An even number for a new object in this schema, or for a new part of this relation or domain.
+    pub async fn new_oid_in(&self, parent: Oid) -> Result<Oid> {
+        let directory = self.directory();
+        let Some(own) =
+            directory.temporary.as_ref().filter(|own| own.runs.contains(&run_of(parent)))
+        else {
+            return self.new_oid().await;
+        };
+        // A rollback may have given up the run, but never takes a number back.
+        let (last, next) = (self.last_temporary.get(), self.last_temporary.get() + 2);
+        if run_of(next) == run_of(last) && own.runs.contains(&run_of(last)) {
+            self.last_temporary.set(next);
+            return Ok(next);
+        }
+        let (run, mut own) = (self.claim_run().await?, own.clone());
+        own.runs.insert(run);
+        self.set_temporary(Some(&own)).await.map(|()| run)
+    }
+
+    /// A number that has named no counter. A crash can leave a dropped one's state behind, so a
+    /// temporary sequence, whose OID comes round again, can't go by that.
+    pub async fn new_counter(&self, sequence: &Header) -> Result<u64> {
+        match sequence.is_temporary() {
+            true => Ok(self.unique_number()),
+            false => self.new_oid().await.map(Into::into),
+        }
+    }
+
+    /// It is above every OID.
+    fn unique_number(&self) -> u64 {
+        self.transaction().connection().database().next_row_id()
+    }
+
+    /// The mode in which a temporary object is locked, whichever was asked for.
+    pub(crate) fn lock_for_temporary(&self, object: Oid) -> TableLock {
+        if self.directory().temporary.as_ref().is_some_and(|own| own.runs.contains(&run_of(object)))
+            || baton_host::planted!("temporary-shared-with-a-stranger")
+        {
+            return TableLock::RowExclusive;
+        }
+        if !self.has_changes() {
+            self.changed();
+        }
+        TableLock::AccessExclusive
+    }
+
+    /// Tells whoever has cached an object that the transaction changes it.
+    pub(crate) async fn renew_version(&self, object: u64) -> Result<SchemaVersion> {
+        self.changed();
+        if is_temporary(object) && self.lock_for_temporary(object as Oid) == TableLock::RowExclusive
+        {
+            return Ok(SchemaVersion(self.unique_number()));
+        }
+        self.transaction().change_schema(self.lock_of(object)).await.or_sql()
     }
 
     /// Stores the record of the schema that it sees, or removes it.
@@ -71,7 +186,12 @@ impl Access {
         self.changed();
         match new {
             Some(record) => self.store().put(&key, record).await?,
-            None => self.store().delete(&key).await?,
+            None => {
+                for &run in self.directory().temporary.iter().flat_map(|own| &own.runs) {
+                    self.store().delete(&run_key(run)).await?;
+                }
+                self.store().delete(&key).await?
+            }
         }
         self.refresh().await
     }

@@ -64,7 +64,8 @@ async fn relations_in(env: &Environment) -> Result<Arc<[Relation]>> {
     relations
 }
 
-/// Describes each table whose keys or indexes disagree with its rows. Writers go on meanwhile.
+/// Describes each table whose keys or indexes disagree with its rows. Writers go on meanwhile. Temporary
+/// tables are left out, since their sessions would have to wait.
 pub async fn check_indexes(engine: &Arc<Engine>) -> Result<Vec<String>> {
     let tally = async |_: &str, pieces: Vec<TablePiece>| {
         let mut sum = Tally::default();
@@ -101,7 +102,7 @@ async fn check_database(
 ) -> Result<Vec<String>> {
     const PASSING: [SqlState; 2] = [SqlState::SERIALIZATION_FAILURE, SqlState::LOCK_NOT_AVAILABLE];
     let mut problems = Vec::new();
-    for relation in relations_in(env).await?.iter() {
+    for relation in relations_in(env).await?.iter().filter(|it| !it.is_temporary()) {
         let mut attempts = 0;
         problems.extend(loop {
             env.begin();

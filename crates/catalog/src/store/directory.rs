@@ -248,6 +248,7 @@ message! {
         #[prost(bool, tag = 4)] is_resumable: bool,
         #[prost(uint32, repeated, tag = 5)] dropped_at_commit: Vec<u32>,
         #[prost(uint32, repeated, tag = 6)] emptied_at_commit: Vec<u32>,
+        #[prost(uint32, repeated, tag = 7)] runs: Vec<u32>,
     }
     StoredSetting for (String, String) [(name, value)] {
         #[prost(string, tag = 1)] name: String,

@@ -16,6 +16,7 @@
 //! | `v` | the relations that they did check then |
 //! | `w`, transaction ID | its postponed changes of the directory, which it deletes before it commits |
 //! | `x`, database's OID, key | another database's record: see `databases` |
+//! | `y`, OID | nothing: a temporary schema has the run of OIDs that starts there |
 //! | `r`, OID | a [`crate::Relation`] |
 //! | `n`, schema's OID, name | the OID of the relation with that name, or with an index of that name |
 //!
@@ -101,6 +102,10 @@ fn stamp_key(xid: u64) -> Vec<u8> {
 
 pub(crate) fn temporary_key(session: u64) -> Vec<u8> {
     [&[TEMPORARY_PREFIX], &session.to_be_bytes()[..]].concat()
+}
+
+pub(crate) fn run_key(first: Oid) -> Vec<u8> {
+    [b"y", &first.to_be_bytes()[..]].concat()
 }
 
 pub(crate) fn retry_key(table: Oid) -> Vec<u8> {

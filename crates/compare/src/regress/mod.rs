@@ -2,7 +2,7 @@
 //!
 //! The two databases are kept alike, so that one difference doesn't cause others. A statement that
 //! Baton refuses with `0A000` never reaches PostgreSQL, and a change that fails on one server alone
-//! is taken back on the other. Temporary tables, which Baton lacks, become ordinary ones until the end of their file.
+//! is taken back on the other.
 
 mod script;
 
@@ -136,15 +136,8 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let (mut counts, mut differences) = (BTreeMap::<&str, usize>::new(), Differences::default());
     for test in tests {
         let text = std::fs::read(folder.join(format!("sql/{test}.sql")))?;
-        let (mut pair, mut temporary) = (Pair::connect(&options.servers).await?, Vec::new());
-        for (line, mut statement) in script::statements(&String::from_utf8_lossy(&text), &folder) {
-            let creation = regex!(
-                r"(?i)^(create\s+(?:or replace\s+)?)temp(?:orary)?\s+(table|view|sequence)\s+(\w+)"
-            );
-            let dropping = creation
-                .captures(&statement.sql)
-                .map(|it| format!("DROP {} {} CASCADE", &it[2], &it[3]));
-            statement.sql = creation.replace(&statement.sql, "$1$2 $3").into();
+        let mut pair = Pair::connect(&options.servers).await?;
+        for (line, statement) in script::statements(&String::from_utf8_lossy(&text), &folder) {
             let subject = format!("{test} {line}: {}", statement.sql);
             let verdict = match pair.ask(&statement).await {
                 Err(error) => {
@@ -160,7 +153,6 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
                     "are refused with 0A000"
                 }
                 Ok(Ok([expected, actual])) => {
-                    temporary.extend(dropping.filter(|_| actual.is_success()));
                     let verdict = judge(&statement.sql, &expected, &actual);
                     let verdict = verdict.or_else(|| excuse(test, line));
                     if verdict.is_none() {
@@ -177,10 +169,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
             };
             *counts.entry(verdict).or_default() += 1;
         }
-        for sql in ["ROLLBACK", "RESET SESSION AUTHORIZATION"]
-            .into_iter()
-            .chain(temporary.iter().map(String::as_str))
-        {
+        for sql in ["ROLLBACK", "DISCARD ALL"] {
             pair.both(sql).await?;
         }
     }

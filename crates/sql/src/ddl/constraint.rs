@@ -64,7 +64,7 @@ impl Draft<'_> {
                 let columns_used = bound.columns();
                 let about = if columns_used.len() == 1 { &columns_used[..] } else { &[] };
                 let name = self.name_or(name, about, "check").await?;
-                let oid = self.env.access.new_oid().await?;
+                let oid = self.env.access.new_oid_in(self.table.oid).await?;
                 self.table.checks.push(Check {
                     oid,
                     name: name.clone(),
@@ -242,7 +242,7 @@ impl Draft<'_> {
         let on_delete = narrowed(on_delete, &self.table, &columns, &to.set_columns)?;
         let name = self.name_or(name, &columns, "fkey").await?;
         let key = ForeignKey {
-            oid: env.access.new_oid().await?,
+            oid: env.access.new_oid_in(self.table.oid).await?,
             name: name.clone(),
             columns,
             parent: parent.oid,

@@ -88,6 +88,9 @@ async fn create(
     if exists() {
         return taken();
     }
+    if baton_catalog::Schema::is_temporary(schema) {
+        return Err(baton_values::SqlError::unsupported("an extension in a temporary schema"));
+    }
     let header = Header::new(access.new_oid().await?, schema, name, access.role());
     for (function, names) in source.functions() {
         let parameter = |(at, &ty): (usize, &values::Type)| Parameter {

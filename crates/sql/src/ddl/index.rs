@@ -141,7 +141,7 @@ impl Draft<'_> {
         columns_used.sort_unstable();
         columns_used.dedup();
         Ok(Index {
-            oid: self.env.access.new_oid().await?,
+            oid: self.env.access.new_oid_in(self.table.oid).await?,
             name,
             tree: self.table.tree,
             kind,
@@ -275,7 +275,7 @@ pub(super) async fn reindex_concurrently(env: &Env, kind: Kind, name: &Name) -> 
             continue;
         }
         let twin = Index {
-            oid: env.access.new_oid().await?,
+            oid: env.access.new_oid_in(table.oid).await?,
             name: draft.unused_name(&[], "ccnew").await?,
             kind: if model.is_unique() { IndexKind::Unique } else { model.kind },
             complete_since: None,

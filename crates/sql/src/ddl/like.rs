@@ -102,8 +102,10 @@ impl Draft<'_> {
     pub(super) async fn copy_constraints(&mut self, model: &Model<'_>) -> Result<()> {
         for old in model.table.checks.iter().filter(|_| model.gives("CONSTRAINTS")) {
             self.require_free_constraint_name(&old.name)?;
-            let (oid, columns_used) =
-                (self.env.access.new_oid().await?, self.places_of(model, &old.columns_used)?);
+            let (oid, columns_used) = (
+                self.env.access.new_oid_in(self.table.oid).await?,
+                self.places_of(model, &old.columns_used)?,
+            );
             let expression = self.adopt(&old.expression, &model.table).await?;
             self.table.checks.push(Check {
                 oid,
@@ -159,7 +161,7 @@ impl Draft<'_> {
         };
         Ok(Index {
             predicate,
-            oid: self.env.access.new_oid().await?,
+            oid: self.env.access.new_oid_in(self.table.oid).await?,
             name,
             tree: self.table.tree,
             parts,

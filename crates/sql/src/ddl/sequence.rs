@@ -45,7 +45,7 @@ pub(super) async fn alter(env: &Env, old: &Sequence, options: &[SequenceOption])
     let restarts = options.iter().any(|option| matches!(option, SequenceOption::Restart(_)));
     // As in PostgreSQL, even an option that changes nothing lets a later `setval` roll back.
     if options.iter().any(|option| !matches!(option, SequenceOption::OwnedBy(_))) {
-        new.counter = env.access.new_oid().await?.into();
+        new.counter = env.access.new_counter(old).await?;
         if !restarts {
             let state = env.connection.sequence_state(&old.counter()).await.or_sql()?;
             new.first = require_within(&new, "RESTART", state.last_value)?;
@@ -87,6 +87,9 @@ async fn define(
     options: &[SequenceOption],
     is_new: bool,
 ) -> Result<Sequence> {
+    if is_new && it.is_temporary() {
+        it.counter = env.access.new_counter(&it).await?;
+    }
     // A limit that was its type's own follows a change of type.
     let (least, most) = range(it.ty)?;
     let retyped = options.iter().any(|option| matches!(option, SequenceOption::Type(_)));

@@ -29,10 +29,7 @@ pub(super) async fn open(env: &Env) -> Result<()> {
     if own(env).is_some() {
         return Ok(());
     }
-    let (database, schema) = (env.access.database(), env.access.new_oid().await? + 1);
-    let is_resumable = env.temporaries.is_resumable.get();
-    let new = Temporary { session, database, schema, is_resumable, ..Temporary::default() };
-    env.access.set_temporary(Some(&new)).await
+    env.access.create_temporary(env.temporaries.is_resumable.get()).await
 }
 
 pub(super) fn require_permanent_move(from: Oid, to: Oid) -> Result<()> {
@@ -93,8 +90,11 @@ pub(crate) async fn prepare_commit(env: &Env) -> Result<()> {
             }
         }
         let is_used = !env.access.has_changes() || env.access.has_objects_in(own.schema).await?;
-        kept =
-            is_used.then(|| Temporary { dropped_at_commit: Vec::new(), emptied_at_commit, ..own });
+        kept = is_used.then(|| Temporary {
+            dropped_at_commit: Vec::new(),
+            emptied_at_commit,
+            ..own.clone()
+        });
         if kept.as_ref() != Some(&own) {
             env.access.set_temporary(kept.as_ref()).await?;
         }

@@ -23,7 +23,7 @@ pub(super) async fn create(env: &Env, create: &CreateTrigger) -> Result<()> {
     let (events, columns) = events(create, &table)?;
     let [old_table, new_table] = transition_tables(create, &relation)?;
     let mut trigger = Trigger {
-        oid: env.access.new_oid().await?,
+        oid: env.access.new_oid_in(relation.oid).await?,
         name: create.name.clone(),
         timing: create.timing,
         events,

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_catalog::Temporary;
+use baton_catalog::{OrSqlError, Temporary};
 use baton_host::{planted, rare, sleep};
-use baton_transactions::TableLock;
+use baton_transactions::{TableLock, Wait};
 use baton_values::Result;
 
 use super::{Engine, Service, Which};
@@ -92,7 +92,11 @@ impl Service {
             let Some(schema) = env.access.directory().temporary.as_ref().map(|it| it.schema) else {
                 return Ok(());
             };
-            env.access.seize(schema).await?;
+            // Having taken the schema for its own, `Access` would lock it only weakly.
+            let (lock, mode) = (env.access.lock_of(schema), TableLock::AccessExclusive);
+            env.transaction().lock_table(lock, mode, Wait::Block).await.or_sql()?;
+            env.access.see_temporary_of(Some(temporary.session));
+            env.access.refresh().await?;
             if !is_alive(env).await? {
                 rare!("temporary: an ended session's objects are dropped");
                 ddl::temporary::discard(env).await?;

@@ -116,7 +116,9 @@ impl Session {
         // Whoever drops, renames or copies the database waits for that lock, and then finds the session.
         env.local.handle.activity.lock().database = database.oid;
         env.end();
-        locked?;
+        locked.map_err(|error| {
+            error.with_hint("Or else the database is being copied, renamed or dropped.")
+        })?;
         match env.access.directory().database_named(&database.name) {
             Some(now) if now.oid == database.oid => Ok(env),
             _ => Err(no_database(&database.name)),

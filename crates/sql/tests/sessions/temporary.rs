@@ -111,3 +111,68 @@ fn they_go_with_their_session_or_its_node() {
 fn dropping_those_of_a_living_session_is_noticed() {
     end_sessions(Some("temporary-dropped-under-its-session"));
 }
+
+fn meet_a_stranger(bug: Option<&str>) {
+    simulate(bug, async {
+        let cluster = Cluster::new();
+        let (mut owner, mut stranger) = (
+            cluster.start_node(1).await.connect().await,
+            cluster.start_node(2).await.connect().await,
+        );
+        stranger.run("CREATE DOMAIN amount AS int; CREATE TYPE mood AS ENUM ('fine')").await;
+        owner.run("CREATE TEMP TABLE t (a amount, m mood); INSERT INTO t VALUES (1, 'fine')").await;
+        let require_below = |limit| format!("ALTER DOMAIN amount ADD CHECK (VALUE < {limit})");
+        stranger.run(&require_below(100)).await;
+        owner.run("BEGIN; ALTER TABLE t ADD b int; UPDATE t SET b = 50").await;
+        stranger.start_waiting("DROP TYPE mood CASCADE").await;
+        owner.run("COMMIT").await;
+        assert_eq!(stranger.answer().await, "NOTICE:  00000, DROP TYPE");
+        assert_eq!(owner.ask("TABLE t").await, "1|50, SELECT 1");
+        owner.run("ALTER TABLE t ALTER b TYPE amount").await;
+        assert_eq!(stranger.ask(&require_below(10)).await, "ERROR:  23514");
+        stranger.run("BEGIN; DROP DOMAIN amount CASCADE").await;
+        owner.start_waiting("SELECT a FROM t").await;
+        stranger.run("COMMIT").await;
+        assert_eq!(owner.answer().await, "ERROR:  42703");
+    });
+}
+
+#[test]
+fn another_sessions_ddl_reaches_them_between_their_owners_transactions() {
+    meet_a_stranger(None);
+}
+
+#[test]
+#[should_panic(expected = "assertion")]
+fn a_stranger_that_does_not_wait_is_noticed() {
+    meet_a_stranger(Some("temporary-shared-with-a-stranger"));
+}
+
+#[test]
+fn making_and_dropping_them_uses_up_no_oids_and_disturbs_no_other_node() {
+    simulate(None, async {
+        let cluster = Cluster::new();
+        let (mut maker, mut bystander) = (
+            cluster.start_node(1).await.connect().await,
+            cluster.start_node(2).await.connect().await,
+        );
+        bystander.run("CREATE TABLE first AS SELECT 1 AS n").await;
+        let received = "SELECT blocks_received FROM baton_nodes WHERE id = 2";
+        let mut counts = Vec::new();
+        for _ in 0..2 {
+            for _ in 0..40 {
+                maker
+                    .run("CREATE TEMP TABLE t (k serial PRIMARY KEY CHECK (k > 0)); DROP TABLE t")
+                    .await;
+                maker.run("CREATE FUNCTION pg_temp.f() RETURNS void LANGUAGE sql AS ''").await;
+                maker.run("CREATE TEMP TABLE IF NOT EXISTS kept (); DROP FUNCTION pg_temp.f").await;
+                bystander.run("TABLE first").await;
+            }
+            counts.push(bystander.ask(received).await);
+        }
+        assert_eq!(counts[0], counts[1]);
+        bystander.run("CREATE TABLE second ()").await;
+        let distance = "SELECT 'second'::regclass::int - 'first'::regclass::int";
+        assert_eq!(bystander.ask(distance).await, "2, SELECT 1");
+    });
+}

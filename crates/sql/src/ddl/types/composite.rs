@@ -20,7 +20,8 @@ pub async fn create(env: &Env, name: &Name, fields: &[Field]) -> Result<()> {
     for field in fields {
         column::push(&mut columns, define(env, field).await?)?;
     }
-    let header = Header::new(env.access.new_oid().await?, schema, &name.name, env.access.role());
+    let header =
+        Header::new(env.access.new_oid_in(schema).await?, schema, &name.name, env.access.role());
     env.access.create(Composite { header, columns }).await
 }
 

@@ -42,7 +42,7 @@ pub async fn create(env: &Env, create: &CreateDomain) -> Result<()> {
         ));
     }
     let mut domain = Domain {
-        header: Header::new(env.access.new_oid().await?, schema, name, env.access.role()),
+        header: Header::new(env.access.new_oid_in(schema).await?, schema, name, env.access.role()),
         base,
         collation: create.collation.or(directory.collation_of(base)),
         not_null: create.not_null,
@@ -85,7 +85,8 @@ async fn add_check(
     let name = check.name.clone().or_else(|| free.next()).expect("the numbers never end");
     require_free_name(domain, &name)?;
     let sql = Expression::define_domain_check(&**env, domain.base, &check.condition).await?;
-    let (oid, expression) = (env.access.new_oid().await?, stored::settle(env, sql).await?);
+    let (oid, expression) =
+        (env.access.new_oid_in(domain.oid).await?, stored::settle(env, sql).await?);
     let check = Check { oid, name, expression, columns_used: Vec::new(), validated };
     domain
         .checks

@@ -13,7 +13,7 @@ pub async fn create(env: &Env, name: &Name, labels: &[String]) -> Result<()> {
     let schema = creation_schema(env, name.qualifier()).await?;
     let definition = metered(|| EnumType::new(name.name.clone(), labels))?;
     super::require_free_name(env, schema, &name.name).await?;
-    let (oid, owner) = (env.access.new_oid().await?, env.access.role());
+    let (oid, owner) = (env.access.new_oid_in(schema).await?, env.access.role());
     let created = Enum { oid, schema, owner, definition: Arc::new(definition), comment: None };
     env.access.set_enum(oid, Some(created)).await
 }
