@@ -83,3 +83,6 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [An attack on routines, triggers and users' types](attack-on-routines.md)
 - [An attack on the proxy](attack-on-the-proxy.md)
 - [Users' code inside a statement](calls-and-triggers.md)
+- [Notifications](notifications.md)
+- [Temporary tables](temporary-tables.md)
+- [Several databases](databases.md)

@@ -261,3 +261,4 @@ Rows now [spill](spilling.md), so three tests that expected a refusal changed:
 - `sessions/query_limits.rs` expects `53200` of two statements that still can't spill. Its three old ones are in `sessions/spilling.rs`, which checks their answers. Its `LIMIT` keeps 200 MB and not 300, to stay in memory.
 - `sessions/portals.rs` expects a `SCROLL` cursor to keep 160 MB, and not `54000`.
 - `cli/memory.rs` lets its sort end at the spill limit or in `53200`, and then requires `53200` of an `IN` over the same rows.
+| `compare/src/regress/mod.rs` | Temporary tables are no longer turned into ordinary ones. | Stricter. Only its author has checked, and only on `temp`, `async`, `database` and `plancache`. |

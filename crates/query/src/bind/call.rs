@@ -85,7 +85,12 @@ impl Binder<'_, '_> {
         let base = ast::BaseType::Named(call.name.clone(), call.span);
         let ty = ast::TypeName { base, modifiers: Vec::new(), is_array: false };
         let is_castable = |it: Declared| it.domain.is_some() || matches!(it.ty, Type::Enum(_));
-        self.type_as_recorded(&ty).is_ok_and(is_castable).then_some(ty)
+        // A domain's check runs code, so a temporary one needs its schema, as a temporary function does.
+        let is_hidden = |it: &Declared| {
+            call.name.schema.is_none()
+                && it.object().is_some_and(baton_catalog::Schema::is_temporary)
+        };
+        self.type_as_recorded(&ty).is_ok_and(|it| is_castable(it) && !is_hidden(&it)).then_some(ty)
     }
 
     fn cast_to_called(&mut self, call: &Call, ty: &ast::TypeName) -> Result<Expr> {

@@ -144,6 +144,10 @@ SELECT attempt();
 -- => ERROR:  42883
 DROP FUNCTION IF EXISTS pg_temp.attempt();
 CREATE DOMAIN pg_temp.positive AS int CHECK (VALUE > 0);
+SELECT positive(1);
+-- => ERROR:  42883
+SELECT pg_temp.positive(1);
+-- => 1
 SELECT 0::positive;
 -- => ERROR:  23514
 DISCARD ALL;
