@@ -50,7 +50,7 @@ pub(crate) fn render(
         ("posts_total", "Changes sent to the home of a hot leaf", transactions.posts),
         ("refused_posts_total", "Those that the home refused", transactions.refused_posts),
         ("additions_total", "Updates that were made as additions", transactions.additions),
-        ("fold_rounds_total", "Snapshots taken to fold additions", transactions.fold_rounds),
+        ("fold_rounds_total", "Rounds of questions to fold additions", transactions.fold_rounds),
         ("refetches_total", "Leaves that a pipeline had to fetch again", transactions.refetches),
     ];
     let mut text = Exposition::default();

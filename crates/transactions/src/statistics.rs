@@ -23,7 +23,7 @@ pub struct Statistics<Count = u64> {
     pub refused_posts: Count,
     /// Updates that were made as additions, here or by a post.
     pub additions: Count,
-    /// The times that it took a snapshot to fold a row's additions.
+    /// The times that it asked about a row's additions, to fold them.
     pub fold_rounds: Count,
 }
 

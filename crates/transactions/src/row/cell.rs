@@ -1,5 +1,5 @@
 //! The stored form of one key: its lockers, its pending additions, its versions from the newest down,
-//! and a pointer to any older ones.
+//! their slips, and a pointer to any older ones.
 //!
 //! A cell is a run of items, each of which starts with a tag byte:
 //!
@@ -8,6 +8,7 @@
 //! | Version | `0 0 form(2) stamped kind(3)` | ID or timestamp (8), step, body |
 //! | Locker | `1 0 role(2) mode(4)` | ID (8), step |
 //! | Addition | `1 1 0 0 0 0 1 0` | life, serial number, step, terms |
+//! | Slip | `1 1 0 0 0 1 0 0` | its version's timestamp, how much earlier its own is, terms |
 //! | Spill | `1 1 0 0 0 0 0 rekeyed` | block (8), generation (8), offset, last break |
 //!
 //! Numbers with no size given are LEB128. A stamp takes the place of the ID, so it logs 9 bytes.
@@ -23,7 +24,7 @@ use baton_tree::OverflowId;
 use smallvec::SmallVec;
 
 use crate::locks::mode::Mode;
-use crate::row::addition::Pending;
+use crate::row::addition::{Pending, Slip};
 use crate::row::fields::{Input, put_bytes, put_number};
 use crate::row::recipe::{self, Part};
 use crate::{Error, Result, RowLock, Xid};
@@ -31,6 +32,7 @@ use crate::{Error, Result, RowLock, Xid};
 const LOCKER: u8 = 0x80;
 const SPILL: u8 = 0xC0;
 const ADDITION: u8 = 0xC2;
+const SLIP: u8 = 0xC4;
 /// A holder's role is 0. Earlier releases stored waiters with all three other roles, which are read as signs.
 const SIGN: u8 = 0x10;
 const STAMPED: u8 = 0x08;
@@ -165,6 +167,8 @@ pub struct Cell<'a> {
     /// From the last to be admitted down, so that admitting one logs only the cell's first bytes.
     pub additions: Vec<Pending<'a>>,
     pub versions: SmallVec<[Version<'a>; 4]>,
+    /// Those that a reader may need who passes over one of these versions.
+    pub slips: Vec<Slip<'a>>,
     pub spill: Option<Spill>,
 }
 
@@ -219,6 +223,9 @@ impl<'a> Cell<'a> {
         if tag == ADDITION {
             self.additions.push(Pending::parse(input)?);
             return Some(());
+        } else if tag == SLIP {
+            self.slips.push(Slip::parse(input)?);
+            return Some(());
         }
         let first = input.fixed()?;
         if tag & SPILL == SPILL {
@@ -271,6 +278,10 @@ impl<'a> Cell<'a> {
             addition.encode(out);
         }
         self.versions.iter().for_each(|version| version.encode(out));
+        for slip in &self.slips {
+            out.push(SLIP);
+            slip.encode(out);
+        }
         if let Some(spill) = self.spill {
             out.push(SPILL | u8::from(spill.rekeyed));
             out.extend_from_slice(&spill.block.0.to_le_bytes());

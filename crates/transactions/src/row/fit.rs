@@ -7,6 +7,7 @@ use baton_tree::{LeafMut, Limits, OverflowId, Tree};
 
 use crate::commit::knowledge::Standing;
 use crate::database::NodeState;
+use crate::row::addition::Slip;
 use crate::row::cell::{Cell, VERSION_OVERHEAD, Version};
 use crate::row::tidy::Litter;
 use crate::row::write::{Attempt, Next};
@@ -48,9 +49,10 @@ impl Cell<'_> {
         self.versions.get(self.writers().count() + 1..).unwrap_or_default()
     }
 
-    /// About how many bytes those take.
+    /// About how many bytes those take, with the slips.
     pub fn history_len(&self) -> usize {
-        self.history().iter().map(|old| old.inline_len() + VERSION_OVERHEAD / 2).sum()
+        let versions = self.history().iter().map(|old| old.inline_len() + VERSION_OVERHEAD / 2);
+        versions.chain(self.slips.iter().map(Slip::size)).sum()
     }
 }
 

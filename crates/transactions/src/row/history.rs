@@ -1,7 +1,7 @@
 //! Version blocks: where a row's older versions go when its cell has no room for them.
 //!
 //! A version block is a scratch block filled from the front with *chunks*. A chunk is its tree,
-//! and then a cell of stamped versions that may point at an older chunk. It is logged before the
+//! and then a cell of stamped versions and slips that may point at an older chunk. It is logged before the
 //! leaf that points at it, in the same log, so the two need no atomic record. A *wiped* chunk keeps
 //! only its length.
 
@@ -43,7 +43,8 @@ impl NodeState {
         let superseded = cell.versions[last_kept].stamp().expect("history lies below a stamp");
         cell.detach_below(last_kept);
         let versions = cell.versions[last_kept + 1..].iter().cloned().collect();
-        let older = Cell { versions, spill: cell.spill, ..Cell::default() };
+        let slips = cell.slips.iter().filter(|slip| slip.until <= superseded).copied().collect();
+        let older = Cell { versions, slips, spill: cell.spill, ..Cell::default() };
         let mut encoded = Vec::new();
         older.encode(&mut encoded);
         let mut chunk = [tree.id.0.to_le_bytes(), tree.root.0.to_le_bytes()].concat();
@@ -53,6 +54,7 @@ impl NodeState {
         let breaks = older.versions.iter().filter(|version| version.kind.is_break());
         let inherited = older.spill.map(|spill| spill.last_break);
         cell.versions.truncate(last_kept + 1);
+        cell.slips.retain(|slip| slip.until > superseded);
         self.sweeper.free_after(superseded, tree, &cell.left_by(&older.versions));
         cell.spill = Some(Spill {
             block: place.block,

@@ -12,8 +12,8 @@ use futures::FutureExt;
 use crate::commit::knowledge::{Knowledge, LATEST, Standing};
 use crate::commit::pipeline::{Dependency, Snapshot};
 use crate::database::NodeState;
-use crate::row::addition::Pending;
-use crate::row::cell::{Author, Body, Cell, Kind, Settled, Spill, Step, Version};
+use crate::row::addition::{Arrears, Pending};
+use crate::row::cell::{Author, Body, Cell, Kind, Settled, Spill, Step};
 use crate::row::history::chunk_at;
 use crate::{Error, Result, Row, Transaction, Xid};
 
@@ -51,6 +51,13 @@ impl<'a> Picked<'a> {
         let version = &cell.versions[index];
         let body = cell.full_body(index).into_owned();
         Picked { kind: version.kind, at: version.stamp(), body }
+    }
+
+    fn row_mut(&mut self) -> Result<&mut Vec<u8>> {
+        match &mut self.body {
+            Body::Whole(row) => Ok(row.to_mut()),
+            _ => Err(Error::malformed("row")),
+        }
     }
 
     pub async fn value(self, node: &NodeState, tree: Tree) -> Result<Cow<'a, [u8]>> {
@@ -259,20 +266,32 @@ impl Reader {
         stored: &'a [u8],
     ) -> Result<Option<Picked<'a>>> {
         let cell = Cell::parse(stored)?;
-        let mut picked = self.pick_version(tree, key, &cell).await?;
-        if let Some(picked) = picked.as_mut().filter(|_| !cell.additions.is_empty()) {
-            Box::pin(self.add_pending(&cell, picked)).await?;
+        let mut arrears = Arrears::default();
+        let Some(mut picked) = self.pick_version(tree, key, &cell, &mut arrears).await? else {
+            return Ok(None);
+        };
+        if !arrears.is_empty() {
+            baton_host::rare!("addition: a reader needs its slip");
+            self.depend_on(Dependency { at: arrears.at, ..Dependency::default() });
+            let (kind, at) = (picked.kind, picked.at.max(Some(arrears.at)));
+            let row = picked.value(self.transaction.node(), tree).await?;
+            picked = Picked { kind, at, body: Body::Whole(row) };
+            arrears.add_to(picked.row_mut()?)?;
         }
-        Ok(picked)
+        if !cell.additions.is_empty() {
+            Box::pin(self.add_pending(&cell, &mut picked)).await?;
+        }
+        Ok(Some(picked))
     }
 
     /// Adds the additions that it can see to the version that it has picked (rule 26).
     async fn add_pending(&mut self, cell: &Cell<'_>, picked: &mut Picked<'_>) -> Result<()> {
         let Viewpoint { as_of, before } = self.viewpoint;
         let own = self.transaction.xid_if_assigned();
-        // Others' additions all commit after the newest version.
-        let sees_others = cell.versions.first().and_then(Version::stamp) <= Some(as_of)
-            && !baton_host::planted!("rule-26-reader-skips-additions");
+        // One that is still pending may have committed before the newest version, and so before any.
+        let is_behind = || cell.versions[0].stamp() > Some(as_of);
+        let sees_others = !(baton_host::planted!("rule-26-reader-skips-additions")
+            || baton_host::planted!("rule-26-old-reader-skips-additions") && is_behind());
         let matters = |it: &&Pending<'_>| sees_others || Some(it.xid) == own;
         let additions = || cell.additions.iter().filter(matters);
         if additions().fold(false, |any, it| any | (self.look(it.xid) == Standing::Unknown)) {
@@ -293,8 +312,7 @@ impl Reader {
                 _ => continue,
             };
             self.depend_on(standing.dependency());
-            let Body::Whole(row) = &mut picked.body else { return Err(Error::malformed("row")) };
-            addition.add_to(row.to_mut())?;
+            addition.add_to(picked.row_mut()?)?;
         }
         Ok(())
     }
@@ -304,11 +322,13 @@ impl Reader {
         tree: Tree,
         key: &[u8],
         cell: &Cell<'a>,
+        arrears: &mut Arrears,
     ) -> Result<Option<Picked<'a>>> {
         if let Some(own) = self.pick_own(tree, key, cell) {
             return Ok(Some(own));
         }
         let as_of = self.viewpoint.as_of;
+        arrears.collect(cell, as_of);
         for (index, version) in cell.versions.iter().enumerate() {
             let standing = match version.author {
                 Author::Stamp(at) => Standing::Committed(at),
@@ -336,6 +356,9 @@ impl Reader {
         let mut picked = None;
         let node = self.transaction.node();
         let walk = node.walk_history(cell.spill, |chunk, index| {
+            if index == 0 && !baton_host::planted!("rule-26-spilled-slips-are-lost") {
+                arrears.collect(chunk, as_of);
+            }
             let is_seen = chunk.versions[index].stamp().is_some_and(|at| at <= as_of);
             picked = is_seen.then(|| Picked::copy_of(chunk, index));
             is_seen

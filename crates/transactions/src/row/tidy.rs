@@ -72,6 +72,7 @@ impl Cell<'_> {
         let keep = index + usize::from(self.versions[index].kind.is_live());
         if self.spill.take().is_some() | (keep < self.versions.len()) {
             litter.pruned = litter.pruned.max(at);
+            self.slips.retain(|slip| slip.until > at);
             let gone = Vec::from_iter(self.versions.drain(keep..).filter(Version::is_big));
             if !gone.is_empty() {
                 litter.overflows.extend(self.left_by(&gone));

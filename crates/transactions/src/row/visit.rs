@@ -177,7 +177,7 @@ impl Attempt<'_> {
             state.absorbed.borrow_mut().note((tree, key), step, cell.additions.clone());
             self.apply(leaf, cell, litter, Edit::Absorb, false)?
         } else {
-            match node.fold((tree, key), leaf, None, |xid| self.requester.look(xid))? {
+            match node.fold((tree, key), leaf, |xid| self.requester.look(xid))? {
                 Some(Lack::Room(len)) => Next::Split(len),
                 Some(Lack::VersionBlock) => Next::ReadyHistory,
                 None => Next::Done(Found::Row(())),

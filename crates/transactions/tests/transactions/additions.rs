@@ -95,22 +95,19 @@ fn catches(bugs: &[&str], story: impl AsyncFn(Cluster) + Copy + 'static) {
 
 #[test]
 fn additions_wait_for_nobody_and_each_is_seen_from_its_commit_on() {
-    catches(
-        &["rule-26-reader-skips-additions", "rule-26-fold-in-order-of-admission"],
-        async |cluster| {
-            let Parties { holder, sender, third } = hot_row(&cluster).await;
-            assert_eq!((sender.offer(1, None).await, third.offer(20, None).await), (DONE, DONE));
-            assert_eq!([holder.balance().await, sender.balance().await], [100, 101]);
-            third.commit().await.unwrap();
-            assert_eq!([holder.balance().await, sender.balance().await], [120, 121]);
-            let between = witness(&cluster, Isolation::RepeatableRead).await;
-            sender.commit().await.unwrap();
-            sleep(millis(20)).await;
-            let questions = third.statistics().questions;
-            assert_eq!([between.balance().await, third.balance().await], [120, 121]);
-            assert_eq!(third.statistics().questions, questions, "they have not been folded");
-        },
-    );
+    catches(&["rule-26-reader-skips-additions", "rule-26-fold-leaves-no-slip"], async |cluster| {
+        let Parties { holder, sender, third } = hot_row(&cluster).await;
+        assert_eq!((sender.offer(1, None).await, third.offer(20, None).await), (DONE, DONE));
+        assert_eq!([holder.balance().await, sender.balance().await], [100, 101]);
+        third.commit().await.unwrap();
+        assert_eq!([holder.balance().await, sender.balance().await], [120, 121]);
+        let between = witness(&cluster, Isolation::RepeatableRead).await;
+        sender.commit().await.unwrap();
+        sleep(millis(20)).await;
+        let questions = third.statistics().questions;
+        assert_eq!([between.balance().await, third.balance().await], [120, 121]);
+        assert_eq!(third.statistics().questions, questions, "they have not been folded");
+    });
 }
 
 #[test]
@@ -201,39 +198,65 @@ fn serializable_counts_an_addition_that_is_not_folded_as_a_change() {
     });
 }
 
-async fn start_a_round(holder: &Client) {
-    let rounds = holder.statistics().fold_rounds;
-    while holder.statistics().fold_rounds == rounds {
+/// Adds nothing so often that the holder folds some additions, though others are open.
+async fn cause_a_fold(holder: &Client) {
+    let folds = || times_reached("addition: it is folded ahead of open ones");
+    let before = folds();
+    while folds() == before {
         holder.pay_in(0).await;
     }
     sleep(millis(10)).await;
 }
 
 #[test]
-fn a_fold_does_not_pass_a_commit_whose_ending_is_late() {
+fn a_commit_whose_ending_is_late_keeps_its_place_before_those_that_were_folded() {
     catches(
-        &["rule-26-fold-without-asking", "rule-26-fold-past-an-open-addition"],
+        &["rule-26-late-addition-keeps-its-stamp", "rule-26-spilled-slips-are-lost"],
         async |cluster| {
             let Parties { holder, sender, .. } = hot_row(&cluster).await;
             assert_eq!(sender.offer(1, None).await, DONE);
             sender.hold_link_to(holder.machine);
             sender.commit().await.unwrap();
             let between = witness(&cluster, Isolation::RepeatableRead).await;
-            start_a_round(&holder).await;
+            holder.pay_in(300).await;
+            cause_a_fold(&holder).await;
             heal_network();
             sleep(millis(20)).await;
             assert_eq!(between.balance().await, 101);
+            for _ in 0..30 {
+                holder.pay_in(1).await;
+            }
+            assert_eq!([between.balance().await, sender.balance().await], [101, 431]);
         },
     );
 }
 
 #[test]
-fn a_fold_stops_at_its_snapshot() {
-    catches(&["rule-26-fold-past-the-snapshot"], async |cluster| {
+fn a_snapshot_sees_a_pending_addition_that_is_older_than_the_newest_version() {
+    catches(&["rule-26-old-reader-skips-additions"], async |cluster| {
+        let Parties { holder, sender, .. } = hot_row(&cluster).await;
+        assert_eq!(sender.offer(1, None).await, DONE);
+        sender.hold_link_to(holder.machine);
+        sender.commit().await.unwrap();
+        let readers: [_; 3] = cluster.clients(Isolation::RepeatableRead).await;
+        let between = readers.iter().find(|it| it.machine == holder.machine).unwrap();
+        between.run(async |statement, _| statement.snapshot().await).await.unwrap();
+        cause_a_fold(&holder).await;
+        let (balance, ()) = futures::join!(between.balance(), async {
+            sleep(millis(5)).await;
+            heal_network();
+        });
+        assert_eq!(balance, 101);
+    });
+}
+
+#[test]
+fn a_fold_beside_a_silent_sender_keeps_each_snapshot_exact() {
+    catches(&[], async |cluster| {
         let Parties { holder, sender, third } = hot_row(&cluster).await;
         assert_eq!((sender.offer(1, None).await, third.offer(20, None).await), (DONE, DONE));
         third.hold_link_to(holder.machine);
-        start_a_round(&holder).await;
+        cause_a_fold(&holder).await;
         sender.commit().await.unwrap();
         let between = witness(&cluster, Isolation::RepeatableRead).await;
         holder.pay_in(300).await;

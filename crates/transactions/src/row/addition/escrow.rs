@@ -29,7 +29,7 @@ impl Range {
         Self { low: self.low.saturating_add(by), high: self.high.saturating_add(by) }
     }
 
-    fn covers(self, other: Self) -> bool {
+    pub fn covers(self, other: Self) -> bool {
         self.low <= other.low && other.high <= self.high
     }
 
@@ -57,6 +57,12 @@ impl Stake {
     }
 }
 
+/// All that a balance can come to, with any of the stakes added.
+pub fn reach(balance: i128, stakes: &[Stake]) -> Range {
+    let start = Range { low: balance, high: balance };
+    stakes.iter().fold(start, |range, stake| range.widened(stake.amount))
+}
+
 /// The first of `stakes` is the newcomer, and `balance` has none of them.
 pub fn judge(
     balance: i128,
@@ -66,7 +72,7 @@ pub fn judge(
     let (start, new) = (Range { low: balance, high: balance }, stakes[0]);
     let stakes =
         if planted!("rule-25-pending-additions-not-counted") { &stakes[..1] } else { stakes };
-    let any = stakes.iter().fold(start, |range, stake| range.widened(stake.amount));
+    let any = reach(balance, stakes);
     let count = if planted!("rule-25-earlier-bounds-not-kept") { 1 } else { stakes.len() };
     for (at, stake) in stakes[..count].iter().enumerate() {
         // Far from a bound, the first test saves a pass over the others.

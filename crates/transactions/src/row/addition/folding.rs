@@ -1,14 +1,17 @@
 //! When a row's additions are folded (rule 26).
 //!
-//! The end of a row's last open addition folds them all. On a hot row that moment never comes, and the
-//! endings alone don't give the order, since a commit with a lower timestamp may be yet to tell. So the
-//! holder folds it in *rounds*: it reads the row at a snapshot as anybody would, and stores what it saw.
+//! A holder folds as it is told of their endings: all of a row's once the last has ended, and on a hot
+//! row, where that moment never comes, a few at a time. That asks nobody, so no slow node can keep the
+//! others' additions in the cell (journal/folding.md).
+//!
+//! An ending can be lost, or go to a node that lacks the leaf. So a full cell, or one that is not at
+//! its home, is folded in *rounds*, each of which first asks about the additions that it finds.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_cache::{Seniority, Tally};
-use baton_host::{Instant, planted, rare};
+use baton_host::{Instant, rare};
 use baton_model::{BlockId, HashMap};
 use baton_tree::Tree;
 use parking_lot::Mutex;
@@ -22,8 +25,8 @@ use crate::row::cell::Cell;
 use crate::spans::Key;
 use crate::watched::Watched;
 
-/// A round costs up to one question for each node, so it waits for this many additions to have ended.
-const WORTH_A_ROUND: usize = 16;
+/// A fold logs much of the cell, so it waits for this many additions to have ended.
+const WORTH_A_FOLD: usize = 16;
 /// A full cell that has made no room for this long may be waiting for those who wait for it.
 const STALLED_AFTER: Duration = Duration::from_millis(250);
 const REST_AFTER_NO_GAIN: Duration = Duration::from_millis(2);
@@ -46,7 +49,22 @@ struct Rounds {
     is_stalled: bool,
 }
 
+impl Folders {
+    fn find(&self, tree: Tree, key: &[u8]) -> Option<Arc<Folder>> {
+        self.0.lock().get(&(tree, key.into()))?.upgrade()
+    }
+}
+
 impl Folder {
+    /// Has those who wait for room try again.
+    fn end_round(&self, has_gained: bool) {
+        self.rounds.update(|rounds| {
+            rounds.finished += 1;
+            rounds.last_gain = if has_gained { baton_host::now() } else { rounds.last_gain };
+            rounds.is_stalled = rounds.last_gain.elapsed() > STALLED_AFTER;
+        });
+    }
+
     /// Waits for the end of a round. False if the cell has stalled, and the caller must instead wait for
     /// one of its transactions, where the search for deadlocks can see that.
     pub async fn await_round(&self) -> bool {
@@ -77,12 +95,18 @@ impl NodeState {
                     Standing::Open | Standing::Queued(..) => &mut open,
                     _ => &mut ended,
                 } += 1;
-                if ended == WORTH_A_ROUND {
-                    return Ok(true);
+                if ended == WORTH_A_FOLD {
+                    rare!("addition: it is folded ahead of open ones");
+                    break;
                 }
             }
-            if unknown + open == 0 || planted!("rule-26-fold-past-an-open-addition") {
-                return Ok(self.fold((tree, key), &mut leaf, None, standing)?.is_some());
+            if ended == WORTH_A_FOLD || unknown + open == 0 {
+                let lack = self.fold((tree, key), &mut leaf, standing)?;
+                drop(leaf);
+                if ended == WORTH_A_FOLD {
+                    self.folders.find(tree, key).inspect(|folder| folder.end_round(true));
+                }
+                return Ok(lack.is_some());
             }
             // Only the row's home is told how other nodes' additions end.
             Ok(unknown > 0 && self.addition_target(tree, key).is_none_or(|it| it.home != self.id))
@@ -130,28 +154,24 @@ impl NodeState {
             if !has_gained {
                 baton_host::sleep(REST_AFTER_NO_GAIN).await;
             }
-            folder.rounds.update(|rounds| {
-                rounds.finished += 1;
-                rounds.last_gain = if has_gained { baton_host::now() } else { rounds.last_gain };
-                rounds.is_stalled = rounds.last_gain.elapsed() > STALLED_AFTER;
-            });
+            folder.end_round(has_gained);
         }
     }
 
     /// False if the row has additions, and all of them are still open.
     async fn fold_round(&self, tree: Tree, key: &[u8]) -> Result<bool> {
         self.counters.fold_rounds.add_one();
-        let (snapshot, forest) = (self.pipeline.snapshot().await?, self.forest());
-        let mut knowledge = Knowledge::new(snapshot.0);
+        let (forest, mut knowledge) = (self.forest(), Knowledge::new(LATEST));
         let adders = {
             let leaf = forest.read(tree, key).await?;
             Vec::from_iter(Cell::parse(leaf.get(key).unwrap_or_default())?.adders())
         };
         adders.iter().for_each(|&xid| _ = knowledge.look(self, None, xid));
-        if !planted!("rule-26-fold-without-asking") {
-            knowledge.learn(self).await?;
-        }
-        let mut standing = |xid| knowledge.look(self, None, xid);
+        knowledge.learn(self).await?;
+        let mut standing = |xid| match self.standing(xid, LATEST) {
+            Standing::Unknown => knowledge.look(self, None, xid),
+            known => known,
+        };
         if !adders.iter().any(|&xid| standing(xid).has_let_go()) {
             return Ok(adders.is_empty());
         }
@@ -159,7 +179,7 @@ impl NodeState {
         self.cache.pace(&Tally::begun(), forest.limits().cell).await?;
         loop {
             let mut leaf = forest.write_as(tree, key, Seniority::BLOCKER).await?;
-            let lack = self.fold((tree, key), &mut leaf, Some(snapshot.0), &mut standing)?;
+            let lack = self.fold((tree, key), &mut leaf, &mut standing)?;
             drop(leaf);
             match lack {
                 None => return Ok(true),

@@ -5,9 +5,9 @@
 //!
 //! - Rule 25: it is a lock that conflicts with all but additions and `KEY SHARE`, and is admitted only if
 //!   all bounds hold whichever pending additions commit.
-//! - Rule 26: a reader adds those that it can see to the version that it picks. *Folding* makes
-//!   versions of them, in the order of their timestamps. So every pending addition that commits is
-//!   later than the newest version.
+//! - Rule 26: a reader adds those that it can see to the version that it picks. *Folding* makes one
+//!   version of any that have committed, whatever is still pending, and stamps it with the latest commit
+//!   in it. Each earlier one leaves a *slip*, for the snapshots that see it but not that version.
 //!
 //! This file, `terms` and `escrow` are functions of a cell, and know no node. `store` puts their results
 //! in a leaf, and `folding` decides when to fold.
@@ -22,11 +22,12 @@ use baton_fields::Exact;
 use baton_host::planted;
 use baton_model::Timestamp;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use self::escrow::Stake;
 pub use self::terms::{Addition, Moment, Side};
 use crate::commit::knowledge::Standing;
-use crate::row::cell::{Author, Body, Cell, Kind, Step, Version};
+use crate::row::cell::{Author, Body, Cell, Kind, Step, VERSION_OVERHEAD, Version};
 use crate::row::fields::{Input, put_bytes, put_number};
 use crate::row::tidy::Litter;
 use crate::{Error, Result, Xid};
@@ -66,8 +67,67 @@ impl<'a> Pending<'a> {
     }
 
     pub fn add_to(&self, row: &mut Vec<u8>) -> Result<()> {
-        terms::apply(self.terms, row).ok_or_else(|| Error::malformed("addition"))
+        add_terms(self.terms, row)
     }
+}
+
+/// An addition that has been folded into a version with a later stamp than its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slip<'a> {
+    /// When it committed.
+    at: Timestamp,
+    /// The stamp of the first version that has it.
+    pub until: Timestamp,
+    terms: &'a [u8],
+}
+
+impl<'a> Slip<'a> {
+    pub fn parse(input: &mut Input<'a>) -> Option<Self> {
+        let until = input.number()?;
+        let at = Timestamp(until.checked_sub(input.number()?)?);
+        Some(Self { at, until: Timestamp(until), terms: input.bytes()? })
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        put_number(out, self.until.0);
+        put_number(out, self.until.0 - self.at.0);
+        put_bytes(out, self.terms);
+    }
+
+    /// About how many bytes it takes.
+    pub fn size(&self) -> usize {
+        self.terms.len() + VERSION_OVERHEAD / 2
+    }
+}
+
+/// The folded additions that a reader sees, and that the version which it picks lacks.
+#[derive(Default)]
+pub struct Arrears {
+    /// The last of their commits.
+    pub at: Timestamp,
+    terms: Vec<u8>,
+}
+
+impl Arrears {
+    /// Call it for the cell, and for each chunk of history on the way to the version.
+    pub fn collect(&mut self, cell: &Cell<'_>, as_of: Timestamp) {
+        for slip in cell.slips.iter().filter(|slip| (slip.at..slip.until).contains(&as_of)) {
+            self.at = self.at.max(slip.at);
+            self.terms.extend(slip.terms);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.terms.is_empty()
+    }
+
+    pub fn add_to(&self, row: &mut Vec<u8>) -> Result<()> {
+        add_terms(&self.terms, row)
+    }
+}
+
+fn add_terms(terms: &[u8], row: &mut Vec<u8>) -> Result<()> {
+    terms::apply(terms, row).ok_or_else(|| Error::malformed("addition"))
 }
 
 impl<'c> Cell<'c> {
@@ -135,69 +195,51 @@ impl<'c> Cell<'c> {
         }
         let (amount, shared) = terms::effect(&newest.shared, column, stakes[0].amount)?;
         stakes[0].needs = stakes[0].needs.and(shared).and(field.shifted(-amount));
-        Some(escrow::judge(balance, &stakes, has_committed))
+        // Any of them may be folded without the rest, even without one that has committed before it.
+        let fits =
+            field.covers(escrow::reach(balance, &stakes)).then_some(()).ok_or(Refusal::Unfit);
+        Some(escrow::judge(balance, &stakes, has_committed).and(fits))
     }
 
-    /// Makes versions of committed additions until old versions take `room` bytes, and says how many.
-    ///
-    /// With a `snapshot`, it takes those that had committed by then. `standing` must know of each
-    /// transaction that had an addition here at some moment after the snapshot was taken, and any other
-    /// commits later (rule 20). With none, it takes nothing unless all but the caller's have ended.
+    /// Makes one version of the additions that are known to have committed, or of as many as keep the
+    /// history to about `room` bytes.
     pub fn fold(
         &mut self,
-        snapshot: Option<Timestamp>,
         mut standing: impl FnMut(Xid) -> Standing,
         room: usize,
         litter: &mut Litter,
-    ) -> Result<usize> {
-        let is_due = |at| snapshot.is_none_or(|snapshot| at <= snapshot);
-        let mut due = Vec::new();
-        for (index, addition) in self.additions.iter().enumerate().rev() {
-            match standing(addition.xid) {
-                Standing::Committed(at)
-                    if is_due(at) || planted!("rule-26-fold-past-the-snapshot") =>
-                {
-                    due.push((at, index));
-                }
-                Standing::CommittedBy(bound) if is_due(bound) => {
+    ) -> Result<()> {
+        let (mut folded, mut used) = (SmallVec::<[Slip<'c>; 2]>::new(), self.history_len());
+        self.additions.retain(|addition| {
+            let at = match standing(addition.xid) {
+                _ if used >= room && !folded.is_empty() => return true,
+                Standing::Committed(at) => at,
+                Standing::CommittedBy(bound) => {
                     litter.pruned = litter.pruned.max(bound);
-                    due.push((bound, index));
+                    bound
                 }
-                Standing::CommittedBy(_) => return Ok(0),
-                Standing::Open | Standing::Queued(..) | Standing::Unknown
-                    if snapshot.is_none() && !planted!("rule-26-fold-past-an-open-addition") =>
-                {
-                    return Ok(0);
-                }
-                _ => {}
+                _ => return true,
+            };
+            let slip = Slip { at, until: at, terms: addition.terms };
+            used += slip.size();
+            folded.push(slip);
+            false
+        });
+        let Some(latest) = folded.iter().map(|slip| slip.at).max() else { return Ok(()) };
+        let mut row = self.copy_base()?;
+        let until = match planted!("rule-26-late-addition-keeps-its-stamp") {
+            true => latest,
+            false => latest.max(self.versions[0].stamp().unwrap_or_default()),
+        };
+        for slip in folded {
+            add_terms(slip.terms, &mut row)?;
+            if slip.at < until && !planted!("rule-26-fold-leaves-no-slip") {
+                self.slips.push(Slip { until, ..slip });
             }
         }
-        if !planted!("rule-26-fold-in-order-of-admission") {
-            due.sort_by_key(|&(at, _)| at);
-        }
-        let mut is_folded = vec![false; self.additions.len()];
-        for commit in due.chunk_by(|a, b| a.0 == b.0) {
-            let mut row = self.copy_base()?;
-            for &(_, index) in commit {
-                is_folded[index] = true;
-                self.additions[index].add_to(&mut row)?;
-            }
-            // The stamp below may be only a bound, and higher than its commit's true timestamp.
-            let author =
-                Author::Stamp(commit[0].0.max(self.versions[0].stamp().unwrap_or_default()));
-            self.push(Version {
-                kind: Kind::Update,
-                author,
-                step: Step(0),
-                body: Body::Whole(row.into()),
-            });
-            if self.history_len() >= room {
-                break;
-            }
-        }
-        let (before, mut is_folded) = (self.additions.len(), is_folded.into_iter());
-        self.additions.retain(|_| is_folded.next() == Some(false));
-        Ok(before - self.additions.len())
+        let (author, body) = (Author::Stamp(until), Body::Whole(row.into()));
+        self.push(Version { kind: Kind::Update, author, step: Step(0), body });
+        Ok(())
     }
 
     /// Takes out the additions, which must all be those of a transaction that now has the row's lock.

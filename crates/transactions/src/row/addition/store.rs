@@ -1,6 +1,5 @@
 //! Admitting and folding additions in a pinned leaf, where room is short.
 
-use baton_model::Timestamp;
 use baton_tree::{LeafMut, Tree};
 
 use super::{Addition, Refusal};
@@ -69,7 +68,6 @@ impl NodeState {
         &self,
         (tree, key): (Tree, &[u8]),
         leaf: &mut LeafMut<'_>,
-        snapshot: Option<Timestamp>,
         mut standing: impl FnMut(Xid) -> Standing,
     ) -> Result<Option<Lack>> {
         let (limits, mut encoded) = (self.forest().limits(), Vec::new());
@@ -79,7 +77,7 @@ impl NodeState {
             let mut cell = Cell::parse(&stored)?;
             let before = cell.additions.len();
             let mut litter = cell.tidy(&mut standing, self.horizon.get());
-            cell.fold(snapshot, &mut standing, limits.cell / 2, &mut litter)?;
+            cell.fold(&mut standing, limits.cell / 2, &mut litter)?;
             if cell.additions.len() == before {
                 return Ok(None);
             }

@@ -55,13 +55,26 @@ fn a_sum_that_would_be_rounded_or_outgrow_its_field_is_refused() {
     assert!(!is_admitted(cents(i64::MIN + 99), (-1).into(), None));
 }
 
+#[test]
+fn a_sum_must_fit_its_field_without_an_earlier_commit_that_is_not_folded() {
+    let [mut debit, mut credit] = [Addition::default(), Addition::default()];
+    debit.add(0, (-10).into());
+    credit.add(0, 10.into());
+    let (mut cell, committed) =
+        (cell_of(&[i64::MAX.into()]), |_| Standing::Committed(Timestamp(2)));
+    assert_eq!(cell.admit((Xid(1), Step(1)), &debit, committed), Ok(()));
+    assert_eq!(cell.admit((Xid(2), Step(1)), &credit, committed), Err(Refusal::Unfit));
+}
+
 /// The count and the balance that the cell has for a snapshot.
 fn read(cell: &Cell<'_>, fates: &[(i64, Standing)], snapshot: Timestamp) -> [i64; 2] {
     let index = cell.versions.iter().position(|it| it.stamp() <= Some(snapshot)).unwrap();
     let Body::Whole(mut row) = cell.full_body(index) else { panic!("it is whole") };
+    let mut arrears = Arrears::default();
+    arrears.collect(cell, snapshot);
+    arrears.add_to(row.to_mut()).unwrap();
     for addition in &cell.additions {
         if matches!(fates[addition.xid.0 as usize].1, Standing::Committed(at) if at <= snapshot) {
-            assert_eq!(index, 0, "an addition is older than a version");
             addition.add_to(row.to_mut()).unwrap();
         }
     }
@@ -89,8 +102,9 @@ proptest! {
                     fates.push((amount, if is_in { Standing::Open } else { Standing::Aborted }));
                 }
                 2 => {
-                    let snapshot = (amount > 0).then(|| Timestamp(1 + choice as u64 % clock));
-                    cell.fold(snapshot, standing, choice % 300, &mut litter).unwrap();
+                    let is_told = |xid: Xid| amount > 0 || choice >> xid.0 & 1 == 1;
+                    let told = |xid| if is_told(xid) { standing(xid) } else { Standing::Unknown };
+                    cell.fold(told, choice % 300, &mut litter).unwrap();
                 }
                 _ => {
                     let mut open = fates.iter_mut().filter(|fate| fate.1 == Standing::Open);
