@@ -125,7 +125,7 @@ impl Cache {
                 baton_host::sleep(Linger::limit(patience)).await;
                 cache.latch_block(block, |shard| shard.bucket.end_stay(block, stay, patience));
             }),
-            Effect::SendHint { to, envelope, page: (block, version), lsn } => {
+            Effect::SendCopy { to, envelope, page: (block, version), lsn } => {
                 self.spawn(async move |cache| {
                     if cache.durable(lsn).await.is_ok() {
                         baton_host::observe!(

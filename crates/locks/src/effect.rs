@@ -28,7 +28,7 @@ pub enum Effect {
         patience: u8,
     },
     /// Send this once the log is durable this far (rule 8). Other sends need not wait for it.
-    SendHint {
+    SendCopy {
         to: LifeId,
         envelope: Envelope,
         page: (BlockId, Version),

@@ -4,7 +4,7 @@ use baton_model::{BlockId, BucketId, Damage, Page, Version, ViewNumber};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Seniority;
+use crate::{Seniority, Ticket};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Mode {
@@ -45,6 +45,7 @@ impl Envelope {
                 ToHolder::Grant(Grant { cargo: Some(_), .. })
                 | ToHolder::Handoff(Grant { cargo: Some(_), .. })
                 | ToHolder::Lend(_)
+                | ToHolder::Glimpse(..)
                 | ToHolder::Hint(Some(_)),
             )
             | Message::Master(block, ToMaster::Image { page: Some(_), .. }) => Some(block),
@@ -100,7 +101,10 @@ impl FromIterator<BlockId> for BlockList {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum ToMaster {
-    Request(Need, Seniority),
+    /// With a ticket, it stands for a [`Self::Peek`] too, if it has to queue.
+    Request(Need, Seniority, Option<Ticket>),
+    /// Asks for a current copy for the readers up to this ticket, outside the block's queue of jobs.
+    Peek(Ticket),
     /// An older user has joined the sender's request.
     Hurry(Seniority),
     /// Asks for any recent copy, outside the block's queue of jobs.
@@ -138,6 +142,10 @@ pub(crate) enum ToHolder {
     Handoff(Grant),
     /// A copy without a lock, good only for readers that were waiting when the request was sent.
     Lend(Page),
+    /// Send this life a glimpse, if the copy here is current.
+    Peek(baton_model::LifeId, Ticket),
+    /// A copy without a lock, good only for the readers up to this ticket.
+    Glimpse(Page, Ticket),
     /// Send this life a copy as a hint, if one is at hand.
     ShowTo(baton_model::LifeId),
     Hint(Option<Page>),

@@ -1,5 +1,6 @@
 //! Caches on simulated machines, with a counter at the start of each block.
 
+mod glimpses;
 mod long_logs;
 mod recovery;
 mod threads;

@@ -6,6 +6,7 @@
 use baton_host::planted;
 use baton_model::{Lsn, Page, Version, ViewNumber};
 
+use super::glimpses::Peeks;
 use super::lingering::{Keepers, Seniority};
 use super::transfer::Pending;
 use super::waiters::{Waiter, Want};
@@ -43,6 +44,8 @@ pub(super) struct Frame {
     /// The past image that the master has been asked to have stored. A new view may lose the request.
     pub asked: (ViewNumber, Version),
     pub last_lent: Version,
+    /// A bit for each life that has been lent that version. Some lives share a bit.
+    pub borrowers: u16,
     pub usage: Usage,
     /// Someone has read this as a hint, so an old copy is worth keeping.
     pub hint: bool,
@@ -85,6 +88,7 @@ pub(super) struct Traffic {
     pub waiters: Vec<Waiter>,
     /// A request is out, and the master knows it to have this seniority.
     pub requested: Option<Seniority>,
+    pub peeks: Peeks,
     pub loading: bool,
     /// A lock has arrived, and those who waited for it have not had their turn yet (rule 10).
     pub unused: bool,

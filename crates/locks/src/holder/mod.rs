@@ -1,6 +1,7 @@
 //! What one node holds in a bucket: locks, copies of blocks, and the local users who wait for them.
 
 mod frame;
+mod glimpses;
 mod lingering;
 mod transfer;
 mod upkeep;
@@ -152,6 +153,7 @@ impl Holder {
             }
             if let Some(traffic) = &mut frame.traffic {
                 (traffic.order, traffic.requested) = (None, None);
+                traffic.peeks = Default::default();
                 busy.push(block);
             }
         }

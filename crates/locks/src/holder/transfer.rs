@@ -1,14 +1,14 @@
 //! The holder's side of a transfer: asking for a block, receiving it, and giving it up.
 
 use baton_host::{observe, planted, rare};
-use baton_model::{BlockId, Lsn, Page};
+use baton_model::{BlockId, LifeId, Lsn, Page};
 
 use super::Holder;
 use super::frame::{Content, Frame, Traffic};
 use super::lingering::{Keepers, Seniority};
 use super::waiters::Want;
 use crate::effect::{Context, Effect};
-use crate::message::{Cargo, Grant, Message, Mode, Need, Order, ToHolder, ToMaster};
+use crate::message::{Cargo, Grant, Mode, Need, Order, ToHolder, ToMaster};
 
 /// An order from the master that has not been carried out yet.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -26,6 +26,10 @@ enum Stage {
     Leaving(Lsn),
     /// This copy goes once the log is durable up to this point. Writers carry on meanwhile.
     Lending(Page, Lsn),
+}
+
+fn borrower_bit(life: LifeId) -> u16 {
+    1 << (life.0 % u16::BITS)
 }
 
 impl Pending {
@@ -55,13 +59,10 @@ impl Holder {
                 cx.tell_master(block, ToMaster::Done { mode: None, image: None });
                 frame.answered().lend(cx, &page);
             }
-            ToHolder::ShowTo(to) => match frame.page().cloned() {
-                Some(page) => {
-                    let lsn = if planted!("rule-8-hint-before-flush") { Lsn(0) } else { frame.lsn };
-                    let (shown, hint) = ((block, page.version), ToHolder::Hint(Some(page)));
-                    let envelope = cx.envelope(Message::Holder(block, hint));
-                    cx.emit(Effect::SendHint { to, envelope, page: shown, lsn });
-                }
+            ToHolder::Peek(to, up_to) => frame.traffic().peeks.owe(to, up_to),
+            ToHolder::Glimpse(page, up_to) => frame.traffic().take_glimpse(cx, &page, up_to),
+            ToHolder::ShowTo(to) => match frame.page() {
+                Some(page) => frame.send_copy(cx, to, page, |page| ToHolder::Hint(Some(page))),
                 None => cx.tell(to, block, ToHolder::Hint(None)),
             },
             ToHolder::Hint(page) => {
@@ -127,6 +128,7 @@ impl Frame {
     fn answered(&mut self) -> &mut Traffic {
         let traffic = self.traffic();
         assert!(traffic.requested.take().is_some(), "an answer to no request");
+        traffic.peeks.restart(None);
         traffic
     }
 
@@ -157,6 +159,7 @@ impl Frame {
             return;
         }
         self.serve(cx);
+        self.send_glimpses(cx);
         if let Some(version) = self.traffic().write.take() {
             self.write_for_master(cx, block, version);
         }
@@ -183,14 +186,17 @@ impl Frame {
     /// Closes the block to local writers, once those who are owed a turn have had it.
     fn seal(&mut self, cx: &mut Context, block: BlockId) {
         let being_written = self.mode == Some(Mode::Exclusive) && self.is_dirty();
-        let lend = self.page().filter(|_| being_written && self.last_lent != self.version).cloned();
+        let lend = self.page().filter(|_| being_written).cloned();
+        let borrowers = if self.last_lent == self.version { self.borrowers } else { 0 };
         let Some(traffic) = &mut self.traffic else { return };
         let owed = traffic.loading || traffic.has_turns();
         let Some(Pending { order, stage }) = &mut traffic.order else { return };
         let Stage::Waiting { oldest, is_open } = stage else { return };
-        // A block that has not changed since its last loan is shared instead. A loan takes nothing
-        // from those who keep the block, so it does not wait for them.
-        let lend = lend.filter(|_| matches!(order, Order::Ship { need: Need::Look, .. }));
+        // A block that has not changed since its last loan to the same node is shared instead. A loan
+        // takes nothing from those who keep the block, so it does not wait for them.
+        let is_new = |to| borrowers & borrower_bit(to) == 0;
+        let lend =
+            lend.filter(|_| matches!(*order, Order::Ship { to, need: Need::Look } if is_new(to)));
         let limit = |stay, patience| cx.emit(Effect::LimitStay { block, stay, patience });
         let youngest = lend.is_none().then(|| self.keepers.hold_up(*oldest, limit)).flatten();
         *is_open = youngest > Some(Seniority::FIRST);
@@ -220,7 +226,9 @@ impl Frame {
             }
             (Order::Ship { to, .. }, Stage::Lending(page, _)) => {
                 rare!("transfer: the holder sends the block");
-                self.last_lent = page.version;
+                let is_repeat =
+                    std::mem::replace(&mut self.last_lent, page.version) == page.version;
+                self.borrowers = if is_repeat { self.borrowers } else { 0 } | borrower_bit(to);
                 cx.tell(to, block, ToHolder::Lend(page));
             }
             (Order::Ship { to, need }, _) => {
@@ -241,6 +249,9 @@ impl Frame {
         let (mode, hint) = (self.mode, self.hint);
         let traffic = self.traffic();
         let Some(seniority) = traffic.seniority() else { return };
+        if traffic.requested.is_some() && mode.is_none() {
+            traffic.peek(cx, block);
+        }
         match traffic.requested {
             Some(known) if seniority < known => cx.tell_master(block, ToMaster::Hurry(seniority)),
             Some(_) => return,
@@ -248,7 +259,9 @@ impl Frame {
                 let need = traffic.needs(hint).max().filter(|need| Some(need.mode()) > mode);
                 let Some(need) = need else { return };
                 traffic.cover_waiters();
-                cx.tell_master(block, ToMaster::Request(need, seniority));
+                let reader = traffic.last_reader();
+                traffic.peeks.restart(reader);
+                cx.tell_master(block, ToMaster::Request(need, seniority, reader));
             }
         }
         traffic.requested = Some(seniority);
@@ -259,9 +272,10 @@ impl Frame {
 mod tests {
     use std::sync::Arc;
 
-    use baton_model::{Assignment, BucketId, LifeId, Member, NodeId, Slot, View, ViewNumber};
+    use baton_model::{Assignment, BucketId, Member, NodeId, Slot, View, ViewNumber};
 
     use super::*;
+    use crate::message::Message;
     use crate::{Bucket, Envelope, Roster};
 
     #[test]

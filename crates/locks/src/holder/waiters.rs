@@ -7,6 +7,7 @@ use std::task::Poll;
 
 use baton_host::planted;
 use baton_model::{BlockId, Damage, Lsn, Page};
+use serde::{Deserialize, Serialize};
 
 use super::Holder;
 use super::frame::{Copy, Frame, Miss, Traffic};
@@ -14,8 +15,8 @@ use super::lingering::Seniority;
 use crate::effect::{Context, Effect};
 use crate::message::{Mode, Need};
 
-/// Names a waiter within its bucket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// Names a waiter within its bucket. A later waiter must have a higher one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -57,6 +58,14 @@ enum State {
 impl Waiter {
     fn is_waiting(&self) -> bool {
         matches!(self.state, State::Waiting { .. })
+    }
+
+    fn is_looking(&self) -> bool {
+        self.want == Want::Look && self.is_waiting()
+    }
+
+    fn hand_copy(&mut self, cx: &mut Context, page: &Page) {
+        self.wake(cx, State::Ended(Ok(Some(Copy { page: page.clone(), lsn: Lsn(0) }))));
     }
 
     fn wake(&mut self, cx: &mut Context, state: State) {
@@ -101,7 +110,20 @@ impl Traffic {
             if waiter.want == Want::Look
                 && (waiter.state == State::Waiting { covered: true } || late)
             {
-                waiter.wake(cx, State::Ended(Ok(Some(Copy { page: page.clone(), lsn: Lsn(0) }))));
+                waiter.hand_copy(cx, page);
+            }
+        }
+    }
+
+    /// The last to come of those who wait only for a copy.
+    pub(super) fn last_reader(&self) -> Option<Ticket> {
+        self.waiters.iter().rfind(|waiter| waiter.is_looking())?.ticket
+    }
+
+    pub(super) fn show(&mut self, cx: &mut Context, page: &Page, up_to: Ticket) {
+        for waiter in self.waiters.iter_mut().filter(|waiter| waiter.is_looking()) {
+            if waiter.ticket <= Some(up_to) || planted!("rule-20-glimpse-for-late-readers") {
+                waiter.hand_copy(cx, page);
             }
         }
     }

@@ -13,10 +13,10 @@ use baton_model::{BlockId, BlockMap, LifeId, Version, ViewNumber};
 
 use self::directory::Directory;
 use self::orphans::DeadLogs;
-use crate::Seniority;
 use crate::effect::{Context, Effect, Event};
 use crate::message::{Grant, Mode, Need, Order, Report, ToHolder, ToMaster};
 use crate::roster::Members;
+use crate::{Seniority, Ticket};
 
 const BLOCKERS_IN_A_ROW: u8 = 3;
 
@@ -206,15 +206,18 @@ impl Master {
     pub(crate) fn receive(&mut self, cx: &mut Context, from: LifeId, block: BlockId, m: ToMaster) {
         let step = self.work.get(&block).map(|work| &work.step);
         match m {
-            ToMaster::Request(need, seniority) => {
+            ToMaster::Request(need, seniority, reader) => {
+                if let Some(reader) = reader.filter(|_| step.is_some()) {
+                    self.pass_on_peek(cx, from, block, reader);
+                }
                 self.enqueue(block, Job::Serve(from, need, Seniority(u64::MAX)));
                 self.hurry(cx, block, from, seniority);
+                self.let_holder_pass_looks(cx, block, from);
             }
             ToMaster::Hurry(seniority) => self.hurry(cx, block, from, seniority),
+            ToMaster::Peek(reader) => return self.pass_on_peek(cx, from, block, reader),
             ToMaster::Hint => {
-                let holders = self.directory.holders(&cx.roster, block).unwrap_or(0);
-                let holder = cx.roster.lives(holders & !cx.roster.bit(from)).next();
-                return match holder {
+                return match self.other_holder(cx, from, block) {
                     Some(holder) => cx.tell(holder, block, ToHolder::ShowTo(from)),
                     None => cx.tell(from, block, ToHolder::Hint(None)),
                 };
@@ -269,6 +272,17 @@ impl Master {
         self.advance(cx, block);
     }
 
+    fn other_holder(&mut self, cx: &Context, asker: LifeId, block: BlockId) -> Option<LifeId> {
+        let holders = self.directory.holders(&cx.roster, block)?;
+        cx.roster.lives(holders & !cx.roster.bit(asker)).next()
+    }
+
+    fn pass_on_peek(&mut self, cx: &mut Context, asker: LifeId, block: BlockId, reader: Ticket) {
+        if let Some(holder) = self.other_holder(cx, asker, block) {
+            cx.tell(holder, block, ToHolder::Peek(asker, reader));
+        }
+    }
+
     fn release(&mut self, cx: &mut Context, from: LifeId, block: BlockId) {
         let idle = self.work.get(&block).is_none_or(|work| work.step == Step::Idle);
         let holders = self.directory.holders(&cx.roster, block);
@@ -303,6 +317,26 @@ impl Master {
             && !planted!("rule-10-holder-not-told-of-an-older-request")
         {
             cx.tell(from, block, ToHolder::Hurry(seniority));
+        }
+    }
+
+    /// A node that is filling a block, and has had to share it, gets it back ahead of those who only
+    /// look, since they have had glimpses. It can't pass again until one of them has been served.
+    fn let_holder_pass_looks(&mut self, cx: &Context, block: BlockId, requester: LifeId) {
+        let jobs = &mut self.work.get_mut(&block).expect("the block has a job").jobs;
+        let is_its = |job: &Job| matches!(*job, Job::Serve(life, Need::Lock(Mode::Exclusive), _) if life == requester);
+        if let Some(at @ 2..) = jobs.iter().rposition(is_its)
+            && self.directory.holders(&cx.roster, block).unwrap_or(0) & cx.roster.bit(requester)
+                != 0
+        {
+            let ahead = &mut jobs.make_contiguous()[1..=at];
+            let looks = ahead
+                .iter()
+                .rev()
+                .skip(1)
+                .take_while(|it| matches!(it, Job::Serve(_, Need::Look, _)));
+            let place = at - 1 - looks.count();
+            ahead[place..].rotate_right(1);
         }
     }
 

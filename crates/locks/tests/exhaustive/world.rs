@@ -15,7 +15,6 @@ use baton_model::{
 use baton_recovery::{History, Replayed, Replaying};
 
 const BLOCK: BlockId = BlockId(0);
-const TICKET: Ticket = Ticket(0);
 /// Change n puts its writer's life in byte n, so a page shows its whole history.
 const BODY: [u8; 8] = [0; 8];
 
@@ -56,8 +55,8 @@ struct Node {
     view: Arc<View>,
     /// Effects that wait for storage.
     pending: Vec<Effect>,
-    /// What the node's one user waits for, and the oldest version that it may get.
-    user: Option<(Want, Version)>,
+    /// What the node's one user waits for, the oldest version that it may get, and its ticket.
+    user: Option<(Want, Version, Ticket)>,
     settling: bool,
 }
 
@@ -150,7 +149,7 @@ impl World {
             for (at, effect) in node.pending.iter().enumerate() {
                 let (Effect::AwaitDurable(_, needs)
                 | Effect::Write(_, needs)
-                | Effect::SendHint { lsn: needs, .. }) = *effect
+                | Effect::SendCopy { lsn: needs, .. }) = *effect
                 else {
                     actions.push(Action::Finish(life, at));
                     continue;
@@ -212,9 +211,12 @@ impl World {
                 let floor = self.durable_version();
                 // Later lives are the older users, so that some requests overtake others.
                 let seniority = baton_locks::Seniority((u32::MAX - life.0).into());
+                // Only readers' tickets are compared, so writers share one and add no states.
+                let later = if want == Want::Write { 0 } else { u8::MAX - self.budget.reads };
+                let ticket = Ticket(later.into());
                 self.on(life, |node| {
-                    node.user = Some((want, floor));
-                    node.bucket.wait(BLOCK, want, seniority, Some(TICKET));
+                    node.user = Some((want, floor, ticket));
+                    node.bucket.wait(BLOCK, want, seniority, Some(ticket));
                 });
             }
             Action::AskForHint(life) => {
@@ -327,7 +329,7 @@ impl World {
             assert_eq!(*page, self.page(page.version), "a false page is stored");
             self.stored = self.stored.max(page.version);
         }
-        if let Effect::SendHint { to, envelope, page: (_, version), .. } = &effect {
+        if let Effect::SendCopy { to, envelope, page: (_, version), .. } = &effect {
             assert!(*version <= self.durable_version(), "a hint shows what a crash could undo");
             self.send(life, self.nodes[&life].view.number, *to, envelope.clone());
         }
@@ -343,7 +345,7 @@ impl World {
             Effect::Replay(job) => {
                 replayed.into_iter().for_each(|it| node.bucket.replayed(BLOCK, job.view, Ok(it)));
             }
-            Effect::SendHint { .. } => {}
+            Effect::SendCopy { .. } => {}
             other => unreachable!("{other:?}"),
         });
     }
@@ -391,11 +393,11 @@ impl World {
 
     fn use_block(&mut self, life: LifeId, node: &mut Node) {
         let log_end = Lsn(self.logs[&life].changes.len() as u64);
-        let Poll::Ready(Ok(Some(Copy { page, .. }))) = node.bucket.claim(BLOCK, TICKET, log_end)
+        let (want, floor, ticket) = node.user.take().unwrap();
+        let Poll::Ready(Ok(Some(Copy { page, .. }))) = node.bucket.claim(BLOCK, ticket, log_end)
         else {
             panic!("a woken user gets no block");
         };
-        let (want, floor) = node.user.take().unwrap();
         assert!(page.version >= floor, "a user gets {page:?} after v{floor} was durable");
         assert_eq!(page, self.page(page.version), "a user gets a false page");
         if want == Want::Write {
