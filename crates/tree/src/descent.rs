@@ -94,11 +94,14 @@ impl Forest {
         target: Target<'_>,
         get: &impl AsyncFn(BlockId) -> Result<B, CacheError>,
     ) -> Result<Result<Node<B>, Option<Link>>> {
-        let leads_there = |&end: &BlockId| {
-            let node = self.cache().try_read(end).map(Node);
-            node.is_some_and(|node| node.place(tree.id, level, target) != Place::Elsewhere)
+        let shortcut =
+            self.0.shortcuts.get(start).and_then(|end| self.cache().try_read(end)).map(Node);
+        let first = match shortcut.map(|end| (end.place(tree.id, level, target), end)) {
+            Some((Place::Here, end)) => end.0.id(),
+            // A writer would take it from all its readers, only to pass it.
+            Some((Place::Right(_), end)) => return Ok(Err(Some(Link::after(tree, &end)))),
+            Some((Place::Elsewhere, _)) | None => start,
         };
-        let first = self.0.shortcuts.get(start).filter(leads_there).unwrap_or(start);
         let node = Node(get(first).await?);
         Ok(match node.place(tree.id, level, target) {
             Place::Here => Ok(node),
@@ -171,7 +174,7 @@ impl Forest {
         for step in 0..MOST_STEPS {
             let id = link.child;
             self.repair_later(link);
-            if step > 0 {
+            if step > 0 || self.cache().try_read(id).is_some() {
                 fetches += usize::from(self.cache().try_read(id).is_none());
                 if fetches > most_fetches {
                     break;
