@@ -8,6 +8,10 @@
 //!
 //! A post whose answer waits for the commit costs less than any fetch. Such inserts count as a queue
 //! as soon as they come as often as the writes of a contended leaf.
+//!
+//! A post costs the same wherever it goes, but a scan on another node has to borrow the leaf. So a spot
+//! that one node scans has its home there. That puts an account's entries with the account, whose
+//! readers come as errands.
 
 use std::time::Duration;
 
@@ -20,21 +24,56 @@ use crate::Config;
 /// A longer wait was for a fault or for a row, and one such must not count as a queue.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
 
-/// An insert, with how long it took. It may have been posted or not.
+/// A node that scans a spot gets it once it leads by this many samples, which chance seldom gives it.
+const SURE_LEAD: f32 = 3.0;
+/// A loan costs about as much as this many posts, so rarer scans don't justify uneven loads.
+const POSTS_IN_A_LOAN: f32 = 8.0;
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Visit {
     pub spot: BlockId,
-    /// `None` if its statement would not wait for a post.
-    pub took: Option<Duration>,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// With how long it took. It may have been posted or not.
+    Insert(Duration),
+    /// An insert whose statement would not wait for a post.
+    Entry,
+    /// A scan has begun there.
+    Scan,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Demand {
-    /// Visits a second.
+    /// Inserts a second.
     rate: f32,
-    /// How many visits are under way on average.
+    /// How many of them are under way on average.
     queue: f32,
     lead: Lead,
+    scans: Scans,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Scans {
+    rate: f32,
+    samples: f32,
+    /// In samples.
+    lead: Lead,
+}
+
+impl Scans {
+    fn leader(self, inserts: f32) -> Option<LifeId> {
+        self.lead
+            .by(SURE_LEAD.max(self.samples / 2.0))
+            .filter(|_| self.rate * POSTS_IN_A_LOAN >= inserts)
+    }
+
+    fn fade(&mut self, factor: f32) {
+        (self.rate, self.samples) = (self.rate * factor, self.samples * factor);
+        self.lead.fade(factor);
+    }
 }
 
 pub struct PostPlanner {
@@ -68,9 +107,18 @@ impl PostPlanner {
         let rate = weight as f32 / (MEMORY * self.period.as_secs_f32());
         for visit in visits {
             let demand = self.demand.entry(visit.spot).or_default();
+            let took = match visit.purpose {
+                Purpose::Insert(took) => took.min(LONGEST_WAIT).as_secs_f32(),
+                Purpose::Entry => self.deferred_wait,
+                Purpose::Scan => {
+                    demand.scans.rate += rate;
+                    demand.scans.samples += 1.0;
+                    demand.scans.lead.vote(member, 1.0);
+                    continue;
+                }
+            };
             demand.rate += rate;
-            let took = visit.took.map(|took| took.min(LONGEST_WAIT).as_secs_f32());
-            demand.queue += rate * took.unwrap_or(self.deferred_wait);
+            demand.queue += rate * took;
             demand.lead.vote(member, rate);
         }
     }
@@ -90,8 +138,9 @@ impl PostPlanner {
             *loads.entry(placed.home).or_default() += placed.rate;
         }
         let contended = HashMap::from_iter(contended.iter().map(|it| (it.leaf, it)));
-        for (&spot, &Demand { rate, lead, .. }) in spots {
-            let leader = lead.by(0.5 * rate).filter(|it| members.contains(it));
+        for (&spot, &Demand { rate, lead, scans, .. }) in spots {
+            let leader =
+                lead.by(0.5 * rate).or(scans.leader(rate)).filter(|it| members.contains(it));
             let before = self.placed.get(&spot).map(|it| it.living_home(members));
             let home = leader.or(before).unwrap_or_else(|| {
                 let load = |member: &LifeId| loads.get(member).copied().unwrap_or_default();
@@ -113,9 +162,10 @@ impl PostPlanner {
         self.placed = plan.iter().map(|it| (it.leaf, *it)).collect();
 
         let (fade, forgotten) = (1.0 - 1.0 / MEMORY, self.threshold / MEMORY / 2.0);
-        self.demand.retain(|_, Demand { rate, queue, lead }| {
+        self.demand.retain(|_, Demand { rate, queue, lead, scans }| {
             (*rate, *queue) = (*rate * fade, *queue * fade);
             lead.fade(fade);
+            scans.fade(fade);
             *queue > forgotten
         });
         plan
@@ -130,8 +180,11 @@ mod tests {
 
     /// Has each of `visitors` visit each spot 100 times a second, and take so many milliseconds there.
     fn settle(visitors: &[LifeId], spots: &[(u64, u64)], contended: &[Placed]) -> Vec<Placed> {
-        let took = |millis| (millis > 0).then(|| Duration::from_millis(millis));
-        let visit = |&(spot, millis)| Visit { spot: BlockId(spot), took: took(millis) };
+        let purpose = |millis| match millis {
+            0 => Purpose::Entry,
+            _ => Purpose::Insert(Duration::from_millis(millis)),
+        };
+        let visit = |&(spot, millis)| Visit { spot: BlockId(spot), purpose: purpose(millis) };
         let visits = Vec::from_iter(spots.iter().map(visit));
         let mut planner = PostPlanner::new(&Config::default(), &[]);
         let period = |_| {
@@ -152,6 +205,26 @@ mod tests {
     #[test]
     fn inserts_that_need_no_answer_are_posted_with_no_queue() {
         assert_eq!(settle(&MEMBERS, &[(1, 0)], &[]).len(), 1);
+    }
+
+    #[test]
+    fn a_spot_goes_to_the_one_member_that_scans_it() {
+        let mut planner = PostPlanner::new(&Config::default(), &[]);
+        let mut home_with = |scanners: &[LifeId]| {
+            let visit = |purpose| [Visit { spot: BlockId(1), purpose }];
+            let period = |_| {
+                MEMBERS
+                    .iter()
+                    .for_each(|&member| planner.count(member, &visit(Purpose::Entry), 25));
+                scanners
+                    .iter()
+                    .for_each(|&member| planner.count(member, &visit(Purpose::Scan), 25));
+                planner.plan(&MEMBERS, &[])
+            };
+            Vec::from_iter((0..100).map(period)).pop().unwrap()[0].home
+        };
+        assert_eq!([home_with(&[]), home_with(&MEMBERS[1..])], [MEMBERS[0]; 2]);
+        assert_eq!([home_with(&MEMBERS[2..]), home_with(&[])], [MEMBERS[2]; 2]);
     }
 
     #[test]

@@ -4,21 +4,24 @@
 //! Every period, each member sends that planner a bounded sample of its transactions' leaves, and
 //! the planner sends back the plan if it has changed. An idle cluster falls silent.
 
+use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
 
 use baton_host::Instant;
 use baton_model::{BlockId, HashMap, LifeId};
-use baton_tree::Tree;
+use baton_tree::{Bounds, Tree, TreeId};
 use parking_lot::Mutex;
 
 use super::hub_share::Load;
 use super::placement::{LeafUse, LeafUses, Placed, Plan, Planner, Samples, Usage};
-use super::post_homes::Visit;
+use super::post_homes::{Purpose, Visit};
 use super::sampling::{SAMPLES, Sampler};
 use super::spots;
 use crate::database::NodeState;
 use crate::peers::Message;
 use crate::{Database, Result};
+
+const MOST_HOT_ROWS: usize = 4096;
 
 /// Spots by their names, each with its rank from the hottest.
 type Ranks = HashMap<BlockId, (usize, Placed)>;
@@ -43,6 +46,23 @@ struct Router {
     unfit: Vec<BlockId>,
     /// Whether any leaf does.
     takes_additions: bool,
+    /// The leaves that hot rows were last found in, by the hashes of their keys. A row's leaf splits as its
+    /// additions fill it, and all nodes would fetch the new one until that had a home.
+    hot_rows: HashMap<u64, BlockId>,
+}
+
+impl Router {
+    fn placement_of(&mut self, leaf: BlockId, row: (TreeId, &[u8])) -> Option<Placed> {
+        let row = self.hot_rows.hasher().hash_one(row);
+        let Some(&(_, placed)) = self.ranks.get(&leaf) else {
+            return Some(self.ranks.get(self.hot_rows.get(&row)?)?.1);
+        };
+        if self.hot_rows.len() == MOST_HOT_ROWS {
+            self.hot_rows.clear();
+        }
+        self.hot_rows.insert(row, leaf);
+        Some(placed)
+    }
 }
 
 impl Default for Routing {
@@ -227,7 +247,7 @@ impl NodeState {
     /// `None` unless the key's leaf is contended.
     pub(crate) fn placement_of(&self, tree: Tree, key: &[u8]) -> Option<Placed> {
         let leaf = self.forest().guess_leaf(tree, key)?;
-        Some(self.errands.routing.router().ranks.get(&leaf)?.1)
+        self.errands.routing.router().placement_of(leaf, (tree.id, key))
     }
 
     /// Tells the planner of an addition that has had to take a lock.
@@ -239,7 +259,7 @@ impl NodeState {
 
     /// The key's leaf, and its spot. The system's own trees have none.
     fn guess_spot(&self, tree: Tree, key: &[u8]) -> Option<(BlockId, BlockId)> {
-        let name = |bounds: baton_tree::Bounds<'_>| (bounds.leaf, spots::of(tree, key, bounds));
+        let name = |bounds: Bounds<'_>| (bounds.leaf, spots::of(tree, key, bounds));
         self.forest().guess_bounds(tree, key, name).filter(|_| !tree.is_fixed())
     }
 
@@ -252,14 +272,26 @@ impl NodeState {
 
     pub(crate) fn end_visit(&self, Stopwatch(sampled): Stopwatch) {
         if let Some((spot, began)) = sampled {
-            self.errands.routing.router().visits.add(Visit { spot, took: Some(began.elapsed()) });
+            let purpose = Purpose::Insert(began.elapsed());
+            self.errands.routing.router().visits.add(Visit { spot, purpose });
         }
     }
 
     /// Counts an insert whose statement would not wait for a post.
     pub(crate) fn note_deferrable(&self, tree: Tree, key: &[u8]) {
         if let Stopwatch(Some((spot, _))) = self.begin_visit(tree, key) {
-            self.errands.routing.router().visits.add(Visit { spot, took: None });
+            self.errands.routing.router().visits.add(Visit { spot, purpose: Purpose::Entry });
+        }
+    }
+
+    /// Counts a scan whose first entry has this key.
+    pub(crate) fn note_scan(&self, tree: Tree, key: &[u8], bounds: Bounds<'_>) {
+        let router = &mut *self.errands.routing.router();
+        if !router.post_homes.is_empty() && router.visits.chooses_next() {
+            let spot = spots::of(tree, key, bounds);
+            if router.post_homes.contains_key(&spot) {
+                router.visits.add(Visit { spot, purpose: Purpose::Scan });
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::ops::{Bound, Range};
 
 use baton_model::Timestamp;
-use baton_tree::{Leaf, Tree};
+use baton_tree::{Bounds, Leaf, Tree};
 
 use crate::row::read::Reader;
 use crate::spans::{Key, Span, successor};
@@ -162,6 +162,7 @@ impl Scan {
         };
         self.leaf = None;
         let covered = self.covered.take();
+        let is_first = covered.is_none();
         if std::mem::take(&mut reader.saw_litter) {
             node.sweeper.sweep_soon(covered);
         }
@@ -176,6 +177,10 @@ impl Scan {
                 self.leaves =
                     node.forest().scan(self.rest.tree, self.rest.bounds(), self.direction);
                 continue;
+            }
+            if is_first && let Some(index) = self.direction.take(&mut entries.clone()) {
+                let bounds = Bounds { leaf: leaf.block().id(), low: leaf.low(), high: leaf.high() };
+                node.note_scan(self.rest.tree, leaf.key(index), bounds);
             }
             let covered = self.rest.within(&leaf);
             match self.direction {
