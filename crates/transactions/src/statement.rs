@@ -10,6 +10,7 @@ use baton_tree::Tree;
 
 use crate::commit::pipeline::Snapshot;
 use crate::database::system;
+use crate::errands::routing::Stopwatch;
 use crate::nested::NestedSteps;
 use crate::row::cell::{Kind, Step};
 use crate::row::identity::Hold;
@@ -202,11 +203,21 @@ impl Statement {
     }
 
     /// With no value, it waits and answers as [`Self::insert`] would, but leaves a free key free.
-    pub async fn insert_or_probe(
+    pub fn insert_or_probe(
         &self,
         tree: Tree,
         key: &[u8],
         value: Option<&[u8]>,
+    ) -> impl Future<Output = Result<Inserted>> {
+        self.insert_timed(tree, key, value, self.transaction().node().begin_visit(tree, key))
+    }
+
+    pub(crate) async fn insert_timed(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        value: Option<&[u8]>,
+        visit: Stopwatch,
     ) -> Result<Inserted> {
         let transaction = self.transaction();
         let snapshot = match transaction.isolation() {
@@ -233,7 +244,6 @@ impl Statement {
             ..Request::new(tree, key, Expects::NoRow, RowLock::Update)
         };
         let (node, mut is_posted) = (transaction.node(), false);
-        let visit = node.begin_visit(tree, key);
         if let Some(value) = value
             && let Some(target) = transaction.post_target(tree, key)
         {

@@ -14,6 +14,7 @@ use baton_tree::Tree;
 
 use super::Posted;
 use super::sender::Sent;
+use crate::errands::routing::Stopwatch;
 use crate::row::cell::{Kind, Step};
 use crate::row::request::{Base, Edit, Expects, Origin, Request};
 use crate::{Error, Inserted, Result, RowLock, Statement, Transaction};
@@ -22,28 +23,32 @@ impl Statement {
     /// [`Self::insert`] for a key that no other row can have, and that so needs no answer.
     pub async fn insert_entry(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<Inserted> {
         let transaction = self.transaction();
-        if !transaction.has_time_to_post(tree, key) {
+        if !transaction.may_post() {
             return self.insert(tree, key, value).await;
         }
         transaction.node().note_deferrable(tree, key);
-        if let Some(target) = transaction.post_target(tree, key)
+        if transaction.has_time_to_post(tree, key)
+            && let Some(target) = transaction.post_target(tree, key)
             && let Some(sent) =
                 Box::pin(transaction.send_inserts(target, tree, &[(key, value)])).await?
         {
             sent.is_deferred.set(true);
             return Ok(Inserted::Done);
         }
-        self.insert(tree, key, value).await
+        self.insert_timed(tree, key, Some(value), Stopwatch::default()).await
     }
 }
 
 impl Transaction {
     /// A pipeline that locks a contended row would hold it while it waited for the answer.
+    fn may_post(&self) -> bool {
+        self.0.outlook.borrow().may_post || !self.connection().0.leaves.borrow().is_dashing()
+    }
+
+    /// Whether it may post, and has not fetched the key's leaf already.
     pub(super) fn has_time_to_post(&self, tree: Tree, key: &[u8]) -> bool {
         let gathering = &self.connection().0.leaves.borrow().gathering;
-        gathering.as_ref().is_none_or(|gathering| {
-            self.0.outlook.borrow().may_post && gathering.leaf_of(tree, key).is_none()
-        })
+        self.may_post() && gathering.as_ref().is_none_or(|it| it.leaf_of(tree, key).is_none())
     }
 
     /// Settles the deferred posts to one tree, or to all. With a key, only a post of that key counts.

@@ -128,8 +128,7 @@ impl Requester<'_> {
         let is_covered = |(xid, held): (Xid, Mode)| xid == locker.xid && held.covers(mode);
         if !can_be_grouped(mode)
             || cell.locks().any(is_covered)
-            || cell.locks().all(|(_, held)| held != mode)
-                && self.node.placement_of(tree, key).is_none()
+            || cell.locks().all(|(_, held)| held != mode) && !self.node.is_contended(tree, key)
         {
             return Ok(false);
         } else if self.join_group(cell)? {
