@@ -36,7 +36,18 @@ pub async fn serve(
     };
     // The session is polled first, so the watch costs nothing unless the session has to wait.
     let mut shared = Shared(&connection, socket);
-    futures::future::select(pin!(session.serve(&mut shared)), pin!(cancel_if_abandoned)).await;
+    let send_held = |cx: &mut Context<'_>| connection.borrow_mut().poll_held_replies(cx);
+    {
+        let mut session = pin!(session.serve(&mut shared));
+        let serving = poll_fn(|cx| {
+            let served = session.as_mut().poll(cx);
+            // The session finds out for itself if the client has gone.
+            let _sent = send_held(cx);
+            served
+        });
+        futures::future::select(serving, pin!(cancel_if_abandoned)).await;
+    }
+    let _gone_either_way = baton_host::timeout(GRACE, poll_fn(send_held)).await;
     connection.into_inner()
 }
 
@@ -87,6 +98,10 @@ impl Client for Shared<'_> {
 
     fn break_off(&mut self) {
         self.0.borrow_mut().is_broken_off = true;
+    }
+
+    fn flush_soon(&mut self) -> bool {
+        self.0.borrow_mut().flush_soon()
     }
 
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {

@@ -173,6 +173,12 @@ pub trait Client {
     /// order. Some drivers take that to mean that nothing was run, and send it again.
     fn break_off(&mut self) {}
 
+    /// Takes the buffered replies as flushed, if it says so. They leave with the next flush, or as soon
+    /// as the session waits, so exchanges that have arrived together can share one packet.
+    fn flush_soon(&mut self) -> bool {
+        false
+    }
+
     /// Sends all buffered replies.
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>>;
 

@@ -18,6 +18,10 @@ use crate::{Connection, Result};
 pub struct Debts {
     /// The first round to start after the present statement arrived.
     arrival: Cell<Round>,
+    /// This exchange has stored a commit, since which no request has arrived.
+    has_committed: Cell<bool>,
+    /// The last exchange had, and that was this one's call to storage.
+    is_vouched: Cell<bool>,
     /// The same for the present block's `BEGIN`.
     opening: Cell<Round>,
     /// The round that vouches for all the data that has been read.
@@ -128,8 +132,30 @@ impl Connection {
         self.depend_on(self.0.debts.postponed.take());
     }
 
+    /// A commit vouches for the next exchange too, if that had arrived before it. Whoever calls this
+    /// must also call [`Self::note_arrival`].
+    pub fn end_exchange(&self) {
+        self.0.debts.is_vouched.set(self.0.debts.has_committed.take());
+    }
+
+    /// Call this before taking more requests from the client.
+    pub fn note_arrival(&self) {
+        if !baton_host::planted!("rule-17-commit-vouches-for-a-later-request") {
+            self.0.debts.has_committed.set(false);
+            self.0.debts.is_vouched.set(false);
+        }
+    }
+
+    pub(crate) fn note_committed_errand(&self) {
+        self.0.debts.has_committed.set(true);
+    }
+
     pub(crate) fn require_new_proof(&self) {
-        self.0.debts.arrival.set(self.node().pipeline.rounds.next());
+        let Debts { arrival, is_vouched, .. } = &self.0.debts;
+        arrival.set(match is_vouched.get() {
+            true => Round::default(),
+            false => self.node().pipeline.rounds.next(),
+        });
     }
 
     pub(crate) fn note_data(&self) {
@@ -138,7 +164,8 @@ impl Connection {
 
     /// A durable commit is a round trip, and follows in the log all that the connection has seen.
     pub(crate) fn note_commit(&self) {
-        let Debts { owed, dependency, postponed, .. } = &self.0.debts;
+        let Debts { owed, dependency, postponed, has_committed, .. } = &self.0.debts;
+        has_committed.set(true);
         owed.take();
         dependency.take();
         postponed.take();

@@ -29,6 +29,8 @@ const LARGEST_READ: usize = 64 << 10;
 const IDLE_OUTPUT: usize = 16 << 10;
 /// The most that is written in one turn, to a client that reads as fast as it is sent to.
 const WRITTEN_PER_TURN: usize = 4 << 20;
+/// The most replies that are copied to share a write.
+const HELD_BYTES: usize = 2 << 10;
 /// The most messages that the session gets at once.
 const MAX_BATCH: usize = 1024;
 /// How long a client has to take its last message.
@@ -66,6 +68,8 @@ pub struct Connection {
     pub batches: u64,
     /// What is left to write of a [`Connection::probe`] or the like. It goes before all replies.
     interjection: Vec<u8>,
+    /// That includes replies that count as flushed. See [`Client::flush_soon`].
+    holds_replies: bool,
     pub(crate) proxied: Option<Box<Proxied>>,
     /// Whether this exchange has begun a `COPY FROM`.
     copies_in: bool,
@@ -91,6 +95,7 @@ impl Connection {
             receiving: false,
             batches: 0,
             interjection: Vec::new(),
+            holds_replies: false,
             proxied: None,
             copies_in: false,
             complaint: None,
@@ -196,6 +201,16 @@ impl Connection {
             encode::probe(&mut self.interjection, self.copies_in);
         }
         self.push_interjection(cx)
+    }
+
+    /// Writes the replies that have waited for company in vain.
+    pub fn poll_held_replies(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
+        if self.holds_replies {
+            ready!(self.poll_interjection(cx))?;
+            ready!(Pin::new(&mut self.stream).poll_flush(cx)).map_err(|_| Disconnected)?;
+            self.holds_replies = false;
+        }
+        Poll::Ready(Ok(()))
     }
 
     /// Writes as much of it as there is room for.
@@ -360,7 +375,23 @@ impl Client for Connection {
         self.output.truncate(size - self.earlier_len());
     }
 
+    fn flush_soon(&mut self) -> bool {
+        let may_hold = self.proxied.is_none()
+            && self.sent == 0
+            && self.earlier.is_empty()
+            && self.interjection.len() + self.output.len() <= HELD_BYTES;
+        if may_hold {
+            self.interjection.append(&mut self.output);
+            self.holds_replies = true;
+        }
+        may_hold
+    }
+
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
+        if self.holds_replies {
+            self.flush_soon();
+            ready!(self.poll_held_replies(cx))?;
+        }
         ready!(self.poll_interjection(cx))?;
         let (mut start, last) = (0, self.sent + WRITTEN_PER_TURN);
         for part in self.earlier.iter().map(|part| &part[..]).chain([&self.output[..]]) {
@@ -416,6 +447,21 @@ mod tests {
                 assert_eq!(connection.sent, turn * WRITTEN_PER_TURN);
             }
             assert!(sent(connection, client).await[5..] == body);
+        });
+    }
+
+    #[test]
+    fn replies_that_wait_for_the_next_flush_go_first_and_cannot_be_taken_back() {
+        baton_simhost::run(1, async {
+            let ((mut connection, client), mut expected) = (connection(), Vec::new());
+            connection.reply(Reply::BindComplete);
+            assert!(connection.flush_soon());
+            connection.reply(Reply::NoData);
+            connection.retract(0);
+            connection.reply(Reply::EmptyQuery);
+            encode::reply(&mut expected, Reply::BindComplete);
+            encode::reply(&mut expected, Reply::EmptyQuery);
+            assert_eq!(sent(connection, client).await, expected);
         });
     }
 

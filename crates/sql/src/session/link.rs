@@ -106,6 +106,7 @@ impl<'c> Link<'c> {
     }
 
     pub(super) fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
+        self.runner.env.connection.note_arrival();
         self.client.poll_receive(cx, &mut self.requests)
     }
 
@@ -232,6 +233,9 @@ impl<'c> Link<'c> {
         if self.notes.is_some() {
             self.append_note();
         }
+        if self.replies.is_ready() && self.has_next_exchange() && self.client.flush_soon() {
+            return Ok(());
+        }
         let (client, env) = (&mut *self.client, &self.runner.env);
         // A client that doesn't read must not keep a session that has been told to end.
         let flushing = poll_fn(|cx| match client.poll_flush(cx) {
@@ -246,6 +250,11 @@ impl<'c> Link<'c> {
             ready => ready,
         });
         Ok(await_client(self.runner, flushing).await?)
+    }
+
+    /// Whether all of another exchange has arrived.
+    fn has_next_exchange(&self) -> bool {
+        self.requests.iter().any(|request| matches!(request, Request::Sync))
     }
 
     /// Flushes while a statement may still have more to say, which is unconfirmed again.

@@ -319,6 +319,7 @@ impl Conversation<'_> {
         if self.link.replies.is_behind_commit() {
             self.answered_at = baton_host::now();
         }
+        env.connection.end_exchange();
         env.connection.forget_cancel();
         // Those of deferred triggers come after the last tag.
         self.link.send_notices();

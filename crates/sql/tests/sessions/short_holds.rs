@@ -403,3 +403,37 @@ fn a_block_whose_tags_have_missed_a_commit_cannot_end() {
         });
     }
 }
+
+/// The calls to storage for a `SELECT 1` that arrives with a commit, and for one that arrives after it.
+fn ticks_around_a_commit(bug: Option<&str>) -> [u64; 2] {
+    let story = async {
+        let node = Cluster::new().start_node(1).await;
+        let mut session = node.connect().await;
+        session.run("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+        let (write, read) =
+            (pipeline(&["UPDATE t SET id = id WHERE id = 1"]), pipeline(&["SELECT 1"]));
+        let mut ticks_for = async |arrivals: &[&[Request]]| {
+            let before = node.ticks();
+            for requests in arrivals {
+                session.send(requests.iter().cloned());
+                for _ in requests.iter().filter(|it| matches!(it, Request::Sync)) {
+                    assert!(!session.answer().await.contains("ERROR"));
+                }
+            }
+            node.ticks() - before
+        };
+        ticks_for(&[&write, &read]).await;
+        let alone = ticks_for(&[&write]).await;
+        let together = ticks_for(&[&[&write[..], &read[..]].concat()]).await;
+        [together - alone, ticks_for(&[&write, &read]).await - alone]
+    };
+    let config =
+        baton_simhost::Config { planted: bug.map(String::from), ..baton_simhost::Config::new(1) };
+    baton_simhost::run_with(config, story).output
+}
+
+#[test]
+fn a_commit_vouches_only_for_an_exchange_that_had_arrived_before_it() {
+    assert_eq!(ticks_around_a_commit(None), [0, 1]);
+    assert_eq!(ticks_around_a_commit(Some("rule-17-commit-vouches-for-a-later-request")), [0, 0]);
+}

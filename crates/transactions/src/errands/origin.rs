@@ -188,8 +188,10 @@ impl Connection {
             node.life.end(format_args!("it could not finish an errand: {error}"));
             OutcomeUnknown
         })?;
-        if matches!(delivery, Delivery::Declined(_)) {
-            self.0.leaves.borrow_mut().queued_since = Some(sent);
+        match delivery {
+            Delivery::Declined(_) => self.0.leaves.borrow_mut().queued_since = Some(sent),
+            Delivery::Committed(_) => self.note_committed_errand(),
+            Delivery::Read(_) => {}
         }
         match (promised, &delivery) {
             (Some(writer), Delivery::Committed(_)) => {
