@@ -95,6 +95,7 @@ pub fn run(options: Options) -> Result<()> {
     config.clients.fit_to_files(machine::most_files());
     memory::expect_huge_values();
     memory::prepare(config.cache.capacity_bytes);
+    memory::close_before_freeing(config.cache.capacity_bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());
         tls.renew_on_hangup(config.clients.tls.clone());

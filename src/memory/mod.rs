@@ -6,6 +6,7 @@
 
 mod arenas;
 mod mapped;
+mod outliver;
 mod thread_cache;
 
 use std::alloc::{GlobalAlloc, Layout};
@@ -243,7 +244,25 @@ pub fn prepare(cache_bytes: usize) {
     }
 }
 
-/// The same for storage, whose many threads use buffers of all sizes. If a small server kept the
+/// Has a node's sockets close as soon as it is killed, once its heap is large enough to delay that.
+pub fn close_before_freeing(cache_bytes: usize) {
+    const WORTH_A_PROCESS: usize = 2 << 30;
+    if cache_bytes > WORTH_A_PROCESS {
+        std::thread::spawn(|| {
+            while baton_host::resident_bytes() < Some(WORTH_A_PROCESS as u64) {
+                std::thread::sleep(Duration::from_secs(1));
+            }
+            if let Err(error) = outliver::start() {
+                tracing::warn!(%error, "a kill of this node will be noticed only once its memory is freed");
+            }
+            loop {
+                std::thread::park();
+            }
+        });
+    }
+}
+
+/// [`prepare`] for storage, whose many threads use buffers of all sizes. If a small server kept the
 /// holes that they leave, a bulk load would take it to twice the memory that it needs.
 pub fn prepare_storage(cache_bytes: usize) {
     match available() < 1 << 30 {
