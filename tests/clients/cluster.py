@@ -72,7 +72,7 @@ class Node:
 
     def pid(self) -> int:
         """Of the Baton node with this address."""
-        return int(self.run("pgrep", "-f", f" node .*--sql[ =]{self.host}:{self.port} "))
+        return int(self.run("pgrep", "-of", f" node .*--sql[ =]{self.host}:{self.port} "))
 
     def option(self, name: str) -> str:
         words = Path(f"/proc/{self.pid()}/cmdline").read_text().split("\0")
