@@ -14,7 +14,6 @@ use crate::commit::horizon::Horizon;
 use crate::commit::pipeline::Pipeline;
 use crate::commit::writers::Writers;
 use crate::errands::Errands;
-use crate::errands::scattering::Scattering;
 use crate::locks::groups::Groups;
 use crate::locks::line::Lines;
 use crate::locks::table_cells::StrongLocks;
@@ -95,7 +94,6 @@ pub struct Config {
     /// How many inserts must be waiting at one place on average, from several nodes, before they
     /// are posted.
     pub queue_for_posts: f32,
-    pub scattering: Scattering,
     /// How often the homes of contended leaves are reconsidered.
     pub placement_period: Duration,
 }
@@ -120,7 +118,6 @@ impl Default for Config {
             contended_rate: 10.0,
             locks_beside_additions: 1.0,
             queue_for_posts: 1.0,
-            scattering: Scattering { posts: 500.0, moves: 32.0, moves_to_a_stay: 3.5 },
             placement_period: Duration::from_millis(250),
         }
     }
@@ -142,7 +139,6 @@ impl Config {
             vacuum_delay: Duration::from_millis(500),
             locks_beside_additions: f32::INFINITY,
             queue_for_posts: 0.001,
-            scattering: Scattering { posts: 10.0, moves: 2.0, moves_to_a_stay: 1.0 },
             placement_period: Duration::from_millis(10),
             ..Self::default()
         }

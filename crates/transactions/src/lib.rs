@@ -59,7 +59,6 @@ pub use errands::hub_share::Load;
 pub use errands::origin::OutcomeUnknown;
 pub use errands::placement::Usage;
 pub use errands::routing::{Course, Route};
-pub use errands::scattering::Scattering;
 pub use error::{CommitError, Error, Result};
 pub use locks::advisory::{AdvisoryKey, AdvisoryMode};
 pub use locks::mode::{RowLock, TableLock};

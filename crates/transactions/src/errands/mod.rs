@@ -9,7 +9,6 @@
 //! - `placement`: which leaves are contended, and where their homes are.
 //! - `hub_share`: how many of them one home takes.
 //! - `post_homes`, `spots`: which places take posts, and what they are called.
-//! - `scattering`: which trees take posts in all their leaves.
 //! - `routing`, `sampling`: where each transaction runs and each post goes, and what the planner is told.
 //! - `origin`: sending an errand, and learning what became of it.
 //! - `home`: receiving one, and answering.
@@ -23,7 +22,6 @@ pub mod post_homes;
 pub mod receipts;
 pub mod routing;
 mod sampling;
-pub mod scattering;
 pub mod spots;
 
 use bytes::Bytes;

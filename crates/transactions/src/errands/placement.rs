@@ -11,13 +11,11 @@
 use std::time::Duration;
 
 use baton_model::{BlockId, HashMap, LifeId};
-use baton_tree::TreeId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::hub_share::{HubShare, Load};
-use super::post_homes::{PostPlanner, Purpose, Visit};
-use super::scattering::Scatterer;
+use super::post_homes::{PostPlanner, Visit};
 use crate::Config;
 
 /// Rates are averaged over about this many periods.
@@ -31,7 +29,6 @@ const INSEPARABLE: f32 = 20.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeafUse {
-    pub tree: TreeId,
     pub leaf: BlockId,
     pub usage: Usage,
 }
@@ -70,14 +67,12 @@ pub struct Plan {
     pub leaves: Vec<Placed>,
     /// The spots that take posts.
     pub posts: Vec<Placed>,
-    /// The trees whose other leaves take them too.
-    pub scattered: Vec<TreeId>,
     hub_share: HubShare,
 }
 
 impl Plan {
     pub fn is_empty(&self) -> bool {
-        self.leaves.is_empty() && self.posts.is_empty() && self.scattered.is_empty()
+        self.leaves.is_empty() && self.posts.is_empty()
     }
 }
 
@@ -173,7 +168,6 @@ pub struct Planner {
     /// Those of this period.
     loads: Vec<(LifeId, Load)>,
     posts: PostPlanner,
-    scatterer: Scatterer,
 }
 
 impl Planner {
@@ -196,23 +190,16 @@ impl Planner {
             hub_share: inherited.hub_share,
             loads: Vec::new(),
             posts: PostPlanner::new(config, &inherited.posts),
-            scatterer: Scatterer::new(config, &inherited.scattered),
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.heat.is_empty() && self.posts.is_idle() && self.scatterer.is_idle()
+        self.heat.is_empty() && self.posts.is_idle()
     }
 
     pub fn count(&mut self, member: LifeId, samples: &Samples) {
         self.loads.push((member, samples.load));
         self.posts.count(member, &samples.visits, samples.visit_weight);
-        for &Visit { tree, spot, purpose } in &samples.visits {
-            if !matches!(purpose, Purpose::Scan) {
-                let is_entry = matches!(purpose, Purpose::Entry);
-                self.scatterer.count(member, (tree, spot), samples.visit_weight, is_entry);
-            }
-        }
         let once = 1.0 / (MEMORY * self.period.as_secs_f32());
         samples.unfit.iter().for_each(|&leaf| self.heat.entry(leaf).or_default().locks += once);
         let rate = samples.weight as f32 * once;
@@ -222,10 +209,7 @@ impl Planner {
                 self.placed.get(&it.leaf).is_some_and(|home| home.attracts(it.usage))
             };
             let is_in_company = written.filter(must_meet).count() > 1;
-            for &LeafUse { tree, leaf, usage } in uses {
-                if usage != Usage::Read {
-                    self.scatterer.count(member, (tree, leaf), samples.weight, usage == Usage::Add);
-                }
+            for &LeafUse { leaf, usage } in uses {
                 self.all_uses += rate;
                 let (heat, writes) = (self.heat.entry(leaf).or_default(), usage != Usage::Read);
                 *match usage {
@@ -256,8 +240,7 @@ impl Planner {
             lead.fade(fade);
             *writes + *reads > forgotten
         });
-        let (posts, scattered) = (self.posts.plan(members, &plan), self.scatterer.plan());
-        Plan { posts, scattered, leaves: plan, hub_share: self.hub_share }
+        Plan { posts: self.posts.plan(members, &plan), leaves: plan, hub_share: self.hub_share }
     }
 
     fn hub(&self, members: &[LifeId]) -> Option<LifeId> {
@@ -338,11 +321,7 @@ mod tests {
     /// Has each of `writers` send each transaction 80 times a second, until the rates have settled.
     fn settle(planner: &mut Planner, writers: &[LifeId], transactions: &[&[u64]]) -> Plan {
         let usage = |leaf| if leaf < ADDED { Usage::Lock } else { Usage::Add };
-        let write = |&leaf: &u64| LeafUse {
-            tree: TreeId(1),
-            leaf: BlockId(leaf % ADDED),
-            usage: usage(leaf),
-        };
+        let write = |&leaf: &u64| LeafUse { leaf: BlockId(leaf % ADDED), usage: usage(leaf) };
         let transactions = transactions.iter().map(|it| it.iter().map(write).collect()).collect();
         let samples = Samples { weight: 20, transactions, ..Samples::default() };
         let period = |_| {

@@ -16,7 +16,6 @@
 use std::time::Duration;
 
 use baton_model::{BlockId, HashMap, LifeId};
-use baton_tree::TreeId;
 use serde::{Deserialize, Serialize};
 
 use super::placement::{Lead, MAX_PLACED, MEMORY, Placed};
@@ -32,7 +31,6 @@ const POSTS_IN_A_LOAN: f32 = 8.0;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Visit {
-    pub tree: TreeId,
     pub spot: BlockId,
     pub purpose: Purpose,
 }
@@ -186,11 +184,7 @@ mod tests {
             0 => Purpose::Entry,
             _ => Purpose::Insert(Duration::from_millis(millis)),
         };
-        let visit = |&(spot, millis)| Visit {
-            tree: TreeId(1),
-            spot: BlockId(spot),
-            purpose: purpose(millis),
-        };
+        let visit = |&(spot, millis)| Visit { spot: BlockId(spot), purpose: purpose(millis) };
         let visits = Vec::from_iter(spots.iter().map(visit));
         let mut planner = PostPlanner::new(&Config::default(), &[]);
         let period = |_| {
@@ -217,7 +211,7 @@ mod tests {
     fn a_spot_goes_to_the_one_member_that_scans_it() {
         let mut planner = PostPlanner::new(&Config::default(), &[]);
         let mut home_with = |scanners: &[LifeId]| {
-            let visit = |purpose| [Visit { tree: TreeId(1), spot: BlockId(1), purpose }];
+            let visit = |purpose| [Visit { spot: BlockId(1), purpose }];
             let period = |_| {
                 MEMBERS
                     .iter()

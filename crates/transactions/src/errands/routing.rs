@@ -41,7 +41,6 @@ pub struct Routing {
 struct Router {
     ranks: Arc<Ranks>,
     post_homes: Arc<Ranks>,
-    scattered: Vec<TreeId>,
     transactions: Sampler<LeafUses>,
     visits: Sampler<Visit>,
     unfit: Vec<BlockId>,
@@ -52,19 +51,7 @@ struct Router {
     hot_rows: HashMap<u64, BlockId>,
 }
 
-/// Where a row's additions go.
-enum Home {
-    Planned(Placed),
-    /// To the master of its leaf, since its tree is scattered.
-    Master,
-}
-
 impl Router {
-    fn home_of(&mut self, leaf: BlockId, row: (TreeId, &[u8])) -> Option<Home> {
-        let planned = self.placement_of(leaf, row).map(Home::Planned);
-        planned.or_else(|| self.scattered.contains(&row.0).then_some(Home::Master))
-    }
-
     fn placement_of(&mut self, leaf: BlockId, row: (TreeId, &[u8])) -> Option<Placed> {
         let row = self.hot_rows.hasher().hash_one(row);
         let Some(&(_, placed)) = self.ranks.get(&leaf) else {
@@ -95,12 +82,10 @@ impl Routing {
         let [ranks, post_homes] = [&plan.leaves, &plan.posts].map(|spots| -> Arc<Ranks> {
             Arc::new(spots.iter().enumerate().map(|(rank, it)| (it.leaf, (rank, *it))).collect())
         });
-        let takes_additions =
-            plan.leaves.iter().any(|it| it.takes_additions) || !plan.scattered.is_empty();
+        let takes_additions = plan.leaves.iter().any(|it| it.takes_additions);
         for router in &self.routers {
             let router = &mut *router.lock();
             router.takes_additions = takes_additions;
-            router.scattered.clone_from(&plan.scattered);
             (router.ranks, router.post_homes) = (ranks.clone(), post_homes.clone());
         }
         *self.plan.lock() = plan;
@@ -164,9 +149,7 @@ impl Route<'_> {
         if self.is_sampled {
             forest.refresh_parent(tree, key);
         }
-        forest
-            .guess_leaf(tree, key)
-            .inspect(|&leaf| self.add(LeafUse { tree: tree.id, leaf, usage }));
+        forest.guess_leaf(tree, key).inspect(|&leaf| self.add(LeafUse { leaf, usage }));
     }
 
     /// Adds the tree's edge, if that is where a new key goes.
@@ -178,7 +161,7 @@ impl Route<'_> {
     }
 
     pub fn add_edge(&mut self, tree: Tree) {
-        self.add(LeafUse { tree: tree.id, leaf: spots::edge(tree), usage: Usage::Lock });
+        self.add(LeafUse { leaf: spots::edge(tree), usage: Usage::Lock });
     }
 
     fn add(&mut self, new: LeafUse) {
@@ -221,13 +204,11 @@ pub enum Course {
 pub struct Target {
     pub home: LifeId,
     pub spot: BlockId,
-    /// The leaf that the key is thought to be in, if the home follows from that.
-    pub leaf: Option<BlockId>,
 }
 
 /// Times an insert that has been chosen for the sample.
 #[derive(Clone, Copy, Default)]
-pub struct Stopwatch(Option<(TreeId, BlockId, Instant)>);
+pub struct Stopwatch(Option<(BlockId, Instant)>);
 
 impl NodeState {
     /// `None` if that is this node.
@@ -248,50 +229,25 @@ impl NodeState {
 
     /// `None` unless the key's spot takes posts on another node, and its leaf is not here anyway.
     pub(crate) fn post_target(&self, tree: Tree, key: &[u8]) -> Option<Target> {
-        let routing = &self.errands.routing;
-        let (has_homes, is_scattered) = {
-            let router = routing.router();
-            (!router.post_homes.is_empty(), router.scattered.contains(&tree.id))
-        };
-        let (leaf, spot) = (has_homes || is_scattered).then(|| self.guess_spot(tree, key))??;
-        let placed = routing.router().post_homes.get(&spot).map(|it| it.1);
-        let target = match placed {
-            Some(placed) => Target { home: self.other_home_of(&placed)?, spot, leaf: None },
-            None if is_scattered => Target { home: self.master_of(leaf), spot, leaf: Some(leaf) },
-            None => return None,
-        };
-        (target.home != self.id && self.forest().try_write(tree, leaf, key).is_none())
-            .then_some(target)
+        if self.errands.routing.router().post_homes.is_empty() {
+            return None;
+        }
+        let (leaf, spot) = self.guess_spot(tree, key)?;
+        let (_, placed) = *self.errands.routing.router().post_homes.get(&spot)?;
+        let home = self.other_home_of(&placed)?;
+        self.forest().try_write(tree, leaf, key).is_none().then_some(Target { home, spot })
     }
 
-    /// `None` unless the key's leaf has a home, which may be this node.
+    /// `None` unless the key's leaf is contended. Its home may be this node.
     pub(crate) fn addition_target(&self, tree: Tree, key: &[u8]) -> Option<Target> {
+        let placed = self.placement_of(tree, key)?;
+        Some(Target { home: self.other_home_of(&placed).unwrap_or(self.id), spot: placed.leaf })
+    }
+
+    /// `None` unless the key's leaf is contended.
+    pub(crate) fn placement_of(&self, tree: Tree, key: &[u8]) -> Option<Placed> {
         let leaf = self.forest().guess_leaf(tree, key)?;
-        let home = match self.errands.routing.router().home_of(leaf, (tree.id, key))? {
-            Home::Planned(placed) => self.other_home_of(&placed).unwrap_or(self.id),
-            Home::Master => self.master_of(leaf),
-        };
-        Some(Target { home, spot: leaf, leaf: Some(leaf) })
-    }
-
-    /// Whether the key's leaf takes a pipeline's additions. `None` if it has no home.
-    pub(crate) fn takes_additions(&self, tree: Tree, key: &[u8]) -> Option<bool> {
-        let leaf = self.forest().guess_leaf(tree, key)?;
-        Some(match self.errands.routing.router().home_of(leaf, (tree.id, key))? {
-            Home::Planned(placed) => placed.takes_additions,
-            Home::Master => true,
-        })
-    }
-
-    pub(crate) fn is_contended(&self, tree: Tree, key: &[u8]) -> bool {
-        let router = || self.errands.routing.router();
-        let leaf = self.forest().guess_leaf(tree, key);
-        leaf.is_some_and(|leaf| router().placement_of(leaf, (tree.id, key)).is_some())
-    }
-
-    fn master_of(&self, leaf: BlockId) -> LifeId {
-        let view = self.life.view();
-        view.assignment(leaf.bucket(view.buckets.len())).master
+        self.errands.routing.router().placement_of(leaf, (tree.id, key))
     }
 
     /// Tells the planner of an addition that has had to take a lock.
@@ -311,20 +267,20 @@ impl NodeState {
     pub(crate) fn begin_visit(&self, tree: Tree, key: &[u8]) -> Stopwatch {
         let is_sampled = self.errands.routing.router().visits.chooses_next();
         let spot = is_sampled.then(|| self.guess_spot(tree, key)).flatten();
-        Stopwatch(spot.map(|(_, spot)| (tree.id, spot, baton_host::now())))
+        Stopwatch(spot.map(|(_, spot)| (spot, baton_host::now())))
     }
 
     pub(crate) fn end_visit(&self, Stopwatch(sampled): Stopwatch) {
-        if let Some((tree, spot, began)) = sampled {
+        if let Some((spot, began)) = sampled {
             let purpose = Purpose::Insert(began.elapsed());
-            self.errands.routing.router().visits.add(Visit { tree, spot, purpose });
+            self.errands.routing.router().visits.add(Visit { spot, purpose });
         }
     }
 
     /// Counts an insert whose statement would not wait for a post.
     pub(crate) fn note_deferrable(&self, tree: Tree, key: &[u8]) {
-        if let Stopwatch(Some((tree, spot, _))) = self.begin_visit(tree, key) {
-            self.errands.routing.router().visits.add(Visit { tree, spot, purpose: Purpose::Entry });
+        if let Stopwatch(Some((spot, _))) = self.begin_visit(tree, key) {
+            self.errands.routing.router().visits.add(Visit { spot, purpose: Purpose::Entry });
         }
     }
 
@@ -334,7 +290,7 @@ impl NodeState {
         if !router.post_homes.is_empty() && router.visits.chooses_next() {
             let spot = spots::of(tree, key, bounds);
             if router.post_homes.contains_key(&spot) {
-                router.visits.add(Visit { tree: tree.id, spot, purpose: Purpose::Scan });
+                router.visits.add(Visit { spot, purpose: Purpose::Scan });
             }
         }
     }

@@ -47,7 +47,7 @@ impl Transaction {
     /// [`Self::begin_tail`].
     pub fn foresee(&self, tree: Tree, key: &[u8]) {
         let mut outlook = self.0.outlook.borrow_mut();
-        if self.node().takes_additions(tree, key).unwrap_or(outlook.is_in_tail) {
+        if self.node().placement_of(tree, key).map_or(outlook.is_in_tail, |it| it.takes_additions) {
             outlook.foreseen.push((tree, key.into()));
         }
     }

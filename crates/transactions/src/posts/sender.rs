@@ -279,8 +279,7 @@ impl NodeState {
                 Some(other) => unreachable!("sent a post, and got {other:?}"),
                 None => return Ok(None),
             };
-            let has_split = target.leaf.zip(applied.leaves.first()).is_some_and(|(a, b)| a != *b);
-            if has_split || applied.spot.is_some_and(|spot| spot != target.spot) {
+            if applied.spot.is_some_and(|spot| spot != target.spot) {
                 node.renew_way_to(post.tree, post.changes[0].0.clone());
             }
             if applied.leaves.len() < post.changes.len() {

@@ -128,7 +128,8 @@ impl Requester<'_> {
         let is_covered = |(xid, held): (Xid, Mode)| xid == locker.xid && held.covers(mode);
         if !can_be_grouped(mode)
             || cell.locks().any(is_covered)
-            || cell.locks().all(|(_, held)| held != mode) && !self.node.is_contended(tree, key)
+            || cell.locks().all(|(_, held)| held != mode)
+                && self.node.placement_of(tree, key).is_none()
         {
             return Ok(false);
         } else if self.join_group(cell)? {
