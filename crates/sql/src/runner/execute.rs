@@ -223,7 +223,9 @@ impl Runner {
     ) -> Option<(Arc<Plan>, transactions::Statement)> {
         let env = &self.env;
         let (statement, plan) = (env.last_read.take()?, prepared.last_plan()?);
-        let timed = env.session.settings.borrow().current.statement_timeout.is_some();
+        // A guest's timeout only sends its errand back.
+        let timed = env.session.settings.borrow().current.statement_timeout.is_some()
+            && !env.connection.is_errand();
         if timed
             || env.connection.check().is_err()
             || plan.prepared.may_write()

@@ -90,7 +90,8 @@ impl Database {
 }
 
 impl Connection {
-    pub(crate) fn is_errand(&self) -> bool {
+    /// Whether it runs another node's transactions.
+    pub fn is_errand(&self) -> bool {
         self.0.session.errand.load(Ordering::Relaxed) != 0
     }
 

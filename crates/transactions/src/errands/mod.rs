@@ -8,7 +8,7 @@
 //!
 //! - `placement`: which leaves are contended, and where their homes are.
 //! - `hub_share`: how many of them one home takes.
-//! - `post_homes`, `spots`: which places take posts, and what they are called.
+//! - `post_homes`, `spots`, `trail`: which places take posts, what they are called, and which keys they have.
 //! - `routing`, `sampling`: where each transaction runs and each post goes, and what the planner is told.
 //! - `origin`: sending an errand, and learning what became of it.
 //! - `home`: receiving one, and answering.
@@ -23,6 +23,7 @@ pub mod receipts;
 pub mod routing;
 mod sampling;
 pub mod spots;
+mod trail;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,6 @@
 //! Every period, each member sends that planner a bounded sample of its transactions' leaves, and
 //! the planner sends back the plan if it has changed. An idle cluster falls silent.
 
-use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
 
 use baton_host::Instant;
@@ -17,11 +16,11 @@ use super::placement::{LeafUse, LeafUses, Placed, Plan, Planner, Samples, Usage}
 use super::post_homes::{Purpose, Visit};
 use super::sampling::{SAMPLES, Sampler};
 use super::spots;
+use super::trail::Trail;
 use crate::database::NodeState;
 use crate::peers::Message;
+use crate::spans::successor;
 use crate::{Database, Result};
-
-const MOST_HOT_ROWS: usize = 4096;
 
 /// Spots by their names, each with its rank from the hottest.
 type Ranks = HashMap<BlockId, (usize, Placed)>;
@@ -46,23 +45,26 @@ struct Router {
     unfit: Vec<BlockId>,
     /// Whether any leaf does.
     takes_additions: bool,
-    /// The leaves that hot rows were last found in, by the hashes of their keys. A row's leaf splits as its
-    /// additions fill it, and all nodes would fetch the new one until that had a home.
-    hot_rows: HashMap<u64, BlockId>,
+    row_trail: Trail,
+    spot_trail: Trail,
 }
 
-impl Router {
-    fn placement_of(&mut self, leaf: BlockId, row: (TreeId, &[u8])) -> Option<Placed> {
-        let row = self.hot_rows.hasher().hash_one(row);
-        let Some(&(_, placed)) = self.ranks.get(&leaf) else {
-            return Some(self.ranks.get(self.hot_rows.get(&row)?)?.1);
-        };
-        if self.hot_rows.len() == MOST_HOT_ROWS {
-            self.hot_rows.clear();
-        }
-        self.hot_rows.insert(row, leaf);
-        Some(placed)
+/// The plan's entry for a key, given its leaf's fences and its place's name if those can be guessed.
+fn find_placed(
+    ranks: &Ranks,
+    trail: &mut Trail,
+    (tree, key): (TreeId, &[u8]),
+    place: Option<(Bounds<'_>, BlockId)>,
+) -> Option<Placed> {
+    if let Some((bounds, name)) = place
+        && let Some(&(_, placed)) = ranks.get(&name)
+    {
+        trail.note(baton_host::now(), tree, bounds, name);
+        return Some(placed);
     }
+    let (_, placed) = ranks.get(&trail.find(baton_host::now, tree, key)?)?;
+    baton_host::rare!("post: it follows a leaf that has split");
+    Some(*placed)
 }
 
 impl Default for Routing {
@@ -229,12 +231,20 @@ impl NodeState {
 
     /// `None` unless the key's spot takes posts on another node, and its leaf is not here anyway.
     pub(crate) fn post_target(&self, tree: Tree, key: &[u8]) -> Option<Target> {
-        if self.errands.routing.router().post_homes.is_empty() {
+        if self.errands.routing.router().post_homes.is_empty() || tree.is_fixed() {
             return None;
         }
-        let (leaf, spot) = self.guess_spot(tree, key)?;
-        let (_, placed) = *self.errands.routing.router().post_homes.get(&spot)?;
-        let home = self.other_home_of(&placed)?;
+        let find = |place: Option<(Bounds<'_>, BlockId)>| {
+            let Router { post_homes, spot_trail, .. } = &mut *self.errands.routing.router();
+            find_placed(post_homes, spot_trail, (tree.id, key), place)
+        };
+        let found = self.forest().guess_bounds(tree, key, |bounds| {
+            let spot = spots::of(tree, key, bounds);
+            (bounds.leaf, spot, find(Some((bounds, spot))))
+        });
+        // The holder's answer will then name another spot, which has the way to the leaf renewed.
+        let (leaf, spot, placed) = found.unwrap_or_else(|| (tree.root, BlockId(0), find(None)));
+        let home = self.other_home_of(&placed?)?;
         self.forest().try_write(tree, leaf, key).is_none().then_some(Target { home, spot })
     }
 
@@ -246,8 +256,14 @@ impl NodeState {
 
     /// `None` unless the key's leaf is contended.
     pub(crate) fn placement_of(&self, tree: Tree, key: &[u8]) -> Option<Placed> {
-        let leaf = self.forest().guess_leaf(tree, key)?;
-        self.errands.routing.router().placement_of(leaf, (tree.id, key))
+        let find = |bounds: Bounds<'_>| {
+            let Router { ranks, row_trail, .. } = &mut *self.errands.routing.router();
+            find_placed(ranks, row_trail, (tree.id, key), Some((bounds, bounds.leaf)))
+        };
+        self.forest().guess_bounds(tree, key, find).unwrap_or_else(|| {
+            let (leaf, high) = (self.forest().guess_leaf(tree, key)?, successor(key));
+            find(Bounds { leaf, low: key, high: Some(&high) })
+        })
     }
 
     /// Tells the planner of an addition that has had to take a lock.
