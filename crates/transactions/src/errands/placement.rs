@@ -20,6 +20,10 @@ use crate::Config;
 
 /// Rates are averaged over about this many periods.
 pub const MEMORY: f32 = 16.0;
+/// A load of this many uses a second makes queues before the averages have caught up with it.
+const HEAVY: f32 = 4000.0;
+/// Until they have, its samples count up to this many times.
+const MOST_HASTE: f32 = 4.0;
 pub const MAX_PLACED: usize = 1024;
 /// The hub takes leaves that are in company for this share of their writes. It is a share and not a
 /// rate, so that a cluster that slows down keeps the plan that will speed it up again.
@@ -197,6 +201,24 @@ impl Planner {
         self.heat.is_empty() && self.posts.is_idle()
     }
 
+    /// Makes one period's samples count for more if a heavy load has just begun.
+    pub fn hasten<'s>(&self, period: impl Iterator<Item = &'s mut Samples>) {
+        let period = Vec::from_iter(period);
+        let uses = |it: &&mut Samples| {
+            it.weight as f32 * it.transactions.iter().map(LeafUses::len).sum::<usize>() as f32
+        };
+        let rate = period.iter().map(uses).sum::<f32>() / self.period.as_secs_f32();
+        // That brings the averages up to three quarters of this period's rates.
+        let haste = (MEMORY * (0.75 - self.all_uses / rate)).min(MOST_HASTE) as u32;
+        // No leaf gets a home for fewer than three samples.
+        let heaviest = (self.threshold * MEMORY * self.period.as_secs_f32() / 3.0) as u32;
+        for samples in period.into_iter().filter(|_| rate >= HEAVY && haste > 1) {
+            for weight in [&mut samples.weight, &mut samples.visit_weight] {
+                *weight = (*weight * haste).min(heaviest).max(*weight);
+            }
+        }
+    }
+
     pub fn count(&mut self, member: LifeId, samples: &Samples) {
         self.loads.push((member, samples.load));
         self.posts.count(member, &samples.visits, samples.visit_weight);
@@ -362,6 +384,26 @@ mod tests {
     #[test]
     fn a_leaf_that_one_member_writes_needs_no_home() {
         assert_eq!(settle(&mut planner(), &MEMBERS[2..3], &[&[1]]).leaves, []);
+    }
+
+    #[test]
+    fn a_heavy_load_has_homes_for_its_lukewarm_leaves_after_one_period() {
+        let placed_beside = |cold: u64| {
+            let leaves = [0; 5].into_iter().chain(1..=cold).map(BlockId);
+            let transactions =
+                leaves.map(|leaf| [LeafUse { leaf, usage: Usage::Add }].into_iter().collect());
+            let transactions: Vec<_> = transactions.collect();
+            let samples =
+                |_| Samples { weight: 1, transactions: transactions.clone(), ..Samples::default() };
+            let (mut planner, mut period) = (planner(), MEMBERS.map(samples));
+            planner.hasten(period.iter_mut());
+            MEMBERS
+                .iter()
+                .zip(&period)
+                .for_each(|(&member, samples)| planner.count(member, samples));
+            planner.plan(&MEMBERS).leaves.len()
+        };
+        assert_eq!([placed_beside(10), placed_beside(300)], [0, 1]);
     }
 
     #[test]

@@ -327,8 +327,10 @@ impl NodeState {
                 continue;
             }
             let planner = planner.get_or_insert_with(|| Planner::new(config, &routing.plan.lock()));
-            let arrivals = std::mem::take(&mut *routing.arrivals.lock());
-            for (from, samples) in arrivals.into_iter().chain([(self.id, samples)]) {
+            let mut arrivals = std::mem::take(&mut *routing.arrivals.lock());
+            arrivals.push((self.id, samples));
+            planner.hasten(arrivals.iter_mut().map(|(_, samples)| samples));
+            for (from, samples) in arrivals {
                 planner.count(from, &samples);
                 baton_host::yield_now().await;
             }
