@@ -262,3 +262,10 @@ Rows now [spill](spilling.md), so three tests that expected a refusal changed:
 - `sessions/portals.rs` expects a `SCROLL` cursor to keep 160 MB, and not `54000`.
 - `cli/memory.rs` lets its sort end at the spill limit or in `53200`, and then requires `53200` of an `IN` over the same rows.
 | `compare/src/regress/mod.rs` | Temporary tables are no longer turned into ordinary ones. | Stricter. Only its author has checked, and only on `temp`, `async`, `database` and `plancache`. |
+## With folding in any order
+
+| Test | What changed | Verdict |
+|-|-|-|
+| transactions `a_fold_does_not_pass_a_commit_whose_ending_is_late`, `a_fold_stops_at_its_snapshot` | A fold may now pass such a commit, so they have new names, and wait for a fold and not for a round. Each keeps its faults and its balances, and the first checks more. Four planted bugs of the old order went, and four came. | Meant to be as strict. Only its author has checked. |
+| `row/addition/tests.rs` | A fold knows a random subset of the commits, and has no snapshot. A pending addition may be older than a version. Every snapshot's sum is checked as before. | The same |
+| `locks/tests/exhaustive` | A later reader has a higher ticket, as in the cache. | The same |
