@@ -13,6 +13,7 @@ use crate::folder::{DEFAULT_FOLDER, Folder};
 use crate::machine::unless;
 
 pub const SECRET: &str = "BATON_SECRET";
+pub const OTHER_SECRET: &str = "BATON_OTHER_SECRET";
 pub const PASSWORD: &str = "BATON_PASSWORD";
 pub const CREATE: &str = "BATON_CREATE";
 const ENCRYPT_LOOPBACK: &str = "BATON_ENCRYPT_LOOPBACK";
@@ -20,6 +21,7 @@ const ENCRYPT_LOOPBACK: &str = "BATON_ENCRYPT_LOOPBACK";
 pub const ENVIRONMENT: &str = "\
 Environment:
   BATON_SECRET            What storage, nodes and commands prove to each other
+  BATON_OTHER_SECRET      A second secret to accept, while one replaces the other
   BATON_PASSWORD          The first password of the superuser `baton`
   BATON_CREATE            Set to 1 to let storage make a new database, like --create
   BATON_ENCRYPT_LOOPBACK  Set to 1 to encrypt all traffic on loopback too, clients' included
@@ -47,7 +49,10 @@ pub fn encrypts_loopback() -> bool {
 }
 
 pub fn secret_from(text: &str) -> Secret {
-    let secret = Secret::new(text);
+    let secret = match variable(OTHER_SECRET) {
+        Some(other) => Secret::new(text).also_accepting(&other),
+        None => Secret::new(text),
+    };
     if encrypts_loopback() { secret.encrypting_loopback() } else { secret }
 }
 

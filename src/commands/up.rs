@@ -16,7 +16,7 @@ use super::{remark, say};
 use crate::folder::{DEFAULT_FOLDER, Folder};
 use crate::machine::{self, unless};
 use crate::memory;
-use crate::options::{self, CREATE, PASSWORD, SECRET, Spreading};
+use crate::options::{self, CREATE, OTHER_SECRET, PASSWORD, SECRET, Spreading};
 use crate::supervisor::Process;
 
 /// Where the other ports are, if they are free, counted from each node's SQL port.
@@ -232,7 +232,8 @@ impl Plan {
         let (Self { proxy, proxy_http, .. }, nodes) = (self, self.hosts());
         let words = format!("proxy --listen {proxy} --nodes {nodes} --http {proxy_http}");
         // It must not inherit what it has no need to know.
-        processes.push(start("proxy".into(), words, None, &[(SECRET, ""), (PASSWORD, "")])?);
+        let withheld = [SECRET, OTHER_SECRET, PASSWORD].map(|name| (name, ""));
+        processes.push(start("proxy".into(), words, None, &withheld)?);
         Ok(processes)
     }
 

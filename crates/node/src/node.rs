@@ -166,7 +166,7 @@ impl Node {
         engine.log_statements_from(config.slow_statement_ms);
         let secret = config.membership.secret.clone();
         config.clients.decoy_key = secret.token("unknown users");
-        config.clients.ticket_key = Some(secret.token("tickets"));
+        config.clients.ticket_key = Some(secret.for_purpose("tickets"));
         let (membership, changes, check_pacing, parts) = Default::default();
         let started = baton_host::now();
         let state = Arc::new(State {

@@ -51,7 +51,7 @@ pub struct Config {
     pub decoy_key: String,
     /// Seals the tickets by which proxies resume sessions. Every node needs the same secret one, and
     /// with none a node takes only its own.
-    pub ticket_key: Option<String>,
+    pub ticket_key: Option<baton_wire::Secret>,
     pub proxies: ProxyCertificates,
 }
 

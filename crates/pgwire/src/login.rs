@@ -32,8 +32,8 @@ pub struct Login {
 impl Login {
     pub fn new(engine: Arc<Engine>, config: Config) -> Self {
         let decoy_key = hmac::Key::new(hmac::HMAC_SHA256, config.decoy_key.as_bytes());
-        let random = || format!("{:?}", random::<32>());
-        let tickets = Tickets(Secret::new(&config.ticket_key.clone().unwrap_or_else(random)));
+        let random = || Secret::new(&format!("{:?}", random::<32>()));
+        let tickets = Tickets(config.ticket_key.clone().unwrap_or_else(random));
         let proxies = config.proxies.clone();
         Self { engine, reception: Reception::new(config), decoy_key, tickets, proxies }
     }

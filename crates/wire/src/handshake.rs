@@ -153,21 +153,40 @@ async fn prove(
     stream.write_all(&ours).await?;
     let theirs = read_hello(stream, &ours, protocol).await?;
 
-    let hellos = if side == Side::Dialer { [ours, theirs] } else { [theirs, ours] }.concat();
-    let mut exchange = Exchange::new(secret, &hellos, side == Side::Dialer);
-    if side == Side::Dialer {
-        stream.write_all(&exchange.prove()).await?;
-    }
-    let verdict = exchange.verify(&read(stream).await?);
-    if side == Side::Listener {
-        // A false proof tells the dialer what is wrong, where closing would look like an outage.
-        stream.write_all(&if verdict.is_ok() { exchange.prove() } else { [0; PROOF] }).await?;
-    }
-    verdict?;
+    let exchange = match side {
+        Side::Dialer => prove_first(stream, secret, &[ours, theirs].concat()).await?,
+        Side::Listener => prove_second(stream, secret, &[theirs, ours].concat()).await?,
+    };
     // A process may exit for this, so it is believed only of one that has proved the secret.
     let [oldest, newest] = LEVELS.map(|at| Level(number_at(&theirs, at)));
     protocol.levels.require_any(Levels { oldest, newest }, "the other side")?;
     Ok((flags | theirs[FLAGS], exchange.keys()))
+}
+
+async fn prove_first(
+    stream: &mut TcpStream,
+    secret: &Secret,
+    hellos: &[u8],
+) -> Result<Exchange, WireError> {
+    let mut exchange = Exchange::new(&secret.own, hellos, true);
+    stream.write_all(&exchange.prove()).await?;
+    exchange.verify(&read(stream).await?).map(|()| exchange)
+}
+
+/// Proves whichever of the accepted secrets the dialer has proved.
+async fn prove_second(
+    stream: &mut TcpStream,
+    secret: &Secret,
+    hellos: &[u8],
+) -> Result<Exchange, WireError> {
+    let proof = read(stream).await?;
+    let mut matched = secret.accepted().find_map(|key| {
+        let mut exchange = Exchange::new(key, hellos, false);
+        exchange.verify(&proof).is_ok().then_some(exchange)
+    });
+    // A false proof tells the dialer what is wrong, where closing would look like an outage.
+    stream.write_all(&matched.as_mut().map_or([0; PROOF], Exchange::prove)).await?;
+    matched.ok_or(WireError::WrongSecret)
 }
 
 fn hello(protocol: Protocol, flags: u8) -> [u8; HELLO] {

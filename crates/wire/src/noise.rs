@@ -10,7 +10,8 @@ use snow::resolvers::{CryptoResolver, DefaultResolver, RingResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
-use crate::{Secret, WireError};
+use crate::WireError;
+use crate::secret::Key;
 
 const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// A public key and a tag.
@@ -20,7 +21,7 @@ pub(crate) struct Exchange(Box<HandshakeState>);
 
 impl Exchange {
     /// A proof holds only for these `hellos`, whose nonces keep it from being replayed.
-    pub fn new(secret: &Secret, hellos: &[u8], is_dialer: bool) -> Self {
+    pub fn new(secret: &Key, hellos: &[u8], is_dialer: bool) -> Self {
         let key = secret.derive("handshake", &[]);
         let build = || {
             let builder = Builder::with_resolver(PATTERN.parse()?, Box::new(Primitives));
@@ -80,7 +81,7 @@ mod tests {
     use super::*;
 
     fn pair(hellos: [&[u8]; 2]) -> [Exchange; 2] {
-        [0, 1].map(|side| Exchange::new(&Secret::new("secret"), hellos[side], side == 0))
+        [0, 1].map(|side| Exchange::new(&crate::Secret::new("secret").own, hellos[side], side == 0))
     }
 
     fn agree() -> [[u8; 32]; 2] {

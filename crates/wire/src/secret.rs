@@ -1,4 +1,7 @@
 //! The cluster's shared secret, and the proofs and keys that come from it.
+//!
+//! While the secret is being replaced, a process also accepts a second one. It proves and seals with its
+//! own alone, so every process must accept the new secret before the first one uses it.
 
 use std::sync::Arc;
 
@@ -12,17 +15,32 @@ const PROOF: usize = 32;
 
 #[derive(Clone)]
 pub struct Secret {
-    key: hmac::Key,
-    datagrams: Arc<LessSafeKey>,
+    pub(crate) own: Arc<Key>,
+    other: Option<Arc<Key>>,
     pub(crate) encrypt_loopback: bool,
+}
+
+pub(crate) struct Key {
+    root: hmac::Key,
+    datagrams: LessSafeKey,
 }
 
 impl Secret {
     pub fn new(text: &str) -> Self {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, text.as_bytes());
-        let derived = hmac::sign(&key, &labelled("datagram", &[]));
-        let cipher = UnboundKey::new(&AES_256_GCM, derived.as_ref()).expect("it has 256 bits");
-        Self { key, datagrams: Arc::new(LessSafeKey::new(cipher)), encrypt_loopback: false }
+        Self { own: Key::new(text), other: None, encrypt_loopback: false }
+    }
+
+    /// Also accepts what is proved or sealed with the secret `text`.
+    #[must_use]
+    pub fn also_accepting(self, text: &str) -> Self {
+        Self { other: Some(Key::new(text)), ..self }
+    }
+
+    /// A secret for one lesser purpose, which is replaced along with this one.
+    #[must_use]
+    pub fn for_purpose(&self, purpose: &str) -> Self {
+        let lesser = |key: &Arc<Key>| Key::new(&key.token(purpose));
+        Self { own: lesser(&self.own), other: self.other.as_ref().map(lesser), ..*self }
     }
 
     /// Encrypts every connection made with this secret, even one that stays on the machine.
@@ -38,42 +56,63 @@ impl Secret {
     pub fn seal(&self, message: &impl Serialize) -> Vec<u8> {
         let mut datagram = Vec::with_capacity(256);
         encode(message, &mut datagram);
-        let nonce = *self.derive("nonce", &datagram).first_chunk().expect("a hash is longer");
+        let nonce = *self.own.derive("nonce", &datagram).first_chunk().expect("a hash is longer");
         let unique = Nonce::assume_unique_for_key(nonce);
-        let sealed = self.datagrams.seal_in_place_append_tag(unique, Aad::empty(), &mut datagram);
+        let sealed =
+            self.own.datagrams.seal_in_place_append_tag(unique, Aad::empty(), &mut datagram);
         sealed.expect("a datagram is within AES-GCM's limit");
         datagram.extend(nonce);
         datagram
     }
 
-    /// The message in `datagram`, if it was sealed with this secret. It is decrypted where it lies.
+    /// The message in `datagram`, if an accepted secret has sealed it. It is decrypted where it lies.
     pub fn open<'a, T: Deserialize<'a>>(&self, datagram: &'a mut [u8]) -> Option<T> {
-        let (sealed, nonce) = datagram.split_last_chunk_mut::<NONCE_LEN>()?;
-        let nonce = Nonce::assume_unique_for_key(*nonce);
-        decode(self.datagrams.open_in_place(nonce, Aad::empty(), sealed).ok()?).ok()
+        // A failed attempt wipes the bytes, so the second secret is tried on a copy.
+        let other = self.other.as_ref().filter(|key| key.open(&mut datagram.to_vec()).is_some());
+        decode(other.unwrap_or(&self.own).open(datagram)?).ok()
     }
 
     /// A password for one lesser purpose, from which the secret cannot be worked out.
     pub fn token(&self, purpose: &str) -> String {
-        let bytes = self.derive("token", purpose.as_bytes());
-        bytes[..16].iter().map(|byte| format!("{byte:02x}")).collect()
+        self.own.token(purpose)
     }
 
     /// Compares in constant time.
     pub fn is_token(&self, purpose: &str, offered: &str) -> bool {
-        let expected = self.derive("comparison", self.token(purpose).as_bytes());
-        self.is_proof("comparison", offered.as_bytes(), &expected)
+        self.accepted().any(|key| {
+            let expected = key.derive("comparison", key.token(purpose).as_bytes());
+            hmac::verify(&key.root, &labelled("comparison", offered.as_bytes()), &expected).is_ok()
+        })
+    }
+
+    pub(crate) fn accepted(&self) -> impl Iterator<Item = &Arc<Key>> {
+        std::iter::once(&self.own).chain(&self.other)
+    }
+}
+
+impl Key {
+    fn new(text: &str) -> Arc<Self> {
+        let root = hmac::Key::new(hmac::HMAC_SHA256, text.as_bytes());
+        let derived = hmac::sign(&root, &labelled("datagram", &[]));
+        let cipher = UnboundKey::new(&AES_256_GCM, derived.as_ref()).expect("it has 256 bits");
+        Arc::new(Self { root, datagrams: LessSafeKey::new(cipher) })
+    }
+
+    fn open<'a>(&self, datagram: &'a mut [u8]) -> Option<&'a mut [u8]> {
+        let (sealed, nonce) = datagram.split_last_chunk_mut::<NONCE_LEN>()?;
+        let nonce = Nonce::assume_unique_for_key(*nonce);
+        self.datagrams.open_in_place(nonce, Aad::empty(), sealed).ok()
+    }
+
+    fn token(&self, purpose: &str) -> String {
+        let bytes = self.derive("token", purpose.as_bytes());
+        bytes[..16].iter().map(|byte| format!("{byte:02x}")).collect()
     }
 
     /// A value that only holders of the secret can compute, and that is different for each purpose.
     pub(crate) fn derive(&self, purpose: &str, input: &[u8]) -> [u8; PROOF] {
-        let tag = hmac::sign(&self.key, &labelled(purpose, input));
+        let tag = hmac::sign(&self.root, &labelled(purpose, input));
         tag.as_ref().try_into().expect("SHA-256 has 32 bytes")
-    }
-
-    /// Compares in constant time.
-    fn is_proof(&self, purpose: &str, input: &[u8], proof: &[u8; PROOF]) -> bool {
-        hmac::verify(&self.key, &labelled(purpose, input), proof).is_ok()
     }
 }
 
@@ -98,6 +137,18 @@ mod tests {
         assert!(!secret.is_token("page", &secret.token("other")));
         assert!(!secret.is_token("page", &Secret::new("two").token("page")));
         assert!(!secret.is_token("page", ""));
+    }
+
+    #[test]
+    fn a_second_secret_is_accepted_and_never_used() {
+        let [old, new] = ["old", "new"].map(|text| Secret::new(text).for_purpose("tickets"));
+        let both = Secret::new("old").also_accepting("new").for_purpose("tickets");
+        for one in [&old, &new] {
+            assert_eq!(both.open(&mut one.seal(&7)), Some(7));
+            assert!(both.is_token("page", &one.token("page")));
+        }
+        assert_eq!([old, new].map(|one| one.open(&mut both.seal(&7))), [Some(7), None]);
+        assert_eq!(both.open::<i32>(&mut Secret::new("old").seal(&7)), None);
     }
 
     #[test]
