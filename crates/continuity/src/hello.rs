@@ -5,14 +5,15 @@ use std::net::SocketAddr;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use baton_model::{Levels, WrongLevel};
 use serde::{Deserialize, Serialize};
 
-use crate::PublicKey;
+use crate::{Blob, PublicKey};
 
 /// The option's name. A proxy must drop it from its clients' startup packets.
 pub const OPTION: &str = "_pq_.baton";
 
-/// The option's value, as `Display` spells it.
+/// The option's value, as `Display` spells it. That begins with the proxy's levels in every release.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hello {
     /// The other parameters are a client's, whose log-in the proxy relays as it is.
@@ -37,15 +38,20 @@ pub enum Hello {
 }
 
 impl Hello {
-    pub fn parse(value: &str) -> Option<Self> {
-        crate::decode(&BASE64.decode(value).ok()?)
+    /// `None` if it is malformed. The error is worded for the proxy, which has no level in common with
+    /// this process.
+    pub fn parse(value: &str) -> Option<Result<Self, WrongLevel>> {
+        let bytes = BASE64.decode(value).ok()?;
+        let (levels, Blob(hello)): (Levels, _) = crate::decode(&bytes)?;
+        levels.require_any(Levels::ours(), "the node").map(|()| crate::decode(hello)).transpose()
     }
 }
 
 impl fmt::Display for Hello {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut encoded = Vec::new();
-        baton_wire::encode(self, &mut encoded);
+        let (mut hello, mut encoded) = (Vec::new(), Vec::new());
+        baton_wire::encode(self, &mut hello);
+        baton_wire::encode(&(Levels::ours(), Blob(&hello)), &mut encoded);
         f.write_str(&BASE64.encode(encoded))
     }
 }

@@ -19,6 +19,9 @@
 //!    then runs anything.** So the proxy may resume whenever it likes, and a false suspicion is
 //!    harmless.
 //!
+//! `baton finalize` knows of no proxies, so these messages are written at the newest level that the proxy
+//! and the node share. What the proxy only keeps for the next node is written at the view's.
+//!
 //! Any client can speak this protocol, so a node believes nothing in it that would widen a role's rights.
 
 mod hello;
@@ -81,7 +84,7 @@ mod tests {
             client,
             end_point: Some(vec![0; 32]),
         };
-        assert_eq!(Hello::parse(&hello.to_string()), Some(hello));
+        assert_eq!(Hello::parse(&hello.to_string()), Some(Ok(hello)));
         assert_eq!(Hello::parse("yes"), None);
     }
 

@@ -37,4 +37,4 @@ pub use time::{
 pub use until::{until, until_true};
 
 #[doc(hidden)]
-pub use marks::{SIMULATION, is_planted, observe, reach};
+pub use marks::{SIMULATION, is_planted, observe, reach, releases_ahead};

@@ -32,6 +32,12 @@ macro_rules! observe {
 
 pub const SIMULATION: bool = cfg!(feature = "simulation");
 
+/// How many releases after this one the process plays. Constant zero in the shipped program.
+#[inline(always)]
+pub fn releases_ahead() -> u32 {
+    if SIMULATION { with(|platform| platform.releases_ahead()) } else { 0 }
+}
+
 pub fn observe(name: &'static str, numbers: &[u64]) {
     with(|platform| platform.observe(name, numbers));
 }

@@ -54,6 +54,9 @@ pub trait Platform {
     fn is_planted(&self, _bug: &'static str) -> bool {
         false
     }
+    fn releases_ahead(&self) -> u32 {
+        0
+    }
 }
 
 pub trait Listener: Send + Sync {

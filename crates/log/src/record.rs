@@ -5,7 +5,7 @@
 //! the length of its edits (4) and the edits, all little-endian. Storage keeps or loses an append
 //! whole, so changes that share one are atomic (rule 7).
 
-use baton_model::{BlockId, Lsn, Page, Version};
+use baton_model::{BlockId, Lsn, Page, Version, rehearsal};
 use baton_storage::Frontier;
 
 const FORMAT: u8 = 3;
@@ -151,7 +151,8 @@ impl<'a> Append<'a> {
     }
 
     pub fn decode(mut append: &'a [u8]) -> Result<Self, BadRecord> {
-        let ([format], early_end) = (array(&mut append)?, BadRecord("it ends early"));
+        let [format, at @ ..] = rehearsal::read_header::<9>(array(&mut append)?);
+        let early_end = BadRecord("it ends early");
         let frontier = match format {
             FORMAT => {
                 let (mut rest, len) = append.split_last_chunk().ok_or(early_end.clone())?;
@@ -162,7 +163,7 @@ impl<'a> Append<'a> {
             FORMAT_WITHOUT_FRONTIER => &[],
             _ => return Err(BadRecord("its format is not one that this release reads")),
         };
-        Ok(Self { at: Lsn(u64::from_le_bytes(array(&mut append)?)), changes: append, frontier })
+        Ok(Self { at: Lsn(u64::from_le_bytes(at)), changes: append, frontier })
     }
 
     /// What an append depends on. One that cannot be read is left for recovery to report.

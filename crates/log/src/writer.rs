@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, Waker};
 
-use baton_model::{Evicted, Lsn};
+use baton_model::{Evicted, Levels, Lsn, rehearsal};
 use baton_storage::{Error, Session};
 use parking_lot::Mutex;
 
@@ -71,6 +71,10 @@ impl Log {
         if state.buffer.is_empty() {
             state.buffer.reserve(4096);
             Append::begin(state.sent, &mut state.buffer);
+            rehearsal::write_header(&mut state.buffer, || {
+                let is_hasty = baton_host::planted!("level-log-ahead-of-the-view");
+                if is_hasty { Levels::ours().newest } else { self.0.storage.level() }
+            });
         }
         changes.into_iter().for_each(|change| change.encode(&mut state.buffer));
         let end = Lsn(state.sent.0 + state.buffer.len() as u64);

@@ -39,7 +39,7 @@ pub(crate) async fn run(
         token: baton_host::random_u64(),
         sql,
         peer,
-        levels: config.levels,
+        levels: baton_model::Levels::ours(),
     };
     let mut machine = Machine::new(me, config, storage.roster());
     let started = baton_host::now();

@@ -108,6 +108,11 @@ impl Life {
         self.circle.read().view.clone()
     }
 
+    /// How long a member may be silent before it is suspected.
+    pub fn silence(&self) -> std::time::Duration {
+        self.shared.config.timing.silence
+    }
+
     /// It is closed when the life ends.
     pub fn storage(&self) -> &Session {
         &self.storage
@@ -186,9 +191,7 @@ impl Life {
         let circle = self.circle.read();
         let result = match circle.links.get(&to) {
             _ if self.is_ended() => return,
-            Some(link) => {
-                link.send(channel, circle.view.number, self.storage.vector_clock(), message)
-            }
+            Some(link) => link.send(channel, &circle.view, self.storage.vector_clock(), message),
             None if circle.view.fences(to) => return,
             None => {
                 drop(circle);

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use baton_host::{Instant, planted, rare};
-use baton_model::{Member, ViewNumber};
+use baton_model::{Levels, Member, View, ViewNumber, rehearsal};
 use baton_storage::VectorClock;
 use baton_wire::{HANDSHAKE_TIME, Receiver, Sender, WireError};
 use futures::future::{Either, select};
@@ -74,14 +74,19 @@ impl Link {
     pub fn send(
         &self,
         channel: Channel,
-        view: ViewNumber,
+        view: &View,
         clock: &VectorClock,
         message: &impl Serialize,
     ) -> Result<(), Overflow> {
         let Outgoing { unacked, sender, told } = &mut *self.outgoing.lock();
         let encoded = unacked.push(|out| {
+            let start = out.len();
             out.push(channel as u8);
-            out.extend(view.0.to_le_bytes());
+            out.extend(view.number.0.to_le_bytes());
+            rehearsal::write_header(&mut out[start..], || {
+                let is_hasty = planted!("level-message-ahead-of-the-view");
+                if is_hasty { Levels::ours().newest } else { view.level }
+            });
             clock.write_news(told, out);
             baton_wire::encode(message, out);
         });
@@ -187,8 +192,7 @@ impl Keeper {
         let [from, to] = [self.life.member(), &self.peer].map(|end| (end.life, end.token));
         let purpose = Purpose::Link { from, to, received: self.delivered.get() };
         let secret = &self.life.shared().config.secret;
-        let (sender, mut receiver) =
-            call(&self.peer.peer, secret, self.life.member().levels, purpose).await?;
+        let (sender, mut receiver) = call(&self.peer.peer, secret, purpose).await?;
         Ok(Connection { received: receiver.recv().await?, sender, receiver })
     }
 
@@ -254,13 +258,14 @@ impl Keeper {
                 }
                 continue;
             }
-            let Some((&[channel, a, b, c, d], body)) = frame.split_first_chunk() else {
+            let Some((&header, body)) = frame.split_first_chunk() else {
                 return WireError::Damaged("it is shorter than its header".into());
             };
+            let [channel, view @ ..] = rehearsal::read_header::<5>(header);
             let Some(body) = self.life.storage().vector_clock().read_news(body) else {
                 return WireError::Damaged("its vector clock is malformed".into());
             };
-            let view = ViewNumber(u32::from_le_bytes([a, b, c, d]));
+            let view = ViewNumber(u32::from_le_bytes(view));
             if view > adopted && !planted!("rule-6-no-catch-up") {
                 self.mute_periods.set(None);
                 adopted = self.life.adopted(view).await;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use baton_host::{TcpListener, UdpSocket};
-use baton_model::{Levels, Member, NodeId, View};
+use baton_model::{Member, NodeId, View};
 use baton_storage::{ConnectError, Storage};
 use baton_wire::{Receiver, Secret, Sender};
 use tokio::sync::{Mutex, Notify, mpsc, oneshot, watch};
@@ -31,8 +31,6 @@ pub struct Config {
     /// Where clients reach this node. Membership only publishes it.
     pub sql: String,
     pub secret: Secret,
-    /// Those of this program, unless a test plays another release.
-    pub levels: Levels,
     pub timing: Timing,
     /// How many buckets the database gets, if this process writes its first view.
     pub buckets: usize,
@@ -53,7 +51,6 @@ impl Config {
             advertised_peer: None,
             sql,
             secret,
-            levels: Levels::SUPPORTED,
             timing,
             buckets: 4096,
             handover_locks: 128 << 10,
@@ -230,7 +227,7 @@ async fn bind(config: &mut Config) -> Result<(TcpListener, UdpSocket), StartErro
 async fn connect_to_storage(config: &Config) -> Result<Storage, ConnectError> {
     let mut has_said = false;
     loop {
-        match Storage::connect_supporting(&config.storage, &config.secret, config.levels).await {
+        match Storage::connect(&config.storage, &config.secret).await {
             Err(error) if !error.is_permanent() => {
                 if !std::mem::replace(&mut has_said, true) {
                     tracing::info!(%error, "waiting for storage");

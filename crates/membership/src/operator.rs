@@ -15,7 +15,7 @@ pub async fn connect_operator(
     secret: &Secret,
 ) -> Result<Option<(Sender, Receiver)>, WireError> {
     let (sender, mut receiver) =
-        call(peer, secret, storage.levels(), Purpose::Operator(storage.fingerprint())).await?;
+        call(peer, secret, Purpose::Operator(storage.fingerprint())).await?;
     Ok(receiver.recv::<bool>().await?.then_some((sender, receiver)))
 }
 

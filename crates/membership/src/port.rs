@@ -34,22 +34,21 @@ pub(crate) enum Purpose {
 pub(crate) async fn call(
     peer: &str,
     secret: &Secret,
-    levels: Levels,
     purpose: Purpose,
 ) -> Result<(Sender, Receiver), WireError> {
-    let (sender, receiver) = baton_wire::connect(peer, secret, protocol(levels)).await?;
+    let (sender, receiver) = baton_wire::connect(peer, secret, protocol(Levels::ours())).await?;
     sender.send(&purpose);
     Ok((sender, receiver))
 }
 
 /// Whether a connection to `peer` can be made, and soon.
 pub(crate) async fn probe(peer: &str, config: &Config) -> bool {
-    let connect = baton_wire::connect(peer, &config.secret, protocol(config.levels));
+    let connect = baton_wire::connect(peer, &config.secret, protocol(Levels::ours()));
     matches!(baton_host::timeout(config.timing.give_up(), connect).await, Ok(Ok(_)))
 }
 
 pub(crate) async fn test_path(peer: &str, config: &Config) -> Path {
-    baton_wire::test_path(peer, &config.secret, protocol(config.levels), config.timing.silence)
+    baton_wire::test_path(peer, &config.secret, protocol(Levels::ours()), config.timing.silence)
         .await
 }
 
@@ -80,7 +79,7 @@ async fn has_same_storage(config: &Config, storage: &Storage, theirs: &Fingerpri
 }
 
 async fn greet(stream: TcpStream, shared: Arc<Shared>, storage: Storage) -> Result<(), WireError> {
-    let protocol = protocol(shared.config.levels.since(shared.view.borrow().level));
+    let protocol = protocol(Levels::ours().since(shared.view.borrow().level));
     let (sender, mut receiver) =
         baton_wire::accept(stream, &shared.config.secret, protocol).await?;
     match receiver.recv().await? {

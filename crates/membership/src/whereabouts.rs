@@ -15,8 +15,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 pub(crate) async fn follow_storage(storage: Storage, secret: Secret) {
     let ask = async |peer: &String| {
         let answer = async {
-            let (_sender, mut receiver) =
-                call(peer, &secret, storage.levels(), Purpose::FindStorage).await?;
+            let (_sender, mut receiver) = call(peer, &secret, Purpose::FindStorage).await?;
             receiver.recv::<Vec<String>>().await
         };
         timeout(HANDSHAKE_TIME, answer).await.ok()?.ok()

@@ -27,8 +27,17 @@ pub struct Levels {
 }
 
 impl Levels {
-    /// This program's. A release supports its own level and the one before it.
+    /// This release's. A release supports its own level and the one before it.
     pub const SUPPORTED: Self = Self::only(Level::FIRST);
+
+    /// This process's. They are [`Self::SUPPORTED`], except in a [rehearsal](crate::rehearsal).
+    pub fn ours() -> Self {
+        let newest_of = |ahead| Level(Self::SUPPORTED.newest.0 + ahead);
+        match baton_host::releases_ahead() {
+            0 => Self::SUPPORTED,
+            ahead => Self { oldest: newest_of(ahead - 1), newest: newest_of(ahead) },
+        }
+    }
 
     pub const fn only(level: Level) -> Self {
         Self { oldest: level, newest: level }

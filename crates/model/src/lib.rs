@@ -5,6 +5,7 @@ mod ids;
 mod level;
 mod maps;
 mod page;
+pub mod rehearsal;
 mod view;
 pub mod waits;
 

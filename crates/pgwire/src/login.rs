@@ -59,8 +59,7 @@ impl Login {
         pass: &mut Pass,
     ) -> Result<Session, NoSession> {
         let hello = startup.parameters.extract_if(.., |(name, _)| name == OPTION).last();
-        let unreadable = || violation(format!("the startup option {OPTION} is malformed"));
-        let hello = hello.map(|(_, value)| Hello::parse(&value).ok_or_else(unreadable));
+        let hello = hello.map(|(_, value)| read_hello(&value));
         let own = startup.end_point().map(<[u8]>::to_vec);
         let (proxy, client, end_point, nonce) = match hello.transpose()? {
             None => (None, Some(client), own, random()),
@@ -132,6 +131,12 @@ impl Login {
         let salt = hmac::sign(&self.decoy_key, user.as_bytes()).as_ref()[..16].to_vec();
         ScramVerifier { iterations: 4096, salt, stored_key: [0; 32], server_key: [0; 32] }
     }
+}
+
+fn read_hello(value: &str) -> Result<Hello, SqlError> {
+    let unreadable = || violation(format!("the startup option {OPTION} is malformed"));
+    let hello = Hello::parse(value).ok_or_else(unreadable)?;
+    hello.map_err(|wrong_level| sql_error!(FEATURE_NOT_SUPPORTED, "{wrong_level}"))
 }
 
 fn random<const N: usize>() -> [u8; N] {

@@ -42,7 +42,7 @@ fn respond(shared: &Shared, request: &Request) -> Response {
     match request.path.as_str() {
         "/health" if shared.clients.are_dismissed() => unwell("this proxy is stopping"),
         "/health" if !shared.nodes.has_open() => unwell("no node takes sessions"),
-        "/health" => Response::text("200 OK", "ok"),
+        "/health" | "/live" => Response::text("200 OK", "ok"),
         "/metrics" => Response::metrics(metrics(shared)),
         _ => Response::text("404 Not Found", "try /health or /metrics"),
     }

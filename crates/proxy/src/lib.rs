@@ -76,6 +76,7 @@ struct Shared {
     clients: clients::Clients,
     targets: cancel::Targets,
     counts: http::Counts,
+    refusal: tokio::sync::SetOnce<String>,
 }
 
 impl Shared {
@@ -105,7 +106,7 @@ impl Proxy {
         let Config { nodes: named, trust, clients: mut admission, hold_time, memory_bytes, .. } =
             config;
         admission.login_timeout += hold_time;
-        let (nodes, clients, targets, counts) = Default::default();
+        let (nodes, clients, targets, counts, refusal) = Default::default();
         let shared = Arc::new(Shared {
             key: ProxyKey::generate(),
             trust,
@@ -117,6 +118,7 @@ impl Proxy {
             clients,
             targets,
             counts,
+            refusal,
         });
         let mut tasks = vec![
             spawn_task(watch::all(shared.clone(), named)),
@@ -128,6 +130,11 @@ impl Proxy {
         let accepting =
             spawn_task(async move { baton_pgwire::admit_all(listener, &admission, serve).await });
         Self { shared, accepting, _tasks: tasks }
+    }
+
+    /// Waits until a node says that this program is too old or too new, while no other takes sessions.
+    pub async fn refusal(&self) -> String {
+        self.shared.refusal.wait().await.clone()
     }
 
     /// Takes no more clients, and closes each connection once it is between transactions. Says

@@ -6,6 +6,7 @@ use std::time::Duration;
 use baton_continuity::{FromNode, Hello, KIND, MAX_MESSAGE_BYTES, OPTION, ProxyKey};
 use baton_host::{Keepalive, timeout};
 use baton_pgwire::{Stream, decode};
+use baton_values::SqlState;
 use bytes::{Bytes, BytesMut};
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -14,6 +15,8 @@ use crate::trust::Trust;
 
 /// After this, another node is tried. A node that is flooded with log-ins takes a while.
 pub const PATIENCE: Duration = Duration::from_secs(5);
+/// The kind of error that says that the proxy is too old or too new for the node.
+pub const WRONG_LEVEL: io::ErrorKind = io::ErrorKind::Unsupported;
 /// Finds a connection whose reset was lost.
 const KEEPALIVE: Keepalive = Keepalive {
     idle: Duration::from_secs(5),
@@ -109,7 +112,11 @@ impl Link {
     ) -> io::Result<T> {
         match self.receive().await? {
             (KIND, body) => baton_continuity::decode(&body).and_then(take).ok_or_else(not_a_node),
-            (b'E', body) => Err(io::Error::other(error_field(&body, b'M'))),
+            (b'E', body) => {
+                let is_final = error_field(&body, b'C') == SqlState::FEATURE_NOT_SUPPORTED.code();
+                let kind = if is_final { WRONG_LEVEL } else { io::ErrorKind::Other };
+                Err(io::Error::new(kind, error_field(&body, b'M')))
+            }
             _ => Err(not_a_node()),
         }
     }

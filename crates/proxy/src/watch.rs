@@ -10,7 +10,7 @@ use std::time::Duration;
 use baton_continuity::{FromNode, Hello};
 use baton_host::{now, sleep, spawn_task, timeout};
 
-use crate::link::Link;
+use crate::link::{Link, WRONG_LEVEL};
 use crate::nodes::{Node, ROUND, Witness};
 use crate::{Shared, spares};
 
@@ -47,7 +47,9 @@ async fn one(shared: Arc<Shared>, address: String, is_named: bool) {
     loop {
         let mut has_answered = false;
         let Err(error) = listen(&shared, &address, is_named, &mut has_answered).await;
-        if has_answered {
+        if error.kind() == WRONG_LEVEL && is_named && !shared.nodes.has_open() {
+            return drop(shared.refusal.set(error.to_string()));
+        } else if has_answered {
             (failing_since, logged) = (now(), String::new());
         } else if logged != error.to_string() {
             logged = error.to_string();

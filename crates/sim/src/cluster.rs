@@ -133,6 +133,7 @@ impl Cluster {
             self.add_block_server(None);
         }
         self.heal();
+        Machine::current().set_releases_ahead(self.scenario.upgrades.into());
         self.connect_observer().await;
         self.whole().await;
     }
@@ -244,6 +245,7 @@ impl Cluster {
     pub fn start_twin(self: &Rc<Self>, node: usize) -> Machine {
         let machine = self.twin.machine;
         machine.kill();
+        machine.set_releases_ahead(self.scenario.upgrades.into());
         machine.start(self.scenario.workers, process::twin(self.clone(), node));
         machine
     }

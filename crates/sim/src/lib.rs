@@ -24,6 +24,7 @@ mod run;
 mod scenario;
 pub mod sql;
 mod sweep;
+mod upgrades;
 
 pub use ailment::{Ailment, SMALLEST_BLOCK};
 pub use cluster::Cluster;

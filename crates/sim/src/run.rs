@@ -123,6 +123,9 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
     let clients = cluster.start_clients();
     let tally = faults::inject(cluster).await;
     cluster.heal();
+    if cluster.scenario.upgrades {
+        step("finishing the upgrade", cluster.finish_upgrade()).await?;
+    }
     cluster.lateness.set(commit_after_healing(cluster).await.err());
     if cluster.scenario.has_impatience {
         sql::stop_long_transactions(cluster).await?;

@@ -55,6 +55,8 @@ pub enum Workload {
     Lodgers,
     /// Functions and triggers, on nodes where every sort, grouping and queued trigger spills.
     Spilling,
+    /// Processes go to the next release and back, and the level is raised, all amid the faults.
+    Upgrade,
 }
 
 /// The block servers that a database starts with.
@@ -109,6 +111,8 @@ pub struct Scenario {
     pub has_reservable: bool,
     pub has_listeners: bool,
     pub has_lodgers: bool,
+    /// The operator has the next release, and so does every machine that is added.
+    pub upgrades: bool,
     pub tiny_transaction_limits: bool,
     /// Older snapshots may lose their row versions.
     pub snapshot_lifetime: Duration,
@@ -168,6 +172,7 @@ impl Scenario {
             registers: pick(&[4, 16, 48, 160]),
             hot_registers: pick(&[1, 2, 4]),
             longest_filler: pick(&[1, 40, 40, 300, 3000]),
+            upgrades: false,
             changes_schema: pick(&[0, 0, 1]) == 1,
             has_drivers: true,
             has_impatience: false,
@@ -210,6 +215,7 @@ impl Scenario {
             registers: 64,
             hot_registers: 2,
             longest_filler: 1,
+            upgrades: false,
             changes_schema: false,
             has_drivers: false,
             has_impatience: false,
@@ -263,6 +269,9 @@ impl Scenario {
             Workload::Impatient => Self { has_impatience: true, ..self },
             Workload::Proxied => Self { proxies: self.proxies.max(1), ..self },
             Workload::Spilling => Self { has_code: true, always_spills: true, ..self },
+            Workload::Upgrade => {
+                Self { upgrades: true, weather: Weather::Storm, faults: self.faults.max(4), ..self }
+            }
             Workload::LongLogs => Self {
                 nodes: self.nodes.max(3),
                 cache_blocks: 1 << 16,

@@ -119,3 +119,21 @@ fn a_listener_that_is_told_wrongly_is_noticed() {
 fn temporary_tables_and_copies_of_databases_stay_whole() {
     all_pass(Stack::Sql, Workload::Lodgers, 8);
 }
+}
+
+#[test]
+fn the_cluster_keeps_its_promises_while_releases_mix_and_the_level_rises() {
+    all_pass(Stack::Sql, Workload::Upgrade, 8);
+    let spread = Sweep { is_spread: true, ..Sweep::new(Stack::Blocks, 0..12) };
+    passes(&Sweep { workload: Workload::Upgrade, ..spread });
+}
+
+#[test]
+fn a_message_or_a_record_above_the_views_level_is_noticed() {
+    for bug in ["level-message-ahead-of-the-view", "level-log-ahead-of-the-view"] {
+        let (workload, planted) = (Workload::Upgrade, Some(bug.to_owned()));
+        let sweep = Sweep { workload, bug: planted, ..Sweep::new(Stack::Blocks, 0..20) };
+        let failures = sweep.run(|_, _, _| {}).failures;
+        assert!(failures.values().any(|it| it.checker == Checker::Level), "{bug}: {failures:?}");
+    }
+}

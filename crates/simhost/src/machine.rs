@@ -30,6 +30,7 @@ pub struct MachineState {
     pub process: Option<ProcessId>,
     pub disk: DiskState,
     pub clock_lead: Duration,
+    pub releases_ahead: u32,
 }
 
 impl Machine {
@@ -43,6 +44,7 @@ impl Machine {
                 process: None,
                 disk: DiskState::default(),
                 clock_lead: Duration::ZERO,
+                releases_ahead: world.machines.first().map_or(0, |test| test.releases_ahead),
             });
             world.network.add_machine();
             Self(world.machines.len() - 1)
@@ -174,6 +176,15 @@ impl Machine {
 
     pub fn disk(self) -> DiskControl {
         DiskControl(self)
+    }
+
+    /// Has its processes play a later release. A new machine plays the same one as the test's own.
+    pub fn set_releases_ahead(self, count: u32) {
+        world::with(|world| world.machines[self.0].releases_ahead = count);
+    }
+
+    pub fn releases_ahead(self) -> u32 {
+        world::with(|world| world.machines[self.0].releases_ahead)
     }
 
     /// Sets the wall clock this far ahead of the true time.

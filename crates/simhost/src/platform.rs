@@ -144,4 +144,8 @@ impl Platform for Simulated {
     fn is_planted(&self, bug: &'static str) -> bool {
         marks::is_planted(bug)
     }
+
+    fn releases_ahead(&self) -> u32 {
+        crate::Machine::current().releases_ahead()
+    }
 }

@@ -6,16 +6,17 @@ use std::rc::Rc;
 
 use baton_host::sleep;
 use baton_membership::{Config, FinalizeError, Finalized, Membership, finalize};
-use baton_model::{Level, Levels, NodeId};
+use baton_model::{Level, NodeId};
 use baton_simhost::Machine;
 use baton_storage::{ConnectError, MirrorState, Server, ServerConfig, Storage};
 use futures::future::{Either, select};
 
 use crate::harness::{for_seeds, ms, secret};
 
-const OLD: Levels = Levels::only(Level(1));
-const NEW: Levels = Levels { oldest: Level(1), newest: Level(2) };
-const NEWER: Levels = Levels { oldest: Level(2), newest: Level(3) };
+/// Releases, counted from this one. They have level 1, levels 1 to 2, and levels 2 to 3.
+const OLD: u32 = 0;
+const NEW: u32 = 1;
+const NEWER: u32 = 2;
 
 /// Three mirrors and two nodes.
 struct Mixture {
@@ -26,10 +27,10 @@ struct Mixture {
 }
 
 impl Mixture {
-    async fn start(levels: Levels) -> Self {
+    async fn start(release: u32) -> Self {
         let (mirrors, nodes) = (["a", "b", "c"].map(Machine::new), ["x", "y"].map(Machine::new));
         let cluster = Self { mirrors, nodes, last_words: Rc::default() };
-        cluster.all().for_each(|machine| cluster.run(machine, levels));
+        cluster.all().for_each(|machine| cluster.run(machine, release));
         cluster.settle().await;
         cluster
     }
@@ -42,11 +43,12 @@ impl Mixture {
         self.mirrors.iter().map(|mirror| mirror.address(1).to_string()).collect()
     }
 
-    /// Kills what runs on the machine, and starts a program with these levels.
-    fn run(&self, machine: Machine, levels: Levels) {
+    /// Kills what runs on the machine, and starts this release.
+    fn run(&self, machine: Machine, release: u32) {
         if machine.is_running() {
             machine.kill();
         }
+        machine.set_releases_ahead(release);
         let (mirrors, last_words) = (self.addresses(), self.last_words.clone());
         let node = self.nodes.iter().position(|node| *node == machine);
         last_words.borrow_mut().remove(&machine);
@@ -56,11 +58,11 @@ impl Mixture {
                 Some(node) => {
                     let config =
                         Config::new(NodeId(node as u16), &mirrors.join(","), &address, secret());
-                    run_node(Config { levels, buckets: 8, ..config }).await
+                    run_node(Config { buckets: 8, ..config }).await
                 }
                 None => {
                     let config = ServerConfig::tiny("/data", address, secret(), 512);
-                    match Server::start(ServerConfig { levels, mirrors, ..config }).await {
+                    match Server::start(ServerConfig { mirrors, ..config }).await {
                         Ok(server) => server.run().await.to_string(),
                         Err(error) => error.to_string(),
                     }
@@ -70,15 +72,16 @@ impl Mixture {
         });
     }
 
-    async fn roll(&self, machines: impl IntoIterator<Item = Machine>, levels: Levels) {
+    async fn roll(&self, machines: impl IntoIterator<Item = Machine>, release: u32) {
         for machine in machines {
-            self.run(machine, levels);
+            self.run(machine, release);
             self.settle().await;
         }
     }
 
-    async fn operator(&self, levels: Levels) -> Result<Storage, ConnectError> {
-        Storage::connect_supporting(&self.addresses().join(","), &secret(), levels).await
+    async fn operator(&self, release: u32) -> Result<Storage, ConnectError> {
+        Machine::current().set_releases_ahead(release);
+        Storage::connect(&self.addresses().join(","), &secret()).await
     }
 
     /// Gives the processes time to find each other, and returns the level at which they all run.

@@ -41,6 +41,8 @@ pub enum Checker {
     Continuity,
     /// A listener hears of every commit once, whole and in the same order as the others.
     Notifications,
+    /// No message or record is written above the view's level.
+    Level,
     /// Once the faults heal, every node commits again and every dead log is retired.
     Progress,
     /// Blocks, trees and indexes are sound at the end.

@@ -6,6 +6,8 @@
 //! | `view-member` | life | Part of the `view` that follows. |
 //! | `view-unretired` | life, log end | The same. |
 //! | `view` | decree, last life | A mirror shows a view. |
+//! | `view-level` | level | A mirror shows a view that has this level. |
+//! | `written-at` | level | A message or a record has been written that only this level can read. |
 //! | `view-saved` | last life | A mirror's folder has a view. |
 //! | `life-served` | life, folder | A mirror has let a life tick, read or write. |
 //! | `log-durable` | life, position, folder | A mirror has synced a log. |
@@ -102,6 +104,8 @@ struct Rules {
     speakers_copies: Option<usize>,
     view: View,
     next_view: View,
+    /// The highest that any view has had.
+    level: u64,
     logs: HashMap<u64, Log>,
     blocks: HashMap<u64, Block>,
 }
@@ -134,6 +138,11 @@ impl Rules {
             ("view-member", &[life]) => self.next_view.members.push(life),
             ("view-unretired", &[life, end]) => drop(self.next_view.unretired.insert(life, end)),
             ("view", &[decree, last_life]) => self.install(decree, last_life)?,
+            ("view-level", &[level]) => self.level = self.level.max(level),
+            ("written-at", &[level]) => {
+                let allowed = self.level;
+                require!(Checker::Level, level <= allowed, "level {level} is written at {allowed}");
+            }
             ("mirrors", &[count]) => self.mirrors = self.mirrors.max(count as usize),
             // A block server may finish a write that had its permit before the fence.
             ("life-served", _) if self.speakers_copies.is_some() => {}

@@ -9,6 +9,7 @@ mod network;
 mod nodes;
 mod outages;
 mod proxies;
+mod releases;
 mod sickness;
 mod storage;
 
@@ -78,6 +79,7 @@ const BAD_DISKS: &[Fault] = faults![long_full_disk: 1, hung_disk: 1, failing_rea
 const LONG_LOGS: &[Fault] = faults![long_log_outage: 1];
 const FILLING_MIRRORS: &[Fault] = faults![restarts_in_a_rebuild: 3, restarts_after_an_abandon: 1];
 const GROWTH: &[Fault] = faults![restarts_in_a_growth: 1];
+const UPGRADE: &[Fault; 2] = faults![mix_releases: 1, finalize: 1];
 /// These come alone. Each says why.
 const SPECIAL: &[Fault; 3] = faults![empty_folder: 1, roll_back_mirror: 1, grow: 1];
 
@@ -114,15 +116,16 @@ pub async fn inject(cluster: &Rc<Cluster>) -> Tally {
         } else {
             cluster.pace.rush(injector.rush).await;
             let of_proxies = if scenario.proxies > 0 { OF_PROXIES } else { &[] };
-            let (fault, injector) = (
-                choose(
-                    &[OF_NODES, OF_EVERYTHING, of_proxies],
-                    is_redundant.then_some(OF_MIRRORS),
-                    OF_BLOCK_SERVERS,
-                ),
-                injector.clone(),
+            let fault = choose(
+                &[OF_NODES, OF_EVERYTHING, of_proxies],
+                is_redundant.then_some(OF_MIRRORS),
+                OF_BLOCK_SERVERS,
             );
-            under_way.push(spawn_task(async move { injector.suffer(fault).await }));
+            let step = scenario.upgrades.then(|| UPGRADE[2 * turn / scenario.faults]);
+            for fault in [fault].into_iter().chain(step) {
+                let injector = injector.clone();
+                under_way.push(spawn_task(async move { injector.suffer(fault).await }));
+            }
         }
         if one_in(2) {
             join_all(under_way.drain(..)).await;

@@ -19,3 +19,4 @@ mod sickness;
 mod snapshots;
 mod stage;
 mod transfers;
+mod upgrades;

@@ -147,7 +147,8 @@ pub struct KnownMirror {
 }
 
 impl Link {
-    pub fn new(seeds: Vec<String>, secret: &Secret, levels: Levels) -> Self {
+    pub fn new(seeds: Vec<String>, secret: &Secret) -> Self {
+        let levels = Levels::ours();
         Self {
             seeds,
             secret: secret.clone(),

@@ -56,19 +56,10 @@ impl Storage {
     /// mirrors from those that answer. From then on the client accepts only this database, at this
     /// point in its history or a later one.
     pub async fn connect(addresses: &str, secret: &Secret) -> Result<Self, ConnectError> {
-        Self::connect_supporting(addresses, secret, Levels::SUPPORTED).await
-    }
-
-    /// Like [`Self::connect`], as a program that supports these levels. Tests play other releases so.
-    pub async fn connect_supporting(
-        addresses: &str,
-        secret: &Secret,
-        levels: Levels,
-    ) -> Result<Self, ConnectError> {
         let seeds = addresses.split(',').map(str::to_owned).collect();
-        let link = Arc::new(Link::new(seeds, secret, levels));
+        let link = Arc::new(Link::new(seeds, secret));
         discovery::find_database(&link).await?;
-        levels.require(link.known().roster.view.level, "the cluster")?;
+        link.levels.require(link.known().roster.view.level, "the cluster")?;
         Ok(Self { fan: Fan::open(None, &link, Purpose::Membership), link })
     }
 

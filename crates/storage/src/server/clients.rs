@@ -201,6 +201,7 @@ impl Clients {
         for (life, extent) in &decree.ended {
             observe!("view-unretired", life.0.into(), extent.end.0);
         }
+        observe!("view-level", view.level.0.into());
         observe!("view", decree.number, view.last_life.0.into());
         self.heard.retain(|&life, _| view.has(life));
         for life in view.lives() {

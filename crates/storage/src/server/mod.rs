@@ -34,7 +34,6 @@ use std::time::Duration;
 
 use baton_host::disk::ALIGNMENT;
 use baton_host::{Task, TcpListener};
-use baton_model::Levels;
 use baton_wire::Secret;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -72,8 +71,6 @@ pub struct ServerConfig {
     /// Goes on from a lone server's folder that has been found to be an older copy.
     pub accept_older: bool,
     pub secret: Secret,
-    /// Those of this program, unless a test plays another release.
-    pub levels: Levels,
     /// For a new database. An existing one keeps its own.
     pub block_size: usize,
     /// The size of each of the journal's files, for a new database. A multiple of 4096.
@@ -108,7 +105,6 @@ impl ServerConfig {
             sole_survivor: false,
             accept_older: false,
             secret,
-            levels: Levels::SUPPORTED,
             block_size: 8192,
             segment_size: SEGMENT_SIZE,
             cache_bytes: 4 << 30,
@@ -228,6 +224,12 @@ impl Server {
 
     pub fn local_addr(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Gives the state that `baton status` shows for it.
+    pub fn monitor(&self) -> impl Fn() -> crate::MirrorState + use<> {
+        let service = self.service.clone();
+        move || service.report().state
     }
 
     /// Serves until the disk fails or the folder proves to be the wrong one, then drops every client.

@@ -87,7 +87,7 @@ impl Service {
         let lock = lock_folder(folder)?;
         Seed::refuse_unfinished(folder)?;
 
-        let (files, saved) = ControlFiles::open(folder, config.levels)?;
+        let (files, saved) = ControlFiles::open(folder, baton_model::Levels::ours())?;
         let is_new = saved.is_none();
         let mut record =
             saved.unwrap_or_else(|| Record::new(config.block_size, config.segment_size));
@@ -118,7 +118,7 @@ impl Service {
         if !is_displaced {
             record.lineage.listed.clone_from(&seeds);
         }
-        let link = Arc::new(Link::new(seeds, &config.secret, config.levels));
+        let link = Arc::new(Link::new(seeds, &config.secret));
         link.known().epochs = Epoch::digest(&record.lineage.epochs);
         link.known().identify(record.place.database, record.origin.as_ref());
         link.known().is_muted = config.is_mirrored() && record.place.needs_others();

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_host::{Instant, until_true};
-use baton_model::{LifeId, Lsn};
+use baton_model::{Level, LifeId, Lsn};
 use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -86,6 +86,11 @@ impl Session {
 
     pub fn block_size(&self) -> usize {
         self.0.block_size
+    }
+
+    /// That of the newest view that storage has shown, at which this life may write.
+    pub fn level(&self) -> Level {
+        self.0.link.known().roster.view.level
     }
 
     /// What this life's changes may depend on.

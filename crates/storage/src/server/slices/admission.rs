@@ -98,7 +98,7 @@ async fn attempt(
     let opening = config.clone();
     let (taken, record) = blocking(move || Taken::new(&opening)).await?;
     let seeds = config.root.split(',').map(str::to_owned).collect();
-    let link = Arc::new(Link::new(seeds, &config.secret, config.levels));
+    let link = Arc::new(Link::new(seeds, &config.secret));
     find_root(&link).await?;
     let candidate = Candidate { config, address, liaison: Arc::new(Liaison::new(link)) };
 

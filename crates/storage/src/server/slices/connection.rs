@@ -34,7 +34,9 @@ pub async fn listen(listener: TcpListener, service: Arc<Service>) {
 
 async fn accept(service: Arc<Service>, caller: (TcpStream, Stranger), id: u64) {
     let (config, liaison) = (&service.config, &service.root.liaison);
-    let hello = hear_hello(caller, &config.secret, config.levels.since(liaison.level())).await;
+    let hello =
+        hear_hello(caller, &config.secret, baton_model::Levels::ours().since(liaison.level()))
+            .await;
     let Some((sender, receiver, hello)) = hello else { return };
     let has_our_root = |theirs: &Fingerprint| {
         theirs.shares_a_server_with(&liaison.link.fingerprint())

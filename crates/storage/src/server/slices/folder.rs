@@ -36,7 +36,9 @@ impl Taken {
         disk::create_dir_all(dir).map_err(ServerError::io(dir))?;
         let lock = lock_folder(dir)?;
         Seed::refuse_unfinished(dir)?;
-        let decode = |path: &Path, payload: &[u8]| Record::decode(path, payload, config.levels);
+        let decode = |path: &Path, payload: &[u8]| {
+            Record::decode(path, payload, baton_model::Levels::ours())
+        };
         let (files, record) = ControlFiles::open_with(dir, decode)?;
         if record.is_none() && !list_numbered(&dir.join("blocks"))?.is_empty() {
             return Err(ServerError::damaged(dir, "it holds data, but no control record"));

@@ -38,7 +38,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::Task;
-use baton_model::Levels;
 use baton_wire::Secret;
 
 use super::ServerError;
@@ -62,8 +61,6 @@ pub struct BlockServerConfig {
     /// The address of a server whose seats a new folder is to take.
     pub replaces: Option<String>,
     pub secret: Secret,
-    /// Those of this program, unless a test plays another release.
-    pub levels: Levels,
     /// Memory for the table of versions and recently used blocks.
     pub cache_bytes: usize,
     /// While this many blocks of the nodes' writes are under way, no more are read.
@@ -95,7 +92,6 @@ impl BlockServerConfig {
             zone: String::new(),
             replaces: None,
             secret,
-            levels: Levels::SUPPORTED,
             cache_bytes: 1 << 30,
             writes_in_flight: 8192,
             slots: 32,

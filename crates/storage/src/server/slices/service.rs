@@ -114,7 +114,7 @@ impl Service {
             cursors: Mutex::new(cursors),
             passed: Notify::new(),
             counts: Counts::default(),
-            condition: Mutex::new(Condition::starting(config.levels)),
+            condition: Mutex::new(Condition::starting(baton_model::Levels::ours())),
             config,
         });
         let begin = async {
@@ -208,7 +208,7 @@ impl Service {
             is_disk_full: health.is_disk_full() || health.is_tight(),
             slices_behind: self.cursors.lock().behind(&self.map(), self.id).len() as u16,
             damaged_blocks: blocks.damage.listed().len() as u32,
-            levels: self.config.levels,
+            levels: baton_model::Levels::ours(),
         };
     }
 
