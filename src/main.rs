@@ -7,6 +7,7 @@ mod folder;
 mod machine;
 mod memory;
 mod options;
+mod probes;
 mod progress;
 mod seeding;
 mod supervisor;

@@ -1,12 +1,18 @@
-//! The certificate that a node or a proxy shows its clients.
+//! The certificates that a node or a proxy shows and trusts, which are read again when their files change.
 
 use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use baton_pgwire::Tls;
+use tokio::sync::Notify;
 
 use crate::{machine, options};
+
+/// How often the files are read. Their times say little, since a mounted secret is replaced by a link.
+const LOOK_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, clap::Args)]
 pub struct TlsOptions {
@@ -28,6 +34,37 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// Gives `load` the files' contents now, whenever they have changed, and at each SIGHUP.
+pub fn follow<const N: usize>(
+    what: &'static str,
+    files: [PathBuf; N],
+    load: impl Fn(&[Vec<u8>]) -> Result<()> + 'static,
+) {
+    let (hangup, files) = (Arc::new(Notify::new()), Arc::new(files));
+    let caller = hangup.clone();
+    machine::on_hangup(move || caller.notify_one());
+    let look = move || {
+        let files = files.clone();
+        let one = |file: &PathBuf| read(file).map_err(|error| format!("{error:#}"));
+        baton_host::blocking(move || files.iter().map(one).collect::<Result<Vec<_>, _>>())
+    };
+    baton_host::spawn(async move {
+        let (mut last, mut is_asked) = (None, false);
+        loop {
+            let now = look().await;
+            let before = last.replace(now.clone());
+            if is_asked || before != last {
+                match now.map_err(anyhow::Error::msg).and_then(|contents| load(&contents)) {
+                    Ok(()) if before.is_none() => {}
+                    Ok(()) => tracing::info!("reloaded the {what}"),
+                    Err(error) => tracing::error!("keeping the old {what}: {error:#}"),
+                }
+            }
+            is_asked = baton_host::timeout(LOOK_PERIOD, hangup.notified()).await.is_ok();
+        }
+    });
+}
+
 impl TlsOptions {
     /// The clients of `address` must use TLS, unless they can only come from this machine.
     pub fn clients_of(&self, address: &str) -> Result<baton_pgwire::Config> {
@@ -39,22 +76,16 @@ impl TlsOptions {
         Ok(baton_pgwire::Config { tls, allow_plain, ..Default::default() })
     }
 
-    /// Has each SIGHUP from now on read the certificate again.
-    pub fn renew_on_hangup(self, shown: Option<Tls>) {
-        machine::on_hangup(move || {
-            let (options, shown) = (self.clone(), shown.clone());
-            drop(baton_host::blocking(move || options.renew(shown)));
-        });
-    }
-
-    fn renew(&self, shown: Option<Tls>) {
-        match shown.zip(self.certificate()) {
-            Some((shown, Ok(renewed))) => {
-                shown.renew(&renewed);
-                tracing::info!("reloaded the certificate");
+    pub fn keep_current(self, shown: Option<Tls>) {
+        match (shown, self.tls_cert, self.tls_key) {
+            (Some(shown), Some(chain), Some(key)) => {
+                follow("certificate", [chain, key], move |pem| {
+                    Ok(Tls::from_pem(&pem[0], &pem[1]).map(|renewed| shown.renew(&renewed))?)
+                })
             }
-            Some((_, Err(error))) => tracing::error!("keeping the old certificate: {error:#}"),
-            None => tracing::info!("got SIGHUP, and has no --tls-cert to reload"),
+            _ => {
+                machine::on_hangup(|| tracing::info!("got SIGHUP, and has no --tls-cert to reload"))
+            }
         }
     }
 

@@ -38,7 +38,7 @@ pub fn remark(line: impl std::fmt::Display) {
     let _ = writeln!(std::io::stderr(), "{line}");
 }
 
-async fn listen(flag: &str, address: &str) -> Result<TcpListener> {
+pub async fn listen(flag: &str, address: &str) -> Result<TcpListener> {
     let advice = || format!("cannot listen on {address}; choose another {flag} address");
     baton_host::listen_any(address).await.with_context(advice)
 }

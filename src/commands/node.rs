@@ -98,17 +98,9 @@ pub fn run(options: Options) -> Result<()> {
     memory::close_before_freeing(config.cache.capacity_bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());
-        tls.renew_on_hangup(config.clients.tls.clone());
+        tls.keep_current(config.clients.tls.clone());
         if let Some(file) = proxy_file {
-            machine::on_hangup(move || {
-                let (proxies, file) = (proxies.clone(), file.clone());
-                drop(baton_host::blocking(move || match list_proxies(&proxies, &file) {
-                    Ok(()) => tracing::info!("reloaded the proxies' certificates"),
-                    Err(error) => {
-                        tracing::error!("keeping the proxies' old certificates: {error:#}")
-                    }
-                }));
-            });
+            crate::tls::follow("--proxy-certs", [file], move |pem| Ok(proxies.set(&pem[0])?));
         }
         let Some(mut node) = machine::unless(&mut stop, Node::start(config)).await.transpose()?
         else {

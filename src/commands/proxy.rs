@@ -19,7 +19,7 @@ pub struct Options {
     /// The --sql addresses of some nodes, from which it learns of the rest
     #[arg(long, value_name = "HOST:PORT,...", value_parser = options::addresses)]
     nodes: String,
-    /// Where to serve /health and /metrics
+    /// Where to serve /health, /live and /metrics
     #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
     http: Option<String>,
     /// Memory for the large requests and the state that sessions keep for a failover [default: an eighth of the memory]
@@ -50,12 +50,20 @@ pub fn run(options: Options) -> Result<()> {
     baton_host::sleep_when_idle();
     baton_host::run(threads, async {
         let stop = machine::stop_signal();
-        options.tls.renew_on_hangup(config.clients.tls.clone());
+        options.tls.keep_current(config.clients.tls.clone());
+        if let Some(file) = options.node_ca {
+            let trust = config.trust.clone();
+            tls::follow("--node-ca", [file], move |pem| {
+                Ok(Trust::in_authorities(&pem[0]).map(|renewed| trust.renew(&renewed))?)
+            });
+        }
         let http = OptionFuture::from(options.http.as_deref().map(|at| listen("--http", at)));
         let (clients, http) = (listen("--listen", &options.listen).await?, http.await.transpose()?);
         tracing::info!(address = %clients.local_addr(), "serving clients");
         let proxy = Proxy::start(clients, http, config);
-        stop.await;
+        if let Some(refusal) = machine::unless(stop, proxy.refusal()).await {
+            anyhow::bail!(refusal);
+        }
         tracing::info!("letting open transactions finish; signal again to stop at once");
         let stopping = proxy.stop(Duration::from_secs(options.drain_seconds));
         if machine::unless(machine::stop_signal(), stopping).await != Some(true) {

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::pin::pin;
 
 use anyhow::Result;
-use baton_storage::{Server, ServerConfig, ServerError};
+use baton_http::Response;
+use baton_storage::{MirrorState, Server, ServerConfig, ServerError};
 
-use crate::{machine, memory, options};
+use crate::{machine, memory, options, probes};
 
 /// What block files leave of the limit on open files: enough for the connections of 64 nodes.
 const OTHER_FILES: usize = 3072;
@@ -23,6 +24,9 @@ pub struct Options {
     /// The three servers of the mirror set, this one included
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = options::address)]
     mirrors: Vec<String>,
+    /// Where to serve /health and /live
+    #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
+    http: Option<String>,
     /// Make a new database, if the folders of all servers are empty. BATON_CREATE=1 does the same
     #[arg(long)]
     create: bool,
@@ -76,9 +80,21 @@ pub fn run(options: Options) -> Result<()> {
     };
     memory::prepare_storage(bytes);
     serve(threads, async {
+        let monitor = probes::serve(options.http.as_deref(), respond).await?;
         let server = Server::start(config).await?;
+        monitor.get_or_init(|| Box::new(server.monitor()));
         Ok((server.local_addr(), server.run()))
     })
+}
+
+fn respond(path: &str, state: Option<MirrorState>) -> Response {
+    let unwell = |why: &str| Response::text("503 Service Unavailable", why);
+    match (path, state) {
+        ("/health", Some(MirrorState::InSync)) => Response::text("200 OK", "ok"),
+        ("/health", Some(state)) => unwell(&state.to_string()),
+        ("/health", None) => unwell("opening its folder"),
+        _ => Response::text("404 Not Found", "try /health or /live"),
+    }
 }
 
 /// Runs a server until it fails or is told to stop. `start` gives its address, and its run.

@@ -34,7 +34,7 @@ fn shows(address: &str, certificate: &rcgen::Certificate) -> bool {
 }
 
 #[test]
-fn sighup_reloads_the_certificate_and_a_bad_one_changes_nothing() {
+fn a_change_of_its_files_or_sighup_reloads_the_certificate_and_a_bad_one_changes_nothing() {
     let (mut cluster, dir) = (Cluster::plan(1), TempDir::new().unwrap());
     let [chain, key, log] = ["chain", "key", "log"].map(|name| dir.path().join(name));
     let issue = || {
@@ -49,17 +49,18 @@ fn sighup_reloads_the_certificate_and_a_bad_one_changes_nothing() {
     let process = Process::start(command.stderr(File::create(&log).unwrap()));
     cluster.await_health(0, 200);
     let http = &cluster.nodes[0].http;
-    let reload = |says: &str| {
-        process.signal(Signal::HUP);
+    let await_log = |says: &str| {
         eventually(says, || fs::read_to_string(&log).unwrap().contains(says).then_some(()));
     };
 
+    assert!(shows(http, &first));
+    process.signal(Signal::HUP);
+    await_log("reloaded the certificate");
     let second = issue();
-    assert!(shows(http, &first) && !shows(http, &second));
-    reload("reloaded the certificate");
-    assert!(shows(http, &second));
+    eventually("the new certificate", || shows(http, &second).then_some(()));
+    assert!(!shows(http, &first));
     fs::write(&key, "half a key").unwrap();
-    reload("keeping the old certificate: the TLS key is not");
+    await_log("keeping the old certificate: the TLS key is not");
     assert!(shows(http, &second));
 }
 

@@ -17,6 +17,7 @@ mod opening;
 mod proxies;
 mod scram;
 mod tls;
+mod tls_client;
 mod watch;
 
 use std::sync::Arc;
@@ -31,7 +32,8 @@ pub use crate::admission::Pass;
 pub use crate::connection::{Connection, Stream};
 use crate::login::Login;
 pub use crate::opening::{Arrival, NoSession, Reception, Startup};
-pub use crate::tls::{Certificate, ProxyCertificates, Tls, TlsError, end_point_of, tls_provider};
+pub use crate::tls::{Certificate, ProxyCertificates, Tls, TlsError, end_point_of};
+pub use crate::tls_client::tls_client;
 
 /// How many connections are accepted before the sessions that are running get a turn.
 const ACCEPTS_PER_TURN: usize = 8;

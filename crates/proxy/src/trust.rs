@@ -5,22 +5,18 @@ use std::sync::Arc;
 
 use baton_host::TcpStream;
 use baton_pgwire::TlsError;
+use parking_lot::RwLock;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::RootCertStore;
 use tokio_rustls::rustls::client::Resumption;
-use tokio_rustls::rustls::client::danger::{
-    HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
-};
-use tokio_rustls::rustls::crypto::{self, WebPkiSupportedAlgorithms};
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use tokio_rustls::rustls::{
-    ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
-};
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 
+/// Clones share their authorities, and so see them renewed.
 #[derive(Clone)]
 pub struct Trust {
-    connector: TlsConnector,
+    connector: Arc<RwLock<TlsConnector>>,
     level: Level,
 }
 
@@ -41,30 +37,29 @@ impl Trust {
         if roots.is_empty() {
             return Err(TlsError::Certificate(pem::Error::NoItemsFound));
         }
-        Ok(Self::new(roots, Level::Verified))
+        Ok(Self::new(Some(roots), Level::Verified))
     }
 
     /// A node on another machine must use TLS, with any certificate, as by `sslmode=require`.
     pub fn in_any_certificate() -> Self {
-        Self::new(RootCertStore::empty(), Level::Encrypted)
+        Self::new(None, Level::Encrypted)
     }
 
     /// A node need not use TLS. This is for the simulator, which can't repeat a handshake exactly.
     pub fn in_the_network() -> Self {
-        Self::new(RootCertStore::empty(), Level::Any)
+        Self::new(None, Level::Any)
     }
 
-    fn new(roots: RootCertStore, level: Level) -> Self {
-        let provider = baton_pgwire::tls_provider();
-        let any = Arc::new(AnyCertificate(provider.signature_verification_algorithms));
-        let builder = ClientConfig::builder_with_provider(provider);
-        let builder = builder.with_safe_default_protocol_versions().expect("ring has them");
-        let mut config = builder.with_root_certificates(roots).with_no_client_auth();
+    fn new(authorities: Option<RootCertStore>, level: Level) -> Self {
+        let mut config = baton_pgwire::tls_client(authorities);
         config.resumption = Resumption::disabled();
-        if level != Level::Verified {
-            config.dangerous().set_certificate_verifier(any);
-        }
-        Self { connector: Arc::new(config).into(), level }
+        Self { connector: Arc::new(RwLock::new(Arc::new(config).into())), level }
+    }
+
+    /// Goes by the authorities of `renewed` for the connections that are made from now on.
+    pub fn renew(&self, renewed: &Self) {
+        let connector = renewed.connector.read().clone();
+        *self.connector.write() = connector;
     }
 
     pub(crate) fn verifies(&self) -> bool {
@@ -83,48 +78,10 @@ impl Trust {
     ) -> io::Result<(TlsStream<TcpStream>, Vec<u8>)> {
         let host = address.rsplit_once(':').map_or(address, |(host, _port)| host);
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
-        let stream = self.connector.connect(name.map_err(io::Error::other)?, socket).await?;
+        let connector = self.connector.read().clone();
+        let stream = connector.connect(name.map_err(io::Error::other)?, socket).await?;
         let own = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let end_point = own.and_then(|own| baton_pgwire::end_point_of(own));
         Ok((stream, end_point.map_or(Vec::new(), |digest| digest.as_ref().into())))
-    }
-}
-
-/// It still requires the certificate's key, since a claim is bound to the certificate.
-#[derive(Debug)]
-struct AnyCertificate(WebPkiSupportedAlgorithms);
-
-impl ServerCertVerifier for AnyCertificate {
-    fn verify_server_cert(
-        &self,
-        _: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: &ServerName<'_>,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        crypto::verify_tls12_signature(message, certificate, signature, &self.0)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        crypto::verify_tls13_signature(message, certificate, signature, &self.0)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_schemes()
     }
 }

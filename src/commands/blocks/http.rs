@@ -1,26 +1,9 @@
 //! A block server's `--http` port.
 
-use std::cell::OnceCell;
-use std::rc::Rc;
-
-use baton_host::TcpListener;
-use baton_http::{Exposition, Request, Response};
+use baton_http::{Exposition, Response};
 use baton_storage::BlockServerFigures;
 
-/// Gives the server's figures, once the root has admitted it.
-pub type Monitor = Rc<OnceCell<Box<dyn Fn() -> BlockServerFigures>>>;
-
-pub async fn serve(listener: TcpListener, monitor: Monitor) {
-    let answer = move |stream, _| {
-        let monitor = monitor.clone();
-        baton_http::exchange(stream, async move |request| {
-            respond(request, monitor.get().map(|it| it()))
-        })
-    };
-    baton_http::serve(listener, answer).await;
-}
-
-fn respond(request: &Request, figures: Option<BlockServerFigures>) -> Response {
+pub fn respond(path: &str, figures: Option<BlockServerFigures>) -> Response {
     let trouble = match &figures {
         None => Some("this server has yet to be admitted; its log says what it waits for"),
         Some(figures) if !figures.is_in_touch => {
@@ -29,7 +12,7 @@ fn respond(request: &Request, figures: Option<BlockServerFigures>) -> Response {
         Some(figures) if figures.condition.is_disk_full => Some("this server's disk is full"),
         Some(_) => None,
     };
-    match (request.path.as_str(), trouble) {
+    match (path, trouble) {
         ("/health", Some(trouble)) => Response::text("503 Service Unavailable", trouble),
         ("/health", None) => Response::text("200 OK", "ok"),
         ("/metrics", _) => {

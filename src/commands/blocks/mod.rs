@@ -8,7 +8,7 @@ use anyhow::Result;
 use baton_storage::{BlockServer, BlockServerConfig};
 
 use super::storage;
-use crate::{machine, memory, options};
+use crate::{machine, memory, options, probes};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -30,7 +30,7 @@ pub struct Options {
     /// Have an empty folder take over all blocks of the server at this address, dead or alive
     #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
     replaces: Option<String>,
-    /// Where to serve /health and /metrics
+    /// Where to serve /health, /live and /metrics
     #[arg(long, value_name = "HOST:PORT", value_parser = options::address)]
     http: Option<String>,
     /// How much it copies in a second for a rebuild or a move, while it also serves nodes [default: 48MiB]
@@ -62,13 +62,7 @@ pub fn run(options: Options) -> Result<()> {
     };
     memory::prepare_storage(cache_bytes);
     storage::serve(threads, async {
-        let monitor = http::Monitor::default();
-        if let Some(address) = &options.http {
-            baton_host::spawn(http::serve(
-                super::listen("--http", address).await?,
-                monitor.clone(),
-            ));
-        }
+        let monitor = probes::serve(options.http.as_deref(), http::respond).await?;
         let server = BlockServer::start(config).await?;
         monitor.get_or_init(|| Box::new(server.monitor()));
         Ok((server.local_addr(), server.run()))
