@@ -17,6 +17,7 @@ mod memory;
 mod monitoring;
 mod moves;
 mod nodes;
+mod rolling;
 mod security;
 mod signals;
 mod spread;
