@@ -8,8 +8,8 @@
 //!
 //! 1. **Replies count only with their note.** Each flush of the node ends with a [`Note`], and the
 //!    proxy passes replies on only when that has come. So the last note says exactly what the
-//!    client has seen. Past [`HELD_BYTES`] the proxy may pass them on sooner, but must then reset
-//!    the client if the note never comes.
+//!    client has seen. Past [`HELD_BYTES`], or if it is short of memory, the proxy may pass them on
+//!    sooner, but must then reset the client if the note never comes.
 //! 2. **The proxy keeps every request that no note has answered,** or a [`Gap`] in its place.
 //! 3. **Nothing commits under an ID that was not echoed.** Each note promises the ID of the session's
 //!    next commit. So the last echo names the only commit whose reply can have been lost.
@@ -37,6 +37,8 @@ use serde::{Deserialize, Serialize};
 
 /// The type byte of these messages, in both directions. A proxy must refuse it from its clients.
 pub const KIND: u8 = b'!';
+/// How often a watcher hears from its node, even with nothing new.
+pub const BEAT: std::time::Duration = std::time::Duration::from_millis(100);
 /// How many bytes of replies a proxy holds back for their note. Only a huge row makes a longer flush.
 pub const HELD_BYTES: usize = 256 << 10;
 /// A proxy begins to send no request that lies further than this beyond the last position that the

@@ -64,6 +64,8 @@ pub struct Note<'a> {
     /// It stands for this note, and for the ID that the mark gives to the next commit.
     pub promise: u64,
     pub mobility: Mobility,
+    /// The session has something that no other node can give it, and so must end with this one.
+    pub is_tied: bool,
     /// It replaces the last one.
     #[serde(borrow)]
     pub mark: Blob<'a>,
@@ -123,6 +125,8 @@ pub struct Resume<'a> {
     pub mark: Blob<'a>,
     #[serde(borrow)]
     pub state: Vec<Entry<'a>>,
+    /// The proxy had no room for the state, so the session can only be settled and ended.
+    pub lacks_state: bool,
     /// The last echo that any node may have seen.
     pub echoed: Option<u64>,
     /// Whether any node may have seen a request past `answered`.
@@ -137,12 +141,14 @@ pub struct Resume<'a> {
 
 /// Stands for whole requests that the proxy could not keep, or must not send again. Unless they have
 /// committed, the client gets `40001` in their place. It must not take in a `Sync`, and a `Query`
-/// needs a gap to itself. All are of one type.
+/// needs a gap to itself. All are of one type. A gap of type `S` is the exception: it may hold anything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
     /// The type byte of the first.
     pub kind: u8,
     pub bytes: u64,
+    /// The client may have sent on as if they could not fail, so the error must end the session.
+    pub is_vital: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,6 +161,8 @@ pub struct View {
     pub nodes: Vec<Node>,
     /// The sender's life, while it takes sessions.
     pub serving: Option<LifeId>,
+    /// How long the cluster waits for a silent node.
+    pub silence: Duration,
 }
 
 /// A member. It may not be serving yet, or any more.

@@ -2,10 +2,9 @@
 //! the cluster's views.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use baton_continuity::{
-    Blob, Challenge, FromNode, FromProxy, KIND, MAX_MESSAGE_BYTES, Node, PublicKey, View,
+    BEAT, Blob, Challenge, FromNode, FromProxy, KIND, MAX_MESSAGE_BYTES, Node, PublicKey, View,
 };
 use baton_sql::{Client, Engine, Identity, Reply, Resumption, Session};
 use baton_values::{SqlState, sql_error};
@@ -16,9 +15,6 @@ use crate::admission::Pass;
 use crate::connection::{Connection, Proxied};
 use crate::decode::{self, Body, violation};
 use crate::opening::NoSession;
-
-/// How often a watcher hears from its node, even with nothing new.
-const BEAT: Duration = Duration::from_millis(100);
 
 /// Makes and checks tickets. Each names a session, and the key of the proxy that may resume it.
 pub struct Tickets(pub Secret);
@@ -134,6 +130,7 @@ pub async fn push_views(
                     last_life: view.last_life,
                     nodes: nodes.collect(),
                     serving: engine.is_serving().then(|| life.id()),
+                    silence: life.silence(),
                 })
             }
             None => told.clone().map(|last| View { serving: None, ..last }),

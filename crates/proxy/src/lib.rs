@@ -5,7 +5,7 @@
 //! on. `baton-continuity` has that protocol and its rules.
 //!
 //! - `session` keeps those rules for one client, without I/O, and `relay` is the task around it.
-//! - `watch` listens to the nodes, and `nodes` decides from that where sessions belong.
+//! - `watch` listens to the nodes, `paths` tests the quiet ones, and `nodes` decides from that where sessions belong.
 
 mod budget;
 mod cancel;
@@ -14,6 +14,7 @@ mod http;
 mod link;
 mod login;
 mod nodes;
+mod paths;
 mod pipe;
 mod relay;
 mod session;

@@ -23,7 +23,7 @@ use crate::spares::Spares;
 const REST: Duration = Duration::from_millis(50);
 pub const ROUND: Duration = Duration::from_millis(250);
 /// A node loses its sessions after so many rounds in which it was silent and another was not. The
-/// cluster evicts a failed node much sooner, so this is for one that only the proxy can't reach.
+/// cluster evicts a failed node much sooner, and `paths` finds a cut, so this is for a path that only loses data.
 const SILENT_ROUNDS: usize = 8;
 /// The most sessions that one round moves off a node, since each costs two nodes some work.
 const MOVES_A_ROUND: usize = 128;
@@ -52,6 +52,8 @@ pub struct Node {
     rests_until: Mutex<Instant>,
     is_lost: AtomicBool,
     silent_rounds: AtomicUsize,
+    /// The same silence, as `paths` counts it.
+    pub quiet_steps: AtomicUsize,
     sessions: Tasks,
     /// How many of its sessions are here for its hot rows. They don't count towards its share.
     drawn: AtomicUsize,
@@ -121,6 +123,11 @@ impl Nodes {
         }
         known.even_out();
         drop(known);
+        self.changed.notify_waiters();
+    }
+
+    pub fn lose_path_to(&self, node: &Node) {
+        self.known.lock().lose(|it| std::ptr::eq(it, node), "the path to it is cut");
         self.changed.notify_waiters();
     }
 
@@ -221,6 +228,7 @@ impl Node {
             rests_until: Mutex::default(),
             is_lost: false.into(),
             silent_rounds: 0.into(),
+            quiet_steps: 0.into(),
             sessions: Tasks::default(),
             drawn: 0.into(),
             surplus: 0.into(),
@@ -250,8 +258,10 @@ impl Node {
 
     pub fn note_sign_of_life(&self) {
         // Every worker comes here, and must not keep taking the cache line from the others.
-        if self.silent_rounds.load(Relaxed) > 0 {
-            self.silent_rounds.store(0, Relaxed);
+        for silence in [&self.silent_rounds, &self.quiet_steps] {
+            if silence.load(Relaxed) > 0 {
+                silence.store(0, Relaxed);
+            }
         }
     }
 

@@ -28,11 +28,14 @@ impl Pipe {
         Self { stream, has_ended: false, is_broken: false, needs_flush: false }
     }
 
-    /// Gives `take` what has arrived, and says whether anything happened. If not, the task will be woken.
-    pub fn receive(&mut self, cx: &mut Context<'_>, take: impl FnOnce(&[u8])) -> bool {
+    /// Gives `take` up to `most` bytes that have arrived, and says whether anything happened. If not, and
+    /// there was room, the task will be woken.
+    pub fn receive(&mut self, cx: &mut Context<'_>, most: usize, take: impl FnOnce(&[u8])) -> bool {
         !self.has_ended
+            && most > 0
             && LANDING.with_borrow_mut(|landing| {
-                let mut buffer = ReadBuf::new(landing);
+                let most = most.min(landing.len());
+                let mut buffer = ReadBuf::new(&mut landing[..most]);
                 let read = Pin::new(&mut self.stream).poll_read(cx, &mut buffer);
                 match buffer.filled() {
                     [] => self.has_ended = read.is_ready(),

@@ -25,6 +25,9 @@ use crate::{Shared, spares};
 const ROUNDS_A_TURN: usize = 16;
 /// Idle sessions resume at random within this time, after those whose clients are waiting.
 const IDLE_RESUME_MS: std::ops::Range<u64> = 500..2500;
+/// An idle client may be relying on a lock that has gone with its node. If no node can tell it so within
+/// this time, it is reset, as a direct client would have been.
+const TIED_PATIENCE: Duration = Duration::from_millis(500);
 /// How often a client that is not being read is tested for having hung up.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a node goes untold that a client with unanswered requests has hung up.
@@ -121,12 +124,9 @@ impl Relay<'_> {
                         self.session.forget_losses();
                     }
                     self.session.lose_node()?;
-                    (None, true)
+                    (None, !self.session.may_have_locks())
                 }
             };
-            if !self.session.are_gaps_harmless() {
-                return Err(Ending::Reset);
-            }
             drop((place, node));
             (place, node) = Box::pin(self.find_node(wish, may_idle)).await?;
         }
@@ -141,8 +141,8 @@ impl Relay<'_> {
         for _ in 0..ROUNDS_A_TURN {
             // Reading comes first, since a node that has gone may have sent its last word before.
             let session = &mut self.session;
-            let has_heard =
-                session.wants_replies() && node.receive(cx, |bytes| session.receive_replies(bytes));
+            let has_heard = node
+                .receive(cx, session.room_for_replies(), |bytes| session.receive_replies(bytes));
             if has_heard {
                 place.node.note_sign_of_life();
             }
@@ -257,7 +257,7 @@ impl Relay<'_> {
         let Self { client, session, listing, probe, .. } = self;
         if session.wants_requests() {
             *probe = None;
-            return client.receive(cx, |bytes| {
+            return client.receive(cx, session.room_for_requests(), |bytes| {
                 if listing.take_cancel() {
                     session.cancel();
                 }
@@ -296,7 +296,13 @@ impl Relay<'_> {
                 }
             }
         });
-        let (place, opened) = match self.while_idle(&mut search).await? {
+        let found = match self.session.is_tied() {
+            true => {
+                timeout(TIED_PATIENCE, self.while_idle(&mut search)).await.or(Err(Ending::Reset))?
+            }
+            false => self.while_idle(&mut search).await,
+        };
+        let (place, opened) = match found? {
             Some(found) => found,
             None => self.hold(search).await?,
         };

@@ -12,7 +12,7 @@ use baton_host::{now, sleep, spawn_task, timeout};
 
 use crate::link::{Link, WRONG_LEVEL};
 use crate::nodes::{Node, ROUND, Witness};
-use crate::{Shared, spares};
+use crate::{Shared, paths, spares};
 
 /// A connection that has been silent for this long is made anew, since TCP would take ever longer to
 /// find that its path is back.
@@ -67,7 +67,7 @@ async fn listen(
 ) -> io::Result<std::convert::Infallible> {
     let mut link = timeout(SILENCE, Link::dial(address, &shared.trust)).await??;
     link.greet(&Hello::Watch, &[]).await?;
-    let (mut view, mut witness, mut _restocking) = (None, None::<Witness>, None);
+    let (mut view, mut witness, mut _tending) = (None, None::<Witness>, None);
     loop {
         let next = link.expect(|message| match message {
             FromNode::View(view) => Some(Some(view)),
@@ -81,18 +81,22 @@ async fn listen(
             _ => {
                 view = news.or(view);
                 witness = view.as_ref().and_then(|view| shared.nodes.hear(address, is_named, view));
-                let restock = |it: &Witness| spawn_task(keep_stocked(shared.clone(), it.0.clone()));
-                _restocking = witness.as_ref().map(restock);
+                _tending = (witness.as_ref().zip(view.as_ref()))
+                    .map(|(it, view)| spawn_task(tend(shared.clone(), it.0.clone(), view.silence)));
             }
         }
     }
 }
 
-async fn keep_stocked(shared: Arc<Shared>, node: Arc<Node>) {
+async fn tend(shared: Arc<Shared>, node: Arc<Node>, silence: Duration) {
+    futures::join!(keep_stocked(&shared, &node), paths::mind(&shared, &node, silence));
+}
+
+async fn keep_stocked(shared: &Shared, node: &Node) {
     loop {
         // A new view starts this anew, so that spares are not made in the midst of a recovery.
         sleep(4 * ROUND).await;
-        if let Err(error) = spares::restock(&shared, &node).await {
+        if let Err(error) = spares::restock(shared, node).await {
             tracing::debug!(node = %node.id, %error, "cannot make a spare connection");
         }
     }

@@ -156,6 +156,8 @@ pub struct History {
     pub heard: Vec<Vec<Register>>,
     pub silences: Vec<Silence>,
     pub outages: Vec<Outage>,
+    /// The attempts whose connection a sound proxy has reset, which it may do only behind a commit.
+    pub resets: Vec<AttemptId>,
     /// Times with no fault, in which no client holds its locks for long.
     pub calms: Vec<Range<Instant>>,
     /// Times for which two of three mirrors were out.

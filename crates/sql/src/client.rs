@@ -54,6 +54,11 @@ pub enum Request {
     Invalid(SqlError),
     /// The same, for a message that is answered with `ReadyForQuery` unless it is skipped.
     InvalidQuery(SqlError),
+    /// Stands for requests that a proxy could not keep, and that may have begun a block. Unless they have
+    /// committed or are skipped, the session ends here, so that nothing behind them commits by itself.
+    Forgotten {
+        may_hide_sync: bool,
+    },
 }
 
 #[derive(Clone, Debug)]

@@ -66,9 +66,10 @@ impl Proxied {
                     self.heed_echo(&echo);
                 }
             }
-            Some(FromProxy::Gap(Gap { kind, bytes })) => {
+            Some(FromProxy::Gap(Gap { kind, bytes, is_vital })) => {
                 let why = "the request was lost with its node";
                 into.push_back(match kind {
+                    _ if is_vital => Request::Forgotten { may_hide_sync: kind == b'S' },
                     b'd' | b'c' | b'f' => Request::CopyFail(why.into()),
                     b'Q' | b'F' => {
                         Request::InvalidQuery(sql_error!(SERIALIZATION_FAILURE, "{why}"))

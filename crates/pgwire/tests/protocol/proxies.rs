@@ -31,6 +31,7 @@ impl Kept {
             answered: *answered,
             mark: Blob(mark),
             state: state.iter().map(|it| Entry { key: Blob(it.0), value: Blob(it.1) }).collect(),
+            lacks_state: false,
             echoed: Some(*promise),
             has_sent,
             tried: 0,

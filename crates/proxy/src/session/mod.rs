@@ -36,6 +36,7 @@ pub struct Session {
     from_node: Buffer,
     node: Attachment,
     is_busy: bool,
+    is_tied: bool,
     mobility: Mobility,
     /// That of the last note that was not pinned, until it is asked for.
     chance: Mobility,
@@ -79,11 +80,12 @@ impl Session {
     pub fn new(budget: &Arc<Budget>, now: Instant) -> Self {
         Self {
             requests: Requests::new(budget.share()),
-            replies: Replies::default(),
+            replies: Replies::new(budget.share()),
             state: State::new(budget.share()),
             from_node: Buffer::default(),
             node: Attachment::Asked,
             is_busy: false,
+            is_tied: false,
             mobility: Mobility::Pinned,
             chance: Mobility::Pinned,
             waiting_since: now,
@@ -94,11 +96,16 @@ impl Session {
     }
 
     pub fn wants_requests(&self) -> bool {
-        !self.requests.is_full()
+        self.room_for_requests() > 0
     }
 
-    pub fn wants_replies(&self) -> bool {
-        !self.replies.is_full()
+    pub fn room_for_requests(&self) -> usize {
+        self.requests.room()
+    }
+
+    /// How many more bytes may be read from the node now.
+    pub fn room_for_replies(&mut self) -> usize {
+        self.replies.room()
     }
 
     pub fn receive_requests(&mut self, bytes: &[u8], now: Instant) {
@@ -107,12 +114,6 @@ impl Session {
         }
         self.requests.push(bytes);
         self.advance();
-    }
-
-    /// Whether an error can stand in for each request that has not been kept. If not, the session
-    /// must end with its node.
-    pub fn are_gaps_harmless(&self) -> bool {
-        self.requests.unanswered.are_gaps_harmless() || planted!("proxy-runs-on-behind-a-gap")
     }
 
     /// Call [`Self::next_event`] afterwards, until it gives none.
@@ -205,6 +206,7 @@ impl Session {
     fn take_note(&mut self, note: &Note<'_>, has_advanced: bool, now: Instant) {
         self.replies.release();
         self.state.apply(note);
+        self.is_tied = note.is_tied;
         // The note that seats a session may say nothing new of the requests that came with it.
         if has_advanced || note.seat.is_none() {
             self.waiting_since = now;
@@ -243,6 +245,16 @@ impl Session {
 
     pub fn is_between_replies(&self) -> bool {
         !self.replies.is_ahead_of_note
+    }
+
+    /// As of the last note.
+    pub fn is_tied(&self) -> bool {
+        self.is_tied
+    }
+
+    /// Whether the old node may still hold locks for it, or its client may be relying on them.
+    pub fn may_have_locks(&self) -> bool {
+        self.is_tied || self.replies.shown.is_in_transaction
     }
 
     pub fn is_seated(&self) -> bool {
@@ -285,9 +297,7 @@ impl Session {
         self.replies.lose_node();
         self.requests.lose_node(self.losses < MOST_LOSSES);
         let is_known = !self.replies.is_ahead_of_note || planted!("proxy-resumes-within-a-reply");
-        let can_go_on =
-            is_known && self.state.is_whole() && self.requests.unanswered.can_be_repeated();
-        if can_go_on { Ok(()) } else { Err(Ending::Reset) }
+        if is_known { Ok(()) } else { Err(Ending::Reset) }
     }
 
     /// The same, if the node has failed.
@@ -313,6 +323,7 @@ impl Session {
             answered: unanswered.start,
             mark: Blob(&self.state.mark),
             state: self.state.entries(),
+            lacks_state: !self.state.is_whole(),
             echoed: echoed.filter(|_| !planted!("proxy-forgets-its-echo")),
             has_sent: !unanswered.is_empty(),
             tried: self.tried,

@@ -7,12 +7,13 @@ use baton_sql::Reply;
 use baton_values::SqlError;
 
 use super::buffer::{Buffer, HEADER, header};
+use crate::budget::{STEP, Share};
 
 /// With this much waiting for the client, no more is read from the node.
 const FULL: usize = 64 << 10;
 
-#[derive(Default)]
 pub struct Replies {
+    share: Share,
     output: Buffer,
     /// How much of `output` the client may have. The rest waits for its note.
     released: usize,
@@ -43,6 +44,11 @@ pub enum Next<'b> {
 }
 
 impl Replies {
+    pub fn new(share: Share) -> Self {
+        let (output, released, rest, is_ahead_of_note, latest, shown) = Default::default();
+        Self { share, output, released, rest, is_ahead_of_note, latest, shown }
+    }
+
     pub fn next<'b>(&mut self, bytes: &'b [u8]) -> Next<'b> {
         if self.rest == 0 {
             let Some((kind, size)) = header(bytes) else { return Next::Incomplete };
@@ -89,10 +95,24 @@ impl Replies {
     pub fn consume(&mut self, count: usize) {
         self.output.consume(count);
         self.released -= count;
+        if self.output.is_empty() {
+            self.share.cover(0);
+        }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.released >= FULL
+    /// How much more may be taken. If that is nothing, the client has something to read first.
+    pub fn room(&mut self) -> usize {
+        let buffered = self.output.len();
+        if buffered < STEP {
+            return STEP - buffered;
+        } else if self.released < FULL
+            && (planted!("proxy-replies-past-its-memory") || self.share.borrow(buffered + FULL))
+        {
+            return FULL;
+        } else if self.released == 0 {
+            (self.released, self.is_ahead_of_note) = (buffered, true);
+        }
+        0
     }
 
     /// Whether the client has all that there is, and that ends with a whole message.

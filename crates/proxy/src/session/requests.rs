@@ -63,8 +63,9 @@ impl Requests {
         self.input.push(bytes);
     }
 
-    pub fn is_full(&self) -> bool {
-        self.input.len() + self.output.len() >= FULL || self.complaint.is_some()
+    pub fn room(&self) -> usize {
+        let room = FULL.saturating_sub(self.input.len() + self.output.len());
+        if self.complaint.is_some() { 0 } else { room }
     }
 
     pub fn has_unsent(&self) -> bool {

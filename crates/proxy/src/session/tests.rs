@@ -101,7 +101,7 @@ impl World {
                 assert!(echoed >= self.seen_echo);
                 (self.node.read, self.node.answered) = (answered as usize, answered as usize);
             }
-            FromProxy::Gap(Gap { kind, bytes }) => {
+            FromProxy::Gap(Gap { kind, bytes, .. }) => {
                 self.node.read += bytes as usize;
                 assert!(
                     self.requests[at] == kind
@@ -127,6 +127,7 @@ impl World {
         let note = Note {
             answered: *read as u64,
             is_busy: false,
+            is_tied: false,
             promise: self.promises,
             mobility: Mobility::Free,
             mark: Blob(b""),

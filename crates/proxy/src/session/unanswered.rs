@@ -23,8 +23,6 @@ pub struct Unanswered {
     kept: Buffer,
     /// Their number, once it has.
     kept_size: usize,
-    /// The end of the last request that is not kept, and must not fail either.
-    vital: u64,
     share: Share,
 }
 
@@ -32,18 +30,22 @@ pub struct Unanswered {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Piece {
     Kept,
-    /// Only their type.
-    Gap(u8),
+    /// Only their type, and whether the session must end if they have not committed.
+    Gap {
+        kind: u8,
+        is_vital: bool,
+    },
     /// A `Sync` needs no memory, and a gap can't stand for one.
     Sync,
-    /// Nothing, so no other node can take the session until these are answered.
-    Lost,
 }
 
 impl Piece {
+    /// Requests of any types.
+    const ANY: Self = Self::Gap { kind: b'S', is_vital: true };
+
     /// A note may answer a piece in part, and what is left must still begin with the piece's type.
     fn takes_in(self, next: Self) -> bool {
-        self == next && !matches!(self, Self::Gap(b'Q' | b'F') | Self::Sync)
+        self == next && !matches!(self, Self::Gap { kind: b'Q' | b'F', .. } | Self::Sync)
     }
 }
 
@@ -55,7 +57,6 @@ impl Unanswered {
             pieces: VecDeque::new(),
             kept: Buffer::default(),
             kept_size: 0,
-            vital: 0,
             share,
         }
     }
@@ -70,14 +71,12 @@ impl Unanswered {
         let total = self.kept_size + size;
         let fits = kind != b'd' && total <= MOST_BYTES && self.share.cover(total);
         self.end += size as u64;
-        if !fits && !may_fail(kind, head) {
-            self.vital = self.end;
-        }
-        self.append(if fits { Piece::Kept } else { stand_in(kind, size) }, size) == Piece::Kept
+        self.append(if fits { Piece::Kept } else { stand_in(kind, size, head) }, size)
+            == Piece::Kept
     }
 
     fn append(&mut self, piece: Piece, size: usize) -> Piece {
-        let piece = if self.pieces.len() < MOST_PIECES { piece } else { Piece::Lost };
+        let piece = if self.pieces.len() < MOST_PIECES { piece } else { Piece::ANY };
         if piece == Piece::Kept {
             self.kept_size += size;
         }
@@ -117,33 +116,21 @@ impl Unanswered {
     /// Leaves only stand-ins, so that nothing runs again.
     pub fn give_up(&mut self) {
         let kept = std::mem::take(&mut self.kept);
-        let (mut at, mut is_skipped) = (0, false);
+        let mut at = 0;
         self.kept_size = 0;
         for (piece, bytes) in std::mem::take(&mut self.pieces) {
             if piece != Piece::Kept {
                 self.append(piece, bytes as usize);
-                is_skipped = false;
                 continue;
             }
             let end = at + bytes as usize;
             while at < end {
                 let (kind, size) = header(&kept[at..]).expect("a kept request has its header");
-                if !is_skipped && !may_fail(kind, &kept[at + HEADER..kept.len().min(at + size)]) {
-                    self.vital = self.end;
-                }
-                is_skipped = kind != b'S' && (is_skipped || b"PB".contains(&kind));
-                self.append(stand_in(kind, size), size);
+                let body = &kept[at + HEADER..kept.len().min(at + size)];
+                self.append(stand_in(kind, size, body), size);
                 at += size;
             }
         }
-    }
-
-    pub fn are_gaps_harmless(&self) -> bool {
-        self.vital <= self.start
-    }
-
-    pub fn can_be_repeated(&self) -> bool {
-        self.pieces.iter().all(|&(piece, _)| piece != Piece::Lost)
     }
 
     pub fn repeat(&self, out: &mut Vec<u8>) {
@@ -155,18 +142,20 @@ impl Unanswered {
                     (part, kept) = kept.split_at(kept.len().min(bytes as usize));
                     out.extend_from_slice(part);
                 }
-                Piece::Gap(kind) => encode(&FromProxy::Gap(Gap { kind, bytes }), out),
+                Piece::Gap { kind, is_vital } => {
+                    encode(&FromProxy::Gap(Gap { kind, bytes, is_vital }), out)
+                }
                 Piece::Sync => out.extend_from_slice(SYNC),
-                Piece::Lost => unreachable!("such a session is not resumed"),
             }
         }
     }
 }
 
-fn stand_in(kind: u8, size: usize) -> Piece {
+fn stand_in(kind: u8, size: usize, head: &[u8]) -> Piece {
+    let is_vital = !may_fail(kind, head) && !baton_host::planted!("proxy-runs-on-behind-a-gap");
     match kind {
         b'S' if size == SYNC.len() => Piece::Sync,
-        b'S' | b'X' => Piece::Lost,
-        _ => Piece::Gap(kind),
+        b'S' | b'X' => Piece::ANY,
+        _ => Piece::Gap { kind, is_vital },
     }
 }

@@ -74,11 +74,49 @@ fn a_member_that_only_the_proxy_cannot_reach_loses_its_sessions_and_their_reques
     tell(async |stage| {
         let mut client = stage.client().await;
         stage.proxy.machine.link_to(stage.node_of(&mut client).await).cut_both_ways();
-        assert_eq!(within(3000, client.value(PAY)).await, "1");
+        assert_eq!(within(400, client.value(PAY)).await, "1");
         baton_simhost::heal_network();
         millis(3000).await;
         assert_eq!(stage.invoices().await, "1");
         assert_eq!(stage.metric("nodes").await, 3);
+    });
+}
+
+#[test]
+fn a_node_that_is_only_quiet_keeps_its_sessions() {
+    tell_against(&["proxy-takes-silence-for-a-cut"], async |stage| {
+        let mut client = stage.client().await;
+        let node = stage.node_of(&mut client).await;
+        client.say(&format!("BEGIN; {PAY}")).await;
+        // Without storage, the others can't evict it.
+        stage.cluster.storage.pause();
+        node.pause();
+        millis(1000).await;
+        assert_eq!(stage.metric("losses_total").await, 0);
+    });
+}
+
+#[test]
+fn an_idle_transaction_behind_a_cut_soon_lets_go_of_its_locks() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say("BEGIN; LOCK paid").await;
+        stage.proxy.machine.link_to(stage.node_of(&mut client).await).cut_both_ways();
+        assert_eq!(within(500, stage.invoices()).await, "");
+    });
+}
+
+#[test]
+fn an_idle_client_soon_hears_that_its_lock_is_gone_even_if_no_node_serves() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say("SELECT pg_advisory_lock(1)").await;
+        stage.node_of(&mut client).await.kill();
+        assert_eq!(within(200, client.replies()).await, "E(57P01) closed");
+        let mut client = stage.client().await;
+        client.say("SELECT pg_advisory_lock(1)").await;
+        stage.nodes.iter().for_each(|node| node.machine.kill());
+        assert!(within(600, client.is_reset()).await);
     });
 }
 

@@ -128,8 +128,52 @@ fn what_was_sent_behind_a_lost_begin_does_not_commit_by_itself() {
         ] {
             let mut client = stage.client().await;
             stage.lose_replies(&mut client, &[opening, query(second), query("END")].concat()).await;
-            assert!(client.is_reset().await);
+            assert_eq!(client.replies().await, "E(40001) closed");
             assert_eq!(stage.invoices().await, "");
         }
+    });
+}
+
+#[test]
+fn a_whole_block_that_could_not_be_kept_gets_its_true_outcome() {
+    tell(async |stage| {
+        let pay = format!("INSERT INTO paid VALUES (length('{}'))", "x".repeat(2 * MEMORY));
+        let (mut client, block) = (stage.client().await, query(&format!("BEGIN; {pay}; COMMIT")));
+        stage.lose_replies(&mut client, &block).await;
+        assert_eq!(client.replies().await, "C C C Z(I)");
+        stage.lose_requests(&mut client, &block).await;
+        assert_eq!(client.replies().await, "E(40001) closed");
+        assert_eq!(stage.invoices().await, (2 * MEMORY).to_string());
+    });
+}
+
+#[test]
+fn a_session_whose_state_could_not_be_kept_gets_the_reply_to_its_commit_and_then_ends() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        for name in 0..5 {
+            client.say(&format!("PREPARE s{name} AS SELECT '{}'", "x".repeat(MEMORY / 4))).await;
+        }
+        stage.lose_replies(&mut client, &payment(1)).await;
+        assert_eq!(client.replies().await, "C Z(I)");
+        assert_eq!(client.ask(&payment(2)).await, "E(57P01) closed");
+        assert_eq!(stage.invoices().await, "1");
+    });
+}
+
+#[test]
+fn replies_for_clients_that_do_not_read_take_at_most_half_of_its_memory() {
+    tell_against(&["proxy-replies-past-its-memory"], async |stage| {
+        let mut clients = futures::future::join_all((0..40).map(|_| stage.client())).await;
+        for client in &mut clients {
+            client.send(&query("SELECT repeat('x', 200000) FROM generate_series(1, 5)")).await;
+        }
+        millis(1000).await;
+        assert!((MEMORY / 4..=MEMORY / 2).contains(&stage.metric("kept_bytes").await));
+        let rows = format!("D({}) ", "x".repeat(200_000)).repeat(5);
+        for client in &mut clients {
+            assert!(client.replies().await == format!("T {rows}C Z(I)"));
+        }
+        assert_eq!(stage.metric("kept_bytes").await, 0);
     });
 }

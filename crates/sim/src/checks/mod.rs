@@ -89,6 +89,7 @@ pub fn check(history: &History) -> Verdict {
     outcomes::answers_are_true_and_final(history)?;
     outcomes::nothing_is_issued_twice(history)?;
     outcomes::ordered_values_rise(history)?;
+    outcomes::a_proxy_resets_only_behind_a_commit(history)?;
     data::no_commit_is_lost(history)?;
     data::only_whole_commits_are_seen(history)?;
     order::commits_and_snapshots_fit_one_timeline(history)?;

@@ -50,3 +50,10 @@ pub fn ordered_values_rise(history: &History) -> Verdict {
     }
     Ok(())
 }
+
+pub fn a_proxy_resets_only_behind_a_commit(history: &History) -> Verdict {
+    for attempt in history.resets.iter().filter_map(|&id| history.get(id)) {
+        require!(Checker::Continuity, history.committed(attempt), "it was reset: {attempt:?}");
+    }
+    Ok(())
+}

@@ -172,10 +172,14 @@ impl Session {
         result
     }
 
+    fn is_behind_sound_proxy(&self) -> bool {
+        let since = self.cluster.proxy_at(self.node).and_then(|proxy| proxy.sound_since.get());
+        since.is_some_and(|since| since <= self.opened) && !self.cluster.data_is_lost.get()
+    }
+
     /// Reports `failure` if a proxy should have hidden it.
     fn require_continuity(&self, failure: std::fmt::Arguments<'_>) {
-        let since = self.cluster.proxy_at(self.node).and_then(|proxy| proxy.sound_since.get());
-        if since.is_some_and(|since| since <= self.opened) && !self.cluster.data_is_lost.get() {
+        if self.is_behind_sound_proxy() {
             self.cluster.report(Checker::Continuity.violation(failure.to_string()));
         }
     }
@@ -311,11 +315,13 @@ impl Session {
             connection.send(&queries, split).await?;
             connection.receive(&mut replies).await
         };
-        // Even a proxy resets a client whose node is lost between the commits of one exchange.
-        if let Ok(Err(error)) = timeout(self.patience, exchange).await
-            && behind.is_none()
-        {
-            self.require_continuity(format_args!("{id} {queries:?} {replies:?}: {error}"));
+        if let Ok(Err(error)) = timeout(self.patience, exchange).await {
+            // Even a proxy resets a client whose node is lost between the commits of one exchange.
+            if behind.is_none() {
+                self.require_continuity(format_args!("{id} {queries:?} {replies:?}: {error}"));
+            } else if self.is_behind_sound_proxy() {
+                self.cluster.history().resets.push(id);
+            }
         }
         if is_whole && replies.error.as_ref().is_some_and(Failure::is_loss_of_node) {
             self.require_continuity(format_args!(

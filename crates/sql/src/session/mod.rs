@@ -137,7 +137,7 @@ impl Conversation<'_> {
             let request = self.link.requests.pop_front().expect("a request has arrived");
             self.link.replies.note_request();
             let ends_exchange = match request {
-                Request::Sync => true,
+                Request::Sync | Request::Forgotten { may_hide_sync: true } => true,
                 _ if self.link.replies.is_skipping() => continue,
                 ref other => matches!(other, Request::Query(_) | Request::InvalidQuery(_)),
             };
@@ -191,6 +191,7 @@ impl Conversation<'_> {
             Request::Flush => self.link.flush().await?,
             // What is left of a COPY that has failed.
             Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => {}
+            Request::Forgotten { .. } => return Err(Stop::Fatal(proxied::lost())),
             Request::Invalid(error) | Request::InvalidQuery(error) => {
                 // A proxy's gap would ask the client to retry an exchange that has committed.
                 if error.is_trouble_of_cluster() && self.link.replies.owes_answer() {

@@ -17,7 +17,7 @@ mod resume;
 
 pub(super) use mark::Stage;
 pub(super) use notes::{Notes, Sequel};
-pub(super) use resume::Forerunner;
+pub(super) use resume::{Forerunner, lost};
 pub use resume::{Identity, Resumption};
 
 use super::Conversation;

@@ -256,6 +256,7 @@ impl Link<'_> {
             } else {
                 standing.home.map_or(Mobility::Free, Mobility::Near)
             },
+            is_tied: standing.is_tied,
             mark: Blob(&notes.buffer),
             changes: changes.iter().map(Change::entry).collect(),
             seat: ticket.as_deref().map(|it| Seat { life, pid, secret, ticket: Blob(it) }),

@@ -50,6 +50,7 @@ pub struct Identity {
 pub struct Resumption {
     mark: Mark,
     state: Vec<Change>,
+    lacks_state: bool,
     doubt: Doubt,
     has_sent: bool,
     tried: u64,
@@ -68,13 +69,15 @@ fn digest_of(verifier: &ScramVerifier) -> [u8; 32] {
     digest(&SHA256, &verifier.stored_key).as_ref().try_into().expect("it has 32 bytes")
 }
 
-fn lost() -> SqlError {
+pub(in crate::session) fn lost() -> SqlError {
     sql_error!(SERIALIZATION_FAILURE, "the transaction was aborted because its node was lost")
 }
 
 impl Resumption {
     pub fn new(resume: Resume<'_>) -> Result<Self> {
-        let Resume { mark, state, echoed, has_sent, tried, is_cancelled, waited, .. } = resume;
+        let Resume {
+            mark, state, lacks_state, echoed, has_sent, tried, is_cancelled, waited, ..
+        } = resume;
         let fits = |_: &Mark| state.len() <= MAX_STATE_BYTES / ENTRY_BYTES;
         let mark = (baton_wire::decode(mark.0).ok().filter(fits))
             .ok_or_else(|| sql_error!(PROTOCOL_VIOLATION, "the session to resume is malformed"))?;
@@ -82,7 +85,7 @@ impl Resumption {
         let may_have_run = has_sent || mark.standing.stage.is_within_request();
         let doubt = mark.doubt(echoed.filter(|_| may_have_run));
         let state = state.into_iter().map(Change::from).collect();
-        Ok(Self { mark, state, doubt, has_sent, tried, is_cancelled, waited })
+        Ok(Self { mark, state, lacks_state, doubt, has_sent, tried, is_cancelled, waited })
     }
 
     /// Whether its client could take an error for the failure of something that has committed.
@@ -232,6 +235,7 @@ impl Conversation<'_> {
             }
         }
         standing.is_tied |= !belongings.claim(env).await?;
+        standing.is_tied |= kept.lacks_state;
         self.stand_at(standing).await
     }
 
