@@ -254,6 +254,7 @@ fn a_small_node_mends_many_generated_values_that_have_deferred_keys() {
     let mut cluster = crate::upgrade::restore("leftovers", "deferred-3");
     cluster.start_storage();
     start_node_within(&mut cluster, 0, 144 << 10, "--cache 16MiB --threads 1");
+    crate::upgrade::await_upgrade(&cluster);
     cluster.operate("reset-password");
     assert_eq!(number(&mut cluster.connect(0), "SELECT count(*) FROM pair WHERE kind = 1"), 20_000);
 }

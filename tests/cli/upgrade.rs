@@ -10,7 +10,7 @@ use std::sync::{Mutex, PoisonError};
 use postgres::{Client, NoTls, SimpleQueryMessage};
 
 use crate::harness::{
-    Cluster, Process, assert_advises, baton, eventually, free_address, number, open_to_others,
+    Cluster, Process, assert_advises, baton, eventually, free_address, get, number, open_to_others,
     output,
 };
 
@@ -158,8 +158,18 @@ pub fn problems(cluster: &Cluster) -> Vec<String> {
     lines[lines.len() - count.trim().parse::<usize>().unwrap()..].to_vec()
 }
 
+/// Waits until the first node has no table left to check.
+pub fn await_upgrade(cluster: &Cluster) {
+    let is_over = |answer: &(_, String)| {
+        answer.1.contains("\nbaton_tables_to_upgrade 0\n")
+            && answer.1.contains("\nbaton_can_commit 1\n")
+    };
+    eventually("the upgrade", || get(&cluster.nodes[0].http, "/metrics", "").filter(is_over));
+}
+
 pub fn open_unchecked(mut cluster: Cluster) -> (Cluster, Client) {
     cluster.start_all();
+    await_upgrade(&cluster);
     cluster.operate("reset-password");
     let client = cluster.connect(1);
     (cluster, client)
@@ -257,6 +267,7 @@ fn a_damaged_table_does_not_keep_the_check_of_its_index_from_ending() {
     // The time of the fiftieth trip, as its row has it.
     overwrite(&cluster, &(4585 * 86_400_000_000i64).to_le_bytes()[..7], b"damaged");
     cluster.start_all();
+    await_upgrade(&cluster);
     let mut client = cluster.connect(0);
     assert_eq!(answer(&mut client, FIRST_TRIP), "ERROR:  XX001\n");
     assert_eq!(number(&mut client, "SELECT count(*) FROM pg_index WHERE NOT indisvalid"), 1);
@@ -268,6 +279,7 @@ fn a_wrong_unique_index_that_was_set_aside_lets_no_duplicate_in() {
     let fiftieth = &(4585 * 86_400_000_000i64).to_le_bytes()[..7];
     overwrite(&cluster, fiftieth, b"damaged");
     cluster.start_all();
+    await_upgrade(&cluster);
     let mut client = cluster.connect(0);
     overwrite(&cluster, b"damaged", fiftieth);
     for write in [
@@ -300,6 +312,7 @@ fn an_index_that_was_set_aside_skips_no_row_that_conflicts_with_none() {
     let fiftieth = &(4585 * 86_400_000_000i64).to_le_bytes()[..7];
     overwrite(&cluster, fiftieth, b"damaged");
     cluster.start_all();
+    await_upgrade(&cluster);
     let mut client = cluster.connect(0);
     overwrite(&cluster, b"damaged", fiftieth);
     for shift in ["+", "-"] {
@@ -315,6 +328,7 @@ fn a_unique_index_keeps_its_entries_if_its_table_could_not_be_read() {
     let mut cluster = restore("stale-index", "right");
     overwrite(&cluster, b"note 200.", b"unsound .");
     cluster.start_all();
+    await_upgrade(&cluster);
     let mut client = cluster.connect(0);
     overwrite(&cluster, b"unsound .", b"note 200.");
     let again = "INSERT INTO payment VALUES (1000, '500', '2024-01-01')";

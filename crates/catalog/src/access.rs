@@ -374,6 +374,9 @@ impl Access {
         mode: TableLock,
         wait: Wait,
     ) -> Result<Option<Relation>> {
+        if self.may_await_upgrade(mode) {
+            Box::pin(self.await_unique_indexes(oid, wait)).await?;
+        }
         let version = self.lock_for_plan(oid.into(), mode, wait).await?;
         match self.cached(|cache| cache.relations.get(&oid).cloned()) {
             Some(cached) if cached.version == version => Ok(Some(cached.relation)),

@@ -5,7 +5,7 @@
 //! depends on no node and no block but those of the tables that it names (rule 23).
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use baton_model::{HashMap, Timestamp};
 use baton_transactions::SchemaVersion;
@@ -28,6 +28,7 @@ pub struct Catalog {
     /// Whether the upgrade had passed over some definitions when this life began.
     pub(crate) has_unchecked: AtomicBool,
     pub(crate) met_unchecked: AtomicBool,
+    pub(crate) tables_due: AtomicUsize,
 }
 
 /// The stored relations and routines of one moment, each in order of creation.
@@ -78,6 +79,7 @@ impl Catalog {
             generations,
             has_unchecked,
             met_unchecked,
+            tables_due: 0.into(),
         })
     }
 

@@ -164,16 +164,4 @@ impl Access {
         }
         store.put(store::SEMANTICS_KEY, &Semantics::CURRENT).await
     }
-
-    /// The tables whose generated values the upgrade could not bring up to date, for a cause that may
-    /// pass. Some may have been dropped since.
-    pub async fn tables_to_retry(&self) -> Result<Vec<Oid>> {
-        self.store().list(store::RETRY_PREFIX, Sight::Latest).await
-    }
-
-    /// Adds a table to [`Access::tables_to_retry`], or takes it out.
-    pub async fn set_retry(&self, table: Oid, is_due: bool) -> Result<()> {
-        let (store, key) = (self.store(), store::retry_key(table));
-        if is_due { store.put(&key, &table).await } else { store.delete(&key).await }
-    }
 }

@@ -64,7 +64,9 @@ impl Access {
     pub fn readable(&self, table: &Arc<Table>) -> Arc<Table> {
         let mut readable = table.clone();
         for (at, index) in table.indexes.iter().enumerate() {
-            if index.complete_since.is_some_and(|since| !self.may_rely_on(since)) {
+            if index.may_be_stale()
+                || index.complete_since.is_some_and(|since| !self.may_rely_on(since))
+            {
                 Arc::make_mut(&mut readable).indexes[at].state = IndexState::Building;
             }
         }

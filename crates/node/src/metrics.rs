@@ -27,6 +27,11 @@ pub(crate) fn render(
         ("members", "The nodes in the newest view", report.members as u64),
         ("life", "This node's life, or 0", report.life.unwrap_or_default().0.into()),
         ("resident_bytes", "The memory of this process", cache.resident_bytes.unwrap_or(0)),
+        (
+            "tables_to_upgrade",
+            "Tables that an upgrade has yet to check",
+            report.tables_to_upgrade as u64,
+        ),
         ("sessions", "Connected clients", sql.sessions),
         ("commits_total", "Transactions committed", sql.commits),
         ("rollbacks_total", "Transactions rolled back", sql.rollbacks),

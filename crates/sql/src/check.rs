@@ -82,6 +82,7 @@ pub async fn check_indexes_by(
     engine: &Arc<Engine>,
     tally: impl AsyncFn(&str, Vec<TablePiece>) -> Result<Tally>,
 ) -> Result<Vec<String>> {
+    engine.await_upgrade().await;
     let mut problems = Vec::new();
     for database in &engine.admit().await?.1.databases {
         let place = if database.oid == FIRST_DATABASE {

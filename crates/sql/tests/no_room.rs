@@ -158,8 +158,10 @@ fn given_up_in_a_shortage(shortage: Duration, definition: &'static str) -> Strin
             baton_model::heap::set_limit(usize::MAX);
         };
         let (start, upgrade) = (baton_host::now(), cluster.start_node(2));
-        let (served_after, ()) = futures::join!(upgrade.map(|_| start.elapsed()), relief);
-        assert!(served_after < Duration::from_secs(20), "{served_after:?}");
+        let ((node, served_after), ()) =
+            futures::join!(upgrade.map(|it| (it, start.elapsed())), relief);
+        assert!(served_after < Duration::from_secs(1), "{served_after:?}");
+        node.await_upgrade().await;
         let given_up = "SELECT (SELECT count(*) FROM pg_constraint WHERE NOT convalidated)
             + (SELECT count(*) FROM pg_index WHERE NOT indisvalid)";
         session.ask(given_up).await

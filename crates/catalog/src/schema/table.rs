@@ -299,6 +299,11 @@ impl IndexKind {
 }
 
 impl Index {
+    /// Whether an earlier release may have computed other entries than this one would.
+    pub fn may_be_stale(&self) -> bool {
+        self.computed_by.is_outdated() && self.expressions().next().is_some()
+    }
+
     /// Whether a new row's entry is sure to find its key free.
     pub fn takes_any_entry(&self) -> bool {
         !self.is_unique() && self.state == IndexState::Ready

@@ -8,6 +8,7 @@ use baton_values::{Ctype, EnumType, Oid, Text};
 
 use super::relations::{StoredCheck, StoredDeclared, StoredHeader, StoredText};
 use crate::checked::Checked;
+use crate::due::{Due, UpgradeStep};
 use crate::postponed::Postponed;
 use crate::{
     Acl, Database, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, Extension,
@@ -150,6 +151,7 @@ impl Stores<Privileges> for u32 {
 
 codes! {
     ObjectClass { Tables = 0, Sequences = 1, Routines = 2 }
+    UpgradeStep { UniqueIndexes = 0, Indexes = 1, Values = 2, Retry = 3 }
 }
 
 message! {
@@ -258,6 +260,11 @@ message! {
     StoredChecked for Checked {
         #[prost(uint32, tag = 1)] first_new: u32,
         #[prost(uint32, repeated, tag = 2)] older: Vec<u32>,
+    }
+    StoredDue for Due {
+        #[prost(uint32, tag = 1)] table: u32,
+        #[prost(uint32, tag = 2)] step: u32,
+        #[prost(bool, tag = 3)] predates_0_5: bool,
     }
 
     StoredPostponed for Postponed {

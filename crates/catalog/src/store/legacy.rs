@@ -147,6 +147,7 @@ macro_rules! never_by_position {
 }
 
 never_by_position!(
+    StoredDue,
     StoredPostponed,
     StoredTemporary,
     StoredRoleChanges,

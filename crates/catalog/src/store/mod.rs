@@ -54,7 +54,7 @@ const FORMAT: u8 = 3;
 
 pub(crate) const STAMP_PREFIX: u8 = b'c';
 pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
-pub(crate) const RETRY_PREFIX: u8 = b'g';
+pub(crate) const DUE_PREFIX: u8 = b'g';
 pub(crate) const SEMANTICS_KEY: &[u8] = b"m";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
 pub(crate) const SETTINGS_KEY: &[u8] = b"s";
@@ -85,6 +85,7 @@ records! {
     u64 => u64,
     Semantics => u32,
     Checked => directory::StoredChecked,
+    crate::Due => directory::StoredDue,
     Directory => directory::StoredDirectory,
     directory::Settings => directory::StoredSettings,
     Vec<DefaultPrivileges> => directory::StoredDefaults,
@@ -108,8 +109,8 @@ pub(crate) fn run_key(first: Oid) -> Vec<u8> {
     [b"y", &first.to_be_bytes()[..]].concat()
 }
 
-pub(crate) fn retry_key(table: Oid) -> Vec<u8> {
-    [&[RETRY_PREFIX], &table.to_be_bytes()[..]].concat()
+pub(crate) fn due_key(table: Oid) -> Vec<u8> {
+    [&[DUE_PREFIX], &table.to_be_bytes()[..]].concat()
 }
 
 pub(crate) fn relation_key(oid: Oid) -> Vec<u8> {

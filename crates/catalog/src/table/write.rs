@@ -416,9 +416,13 @@ impl Rows<'_> {
 
     /// Fails if this index may lack a key that a row has, or have one that no row has.
     pub(super) fn require_trusted(&self, at: usize) -> Result<()> {
-        let Index { name, state: IndexState::Doubted, .. } = &self.table.indexes[at] else {
-            return Ok(());
-        };
+        let index @ Index { name, .. } = &self.table.indexes[at];
+        match index.state {
+            IndexState::Doubted => {}
+            // A node that has not heard of a late check lets its writers through.
+            IndexState::Ready if index.may_be_stale() && index.is_unique() => {}
+            _ => return Ok(()),
+        }
         let message = format!("unique index \"{name}\" takes no new key until it has been rebuilt");
         Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}")
             .with_detail("The upgrade could not make sure that it agrees with its table.")

@@ -1,4 +1,5 @@
 //! Upgrades the definitions of earlier releases, in one transaction and before any node serves.
+//! It reads no rows: it lists the tables that need that, and [`take_step`] sees to them beside the clients.
 //!
 //! Catalog format 1 kept expressions and views' queries as text alone, so each is bound. That format
 //! qualified nearly every name and spelled out nearly every time. What it missed is read in UTC,
@@ -13,7 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::{
-    ColumnDefault, Declared, Key, Relation, StoredSql, Table, Unchecked, View, Viewpoint,
+    ColumnDefault, Declared, Due, Key, Relation, StoredSql, Table, Unchecked, UpgradeStep, View,
+    Viewpoint,
 };
 use baton_query::{Purpose, TableExpressions};
 use baton_syntax::legacy;
@@ -24,14 +26,16 @@ use super::{Draft, Env, stored, view};
 use suspects::Suspects;
 
 /// What is left of the pauses before a step is repeated. One upgrade's steps share them, since an
-/// error that lasts must not keep the rest of the database from being served.
-type Pauses = std::array::IntoIter<Duration, 3>;
+/// error that lasts must not keep the writers of other tables waiting.
+pub(crate) type Pauses = std::array::IntoIter<Duration, 3>;
 
-/// Leaves its transaction for the caller to commit. Unless the disk `has_room`, it only sets wrong
-/// indexes aside, and updates no row.
-pub(crate) async fn run(env: &Env, has_room: bool) -> Result<()> {
-    env.access.set_viewpoint(Arc::new(Viewpoint::default()));
-    env.access.begin_upgrade();
+pub(crate) fn pauses() -> Pauses {
+    [1, 2, 4].map(Duration::from_secs).into_iter()
+}
+
+/// Leaves its transaction for the caller to commit.
+pub(crate) async fn run(env: &Env) -> Result<()> {
+    begin(env);
     env.access.lock_directory().await?;
     let (mut relations, is_whole) = env.access.readable_relations().await?;
     if !is_whole {
@@ -44,22 +48,21 @@ pub(crate) async fn run(env: &Env, has_room: bool) -> Result<()> {
     // An earlier upgrade may have left some unbound: it could not read them, or didn't look in `public`.
     Box::pin(bind_tables(env, &mut relations)).await?;
     Box::pin(bind_views(env, &relations)).await?;
-    Box::pin(mend_tables(env, &relations, unchecked, has_room)).await?;
+    Box::pin(list_due_tables(env, &relations, unchecked)).await?;
     env.access.note_checked((!is_whole).then_some(&relations)).await
 }
 
-async fn mend_tables(
-    env: &Env,
-    relations: &[Relation],
-    unchecked: Unchecked,
-    has_room: bool,
-) -> Result<()> {
+fn begin(env: &Env) {
+    env.access.set_viewpoint(Arc::new(Viewpoint::default()));
+    env.access.begin_upgrade();
+}
+
+async fn list_due_tables(env: &Env, relations: &[Relation], unchecked: Unchecked) -> Result<()> {
     let checked = env.access.checked().await?;
     let is_due = |relation: &&Relation| {
         matches!(relation, Relation::Table(it) if Suspects::of(it, unchecked) != Suspects::default())
             && checked.as_ref().is_none_or(|checked| !checked.has(relation.oid))
     };
-    let pauses = &mut [1, 2, 4].map(Duration::from_secs).into_iter();
     for listed in relations.iter().filter(is_due) {
         let Some(Relation::Table(table)) = lock(env, listed).await? else { continue };
         // A table with a text that no longer binds can't be written, and has been warned of.
@@ -76,19 +79,62 @@ async fn mend_tables(
             Ok(_) => draft.save().await?,
             Err(error) => drop(require_fault_of_text(error)?),
         }
-        // An update needs right indexes, and a check may read a generated column.
-        let Suspects { indexes, checks, has_generated } = Suspects::of(&table, unchecked);
-        for at in indexes {
-            draft.check_index(at, has_room, pauses).await?;
+        let indexes = Suspects::of(&table, unchecked).indexes;
+        let step = match indexes.iter().map(|&at| table.indexes[at].is_unique()).max() {
+            Some(true) => UpgradeStep::UniqueIndexes,
+            Some(false) => UpgradeStep::Indexes,
+            None => UpgradeStep::Values,
+        };
+        let due = Due { table: table.oid, step, predates_0_5: unchecked.predates_0_5 };
+        env.access.set_due(table.oid, Some(due)).await?;
+    }
+    Ok(())
+}
+
+/// Takes a listed step, and leaves its transaction for the caller to commit. It fails with `55P03` if
+/// another node is at it. Unless the disk `has_room`, it only sets wrong indexes aside, and updates no row.
+pub(crate) async fn take_step(
+    env: &Env,
+    due: Due,
+    has_room: bool,
+    pauses: &mut Pauses,
+) -> Result<()> {
+    begin(env);
+    // This keeps the definition as it is, and keeps out neither readers nor writers.
+    let found = env.access.by_oid(due.table, TableLock::ShareUpdateExclusive, Wait::NoWait).await;
+    let found = match found {
+        // Nobody can use a table whose trees can't be opened.
+        Err(error) if error.state == SqlState::DATA_CORRUPTED && due.step < UpgradeStep::Retry => {
+            return env
+                .access
+                .set_due(due.table, Some(Due { step: UpgradeStep::Retry, ..due }))
+                .await;
         }
-        if has_generated {
-            draft.mend_generated(has_room, pauses).await?;
-        }
+        found => found?,
+    };
+    if env.access.due(due.table).await?.is_none_or(|now| now.step != due.step) {
+        return Ok(());
+    }
+    let Some(Relation::Table(table)) = found else {
+        return env.access.set_due(due.table, None).await;
+    };
+    let (mut draft, unchecked) =
+        (Draft::of(env, &table), Unchecked { predates_0_5: due.predates_0_5 });
+    let Suspects { indexes, checks, has_generated } = Suspects::of(&table, unchecked);
+    // An update needs right indexes, and a check may read a generated column.
+    for at in indexes {
+        draft.check_index(at, has_room, pauses).await?;
+    }
+    let next = if due.step < UpgradeStep::Values {
+        Some(Due { step: UpgradeStep::Values, ..due })
+    } else {
+        let is_done = !has_generated || draft.mend_generated(has_room, pauses).await?;
         for at in checks {
             draft.test_check(at, pauses).await?;
         }
-    }
-    Ok(())
+        (!is_done).then_some(Due { step: UpgradeStep::Retry, predates_0_5: false, ..due })
+    };
+    env.access.set_due(due.table, next).await
 }
 
 /// Locks a relation. One whose trees can't be opened can't be used either, and stays as it is listed.
@@ -195,7 +241,7 @@ async fn bind_view(env: &Env, view: &View, search_path: Vec<String>) -> Result<V
     Ok(view)
 }
 
-/// Whether an error says nothing about the rows. A full disk stays full until a node serves.
+/// Whether an error says nothing about the rows. A full disk stays full until someone makes room.
 fn may_pass(error: &SqlError) -> bool {
     error.state == SqlState::DATA_CORRUPTED
         || error.state.is_trouble_of_cluster() && error.state != SqlState::DISK_FULL

@@ -1,22 +1,40 @@
-//! Runs the upgrade of an earlier release's definitions when a life starts, and afterwards whatever
-//! it had to leave undone.
+//! Runs the upgrade of an earlier release's definitions when a life starts, and that of its rows
+//! while the life serves.
 
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_catalog::{Due, UpgradeStep};
 use baton_values::{Result, SqlState};
 
 use super::{Engine, OpenDatabase, Service, commit};
 use crate::Session;
-use crate::ddl::upgrade::{self, generated};
+use crate::ddl::upgrade::{self, Pauses};
 use crate::environment::Environment;
 
-const LATE_CHECK_PERIOD: Duration = Duration::from_millis(200);
+const LOOK_PERIOD: Duration = Duration::from_millis(200);
 /// The pause between tries with generated values doubles from the first of these to the second.
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 /// It is also this many times as long as the last try took, since each may read a large table.
 const PAUSE_PER_TRY: u32 = 10;
+
+impl Engine {
+    /// How many tables the upgrade has yet to check, as far as this node knows.
+    pub fn tables_to_upgrade(&self) -> usize {
+        self.service().map_or(0, |service| service.catalog.tables_due())
+    }
+
+    /// Waits until every table has been checked once.
+    pub(crate) async fn await_upgrade(&self) {
+        while let Some(service) = self.service()
+            && service.begin().due_tables().await.is_ok()
+            && service.catalog.tables_due() > 0
+        {
+            baton_host::sleep(LOOK_PERIOD).await;
+        }
+    }
+}
 
 impl Service {
     /// Brings the definitions of an earlier version up to date. Nodes may race to do it.
@@ -24,13 +42,7 @@ impl Service {
         if !self.begin().needs_upgrade().await? {
             return Ok(());
         }
-        let attempt =
-            |has_room| self.transact(engine, async move |env| upgrade::run(env, has_room).await);
-        match attempt(true).await {
-            // Nobody can make room until a node serves.
-            Err(error) if error.state == SqlState::DISK_FULL => attempt(false).await,
-            outcome => outcome,
-        }
+        self.transact(engine, async |env| upgrade::run(env).await).await
     }
 
     /// Call this after the upgrade and before the life serves.
@@ -39,7 +51,9 @@ impl Service {
         if is_partial {
             self.life.spawn(check_late_tables(engine.clone(), self.clone()));
         }
-        self.life.spawn(retry_generated(engine.clone(), self.clone(), is_partial));
+        // Writers must know from the start whether they may have to wait. An error is logged by the task.
+        let _counted = self.begin().due_tables().await;
+        self.life.spawn(check_due_tables(engine.clone(), self.clone(), is_partial));
         Ok(())
     }
 
@@ -64,17 +78,41 @@ impl Service {
         commit(&env.access).await
     }
 
-    /// Says whether no table is left to be tried again.
-    async fn retry_listed_tables(self: &Arc<Self>, engine: &Arc<Engine>) -> Result<bool> {
-        let tables = self.begin().tables_to_retry().await?;
-        // The others only watch, so that one of them takes over when the oldest member dies.
-        if self.life.view().lives().next() != Some(self.life.id()) {
-            return Ok(tables.is_empty());
+    async fn take_step(
+        self: &Arc<Self>,
+        engine: &Arc<Engine>,
+        due: Due,
+        pauses: &mut Pauses,
+    ) -> Result<()> {
+        let mut attempt = async |has_room| {
+            self.transact(engine, async |env| upgrade::take_step(env, due, has_room, pauses).await)
+                .await
+        };
+        match attempt(true).await {
+            Err(error) if error.state == SqlState::DISK_FULL => attempt(false).await,
+            // The nodes share the tables in this way.
+            Err(error) if error.state == SqlState::LOCK_NOT_AVAILABLE => Ok(()),
+            outcome => outcome,
         }
-        let mut outcome = Ok(true);
-        for table in tables {
-            let retried = self.transact(engine, async |env| generated::retry(env, table).await);
-            outcome = retried.await.and(outcome);
+    }
+
+    /// Takes the most urgent step for each table that is at it, and says which that was. A writer that
+    /// waits for one table may have locked another, so no later step may keep a node from that table.
+    async fn take_steps(
+        self: &Arc<Self>,
+        engine: &Arc<Engine>,
+        pauses: &mut Pauses,
+    ) -> Result<Option<UpgradeStep>> {
+        let all = self.begin().due_tables().await?;
+        let step = all.first().map(|due| due.step);
+        let mut outcome = Ok(step);
+        // The others only watch, so that one of them takes over when the oldest member dies.
+        if step != Some(UpgradeStep::Retry)
+            || self.life.view().lives().next() == Some(self.life.id())
+        {
+            for due in all.into_iter().filter(|due| Some(due.step) == step) {
+                outcome = self.take_step(engine, due, pauses).await.and(outcome);
+            }
         }
         outcome
     }
@@ -83,7 +121,7 @@ impl Service {
 /// Repeats the upgrade whenever a statement has met a table that it had to pass over.
 async fn check_late_tables(engine: Arc<Engine>, service: Arc<Service>) {
     loop {
-        baton_host::sleep(LATE_CHECK_PERIOD).await;
+        baton_host::sleep(LOOK_PERIOD).await;
         if service.catalog.has_met_unchecked()
             && let Err(error) = Box::pin(service.upgrade(&engine)).await
         {
@@ -93,17 +131,20 @@ async fn check_late_tables(engine: Arc<Engine>, service: Arc<Service>) {
 }
 
 /// Goes on until no table is listed. If the upgrade `is_partial`, its repetitions may list more.
-async fn retry_generated(engine: Arc<Engine>, service: Arc<Service>, is_partial: bool) {
-    let (mut pause, longest) = RETRY_PAUSES;
+async fn check_due_tables(engine: Arc<Engine>, service: Arc<Service>, is_partial: bool) {
+    let ((mut pause, longest), pauses) = (RETRY_PAUSES, &mut upgrade::pauses());
     loop {
         let started = baton_host::now();
-        match Box::pin(service.retry_listed_tables(&engine)).await {
-            Ok(true) if !is_partial => return,
-            Ok(_) => {}
-            Err(error) => tracing::warn!(
-                cause = error.message,
-                "generated values may be out of date, and will be tried again"
-            ),
+        match Box::pin(service.take_steps(&engine, pauses)).await {
+            Ok(None) if !is_partial => return,
+            Ok(Some(UpgradeStep::Retry)) => {}
+            Ok(_) => {
+                baton_host::sleep(LOOK_PERIOD).await;
+                continue;
+            }
+            Err(error) => {
+                tracing::warn!(cause = error.message, "the upgrade could not check a table")
+            }
         }
         baton_host::sleep(pause.max(PAUSE_PER_TRY * started.elapsed())).await;
         pause = longest.min(2 * pause);

@@ -113,7 +113,9 @@ fn an_upgrade_with_no_room_to_rebuild_an_index_sets_it_aside() {
             baton_host::sleep(Duration::from_secs(20)).await;
         }
 
-        let mut session = cluster.start_node(2).await.connect().await;
+        let second = cluster.start_node(2).await;
+        second.await_upgrade().await;
+        let mut session = second.connect().await;
         let unsigned = "SELECT count(*) FROM form WHERE NOT (form IS NOT NULL) AND pad > ''";
         let invalid = "SELECT count(*) FROM pg_index WHERE NOT indisvalid";
         assert_eq!(session.ask(unsigned).await, "5000, SELECT 1");

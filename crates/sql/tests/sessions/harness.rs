@@ -158,6 +158,12 @@ impl Node {
         self.machine.call(search).await.unwrap()
     }
 
+    pub async fn await_upgrade(&self) {
+        while self.engine.tables_to_upgrade() > 0 {
+            baton_host::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    }
+
     pub async fn check_indexes(&self) -> Vec<String> {
         let engine = self.engine.clone();
         self.machine

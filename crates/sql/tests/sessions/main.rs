@@ -55,3 +55,4 @@ mod statement_costs;
 mod stored_queries;
 mod temporary;
 mod timeouts;
+mod upgrade;

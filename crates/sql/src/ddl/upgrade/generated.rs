@@ -1,8 +1,8 @@
 //! Brings generated columns into line with what their expressions mean now. A dump holds none of their
 //! values, so loading it would otherwise give other ones.
 //!
-//! The upgrade tries first, before any node serves. If it fails for a cause that may pass, it lists the
-//! table, and the oldest member goes on trying beside the clients. If a constraint refuses a new value,
+//! The upgrade does this beside the clients, who see the stored values until it commits. If it fails for a
+//! cause that may pass, the oldest member goes on trying. If a constraint refuses a new value,
 //! or a row refers to an old one, only the owner can decide, and `baton check` names the rows.
 
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use baton_catalog::{Index, Relation, Semantics, Table};
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Oid, Result, SqlError, SqlState, Value, quote_ident, sql_error, to_text};
+use baton_values::{Result, SqlError, SqlState, Value, quote_ident, sql_error, to_text};
 
 use super::{Pauses, may_pass};
 use crate::ddl::{Draft, Env};
@@ -25,43 +25,27 @@ fn is_worth_retrying(error: &SqlError) -> bool {
     may_pass(error) || error.state == SqlState::DISK_FULL
 }
 
-/// Tries again with a listed table, beside its writers, and leaves the transaction for the caller to
-/// commit. The table stays listed if this fails.
-pub(crate) async fn retry(env: &Env, oid: Oid) -> Result<()> {
-    // The first lock keeps the definition as it is, and the second is the one that writers take.
-    env.access.by_oid(oid, TableLock::ShareUpdateExclusive, Wait::Block).await?;
-    if let Some(Relation::Table(table)) =
-        env.access.by_oid(oid, TableLock::RowExclusive, Wait::Block).await?
-        && table.columns.iter().any(|column| column.may_be_stale())
-    {
-        let mut draft = Draft::of(env, &table);
-        match draft.attempt(async |draft| draft.regenerate(true).await).await? {
-            Err(error) if is_worth_retrying(&error) => return Err(error),
-            outcome => draft.report_regenerated(outcome),
-        }
-    }
-    env.access.set_retry(oid, false).await
-}
-
 impl Draft<'_> {
+    /// False if it is to be tried again.
     pub(super) async fn mend_generated(
         &mut self,
         has_room: bool,
         pauses: &mut Pauses,
-    ) -> Result<()> {
+    ) -> Result<bool> {
+        self.env.access.by_oid(self.table.oid, TableLock::RowExclusive, Wait::Block).await?;
         match self.persist(pauses, async |draft| draft.regenerate(has_room).await).await? {
             Err(error) if error.state == SqlState::DISK_FULL && has_room => Err(error),
             Err(error) if is_worth_retrying(&error) => {
                 tracing::warn!(
                     table = self.table.name,
                     cause = error.message,
-                    "generated values may be out of date, and will be tried again while the nodes serve"
+                    "generated values may be out of date, and will be tried again"
                 );
-                self.env.access.set_retry(self.table.oid, true).await
+                Ok(false)
             }
             outcome => {
                 self.report_regenerated(outcome);
-                Ok(())
+                Ok(true)
             }
         }
     }

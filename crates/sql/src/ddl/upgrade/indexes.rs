@@ -3,7 +3,7 @@
 
 use baton_catalog::{IndexState, OrSqlError, Rows, Scan, Semantics, Wanted};
 use baton_query::TableExpressions;
-use baton_transactions::{Direction, Sight};
+use baton_transactions::{Direction, Sight, TableLock, Wait};
 use baton_values::{Result, SqlError, SqlState};
 
 use super::Pauses;
@@ -27,7 +27,10 @@ impl Draft<'_> {
             draft.table.indexes[at].state = IndexState::Ready;
             match draft.index_agrees(at).await? {
                 true => {
-                    draft.table.indexes[at].computed_by = Semantics::CURRENT;
+                    let checked_at = draft.env.statement().snapshot().await.or_sql()?;
+                    let index = &mut draft.table.indexes[at];
+                    (index.computed_by, index.complete_since) =
+                        (Semantics::CURRENT, Some(checked_at));
                     draft.save().await
                 }
                 false => draft.mend_index(at, has_room).await,
@@ -71,6 +74,8 @@ impl Draft<'_> {
         if !has_room {
             return self.set_aside(at, "the disk has no room to rebuild it").await;
         }
+        // Readers go on, since none of them uses this index.
+        self.env.access.by_oid(self.table.oid, TableLock::ShareRowExclusive, Wait::Block).await?;
         match self.attempt(async |draft| draft.rebuild_index(at).await).await? {
             Ok(()) => tracing::warn!(index, "an index disagreed with its table, and was rebuilt"),
             Err(error) if is_fault_of_row(&error) => {

@@ -1,6 +1,6 @@
 //! Which of a table's expressions may give other values than under an earlier release: see
-//! [`baton_catalog::Semantics`]. Any index's or generated column's may. Checking one reads its table before any node
-//! serves, so checks, on which no answer rests, are spared unless their text is known to have changed.
+//! [`baton_catalog::Semantics`]. Any index's or generated column's may. Checking one reads its table,
+//! so checks, on which no answer rests, are spared unless their text is known to have changed.
 
 use baton_catalog::{Index, IndexState, Meaning, StoredSql, Table, Unchecked};
 use baton_values::Type;
