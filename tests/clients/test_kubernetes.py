@@ -1,0 +1,63 @@
+"""The manifests, without Kubernetes: each pod is a process with a loopback address of its own."""
+
+import os
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, suppress
+from functools import partial
+from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
+
+import pytest
+import yaml
+
+from cluster import PASSWORD, ROOT, Node, baton, eventually, own_processes
+
+MANIFESTS = [ROOT / f"deploy/kubernetes/{it}.yaml" for it in ["storage", "nodes", "application"]]
+
+
+def test_the_manifests_fit_the_schemas_of_kubernetes() -> None:
+    subprocess.run(["kubernetes-validate", "--strict", *MANIFESTS], check=True)
+
+
+def pods() -> Iterator[tuple[str, int, dict[str, Any]]]:
+    """The host name, the index and Baton's container of each."""
+    for item in (it for file in MANIFESTS for it in yaml.safe_load_all(file.read_text())):
+        spec = item["spec"]
+        for index in range(spec.get("replicas", 0)):
+            pod = spec["template"]["spec"]
+            host = f"{item['metadata']['name']}-{index}.{spec.get('serviceName')}"
+            yield host, index, pod.get("initContainers", pod["containers"])[0]
+
+
+def passes(address: str, probe: dict[str, Any]) -> bool:
+    with closing(HTTPConnection(address, probe["port"])) as connection, suppress(OSError):
+        connection.request("GET", probe["path"])
+        return connection.getresponse().status == 200
+    return False
+
+
+@own_processes
+def test_their_commands_make_a_cluster_that_passes_their_probes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("BATON_CREATE", "1")
+    addresses = {pod[0]: f"127.9.{os.getpid() % 256}.{at}" for at, pod in enumerate(pods(), 1)}
+    with ExitStack() as stack:
+        for host, index, container in pods():
+            fields = {"POD_IP": addresses[host], "POD_INDEX": str(index)}
+            meanings = {f"$({it['name']})": fields[it["name"]] for it in container["env"]}
+            meanings |= addresses | {"127.0.0.1": addresses[host]}
+            for mount in container.get("volumeMounts", []):
+                meanings[mount["mountPath"]] = str(tmp_path / host)
+            command = " ".join(container["args"])
+            for word, meaning in meanings.items():
+                command = command.replace(word, meaning)
+            small = ["--threads=2", *([] if container["name"] == "proxy" else ["--cache=32MiB"])]
+            stack.enter_context(baton(tmp_path / f"{host}.log", *command.split(), *small))
+        for host, _, container in pods():
+            for probe in (value for key, value in container.items() if key.endswith("Probe")):
+                eventually(partial(passes, addresses[host], probe["httpGet"]))
+        proxy = Node(addresses[host], 5432, "baton", PASSWORD, "baton")
+        eventually(lambda: proxy.answers("SELECT count(*) FROM baton_nodes", "3"))
