@@ -323,7 +323,9 @@ fn the_largest_positions_and_times_meet_no_bug() {
             let mut resumed = Session::claim(address, key, &session.kept).await;
             let (tried, waited, usual) = (u64::MAX, Duration::MAX, session.kept.resume(has_sent));
             let resume = encoded(&FromProxy::Resume(Resume { answered, tried, waited, ..usual }));
-            let gaps = encoded(&FromProxy::Gap(Gap { kind: b'Q', bytes: u64::MAX })).repeat(2);
+            let gaps =
+                encoded(&FromProxy::Gap(Gap { is_vital: false, kind: b'Q', bytes: u64::MAX }))
+                    .repeat(2);
             resumed.node.send(&[resume, gaps].concat()).await;
             for expected in ["", "E(40001) Z(E)", "E(40001) Z(E)"] {
                 assert_eq!(resumed.replies().await, expected);

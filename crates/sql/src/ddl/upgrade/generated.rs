@@ -8,12 +8,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use baton_catalog::{Index, Relation, Semantics, Table};
+use baton_catalog::{Index, Semantics, Table};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Result, SqlError, SqlState, Value, quote_ident, sql_error, to_text};
 
 use super::{Pauses, may_pass};
-use crate::ddl::{Draft, Env};
+use crate::ddl::Draft;
 use crate::environment::Environment;
 
 /// For each column, the check names this many rows, and shows this many characters of each value.
