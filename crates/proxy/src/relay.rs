@@ -32,6 +32,8 @@ const TIED_PATIENCE: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a node goes untold that a client with unanswered requests has hung up.
 const GRACE: Duration = Duration::from_secs(1);
+/// How long after its last reply a stopping proxy waits for a client to show that it has read that.
+const PARTING_SILENCE: Duration = Duration::from_millis(500);
 /// How long a client has to take its last replies.
 const PARTING_TIME: Duration = Duration::from_secs(30);
 
@@ -357,6 +359,15 @@ impl Relay<'_> {
         });
         if timeout(PARTING_TIME, flush).await.is_err() || self.client.is_broken {
             return;
+        }
+        if self.ending() == Some(Ending::Close) && !self.session.is_waiting() {
+            // Some drivers drop a reply that has the end right behind it, and report a failure.
+            let deadline = self.session.last_active() + PARTING_SILENCE;
+            let next = poll_fn(|cx| match self.client.receive(cx, 1, |_never_run| ()) {
+                true => Poll::Ready(()),
+                false => Poll::Pending,
+            });
+            let _or_silence = timeout_at(deadline, next).await;
         }
         let client = Connection::new(self.client.stream);
         match ending {

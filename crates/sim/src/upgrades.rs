@@ -32,18 +32,22 @@ impl Cluster {
         }
     }
 
-    /// Gives the next release to every machine that lacks it, and repeats `baton finalize` until that
-    /// succeeds.
-    pub async fn finish_upgrade(self: &Rc<Self>) {
-        loop {
-            if let Some(old) = self.programs().into_iter().find(|it| it.releases_ahead() == 0) {
-                self.replace_program(old, true);
-            } else if let Ok(Ok(_)) =
-                timeout(Duration::from_secs(3), finalize(&self.observer())).await
-            {
-                return;
-            }
+    /// Repeats `baton finalize` until it succeeds.
+    pub async fn finalize(&self) {
+        while !matches!(
+            timeout(Duration::from_secs(3), finalize(&self.observer())).await,
+            Ok(Ok(_))
+        ) {
             sleep(POLL * 10).await;
         }
+    }
+
+    /// Gives the next release to every machine that lacks it, and finalizes.
+    pub(crate) async fn finish_upgrade(self: &Rc<Self>) {
+        while let Some(old) = self.programs().into_iter().find(|it| it.releases_ahead() == 0) {
+            self.replace_program(old, true);
+            sleep(POLL * 10).await;
+        }
+        self.finalize().await;
     }
 }

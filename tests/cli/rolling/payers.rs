@@ -43,24 +43,40 @@ pub struct Payers {
     threads: Vec<JoinHandle<Account>>,
 }
 
-fn connect(address: &str) -> Client {
-    let mut login: postgres::Config =
-        format!("postgresql://baton@{address}/baton").parse().unwrap();
-    eventually("a proxy", || login.password(PASSWORD).connect(NoTls).ok())
+fn login(proxy: &str) -> tokio_postgres::Config {
+    let url = format!("postgresql://baton@{proxy}/baton");
+    url.parse::<tokio_postgres::Config>().unwrap().password(PASSWORD).clone()
 }
 
-fn pay(shared: &Shared, payer: usize, proxy: &str) -> Account {
-    let (mut client, mut account) = (connect(proxy), Account::default());
+fn connect(proxy: &str) -> Client {
+    postgres::Config::from(login(proxy)).connect(NoTls).unwrap()
+}
+
+/// With the asynchronous driver, since the blocking one drops a reply if it is slow to read it, and the
+/// connection is closed meanwhile.
+async fn reconnect(shared: &Shared, proxy: &str) -> tokio_postgres::Client {
+    loop {
+        if let Ok((client, socket)) = login(proxy).connect(NoTls).await {
+            baton_host::spawn(async { drop(socket.await) });
+            return client;
+        }
+        assert!(!shared.is_over.load(SeqCst), "its proxy has not come back");
+        baton_host::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+async fn pay(shared: &Shared, payer: usize, proxy: &str) -> Account {
+    let (mut client, mut account) = (reconnect(shared, proxy).await, Account::default());
     let mut signals_met = 0..;
     for invoice in (0i64..).take_while(|_| !shared.is_over.load(SeqCst)) {
         let began = Instant::now();
-        if let Err(error) = client.execute(PAY, &[&(payer as i64), &invoice]) {
+        if let Err(error) = client.execute(PAY, &[&(payer as i64), &invoice]).await {
             // Each end of its proxy ends one connection, and nothing else may.
             let signals = shared.signals[payer % OF_EACH].lock().clone();
             let signal = signals.get(signals_met.next().unwrap());
             assert!(signal.is_some() && error.code().is_none(), "a payment failed: {error:?}");
             account.in_doubt.extend((signal == Some(&Signal::KILL)).then_some(invoice));
-            client = connect(proxy);
+            client = reconnect(shared, proxy).await;
         } else {
             account.longest_wait = account.longest_wait.max(began.elapsed());
             account.confirmed.push(invoice);
@@ -77,7 +93,7 @@ impl Payers {
         let shared = Arc::<Shared>::default();
         let start = |payer| {
             let (shared, proxy) = (shared.clone(), proxy(payer));
-            std::thread::spawn(move || pay(&shared, payer, &proxy))
+            std::thread::spawn(move || baton_host::run(1, pay(&shared, payer, &proxy)))
         };
         let payers = Self { threads: (0..PAYERS).map(start).collect(), shared };
         payers.await_progress();
@@ -108,7 +124,7 @@ impl Payers {
             let stored = auditor.query(query, &[&payer]).unwrap().into_iter().map(|row| row.get(0));
             let certain =
                 stored.filter(|it: &i64| in_doubt.extract_if(.., |own| own == it).count() == 0);
-            assert!(certain.eq(confirmed), "payer {payer} has a payment that is lost or doubled");
+            assert_eq!(Vec::from_iter(certain), confirmed, "a payment is lost or doubled");
         }
         let books = "SELECT (SELECT sum(balance)::bigint FROM wallets) - count(*) FROM ledger";
         assert_eq!(number(&mut auditor, books), 0);

@@ -243,6 +243,10 @@ impl Session {
         !self.is_owed_replies() && self.replies.is_empty() && !self.replies.shown.is_in_transaction
     }
 
+    pub fn last_active(&self) -> Instant {
+        self.waiting_since
+    }
+
     pub fn is_between_replies(&self) -> bool {
         !self.replies.is_ahead_of_note
     }

@@ -304,3 +304,17 @@ fn the_proxys_own_death_is_a_reset() {
         assert_eq!(stage.invoices().await, "1");
     });
 }
+
+#[test]
+fn a_stopping_proxy_does_not_close_right_behind_a_reply() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say(&format!("BEGIN; {PAY}")).await;
+        let _stopped = stage.proxy.stop();
+        assert_eq!(client.say("COMMIT").await, "C Z(I)");
+        let end = baton_host::timeout(std::time::Duration::from_millis(100), client.0.read_u8());
+        assert!(end.await.is_err());
+        assert_eq!(within(50, client.say(PAY)).await, "closed");
+        assert_eq!(stage.invoices().await, "1");
+    });
+}

@@ -69,7 +69,7 @@ async fn upgrade(stage: &Stage) {
     roll(stage, &half, false).await;
     roll(stage, &kinds.concat(), true).await;
     assert_eq!(stage.view().await.level, level);
-    stage.finish_upgrade().await;
+    stage.finalize().await;
     assert_eq!(stage.view().await.level, level.next());
     millis(200).await;
     kill(stage, &second).await;

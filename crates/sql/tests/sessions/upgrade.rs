@@ -5,12 +5,12 @@ use std::time::Duration;
 use crate::harness::{Cluster, Node};
 
 const ROWS: usize = 20_000;
-const UNSIGNED: &str = "SELECT count(*) FROM form WHERE NOT (form IS NOT NULL) AND n = 7";
+const UNSIGNED: &str = "SELECT count(*) FROM form WHERE (form IS NOT NULL) = false AND n = 7";
 
 /// Gives `story` a node that has just begun to serve a table whose index is yet to be checked. The planted
-/// bug leaves the database as an earlier release would, and with `is_wrong` the index lacks every row.
+/// bug leaves the database as an earlier release would, and with `is_wrong` all its keys are.
 fn during_upgrade(kind: &str, is_wrong: bool, story: impl AsyncFnOnce(&Cluster, Node) + 'static) {
-    let index = format!("CREATE {kind} INDEX unsigned ON form (n) WHERE NOT (form IS NOT NULL)");
+    let index = format!("CREATE {kind} INDEX unsigned ON form (n, (form IS NOT NULL))");
     let planted = Some("stale-indexes".to_owned());
     let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };
     baton_simhost::run_with(config, async move {
