@@ -360,9 +360,11 @@ impl Relay<'_> {
         if timeout(PARTING_TIME, flush).await.is_err() || self.client.is_broken {
             return;
         }
-        if self.ending() == Some(Ending::Close) && !self.session.is_waiting() {
+        if self.ending() == Some(Ending::Close)
+            && let Some(answered_at) = self.session.answered_at()
+        {
             // Some drivers drop a reply that has the end right behind it, and report a failure.
-            let deadline = self.session.last_active() + PARTING_SILENCE;
+            let deadline = answered_at + PARTING_SILENCE;
             let next = poll_fn(|cx| match self.client.receive(cx, 1, |_never_run| ()) {
                 true => Poll::Ready(()),
                 false => Poll::Pending,

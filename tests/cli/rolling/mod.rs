@@ -16,6 +16,7 @@ use payers::Payers;
 
 const THIS: Program = Program::ahead(0);
 const NEXT: Program = Program::ahead(1);
+const NEXT_BUT_ONE: Program = Program::ahead(2);
 
 fn restart(fleet: &mut Fleet, payers: &Payers, name: Name, signal: Signal, program: Program) {
     if let (Kind::Proxy, number) = name {
@@ -83,6 +84,8 @@ fn a_cluster_under_load_goes_halfway_back_forward_and_on_to_the_next_level() {
     // The backup replays logs of the new level.
     let [backup, restored] = ["backup", "restored"].map(|name| fleet.dir.path().join(name));
     output(fleet.operator(NEXT, "backup").arg("--to").arg(&backup));
+    // A proxy is too old only for nodes that have dropped its level.
+    roll(fleet, &payers, (0..OF_EACH).map(|number| (Kind::Node, number)), NEXT_BUT_ONE);
     payers.stop_and_audit(fleet);
     let restore = format!("restore --from {} --dir {}", backup.display(), restored.display());
     assert_advises(&mut THIS.command(&restore), "this program is too old");
@@ -92,7 +95,7 @@ fn a_cluster_under_load_goes_halfway_back_forward_and_on_to_the_next_level() {
 
 #[test]
 fn a_program_that_skips_a_release_is_refused() {
-    assert_all_refuse(&mut Fleet::start(THIS), Program::ahead(2), "this program is too new");
+    assert_all_refuse(&mut Fleet::start(THIS), NEXT_BUT_ONE, "this program is too new");
 }
 
 #[test]

@@ -243,8 +243,9 @@ impl Session {
         !self.is_owed_replies() && self.replies.is_empty() && !self.replies.shown.is_in_transaction
     }
 
-    pub fn last_active(&self) -> Instant {
-        self.waiting_since
+    /// When its last request was answered, if there was one and no other has come.
+    pub fn answered_at(&self) -> Option<Instant> {
+        (self.requests.unanswered.start > 0 && !self.is_waiting()).then_some(self.waiting_since)
     }
 
     pub fn is_between_replies(&self) -> bool {
