@@ -23,7 +23,7 @@ All came from reading the code and aiming at it. The random histories found none
    - The first fix reset a client that had sent on before the error. It failed its test: a node answers a gap while the client is still sending the
      request, so the order of events says nothing of what the client has read.
    - Ending every such session would take `40001` from each large `INSERT`.
-   - So an error now stands in only for what could fail anyway, which the proxy tells by a request's first word or its parameters. Others get a reset.
+   - So an error now stands in only for what could fail anyway, which the proxy tells by a request's first word or its parameters. Others [end the session](proxy.md#gaps-that-were-closed).
 2. **`ROLLBACK AND CHAIN` lost `SERIALIZABLE` and `READ ONLY`** if its block had lost its node. That is one way to retry after `40001`. The mark now has the modes.
 3. **A recorded log-in was as good as the password,** since the nonce was the hash of a seed in the startup packet. This was read, and not run. It took a
    link from a proxy to a node without TLS, or a false node. A direct client's nonce was random, and safe. Now a node picks the nonce and seals it for the
@@ -41,7 +41,6 @@ The checker notices three planted bugs. It doesn't count how many of its payment
 
 - A new password voids tickets, so a later *planned* move, such as to a node that has joined, ends a session that PostgreSQL would keep.
 - An old ticket can be resumed more than once by its key's holder, so only a new password or `NOLOGIN` surely shuts that holder out.
-- An idle client with a session-level advisory lock hears of its loss up to 2.5 s late, and not at all while no node serves.
 - Anyone who reaches a node's SQL port can watch the members' addresses, without logging in.
 - A rerun pipeline takes the whole time that it has waited off each statement's timeout.
 - Not tried: a full disk, and `history` on real processes.

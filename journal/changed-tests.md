@@ -269,3 +269,16 @@ Rows now [spill](spilling.md), so three tests that expected a refusal changed:
 | transactions `a_fold_does_not_pass_a_commit_whose_ending_is_late`, `a_fold_stops_at_its_snapshot` | A fold may now pass such a commit, so they have new names, and wait for a fold and not for a round. Each keeps its faults and its balances, and the first checks more. Four planted bugs of the old order went, and four came. | Meant to be as strict. Only its author has checked. |
 | `row/addition/tests.rs` | A fold knows a random subset of the commits, and has no snapshot. A pending addition may be older than a version. Every snapshot's sum is checked as before. | The same |
 | `locks/tests/exhaustive` | A later reader has a higher ticket, as in the cache. | The same |
+
+## Upgrades and the proxy's gaps
+
+Only their author has judged these.
+
+| Test | What changed | Verdict |
+|-|-|-|
+| `Continuity` | A reset in an exchange with a read behind its `COMMIT` passes only if that attempt has committed. | Stricter, as asked above |
+| `what_was_sent_behind_a_lost_begin_does_not_commit_by_itself` | It expects `40001` and an end, in place of a reset. | Stricter |
+| `a_member_that_only_the_proxy_cannot_reach_…` | 400 ms in place of 3 s. | Stricter |
+| `tests/cli/{upgrade,memory}.rs`, `no_room.rs`, `full_disk.rs` | They wait for the check of rows, which no longer precedes serving. A node must serve within 1 s, where it had 20. | As strict. `sessions/upgrade.rs` covers the time in between. |
+| `a_change_of_its_files_or_sighup_reloads_…` | It no longer requires that a new certificate stays unused until SIGHUP. | The promise changed |
+| `membership/tests/cluster/levels.rs` | A machine plays a release, in place of a field of its config. | As strict |

@@ -32,7 +32,7 @@ tells it not to. A forwarded transaction that can't be read is declined. A reply
 **Frozen types.** The types that are sent are private, spread over the crates, and many borrow from their buffer, so tracing them at run time would have needed a hook in each crate. `tests/levels.rs` reads
 their declarations with `syn` instead. Level 1 is recorded when it is released, and until then the test of the real tree only checks that it finds the types.
 
-**Not done.** No message or record differs between two levels yet, so nothing has been tested that writes by the level. The random simulator runs one level. The upgrade of definitions still runs before the nodes serve.
+[A rehearsal](rehearsing-upgrades.md) tests all this, and [rows are checked in the background](upgrading-beside-clients.md).
 
 **Tests that had passed by luck.** The handshake draws more random bytes, which changes every simulated run. Three tests then failed, and each failed as well without the change once only its seed was varied.
 

@@ -31,6 +31,17 @@ These were reasoned, and not timed against each other.
 - **HAProxy's checks** of a frozen process each last `inter` plus `timeout check`. With 100 and 250 ms, five clients were cut loose after 1.03 to 1.09 s. With 100 and
   150 ms, that was 0.73 to 0.82 s.
 
+## Gaps that were closed
+
+- **A request that was not kept** was reset if it might have been a `BEGIN`, even if it had committed. The proxy decided that before any node had looked. It now marks the gap, and the node
+  first settles the commit. If there was none, `40001` ends the session. A failed block in its place would keep the session, but would strand a client whose request was no `BEGIN`.
+  A session whose state was not kept is settled in the same way.
+- **A cut from one node cost 2 s.** A shorter silence would abort the transactions of a node that is only busy. But a busy node's kernel accepts connections, so the proxy dials every
+  50 ms once a beat is missed. The floor is the cluster's 250 ms plus that beat, and the simulated test now allows 400 ms where it allowed 3,000.
+- **An idle transaction behind a cut** kept its locks for up to 2.5 s more, and an idle holder of an advisory lock was as late to hear of its loss. Both now resume at once.
+- **Replies took up to 384 KiB for each client that didn't read,** outside `--memory`. Waiting for room could deadlock, since a part of a flush is of no use until the rest has come.
+  So a session without room passes its replies on early, and risks a reset if its node dies just then.
+
 ## Cost
 
 `scripts/proxy-cost` with 1,000 connections and 5,000 payments a second, once, on a machine with a load of 85: HAProxy 2.6 took 95 µs a payment, and the proxy 108 µs,
