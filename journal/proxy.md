@@ -48,7 +48,7 @@ These were reasoned, and not timed against each other.
 while its loops still polled for 200 µs before they slept. They now sleep at once, and the gain of that is not measured. On a quiet 32-core machine with 9,000 connections,
 HAProxy took 75, 76 and 87 µs. The proxy's side of that run met the limit on files above.
 
-At `129f4fcc`, without LTO, `DURATION=8 scripts/proxy-cost DIR` ran three times on a 32-core AMD EPYC virtual machine with no other work. [The manual](../docs/proxy.md#cost) has the rates and times.
+At `129f4fcc`, without LTO, `DURATION=8 scripts/proxy-cost DIR` ran three times on a 32-core AMD EPYC virtual machine with no other work.
 The books were correct in each flat-out run. The machine's cores waited 247 s in all for their host in the first round of measurements, and under 4 s in the others.
 
 | With 9,000 connections | Uniform keys | Zipf 0.9 |
@@ -60,3 +60,13 @@ The books were correct in each flat-out run. The machine's cores waited 247 s in
 So the goal is missed with hot keys, and the cause was not sought. The proxy shares the nodes' cores, its run always came second, and 8 s is short beside such waits.
 
 It took 10 to 21% less processor time than HAProxy, and 187 MiB against 178. Both had four threads, at 20,100 payments a second, but for HAProxy's first run at 23,800.
+
+Those runs flattered it, since a new database gets faster as it warms up. Later ones, with the gaps above closed, went direct, proxied, proxied, direct, for 6 s each:
+
+| Share of the ceiling that the proxy costs | Uniform keys | Zipf 0.9 |
+| --- | --- | --- |
+| `ceiling`: all processes share all cores | 13, 19 and 18% | 15, 15 and 12% |
+| `apart`: the nodes have 16 cores to themselves | 13, 17 and 18% | 9, 13 and 11% |
+
+The guess that the proxy merely takes the nodes' cores was wrong. What is left is the nodes' own work for a proxied session, which [a profile](resuming.md#cost) with 256 clients put at 4%,
+or the crowding of clients, proxy and storage on the other 16 cores. No profile with 9,000 has been taken, and the goal is still missed.

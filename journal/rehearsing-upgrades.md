@@ -13,6 +13,8 @@ The made-up level changes the header of every message between nodes and of every
 a peer's message, and a dead node's log. These were weighed on paper.
 
 **Figures.** In the story, the longest of six clients' waits through 30 restarts was 210, 231 and 328 ms on three seeds, in simulated time.
+On real processes, `tests/cli/rolling` ran three times on an idle 32-core AMD EPYC machine, in the tests' build. The longest wait of about 20,000 payments was 27, 23 and 22 ms
+for the levels, and 18, 22 and 16 ms of about 15,000 for the secret.
 
 **What it found.** The first roll of real processes stored a payment that its client took for failed. A stopping proxy closed right behind its last reply, and Rust's
 blocking driver drops a reply that it reads together with the end. A node already waited for the client's next request or half a second of silence, and the proxy now does too.

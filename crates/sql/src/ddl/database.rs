@@ -170,6 +170,10 @@ async fn create(env: &Env, name: &str, options: &DatabaseOptions) -> Result<()> 
         Err(missing) => Err(sql_error!(INVALID_CATALOG_NAME, "template {}", missing.message)),
     };
     let template = locked(env, TableLock::Share, find_template).await?;
+    if template.oid == baton_catalog::FIRST_DATABASE {
+        // Nothing would check the copy of what an earlier release has stored.
+        env.connection.interruptible(env.local.engine.await_upgrade()).await.or_sql()?;
+    }
     new.ctype = ctype_of_copy(&template, options.ctype.as_deref())?;
     take_name(env, name).await?;
     require_unused(env, "source database", &template).await?;
