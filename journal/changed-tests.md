@@ -282,3 +282,4 @@ Only their author has judged these.
 | `tests/cli/{upgrade,memory}.rs`, `no_room.rs`, `full_disk.rs` | They wait for the check of rows, which no longer precedes serving. A node must serve within 1 s, where it had 20. | As strict. `sessions/upgrade.rs` covers the time in between. |
 | `a_change_of_its_files_or_sighup_reloads_…` | It no longer requires that a new certificate stays unused until SIGHUP. | The promise changed |
 | `membership/tests/cluster/levels.rs` | A machine plays a release, in place of a field of its config. | As strict |
+| The fault `restart_proxy` | Nodes send keepalives once the proxy is back. Without any, a session kept its table lock for good after its proxy's power cut, in one seed of 60. | The model lacked what real sockets have. No check changed. |

@@ -119,7 +119,6 @@ fn a_listener_that_is_told_wrongly_is_noticed() {
 fn temporary_tables_and_copies_of_databases_stay_whole() {
     all_pass(Stack::Sql, Workload::Lodgers, 8);
 }
-}
 
 #[test]
 fn the_cluster_keeps_its_promises_while_releases_mix_and_the_level_rises() {

@@ -24,6 +24,8 @@ impl Injector {
         crash(proxy.doomed());
         self.last().await;
         self.cluster.start_proxies();
+        // After a power cut, only these tell a node that its idle sessions have lost their proxy.
+        self.cluster.machines().into_iter().for_each(baton_simhost::Machine::send_keepalives);
     }
 
     pub async fn pause_proxy(&self) {
