@@ -283,3 +283,4 @@ Only their author has judged these.
 | `a_change_of_its_files_or_sighup_reloads_…` | It no longer requires that a new certificate stays unused until SIGHUP. | The promise changed |
 | `membership/tests/cluster/levels.rs` | A machine plays a release, in place of a field of its config. | As strict |
 | The fault `restart_proxy` | Nodes send keepalives once the proxy is back. Without any, a session kept its table lock for good after its proxy's power cut, in one seed of 60. | The model lacked what real sockets have. No check changed. |
+| `a_listener_whose_notifications_are_gone_…` | A `CHECKPOINT` comes before the kill, so that the trimming outlasts it. | As strict |

@@ -54,6 +54,8 @@ pub struct Node {
     silent_rounds: AtomicUsize,
     /// The same silence, as `paths` counts it.
     pub quiet_steps: AtomicUsize,
+    /// A node that is known by two addresses has two watchers, of which one counts.
+    pub counting: tokio::sync::Mutex<()>,
     sessions: Tasks,
     /// How many of its sessions are here for its hot rows. They don't count towards its share.
     drawn: AtomicUsize,
@@ -229,6 +231,7 @@ impl Node {
             is_lost: false.into(),
             silent_rounds: 0.into(),
             quiet_steps: 0.into(),
+            counting: Default::default(),
             sessions: Tasks::default(),
             drawn: 0.into(),
             surplus: 0.into(),

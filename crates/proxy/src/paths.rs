@@ -23,6 +23,7 @@ const STEPS_A_BEAT: usize = (BEAT.as_millis() / STEP.as_millis()) as usize;
 
 /// `silence` is how long the cluster waits for a node. The proxy waits one beat longer.
 pub async fn mind(shared: &Shared, node: &Arc<Node>, silence: Duration) {
+    let _turn = node.counting.lock().await;
     while !node.is_lost() {
         // Each step dials anew, so that one lost packet decides nothing.
         let (is_reached, mut calls) = (Rc::new(Cell::new(false)), Vec::new());

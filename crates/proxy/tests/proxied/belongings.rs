@@ -39,6 +39,9 @@ fn an_idle_listener_can_move_however_long_ago_it_heard_anything() {
         let node = client.node().await;
         stage.direct().await.say("NOTIFY other").await;
         millis(130_000).await;
+        // If the sender's own node died with its trimming unlogged, the notification would be back.
+        stage.direct().await.say("CHECKPOINT").await;
+        assert_eq!(stage.metric("losses_total").await, 0);
         stage.nodes[node].stop().await;
         stage.direct().await.say("NOTIFY jobs, 'at last'").await;
         assert_eq!(next(&mut client).await, "A(at last)");
