@@ -17,3 +17,6 @@
 **What is left.** A `DROP` still reads the list of all relations, so its cost grows with the catalog. Each change also makes other sessions read that list again when they next need it.
 
 PostgreSQL's regression file `temp` found one fault: `name(value)` was taken for a cast to a temporary domain, whose check could so have run inside a `SECURITY DEFINER` function.
+
+One seed of `lodgers` stalled, in a way that involves no temporary table. The proxy lost power while a payment had a row locked, and its session stayed idle in that transaction for good, since simulated nodes had no TCP keepalive.
+A real node's keepalive ends such a session after 15 to 30 s, and the row stays locked for that long.

@@ -189,7 +189,10 @@ fn each_database_folds_case_its_own_way() {
         let sql = "SELECT lower('ÉA'), current_setting('lc_ctype') = datctype FROM pg_database
             WHERE datname = current_database()";
         for (database, answer) in [("ascii", "Éa|t"), ("copy", "Éa|t"), ("unicode", "éa|t")] {
-            assert_eq!(nodes[1].connect_to(database).await.ask(sql).await, answer);
+            assert_eq!(
+                nodes[1].connect_to(database).await.ask(sql).await,
+                format!("{answer}, SELECT 1")
+            );
         }
     });
 }
