@@ -32,6 +32,8 @@ fn one_server_and_three_mirrors_open_whole_and_the_one_grows() {
             }
             assert!(cluster.operate("check").ends_with("sound\n"));
             release.assert_answers(&cluster);
+            // Their indexes may hold what `lower` gave then.
+            assert_eq!(answer(&mut cluster.connect(0), "SELECT lower('ÉA')"), "Éa\n");
         }
     }
 }

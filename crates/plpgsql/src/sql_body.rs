@@ -1,6 +1,6 @@
 //! Bodies in plain SQL: a list of statements, the last of which gives the result.
 
-use baton_catalog::Language;
+use baton_catalog::{Language, Routine};
 use baton_query::Environment;
 use baton_syntax::Statement;
 use baton_syntax::plpgsql::Conflicts;
@@ -21,13 +21,19 @@ pub(crate) enum ResultForm {
     WholeRow,
 }
 
-pub fn compile_sql(database: &str, mut signature: Signature, body: &str) -> Result<Program> {
+pub fn compile_sql(database: &str, mut signature: Signature, routine: &Routine) -> Result<Program> {
     // Outputs only shape the result here, and have neither names nor numbers.
     signature.parameters.retain(|parameter| parameter.mode.is_input());
     let has_result = signature.result.ty != Type::Void;
     let (mut program, scope) =
         Program::new(database, signature, Language::Sql, Conflicts::UseColumn);
-    let statements = program.parse(body)?;
+    let mut statements = program.parse(&routine.body)?;
+    for sql in routine.statements() {
+        statements.extend(program.parse(&sql.text)?);
+        if let Some(Statement::Query(query)) = statements.last_mut() {
+            query.stored = Some(Box::new(sql.clone()));
+        }
+    }
     let count = statements.len();
     for (at, statement) in statements.into_iter().enumerate() {
         let line = at + 1;

@@ -37,7 +37,7 @@ pub async fn columns_of(
     variables: &dyn Variables,
 ) -> Result<Option<Vec<Column>>> {
     let lookups = Lookups::without_privileges(env).with_variables(variables);
-    let bind = |binder: &mut Binder| binder.statement(&statement.tree, &[]);
+    let bind = |binder: &mut Binder| binder.parsed(statement, &[]);
     Ok(bind::run(lookups, bind).await?.columns)
 }
 

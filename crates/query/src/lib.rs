@@ -18,6 +18,7 @@ mod prepared;
 mod speller;
 
 pub use bind::resolve_type;
+pub use bind::stored::bodies::define_statement;
 pub use bind::variables::{Variable, Variables, no_such_field, unassigned_record};
 pub use code::{CallTypes, Firing, Invocation, Set};
 pub use column_name::derived_name;

@@ -79,8 +79,8 @@ pub(crate) async fn prepare_with(
 ) -> Result<Prepared> {
     let (env, role) = (lookups.env, lookups.role);
     crate::end_long_turn().await;
-    let (statement, explain) = (&statement.tree, statement.explain);
-    let bound = bind::run(lookups, |binder: &mut Binder| binder.statement(statement, parameters));
+    let explain = statement.explain;
+    let bound = bind::run(lookups, |binder: &mut Binder| binder.parsed(statement, parameters));
     let bind::Statement { mut plan, command, parameters, columns, relations, output_arguments } =
         bound.await?;
     let runs = explain.is_none_or(|options| options.analyze);

@@ -80,6 +80,31 @@ impl<'a> Speller<'a> {
         Ok(Self { context, sql, notes: unless_broken(notes)? })
     }
 
+    /// A statement in a routine's body.
+    pub fn of_statement(
+        env: &dyn Environment,
+        context: &'a dyn Context,
+        listed: &dyn Definitions,
+        routine: &baton_catalog::Routine,
+        sql: &'a StoredSql,
+    ) -> Result<Self> {
+        Ok(Self {
+            context,
+            sql,
+            notes: unless_broken(Notes::of_statement(env, listed, routine, sql))?,
+        })
+    }
+
+    /// Whether a parameter's name might now mean something else, or nothing.
+    fn needs_number(&self, listed: &dyn Definitions, written: &str) -> bool {
+        let has_it = |relation: &Relation| {
+            let mut columns = relation.row_columns().into_iter().flatten();
+            columns.any(|it| it.name.eq_ignore_ascii_case(written))
+        };
+        written.contains(['.', '"'])
+            || self.sql.sources().filter_map(|it| listed.relation(it.oid)).any(has_it)
+    }
+
     /// Whether only a schema may tell this relation from another item of its name, so that the name
     /// won't do as an alias. `start` is that of its mark.
     pub fn shares_its_name(&self, start: usize, source: &Source) -> bool {
@@ -90,10 +115,15 @@ impl<'a> Speller<'a> {
     }
 
     /// `relations` go by the starts of their marks.
-    pub fn query(&self, relations: &BTreeMap<usize, Shown>) -> String {
+    pub fn query(&self, listed: &dyn Definitions, relations: &BTreeMap<usize, Shown>) -> String {
         let column = |it: &StarColumn| it.spell(|start| Some(&relations.get(&start)?.name));
         let mut spelling = self.sql.spelling(self.context, |mark| match &mark.meaning {
             Meaning::Relation(_) => Some(relations.get(&mark.bytes.start)?.text.clone()),
+            Meaning::Parameter(at)
+                if self.needs_number(listed, &self.sql.text[mark.bytes.clone()]) =>
+            {
+                Some(format!("(${})", at + 1))
+            }
             Meaning::Star(Some(recorded)) => Some(match self.notes.stars.get(&mark.bytes.start) {
                 Some(columns) => {
                     spell_star(&self.sql.text[mark.bytes.clone()], columns.iter().map(column))

@@ -29,7 +29,7 @@ pub use event_trigger::{DdlEvent, EventTrigger};
 pub use extension::{Extension, PLPGSQL_EXTENSION};
 pub use part::{IndexPart, Key, OperatorClass};
 pub use privileges::{Acl, DefaultPrivileges, ObjectClass, PUBLIC_ROLE, Privileges};
-pub use routine::{Hints, Language, Parallel, Parameter, ParameterMode, Routine};
+pub use routine::{Hints, Language, Parallel, Parameter, ParameterMode, Routine, StandardBody};
 pub use semantics::Semantics;
 pub use spelling::{Spelling, spell_constant, spell_star};
 pub use stored::{Binding, Implied, Mark, Meaning, Source, SourceColumn, StoredSql};

@@ -1,6 +1,6 @@
 //! Functions and procedures.
 
-use baton_values::{Oid, Type, Volatility};
+use baton_values::{FIRST_USER_OID, Oid, Type, Volatility};
 
 use super::{Declared, Header, StoredSql};
 
@@ -19,6 +19,8 @@ pub struct Routine {
     pub language: Language,
     /// Its names are looked up when it runs, so it depends on nothing.
     pub body: String,
+    /// It takes the place of `body`.
+    pub standard_body: Option<StandardBody>,
     pub volatility: Volatility,
     /// Whether a NULL argument makes the result NULL, without a call.
     pub strict: bool,
@@ -28,6 +30,19 @@ pub struct Routine {
     pub hints: Hints,
     /// The one that it is a part of.
     pub extension: Option<Oid>,
+}
+
+/// A body without quotes, whose names keep the meanings that they had when it was made.
+#[derive(Clone, Debug, PartialEq)]
+pub struct StandardBody {
+    /// Whether it was a `RETURN`, and not a `BEGIN ATOMIC`.
+    pub is_return: bool,
+    pub statements: Vec<StoredSql>,
+}
+
+impl StandardBody {
+    /// What makes a statement of the expression in a `RETURN`.
+    pub const AROUND_RESULT: [&str; 2] = ["SELECT ", " AS result"];
 }
 
 /// What a routine tells PostgreSQL's planner. Baton keeps it for dumps.
@@ -120,11 +135,24 @@ impl Routine {
         self.inputs().any(|input| input.mode == ParameterMode::Variadic)
     }
 
-    /// What it depends on: the users' types in its signature, and the objects in its defaults.
+    /// Those of a standard body.
+    pub fn statements(&self) -> &[StoredSql] {
+        self.standard_body.as_ref().map_or(&[], |body| &body.statements)
+    }
+
+    /// What it depends on: the users' types in its signature, and the objects in its defaults and statements.
     pub fn objects(&self) -> impl Iterator<Item = Oid> {
         let types = self.parameters.iter().map(|parameter| parameter.ty).chain([self.result]);
         let defaults = self.parameters.iter().flat_map(|parameter| &parameter.default);
-        types.filter_map(Declared::object).chain(defaults.flat_map(StoredSql::objects))
+        let in_body = self
+            .statements()
+            .iter()
+            .flat_map(|sql| sql.sources().map(|it| it.oid).chain(sql.objects()));
+        let in_body = in_body.filter(|oid| *oid != self.oid && *oid >= FIRST_USER_OID);
+        types
+            .filter_map(Declared::object)
+            .chain(defaults.flat_map(StoredSql::objects))
+            .chain(in_body)
     }
 
     pub fn is_for_triggers(&self) -> bool {

@@ -61,6 +61,8 @@ pub enum Meaning {
     Type(Oid),
     /// The name of a user's function. A function's name that has no mark is a built-in one's.
     Routine(Oid),
+    /// The name of an input of the routine whose body it is in, by its position among the inputs.
+    Parameter(usize),
     /// A quoted literal. It has several readings in `'2030-01-01' BETWEEN day AND moment`.
     Constant { readings: Vec<(Type, Value)>, is_cast: bool },
     /// It follows the text, and says what a new column would do to the text's meaning.
@@ -84,6 +86,8 @@ pub struct Implied {
     /// Those for which no subquery can stand, because it reads their `tableoid` or their whole row,
     /// or groups by their primary key.
     pub needed_whole: BTreeSet<usize>,
+    /// Those that it changes, whose columns can have no aliases.
+    pub targets: BTreeSet<usize>,
 }
 
 /// A relation as the text knows it.
@@ -130,6 +134,13 @@ impl StoredSql {
             matches!(meaning, Meaning::Relation(source) if source.oid == relation)
                 && expanded.contains(&bytes.start)
                 && needed_whole.contains(&bytes.start)
+        })
+    }
+
+    pub fn changes(&self, relation: Oid) -> bool {
+        self.marks().iter().any(|Mark { bytes, meaning }| {
+            matches!(meaning, Meaning::Relation(source) if source.oid == relation)
+                && self.implied().is_some_and(|it| it.targets.contains(&bytes.start))
         })
     }
 

@@ -308,13 +308,17 @@ oneof! {
             #[prost(message, repeated, tag = 1)] readings: Vec<StoredReading>,
             #[prost(bool, tag = 2)] is_cast: bool,
         }
-        8 => Implied [Meaning::Implied(Implied { has_natural_join, expanded, needed_whole })] {
+        8 => Implied [Meaning::Implied(Implied { has_natural_join, expanded, needed_whole, targets })] {
             #[prost(bool, tag = 1)] has_natural_join: bool,
             #[prost(uint64, repeated, tag = 2)] expanded: Vec<u64>,
             #[prost(uint64, repeated, tag = 3)] needed_whole: Vec<u64>,
+            #[prost(uint64, repeated, tag = 4)] targets: Vec<u64>,
         }
         9 => KeepsType [Meaning::KeepsType] {}
         10 => NamesAfterStars [Meaning::NamesAfterStars] {}
+        12 => Parameter [Meaning::Parameter(position)] {
+            #[prost(uint64, tag = 1)] position: u64,
+        }
         11 => Routine [Meaning::Routine(oid)] {
             #[prost(uint32, tag = 1)] oid: u32,
         }

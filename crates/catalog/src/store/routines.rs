@@ -6,7 +6,7 @@ use baton_values::{Oid, Volatility};
 use super::relations::{StoredDeclared, StoredHeader, StoredText};
 use crate::{
     DdlEvent, Enabled, EventTrigger, Events, Hints, Language, Parallel, Parameter, ParameterMode,
-    Routine, Timing, Trigger,
+    Routine, StandardBody, Timing, Trigger,
 };
 
 impl Stores<Events> for u32 {
@@ -45,6 +45,11 @@ message! {
         #[prost(message, repeated, tag = 12)] settings: Vec<super::directory::StoredSetting>,
         #[prost(message, required, tag = 13)] hints: StoredHints,
         #[prost(uint32, optional, tag = 14)] extension: Option<u32>,
+        #[prost(message, optional, tag = 15)] standard_body: Option<StoredBody>,
+    }
+    StoredBody for StandardBody {
+        #[prost(bool, tag = 1)] is_return: bool,
+        #[prost(message, repeated, tag = 2)] statements: Vec<StoredText>,
     }
     StoredParameter for Parameter {
         #[prost(string, optional, tag = 1)] name: Option<String>,

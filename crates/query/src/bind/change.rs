@@ -7,7 +7,6 @@ use baton_syntax::{Name, ast};
 use baton_transactions::TableLock;
 use baton_values::{Result, SET_ELEMENT, SqlError, Type, sql_error};
 
-use super::from::table_item;
 use super::{Binder, Bound, Output, Place, refuse};
 use crate::plan::{Change, Expr, Node, Op, Operator, TableSlots};
 
@@ -43,13 +42,14 @@ impl Binder<'_, '_> {
     /// The table that a statement writes, or one that stands in for a view.
     pub(super) fn target_table(
         &mut self,
-        name: &Name,
+        (name, span): (&Name, ast::Span),
         (privileges, event): (Privileges, Events),
     ) -> Result<(Arc<Table>, Option<Arc<View>>)> {
         if self.transition_table(name).is_some() {
             return Err(SqlError::unsupported("changing a transition table"));
         }
-        match self.relation(name, None, TableLock::RowExclusive, privileges)? {
+        let recorded = self.recorded_relation(span).map(|source| source.oid);
+        match self.relation(name, recorded, TableLock::RowExclusive, privileges)? {
             Relation::Table(table) => Ok((table, None)),
             Relation::View(view) if view.has_trigger_instead_of(event) => {
                 Ok((Arc::new(view.as_table()), Some(view)))
@@ -72,8 +72,9 @@ impl Binder<'_, '_> {
 
     /// The rows of the target, joined with the other tables and filtered.
     fn rows_to_change(&mut self, change: &ast::Change) -> Result<(TableSlots, Node)> {
-        let ast::Change { table, alias, assignments, others, condition, returning: _ } = change;
-        let (table, view) = self.target_table(table, action(assignments.is_some()))?;
+        let ast::Change { table, alias, span, assignments, others, condition, returning: _ } =
+            change;
+        let (table, view) = self.target_table((table, *span), action(assignments.is_some()))?;
         let viewed = view.map(|view| self.view(&view)).transpose()?;
         let row = self.table_slots(&table);
         let scan = match viewed {
@@ -82,7 +83,8 @@ impl Binder<'_, '_> {
             }
             None => self.scan(&row, alias.as_ref())?,
         };
-        self.add_item(table_item(&row, alias.clone()))?;
+        let item = self.target_item(&row, alias.clone(), *span);
+        self.add_item(item)?;
         let mut node = self.from(Some(scan), others)?;
         let mut is_lateral = false;
         node.each_expr(&mut |expr| is_lateral |= expr.reads(|slot| row.position(slot).is_some()));
@@ -103,7 +105,7 @@ impl Binder<'_, '_> {
         let mut rules = self.rules(&old.table)?;
         let mut columns = Vec::new();
         if !returning.is_empty() {
-            let written = table_item(&rules.row, self.level().items[0].name.clone());
+            let written = self.target_item(&rules.row, change.alias.clone(), change.span);
             let found = std::mem::replace(&mut self.level().items[0], written);
             columns = self.returning(returning)?;
             self.level().items[0] = found;
@@ -183,6 +185,7 @@ impl Binder<'_, '_> {
         }
         // PostgreSQL computes them in the table's order, which shows if they are volatile.
         assignments.sort_by_key(|(column, _)| *column);
+        assignments.iter().for_each(|(column, _)| self.note_assigned(table.oid, *column));
         Ok(assignments)
     }
 

@@ -2,10 +2,9 @@
 
 use baton_catalog::{Events, Identity, IndexState, Privileges, Relation, Table};
 use baton_syntax::ast::{self, Arbiter, Overriding};
-use baton_values::{Result, Text, sql_error};
+use baton_values::{Result, sql_error};
 
 use super::change::{only_default, whole_column};
-use super::from::table_item;
 use super::scope::{Item, Source};
 use super::select::expand;
 use super::{Binder, Bound, Place};
@@ -42,9 +41,9 @@ impl Columns<'_> {
 
 impl Binder<'_, '_> {
     pub(super) fn insert(&mut self, insert: &ast::Insert) -> Result<Bound> {
-        let ast::Insert { table, alias, columns, overriding, source, on_conflict, returning } =
+        let ast::Insert { table, alias, span, columns, overriding, source, on_conflict, returning } =
             insert;
-        let (table, _) = self.target_table(table, (Privileges::INSERT, Events::INSERT))?;
+        let (table, _) = self.target_table((table, *span), (Privileges::INSERT, Events::INSERT))?;
         let mut positions = Vec::new();
         for column in columns {
             let at = whole_column(&table, column)?;
@@ -64,17 +63,19 @@ impl Binder<'_, '_> {
         let columns = Columns { table: &table, positions, are_listed, overriding: *overriding };
         let (node, given) = self.source(source.as_ref(), &columns)?;
         let mut values = vec![None; table.columns.len()];
-        columns.positions.iter().zip(given).for_each(|(at, value)| values[*at] = Some(value));
+        for (at, value) in columns.positions.iter().zip(given) {
+            values[*at] = Some(value);
+            self.note_assigned(table.oid, *at);
+        }
         let values = (0..)
             .zip(values)
             .map(|(at, value)| value.map_or_else(|| self.default_value(&table, at), Ok));
         let values = values.collect::<Result<_>>()?;
 
         let mut rules = self.rules(&table)?;
-        let on_conflict = on_conflict
-            .as_ref()
-            .map(|on| self.on_conflict(on, &rules, alias.clone()))
-            .transpose()?;
+        let written = self.target_item(&rules.row, alias.clone(), *span);
+        let on_conflict =
+            on_conflict.as_ref().map(|on| self.on_conflict(on, &rules, insert)).transpose()?;
         self.add_triggers(&mut rules, Events::INSERT, &[])?;
         if let Some(OnConflict { update: Some(update), .. }) = &on_conflict {
             self.add_triggers(&mut rules, Events::UPDATE, &update.assignments)?;
@@ -82,7 +83,7 @@ impl Binder<'_, '_> {
         let (mut columns, mut xmax) = (Vec::new(), None);
         if !returning.is_empty() {
             let slot = self.new_slot(Source::Input);
-            self.add_item(Item { xmax: Some(slot), ..table_item(&rules.row, alias.clone()) })?;
+            self.add_item(Item { xmax: Some(slot), ..written })?;
             columns = self.returning(returning)?;
             self.require_select(&[&rules.row])?;
             if self.slots[slot.0].named {
@@ -145,11 +146,12 @@ impl Binder<'_, '_> {
         &mut self,
         ast::OnConflict { arbiter, assignments, condition }: &ast::OnConflict,
         rules: &Rules,
-        alias: Option<Text>,
+        insert: &ast::Insert,
     ) -> Result<OnConflict> {
         let table = &rules.row.table;
         let existing = self.table_slots(table);
-        self.add_item(table_item(&existing, alias))?;
+        let item = self.target_item(&existing, insert.alias.clone(), insert.span);
+        self.add_item(item)?;
         let unique = (0..table.indexes.len()).filter(|at| table.indexes[*at].is_unique());
         let arbiters: Vec<_> = match arbiter {
             None if assignments.is_empty() => unique.clone().collect(),
@@ -184,8 +186,12 @@ impl Binder<'_, '_> {
         if !assignments.is_empty() {
             self.require(Privileges::UPDATE, &Relation::Table(table.clone()))?;
             // The table may be called `excluded` too, until a name is ambiguous.
-            let excluded = table_item(&rules.row, Some("excluded".into()));
-            self.level().items.push(Item { relation: None, ..excluded });
+            let excluded = self.target_item(&rules.row, insert.alias.clone(), insert.span);
+            self.level().items.push(Item {
+                name: Some("excluded".into()),
+                relation: None,
+                ..excluded
+            });
             let assignments = self.assignments(table, assignments)?;
             let conditions = self.conditions(condition.as_ref(), Place::Clause("WHERE"))?;
             update = Some(ConflictUpdate { existing: existing.clone(), conditions, assignments });

@@ -27,7 +27,7 @@ mod routine;
 mod rules;
 mod scope;
 mod select;
-mod stored;
+pub(crate) mod stored;
 mod subquery;
 mod triggers;
 mod types;

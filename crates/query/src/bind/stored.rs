@@ -4,6 +4,7 @@
 //! session, under its place in the text. When the definition is used, it *replays* that record in
 //! place of asking again. See [`StoredSql`].
 
+pub(crate) mod bodies;
 mod fields;
 mod legacy;
 mod noting;

@@ -8,7 +8,6 @@ use baton_syntax::ast;
 use baton_syntax::plpgsql::Conflicts;
 use baton_values::{Result, SqlError, SqlState, Text, Type, Value, sql_error};
 
-use super::expr::names;
 use super::{Binder, Output};
 use crate::plan::{Expr, Kind, Shape};
 
@@ -72,18 +71,22 @@ impl<'e> Binder<'_, 'e> {
     /// The variable, or the field of one, that is meant by what is written as a column.
     pub(super) fn variable(&mut self, written: &[ast::Ident]) -> Result<Option<Expr>> {
         let Some(variables) = self.variables() else { return Ok(None) };
-        let name = names(written);
+        let Some(name) = self.variable_name(written) else { return Ok(None) };
         let Some(variable) = variables.find(&name) else { return Ok(None) };
         let value = match name.split_at(variable.parts) {
             (_, []) => Ok(self.read_variable(&variable)),
             ([.., record], [field]) => {
-                let mut fields = self.fields_of_variable(&variable, record)?.into_iter();
-                let found = fields.find(|it| it.name == *field).map(|it| it.expr);
+                let mut fields = self.fields_of_variable(&variable, record)?;
+                let found = fields.iter().position(|it| it.name == *field).map(|at| {
+                    self.note_field(&Expr::null(variable.ty.ty), at);
+                    fields.swap_remove(at).expr
+                });
                 found.ok_or_else(|| no_such_field(record, field))
             }
             _ => return Ok(None),
         };
-        self.unless_shadowed(value, &name, |binder| binder.column(&name).map(drop))
+        let value = self.unless_shadowed(value, &name, |binder| binder.column(&name).map(drop))?;
+        Ok(value.inspect(|_| self.record_variable(written, &variable)))
     }
 
     /// The row and its fields, if `name.*` means a variable.
@@ -94,11 +97,15 @@ impl<'e> Binder<'_, 'e> {
         let (Some(variables), Some(last)) = (self.variables(), written.last()) else {
             return Ok(None);
         };
-        let name = names(written);
+        let Some(name) = self.variable_name(written) else { return Ok(None) };
         let is_meant = |it: &Variable| it.parts == name.len() && it.ty.ty.is_row();
         let Some(variable) = variables.find(&name).filter(is_meant) else { return Ok(None) };
         let row = (self.read_variable(&variable), self.fields_of_variable(&variable, &last.name)?);
-        self.unless_shadowed(Ok(row), &name, |binder| binder.item(&name).map(drop))
+        let row = self.unless_shadowed(Ok(row), &name, |binder| binder.item(&name).map(drop))?;
+        Ok(row.inspect(|(row, fields)| {
+            self.record_variable(written, &variable);
+            (0..fields.len()).for_each(|at| self.note_field(row, at));
+        }))
     }
 
     /// Settles whether a name means a variable, if `as_column` says that it may mean a column too.

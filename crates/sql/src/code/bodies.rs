@@ -70,7 +70,8 @@ impl Bodies {
     }
 
     fn add(&mut self, new: Arc<Body>) {
-        let size = new.routine.body.len() + BYTES_PER_BODY;
+        let stored: usize = new.routine.statements().iter().map(|sql| sql.text.len()).sum();
+        let size = new.routine.body.len() + stored + BYTES_PER_BODY;
         if self.bytes + size > CACHE_BYTES {
             *self = Self::default();
         }
@@ -138,9 +139,7 @@ impl Frame {
             _ => Signature::of_call(env, routine, types),
         };
         match routine.language {
-            Language::Sql => {
-                baton_plpgsql::compile_sql(&env.database.name, signature, &routine.body)
-            }
+            Language::Sql => baton_plpgsql::compile_sql(&env.database.name, signature, routine),
             Language::C => unreachable!("an extension's function has no frame"),
             Language::PlPgSql => {
                 baton_plpgsql::compile(self, signature, &routine.body, env.conflicts()).await

@@ -250,7 +250,7 @@ impl Draft<'_> {
 
     pub(super) async fn drop_column(&mut self, at: usize, dropping: &Dropping) -> Result<()> {
         let (env, oid) = (self.env, self.table.oid);
-        dropping.views(env, oid, |view| view.query.reads(oid, at)).await?;
+        dropping.users_of_column(env, oid, at).await?;
         for (generated, read) in self.generated_columns().await? {
             if read.contains(&at) {
                 dropping.allow(env, format!("column {}", self.table.columns[generated].name))?;

@@ -109,6 +109,7 @@ async fn create(
             result: function.result.into(),
             returns_set: false,
             language: Language::C,
+            standard_body: None,
             body: function.name.to_owned(),
             volatility: function.volatility,
             strict: function.strict,

@@ -67,7 +67,13 @@ pub(super) async fn expression(
     purpose: Purpose,
     target: Option<Declared>,
 ) -> Result<StoredSql> {
-    let define = || Expression::define(&**env, table, text, purpose, target);
+    settled(env, || Expression::define(&**env, table, text, purpose, target)).await
+}
+
+pub(super) async fn settled<F: Future<Output = Result<StoredSql>>>(
+    env: &Env,
+    define: impl Fn() -> F,
+) -> Result<StoredSql> {
     env.consulted.take();
     let mut sql = define().await;
     // A `regproc` or a `regtype` in it can be read only with the listing.

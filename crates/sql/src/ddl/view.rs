@@ -200,6 +200,10 @@ pub(super) async fn require_none_broken(
 
 /// A view whose definition could not be shown any more would come out of a dump with another meaning.
 pub(super) async fn require_room_for_column(env: &Env, table: Oid) -> Result<()> {
+    super::routine::standard::require_consent(env, "adding a column", |sql| {
+        sql.forbids_new_columns(table)
+    })
+    .await?;
     let forbids =
         |it: &Relation| matches!(it, Relation::View(it) if it.query.forbids_new_columns(table));
     for oid in relations_where(env, forbids).await? {

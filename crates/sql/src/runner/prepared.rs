@@ -60,7 +60,8 @@ impl Prepared {
     /// The plan of an `EXPLAIN` of its query.
     pub async fn explained(&self, env: &Environment, options: Explain) -> Result<Arc<Plan>> {
         let query = self.source.query().expect("only a query is explained");
-        let query = Query { tree: query.tree.clone(), explain: Some(options), ..*query };
+        let query =
+            Query { tree: query.tree.clone(), explain: Some(options), stored: None, ..*query };
         Plan::new(env, &query, &Vec::from_iter(self.types.iter().copied().map(Some))).await
     }
 

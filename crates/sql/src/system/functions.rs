@@ -47,6 +47,7 @@ declare_functions! {
     pg_get_triggerdef(Oid) -> Text, Stable;
     pg_get_triggerdef(Oid, Bool) -> Text, Stable;
     pg_get_functiondef(Oid) -> Text, Stable;
+    pg_get_function_sqlbody(Oid) -> Text, Stable;
     pg_get_function_result(Oid) -> Text, Stable;
     pg_get_function_arguments(Oid) -> Text, Stable;
     pg_get_function_identity_arguments(Oid) -> Text, Stable;
@@ -127,7 +128,6 @@ declare_functions! {
     pg_get_partition_constraintdef(Oid) -> Text, Stable;
     pg_get_statisticsobjdef(Oid) -> Text, Stable;
     pg_get_statisticsobjdef_columns(Oid) -> Text, Stable;
-    pg_get_function_sqlbody(Oid) -> Text, Stable;
     pg_opclass_is_visible(Oid) -> Bool, Stable;
     pg_opfamily_is_visible(Oid) -> Bool, Stable;
     pg_operator_is_visible(Oid) -> Bool, Stable;
@@ -201,7 +201,12 @@ impl Source<'_> {
                 Some(routine) => names.is_routine_visible(routine).into(),
                 None => built_ins::procedure(oid()).map(|_| true).into(),
             },
-            "pg_get_functiondef" => listing.routine(oid()).map(|it| self.routine_text(it)).into(),
+            "pg_get_functiondef" => {
+                listing.routine(oid()).map(|it| self.routine_text(it)).transpose()?.into()
+            }
+            "pg_get_function_sqlbody" => {
+                listing.routine(oid()).map_or(Ok(None), |it| self.standard_body_text(it))?.into()
+            }
             "pg_get_function_arguments" => self.arguments_text(oid(), true).into(),
             "pg_get_function_identity_arguments" => self.arguments_text(oid(), false).into(),
             "pg_get_function_result" => self.result_text(oid()).into(),

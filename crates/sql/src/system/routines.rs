@@ -89,6 +89,7 @@ impl Source<'_> {
                 proargtypes = vector(routine.input_types()),
                 proargdefaults = (!defaults.is_empty()).then(|| defaults.join(", ")),
                 prosrc = &routine.body,
+                prosqlbody = routine.standard_body.as_ref().map(|_| "<>"),
                 proconfig = (!settings.is_empty()).then(|| assignments(settings)),
                 proacl = self.routine_acl(routine),
             );
@@ -149,7 +150,7 @@ impl Source<'_> {
         })
     }
 
-    pub(super) fn routine_text(&self, routine: &Routine) -> String {
+    pub(super) fn routine_text(&self, routine: &Routine) -> baton_values::Result<String> {
         let (kind, hints) = (routine.kind(), routine.hints);
         let name = self.names.qualify(routine.schema, &routine.name);
         let parameters = self.parameter_list(routine, false, true);
@@ -181,8 +182,9 @@ impl Source<'_> {
         let longest =
             after_quotes.map(|rest| rest.bytes().take_while(|it| *it == b'x').count()).max();
         quote += &"x".repeat(longest.map_or(0, |longest| longest + 1));
-        lines.push(format!("AS {quote}${}{quote}$\n", routine.body));
-        lines.join("\n")
+        let quoted = || format!("AS {quote}${}{quote}$", routine.body);
+        lines.push(self.standard_body_text(routine)?.unwrap_or_else(quoted));
+        Ok(lines.join("\n") + "\n")
     }
 
     fn visible_routines(&self) -> impl Iterator<Item = &Routine> {

@@ -1,9 +1,9 @@
-//! A view's query as SQL that would make the same view today.
+//! A view's query, or a routine's standard body, as SQL that would mean the same today.
 //!
 //! Its text goes on calling tables and columns by the names that they had. So a table that has
 //! changed gets an alias and a list of column names, which also keeps its new columns out of the way.
 
-use baton_catalog::{Mark, Meaning, Relation, StoredSql, View};
+use baton_catalog::{Mark, Meaning, Relation, Routine, StandardBody, StoredSql, View};
 use baton_query::{Shown, Speller};
 use baton_values::{Result, quote_ident};
 
@@ -20,17 +20,36 @@ impl Source<'_> {
             return Ok(format!(" {};", view.query.text));
         };
         let speller = Speller::of_query(self.env, self, self.listing, &view.query)?;
-        let relations = binding.marks.iter().filter_map(|Mark { bytes, meaning }| {
-            let Meaning::Relation(source) = meaning else { return None };
-            Some((bytes.start, self.shown(&view.query, &speller, bytes.start, source)?))
-        });
-        let query = speller.query(&relations.collect());
+        let query = self.spelled(&view.query, &speller);
         let names = || view.columns.iter().map(|column| &column.name);
         if names().eq(&binding.results) {
             return Ok(format!(" {query};"));
         }
         let names = list(names());
         Ok(format!(" SELECT {names} FROM ({query}) {}({names});", quote_ident(&view.name)))
+    }
+
+    pub(super) fn standard_body_text(&self, routine: &Routine) -> Result<Option<String>> {
+        let Some(body) = &routine.standard_body else { return Ok(None) };
+        let mut text = "BEGIN ATOMIC\n".to_owned();
+        for sql in &body.statements {
+            let statement = self
+                .spelled(sql, &Speller::of_statement(self.env, self, self.listing, routine, sql)?);
+            if body.is_return {
+                let [before, after] = StandardBody::AROUND_RESULT.map(str::len);
+                return Ok(Some(format!("RETURN {}", &statement[before..statement.len() - after])));
+            }
+            text += &format!(" {statement};\n");
+        }
+        Ok(Some(text + "END"))
+    }
+
+    fn spelled(&self, sql: &StoredSql, speller: &Speller) -> String {
+        let relations = sql.marks().iter().filter_map(|Mark { bytes, meaning }| {
+            let Meaning::Relation(source) = meaning else { return None };
+            Some((bytes.start, self.shown(sql, speller, bytes.start, source)?))
+        });
+        speller.query(self.listing, &relations.collect())
     }
 
     /// The relation whose mark begins at `start`, with an alias if it needs one.
@@ -43,6 +62,14 @@ impl Source<'_> {
     ) -> Option<Shown> {
         let (binding, implied) = (query.binding.as_ref()?, query.implied());
         let relation = self.listing.relation(source.oid)?;
+        if implied.is_some_and(|it| it.targets.contains(&start)) {
+            let mut text = self.names.qualify(relation.schema, &relation.name);
+            text.extend(
+                (source.name != relation.name)
+                    .then(|| format!(" AS {}", quote_ident(&source.name))),
+            );
+            return Some(Shown { text, name: source.name.clone(), schema: None });
+        }
         let columns = columns_of(relation);
         let live: Vec<_> = columns.iter().enumerate().filter(|(_, it)| !it.dropped).collect();
         let then = |at: usize| source.columns.iter().find(|column| column.position == at);

@@ -195,6 +195,7 @@ scripts!(
     syntax,
     temporary,
     transactions,
+    standard_bodies,
     transition_tables,
     trigger_firing,
     unicode_case,

@@ -191,6 +191,8 @@ pub enum JoinCondition {
 pub struct Insert {
     pub table: Name,
     pub alias: Option<Text>,
+    /// That of the table and its alias.
+    pub span: Span,
     pub columns: Vec<Assignee>,
     pub overriding: Option<Overriding>,
     /// `None` for `DEFAULT VALUES`.
@@ -224,6 +226,8 @@ pub enum Arbiter {
 pub struct Change {
     pub table: Name,
     pub alias: Option<Text>,
+    /// That of the table and its alias.
+    pub span: Span,
     /// `None` for `DELETE`.
     pub assignments: Option<Vec<Assignment>>,
     /// The items of `FROM` or `USING`.

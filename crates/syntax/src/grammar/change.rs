@@ -8,7 +8,8 @@ use crate::parser::Parser;
 impl Parser<'_> {
     pub(super) fn insert(&mut self) -> Result<Box<Insert>> {
         self.expect("INSERT INTO")?;
-        let (table, alias) = (self.name()?, self.after("AS", Self::ident)?);
+        let ((table, alias), span) =
+            self.with_span(|this| Ok((this.name()?, this.after("AS", Self::ident)?)))?;
         let (mut columns, mut overriding, mut source) = (Vec::new(), None, None);
         if !self.take("DEFAULT VALUES") {
             if !self.is_ahead(1, "(") && !self.at_query_in_parens() {
@@ -21,7 +22,16 @@ impl Parser<'_> {
             source = Some(self.query()?);
         }
         let (on_conflict, returning) = (self.after("ON", Self::on_conflict)?, self.returning()?);
-        Ok(Box::new(Insert { table, alias, columns, overriding, source, on_conflict, returning }))
+        Ok(Box::new(Insert {
+            table,
+            alias,
+            span,
+            columns,
+            overriding,
+            source,
+            on_conflict,
+            returning,
+        }))
     }
 
     fn on_conflict(&mut self) -> Result<OnConflict> {
@@ -67,19 +77,21 @@ impl Parser<'_> {
 
     pub(super) fn update(&mut self) -> Result<Box<Change>> {
         self.expect("UPDATE")?;
-        let (table, alias) = (self.table_name()?, self.target_alias()?);
+        let ((table, alias), span) =
+            self.with_span(|this| Ok((this.table_name()?, this.target_alias()?)))?;
         let assignments = Some(self.assignments()?);
         let others = self.list_after("FROM", Self::table_reference)?;
         let (condition, returning) = (self.change_condition()?, self.returning()?);
-        Ok(Box::new(Change { table, alias, assignments, others, condition, returning }))
+        Ok(Box::new(Change { table, alias, span, assignments, others, condition, returning }))
     }
 
     pub(super) fn delete(&mut self) -> Result<Box<Change>> {
         self.expect("DELETE FROM")?;
-        let (table, alias) = (self.table_name()?, self.target_alias()?);
+        let ((table, alias), span) =
+            self.with_span(|this| Ok((this.table_name()?, this.target_alias()?)))?;
         let others = self.list_after("USING", Self::table_reference)?;
         let (condition, returning) = (self.change_condition()?, self.returning()?);
-        Ok(Box::new(Change { table, alias, assignments: None, others, condition, returning }))
+        Ok(Box::new(Change { table, alias, span, assignments: None, others, condition, returning }))
     }
 
     fn target_alias(&mut self) -> Result<Option<Text>> {

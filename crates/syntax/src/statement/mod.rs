@@ -45,12 +45,14 @@ pub struct Query {
     pub explain: Option<Explain>,
     /// It may turn a relation's name into its OID or back while it runs.
     pub mentions_regclass: bool,
+    /// What its names stand for, if it is from a definition that has recorded that.
+    pub stored: Option<Box<baton_catalog::StoredSql>>,
 }
 
 /// For a query that Baton writes itself.
 impl From<ast::Query> for Query {
     fn from(tree: ast::Query) -> Self {
-        Self { tree, explain: None, mentions_regclass: false }
+        Self { tree, stored: None, explain: None, mentions_regclass: false }
     }
 }
 
@@ -155,7 +157,7 @@ impl Parser<'_> {
     fn plannable(&mut self, read: fn(&mut Self) -> Result<ast::Query>) -> Result<Query> {
         let (start, tree) = (self.place(), read(self)?);
         let mentions_regclass = self.since(start).iter().any(|token| token.text == "regclass");
-        Ok(Query { tree, explain: None, mentions_regclass })
+        Ok(Query { tree, stored: None, explain: None, mentions_regclass })
     }
 
     /// The text of an expression that a definition is to keep.

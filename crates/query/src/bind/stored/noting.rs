@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{StoredSql, Table};
+use baton_catalog::{Routine, StoredSql, Table};
 use baton_syntax::ast::{self, Span};
 use baton_values::{Oid, Result, Text, quote_ident};
 
@@ -22,6 +22,17 @@ impl Notes {
     ) -> Result<Self> {
         let query = baton_syntax::query(&sql.text)?;
         Binder::new(&mut Lookups::among(env, listed)).take_notes(sql, |it| it.view_query(&query))
+    }
+
+    pub fn of_statement(
+        env: &dyn Environment,
+        listed: &dyn Definitions,
+        routine: &Routine,
+        sql: &StoredSql,
+    ) -> Result<Self> {
+        let (query, inputs) = (baton_syntax::query(&sql.text)?, super::bodies::Inputs(routine));
+        let mut lookups = Lookups::among(env, listed).with_variables(&inputs);
+        Binder::new(&mut lookups).take_notes(sql, |it| it.statement(&query, &[]))
     }
 
     pub fn of_expression(

@@ -44,6 +44,16 @@ impl Dropping {
         Ok(())
     }
 
+    /// Drops the views and routines that need a column of a locked relation.
+    pub async fn users_of_column(&self, env: &Env, relation: Oid, at: usize) -> Result<()> {
+        self.views(env, relation, |view| view.query.reads(relation, at)).await?;
+        let needs = |it: &Routine| it.statements().iter().any(|sql| sql.reads(relation, at));
+        for user in self.candidates(env, relation).await?.routines.iter().filter(|it| needs(it)) {
+            Box::pin(self.dependent_routine(env, user.oid, needs)).await?;
+        }
+        Ok(())
+    }
+
     /// Drops the domains that pass a test, before the wait for each and after it.
     pub(super) async fn dependent_domains(
         &self,
@@ -103,7 +113,7 @@ impl Dropping {
                         user,
                         format!("column {} of composite type {}", field.name, old.name),
                     )?;
-                    self.views(env, user, |view| view.query.reads(user, at)).await?;
+                    self.users_of_column(env, user, at).await?;
                     *field = Column::dropped(at);
                 }
                 types::composite::set_fields(env, old.clone(), columns).await.map(drop)

@@ -72,14 +72,14 @@ async fn signature_type(env: &Env, written: &DeclaredType) -> Result<Declared> {
 }
 
 pub(super) async fn routine(env: &Env, header: Header, create: &CreateRoutine) -> Result<Routine> {
-    let body = match &create.body {
-        Some(Body::Text(text)) => text.clone(),
-        Some(Body::Return(_)) => return Err(unquoted("RETURN")),
-        Some(Body::Atomic(_)) => return Err(unquoted("BEGIN ATOMIC")),
-        None => return Err(invalid("no function body specified")),
+    let written = create.body.as_ref().ok_or_else(|| invalid("no function body specified"))?;
+    let (body, implied) = match written {
+        Body::Text(text) => (text.clone(), None),
+        _ => (String::new(), Some("sql")),
     };
-    let language =
-        language(create.language.as_deref().ok_or_else(|| invalid("no language specified"))?)?;
+    let language = language(
+        create.language.as_deref().or(implied).ok_or_else(|| invalid("no language specified"))?,
+    )?;
     let (parameters, is_procedure) =
         (parameters(env, create).await?, create.kind == RoutineKind::Procedure);
     check_parameters(&parameters, is_procedure)?;
@@ -100,14 +100,12 @@ pub(super) async fn routine(env: &Env, header: Header, create: &CreateRoutine) -
         settings: Vec::new(),
         hints: Hints { leakproof: false, parallel: Parallel::Unsafe, cost: 100.0, rows },
         extension: None,
+        standard_body: None,
     };
     apply_options(env, &mut routine, &create.options)?;
-    check_pseudo_types(&routine).map(|()| routine)
-}
-
-fn unquoted(form: &str) -> SqlError {
-    SqlError::unsupported(format_args!("{form} as the body of a routine"))
-        .with_hint("Write the body as a string, after LANGUAGE sql AS.")
+    check_pseudo_types(&routine)?;
+    routine.standard_body = Box::pin(super::standard::body(env, &routine, written)).await?;
+    Ok(routine)
 }
 
 fn language(name: &str) -> Result<Language> {

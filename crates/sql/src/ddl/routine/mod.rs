@@ -2,6 +2,7 @@
 
 mod define;
 mod find;
+pub(super) mod standard;
 
 use baton_catalog::{ObjectClass, Routine};
 use baton_syntax::Alteration;

@@ -81,7 +81,7 @@ async fn changed_fields(env: &Env, old: &Composite, change: &FieldChange) -> Res
                     format!("column {name} of composite type {}", old.name),
                     *cascade,
                 );
-                dropping.views(env, old.oid, |view| view.query.reads(old.oid, at)).await?;
+                dropping.users_of_column(env, old.oid, at).await?;
                 columns[at] = Column::dropped(at);
             }
             Err(missing) => skip_or_fail(env, *if_exists, missing)?,

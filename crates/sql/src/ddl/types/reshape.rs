@@ -39,6 +39,22 @@ pub async fn follow(env: &Env, old: &Relation, columns: &[Column]) -> Result<()>
     }
     let change = Change { env, old, bearers: &bearers, positions: &positions };
     Box::pin(change.check_lone_expressions(&listed)).await?;
+    for routine in listed.routines.iter() {
+        change.require(
+            routine.statements().iter().all(|sql| change.spares(sql)),
+            routine.kind(),
+            routine,
+        )?;
+    }
+    for &at in positions.iter().filter(|at| !columns[**at].dropped) {
+        Box::pin(crate::ddl::routine::standard::require_consent_to_column(
+            env,
+            old,
+            at,
+            &columns[at],
+        ))
+        .await?;
+    }
     let needs_values = |at: usize| match before.get(at) {
         Some(before) => !columns[at].dropped && before.declared() != columns[at].declared(),
         None => columns[at].default.is_some(),

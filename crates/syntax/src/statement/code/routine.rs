@@ -83,7 +83,7 @@ pub enum Body {
     Text(String),
     /// The text of the expression after `RETURN`.
     Return(String),
-    /// The text of each statement in `BEGIN ATOMIC`. One of them may be a `RETURN`.
+    /// The text of each statement in `BEGIN ATOMIC`. A `RETURN` among them is only a `SELECT`.
     Atomic(Vec<String>),
 }
 
@@ -281,11 +281,10 @@ impl Parser<'_> {
         let mut statements = Vec::new();
         while !self.take("END") {
             if !self.at(";") {
-                let ((), text) = self.with_text(|this| match this.take("RETURN") {
-                    true => this.expression().map(drop),
-                    false => this.statement().map(drop),
-                })?;
-                statements.push(text);
+                statements.push(match self.after("RETURN", Self::expression_text)? {
+                    Some(result) => format!("SELECT {result}"),
+                    None => self.with_text(Self::statement)?.1,
+                });
             }
             self.expect(";")?;
         }
