@@ -34,7 +34,7 @@ pub trait Host {
     async fn start(&self, plan: &Arc<Self::Plan>, parameters: Vec<Value>) -> Result<Execution>;
 
     /// For a plan that [is an expression](Prepared::is_expression).
-    async fn evaluate(&self, plan: &Self::Plan, variables: &[Value]) -> Result<Value>;
+    async fn evaluate(&self, plan: &Arc<Self::Plan>, variables: &[Value]) -> Result<Value>;
 
     /// Runs a statement that is no query. Only a query within it can use the variables.
     async fn run_utility(

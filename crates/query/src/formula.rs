@@ -63,6 +63,13 @@ impl Prepared {
             && self.failure.is_none()
     }
 
+    /// Whether it is an expression that PostgreSQL computes just once, as it plans it.
+    pub fn is_constant(&self) -> bool {
+        self.is_expression()
+            && self.parameters.is_empty()
+            && self.plan.outputs[0].volatility() == baton_values::Volatility::Immutable
+    }
+
     pub fn formula(&self) -> Option<Formula> {
         let expr = self.plan.outputs.first().filter(|it| self.is_expression() && !it.may_wait())?;
         Some(Formula::new(expr))

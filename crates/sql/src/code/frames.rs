@@ -19,6 +19,8 @@ use crate::runner::{Plan, Runner};
 
 /// How many idle machines a transaction keeps.
 const MAX_IDLE: usize = 64;
+const MAX_CONSTANTS: usize = 32;
+const MAX_CONSTANT_BYTES: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Frames {
@@ -51,6 +53,9 @@ pub(crate) struct Frames {
     row_type: RefCell<Option<(u64, Arc<RowType>)>>,
     /// What checks a value of each of these types, and the epoch in which it was bound.
     checks: RefCell<Vec<(u64, Declared, Rc<Expression>)>>,
+    /// What constant expressions that call routines have given. Sessions share plans but not these, since
+    /// an `IMMUTABLE` function may still read a session's settings.
+    constants: RefCell<Vec<(std::sync::Weak<Plan>, Value)>>,
     /// Queries that have started, and may not have ended.
     queries: RefCell<Vec<(Watch, Arc<Plan>)>>,
     /// The relations that running statements of other kinds are using.
@@ -61,6 +66,22 @@ impl Frames {
     /// Whether whatever runs now is a part of another statement.
     pub fn are_any_open(&self) -> bool {
         self.depth.get() > 0
+    }
+
+    pub(super) fn constant(&self, plan: &Arc<Plan>) -> Option<Value> {
+        let constants = self.constants.borrow();
+        constants
+            .iter()
+            .find(|(of, _)| of.as_ptr() == Arc::as_ptr(plan))
+            .map(|(_, value)| value.clone())
+    }
+
+    pub(super) fn keep_constant(&self, plan: &Arc<Plan>, value: &Value) {
+        if value.memory_size() <= MAX_CONSTANT_BYTES {
+            let mut constants = self.constants.borrow_mut();
+            constants.insert(0, (Arc::downgrade(plan), value.clone()));
+            constants.truncate(MAX_CONSTANTS);
+        }
     }
 
     pub fn epoch(&self) -> u64 {

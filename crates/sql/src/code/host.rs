@@ -177,10 +177,18 @@ impl Host for Frame {
         plan.start(&self.runner.env, parameters, self.statement_for(plan)?).await
     }
 
-    async fn evaluate(&self, plan: &Plan, variables: &[Value]) -> Result<Value> {
-        let (env, statement) = (&self.runner.env, self.statement_for(plan)?);
+    async fn evaluate(&self, plan: &Arc<Plan>, variables: &[Value]) -> Result<Value> {
+        let (env, is_constant) = (&self.runner.env, plan.prepared.is_constant());
+        if is_constant && let Some(value) = env.frames.constant(plan) {
+            return Ok(value);
+        }
+        let statement = self.statement_for(plan)?;
         env.note_query(&statement).await?;
-        plan.prepared.evaluate(&**env, variables, statement).await
+        let value = plan.prepared.evaluate(&**env, variables, statement).await?;
+        if is_constant {
+            env.frames.keep_constant(plan, &value);
+        }
+        Ok(value)
     }
 
     async fn run_utility(

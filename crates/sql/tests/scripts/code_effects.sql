@@ -65,3 +65,12 @@ SELECT leave(how), current_setting('transaction_read_only') FROM generate_series
 -- => on|off
 -- => off|off
 -- => off|off
+
+-- An expression that calls an immutable function with constants does so only once.
+CREATE SEQUENCE probes;
+CREATE FUNCTION probed(int) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN nextval('probes') > 0; END $$;
+CREATE FUNCTION prober(n int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN IF probed(1) THEN RETURN probed(n); END IF; END $$;
+SELECT prober(1), currval('probes');
+-- => t|2
+SELECT prober(1), currval('probes');
+-- => t|3
