@@ -8,6 +8,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [An attack on posts and lock groups](attack-on-posts-and-groups.md)
 - [An attack on short holds and the session](attack-on-replies.md)
 - [An attack on storage, the formats and the shared check](attack-on-storage-and-formats.md)
+- [Statistics, and plans for values](statistics.md)
 - [Spilling](spilling.md)
 - [Backup](backup.md)
 - [The baseline](baseline.md)

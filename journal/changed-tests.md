@@ -284,3 +284,6 @@ Only their author has judged these.
 | `membership/tests/cluster/levels.rs` | A machine plays a release, in place of a field of its config. | As strict |
 | The fault `restart_proxy` | Nodes send keepalives once the proxy is back. Without any, a session kept its table lock for good after its proxy's power cut, in one seed of 60. | The model lacked what real sockets have. No check changed. |
 | `a_listener_whose_notifications_are_gone_…` | A `CHECKPOINT` comes before the kill, so that the trimming outlasts it. | As strict |
+
+With [statistics](statistics.md), `sessions/catalogs.rs` analyzes a table, so that `pg_stats` has rows to look up. In `sessions/inverted.rs`, the planted bug about moved rows went unnoticed once the run's schedule had shifted.
+Its writers move a row only by chance, so the test now also moves one for certain. Its seeds and checks are the same.

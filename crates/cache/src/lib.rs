@@ -238,6 +238,11 @@ impl Cache {
         self.0.life.storage().block_size() - BLOCK_HEADER
     }
 
+    /// How many blocks it has room for.
+    pub fn capacity(&self) -> usize {
+        self.0.occupancy.capacity()
+    }
+
     /// Waits until this life's log is durable up to `lsn`.
     pub async fn durable(&self, lsn: Lsn) -> Result<(), Evicted> {
         self.0.log.durable(lsn).await

@@ -25,6 +25,7 @@ pub struct Catalog {
     pub(crate) listed: RwLock<Option<Listed>>,
     virtual_tables: Vec<Arc<VirtualTable>>,
     generations: AtomicU64,
+    pub(crate) statistics: crate::statistics::KnownStatistics,
     /// Whether the upgrade had passed over some definitions when this life began.
     pub(crate) has_unchecked: AtomicBool,
     pub(crate) met_unchecked: AtomicBool,
@@ -77,6 +78,7 @@ impl Catalog {
             listed,
             virtual_tables,
             generations,
+            statistics: Default::default(),
             has_unchecked,
             met_unchecked,
             tables_due: 0.into(),

@@ -128,6 +128,7 @@ impl Access {
         }
         store.delete(&store::relation_key(relation.oid)).await?;
         self.note_change(relation.oid, || [Some(Definition::Relation(relation.clone())), None]);
+        store.delete(&store::survey_key(relation.oid)).await?;
         self.free(relation).await
     }
 

@@ -18,6 +18,7 @@ mod postponed;
 mod routines;
 mod schema;
 mod snapshot;
+mod statistics;
 mod store;
 mod table;
 mod temporary;
@@ -33,6 +34,7 @@ pub use pace::Pace;
 pub use plans::Dependencies;
 pub use postponed::RoleChange;
 pub use schema::*;
+pub use statistics::{ColumnStatistics, Survey, TableStatistics};
 pub use table::{
     Backlog, Conflict, Edit, EntryEncoder, IndexExpressions, KeyRange, LockedRow, Missed, Modified,
     Probe, Refused, RowKey, Rows, Scan, Sought, Tally, TreeBuilder, Wanted, key_prefix,

@@ -21,7 +21,7 @@ macro_rules! unchanged {
     )+};
 }
 
-unchanged!((), bool, u8, u32, u64, i32, i64, f32, String);
+unchanged!((), bool, u8, u32, u64, i32, i64, f32, f64, String);
 
 macro_rules! ids {
     ($($id:ident as $number:ty),+) => {$(

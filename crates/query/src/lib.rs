@@ -16,6 +16,7 @@ mod plan;
 mod planner;
 mod prepared;
 mod speller;
+mod variants;
 
 pub use bind::resolve_type;
 pub use bind::stored::bodies::define_statement;

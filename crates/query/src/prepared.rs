@@ -8,6 +8,7 @@ use baton_values::{Oid, Result, SqlError, Text, Type, Typmod, Volatility};
 use crate::bind::{self, Binder, Lookups};
 use crate::exec::holds;
 use crate::plan::{Operator, Plan};
+use crate::variants::Variants;
 use crate::{Environment, planner};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +41,9 @@ pub struct Prepared {
     pub(crate) parameters: Vec<Type>,
     pub(crate) columns: Option<Vec<Column>>,
     pub(crate) relations: Vec<Relation>,
+    /// The general one. What the other fields say of it is also safe to say of any variant.
     pub(crate) plan: Plan,
+    pub(crate) variants: Option<Box<Variants>>,
     pub(crate) explain: Option<Explain>,
     pub(crate) changes_rows: bool,
     pub(crate) locks_rows: bool,
@@ -89,7 +92,15 @@ pub(crate) async fn prepare_with(
     let locks_rows = runs && plan.has(|op| matches!(op, Operator::Lock(_)));
     let names_relations = plan.names_relations();
     crate::end_long_turn().await;
-    let mut failure = match metered(|| planner::plan(env, &mut plan)) {
+    let (mut known, mut bound) = (planner::Known::default(), None);
+    let planned = metered(|| {
+        bound = plan
+            .has(|op| matches!(op, Operator::Scan(_)))
+            .then(|| crate::with_stack(|| plan.clone()));
+        planner::plan(env, &mut known, &mut plan).map(|()| planner::find_change_by_key(&mut plan))
+    });
+    let variants = bound.and_then(|bound| Variants::new(bound, &plan, known));
+    let mut failure = match planned {
         // Other sessions share the plan, and may run it when the node has room again.
         Err(error) if error.state.may_pass() => return Err(error),
         planned => planned.err(),
@@ -122,6 +133,7 @@ pub(crate) async fn prepare_with(
         columns,
         relations,
         plan,
+        variants,
         explain,
         changes_rows,
         locks_rows,

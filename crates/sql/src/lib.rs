@@ -5,6 +5,7 @@
 //! Queries are planned and run by the query crate. Transaction control, settings, prepared
 //! statements, DDL, `COPY` and the system tables are here. `docs/sql.md` says what works.
 
+mod analyze;
 mod check;
 mod client;
 mod code;

@@ -93,6 +93,11 @@ impl Transaction {
         Ok(self.connection().interruptible(self.node().forest().divide(tree)).await??)
     }
 
+    pub async fn sample_leaves(&self, tree: Tree, count: usize) -> Result<baton_tree::LeafSample> {
+        let sampling = self.node().forest().sample_leaves(tree, count);
+        Ok(self.connection().interruptible(sampling).await??)
+    }
+
     /// Keeps the snapshots from before this transaction's commit out of a tree that it has created.
     pub async fn deny_past(&self, tree: Tree) -> Result<()> {
         self.put(OWNED_TREES, &tree.id.0.to_be_bytes(), HAS_NO_PAST).await

@@ -30,6 +30,7 @@ mod packed;
 mod reclaim;
 mod run;
 mod salvage;
+mod sample;
 mod scan;
 mod scrub;
 mod space;
@@ -50,6 +51,7 @@ pub use overflow::OverflowId;
 pub use packed::{Arrival, PackedTree, SortedEntries};
 pub use reclaim::Lost;
 pub use run::Run;
+pub use sample::LeafSample;
 pub use scan::{Direction, Scan};
 
 /// Names a tree for good: no ID is used twice.

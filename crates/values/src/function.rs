@@ -120,6 +120,9 @@ pub const SET_ELEMENT: &str = "set element";
 /// The name of `(timestamptz, is_upper)`, which gives a `timestamp` beyond which none is on the near
 /// side of that moment in the session's time zone.
 pub const LOCAL_TIME_BOUND: &str = "local time bound";
+/// The name of `(pattern, is_upper)`, which gives a text beyond which none is `LIKE` the pattern. It is
+/// NULL if the pattern doesn't begin with a fixed character.
+pub const LIKE_BOUND: &str = "like bound";
 /// The function behind each column of `json_to_record`. It takes an object, a key, a NULL of
 /// the column's type, and that type's modifier.
 pub const RECORD_FIELD: &str = "record field";

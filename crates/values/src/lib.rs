@@ -44,8 +44,9 @@ pub use ctype::Ctype;
 pub use error::{ErrorCause, ErrorFields, Result, SqlError};
 pub use extensions::{EXTENSIONS, Extension};
 pub use function::{
-    Accumulator, Aggregate, BuiltIn, Comparison, Function, FunctionKind, LOCAL_TIME_BOUND,
-    RECORD_FIELD, Rows, SET_ELEMENT, SetFunction, Volatility, built_in_signatures, function_kind,
+    Accumulator, Aggregate, BuiltIn, Comparison, Function, FunctionKind, LIKE_BOUND,
+    LOCAL_TIME_BOUND, RECORD_FIELD, Rows, SET_ELEMENT, SetFunction, Volatility,
+    built_in_signatures, function_kind,
 };
 pub use json::Jsonb;
 pub use like_records::LikeRecords;

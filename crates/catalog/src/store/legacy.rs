@@ -150,6 +150,7 @@ never_by_position!(
     StoredDue,
     StoredPostponed,
     StoredTemporary,
+    super::statistics::StoredSurvey,
     StoredRoleChanges,
     StoredRoutine,
     StoredOverloads

@@ -2,6 +2,7 @@
 //!
 //! | Key | Value |
 //! | --- | --- |
+//! | `a`, OID | a table's [`crate::Survey`] |
 //! | `c`, transaction ID | that ID, as a *stamp*: see [`Store::stamp`] |
 //! | `d` | the [`Directory`] |
 //! | `f`, OID | a [`Routine`] |
@@ -29,6 +30,7 @@ mod directory;
 mod legacy;
 mod relations;
 mod routines;
+mod statistics;
 
 use std::ops::Bound;
 
@@ -52,6 +54,7 @@ pub(crate) use legacy::CHECKED_BY_0_5_KEY;
 
 const FORMAT: u8 = 3;
 
+pub(crate) const SURVEY_PREFIX: u8 = b'a';
 pub(crate) const STAMP_PREFIX: u8 = b'c';
 pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
 pub(crate) const DUE_PREFIX: u8 = b'g';
@@ -95,6 +98,11 @@ records! {
     Relation => relations::StoredRelation,
     Routine => routines::StoredRoutine,
     Vec<Oid> => routines::StoredOverloads,
+    crate::Survey => statistics::StoredSurvey,
+}
+
+pub(crate) fn survey_key(table: Oid) -> Vec<u8> {
+    [&[SURVEY_PREFIX], &table.to_be_bytes()[..]].concat()
 }
 
 fn stamp_key(xid: u64) -> Vec<u8> {

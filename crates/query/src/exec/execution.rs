@@ -17,6 +17,7 @@ use futures::future::LocalBoxFuture;
 use super::Run;
 use super::relay::Relay;
 use crate::explain::{self, Measurements};
+use crate::plan::Plan;
 use crate::{Environment, Prepared};
 
 /// Nothing runs except within [`Execution::next`], so a portal is suspended by keeping this.
@@ -71,16 +72,19 @@ impl Execution {
             if replies_first && (!prepared.reads_rows || is_for_one_row) {
                 connection.start_confirming(may_be_bare);
             }
-            let mut run = Run::new(&*env, &prepared.plan, parameters, statement);
+            let variant =
+                prepared.variants.as_ref().map(|all| all.choose(&*env, &parameters)).transpose()?;
+            let plan = variant.as_ref().and_then(|it| it.plan.as_ref()).unwrap_or(&prepared.plan);
+            let mut run = Run::new(&*env, plan, parameters, statement);
             (run.is_for_one_row, run.may_be_bare) = (is_for_one_row, may_be_bare);
             let only_changes =
                 matches!(prepared.plan.root.operator, crate::plan::Operator::Change(_));
             run.backlog = (only_changes && !prepared.runs_code).then(Default::default);
             match prepared.explain {
-                None => shared.produce(&run, &prepared, prepared.columns.is_some()).await,
+                None => shared.produce(&run, (&prepared, plan), prepared.columns.is_some()).await,
                 Some(options) => {
                     run.measurements = options.analyze.then(Measurements::default);
-                    Box::pin(shared.explain(&run, &prepared, options)).await
+                    Box::pin(shared.explain(&run, (&prepared, plan), options)).await
                 }
             }
         };
@@ -123,8 +127,13 @@ impl Outlet {
         self.relay.hand_over().await;
     }
 
-    async fn produce(&self, run: &Run<'_>, prepared: &Prepared, sends_rows: bool) -> Result<()> {
-        let (cx, plan) = (run.context(), &prepared.plan);
+    async fn produce(
+        &self,
+        run: &Run<'_>,
+        (prepared, plan): (&Prepared, &Plan),
+        sends_rows: bool,
+    ) -> Result<()> {
+        let cx = run.context();
         // What commits while the statement waits before its first read must not show in that read.
         if prepared.reads_rows && !run.is_for_one_row {
             cx.statement().snapshot().await.or_sql()?;
@@ -165,14 +174,14 @@ impl Outlet {
     async fn explain(
         &self,
         run: &Run<'_>,
-        prepared: &Prepared,
+        (prepared, plan): (&Prepared, &Plan),
         options: baton_syntax::Explain,
     ) -> Result<()> {
         let mut totals = None;
         if options.analyze {
             let (start, before) = (baton_host::now(), run.env.counters());
             let (mut running, mut pauses, mut busy) =
-                (pin!(self.produce(run, prepared, false)), 0, Duration::ZERO);
+                (pin!(self.produce(run, (prepared, plan), false)), 0, Duration::ZERO);
             poll_fn(|task| {
                 let resumed = baton_host::now();
                 let poll = running.as_mut().poll(task);
@@ -188,7 +197,7 @@ impl Outlet {
             totals =
                 Some(explain::Totals { time, pauses, paused: time.saturating_sub(busy), counters });
         }
-        let (plan, measurements) = (&prepared.plan, run.measurements.as_ref());
+        let measurements = run.measurements.as_ref();
         let describe = || explain::describe(run.env, plan, options, measurements, totals);
         let lines = baton_values::meter::metered(|| Result::<_>::Ok(describe()))?;
         self.count.set(lines.len() as u64);

@@ -26,7 +26,7 @@ pub use read::*;
 pub use write::*;
 
 /// A whole statement.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Plan {
     pub root: Node,
     /// Computed for each row that `root` emits.
@@ -47,6 +47,16 @@ impl Plan {
     pub fn has(&self, mut test: impl FnMut(&Operator) -> bool) -> bool {
         let mut trees = self.subqueries.iter().map(|subquery| &subquery.node).chain([&self.root]);
         trees.any(|tree| tree.any(&mut |node| test(&node.operator)))
+    }
+
+    pub fn each_operator(&mut self, visit: &mut dyn FnMut(&mut Operator)) {
+        let mut nodes =
+            Vec::from_iter(self.subqueries.iter_mut().map(|subquery| &mut subquery.node));
+        nodes.push(&mut self.root);
+        while let Some(Node { operator, inputs }) = nodes.pop() {
+            visit(operator);
+            nodes.extend(inputs);
+        }
     }
 
     /// Visits every expression, apart from the rules of the tables that are written.
@@ -95,7 +105,7 @@ impl Plan {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Subquery {
     pub kind: SubqueryKind,
     pub node: Node,

@@ -97,7 +97,7 @@ pub struct IndexProbe {
     pub value: Expr,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum KeyMatch {
     Equal(Expr),
     /// Any element of this array.
@@ -105,7 +105,7 @@ pub enum KeyMatch {
     Null,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct KeyLimit {
     pub value: Expr,
     pub inclusive: bool,

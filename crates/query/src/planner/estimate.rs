@@ -1,11 +1,14 @@
-//! Guesses at how many rows a tree gives and what they cost, taking every table to be large.
+//! Estimates how many rows a tree gives and what they cost. A table without statistics is taken to be large.
 
+use super::known::{Known, Size};
 use super::{Goal, path, push};
 use crate::plan::*;
 
 pub(super) const TABLE_ROWS: f64 = 100_000.0;
 /// The share of rows that each end of a range lets through.
 pub(super) const OPEN_RANGE_SHARE: f64 = 0.1;
+/// The same for any other condition that nothing is known of.
+pub(super) const FILTER_SHARE: f64 = 0.2;
 /// A catalog table, a function's rows or a CTE's.
 const OTHER_ROWS: f64 = 100.0;
 /// Those that a catalog table has for one relation.
@@ -22,15 +25,28 @@ pub(super) struct Estimate {
     /// In rows read.
     pub cost: f64,
     pub is_ordered: bool,
+    /// The share of the cost that is spent before a `LIMIT` is reached.
+    pub limited_share: f64,
+    /// `rows` comes from statistics, and so may be reason to pass over an index.
+    pub is_measured: bool,
 }
 
 impl Estimate {
     pub fn new(rows: f64, cost: f64) -> Self {
-        Self { rows, cost, is_ordered: false }
+        Self { rows, cost, is_ordered: false, limited_share: LIMITED_SHARE, is_measured: false }
+    }
+
+    pub fn measured(rows: f64, cost: f64) -> Self {
+        Self { is_measured: true, ..Self::new(rows, cost) }
+    }
+
+    /// Whether only the first few of these rows will be read.
+    pub fn stops_early(&self, goal: &Goal) -> bool {
+        goal.is_limited && (self.is_ordered || goal.order.is_empty())
     }
 
     pub fn filtered(self, conditions: usize) -> Self {
-        let rows = self.rows * 0.2f64.powi(conditions.min(3) as i32);
+        let rows = self.rows * FILTER_SHARE.powi(conditions.min(3) as i32);
         Self { rows: rows.max(self.rows.min(2.0)), ..self }
     }
 
@@ -39,7 +55,7 @@ impl Estimate {
         match (self.is_ordered, goal.is_limited) {
             _ if goal.order.is_empty() => self.cost,
             (is_ordered, _) if goal.is_optional => self.cost * if is_ordered { 0.99 } else { 1.0 },
-            (true, true) => self.cost * LIMITED_SHARE + self.cost.min(10.0),
+            (true, true) => self.cost * self.limited_share + self.cost.min(10.0),
             (true, false) => self.cost,
             (false, _) => self.cost + self.rows * SORT_COST,
         }
@@ -47,7 +63,7 @@ impl Estimate {
 }
 
 /// For `node`, not yet planned, with a filter of `conditions` above it.
-pub(super) fn estimate(node: &Node, conditions: Vec<Expr>, goal: &Goal) -> Estimate {
+pub(super) fn estimate(known: &Known, node: &Node, conditions: Vec<Expr>, goal: &Goal) -> Estimate {
     let fixed = |rows: f64| Estimate::new(rows, rows).filtered(conditions.len());
     crate::with_stack(|| match &node.operator {
         Operator::Current(_) => fixed(1.0),
@@ -59,22 +75,39 @@ pub(super) fn estimate(node: &Node, conditions: Vec<Expr>, goal: &Goal) -> Estim
         }
         Operator::Virtual { .. } | Operator::CteScan(_) => fixed(OTHER_ROWS),
         Operator::Scan(scan) => {
-            let one = path::choose(scan, &conditions, goal).estimate;
-            let either = path::alternatives(scan, &conditions).map(|(_, either)| either);
-            either.filter(|either| either.total(goal) < one.total(goal)).unwrap_or(one)
+            let one = path::choose(known, scan, &conditions, goal).estimate;
+            let either = path::alternatives(known, scan, &conditions).map(|(_, either)| either);
+            let best = either.filter(|either| either.total(goal) < one.total(goal)).unwrap_or(one);
+            match known.tables.get(&scan.row.first) {
+                Some(Size::Small(rows)) => Estimate { rows: best.rows.min(*rows), ..best },
+                _ => best,
+            }
         }
-        Operator::Filter(own) => estimate(&node.inputs[0], [&conditions[..], own].concat(), goal),
-        Operator::Join(join) => of_join(node, join.kind, &conditions, goal),
-        _ => of_other(node, conditions.clone(), goal),
+        Operator::Filter(own) => {
+            estimate(known, &node.inputs[0], [&conditions[..], own].concat(), goal)
+        }
+        Operator::Join(join) => of_join(known, node, join.kind, &conditions, goal),
+        _ => of_other(known, node, conditions.clone(), goal),
     })
 }
 
 /// The cheaper input leads, and the other is taken to cost a look-up for each of its rows.
-fn of_join(node: &Node, kind: JoinKind, conditions: &[Expr], goal: &Goal) -> Estimate {
+fn of_join(
+    known: &Known,
+    node: &Node,
+    kind: JoinKind,
+    conditions: &[Expr],
+    goal: &Goal,
+) -> Estimate {
     let side = |own: usize| {
         let is_own =
             |condition: &&Expr| kind != JoinKind::Full && !node.inputs[1 - own].feeds(condition);
-        estimate(&node.inputs[own], conditions.iter().filter(is_own).cloned().collect(), goal)
+        estimate(
+            known,
+            &node.inputs[own],
+            conditions.iter().filter(is_own).cloned().collect(),
+            goal,
+        )
     };
     let mut leader = side(0);
     if kind == JoinKind::Inner {
@@ -84,14 +117,14 @@ fn of_join(node: &Node, kind: JoinKind, conditions: &[Expr], goal: &Goal) -> Est
     Estimate { rows: leader.rows.max(2.0), cost: leader.cost + 2.0 * leader.rows, ..leader }
 }
 
-fn of_other(node: &Node, conditions: Vec<Expr>, goal: &Goal) -> Estimate {
+fn of_other(known: &Known, node: &Node, conditions: Vec<Expr>, goal: &Goal) -> Estimate {
     let (passed, kept) = push::through(node, conditions);
     let (inner_goal, main) = (push::goal_below(node, goal, kept.is_empty()), node.main_input());
     let mut sum = Estimate::new(0.0, 0.0);
     for (at, passed) in
         passed.into_iter().enumerate().filter(|(at, _)| main.is_none_or(|main| main == *at))
     {
-        let input = estimate(&node.inputs[at], passed, &inner_goal);
+        let input = estimate(known, &node.inputs[at], passed, &inner_goal);
         sum = Estimate { rows: sum.rows + input.rows, cost: sum.cost + input.cost, ..input };
     }
     sum.is_ordered &= !inner_goal.order.is_empty() && !matches!(node.operator, Operator::Sort(_));

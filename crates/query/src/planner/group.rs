@@ -2,7 +2,7 @@
 
 use baton_values::{SortOrder, Type};
 
-use super::{Goal, estimate, push};
+use super::{Goal, Known, estimate, push};
 use crate::plan::*;
 
 /// An order of the input in which each group's rows come together, and whether the groups then
@@ -24,7 +24,11 @@ pub(super) fn grouped_order(node: &Node, keys: &[(Slot, Expr)], goal: &Goal) -> 
 }
 
 /// If every aggregate is the `min` or `max` of an indexed column, just the rows at the index's ends.
-pub(super) fn extremes(input: &Node, calls: &[(Slot, AggregateCall)]) -> Option<Node> {
+pub(super) fn extremes(
+    known: &Known,
+    input: &Node,
+    calls: &[(Slot, AggregateCall)],
+) -> Option<Node> {
     let (mut inputs, mut column) = (Vec::new(), None::<&Expr>);
     for (_, call) in calls {
         let order = match call.function.name {
@@ -47,7 +51,7 @@ pub(super) fn extremes(input: &Node, calls: &[(Slot, AggregateCall)]) -> Option<
         let keys = orders.map(|order| vec![SortKey { expr: value.clone(), order }]);
         let keys = keys.into_iter().find(|keys| {
             let goal = Goal { order: keys.clone(), is_limited: true, is_optional: false };
-            estimate::estimate(input, Vec::new(), &goal).is_ordered
+            estimate::estimate(known, input, Vec::new(), &goal).is_ordered
         })?;
         let first =
             Limit { count: Some(Expr::constant(1, Type::Int8)), offset: None, ties: Vec::new() };

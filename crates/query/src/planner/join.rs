@@ -1,11 +1,13 @@
 //! Orders joins, and chooses for each between a nested loop and a hash.
 //!
 //! A loop is used where the inner side depends on the outer, has an index for the join, or is tiny.
+//! Only statistics of both sides can show that a hash is better than an index.
 
 use baton_values::Comparison;
 
 use super::equality::implied_equalities;
 use super::estimate::{Estimate, OPEN_RANGE_SHARE, TABLE_ROWS, estimate};
+use super::known::Known;
 use super::push::narrows_lock;
 use super::term::rejects_null;
 use super::{Goal, Planned, Planner, filter};
@@ -17,6 +19,10 @@ const MAX_TRIED: usize = 10;
 const MIN_ADAPTIVE_ROWS: f64 = 500.0;
 /// With no more outer rows, even a costly look-up for each is no worse than a hash.
 const FEW_ROWS: f64 = 10.0;
+/// What hashing or sorting costs for each row of either side.
+const HASH_COST: f64 = 5.0;
+/// An adaptive join can't spill, so it is not counted on to hash more values than this.
+const MAX_ADAPTIVE_VALUES: f64 = 1e6;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Method {
@@ -46,10 +52,10 @@ struct Step {
 }
 
 impl Input {
-    pub fn new(mut node: Node, conditions: Vec<Expr>) -> Self {
+    pub fn new(known: &Known, mut node: Node, conditions: Vec<Expr>) -> Self {
         let mut reads = Vec::new();
         node.each_expr(&mut |expr| expr.each_slot(|slot| reads.push(slot)));
-        let alone = estimate(&node, conditions.clone(), &Goal::default());
+        let alone = estimate(known, &node, conditions.clone(), &Goal::default());
         Self { is_volatile: node.is_volatile(), node, reads, conditions, alone }
     }
 
@@ -58,37 +64,63 @@ impl Input {
     }
 
     /// How to join it to `outer` by `links`, and the outcome.
-    pub fn join_to(&self, outer: Estimate, links: &[Expr], is_lateral: bool) -> (Method, Estimate) {
+    pub fn join_to(
+        &self,
+        known: &Known,
+        (outer, goal): (Estimate, &Goal),
+        links: &[Expr],
+        is_lateral: bool,
+    ) -> (Method, Estimate) {
         let probe = match links {
             [] => self.alone,
-            _ => estimate(&self.node, [&self.conditions, links].concat(), &Goal::default()),
+            _ => estimate(known, &self.node, [&self.conditions, links].concat(), &Goal::default()),
         };
         let is_cheap = probe.cost * 4.0 < self.alone.cost || probe.cost <= 6.0 || outer.rows <= 1.0;
         let has_key = links
             .iter()
             .any(|link| matches!(link.kind, Kind::Apply(Op::Compare(Comparison::Eq), _)));
-        // A range with one end may hold most of the table, for each outer row.
-        let is_wide =
-            has_key && outer.rows > FEW_ROWS && probe.cost >= TABLE_ROWS * OPEN_RANGE_SHARE;
-        if is_lateral || is_cheap && !is_wide && !self.is_volatile {
-            let is_adaptive = outer.rows >= MIN_ADAPTIVE_ROWS
-                && matches!(self.node.operator, Operator::Scan(_))
-                && !self.conditions.iter().chain(links).any(|it| it.may_wait() || it.is_volatile());
-            let (rows, cost) = (outer.rows * probe.rows, outer.cost + outer.rows * probe.cost);
-            return (
-                if is_adaptive { Method::Adaptive } else { Method::Loop },
-                Estimate { rows, cost, ..outer },
-            );
+        let is_measured = outer.is_measured && (probe.is_measured || probe.rows <= 1.0);
+        let (rows, cost) = (outer.rows * probe.rows, outer.cost + outer.rows * probe.cost);
+        let (looped, hashed) =
+            (Estimate { rows, cost, is_measured, ..outer }, self.hashed(outer, probe, has_key));
+        let is_wide = has_key
+            && outer.rows > FEW_ROWS
+            && match probe.is_measured {
+                true => is_measured && hashed.cost < looped.cost && !outer.stops_early(goal),
+                // A range with one end may hold most of the table, for each outer row.
+                false => probe.cost >= TABLE_ROWS * OPEN_RANGE_SHARE,
+            };
+        let is_adaptive = outer.rows >= MIN_ADAPTIVE_ROWS
+            && matches!(self.node.operator, Operator::Scan(_))
+            && !self.conditions.iter().chain(links).any(|it| it.may_wait() || it.is_volatile());
+        let values = || self.alone.rows * (2 + self.node.row_slots().len()) as f64;
+        let may_loop = is_cheap && !self.is_volatile;
+        if is_lateral || may_loop && !is_wide {
+            (if is_adaptive { Method::Adaptive } else { Method::Loop }, looped)
+        } else if may_loop && is_adaptive && probe.rows <= 1.0 && values() <= MAX_ADAPTIVE_VALUES {
+            // It soon turns into the hash, but keeps the order, and is quick if the outer rows are few after all.
+            (Method::Adaptive, Estimate { cost: hashed.cost, ..looped })
+        } else {
+            (Method::Hash, hashed)
+        }
+    }
+
+    /// `probe` is for the matches of one outer row.
+    fn hashed(&self, outer: Estimate, probe: Estimate, has_key: bool) -> Estimate {
+        let (read, rows) = (outer.cost + self.alone.cost, outer.rows + self.alone.rows);
+        if outer.is_measured && probe.is_measured && has_key {
+            let pairs = outer.rows * probe.rows;
+            return Estimate::measured(pairs, read + HASH_COST * rows + pairs);
         }
         let pairs =
             if has_key { outer.rows.max(self.alone.rows) } else { outer.rows * self.alone.rows };
-        let cost = outer.cost + self.alone.cost + outer.rows + self.alone.rows + pairs;
-        (Method::Hash, Estimate::new(pairs, cost))
+        Estimate::new(pairs, read + rows + pairs)
     }
 }
 
 /// Inputs that may be joined in any order.
-struct InnerJoin {
+struct InnerJoin<'k> {
+    known: &'k Known<'k>,
     inputs: Vec<Input>,
     /// Each condition that reads several inputs, with their positions.
     links: Vec<(Expr, Vec<usize>)>,
@@ -96,8 +128,8 @@ struct InnerJoin {
     needs: Vec<Vec<usize>>,
 }
 
-impl InnerJoin {
-    fn new(nodes: Vec<Node>, mut conditions: Vec<Expr>) -> Self {
+impl<'k> InnerJoin<'k> {
+    fn new(known: &'k Known<'k>, nodes: Vec<Node>, mut conditions: Vec<Expr>) -> Self {
         conditions.extend(narrowing_locks(&conditions, &nodes.iter().collect::<Vec<_>>()));
         let (mut own, mut links) = (vec![Vec::new(); nodes.len()], Vec::new());
         for condition in conditions {
@@ -113,11 +145,11 @@ impl InnerJoin {
             }
         }
         let inputs: Vec<_> =
-            nodes.into_iter().zip(own).map(|(node, own)| Input::new(node, own)).collect();
+            nodes.into_iter().zip(own).map(|(node, own)| Input::new(known, node, own)).collect();
         let needs = |at: usize| {
             (0..at).filter(|other| inputs[at].depends_on(&inputs[*other].node)).collect()
         };
-        Self { needs: (0..inputs.len()).map(needs).collect(), inputs, links }
+        Self { known, needs: (0..inputs.len()).map(needs).collect(), inputs, links }
     }
 
     /// The conditions that can be tested once `next` is joined to `steps`.
@@ -131,7 +163,11 @@ impl InnerJoin {
     fn order(&self, goal: &Goal) -> Vec<Step> {
         let start = |input: usize| {
             let Input { node, conditions, .. } = &self.inputs[input];
-            Step { input, method: Method::Loop, result: estimate(node, conditions.clone(), goal) }
+            Step {
+                input,
+                method: Method::Loop,
+                result: estimate(self.known, node, conditions.clone(), goal),
+            }
         };
         let independent = (0..self.inputs.len()).filter(|at| self.needs[*at].is_empty());
         let mut starts: Vec<_> = independent.map(start).collect();
@@ -140,11 +176,11 @@ impl InnerJoin {
             starts.truncate(1);
         }
         let total = |steps: &Vec<Step>| steps[steps.len() - 1].result.total(goal);
-        let orders = starts.into_iter().map(|first| self.complete(first));
+        let orders = starts.into_iter().map(|first| self.complete(first, goal));
         orders.min_by(|a, b| total(a).total_cmp(&total(b))).expect("the first input needs no other")
     }
 
-    fn complete(&self, first: Step) -> Vec<Step> {
+    fn complete(&self, first: Step, goal: &Goal) -> Vec<Step> {
         let mut steps = vec![first];
         loop {
             let is_there = |at: &usize| steps.iter().any(|step| step.input == *at);
@@ -152,8 +188,12 @@ impl InnerJoin {
                 .filter(|at| !is_there(at) && self.needs[*at].iter().all(is_there));
             let step = |input: usize| {
                 let (so_far, links) = (steps[steps.len() - 1].result, self.links_to(input, &steps));
-                let (method, result) =
-                    self.inputs[input].join_to(so_far, &links, !self.needs[input].is_empty());
+                let (method, result) = self.inputs[input].join_to(
+                    self.known,
+                    (so_far, goal),
+                    &links,
+                    !self.needs[input].is_empty(),
+                );
                 Step { input, method, result }
             };
             let burden = |step: &Step| step.result.cost + step.result.rows;
@@ -281,7 +321,7 @@ impl Planner<'_> {
         goal: &Goal,
     ) -> Planned {
         let mut named = self.identify_named_rows(&mut nodes);
-        let mut join = InnerJoin::new(nodes, conditions);
+        let mut join = InnerJoin::new(self.known, nodes, conditions);
         let steps = join.order(goal);
         let keeps_order = steps.iter().all(|step| step.method != Method::Hash);
         let first = &mut join.inputs[steps[0].input];
@@ -355,9 +395,9 @@ impl Planner<'_> {
         links.extend(implied.into_iter().filter(|condition| !left.feeds(condition)));
         let on_right =
             links.extract_if(.., |link| !left.feeds(link) && !link.is_volatile()).collect();
-        let mut right = Input::new(right, on_right);
-        let outer = estimate(&left, on_left.clone(), goal);
-        let (method, _) = right.join_to(outer, &links, right.depends_on(&left));
+        let mut right = Input::new(self.known, right, on_right);
+        let outer = estimate(self.known, &left, on_left.clone(), goal);
+        let (method, _) = right.join_to(self.known, (outer, goal), &links, right.depends_on(&left));
         let left_goal = if method != Method::Hash { goal.clone() } else { Goal::default() };
         let left = self.plan(left, on_left, &left_goal);
         let node = self.attach(left.node, kind, &mut right, links, method);

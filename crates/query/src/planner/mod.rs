@@ -1,7 +1,6 @@
 //! Rewrites a bound tree into one that is quick to run.
 //!
-//! There are no statistics, so a plan depends on the schema alone and never has to be made again.
-//! Where sizes would decide, the planner takes the choice whose worst case is mild: an index
+//! Where it [knows](Known) no sizes, the planner takes the choice whose worst case is mild: an index
 //! wherever one applies, and otherwise a hash join, which finds its smaller input as it runs.
 //!
 //! The first pass (`rescan`) settles how often each volatile subquery runs. The second (`prune`)
@@ -10,6 +9,7 @@
 
 mod batch;
 mod correlated;
+mod cost;
 mod equality;
 mod estimate;
 mod exists;
@@ -18,6 +18,7 @@ mod group;
 mod implication;
 mod inverted;
 mod join;
+mod known;
 mod lateral;
 mod matched;
 mod path;
@@ -25,7 +26,9 @@ mod prune;
 mod push;
 mod recheck;
 mod rescan;
+mod share;
 mod term;
+mod unread;
 
 use baton_catalog::Timing;
 use baton_values::{Context, Result};
@@ -33,6 +36,7 @@ use baton_values::{Context, Result};
 use crate::plan::*;
 pub(crate) use fold::fold;
 pub(crate) use implication::implies;
+pub(crate) use known::{Assumption, Known, Size, Values};
 
 /// What the operators above would like of a node's rows.
 #[derive(Clone, Default)]
@@ -51,6 +55,7 @@ struct Planned {
 }
 
 struct Planner<'a> {
+    known: &'a Known<'a>,
     /// Those that the tree may use, not yet planned.
     subqueries: &'a [Subquery],
     joined: &'a mut Vec<SubqueryId>,
@@ -59,20 +64,64 @@ struct Planner<'a> {
 }
 
 /// Fails if a constant can't be computed.
-pub(crate) fn plan(context: &dyn Context, plan: &mut Plan) -> Result<()> {
+pub(crate) fn plan(context: &dyn Context, known: &mut Known, plan: &mut Plan) -> Result<()> {
     rescan::decide_rescans(plan);
+    if !known.tables.is_empty() && shows_its_plan(plan) {
+        known.tables.clear();
+    }
+    let known = &*known;
+    plan.each_operator(&mut |operator| {
+        if let Operator::Filter(conditions) | Operator::Join(Join { conditions, .. }) = operator {
+            conditions.iter_mut().for_each(|condition| known.settle_switches(condition));
+        }
+    });
     prune::prune(context, plan)?;
+    if !known.tables.is_empty()
+        && let Some(reads) = unread::count_reads(plan)
+    {
+        known.reads.get_or_init(|| reads);
+    }
     batch::allow_batches(plan);
     let Plan { root, subqueries, joined, earlier, slots, .. } = plan;
-    *root = Planner { subqueries, joined, earlier, slots }.plan_whole(root.take());
+    *root = Planner { known, subqueries, joined, earlier, slots }.plan_whole(root.take());
     for at in (0..subqueries.len()).rev() {
-        let (inner, rest) = subqueries.split_at_mut(at);
-        rest[0].node =
-            Planner { subqueries: inner, joined, earlier, slots }.plan_whole(rest[0].node.take());
+        let (inner, [Subquery { node, kind, .. }, ..]) = subqueries.split_at_mut(at) else { break };
+        let goal = Goal {
+            is_limited: *kind == SubqueryKind::Exists && !known.tables.is_empty(),
+            ..Goal::default()
+        };
+        let mut planner = Planner { known, subqueries: inner, joined, earlier, slots };
+        *node = planner.plan(node.take(), Vec::new(), &goal).node;
     }
+    unread::drop_served_columns(plan);
     let mut sets = 0;
     plan.each_expr(&mut |expr| fold::fix_sets(expr, &mut sets));
     plan.sets = sets;
+    Ok(())
+}
+
+/// Whether what it draws or locks could differ with its joins. The rules of `rescan` leave some of that
+/// to the planner, and it must not change as the tables grow.
+fn shows_its_plan(plan: &mut Plan) -> bool {
+    let mut subqueries = plan.subqueries.iter_mut();
+    let mut shows = subqueries.any(|it| it.node.is_volatile() || it.output.is_volatile());
+    let (mut joins, mut draws) = (!plan.subqueries.is_empty(), false);
+    plan.each_operator(&mut |operator| {
+        joins |= matches!(operator, Operator::Join(_));
+        match operator {
+            Operator::Materialize(_) => shows = true,
+            Operator::Derived(derived) => shows |= derived.pushdown_below.is_some(),
+            Operator::Filter(conditions) | Operator::Join(Join { conditions, .. }) => {
+                draws |= conditions.iter().any(Expr::is_volatile);
+            }
+            _ => {}
+        }
+    });
+    shows || joins && draws
+}
+
+/// Lets a planned change of one row visit its leaf just once.
+pub(crate) fn find_change_by_key(plan: &mut Plan) {
     if let Operator::Change(change) = &mut plan.root.operator {
         let assigned = change.assignments.iter().flatten().map(|(_, value)| value);
         // What a statement's trigger does beforehand must not decide which row is found.
@@ -83,7 +132,6 @@ pub(crate) fn plan(context: &dyn Context, plan: &mut Plan) -> Result<()> {
                 !assigned.chain(conditions).any(|expr| expr.may_wait() || expr.is_volatile())
             });
     }
-    Ok(())
 }
 
 impl Planner<'_> {
@@ -115,7 +163,7 @@ impl Planner<'_> {
                 node.inputs.push(self.keep_matches(recheck::recheck(&node.inputs[0])))
             }
             Operator::Aggregate { keys, calls, .. } if keys.is_empty() => {
-                if let Some(extremes) = group::extremes(&node.inputs[0], calls) {
+                if let Some(extremes) = group::extremes(self.known, &node.inputs[0], calls) {
                     node.inputs[0] = extremes;
                 }
             }

@@ -3,13 +3,13 @@
 use baton_catalog::{Index, IndexPart, IndexState};
 use baton_values::SortOrder;
 
-use super::estimate::{Estimate, OPEN_RANGE_SHARE, TABLE_ROWS};
+use super::cost::{self, Reading};
+use super::estimate::Estimate;
+use super::known::Known;
 use super::term::{Term, term};
-use super::{Goal, Planned, Planner, filter, implies};
+use super::{Goal, Planned, Planner, filter};
 use crate::plan::*;
 
-/// What a row costs when it is fetched through a secondary index, against 1 in a scan.
-const LOOKUP_COST: f64 = 3.0;
 const MAX_ALTERNATIVES: usize = 8;
 
 pub(super) struct Choice {
@@ -42,36 +42,45 @@ impl Choice {
 }
 
 /// The best way to read the rows that pass `conditions`.
-pub(super) fn choose(scan: &Scan, conditions: &[Expr], goal: &Goal) -> Choice {
-    let whole = Estimate::new(TABLE_ROWS, TABLE_ROWS).filtered(conditions.len());
+pub(super) fn choose(known: &Known, scan: &Scan, conditions: &[Expr], goal: &Goal) -> Choice {
+    let whole = cost::of_whole_table(known, scan, conditions);
     let whole = Choice { path: None, served: Vec::new(), is_exact: false, estimate: whole };
     let better = |best, choice: Choice| if choice.beats(&best, goal) { choice } else { best };
-    index_choices(scan, conditions, goal).fold(whole, better)
+    index_choices(known, scan, conditions, goal).fold(whole, better)
 }
 
-fn index_choices(scan: &Scan, conditions: &[Expr], goal: &Goal) -> impl Iterator<Item = Choice> {
+fn index_choices(
+    known: &Known,
+    scan: &Scan,
+    conditions: &[Expr],
+    goal: &Goal,
+) -> impl Iterator<Item = Choice> {
     scan.row.table.indexes.iter().enumerate().filter_map(move |(at, index)| {
         let computed = scan.computed_indexes.iter().find(|exprs| exprs.index == at);
         let predicate = computed.map_or(&[][..], |exprs| &exprs.predicate);
         let is_usable = index.state == IndexState::Ready
-            && predicate.iter().all(|term| implies(conditions, term));
-        is_usable.then(|| Candidate { scan, at, index, computed }.fit(conditions, goal))?
+            && predicate.iter().all(|term| known.implies(conditions, term));
+        is_usable.then(|| Candidate { known, scan, at, index, computed }.fit(conditions, goal))?
     })
 }
 
 /// The best index for some condition that `best` doesn't serve, if it may turn out to be better.
-fn rival(scan: &Scan, conditions: &[Expr], best: &Choice) -> Option<Choice> {
+fn rival(known: &Known, scan: &Scan, conditions: &[Expr], best: &Choice) -> Option<Choice> {
     if best.served.is_empty() || best.is_exact || best.estimate.is_ordered {
         return None;
     }
     let goal = Goal::default();
-    let others = index_choices(scan, conditions, &goal);
+    let others = index_choices(known, scan, conditions, &goal);
     let others = others.filter(|it| it.served.iter().any(|at| !best.served.contains(at)));
     others.reduce(|best, other| if other.beats(&best, &goal) { other } else { best })
 }
 
 /// A condition `a OR b` whose alternatives each have an index, and what reading them all takes.
-pub(super) fn alternatives(scan: &Scan, conditions: &[Expr]) -> Option<(usize, Estimate)> {
+pub(super) fn alternatives(
+    known: &Known,
+    scan: &Scan,
+    conditions: &[Expr],
+) -> Option<(usize, Estimate)> {
     conditions.iter().enumerate().find_map(|(at, condition)| {
         let Kind::Apply(Op::Or, alternatives) = &condition.kind else { return None };
         if alternatives.len() > MAX_ALTERNATIVES || condition.is_volatile() {
@@ -80,7 +89,8 @@ pub(super) fn alternatives(scan: &Scan, conditions: &[Expr]) -> Option<(usize, E
         // A little more, so that one scan for a list of values is preferred.
         let mut sum = Estimate::new(0.0, 20.0);
         for alternative in alternatives {
-            let choice = choose(scan, &alternative.clone().into_conditions(), &Goal::default());
+            let choice =
+                choose(known, scan, &alternative.clone().into_conditions(), &Goal::default());
             choice.path?;
             sum = Estimate::new(sum.rows + choice.estimate.rows, sum.cost + choice.estimate.cost);
         }
@@ -96,9 +106,14 @@ impl Planner<'_> {
         goal: &Goal,
     ) -> Planned {
         let Operator::Scan(scan) = &node.operator else { unreachable!("called on a scan") };
-        let best = choose(scan, &conditions, goal);
+        let (known, large_sets) = (self.known, self.take_large_sets(&node, &mut conditions, goal));
+        if !large_sets.is_empty() {
+            let node = self.plan_scan(node, conditions, &Goal::default()).node;
+            return Planned { node: self.join_all(node, large_sets), is_ordered: false };
+        }
+        let best = choose(known, scan, &conditions, goal);
         let estimate = best.estimate;
-        let either = alternatives(scan, &conditions);
+        let either = alternatives(known, scan, &conditions);
         let either = either.filter(|(_, either)| either.total(goal) < estimate.total(goal));
         let cost = either.map_or(estimate, |(_, either)| either).total(goal);
         if let Some(node) = self.lead_with_exists(&node, &conditions, goal, cost) {
@@ -108,7 +123,7 @@ impl Planner<'_> {
             let node = self.plan_alternatives(&node, &conditions.remove(at));
             return Planned { node: filter(node, conditions), is_ordered: false };
         }
-        let rival = rival(scan, &conditions, &best);
+        let rival = rival(known, scan, &conditions, &best);
         let choices: Vec<_> = [best].into_iter().chain(rival).collect();
         let served: Vec<_> = choices.iter().flat_map(|choice| choice.served.clone()).collect();
         let is_race = choices.len() > 1;
@@ -128,11 +143,7 @@ impl Planner<'_> {
         let served = conditions.extract_if(.., is_served).collect();
         let node =
             if is_race { Node::new(Operator::Race(served), scans) } else { scans.swap_remove(0) };
-        let node = match estimate.is_ordered {
-            true => filter(node, conditions),
-            false => self.filter_with_semi_joins(node, conditions, estimate.rows),
-        };
-        Planned { node, is_ordered: estimate.is_ordered }
+        self.filter_with_semi_joins(node, conditions, estimate, goal)
     }
 
     /// A scan for each alternative, which leaves out the rows that an earlier one has found.
@@ -148,7 +159,9 @@ impl Planner<'_> {
     }
 }
 
+#[derive(Clone, Copy)]
 struct Candidate<'a> {
+    known: &'a Known<'a>,
     scan: &'a Scan,
     at: usize,
     index: &'a Index,
@@ -177,14 +190,10 @@ impl Candidate<'_> {
                 conditions
                     .iter()
                     .enumerate()
-                    .filter_map(|(i, c)| Some((i, term(c, &is_part, &is_fixed)?)))
+                    .filter_map(|(i, c)| Some((i, term(self.known, c, &is_part, &is_fixed)?)))
             };
-            let matches = terms().filter_map(|(position, term)| match term {
-                Term::Equal(value) => Some((position, KeyMatch::Equal(value.into_owned()))),
-                Term::AnyOf(values) => Some((position, KeyMatch::AnyOf(values.into_owned()))),
-                Term::Null => Some((position, KeyMatch::Null)),
-                _ => None,
-            });
+            let matches =
+                terms().filter_map(|(position, term)| Some((position, term.into_match().ok()?)));
             if let Some((position, found)) =
                 matches.min_by_key(|found| matches!(found.1, KeyMatch::AnyOf(_)))
             {
@@ -202,22 +211,8 @@ impl Candidate<'_> {
                 break;
             }
             for (position, term) in terms() {
-                let limit = |value, inclusive| KeyLimit { value, inclusive };
-                match term {
-                    Term::Lower(value, inclusive) => {
-                        path.lower.push(limit(value.into_owned(), inclusive))
-                    }
-                    Term::Upper(value, inclusive) => {
-                        path.upper.push(limit(value.into_owned(), inclusive))
-                    }
-                    Term::Within(from, to) => {
-                        path.lower.extend(from.map(|from| limit(from, true)));
-                        path.upper.extend(to.map(|to| limit(to, true)));
-                        continue;
-                    }
-                    _ => continue,
-                }
-                served.push(position);
+                served
+                    .extend(term.add_limits(&mut path.lower, &mut path.upper).then_some(position));
             }
             break;
         }
@@ -237,38 +232,29 @@ impl Candidate<'_> {
             return None;
         }
         path.backward = direction == Some(true);
-        let rows = self.rows(&path);
-        let row_cost = if self.index.tree == self.scan.row.table.tree { 1.0 } else { LOOKUP_COST };
-        let estimate =
-            Estimate { rows, cost: (rows + 1.0) * row_cost, is_ordered: direction.is_some() };
-        let estimate = estimate.filtered(conditions.len().saturating_sub(served.len()));
-        Some(Choice { is_exact: self.is_exact(&path), path: Some(path), served, estimate })
+        Some(self.choice(path, served, conditions, direction.is_some()))
     }
 
     fn search(&self, conditions: &[Expr]) -> Option<Choice> {
         let is_part = |at, part: &IndexPart, expr: &Expr| self.is_part(at, part, expr);
         let (path, served) =
             super::inverted::search(&self.scan.row, (self.at, self.index), is_part, conditions)?;
-        // A little more than for an equality, which a plain index serves exactly.
-        let rows = 2.0 + TABLE_ROWS * 0.002 * 0.3f64.powi(served.len() as i32 - 1);
-        let estimate = Estimate::new(rows, (rows + 1.0) * LOOKUP_COST)
-            .filtered(conditions.len() - served.len());
-        Some(Choice { is_exact: false, path: Some(path), served, estimate })
+        Some(self.choice(path, served, conditions, false))
     }
 
-    fn rows(&self, path: &IndexPath) -> f64 {
-        let lists = path.equal.iter().filter(|part| matches!(part, KeyMatch::AnyOf(_))).count();
-        let lists = 2f64.powi(lists as i32);
-        if self.is_exact(path) {
-            return lists;
-        }
-        let equal = match path.equal.len() as i32 {
-            0 => 1.0,
-            parts => 0.001 * 0.3f64.powi(parts - 1),
-        };
-        let side = |limits: &[KeyLimit]| if limits.is_empty() { 1.0 } else { OPEN_RANGE_SHARE };
-        let partial = if self.index.predicate.is_some() { 0.1 } else { 1.0 };
-        2.0 + TABLE_ROWS * equal * lists * side(&path.lower) * side(&path.upper) * partial
+    fn choice(
+        &self,
+        path: IndexPath,
+        served: Vec<usize>,
+        conditions: &[Expr],
+        is_ordered: bool,
+    ) -> Choice {
+        let (Self { known, scan, .. }, is_exact) = (*self, self.is_exact(&path));
+        let predicate = self.computed.map_or(&[][..], |exprs| &exprs.predicate);
+        let reading =
+            Reading { known, scan, path: &path, predicate, conditions, served: &served, is_exact };
+        let estimate = Estimate { is_ordered, ..reading.estimate() };
+        Choice { is_exact, path: Some(path), served, estimate }
     }
 
     fn is_exact(&self, path: &IndexPath) -> bool {

@@ -1,8 +1,10 @@
 //! What one condition says about one part of an index, and about NULLs.
 
-use baton_values::{Comparison, Function, LOCAL_TIME_BOUND, Type, Value};
+use baton_values::{Comparison, Function, LIKE_BOUND, LOCAL_TIME_BOUND, NoSession, Type};
 
-use crate::plan::{Expr, Kind, Op};
+use super::fold;
+use super::known::Known;
+use crate::plan::{Expr, KeyLimit, KeyMatch, Kind, Op};
 
 /// A restriction, by values that don't depend on the row.
 pub(super) enum Term<'e> {
@@ -19,8 +21,39 @@ pub(super) enum Term<'e> {
 
 pub(super) type Operand<'e> = std::borrow::Cow<'e, Expr>;
 
+impl Term<'_> {
+    /// The values that it allows, if it names them exactly.
+    pub fn into_match(self) -> Result<KeyMatch, Box<Self>> {
+        match self {
+            Term::Equal(value) => Ok(KeyMatch::Equal(value.into_owned())),
+            Term::AnyOf(values) => Ok(KeyMatch::AnyOf(values.into_owned())),
+            Term::Null => Ok(KeyMatch::Null),
+            other => Err(Box::new(other)),
+        }
+    }
+
+    /// Adds its limits to those of a range, and says whether they make sure of its condition.
+    pub fn add_limits(self, lower: &mut Vec<KeyLimit>, upper: &mut Vec<KeyLimit>) -> bool {
+        let (limit, is_exact) = (
+            |value, inclusive| KeyLimit { value, inclusive },
+            matches!(self, Term::Lower(..) | Term::Upper(..)),
+        );
+        match self {
+            Term::Lower(value, inclusive) => lower.push(limit(value.into_owned(), inclusive)),
+            Term::Upper(value, inclusive) => upper.push(limit(value.into_owned(), inclusive)),
+            Term::Within(from, to) => {
+                lower.extend(from.map(|from| limit(from, true)));
+                upper.extend(to.map(|to| limit(to, true)));
+            }
+            _ => {}
+        }
+        is_exact
+    }
+}
+
 /// `is_part` knows the part, and `is_fixed` the values that are the same for every row.
 pub(super) fn term<'e>(
+    known: &Known,
     condition: &'e Expr,
     is_part: &impl Fn(&Expr) -> bool,
     is_fixed: &impl Fn(&Expr) -> bool,
@@ -78,7 +111,7 @@ pub(super) fn term<'e>(
                 } else {
                     std::slice::from_ref(alternative)
                 };
-                parts.iter().find_map(|part| match term(part, is_part, is_fixed)? {
+                parts.iter().find_map(|part| match term(known, part, is_part, is_fixed)? {
                     Term::Equal(value) => Some(value.into_owned()),
                     _ => None,
                 })
@@ -93,16 +126,34 @@ pub(super) fn term<'e>(
         (Op::Call(like), [part, pattern])
             if like.name == "~~" && part.ty == Type::Text && is_part(part) =>
         {
-            let Some(Value::Text(pattern)) = pattern.as_constant() else { return None };
-            let prefix = pattern.split(['%', '_', '\\']).next()?;
-            let last = prefix.chars().next_back()?;
-            let head = &prefix[..prefix.len() - last.len_utf8()];
-            let beyond = char::from_u32(u32::from(last) + 1).map(|next| format!("{head}{next}"));
-            let text = |text: &str| Expr::constant(text, Type::Text);
-            Some(Term::Within(Some(text(prefix)), beyond.as_deref().map(text)))
+            texts_like(known, pattern)
         }
         _ => None,
     }
+}
+
+/// A call of one of the functions that give a lower or an upper bound.
+fn bound(name: &str, operand: &Expr, ty: Type, is_upper: bool) -> Option<Expr> {
+    let function = Box::new(Function::scalar(name, &[ty, Type::Bool]).ok()?);
+    let (result, args) =
+        (function.result, vec![operand.clone(), Expr::constant(is_upper, Type::Bool)]);
+    Some(Expr::apply(Op::Call(function), args, result))
+}
+
+/// The texts that begin as `pattern` does, if that is known to begin with a fixed character.
+fn texts_like<'e>(known: &Known, pattern: &Expr) -> Option<Term<'e>> {
+    let [from, to] = [false, true].map(|is_upper| {
+        let mut bound = bound(LIKE_BOUND, pattern, Type::Text, is_upper)?;
+        if pattern.as_constant().is_some() {
+            fold(&NoSession, &mut bound).ok()?;
+        }
+        Some(bound)
+    });
+    let is_open = match to.as_ref()?.as_constant() {
+        Some(value) => value.is_null(),
+        None => known.truth(&Expr::test(Op::IsNull, [to.clone()?]))?,
+    };
+    (!is_open).then_some(Term::Within(from, to))
 }
 
 /// Whether `expr` is the part, a `timestamp`, taken to be in the session's time zone.
@@ -115,11 +166,7 @@ fn is_zoned(expr: &Expr, is_part: &impl Fn(&Expr) -> bool) -> bool {
 /// times are out of order, so the condition must still be tested.
 fn local_times<'e>(comparison: Comparison, moment: &Expr) -> Option<Term<'e>> {
     use Comparison::*;
-    let bound = |is_upper: bool| {
-        let function = Function::scalar(LOCAL_TIME_BOUND, &[Type::Timestamptz, Type::Bool]).ok()?;
-        let args = vec![moment.clone(), Expr::constant(is_upper, Type::Bool)];
-        Some(Expr::apply(Op::Call(Box::new(function)), args, Type::Timestamp))
-    };
+    let bound = |is_upper| bound(LOCAL_TIME_BOUND, moment, Type::Timestamptz, is_upper);
     let from = bound(false).filter(|_| matches!(comparison, Eq | Gt | Ge));
     Some(Term::Within(from, bound(true).filter(|_| matches!(comparison, Eq | Lt | Le))))
 }

@@ -67,6 +67,10 @@ impl Service {
         self.open(FIRST_DATABASE, FIRST_DATABASE_NAME)
     }
 
+    pub fn catalogs(&self) -> Vec<Arc<Catalog>> {
+        self.open_databases.lock().iter().map(|open| open.catalog.clone()).collect()
+    }
+
     /// Lets go of those that have been dropped or renamed.
     pub(super) fn keep_only(&self, directory: &Directory) {
         let exists =

@@ -314,7 +314,7 @@ impl Service {
     }
 }
 
-async fn commit(access: &Access) -> Result<()> {
+pub(crate) async fn commit(access: &Access) -> Result<()> {
     access.transaction().commit().await.map_err(|error| match error {
         CommitError::Aborted(error) => to_sql_error(error),
         CommitError::Unknown(_) => not_serving(),
@@ -335,6 +335,8 @@ impl Attached {
             life.spawn_on(worker, || receive_errands(engine, service));
         }
         life.spawn(service.clone().watch_for_orphans(engine.clone()));
+        let watched = service.clone();
+        life.spawn_on(baton_host::workers() - 1, || crate::analyze::keep_fresh(watched));
         *engine.service.lock() = Some(service);
         baton_host::spawn(engine.outlive(life));
         Ok(())

@@ -170,12 +170,17 @@ impl Runner {
                 }
                 "LOCK TABLE"
             }
-            Command::Maintain { tag, tables } => {
+            Command::Maintain { analyzes, tag, tables } => {
                 if *tag == "VACUUM" {
                     self.require_alone(tag, &call)?;
                 }
+                let mut named = Vec::new();
                 for Name { schema, name } in tables {
-                    env.access.relation(schema.as_deref(), name, TableLock::AccessShare).await?;
+                    let lock = TableLock::AccessShare;
+                    named.push(env.access.relation(schema.as_deref(), name, lock).await?);
+                }
+                if *analyzes {
+                    Box::pin(crate::analyze::run(env, named)).await?;
                 }
                 if *tag == "VACUUM" {
                     block.commit(caller).await?;

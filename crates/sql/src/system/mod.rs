@@ -20,6 +20,7 @@ mod privileges;
 mod recoveries;
 mod relations;
 mod routines;
+mod samples;
 mod standard;
 mod table;
 mod triggers;
@@ -182,7 +183,8 @@ async fn all_rows(env: &Environment, table: Oid, key: Option<&Value>) -> Result<
 
 async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output) -> Result<()> {
     match out.name() {
-        "pg_class" => source.classes(out),
+        "pg_class" => source.classes(&source.env.access.surveys().await?, out),
+        "pg_stats" => source.column_statistics(out).await?,
         "pg_attrdef" => source.defaults(out),
         "pg_index" => source.indexes(out),
         "pg_constraint" => source.constraints(out),

@@ -54,7 +54,7 @@ pub(super) fn has_row_type(relation: &Relation) -> bool {
 }
 
 impl Source<'_> {
-    pub(super) fn classes(&self, out: &mut Output) {
+    pub(super) fn classes(&self, surveys: &[baton_catalog::Survey], out: &mut Output) {
         for relation in self.scope {
             let Header { oid, schema, name, owner, .. } = &**relation;
             row!(out, oid = *oid, relname = name, relnamespace = *schema, relowner = *owner);
@@ -73,6 +73,12 @@ impl Source<'_> {
                         relhasindex = !table.indexes.is_empty()
                     );
                     set!(out, relhastriggers = has_triggers(table));
+                    if let Ok(at) = surveys.binary_search_by_key(oid, |survey| survey.table)
+                        && surveys[at].is_of(table)
+                    {
+                        let rows = super::samples::float4(surveys[at].rows);
+                        set!(out, reltuples = rows, relpages = surveys[at].leaves as i32);
+                    }
                 }
                 Relation::View(view) => set!(
                     out,

@@ -26,7 +26,7 @@ fn keys() -> Vec<(String, &'static str)> {
 #[test]
 fn a_look_up_by_key_finds_what_a_scan_does() {
     with_session(async |session| {
-        session.run(SCHEMA).await;
+        session.run(&format!("{SCHEMA}; CREATE TABLE sampled AS SELECT 1 AS n; ANALYZE")).await;
         assert!(keys().len() > 20);
         for (table, key) in keys() {
             let all = format!("SELECT DISTINCT {key} FROM {table}");

@@ -447,3 +447,13 @@ pub fn with_memory<T: 'static>(
         test(&mut Cluster::new().start_node_spilling(1, spill).await.connect().await).await
     })
 }
+
+/// Runs a simulation, with a planted bug if one is named.
+pub fn with_bug<T: 'static>(bug: Option<&str>, test: impl Future<Output = T> + 'static) -> T {
+    let planted = bug.map(str::to_owned);
+    baton_simhost::run_with(
+        baton_simhost::Config { planted, ..baton_simhost::Config::new(1) },
+        test,
+    )
+    .output
+}

@@ -116,6 +116,9 @@ async fn searches_beside_writers(primary_key: &str) {
         for index in INDEXES {
             reader.run(&format!("CREATE INDEX CONCURRENTLY {index}")).await;
         }
+        // The writers alone move only a row or two in the time that is left, and may move none.
+        reader.run("INSERT INTO t VALUES ('mover', '[1]', '{1}')").await;
+        reader.run("UPDATE t SET id = 'moved' WHERE id = 'mover'").await;
         let mut with_rows = 0;
         for round in 0..200 {
             with_rows += usize::from(search(&mut reader).await > 0);

@@ -52,6 +52,7 @@ mod short_holds;
 mod shown_definitions;
 mod spilling;
 mod statement_costs;
+mod statistics;
 mod stored_queries;
 mod temporary;
 mod timeouts;

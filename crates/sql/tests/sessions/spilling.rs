@@ -6,7 +6,7 @@ use baton_host::sleep;
 use baton_simhost::Delay;
 use baton_sql::SpillConfig;
 
-use crate::harness::{Cluster, Connection, Node, with_memory};
+use crate::harness::{Cluster, Connection, Node, with_bug, with_memory};
 
 const ROWS: &str = "
     CREATE TABLE t (id int PRIMARY KEY, few int, many int, amount numeric, note text);
@@ -56,16 +56,13 @@ fn spilling<T: 'static>(
     disk_bytes: u64,
     test: impl AsyncFnOnce(&Node, &mut Connection) -> T + 'static,
 ) -> T {
-    let config =
-        baton_simhost::Config { planted: bug.map(str::to_owned), ..baton_simhost::Config::new(1) };
-    baton_simhost::run_with(config, async move {
+    with_bug(bug, async move {
         let spill = SpillConfig { memory_bytes: 32 << 10, disk_bytes, ..SpillConfig::default() };
         let node = Cluster::new().start_node_spilling(1, spill).await;
         let mut session = node.connect().await;
         session.run(ROWS).await;
         test(&node, &mut session).await
     })
-    .output
 }
 
 /// The queries whose answers change when they spill.

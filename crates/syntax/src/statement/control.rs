@@ -88,6 +88,7 @@ pub enum Command {
     },
     /// `VACUUM` or `ANALYZE`. Old versions are pruned as writers go, and plans use no statistics.
     Maintain {
+        analyzes: bool,
         tag: &'static str,
         tables: Vec<Name>,
     },
@@ -437,12 +438,13 @@ impl Parser<'_> {
     }
 
     fn maintain(&mut self, tag: &'static str) -> Result<Command> {
-        let (options, mut full) = (self.utility_options()?, false);
+        let (options, mut full, mut analyzes) = (self.utility_options()?, false, tag == "ANALYZE");
         for option in &options {
             match (option.name.as_str(), tag) {
                 ("verbose" | "skip_locked", _) => _ = option.flag()?,
                 ("full", "VACUUM") => full = option.flag()?,
-                ("freeze" | "analyze" | "truncate", "VACUUM") => _ = option.flag()?,
+                ("analyze", "VACUUM") => analyzes = option.flag()?,
+                ("freeze" | "truncate", "VACUUM") => _ = option.flag()?,
                 ("index_cleanup" | "parallel", "VACUUM") => {}
                 (name @ ("disable_page_skipping" | "process_toast"), "VACUUM") => {
                     return self.unsupported(name.to_uppercase());
@@ -454,7 +456,7 @@ impl Parser<'_> {
             full = self.take("FULL");
             self.take("FREEZE");
             self.take("VERBOSE");
-            self.choose(&[("ANALYZE", ()), ("ANALYSE", ())]);
+            analyzes = self.take("ANALYZE") || self.take("ANALYSE");
         } else if options.is_empty() {
             self.take("VERBOSE");
         }
@@ -465,7 +467,7 @@ impl Parser<'_> {
         let tables = if self.at_end() { Vec::new() } else { self.list(table)? };
         Ok(match full {
             true => Command::VacuumFull(tables),
-            false => Command::Maintain { tag, tables },
+            false => Command::Maintain { analyzes, tag, tables },
         })
     }
 }

@@ -144,7 +144,17 @@ fn nth_group(c: &Call<'_>, flags: usize) -> Result<Option<Range<usize>>> {
     Ok(found.get(group).filter(|_| at + 1 == nth).cloned().flatten())
 }
 
+fn like_bound(pattern: &str, is_upper: bool) -> Option<String> {
+    let mut prefix = pattern.split(['%', '_', '\\']).next()?.to_owned();
+    let last = prefix.pop()?;
+    prefix.push((last..=char::MAX).nth(is_upper.into())?);
+    Some(prefix)
+}
+
 fn operators(r: &mut Registry) {
+    r.add(crate::LIKE_BOUND, &[Text, Bool], Text, |c| {
+        Ok(like_bound(c.str(0), c.args[1].is_true()))
+    });
     for (names, ignore_case) in
         [(["~~", "!~~", "~", "!~"], false), (["~~*", "!~~*", "~*", "!~*"], true)]
     {
