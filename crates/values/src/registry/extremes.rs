@@ -75,7 +75,7 @@ fn no_operator_or_function_panics() {
         (&REGISTRY.operators, Function::operator as fn(&str, &[Type]) -> _),
         (&REGISTRY.scalars, Function::scalar),
         (&crate::EXTENSIONS[0].registry.scalars, Function::of_extension),
-        (&crate::EXTENSIONS[2].registry.scalars, Function::of_extension),
+        (&crate::EXTENSIONS[3].registry.scalars, Function::of_extension),
     ] {
         cases().each(table, |cases, name, types| {
             let function = resolve(name, types)?;
