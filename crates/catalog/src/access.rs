@@ -440,21 +440,23 @@ impl Access {
     /// It takes no lock. While nothing in them changes, all sessions get the same lists.
     pub async fn list(&self, sight: Sight) -> Result<Listed> {
         let stamps = async |store: &Store, sight| store.list(store::STAMP_PREFIX, sight).await;
-        let known = self.catalog.listed.read().clone().filter(|_| !self.has_changes());
+        let known = self.catalog.listed.read().clone();
         let mut store = self.store();
         // Without a snapshot, a commit may come during a read, so the stamps are read twice.
-        if let Some(known) = known
+        if let Some(known) = known.as_ref().filter(|_| !self.has_changes())
             && stamps(&store, sight).await? == known.stamps
             && stamps(&store, sight).await? == known.stamps
         {
-            return Ok(known);
+            return Ok(known.clone());
         }
         if sight == Sight::Latest {
             store =
                 Store::new(self.transaction().fresh_statement().await.or_sql()?, self.database());
         }
+        let (relations, dates) = store.relations(known.as_ref()).await?;
         let listed = Listed {
-            relations: store.list(store::RELATION_PREFIX, Sight::Snapshot).await?.into(),
+            relations: relations.into(),
+            dates: dates.into(),
             routines: store.list(store::ROUTINE_PREFIX, Sight::Snapshot).await?.into(),
             stamps: stamps(&store, Sight::Snapshot).await?,
         };

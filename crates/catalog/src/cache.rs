@@ -36,7 +36,10 @@ pub struct Catalog {
 #[derive(Clone)]
 pub struct Listed {
     pub(crate) stamps: Vec<u64>,
+    /// In the order of their OIDs.
     pub relations: Arc<[Relation]>,
+    /// The OID of each of those, and the time of its commit.
+    pub(crate) dates: Arc<[(Oid, Option<Timestamp>)]>,
     pub routines: Arc<[Routine]>,
 }
 

@@ -47,7 +47,8 @@ use prost::Message;
 use crate::checked::Checked;
 use crate::postponed::Postponed;
 use crate::{
-    DefaultPrivileges, Directory, OrSqlError, Relation, RoleChange, Routine, Semantics, Temporary,
+    DefaultPrivileges, Directory, Listed, OrSqlError, Relation, RoleChange, Routine, Semantics,
+    Temporary,
 };
 
 pub(crate) use legacy::CHECKED_BY_0_5_KEY;
@@ -217,6 +218,40 @@ impl Store {
         Ok(records)
     }
 
+    /// The snapshot's relations, and the times of their commits. Those that an `earlier` list has with the
+    /// same time are shared with it, and not decoded again.
+    pub async fn relations(
+        &self,
+        earlier: Option<&Listed>,
+    ) -> Result<(Vec<Relation>, Vec<(Oid, Option<Timestamp>)>)> {
+        let (known, dates) =
+            earlier.map_or_else(Default::default, |it| (&*it.relations, &*it.dates));
+        let mut known = dates.iter().zip(known).peekable();
+        let mut listed = (Vec::with_capacity(dates.len()), Vec::with_capacity(dates.len()));
+        let mut scan = self.scan(RELATION_PREFIX, Direction::Forward, Sight::Snapshot);
+        while let Some(entry) = scan.next().await.or_sql()? {
+            let oid = entry.key.last_chunk().copied().map_or(0, Oid::from_be_bytes);
+            while known.next_if(|(date, _)| date.0 < oid).is_some() {}
+            let date = (oid, entry.committed);
+            let relation = match known.next_if(|it| *it.0 == date && date.1.is_some()) {
+                Some((_, same)) => same.clone(),
+                None => {
+                    baton_host::rare!("catalog: a listed relation is decoded");
+                    decode(entry.value)?
+                }
+            };
+            listed.extend([(relation, date)]);
+        }
+        Ok(listed)
+    }
+
+    fn scan(&self, prefix: u8, direction: Direction, sight: Sight) -> baton_transactions::Scan {
+        let first = self.placed(&[prefix]).into_owned();
+        let beyond = [&first[..first.len() - 1], &[prefix + 1]].concat();
+        let (from, to) = (Bound::Included(first), Bound::Excluded(beyond));
+        self.statement.scan(self.tree, from, to, direction, sight)
+    }
+
     async fn list_into<T: Record>(
         &self,
         records: &mut Vec<T>,
@@ -224,10 +259,7 @@ impl Store {
         direction: Direction,
         sight: Sight,
     ) -> Result<()> {
-        let first = self.placed(&[prefix]).into_owned();
-        let beyond = [&first[..first.len() - 1], &[prefix + 1]].concat();
-        let (from, to) = (Bound::Included(first), Bound::Excluded(beyond));
-        let mut scan = self.statement.scan(self.tree, from, to, direction, sight);
+        let mut scan = self.scan(prefix, direction, sight);
         while let Some(entry) = scan.next().await.or_sql()? {
             records.push(decode(entry.value)?);
         }

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use baton_catalog::{
     Access, Check, Column, Directory, ForeignKey, Index, Listed, Relation, Routine, Schema,
@@ -14,10 +14,9 @@ use baton_transactions::Sight;
 use baton_values::{Oid, Result, Type, Value, quote_ident, sql_error};
 use parking_lot::Mutex;
 
+use super::lookup::Lookup;
 use super::names::missing;
-use super::relations::has_row_type;
 use super::{Names, Source};
-use crate::ddl::stored_sql;
 
 /// After so many listings that lack an enum, whatever needs its labels fails.
 const MAX_ATTEMPTS: u32 = 20;
@@ -26,17 +25,14 @@ const MAX_ATTEMPTS: u32 = 20;
 pub(crate) struct Listing {
     /// The catalog's own list, by which a later statement can tell that nothing has changed.
     stored: Arc<[Relation]>,
+    /// These and the routines are in the order of their OIDs.
     relations: Vec<Relation>,
-    /// In the order of their OIDs.
     pub(super) routines: Arc<[Routine]>,
     /// Their places, by name.
     overloads: HashMap<String, Vec<usize>>,
-    /// For each relation, index, constraint, trigger and row type, where its relation is in `relations`.
-    places: HashMap<Oid, usize>,
-    /// Each relation and index, by schema and name.
-    by_name: HashMap<Oid, HashMap<String, Oid>>,
+    lookup: Lookup,
     /// For each of `relations`, how many columns those before it have.
-    columns_before: Vec<usize>,
+    columns_before: OnceLock<Vec<usize>>,
     /// Those of all sessions, if they hold a relation or a routine.
     pub(super) temporary_schemas: BTreeMap<Oid, Schema>,
     /// It has the enums of the relations' constants, which may have been dropped since.
@@ -111,12 +107,11 @@ impl Listing {
             let listed = access.list(sight).await?;
             // They may use schemas and labels that are newer than the statement.
             access.refresh().await?;
-            if let Some(known) =
-                shared.lock().clone().filter(|known| known.is_of(&listed.relations))
-            {
-                return Ok(known);
+            let known = shared.lock().clone();
+            if let Some(known) = known.as_ref().filter(|known| known.is_of(&listed.relations)) {
+                return Ok(known.clone());
             }
-            let mut listing = Self::new(access, listed);
+            let mut listing = Self::new(access, listed, known.as_deref());
             attempts += 1;
             match sight {
                 _ if listing.has_its_enums() => {}
@@ -134,38 +129,28 @@ impl Listing {
     fn has_its_enums(&self) -> bool {
         let defaults =
             self.routines.iter().flat_map(|it| &it.parameters).flat_map(|it| &it.default);
-        let mut enums =
-            self.stored.iter().flat_map(stored_sql).chain(defaults).flat_map(StoredSql::enums);
+        let mut enums = self.lookup.enums().chain(defaults.flat_map(StoredSql::enums));
         enums.all(|oid| self.directory.enum_type(oid).is_some())
     }
 
-    fn new(access: &Access, Listed { relations: stored, routines, .. }: Listed) -> Self {
+    fn new(
+        access: &Access,
+        Listed { relations: stored, routines, .. }: Listed,
+        earlier: Option<&Self>,
+    ) -> Self {
         let system = access.catalog().virtual_tables().iter().cloned().map(Relation::Virtual);
-        let relations: Vec<_> = system.chain(stored.iter().cloned()).collect();
-        let (mut places, mut by_name) =
-            (HashMap::default(), HashMap::<_, HashMap<_, _>>::default());
-        for (place, relation) in relations.iter().enumerate() {
-            let indexes = relation.indexes().iter().map(|index| (index.oid, &index.name));
-            for (oid, name) in indexes.chain([(relation.oid, &relation.name)]) {
-                places.insert(oid, place);
-                by_name.entry(relation.schema).or_default().insert(name.clone(), oid);
-            }
-            places.extend(relation.triggers().iter().map(|trigger| (trigger.oid, place)));
-            if has_row_type(relation) {
-                let row_type = Type::Composite(relation.oid).oid();
-                places.extend([(row_type, place), (row_type + 1, place)]);
-            }
-            if let Relation::Table(table) = relation {
-                places
-                    .extend(Constraint::all_of(table).map(|constraint| (constraint.oid(), place)));
-            }
-        }
+        let mut relations = Vec::from_iter(system);
+        relations.sort_by_key(|relation| relation.oid);
+        let last_system = relations.last().map(|it| it.oid);
+        assert!(
+            stored.first().is_none_or(|first| Some(first.oid) > last_system),
+            "users' OIDs are higher"
+        );
+        relations.extend_from_slice(&stored);
         let mut overloads = HashMap::<_, Vec<_>>::default();
         for (place, routine) in routines.iter().enumerate() {
             overloads.entry(routine.name.clone()).or_default().push(place);
         }
-        let widths = relations.iter().map(|relation| columns_of(relation).len());
-        let before = widths.scan(0, |sum, width| Some(std::mem::replace(sum, *sum + width)));
         let schemas = stored.iter().map(|it| it.schema).chain(routines.iter().map(|it| it.schema));
         let temporary = schemas.filter(|oid| Schema::is_temporary(*oid));
         Self {
@@ -173,10 +158,9 @@ impl Listing {
             stored,
             routines,
             overloads,
-            columns_before: before.collect(),
+            columns_before: OnceLock::new(),
+            lookup: Lookup::new(&relations, earlier.map(|it| &it.lookup)),
             relations,
-            places,
-            by_name,
             directory: access.directory(),
         }
     }
@@ -191,11 +175,7 @@ impl Listing {
             // An array of a relation's rows has this as its `typrelid`.
             Value::Int(0) => return self.relations.clone(),
             Value::Int(oid) => vec![*oid as Oid],
-            Value::Text(name) => self
-                .by_name
-                .values()
-                .filter_map(|names| names.get(name.as_str()).copied())
-                .collect(),
+            Value::Text(name) => self.lookup.find_in_any_schema(name),
             _ => Vec::new(),
         };
         let mut found: Vec<_> = oids.iter().filter_map(|oid| self.owner(*oid).cloned()).collect();
@@ -205,7 +185,15 @@ impl Listing {
 
     /// A number for a column that no other in the listing has.
     pub(super) fn column_number(&self, relation: Oid, position: usize) -> usize {
-        self.columns_before[self.places[&relation]] + position
+        let before = self.columns_before.get_or_init(|| {
+            let widths = self.relations.iter().map(|relation| columns_of(relation).len());
+            widths.scan(0, |sum, width| Some(std::mem::replace(sum, *sum + width))).collect()
+        });
+        before[self.place(relation).expect("it is listed")] + position
+    }
+
+    fn place(&self, oid: Oid) -> Option<usize> {
+        self.relations.binary_search_by_key(&self.lookup.owner(oid)?, |it| it.oid).ok()
     }
 
     pub(super) fn relations(&self) -> &[Relation] {
@@ -218,7 +206,7 @@ impl Listing {
 
     /// The relation that is or has this object.
     pub(super) fn owner(&self, oid: Oid) -> Option<&Relation> {
-        self.places.get(&oid).map(|&place| &self.relations[place])
+        self.place(oid).map(|place| &self.relations[place])
     }
 
     pub(super) fn relation(&self, oid: Oid) -> Option<&Relation> {
@@ -264,7 +252,7 @@ impl Listing {
     }
 
     pub(super) fn find(&self, schemas: &[Oid], name: &str) -> Option<Oid> {
-        schemas.iter().find_map(|schema| self.by_name.get(schema)?.get(name).copied())
+        schemas.iter().find_map(|&schema| self.lookup.find(schema, name))
     }
 
     /// Whether its name alone finds this relation or index.

@@ -14,6 +14,7 @@ mod domains;
 mod extensions;
 mod functions;
 mod listing;
+mod lookup;
 mod names;
 mod page;
 mod privileges;

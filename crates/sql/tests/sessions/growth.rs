@@ -74,3 +74,28 @@ fn one_survey_of_locks_finds_the_blockers_of_many_sessions() {
         assert!((1..20).contains(&times_reached("sql: all locks are surveyed for blockers")));
     });
 }
+
+#[test]
+fn a_migrations_step_decodes_only_the_relations_that_have_changed() {
+    with_session(async |session| {
+        for n in 0..400 {
+            session.run(&format!("CREATE TABLE t{n} (id int PRIMARY KEY)")).await;
+        }
+        session.run("SELECT 't0'::regclass").await;
+        let decoded = times_reached("catalog: a listed relation is decoded");
+        let look = "SELECT to_regclass('t1'), to_regclass('u'), to_regclass('t1_pkey'),
+            (SELECT relnatts FROM pg_class WHERE relname = 't1')";
+        for (step, found) in [
+            ("ALTER TABLE t1 ADD n int", "t1|NULL|t1_pkey|2"),
+            ("BEGIN; ALTER TABLE t1 RENAME TO u", "NULL|u|t1_pkey|NULL"),
+            ("ALTER TABLE t2 RENAME TO t1", "t1|u|t1_pkey|1"),
+            ("ROLLBACK", "t1|NULL|t1_pkey|2"),
+            ("DROP TABLE t1", "NULL|NULL|NULL|NULL"),
+            ("CREATE TABLE t1 (a int, b int, c int)", "t1|NULL|NULL|3"),
+        ] {
+            session.run(step).await;
+            assert_eq!(session.ask(look).await, format!("{found}, SELECT 1"), "{step}");
+        }
+        assert!(times_reached("catalog: a listed relation is decoded") - decoded < 50);
+    });
+}
