@@ -105,7 +105,7 @@ impl Default for Config {
             max_snapshot_age: Duration::from_secs(24 * 3600),
             spare_blocks: 64,
             cached_verdicts: 1 << 16,
-            max_spans: 1 << 18,
+            max_spans: 1 << 17,
             max_lock_groups: 1 << 14,
             max_values_to_free: 1 << 18,
             max_sequence_range: 1 << 16,

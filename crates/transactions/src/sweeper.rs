@@ -4,12 +4,14 @@
 //! Its lists are hints, and die with the life. Scans report the litter that they step over, every
 //! writer tidies the cell that it visits, and the vacuum finds the rest.
 
+use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use baton_cache::Tally;
 use baton_model::Timestamp;
 use baton_tree::{OverflowId, Tree};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
@@ -26,6 +28,7 @@ const WORTH_STAMPING: u64 = 100_000;
 /// How many rounds of sweeps may wait for the horizon before new ones join the last.
 const MAX_ROUNDS: usize = 8;
 const CONCURRENT_SWEEPS: usize = 16;
+const LEAVES_AT_ONCE: usize = 32;
 
 pub struct Sweeper {
     max_spans: usize,
@@ -236,23 +239,32 @@ impl NodeState {
         horizon: impl Fn() -> Timestamp,
         rest: impl AsyncFn(),
     ) -> Result<()> {
-        let (mut knowledge, logged) = (Knowledge::new(LATEST), Tally::default());
+        let (mut knowledge, logged) = (RefCell::new(Knowledge::new(LATEST)), Tally::default());
         let mut scan = self.forest().scan(span.tree, span.bounds(), Direction::Forward);
-        while let Some((leaf, entries)) = scan.next().await? {
-            knowledge.trim();
-            knowledge.refresh(self);
-            for index in entries {
-                for xid in Cell::parse(leaf.value(index))?.parties() {
-                    knowledge.look(self, None, xid);
+        // Other nodes may share each leaf, so its lock takes round trips. A long span has them overlap.
+        for count in (0..).map(|batch: u32| 1 << batch.min(LEAVES_AT_ONCE.ilog2())) {
+            let (known, mut leaves) = (knowledge.get_mut(), Vec::new());
+            known.trim();
+            known.refresh(self);
+            while leaves.len() < count && let Some((leaf, entries)) = scan.next().await? {
+                for index in entries {
+                    for xid in Cell::parse(leaf.value(index))?.parties() {
+                        known.look(self, None, xid);
+                    }
                 }
+                leaves.push(leaf);
+                rest().await;
             }
-            knowledge.learn(self).await?;
-            let horizon = horizon();
-            let tidy =
-                |cell: &mut Cell<'_>| cell.tidy(|xid| knowledge.look(self, None, xid), horizon);
-            self.revise_copy(leaf, span, &logged, tidy).await?;
+            known.learn(self).await?;
+            let (horizon, is_last) = (horizon(), leaves.len() < count);
+            let tidy = |cell: &mut Cell<'_>| {
+                cell.tidy(|xid| knowledge.borrow_mut().look(self, None, xid), horizon)
+            };
+            try_join_all(leaves.into_iter().map(|leaf| self.revise_copy(leaf, span, &logged, tidy))).await?;
             self.forest().keep_pace_with_merges().await;
-            rest().await;
+            if is_last {
+                break;
+            }
         }
         Ok(())
     }

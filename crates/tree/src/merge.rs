@@ -5,12 +5,15 @@
 
 use std::ops::Deref;
 
-use baton_cache::BlockMut;
+use baton_cache::{Block, BlockMut, Mode};
 use baton_model::BlockId;
+use futures::future::join_all;
 
 use crate::node::{Node, Place, Target};
 use crate::split::Link;
 use crate::{Forest, Result, Tree};
+
+const LEAVES_AT_ONCE: usize = 128;
 
 enum Attempt {
     Merged,
@@ -47,6 +50,9 @@ impl Forest {
             drop(node);
             let parent = self.find(tree, level + 1, target, &read).await?;
             let index = parent.entry_for(target);
+            if level == 0 && std::env::var_os("NOFETCH").is_none() {
+                self.fetch_empty_leaves(&parent, index).await;
+            }
             let rights = [index, index + 1].into_iter();
             for right in rights.filter(|right| (1..parent.len()).contains(right)) {
                 let ids = [parent.0.id(), parent.child(right - 1), parent.child(right)];
@@ -64,6 +70,20 @@ impl Forest {
             if parent.len() > 1 || !Box::pin(self.merge(tree, level + 1, key)).await? {
                 return Ok(merged);
             }
+        }
+    }
+
+    /// Takes the locks of a run of empty leaves side by side. Scans on other nodes keep sharing them, so each
+    /// merge would otherwise wait for several round trips of its own.
+    async fn fetch_empty_leaves(&self, parent: &Node<Block>, index: usize) {
+        let cache = self.cache();
+        let is_empty = |id: &BlockId| cache.try_read(*id).is_some_and(|it| Node(it).is_bare());
+        let later = (index + 1..parent.len()).map(|at| parent.child(at));
+        let mut ids = Vec::from_iter(later.take(LEAVES_AT_ONCE).take_while(is_empty));
+        if ids.len() > 1 && cache.mode(ids[0]) != Some(Mode::Exclusive) {
+            ids.extend([parent.0.id(), parent.child(index.saturating_sub(1)), parent.child(index)]);
+            // Whatever goes wrong will go wrong again for the merge.
+            join_all(ids.into_iter().map(async |id| drop(cache.write(id).await))).await;
         }
     }
 
