@@ -36,6 +36,11 @@ An update that had read the row by a scan skipped its re-check, and would have l
 **A foreign key joins its node's [lock group](lock-groups.md) without the leaf.** An open group proves that the row still has its key. Posting the `KEY SHARE` lock was the plan, but that would cost two round trips and a place in the cell.
 On a contended leaf even a lone sharer founds a group, so a node takes the leaf from its home about once for each row and idle spell.
 
+**Of updates that also set a column, the last to be admitted wins,** as it would under PostgreSQL's lock. The last commit can't, since old commits lose their timestamps. The greatest value would be simplest,
+but serves only times, and would keep one from the future. A reader may see the later value before the earlier update has committed, so undeclared pipelines don't get this.
+
+**A transaction's additions to one row are joined** unless a savepoint or a cursor lies between them. Otherwise two batches that pay from one account would fill its cell and deadlock.
+
 **An index or a trigger doesn't forbid the setting.** Migrations add and drop those, and must not fail for it. Updates take their locks meanwhile.
 
 ## Running a tail again

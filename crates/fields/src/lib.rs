@@ -68,6 +68,16 @@ pub fn take_field<'a>(rest: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
     Some((tag / LENGTHS, rest.split_off(..length)?))
 }
 
+/// Where a column's field lies in a row, if the row is that wide.
+pub fn find_field(row: &[u8], column: usize) -> Option<std::ops::Range<usize>> {
+    let mut rest = row.strip_prefix(&[VERSION])?;
+    for _ in 0..column {
+        take_field(&mut rest)?;
+    }
+    let start = row.len() - rest.len();
+    take_field(&mut rest).map(|_| start..row.len() - rest.len())
+}
+
 /// The number `coefficient / 10^scale`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Exact {
@@ -96,12 +106,8 @@ impl Exact {
 
     /// The number in a column of a row, and where its field lies.
     pub fn find(row: &[u8], column: usize) -> Option<(Self, std::ops::Range<usize>)> {
-        let mut rest = row.strip_prefix(&[VERSION])?;
-        for _ in 0..column {
-            take_field(&mut rest)?;
-        }
-        let start = row.len() - rest.len();
-        Some((Self::take(&mut rest)?, start..row.len() - rest.len()))
+        let place = find_field(row, column)?;
+        Some((Self::take(&mut &row[place.clone()])?, place))
     }
 
     #[inline]

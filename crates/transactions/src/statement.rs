@@ -270,6 +270,10 @@ impl Statement {
         Ok(Inserted::Duplicate(duplicate))
     }
 
+    pub(crate) fn step(&self) -> Step {
+        self.0.step
+    }
+
     pub(crate) fn hold(&self) -> Hold<'_> {
         Hold { snapshot: &self.0.snapshot, horizon: &self.0.horizon }
     }

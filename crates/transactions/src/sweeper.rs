@@ -246,7 +246,9 @@ impl NodeState {
             let (known, mut leaves) = (knowledge.get_mut(), Vec::new());
             known.trim();
             known.refresh(self);
-            while leaves.len() < count && let Some((leaf, entries)) = scan.next().await? {
+            while leaves.len() < count
+                && let Some((leaf, entries)) = scan.next().await?
+            {
                 for index in entries {
                     for xid in Cell::parse(leaf.value(index))?.parties() {
                         known.look(self, None, xid);
@@ -260,7 +262,10 @@ impl NodeState {
             let tidy = |cell: &mut Cell<'_>| {
                 cell.tidy(|xid| knowledge.borrow_mut().look(self, None, xid), horizon)
             };
-            try_join_all(leaves.into_iter().map(|leaf| self.revise_copy(leaf, span, &logged, tidy))).await?;
+            try_join_all(
+                leaves.into_iter().map(|leaf| self.revise_copy(leaf, span, &logged, tidy)),
+            )
+            .await?;
             self.forest().keep_pace_with_merges().await;
             if is_last {
                 break;

@@ -2,7 +2,7 @@
 
 use baton_catalog::{OrSqlError, key_prefix};
 use baton_transactions::{Addition, Exact, Ground, Offer, Refusal, Transaction};
-use baton_values::{Result, Value};
+use baton_values::{Result, Value, check_row, encode_row};
 
 use super::Cx;
 use super::prefetch::{Place, places};
@@ -11,6 +11,8 @@ use crate::{Environment, Prepared};
 
 /// How often an addition is offered that escrow calls hopeless, and that a read finds nothing wrong with.
 const MOST_LOOKS: usize = 4;
+/// The values that an addition sets take room in its row's cell. Each counts for at least a quarter of this.
+const MOST_SET_BYTES: usize = 64;
 
 /// `None` if a value is NULL, too long or an error. The ordinary update then deals with that.
 fn compute(additive: &Additive, eval: impl Fn(&Expr) -> Result<Value>) -> Option<Addition> {
@@ -23,6 +25,14 @@ fn compute(additive: &Additive, eval: impl Fn(&Expr) -> Result<Value>) -> Option
     }
     for bound in &additive.bounds {
         addition.require(bound.column, bound.moment, bound.side, exact(&bound.value)?);
+    }
+    let mut room = MOST_SET_BYTES;
+    for (column, value) in &additive.settings {
+        let (value, mut row) = (eval(value).ok().filter(|value| !value.is_null())?, Vec::new());
+        check_row(std::slice::from_ref(&value)).ok()?;
+        encode_row([&value], &mut row);
+        room = room.checked_sub(row.len().max(MOST_SET_BYTES / 4))?;
+        addition.set(*column, &row[1..]);
     }
     Some(addition)
 }

@@ -15,6 +15,8 @@ use super::{Change, Expr, Insert, Kind, Node, Op, Operator, Plan, Rules, Slot};
 pub struct Additive {
     pub amounts: Vec<Amount>,
     pub bounds: Vec<ColumnBound>,
+    /// The columns that it sets without reading them. Only a reservable one has any.
+    pub settings: Vec<(usize, Expr)>,
     /// One of its columns is, so it is an addition wherever it stands in its transaction.
     pub is_reservable: bool,
 }
@@ -124,6 +126,10 @@ impl Additive {
         let (mut additive, mut in_conditions, mut in_checks) = (Self::default(), vec![], vec![]);
         for &(at, ref value) in assignments.as_ref().filter(|_| *by_key && are_built_in(rules))? {
             let column = &table.columns[at];
+            if value.is_fixed() {
+                additive.settings.push((at, value.clone()));
+                continue;
+            }
             let sum = unassigned(value, column);
             additive.amounts.push(amount(sum, at, old.column(at))?);
             additive.is_reservable |= column.reservable;
@@ -142,7 +148,11 @@ impl Additive {
             in_checks.push((Expr::slot(Slot(at), column.ty), at, Moment::Always));
         }
 
-        let is_changed = |at: usize| in_checks.iter().any(|subject| subject.1 == at);
+        // Without the declaration, a reader could tell that an earlier commit's value has won.
+        let may_be_set =
+            |it: &(usize, Expr)| additive.is_reservable && !table.columns[it.0].reservable;
+        additive.settings.iter().all(may_be_set).then_some(())?;
+        let is_changed = |at: usize| assignments.iter().flatten().any(|it| it.0 == at);
         let indexed = table.indexes.iter().flat_map(|index| &index.columns_used);
         let referring = table.foreign_keys.iter().flat_map(|key| &key.columns);
         if indexed.chain(referring).any(|&at| is_changed(at))

@@ -18,7 +18,8 @@ pub const TABLE: &str = "transfers";
 /// The bounds are so near that transfers keep meeting them. No `CHECK` guards the stock.
 pub const SCHEMA: &[&str] = &[
     "CREATE TABLE accounts (id int PRIMARY KEY, stock smallint DEFAULT 10, sold int DEFAULT 0,
-        balance numeric(6, 2) DEFAULT 100 CHECK (balance BETWEEN 0 AND 200), note text)",
+        balance numeric(6, 2) DEFAULT 100 CHECK (balance BETWEEN 0 AND 200), note text,
+        last bigint)",
     "CREATE TABLE transfers (id bigint PRIMARY KEY, payer int, payee int REFERENCES accounts,
         amount numeric)",
     "CREATE INDEX transfers_by_payer ON transfers (payer)",
@@ -34,6 +35,7 @@ pub fn audit(low: u64, high: u64) -> Statement {
     let query = Query::new(
         "SELECT * FROM (SELECT * FROM accounts WHERE id BETWEEN $1 AND $2) a
         WHERE balance NOT BETWEEN 0 AND 200 OR stock NOT BETWEEN 0 AND 20 OR stock + sold <> 10
+            OR last > 0 AND NOT EXISTS (SELECT FROM transfers WHERE id = last AND a.id IN (payer, payee))
             OR balance <> 100 + (SELECT coalesce(sum(amount), 0) FROM transfers WHERE payee = a.id)
                 - (SELECT coalesce(sum(amount), 0) FROM transfers WHERE payer = a.id)",
     );
@@ -128,8 +130,11 @@ impl Author<'_> {
         let record = record.bind(id.0).bind(payer).bind(payee).bind(&amount);
         let mut updates = [(payer, '-'), (payee, '+')];
         updates.sort_by_key(|&(account, _)| account);
+        let signs = self.scenario.has_reservable && one_in(2);
+        let signature = if signs { format!(", last = {}", id.0) } else { String::new() };
         let update = |(account, sign): (u64, char)| {
-            let sql = format!("UPDATE accounts SET balance = balance {sign} $1 WHERE id = $2");
+            let sql =
+                format!("UPDATE accounts SET balance = balance {sign} $1{signature} WHERE id = $2");
             Statement::new(Query::new(sql).bind(&amount).bind(account), Meaning::Nothing)
                 .or("23514")
         };

@@ -138,7 +138,12 @@ impl NodeState {
     ) -> Result<Admission> {
         let stored = leaf.get(key).unwrap_or_default().to_vec();
         let (mut cell, standing) = (Cell::parse(&stored)?, |xid| self.standing(xid, LATEST));
+        // The few of a hot row's additions that have aborted go with the next fold. To look each up for
+        // every post would be most of its cost.
+        let additions = std::mem::take(&mut cell.additions);
+        let winners = std::mem::take(&mut cell.winners);
         let litter = cell.tidy(standing, self.horizon.get());
+        (cell.additions, cell.winners) = (additions, winners);
         let (row, by) = ((post.tree, key), (post.xid, Step(post.step)));
         // The answer waits only for what is in the log by now. A commit that is still queued may be lost
         // or come after the sender's, unless that is queued behind it on this node (rule 18).

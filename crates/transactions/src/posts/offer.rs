@@ -134,6 +134,9 @@ impl Offer<'_> {
     fn count(&self) -> Added {
         let transaction = self.statement.transaction();
         transaction.node().counters.additions.add_one();
+        if let Some(since) = self.addition.joins_since {
+            transaction.0.posts.borrow_mut().forget_joined(since);
+        }
         if self.ground == Ground::Tail {
             transaction.0.outlook.borrow_mut().unlocked.push((self.tree, self.key.into()));
         }

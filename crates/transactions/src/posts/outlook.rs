@@ -109,7 +109,8 @@ impl Statement {
                     && !transaction.holds_row(tree, key)
             }
         };
-        let addition = may_add.then(addition)??;
+        let mut addition = may_add.then(addition)??;
+        addition.joins_since = Some(transaction.0.boundaries.borrow().last_but(self.step()).0);
         // A transaction that was not routed as a whole is not in the planner's sample yet.
         if outlook.revision == 0
             && let Some(mut route) = transaction.connection().database().route()

@@ -66,6 +66,20 @@ impl Posts {
         changes.any(|(posted, change)| posted == key && matches!(change, Posted::Add(_)))
     }
 
+    /// The last post is an addition, and is undone and ended along with its row's others since this step.
+    pub(super) fn forget_joined(&mut self, since: u64) {
+        let Some((last, earlier)) = self.0.split_last() else { return };
+        let is_joined = |sent: &Rc<Sent>| {
+            let (key, change) = &sent.post.changes[0];
+            sent.post.step >= since
+                && matches!(change, Posted::Add(_))
+                && (sent.post.tree, key) == (last.post.tree, &last.post.changes[0].0)
+        };
+        if let Some(at) = earlier.iter().rposition(is_joined) {
+            self.0.remove(at);
+        }
+    }
+
     fn to(&self, tree: Tree) -> impl Iterator<Item = &Sent> {
         self.0.iter().map(Rc::as_ref).filter(move |sent| sent.post.tree == tree)
     }

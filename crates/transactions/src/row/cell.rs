@@ -7,8 +7,9 @@
 //! | --- | --- | --- |
 //! | Version | `0 0 form(2) stamped kind(3)` | ID or timestamp (8), step, body |
 //! | Locker | `1 0 role(2) mode(4)` | ID (8), step |
-//! | Addition | `1 1 0 0 0 0 1 0` | life, serial number, step, terms |
-//! | Slip | `1 1 0 0 0 1 0 0` | its version's timestamp, how much earlier its own is, terms |
+//! | Addition | `1 1 0 0 0 0 1 sets` | turn if it sets, life, serial number, step, terms |
+//! | Slip | `1 1 0 0 0 1 0 sets` | turn if it sets, its version's timestamp, how much earlier its own is, terms |
+//! | Winner | `1 1 0 0 0 1 1 0` | column, timestamp, turn |
 //! | Spill | `1 1 0 0 0 0 0 rekeyed` | block (8), generation (8), offset, last break |
 //!
 //! Numbers with no size given are LEB128. A stamp takes the place of the ID, so it logs 9 bytes.
@@ -24,6 +25,7 @@ use baton_tree::OverflowId;
 use smallvec::SmallVec;
 
 use crate::locks::mode::Mode;
+use crate::row::addition::settings::Winner;
 use crate::row::addition::{Pending, Slip};
 use crate::row::fields::{Input, put_bytes, put_number};
 use crate::row::recipe::{self, Part};
@@ -33,6 +35,7 @@ const LOCKER: u8 = 0x80;
 const SPILL: u8 = 0xC0;
 const ADDITION: u8 = 0xC2;
 const SLIP: u8 = 0xC4;
+const WINNER: u8 = 0xC6;
 /// A holder's role is 0. Earlier releases stored waiters with all three other roles, which are read as signs.
 const SIGN: u8 = 0x10;
 const STAMPED: u8 = 0x08;
@@ -166,6 +169,7 @@ pub struct Cell<'a> {
     pub lockers: SmallVec<[Locker; 2]>,
     /// From the last to be admitted down, so that admitting one logs only the cell's first bytes.
     pub additions: Vec<Pending<'a>>,
+    pub winners: Vec<Winner>,
     pub versions: SmallVec<[Version<'a>; 4]>,
     /// Those that a reader may need who passes over one of these versions.
     pub slips: Vec<Slip<'a>>,
@@ -220,11 +224,15 @@ impl<'a> Cell<'a> {
 
     #[inline]
     fn parse_item(&mut self, tag: u8, input: &mut Input<'a>) -> Option<()> {
-        if tag == ADDITION {
-            self.additions.push(Pending::parse(input)?);
+        if (ADDITION..WINNER).contains(&tag) {
+            let turn = if tag & 1 == 1 { input.number()? } else { 0 };
+            match tag & !1 {
+                ADDITION => self.additions.push(Pending::parse(turn, input)?),
+                _ => self.slips.push(Slip::parse(turn, input)?),
+            }
             return Some(());
-        } else if tag == SLIP {
-            self.slips.push(Slip::parse(input)?);
+        } else if tag == WINNER {
+            self.winners.push(Winner::parse(input)?);
             return Some(());
         }
         let first = input.fixed()?;
@@ -266,6 +274,16 @@ impl<'a> Cell<'a> {
 
     /// Replaces the contents of `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
+        self.encode_with(&self.additions, out);
+    }
+
+    pub fn encode_with(&self, additions: &[Pending<'_>], out: &mut Vec<u8>) {
+        let put_tag = |out: &mut Vec<u8>, tag: u8, turn: u64| {
+            out.push(tag | u8::from(turn > 0));
+            if turn > 0 {
+                put_number(out, turn);
+            }
+        };
         out.clear();
         for locker in &self.lockers {
             let role = if locker.waiting { SIGN } else { 0 };
@@ -273,13 +291,17 @@ impl<'a> Cell<'a> {
             out.extend_from_slice(&locker.xid.0.to_le_bytes());
             put_number(out, locker.step.0);
         }
-        for addition in &self.additions {
-            out.push(ADDITION);
+        for addition in additions {
+            put_tag(out, ADDITION, addition.turn);
             addition.encode(out);
+        }
+        for winner in &self.winners {
+            out.push(WINNER);
+            winner.encode(out);
         }
         self.versions.iter().for_each(|version| version.encode(out));
         for slip in &self.slips {
-            out.push(SLIP);
+            put_tag(out, SLIP, slip.turn);
             slip.encode(out);
         }
         if let Some(spill) = self.spill {

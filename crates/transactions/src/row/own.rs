@@ -45,6 +45,11 @@ impl Boundaries {
         self.live.remove(index);
     }
 
+    /// The last boundary apart from this one.
+    pub fn last_but(&self, boundary: Step) -> Step {
+        self.live.iter().copied().rfind(|&other| other != boundary).unwrap_or_default()
+    }
+
     /// Whether anyone can still tell a write at `earlier` from one at `later`.
     pub fn separate(&self, earlier: Step, later: Step) -> bool {
         let next = self.live.partition_point(|&boundary| boundary <= earlier);

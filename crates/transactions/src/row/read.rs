@@ -293,7 +293,7 @@ impl Reader {
         let sees_others = !(baton_host::planted!("rule-26-reader-skips-additions")
             || baton_host::planted!("rule-26-old-reader-skips-additions") && is_behind());
         let matters = |it: &&Pending<'_>| sees_others || Some(it.xid) == own;
-        let additions = || cell.additions.iter().filter(matters);
+        let additions = || cell.additions.iter().rev().filter(matters);
         if additions().fold(false, |any, it| any | (self.look(it.xid) == Standing::Unknown)) {
             self.learn().await?;
         }
@@ -312,7 +312,7 @@ impl Reader {
                 _ => continue,
             };
             self.depend_on(standing.dependency());
-            addition.add_to(picked.row_mut()?)?;
+            cell.apply(addition, as_of, picked.row_mut()?)?;
         }
         Ok(())
     }

@@ -10,7 +10,6 @@ use crate::row::read::Reader;
 use crate::spans::{Key, Span, successor};
 use crate::{Direction, Error, Result, Sight, Statement};
 
-
 const LITTER_BEFORE_A_PAUSE: usize = 64;
 
 #[derive(Clone, Copy, Debug)]

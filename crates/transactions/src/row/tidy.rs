@@ -34,6 +34,9 @@ impl Cell<'_> {
             standing => !standing.has_let_go(),
         });
         self.additions.retain(|addition| standing(addition.xid) != Standing::Aborted);
+        if self.additions.is_empty() {
+            self.winners.clear();
+        }
         // From the oldest intent up, so that no stamp ends up above an intent.
         let mut stamped_below = true;
         for index in (0..self.writers().count()).rev() {

@@ -174,7 +174,7 @@ impl Attempt<'_> {
             baton_host::rare!("addition: its transaction locks the row after all");
             let state = &self.requester.transaction.0;
             let step = state.boundaries.borrow().current();
-            state.absorbed.borrow_mut().note((tree, key), step, cell.additions.clone());
+            state.absorbed.borrow_mut().note((tree, key), step, &cell);
             self.apply(leaf, cell, litter, Edit::Absorb, false)?
         } else {
             match node.fold((tree, key), leaf, |xid| self.requester.look(xid))? {

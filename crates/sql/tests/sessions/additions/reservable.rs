@@ -248,3 +248,59 @@ fn a_foreign_key_that_is_checked_without_its_leaf_still_holds() {
         assert_eq!(deleter.ask("INSERT INTO note VALUES (1)").await, "ERROR:  23503");
     });
 }
+
+#[test]
+fn the_last_update_that_sets_a_column_beside_its_addition_wins() {
+    catches("rule-26-earlier-setting-wins", async |mut stage| {
+        let stamp = |n| update(&format!("balance = balance + {n}, free = free + 1, rough = {n}"));
+        let row = "SELECT balance, free, rough FROM account";
+        let [mut a, mut b, mut c, mut d] = stage.blocks().await;
+        for (session, n) in [(&mut a, 1), (&mut b, 2), (&mut c, 4), (&mut d, 8)] {
+            session.run(&stamp(n)).await;
+        }
+        assert_eq!(a.ask(row).await, "101.00|2.5|1, SELECT 1");
+        for (mut session, ending, seen) in [
+            (b, "COMMIT", "102.00|2.5|2"),
+            (a, "COMMIT", "103.00|3.5|2"),
+            (d, "COMMIT", "111.00|4.5|8"),
+            (c, "SELECT FROM account FOR UPDATE; COMMIT", "115.00|5.5|8"),
+        ] {
+            session.run(ending).await;
+            assert_eq!(session.ask(row).await, format!("{seen}, SELECT 1"));
+        }
+    });
+}
+
+#[test]
+fn a_column_is_not_set_while_another_adds_to_it() {
+    catches("rule-25-column-set-beside-an-amount", async |mut stage| {
+        let [set, raise] =
+            ["7.0", "free + 1"].map(|it| update(&format!("wide = wide + 1, free = {it}")));
+        for (first, second, free) in [(&set, &raise, "8.0"), (&raise, &set, "7.0")] {
+            let [mut a, mut b] = stage.blocks().await;
+            a.run(first).await;
+            b.start_waiting(second).await;
+            a.run("COMMIT").await;
+            assert_eq!(b.answer().await, "UPDATE 1");
+            assert_eq!(b.ask("SELECT free FROM account").await, format!("{free}, SELECT 1"));
+        }
+    });
+}
+
+#[test]
+fn two_batches_add_to_one_row_more_often_than_its_cell_has_room_for() {
+    catches("rule-25-joined-addition-forgets-a-bound", async |mut stage| {
+        let debit = update("wide = wide - 1, rough = i IF wide > -1200");
+        let batch = format!("DO 'BEGIN FOR i IN 1..600 LOOP {debit}; END LOOP; END'");
+        let [mut a, mut b, mut c] = stage.blocks().await;
+        a.run(&format!("{batch}; SAVEPOINT s; {batch}; ROLLBACK TO s")).await;
+        b.run(&batch).await;
+        c.start_waiting(&update("wide = wide - 1")).await;
+        b.run("COMMIT").await;
+        assert_eq!(
+            a.ask("SELECT wide, rough FROM account; COMMIT").await,
+            "-1200|600, SELECT 1, COMMIT"
+        );
+        assert_eq!(c.answer().await, "UPDATE 1");
+    });
+}

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use baton_tree::Tree;
 
-use super::Pending;
 use crate::row::cell::{Cell, Step};
 use crate::spans::Key;
 use crate::{Result, Xid};
@@ -17,9 +16,14 @@ use crate::{Result, Xid};
 pub struct Absorbed(BTreeMap<(Tree, Key, Step), Vec<u8>>);
 
 impl Absorbed {
-    pub fn note(&mut self, (tree, key): (Tree, &[u8]), step: Step, additions: Vec<Pending<'_>>) {
+    pub fn note(&mut self, (tree, key): (Tree, &[u8]), step: Step, cell: &Cell<'_>) {
         let encoded = self.0.entry((tree, key.into(), step)).or_default();
-        Cell { additions, ..Cell::default() }.encode(encoded);
+        Cell {
+            additions: cell.additions.clone(),
+            winners: cell.winners.clone(),
+            ..Cell::default()
+        }
+        .encode(encoded);
     }
 
     /// The cell as it would be for a statement that began at `step`, if that differs from `stored`.
@@ -37,7 +41,7 @@ impl Absorbed {
         let mut later = self.0.range((tree, key.into(), step)..=(tree, key.into(), Step(u64::MAX)));
         let Some((_, additions)) = later.next() else { return Ok(None) };
         let (mut cell, mut encoded) = (Cell::parse(stored)?, Vec::new());
-        let additions = Cell::parse(additions)?.additions;
+        let Cell { additions, winners, .. } = Cell::parse(additions)?;
         let own: Xid = additions[0].xid;
         // Otherwise they have been rolled back, or the reader's copy of the leaf is older.
         if cell.writers().next() != Some(own) {
@@ -46,7 +50,7 @@ impl Absorbed {
         while cell.writers().next() == Some(own) {
             cell.remove(0);
         }
-        Cell { additions, ..cell }.encode(&mut encoded);
+        Cell { additions, winners, ..cell }.encode(&mut encoded);
         Ok(Some(encoded))
     }
 }

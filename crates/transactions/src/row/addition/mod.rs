@@ -15,18 +15,22 @@
 pub mod absorbed;
 mod escrow;
 pub mod folding;
+pub mod settings;
 pub mod store;
 mod terms;
 
-use baton_fields::Exact;
+use std::collections::BTreeMap;
+
+use baton_fields::{Exact, find_field};
 use baton_host::planted;
 use baton_model::Timestamp;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use self::escrow::Stake;
+use self::settings::Winner;
 pub use self::terms::{Addition, Moment, Side};
-use crate::commit::knowledge::Standing;
+use crate::commit::knowledge::{LATEST, Standing};
 use crate::row::cell::{Author, Body, Cell, Kind, Step, VERSION_OVERHEAD, Version};
 use crate::row::fields::{Input, put_bytes, put_number};
 use crate::row::tidy::Litter;
@@ -50,13 +54,15 @@ pub enum Refusal {
 pub struct Pending<'a> {
     pub xid: Xid,
     pub step: Step,
+    /// Zero unless it has [settings].
+    pub turn: u64,
     terms: &'a [u8],
 }
 
 impl<'a> Pending<'a> {
-    pub fn parse(input: &mut Input<'a>) -> Option<Self> {
+    pub fn parse(turn: u64, input: &mut Input<'a>) -> Option<Self> {
         let xid = Xid::from_parts(input.number()?, input.number()?)?;
-        Some(Self { xid, step: Step(input.number()?), terms: input.bytes()? })
+        Some(Self { xid, step: Step(input.number()?), turn, terms: input.bytes()? })
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -65,10 +71,6 @@ impl<'a> Pending<'a> {
         }
         put_bytes(out, self.terms);
     }
-
-    pub fn add_to(&self, row: &mut Vec<u8>) -> Result<()> {
-        add_terms(self.terms, row)
-    }
 }
 
 /// An addition that has been folded into a version with a later stamp than its own.
@@ -76,16 +78,18 @@ impl<'a> Pending<'a> {
 pub struct Slip<'a> {
     /// When it committed.
     at: Timestamp,
-    /// The stamp of the first version that has it.
+    /// The stamp of the first version that has it, or the commit that has overwritten it.
     pub until: Timestamp,
+    /// Zero unless it is one setting, which has a slip of its own.
+    pub turn: u64,
     terms: &'a [u8],
 }
 
 impl<'a> Slip<'a> {
-    pub fn parse(input: &mut Input<'a>) -> Option<Self> {
+    pub fn parse(turn: u64, input: &mut Input<'a>) -> Option<Self> {
         let until = input.number()?;
         let at = Timestamp(until.checked_sub(input.number()?)?);
-        Some(Self { at, until: Timestamp(until), terms: input.bytes()? })
+        Some(Self { at, until: Timestamp(until), turn, terms: input.bytes()? })
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -96,7 +100,7 @@ impl<'a> Slip<'a> {
 
     /// About how many bytes it takes.
     pub fn size(&self) -> usize {
-        self.terms.len() + VERSION_OVERHEAD / 2
+        self.terms.len() + VERSION_OVERHEAD / 2 * if self.turn == 0 { 1 } else { 3 }
     }
 }
 
@@ -105,7 +109,8 @@ impl<'a> Slip<'a> {
 pub struct Arrears {
     /// The last of their commits.
     pub at: Timestamp,
-    terms: Vec<u8>,
+    /// By their turns.
+    terms: BTreeMap<u64, Vec<u8>>,
 }
 
 impl Arrears {
@@ -113,7 +118,7 @@ impl Arrears {
     pub fn collect(&mut self, cell: &Cell<'_>, as_of: Timestamp) {
         for slip in cell.slips.iter().filter(|slip| (slip.at..slip.until).contains(&as_of)) {
             self.at = self.at.max(slip.at);
-            self.terms.extend(slip.terms);
+            self.terms.entry(slip.turn).or_default().extend(slip.terms);
         }
     }
 
@@ -122,7 +127,7 @@ impl Arrears {
     }
 
     pub fn add_to(&self, row: &mut Vec<u8>) -> Result<()> {
-        add_terms(&self.terms, row)
+        self.terms.values().try_for_each(|terms| add_terms(terms, row))
     }
 }
 
@@ -169,7 +174,15 @@ impl<'c> Cell<'c> {
             baton_host::rare!("addition: it is posted a second time");
             return Ok(());
         }
-        self.additions.insert(0, Pending { xid, step, terms: &addition.stored });
+        let mut turn = 0;
+        for (column, _) in terms::settings(&addition.stored) {
+            self.base().and_then(|row| find_field(row, column)).ok_or(Refusal::Unfit)?;
+            turn = self.next_turn();
+        }
+        if let Some(other) = self.clash(&addition.stored) {
+            return Err(if other == xid { Refusal::Unfit } else { Refusal::DependsOn(other) });
+        }
+        self.additions.insert(0, Pending { xid, step, turn, terms: &addition.stored });
         let refusals = terms::amounts(&addition.stored).filter_map(|term| {
             let has_committed = |xid| standing(xid).is_committed();
             let verdict = term.and_then(|term| self.check_bounds(addition, term, has_committed));
@@ -178,6 +191,25 @@ impl<'c> Cell<'c> {
         let Some(refusal) = refusals.max() else { return Ok(()) };
         self.additions.remove(0);
         Err(refusal)
+    }
+
+    /// Encodes the cell with the addition that it has just admitted in place of an earlier one of the same
+    /// transaction's, if there is one since `step`. Two batches that pay from one account would otherwise fill
+    /// its cell, and wait for each other.
+    pub fn encode_joining(&self, since: Option<Step>, out: &mut Vec<u8>) {
+        let new = self.additions[0];
+        let joined = || {
+            let (at, old) =
+                self.additions.iter().enumerate().skip(1).find(|it| it.1.xid == new.xid)?;
+            (old.step >= since?).then_some(())?;
+            Some((at, terms::joined(self.base()?, old.terms, new.terms)?))
+        };
+        let Some((at, terms)) = joined() else { return self.encode(out) };
+        baton_host::rare!("addition: it joins an earlier one");
+        let mut additions = self.additions.clone();
+        additions.remove(at);
+        additions[0].terms = &terms;
+        self.encode_with(&additions, out);
     }
 
     /// For one column of `newest`, which has just been put in the cell. `None` if escrow can't count it.
@@ -189,7 +221,7 @@ impl<'c> Cell<'c> {
     ) -> Option<Result<(), Refusal>> {
         let (balance, field) = terms::balance(self.base()?, column, amount)?;
         let mut stakes = Vec::with_capacity(self.additions.len());
-        for &Pending { xid, step, terms } in &self.additions {
+        for &Pending { xid, step, terms, .. } in &self.additions {
             let (amount, needs) = terms::effect(terms, column, 0)?;
             stakes.push(Stake { xid, step, amount, needs });
         }
@@ -220,7 +252,7 @@ impl<'c> Cell<'c> {
                 }
                 _ => return true,
             };
-            let slip = Slip { at, until: at, terms: addition.terms };
+            let slip = Slip { at, until: at, turn: addition.turn, terms: addition.terms };
             used += slip.size();
             folded.push(slip);
             false
@@ -232,14 +264,29 @@ impl<'c> Cell<'c> {
             false => latest.max(self.versions[0].stamp().unwrap_or_default()),
         };
         for slip in folded {
-            add_terms(slip.terms, &mut row)?;
-            if slip.at < until && !planted!("rule-26-fold-leaves-no-slip") {
-                self.slips.push(Slip { until, ..slip });
+            let amounts =
+                Slip { until, turn: 0, terms: terms::without_settings(slip.terms), ..slip };
+            add_terms(amounts.terms, &mut row)?;
+            self.leave_slip(amounts);
+            for (column, terms) in terms::settings(slip.terms) {
+                let overwritten_at = self.overwritten_at(column, slip.turn);
+                if overwritten_at.is_none() {
+                    add_terms(terms, &mut row)?;
+                }
+                self.leave_slip(Slip { until: overwritten_at.unwrap_or(until), terms, ..slip });
+                self.winners.push(Winner { column, at: slip.at, turn: slip.turn });
             }
         }
+        self.prune_winners();
         let (author, body) = (Author::Stamp(until), Body::Whole(row.into()));
         self.push(Version { kind: Kind::Update, author, step: Step(0), body });
         Ok(())
+    }
+
+    fn leave_slip(&mut self, slip: Slip<'c>) {
+        if slip.at < slip.until && !planted!("rule-26-fold-leaves-no-slip") {
+            self.slips.push(slip);
+        }
     }
 
     /// Takes out the additions, which must all be those of a transaction that now has the row's lock.
@@ -247,9 +294,11 @@ impl<'c> Cell<'c> {
     pub fn take_own_additions(&mut self) -> Result<Vec<(Step, Vec<u8>)>> {
         let (mut row, mut own) = (self.copy_base()?, std::mem::take(&mut self.additions));
         own.sort_by_key(|addition| addition.step);
-        own.iter()
-            .map(|addition| addition.add_to(&mut row).map(|()| (addition.step, row.clone())))
-            .collect()
+        let rows =
+            own.iter().map(|it| self.apply(it, LATEST, &mut row).map(|()| (it.step, row.clone())));
+        let rows = rows.collect();
+        self.winners.clear();
+        rows
     }
 }
 

@@ -45,13 +45,14 @@ impl NodeState {
         let max = max_len(self.forest().limits(), key, false).saturating_sub(2 * ROOM_TO_FOLD);
         let mut encoded = Vec::with_capacity(leaf.get(key).map_or(0, <[u8]>::len) + ROOM_TO_FOLD);
         let has_grown = cell.additions.len() > before;
-        cell.encode(&mut encoded);
+        let joins_since = addition.joins_since.filter(|_| has_grown).map(Step);
+        cell.encode_joining(joins_since, &mut encoded);
         if has_grown && encoded.len() > max {
             // A spill is logged even if the cell is not stored, so only a lone adder makes one.
             if let Some(other) = cell.adders().find(|&xid| xid != by.0) {
                 return Admission::Full(other);
             } else if cell.versions.len() > 1 && self.spill(tree, cell, 0) {
-                cell.encode(&mut encoded);
+                cell.encode_joining(joins_since, &mut encoded);
             }
             if encoded.len() > max {
                 return Admission::Refused(Refusal::Unfit);

@@ -1,9 +1,10 @@
 //! What an addition does to a row and asks of it, as a run of *terms*.
 //!
-//! A term is the LEB128 number `column << 4 | role`, and then an exact number as a row stores it. Role 0
-//! is an amount. Any other is a bound: `moment << 2 | side`.
+//! A term is the LEB128 number `column << 4 | role`, and then a field as a row stores it. Role 0 is an
+//! amount, and role 1 a *setting*: a value that the column gets. Any other is a bound: `moment << 2 | side`.
+//! Settings come last.
 
-use baton_fields::Exact;
+use baton_fields::{Exact, find_field, take_field};
 use serde::{Deserialize, Serialize};
 
 use super::escrow::Range;
@@ -11,6 +12,15 @@ use crate::row::fields::{Input, put_number};
 
 /// Escrow counts in units of this decimal place, so a number with more places can't take part.
 const PLACES: u8 = 18;
+const POWERS_OF_TEN: [i64; PLACES as usize + 1] = {
+    let (mut powers, mut at) = ([1; _], 1);
+    while at < powers.len() {
+        powers[at] = 10 * powers[at - 1];
+        at += 1;
+    }
+    powers
+};
+const SETTING: u8 = 1;
 
 /// When a bound must hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +47,8 @@ pub struct Addition {
     pub(super) stored: Vec<u8>,
     /// The bounds that later additions bring along anyway.
     pub(super) shared: Vec<u8>,
+    /// Nothing can tell it from its transaction's additions since this step, so it may absorb one.
+    pub(crate) joins_since: Option<u64>,
 }
 
 impl Addition {
@@ -50,6 +62,13 @@ impl Addition {
         let terms = if moment == Moment::Always { &mut self.shared } else { &mut self.stored };
         put_term(terms, column, (moment as u8) << 2 | side as u8, bound);
     }
+
+    /// Call it last, and for columns that it doesn't add to. Of additions that set one column, the last to
+    /// be admitted wins, as it would have under the row's lock.
+    pub fn set(&mut self, column: usize, field: &[u8]) {
+        put_number(&mut self.stored, (column as u64) << 4 | u64::from(SETTING));
+        self.stored.extend_from_slice(field);
+    }
 }
 
 fn put_term(out: &mut Vec<u8>, column: usize, role: u8, number: Exact) {
@@ -57,17 +76,43 @@ fn put_term(out: &mut Vec<u8>, column: usize, role: u8, number: Exact) {
     number.write(out);
 }
 
-/// Each term's column, role and number. Damaged bytes give one `None`.
+/// Each term's column, role and number, up to the settings. Damaged bytes give one `None`.
+#[inline]
 fn parse(terms: &[u8]) -> impl Iterator<Item = Option<(usize, u8, Exact)>> {
     let mut input = Input(terms);
     std::iter::from_fn(move || {
         let mut rest = Input(std::mem::take(&mut input.0));
-        (!rest.0.is_empty()).then(|| {
+        (rest.0.first()? & 15 != SETTING).then(|| {
             let (head, number) = (rest.length()?, Exact::take(&mut rest.0)?);
             input = rest;
             Some((head >> 4, head as u8 & 15, number))
         })
     })
+}
+
+/// Takes the first term, and returns its column, its role and its field.
+fn take_term<'t>(terms: &mut &'t [u8]) -> Option<(usize, u8, &'t [u8])> {
+    let mut input = Input(terms);
+    let head = input.length()?;
+    *terms = input.0;
+    take_field(terms)?;
+    Some((head >> 4, head as u8 & 15, &input.0[..input.0.len() - terms.len()]))
+}
+
+/// Each setting's column, and its whole term.
+pub fn settings(mut terms: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+    std::iter::from_fn(move || {
+        loop {
+            let start = terms;
+            if let (column, SETTING, _) = take_term(&mut terms)? {
+                return Some((column, &start[..start.len() - terms.len()]));
+            }
+        }
+    })
+}
+
+pub fn without_settings(terms: &[u8]) -> &[u8] {
+    &terms[..terms.len() - settings(terms).map(|(_, term)| term.len()).sum::<usize>()]
 }
 
 pub fn amounts(terms: &[u8]) -> impl Iterator<Item = Option<(usize, Exact)>> {
@@ -77,7 +122,7 @@ pub fn amounts(terms: &[u8]) -> impl Iterator<Item = Option<(usize, Exact)>> {
 
 /// The coefficient that a number has at this many places. `None` if it has more.
 fn at_places(number: Exact, places: u8) -> Option<i128> {
-    let factor = 10_i64.checked_pow(places.checked_sub(number.scale.unwrap_or(0))?.into())?;
+    let factor = *POWERS_OF_TEN.get(usize::from(places.checked_sub(number.scale.unwrap_or(0))?))?;
     Some(i128::from(number.coefficient) * i128::from(factor))
 }
 
@@ -110,16 +155,58 @@ pub fn balance(row: &[u8], column: usize, amount: Exact) -> Option<(i128, Range)
     Some((units(held.coefficient)?, Range { low: units(i64::MIN)?, high: units(i64::MAX)? }))
 }
 
-/// Adds the amounts to an encoded row. Escrow has made sure that they fit, so `None` means damage.
-pub fn apply(terms: &[u8], row: &mut Vec<u8>) -> Option<()> {
-    let mut field = Vec::new();
-    for term in amounts(terms) {
-        let (column, amount) = term?;
-        let (held, place) = Exact::find(row, column)?;
-        // Only the last sum is known to fit, if additions come in another order than their commits.
-        let amount = at_places(amount, held.scale.unwrap_or(0))? as i64;
-        Exact { coefficient: held.coefficient.wrapping_add(amount), ..held }.write(&mut field);
-        row.splice(place, field.drain(..));
+/// The terms of one addition that does and asks what these two do in turn. `None` unless they have the same columns.
+pub fn joined(row: &[u8], first: &[u8], second: &[u8]) -> Option<Vec<u8>> {
+    let added = |terms| amounts(terms).map(|term| Some(term?.0));
+    let set = |terms| settings(terms).map(|(column, _)| column);
+    (added(first).eq(added(second)) && set(first).eq(set(second))).then_some(())?;
+    let mut both = Addition::default();
+    for column in added(first) {
+        let column = column?;
+        let ((earlier, needs), (later, then)) =
+            (effect(first, column, 0)?, effect(second, column, 0)?);
+        let needs = match baton_host::planted!("rule-25-joined-addition-forgets-a-bound") {
+            true => needs,
+            false => needs.and(then.shifted(-earlier)),
+        };
+        let (held, _) = Exact::find(row, column)?;
+        let unit = at_places(Exact { coefficient: 1, ..held }, PLACES)?;
+        let exact = |count: i128| Some(Exact { coefficient: count.try_into().ok()?, ..held });
+        both.add(column, exact((earlier + later) / unit)?);
+        if needs.low > Range::ALL.low / 2 {
+            both.require(
+                column,
+                Moment::Before,
+                Side::Above,
+                exact((needs.low - 1).div_euclid(unit))?,
+            );
+        }
+        if needs.high < Range::ALL.high / 2 {
+            both.require(column, Moment::Before, Side::AtMost, exact(needs.high.div_euclid(unit))?);
+        }
+    }
+    both.stored.extend_from_slice(&second[without_settings(second).len()..]);
+    Some(both.stored)
+}
+
+/// Changes an encoded row by any run of terms. Escrow has made sure that they fit, so `None` means damage.
+pub fn apply(mut terms: &[u8], row: &mut Vec<u8>) -> Option<()> {
+    let mut sum = Vec::new();
+    while !terms.is_empty() {
+        match take_term(&mut terms)? {
+            (column, 0, mut amount) => {
+                let (held, place) = Exact::find(row, column)?;
+                // Only the last sum is known to fit, if additions come in another order than their commits.
+                let amount = at_places(Exact::take(&mut amount)?, held.scale.unwrap_or(0))? as i64;
+                Exact { coefficient: held.coefficient.wrapping_add(amount), ..held }
+                    .write(&mut sum);
+                row.splice(place, sum.drain(..));
+            }
+            (column, SETTING, field) => {
+                _ = row.splice(find_field(row, column)?, field.iter().copied())
+            }
+            _ => {}
+        }
     }
     Some(())
 }

@@ -66,33 +66,39 @@ fn a_sum_must_fit_its_field_without_an_earlier_commit_that_is_not_folded() {
     assert_eq!(cell.admit((Xid(2), Step(1)), &credit, committed), Err(Refusal::Unfit));
 }
 
-/// The count and the balance that the cell has for a snapshot.
-fn read(cell: &Cell<'_>, fates: &[(i64, Standing)], snapshot: Timestamp) -> [i64; 2] {
+/// The count, the balance and two set columns, as the cell has them for a snapshot.
+fn read(cell: &Cell<'_>, fates: &[(i64, Standing)], snapshot: Timestamp) -> [i64; 4] {
     let index = cell.versions.iter().position(|it| it.stamp() <= Some(snapshot)).unwrap();
     let Body::Whole(mut row) = cell.full_body(index) else { panic!("it is whole") };
     let mut arrears = Arrears::default();
     arrears.collect(cell, snapshot);
     arrears.add_to(row.to_mut()).unwrap();
-    for addition in &cell.additions {
+    for addition in cell.additions.iter().rev() {
         if matches!(fates[addition.xid.0 as usize].1, Standing::Committed(at) if at <= snapshot) {
-            addition.add_to(row.to_mut()).unwrap();
+            cell.apply(addition, snapshot, row.to_mut()).unwrap();
         }
     }
-    [0, 1].map(|column| Exact::find(&row, column).unwrap().0.coefficient)
+    [0, 1, 2, 3].map(|column| Exact::find(&row, column).unwrap().0.coefficient)
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
     #[test]
     fn every_snapshot_has_the_sum_of_its_commits_whenever_they_are_folded(
         events in vec((0..6u8, -400..400i64, any::<usize>()), 1..60),
     ) {
         let (mut stored, mut fates, mut clock) = (Vec::new(), Vec::<(i64, Standing)>::new(), 1);
-        cell_of(&[0.into(), cents(START)]).encode(&mut stored);
+        cell_of(&[0.into(), cents(START), 0.into(), 0.into()]).encode(&mut stored);
         for (event, amount, choice) in events {
             let (old, mut offer) = (stored.clone(), Addition::default());
             offer.add(0, 1.into());
             offer.add(1, cents(amount));
             offer.require(1, Moment::Always, Side::AtLeast, 0.into());
+            for column in [2, 3].into_iter().filter(|&column| amount % column as i64 == 0) {
+                let mut field = Vec::new();
+                Exact::from(amount).write(&mut field);
+                offer.set(column, &field);
+            }
             let mut cell = Cell::parse(&old).unwrap();
             let (standing, count) = (|xid: Xid| fates[xid.0 as usize].1, fates.len());
             let mut litter = cell.tidy(standing, Timestamp(0));
@@ -118,7 +124,10 @@ proptest! {
             for snapshot in (1..=clock).map(Timestamp) {
                 let is_seen = |it: &&(i64, Standing)| matches!(it.1, Standing::Committed(at) if at <= snapshot);
                 let seen = fates.iter().filter(is_seen);
-                let expected = seen.fold([0, START], |[count, sum], it| [count + 1, sum + it.0]);
+                let expected = seen.fold([0, START, 0, 0], |[count, sum, a, b], &(amount, _)| {
+                    let set = |column, old| if amount % column == 0 { amount } else { old };
+                    [count + 1, sum + amount, set(2, a), set(3, b)]
+                });
                 prop_assert_eq!(read(&cell, &fates, snapshot), expected);
                 prop_assert!(expected[1] >= 0);
             }

@@ -1,0 +1,93 @@
+//! Which value a column has when several additions set it, as with `updated_at = now()`.
+//!
+//! Of those that a reader sees, the last to be admitted wins. Under the row's lock that one would have
+//! come last too. The order of their commits would not do, since old commits lose their timestamps.
+//!
+//! So an addition with settings has a *turn*, which is above all that its cell had then. When it is folded
+//! ahead of an earlier one, it leaves a [`Winner`] to keep that one from overwriting it.
+
+use baton_host::planted;
+use baton_model::Timestamp;
+
+use super::{Pending, add_terms, terms};
+use crate::row::cell::Cell;
+use crate::row::fields::{Input, put_number};
+use crate::{Result, Xid};
+
+type Columns = smallvec::SmallVec<[usize; 4]>;
+
+/// A setting that has been folded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Winner {
+    pub(super) column: usize,
+    /// When it committed.
+    pub(super) at: Timestamp,
+    pub(super) turn: u64,
+}
+
+impl Winner {
+    pub fn parse(input: &mut Input<'_>) -> Option<Self> {
+        Some(Self {
+            column: input.length()?,
+            at: Timestamp(input.number()?),
+            turn: input.number()?,
+        })
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        for number in [self.column as u64, self.at.0, self.turn] {
+            put_number(out, number);
+        }
+    }
+}
+
+impl Cell<'_> {
+    pub(super) fn next_turn(&self) -> u64 {
+        let turns =
+            self.additions.iter().map(|it| it.turn).chain(self.winners.iter().map(|it| it.turn));
+        1 + turns.max().unwrap_or(0)
+    }
+
+    /// A transaction that adds to a column which these terms set, or the other way round.
+    pub(super) fn clash(&self, new: &[u8]) -> Option<Xid> {
+        let added = |terms| terms::amounts(terms).flatten().map(|(column, _)| column);
+        let set = |terms| terms::settings(terms).map(|(column, _)| column);
+        let (adds, sets): (Columns, Columns) = (added(new).collect(), set(new).collect());
+        let clashing = self.additions.iter().find(|old| {
+            !sets.is_empty() && added(old.terms).any(|it| sets.contains(&it))
+                || old.turn > 0 && set(old.terms).any(|it| adds.contains(&it))
+        });
+        clashing.map(|it| it.xid).filter(|_| !planted!("rule-25-column-set-beside-an-amount"))
+    }
+
+    /// The first commit of a folded setting with a later turn.
+    pub(super) fn overwritten_at(&self, column: usize, turn: u64) -> Option<Timestamp> {
+        let later = self.winners.iter().filter(|it| it.column == column && it.turn > turn);
+        later.map(|it| it.at).min().filter(|_| !planted!("rule-26-earlier-setting-wins"))
+    }
+
+    /// Changes a row by one of the cell's additions, for a reader at `as_of`. The earliest must go first.
+    pub fn apply(&self, addition: &Pending<'_>, as_of: Timestamp, row: &mut Vec<u8>) -> Result<()> {
+        if addition.turn == 0 {
+            return add_terms(addition.terms, row);
+        }
+        add_terms(terms::without_settings(addition.terms), row)?;
+        let stands =
+            |it: &(usize, _)| self.overwritten_at(it.0, addition.turn).is_none_or(|at| at > as_of);
+        terms::settings(addition.terms)
+            .filter(stands)
+            .try_for_each(|(_, term)| add_terms(term, row))
+    }
+
+    /// Keeps only the winners that are the first to overwrite some pending addition.
+    pub(super) fn prune_winners(&mut self) {
+        self.winners.sort_unstable();
+        let mut beaten = (0, 0);
+        self.winners.retain(|winner| {
+            let mut earlier =
+                self.additions.iter().filter(|it| (1..winner.turn).contains(&it.turn));
+            let news = earlier.next().map(|it| (winner.column, it.turn)).filter(|&it| it > beaten);
+            news.inspect(|&it| beaten = it).is_some()
+        });
+    }
+}
