@@ -99,3 +99,42 @@ fn a_migrations_step_decodes_only_the_relations_that_have_changed() {
         assert!(times_reached("catalog: a listed relation is decoded") - decoded < 50);
     });
 }
+
+async fn read_old_snapshots() {
+    let cluster = Cluster::new();
+    let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+    let mut writers = [nodes[0].connect().await, nodes[1].connect().await];
+    writers[0]
+        .run("CREATE TABLE t (id int PRIMARY KEY, n int, pad text); INSERT INTO t VALUES (1, 0)")
+        .await;
+    let mut reports = Vec::new();
+    for n in 0..2000 {
+        if n % 97 == 0 {
+            reports.push((n, report_on(&nodes[0]).await));
+        }
+        // Each version fills a chunk.
+        writers[n / 7 % 2]
+            .run("UPDATE t SET n = n + 1, pad = repeat(md5(n::text), 20) WHERE id = 1")
+            .await;
+    }
+    let visits = || {
+        times_reached("history: a chunk is searched")
+            + times_reached("history: a shortcut is taken")
+    };
+    for (n, mut report) in reports {
+        let before = visits();
+        assert_eq!(report.ask("SELECT n FROM t").await, format!("{n}, SELECT 1"));
+        assert!(visits() - before < 150, "{} chunks for version {n}", visits() - before);
+    }
+}
+
+async fn report_on(node: &Node) -> Connection {
+    let mut report = node.connect().await;
+    report.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM t").await;
+    report
+}
+
+#[test]
+fn an_old_snapshot_reads_little_of_a_rows_history() {
+    catches("shortcut-passes-its-snapshot", read_old_snapshots);
+}

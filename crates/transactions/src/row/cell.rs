@@ -10,7 +10,7 @@
 //! | Addition | `1 1 0 0 0 0 1 sets` | turn if it sets, life, serial number, step, terms |
 //! | Slip | `1 1 0 0 0 1 0 sets` | turn if it sets, its version's timestamp, how much earlier its own is, terms |
 //! | Winner | `1 1 0 0 0 1 1 0` | column, timestamp, turn |
-//! | Spill | `1 1 0 0 0 0 0 rekeyed` | block (8), generation (8), offset, last break |
+//! | Spill | `1 1 0 0 slips 0 0 rekeyed` | block (8), generation (8), offset, last break |
 //!
 //! Numbers with no size given are LEB128. A stamp takes the place of the ID, so it logs 9 bytes.
 //!
@@ -162,6 +162,7 @@ pub struct Spill {
     pub last_break: Timestamp,
     /// Whether any of them is a [`Kind::Rekey`].
     pub rekeyed: bool,
+    pub has_slips: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -243,6 +244,7 @@ impl<'a> Cell<'a> {
                 offset: input.length()?,
                 last_break: Timestamp(input.number()?),
                 rekeyed: tag & 1 == 1,
+                has_slips: tag & 8 == 8,
             });
             return Some(());
         }
@@ -305,7 +307,7 @@ impl<'a> Cell<'a> {
             slip.encode(out);
         }
         if let Some(spill) = self.spill {
-            out.push(SPILL | u8::from(spill.rekeyed));
+            out.push(SPILL | u8::from(spill.has_slips) << 3 | u8::from(spill.rekeyed));
             out.extend_from_slice(&spill.block.0.to_le_bytes());
             out.extend_from_slice(&spill.generation.to_le_bytes());
             put_number(out, spill.offset as u64);

@@ -58,10 +58,10 @@ impl Cell<'_> {
 
 impl NodeState {
     /// Spills the older two thirds of a long history. Fresh snapshots seldom reach that far.
-    pub fn spill_some(&self, tree: Tree, cell: &mut Cell<'_>) {
+    pub fn spill_some(&self, row: (Tree, &[u8]), cell: &mut Cell<'_>) {
         if cell.history_len() > self.forest().limits().cell / HISTORY_SHARE {
             let last_kept = cell.writers().count() + cell.history().len() / 3;
-            self.spill(tree, cell, last_kept);
+            self.spill(row, cell, last_kept);
         }
     }
 }
@@ -92,7 +92,7 @@ impl Attempt<'_> {
             }
             _ => {}
         }
-        self.requester.node.spill_some(tree, cell);
+        self.requester.node.spill_some((tree, key), cell);
 
         let mut encoded = self.requester.connection().0.buffer.borrow_mut();
         cell.encode(&mut encoded);
@@ -128,8 +128,10 @@ impl Attempt<'_> {
     ) -> Result<Option<Next>> {
         let newest = cell.writers().count();
         if newest + 1 < cell.versions.len() {
-            return Ok((!self.requester.node.spill(self.requester.request.tree, cell, newest))
-                .then_some(Next::ReadyHistory));
+            let row = (self.requester.request.tree, self.requester.request.key);
+            return Ok(
+                (!self.requester.node.spill(row, cell, newest)).then_some(Next::ReadyHistory)
+            );
         }
         if let Some(xid) =
             cell.parties().find(|&xid| matches!(self.requester.look(xid), Standing::Queued(..)))

@@ -1,7 +1,7 @@
 //! Version blocks: where a row's older versions go when its cell has no room for them.
 //!
 //! A version block is a scratch block filled from the front with *chunks*. A chunk is its tree,
-//! and then a cell of stamped versions and slips that may point at an older chunk. It is logged before the
+//! perhaps a [`Shortcut`], and then a cell of stamped versions and slips that may point at an older chunk. It is logged before the
 //! leaf that points at it, in the same log, so the two need no atomic record. A *wiped* chunk keeps
 //! only its length.
 
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use crate::database::NodeState;
 use crate::row::cell::{Cell, Kind, Spill};
 use crate::row::fields::{Input, put_bytes};
+use crate::row::shortcuts::{ChunkAddress, Shortcut, Trails};
 use crate::scratch::{self, Purpose};
 use crate::{Error, Result};
 
@@ -23,9 +24,12 @@ use crate::{Error, Result};
 const WIPED: TreeId = TreeId(0);
 const TREE_LEN: usize = 16;
 
-/// The version block that this node is filling.
 #[derive(Default)]
-pub struct History(Mutex<Option<Filling>>);
+pub struct History {
+    /// The version block that this node is filling.
+    current: Mutex<Option<Filling>>,
+    trails: Mutex<Trails>,
+}
 
 #[derive(Clone, Copy)]
 struct Filling {
@@ -39,7 +43,12 @@ struct Filling {
 impl NodeState {
     /// Moves the versions below `last_kept`, which is stamped, to a version block. It never waits.
     /// If it returns false, call [`Self::ready_history`] and try again.
-    pub fn spill(&self, tree: Tree, cell: &mut Cell<'_>, last_kept: usize) -> bool {
+    pub fn spill(
+        &self,
+        row @ (tree, _): (Tree, &[u8]),
+        cell: &mut Cell<'_>,
+        last_kept: usize,
+    ) -> bool {
         let superseded = cell.versions[last_kept].stamp().expect("history lies below a stamp");
         cell.detach_below(last_kept);
         let versions = cell.versions[last_kept + 1..].iter().cloned().collect();
@@ -47,9 +56,27 @@ impl NodeState {
         let older = Cell { versions, slips, spill: cell.spill, ..Cell::default() };
         let mut encoded = Vec::new();
         older.encode(&mut encoded);
+        let (horizon, mut trails) = (self.horizon.get(), self.history.trails.lock());
+        let mut trail = older.spill.map(|_| trails.of(row, horizon));
+        if let Some(shortcut) =
+            trail.as_mut().and_then(|it| it.next(&older)).filter(|it| it.earliest > horizon)
+        {
+            let len = encoded.len();
+            shortcut.encode(&mut encoded);
+            encoded.rotate_left(len);
+        }
         let mut chunk = [tree.id.0.to_le_bytes(), tree.root.0.to_le_bytes()].concat();
         put_bytes(&mut chunk, &encoded);
         let Some(place) = self.append_chunk(&chunk, superseded) else { return false };
+        if let Some(trail) = trail {
+            let to = ChunkAddress {
+                block: place.block,
+                generation: place.generation,
+                offset: place.used,
+            };
+            trail.advance(Shortcut { to, earliest: superseded });
+        }
+        drop(trails);
 
         let breaks = older.versions.iter().filter(|version| version.kind.is_break());
         let inherited = older.spill.map(|spill| spill.last_break);
@@ -65,6 +92,7 @@ impl NodeState {
                 .max()
                 .or(inherited)
                 .unwrap_or_default(),
+            has_slips: older.spill.is_some_and(|spill| spill.has_slips) || !older.slips.is_empty(),
             rekeyed: older.spill.is_some_and(|spill| spill.rekeyed)
                 || older.versions.iter().any(|version| version.kind == Kind::Rekey),
         });
@@ -75,7 +103,7 @@ impl NodeState {
     fn append_chunk(&self, chunk: &[u8], superseded: Timestamp) -> Option<Filling> {
         let size = self.cache.body_size();
         assert!(scratch::HEADER + chunk.len() <= size, "a chunk of {} bytes", chunk.len());
-        let mut current = self.history.0.lock();
+        let mut current = self.history.current.lock();
         if let Some(full) = current.take_if(|filling| filling.used + chunk.len() > size) {
             self.scratch.retire(full.block, full.expiry);
         }
@@ -107,22 +135,58 @@ impl NodeState {
     /// Waits until a version block is here to be written.
     pub async fn ready_history(&self) -> Result<()> {
         baton_host::rare!("version-block-not-at-hand");
-        let current = *self.history.0.lock();
+        let current = *self.history.current.lock();
         if let Some(filling) = current {
             // It may have left the cache, and been lost since.
             self.read_scratch(filling.block).await?;
             return Ok(self.cache.write(filling.block).await.map(drop::<BlockMut>)?);
         }
         let block = self.scratch.take_unless_starved().await?;
-        match &mut *self.history.0.lock() {
+        match &mut *self.history.current.lock() {
             Some(_) => self.scratch.retire(block, Timestamp(0)),
             none => *none = Some(self.filling(block)),
         }
         Ok(())
     }
 
+    /// Shows `is_last` each spilled version, the newest first, until it returns true. It may leave out any
+    /// that is later than `latest`.
+    pub async fn walk_history(
+        &self,
+        first: Option<Spill>,
+        latest: Timestamp,
+        mut is_last: impl FnMut(&Cell<'_>, usize) -> bool,
+    ) -> Result<()> {
+        /// The blocks may all be in the cache, and a hot row has thousands.
+        const CHUNKS_PER_TURN: usize = 32;
+        let mut next = first.map(ChunkAddress::from);
+        for count in 1_usize.. {
+            let Some(at) = next else { break };
+            if count.is_multiple_of(CHUNKS_PER_TURN) {
+                baton_host::yield_now().await;
+            }
+            let block = self.read_spill(at).await?;
+            let mut stored = chunk_at(&block, at.offset)?;
+            let is_open = |it: &Shortcut| {
+                it.earliest > latest || baton_host::planted!("shortcut-passes-its-snapshot")
+            };
+            if let Some(shortcut) = Shortcut::take(&mut stored).filter(is_open) {
+                baton_host::rare!("history: a shortcut is taken");
+                next = Some(shortcut.to);
+                continue;
+            }
+            baton_host::rare!("history: a chunk is searched");
+            let chunk = Cell::parse(stored)?;
+            if (0..chunk.versions.len()).any(|index| is_last(&chunk, index)) {
+                break;
+            }
+            next = chunk.spill.map(ChunkAddress::from);
+        }
+        Ok(())
+    }
+
     /// The block that holds a spill, for [`chunk_at`].
-    pub async fn read_spill(&self, spill: Spill) -> Result<Block> {
+    async fn read_spill(&self, spill: ChunkAddress) -> Result<Block> {
         let block = self.read_scratch(spill.block).await?;
         if Purpose::Versions.holds(&block, spill.generation) {
             return Ok(block);
@@ -195,7 +259,7 @@ fn chunks(block: &[u8]) -> impl Iterator<Item = Chunk> {
     all.filter(|chunk| chunk.tree.id != WIPED)
 }
 
-pub fn chunk_at(block: &[u8], offset: usize) -> Result<&[u8]> {
+fn chunk_at(block: &[u8], offset: usize) -> Result<&[u8]> {
     let chunk = Chunk::at(block, offset).ok_or_else(|| Error::malformed("version block"))?;
     if chunk.tree.id == WIPED { Err(Error::SnapshotTooOld) } else { Ok(&block[chunk.cell]) }
 }

@@ -18,6 +18,7 @@ pub mod request;
 mod requester;
 pub mod scan;
 mod sharing;
+mod shortcuts;
 pub mod skipping;
 pub mod tidy;
 mod trace;

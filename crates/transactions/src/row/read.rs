@@ -13,8 +13,7 @@ use crate::commit::knowledge::{Knowledge, LATEST, Standing};
 use crate::commit::pipeline::{Dependency, Snapshot};
 use crate::database::NodeState;
 use crate::row::addition::{Arrears, Pending};
-use crate::row::cell::{Author, Body, Cell, Kind, Settled, Spill, Step};
-use crate::row::history::chunk_at;
+use crate::row::cell::{Author, Body, Cell, Kind, Settled, Step};
 use crate::{Error, Result, Row, Transaction, Xid};
 
 #[derive(Clone, Copy, Debug)]
@@ -355,7 +354,7 @@ impl Reader {
         }
         let mut picked = None;
         let node = self.transaction.node();
-        let walk = node.walk_history(cell.spill, |chunk, index| {
+        let walk = node.walk_history(cell.spill, as_of, |chunk, index| {
             if index == 0 && !baton_host::planted!("rule-26-spilled-slips-are-lost") {
                 arrears.collect(chunk, as_of);
             }
@@ -393,30 +392,5 @@ impl Reader {
     /// Whether any of a cell's writers takes a question to find out about.
     pub fn is_puzzled_by(&mut self, stored: &[u8]) -> Result<bool> {
         Ok(Cell::parse(stored)?.authors().any(|xid| self.look(xid) == Standing::Unknown))
-    }
-}
-
-impl NodeState {
-    /// Shows `is_last` each spilled version, the newest first, until it returns true.
-    pub async fn walk_history(
-        &self,
-        mut next: Option<Spill>,
-        mut is_last: impl FnMut(&Cell<'_>, usize) -> bool,
-    ) -> Result<()> {
-        /// The blocks may all be in the cache, and a hot row has thousands.
-        const CHUNKS_PER_TURN: usize = 32;
-        for count in 1_usize.. {
-            let Some(spill) = next else { break };
-            if count.is_multiple_of(CHUNKS_PER_TURN) {
-                baton_host::yield_now().await;
-            }
-            let block = self.read_spill(spill).await?;
-            let chunk = Cell::parse(chunk_at(&block, spill.offset)?)?;
-            if (0..chunk.versions.len()).any(|index| is_last(&chunk, index)) {
-                break;
-            }
-            next = chunk.spill;
-        }
-        Ok(())
     }
 }

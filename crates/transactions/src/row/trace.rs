@@ -1,5 +1,6 @@
 //! Reading a row's history for a write, to find what has become of the row that its snapshot shows.
 
+use crate::commit::knowledge::LATEST;
 use crate::row::cell::{Cell, Kind, Spill};
 use crate::row::read::Picked;
 use crate::row::request::{Expects, Request};
@@ -15,7 +16,7 @@ impl Requester<'_> {
             is_rekeyed = !is_seen && version.kind == Kind::Rekey;
             is_seen || is_rekeyed
         };
-        self.node.walk_history(history, is_last).await?;
+        self.node.walk_history(history, LATEST, is_last).await?;
         if is_rekeyed { Err(Error::ConcurrentUpdate) } else { Ok(()) }
     }
 
@@ -35,7 +36,7 @@ impl Requester<'_> {
             is_seen
         };
         if !(0..cell.versions.len()).any(|index| is_last(&cell, index)) {
-            self.node.walk_history(cell.spill, is_last).await?;
+            self.node.walk_history(cell.spill, LATEST, is_last).await?;
         }
         let Some(first_break) = first_break.filter(|_| existed) else { return Ok(Found::Absent) };
         let Request { tree, key, expects, .. } = self.request;

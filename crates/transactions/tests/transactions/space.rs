@@ -312,14 +312,17 @@ fn a_long_history_that_is_cached_is_not_walked_in_one_turn() {
             writer.commit().await.unwrap();
         }
         assert_eq!(old.get(1).await, Ok(Some(10)));
+        // A read takes shortcuts, but the search for what became of a deleted row takes none.
+        assert_eq!(writer.delete(1).await, WRITTEN);
+        writer.commit().await.unwrap();
         let turns = old.run(async |statement, tree| {
             let (key, mut turns) = (key(1), 0);
-            let mut reading = std::pin::pin!(statement.get(tree, &key, Sight::Snapshot));
+            let mut reading = std::pin::pin!(statement.lock(tree, &key, by_key(RowLock::Update)));
             let read = std::future::poll_fn(|cx| {
                 turns += 1;
                 reading.as_mut().poll(cx)
             });
-            assert_eq!(read.await?.map(|row| number(&row.value)), Some(10));
+            assert_eq!(read.await, Err(Error::ConcurrentUpdate));
             Ok(turns)
         });
         let turns = turns.await.unwrap();

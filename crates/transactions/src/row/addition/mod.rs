@@ -77,7 +77,7 @@ impl<'a> Pending<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slip<'a> {
     /// When it committed.
-    at: Timestamp,
+    pub at: Timestamp,
     /// The stamp of the first version that has it, or the commit that has overwritten it.
     pub until: Timestamp,
     /// Zero unless it is one setting, which has a slip of its own.

@@ -51,7 +51,7 @@ impl NodeState {
             // A spill is logged even if the cell is not stored, so only a lone adder makes one.
             if let Some(other) = cell.adders().find(|&xid| xid != by.0) {
                 return Admission::Full(other);
-            } else if cell.versions.len() > 1 && self.spill(tree, cell, 0) {
+            } else if cell.versions.len() > 1 && self.spill((tree, key), cell, 0) {
                 cell.encode_joining(joins_since, &mut encoded);
             }
             if encoded.len() > max {
@@ -82,10 +82,10 @@ impl NodeState {
             if cell.additions.len() == before {
                 return Ok(None);
             }
-            self.spill_some(tree, &mut cell);
+            self.spill_some((tree, key), &mut cell);
             cell.encode(&mut encoded);
             if encoded.len() > max {
-                if cell.versions.len() > 1 && !self.spill(tree, &mut cell, 0) {
+                if cell.versions.len() > 1 && !self.spill((tree, key), &mut cell, 0) {
                     return Ok(Some(Lack::VersionBlock));
                 }
                 // Signs may have taken the room that was left for this, and only keep a line fair.

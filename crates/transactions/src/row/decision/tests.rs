@@ -84,7 +84,14 @@ fn a_serialization_failure_depends_on_the_commit_that_caused_it() {
 fn a_spilled_change_of_key_is_left_to_be_read() {
     let share = request(Expects::Row, RowLock::KeyShare);
     let (block, last_break) = (BlockId(1), Timestamp(3));
-    let spill = Some(Spill { block, generation: 1, offset: 0, last_break, rekeyed: true });
+    let spill = Some(Spill {
+        block,
+        generation: 1,
+        offset: 0,
+        last_break,
+        rekeyed: true,
+        has_slips: false,
+    });
     let mut decision = Decision::new(&share, Isolation::RepeatableRead, standing);
     let found = decision.find(&Cell { spill, ..cell(&[stamped(Kind::Update, 12)]) });
     assert_eq!((found.unwrap(), decision.unread_rekeys), (committed(0, 12, false), spill));
