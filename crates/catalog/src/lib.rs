@@ -36,8 +36,9 @@ pub use postponed::RoleChange;
 pub use schema::*;
 pub use statistics::{ColumnStatistics, Survey, TableStatistics};
 pub use table::{
-    Backlog, Conflict, Edit, EntryEncoder, IndexExpressions, KeyRange, LockedRow, Missed, Modified,
-    Probe, Refused, RowKey, Rows, Scan, Sought, Tally, TreeBuilder, Wanted, key_prefix,
+    Backlog, Candidate, Conflict, Edit, EntryEncoder, IndexExpressions, KeyRange, LockedRow,
+    Missed, Modified, Probe, Refused, RowKey, Rows, Scan, Sought, Tally, TreeBuilder, Wanted,
+    key_prefix,
 };
 pub use temporary::{PG_TEMP, Temporary};
 pub use watch::{Changes, Definition};

@@ -5,6 +5,7 @@
 //! that leaves an index's columns alone never touches it. An entry is changed only by the holder
 //! of its row's lock.
 
+mod backfill;
 mod backlog;
 mod build;
 mod bulk;
@@ -16,12 +17,11 @@ mod scan;
 mod verify;
 mod write;
 
-use std::ops::Bound;
-
-use baton_transactions::{Approach, Direction, Found, Sight, Statement};
+use baton_transactions::{Approach, Found, Sight, Statement};
 use baton_values::{Context, Result, SqlError, Value, sql_error};
 use smallvec::SmallVec;
 
+pub use backfill::Candidate;
 pub use backlog::Backlog;
 pub use build::TreeBuilder;
 pub use bulk::Refused;
@@ -174,20 +174,6 @@ impl<'a> Rows<'a> {
     pub fn possible_bases(&self, key: &[u8]) -> Option<Vec<Vec<Value>>> {
         let values = self.statement.transaction().possible_bases(self.table.tree, key)?;
         values.iter().map(|value| layout::decode(self.table, value, Wanted::ALL).ok()).collect()
-    }
-
-    /// The keys of the last `count` rows before a key, from the highest down, in their latest state.
-    pub async fn keys_before(&self, before: Option<&RowKey>, count: usize) -> Result<Vec<RowKey>> {
-        let to = before.map_or(Bound::Unbounded, |key| Bound::Excluded(key.to_vec()));
-        let (tree, from) = (self.table.tree, Bound::Unbounded);
-        let mut scan = self.statement.scan(tree, from, to, Direction::Backward, Sight::Latest);
-        let mut keys = Vec::new();
-        while keys.len() < count
-            && let Some(entry) = scan.next().await.or_sql()?
-        {
-            keys.push(entry.key.into());
-        }
-        Ok(keys)
     }
 
     /// Brings here the leaf of `indexes[index]` where keys with these leading values start.

@@ -461,7 +461,13 @@ impl Rows<'_> {
             return Ok(());
         }
         // In a unique index that is still being built, the key may be another row's.
-        if index.state != crate::IndexState::Ready {
+        if index.state == IndexState::Building {
+            return self
+                .statement
+                .delete_and_touch(index.tree, &entry.key, &entry.value)
+                .await
+                .or_sql();
+        } else if index.state != IndexState::Ready {
             let held = self.statement.get(index.tree, &entry.key, Sight::Latest).await.or_sql()?;
             if held.is_none_or(|held| held.value != entry.value) {
                 return Ok(());

@@ -6,15 +6,19 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Index, IndexState, OrSqlError, Relation, RowKey, Rows, Table};
+use baton_catalog::{Candidate, Index, IndexState, OrSqlError, Relation, RowKey, Rows, Table};
+use baton_model::Timestamp;
 use baton_query::TableExpressions;
+use baton_spill::{Sorted, Sorter};
 use baton_transactions::{Approach, Isolation, RowLock, Sight, TableLock, Tree, Wait};
-use baton_values::{Oid, Result, SqlError, sql_error};
+use baton_values::{Oid, Result, SqlError, SqlState, Value, sql_error};
 
 use super::{Draft, Env};
 
-/// How many rows one transaction of a concurrent build locks and enters.
+/// How many rows one transaction of a concurrent build reads or enters.
 const BACKFILL_BATCH: usize = 1000;
+/// How many bytes of entries it sorts at a time. Each such round holds a snapshot, and passes over the index.
+const ROUND_BYTES: usize = 1 << 30;
 
 /// Leaves its last transaction, which removes the index, for the session to commit.
 pub(super) async fn retire(env: &Env, table: Oid, index: Oid) -> Result<()> {
@@ -70,9 +74,11 @@ fn dropped_meanwhile() -> SqlError {
 /// The index is published as `Announced` and then as `Building`, each time waiting for the writers
 /// that started before. So nobody adds an entry while there is a writer who would not remove it,
 /// and in the end each change of a row keeps that row's entry right. What is left are the rows that
-/// nobody has changed since. Each is entered under its own lock, so that it can't change meanwhile.
+/// nobody has changed since. Their entries are made from a snapshot, and inserted in sorted order. A
+/// writer leaves a trace at each key that a row gives up, so an entry whose key has none is still right. Any
+/// other row is entered under its own lock, so that it can't change meanwhile.
 ///
-/// Keys mostly rise, so the batches go down from the highest, and don't chase the new rows.
+/// Keys mostly rise, so the rounds go down from the highest, and don't chase the new rows.
 pub(super) struct Backfill<'e> {
     pub env: &'e Env,
     pub table: Oid,
@@ -119,28 +125,10 @@ impl Backfill<'_> {
             draft.save().await?;
         }
         self.outwait_writers().await?;
-        let (mut before, mut tree) = (None, None);
-        loop {
-            let (table, at) = self.next_transaction(TableLock::RowShare).await?;
-            // A rewrite of the table has filled the index, and changed the keys.
-            if tree.replace(table.tree).is_some_and(|before| before != table.tree) {
-                break;
-            }
-            let mut keys = Rows::new(&table, &env.statement())
-                .keys_before(before.as_ref(), BACKFILL_BATCH)
-                .await?;
-            let Some(last) = keys.last() else { break };
-            before = Some(last.clone());
-            let is_last = keys.len() < BACKFILL_BATCH;
-            keys.reverse();
-            // Waiting for one row while holding others could deadlock with a writer.
-            for busy in self.enter(&table, at, keys, Wait::SkipLocked).await? {
-                let (table, at) = self.next_transaction(TableLock::RowShare).await?;
-                self.enter(&table, at, vec![busy], Wait::Block).await?;
-            }
-            if is_last {
-                break;
-            }
+        let rows = self.next_transaction(TableLock::RowShare).await?.0.tree;
+        let mut before = None;
+        while let Some(next) = Box::pin(self.round(rows, before)).await? {
+            before = Some(next);
         }
         let (table, at) = self.next_transaction(TableLock::ShareUpdateExclusive).await?;
         if !matches!(table.indexes[at].state, IndexState::Building | IndexState::Ready) {
@@ -150,6 +138,90 @@ impl Backfill<'_> {
         draft.table.indexes[at].state = IndexState::Ready;
         draft.table.indexes[at].complete_since = Some(env.statement().snapshot().await.or_sql()?);
         draft.save().await
+    }
+
+    /// Enters rows of this tree that lie before a key. Returns where to go on, if any are left.
+    async fn round(&self, rows: Tree, mut before: Option<RowKey>) -> Result<Option<RowKey>> {
+        let env = &**self.env;
+        // A rewrite of the table has filled the index, and changed the keys.
+        let next_batch = async || {
+            let found = self.next_transaction(TableLock::RowShare).await;
+            found.map(|found| Some(found).filter(|(table, _)| table.tree == rows))
+        };
+        // The statement keeps the writers' traces from being pruned, even once its transaction has ended.
+        let holder = env.statement();
+        let snapshot = holder.snapshot().await.or_sql()?;
+        let (mut sorter, mut bytes) = (Sorter::new(&[]), 0);
+        while bytes < ROUND_BYTES {
+            let Some((table, at)) = next_batch().await? else { return Ok(None) };
+            let statement = env.transaction().statement_as_of(snapshot).await.or_sql()?;
+            let (reader, expressions) =
+                (Rows::new(&table, &statement), TableExpressions::bind(env, &table).await?);
+            let (found, next) = match reader
+                .candidates(at, (before.as_ref(), BACKFILL_BATCH), &expressions)
+                .await
+            {
+                // The snapshot has grown too old, so a new round goes on from here.
+                Err(error)
+                    if error.state == SqlState::SERIALIZATION_FAILURE && before.is_some() =>
+                {
+                    break;
+                }
+                read => read?,
+            };
+            for Candidate { row, key, value } in found {
+                bytes += row.len() + key.len() + value.len();
+                let fields = [&key[..], &value, &row].map(Value::from);
+                sorter.push(env, &fields[..1], fields.iter()).await?;
+            }
+            before = next;
+            if before.is_none() {
+                break;
+            }
+        }
+        let mut sorted = sorter.finish(env).await?;
+        sorted.next(env).await?;
+        while sorted.has_row() {
+            let Some((table, at)) = next_batch().await? else { return Ok(None) };
+            let doubtful = self.insert_sorted(&table.indexes[at], &mut sorted, snapshot).await?;
+            if doubtful.is_empty() {
+                continue;
+            }
+            let Some((table, at)) = next_batch().await? else { return Ok(None) };
+            // Waiting for one row while holding others could deadlock with a writer.
+            for busy in self.enter(&table, at, doubtful, Wait::SkipLocked).await? {
+                let Some((table, at)) = next_batch().await? else { return Ok(None) };
+                self.enter(&table, at, vec![busy], Wait::Block).await?;
+            }
+        }
+        Ok(before)
+    }
+
+    /// Inserts the next batch of entries. Returns the rows of those that may be out of date.
+    async fn insert_sorted(
+        &self,
+        index: &Index,
+        sorted: &mut Sorted,
+        snapshot: Timestamp,
+    ) -> Result<Vec<RowKey>> {
+        let (statement, mut doubtful) = (self.env.statement(), Vec::new());
+        // Another statement may have rebuilt it meanwhile.
+        let has_traces = (index.state, index.tree) == (IndexState::Building, self.tree);
+        for _ in 0..BACKFILL_BATCH {
+            let [key, value, row] = &*sorted.row()? else { unreachable!("it has three fields") };
+            let (key, value) = (key.as_bytes(), value.as_bytes());
+            if !has_traces
+                || key.is_empty()
+                || !statement.insert_untouched(index.tree, key, value, snapshot).await.or_sql()?
+            {
+                baton_host::rare!("sql: a backfill locks a row");
+                doubtful.push(row.as_bytes().into());
+            }
+            if !sorted.next(&**self.env).await? {
+                break;
+            }
+        }
+        Ok(doubtful)
     }
 
     /// Commits, and waits for the writers that may not have seen that commit.

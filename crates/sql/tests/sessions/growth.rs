@@ -1,6 +1,7 @@
 //! Costs that must not grow with a table, its history or a crowd. Each test counts work, or round trips
 //! by the simulated clock.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use baton_host::{now, sleep};
@@ -137,4 +138,50 @@ async fn report_on(node: &Node) -> Connection {
 #[test]
 fn an_old_snapshot_reads_little_of_a_rows_history() {
     catches("shortcut-passes-its-snapshot", read_old_snapshots);
+}
+
+async fn build_beside_a_writer() {
+    let node = Cluster::with_large_journal().start_node(1).await;
+    let (mut builder, mut writer) = (node.connect().await, node.connect().await);
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int);
+        INSERT INTO t SELECT g, g * 7919 % 20011 FROM generate_series(1, 20000) g";
+    builder.run(schema).await;
+    for (round, kind) in [(1, ""), (2, "UNIQUE")] {
+        let (locked, is_built) = (times_reached("sql: a backfill locks a row"), Cell::new(false));
+        let building = async {
+            builder.run(&format!("CREATE {kind} INDEX CONCURRENTLY ON t (n)")).await;
+            is_built.set(true);
+        };
+        let writing = async {
+            let mut changed = 0;
+            while !is_built.get() {
+                // One row takes the key that another has given up.
+                let id = 5000 * round + changed;
+                writer
+                    .run(&format!(
+                        "WITH gone AS (DELETE FROM t WHERE id = {id} RETURNING n)
+                    UPDATE t SET n = (TABLE gone) WHERE id = {id} + 1"
+                    ))
+                    .await;
+                changed += 2;
+            }
+            changed
+        };
+        let ((), changed) = futures::join!(building, writing);
+        assert_eq!(node.check_indexes().await, [""; 0]);
+        assert!((1..=changed).contains(&(times_reached("sql: a backfill locks a row") - locked)));
+    }
+}
+
+#[test]
+fn a_concurrent_build_locks_only_the_rows_that_change_meanwhile() {
+    catches("missing-entry-leaves-no-trace", build_beside_a_writer);
+}
+
+fn catches<F: Future<Output = ()> + 'static>(bug: &str, story: fn() -> F) {
+    baton_simhost::run(1, story());
+    let config =
+        baton_simhost::Config { planted: Some(bug.into()), ..baton_simhost::Config::new(1) };
+    let planted = std::panic::catch_unwind(|| drop(baton_simhost::run_with(config, story())));
+    assert!(planted.is_err(), "{bug} went unnoticed");
 }

@@ -3,13 +3,15 @@
 //! A key that has no cell has no rival and no history, so its insert is only an intent in a new
 //! cell. Such rows go into a leaf together. Any other row takes the ordinary path.
 
+use baton_model::Timestamp;
 use baton_tree::{Run, Tree};
 use futures::future::join_all;
 
-use crate::row::cell::{Author, Body, Kind, Version};
+use crate::row::cell::{Author, Body, Kind, VERSION_OVERHEAD, Version};
 use crate::row::fit::max_inline;
+use crate::row::request::{Base, Edit, Expects, Request};
 use crate::spans::{Span, successor};
-use crate::{Inserted, Isolation, Result, Statement};
+use crate::{Inserted, Isolation, Result, RowLock, Statement};
 
 /// How many leaves a statement that writes many rows fetches side by side.
 pub const LEAVES_AT_ONCE: usize = 64;
@@ -33,6 +35,59 @@ impl Statement {
         let fetch = async |(tree, key)| drop(connection.node().forest().write(tree, key).await);
         let lacking = keys.filter(|&(tree, key)| self.lacks_leaf(tree, key));
         connection.interruptible(join_all(lacking.map(&fetch))).await.map(drop)
+    }
+
+    /// Inserts a key that nobody has written since the snapshot `since`, and that had no cell then. False
+    /// if that is in doubt. It waits for no transaction.
+    pub async fn insert_untouched(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        value: &[u8],
+        since: Timestamp,
+    ) -> Result<bool> {
+        let transaction = self.transaction();
+        let (connection, forest) = (transaction.connection(), transaction.node().forest());
+        if value.len() > max_inline(forest.limits())
+            || forest.limits().check(key, value.len() + VERSION_OVERHEAD).is_err()
+        {
+            return Ok(false);
+        }
+        transaction.pace_writes(key.len() + value.len()).await?;
+        let (author, step, mut cell) = (
+            Author::Intent(transaction.xid()?),
+            transaction.0.boundaries.borrow().current(),
+            Vec::new(),
+        );
+        Version { kind: Kind::Insert, author, step, body: Body::Whole(value.into()) }
+            .encode(&mut cell);
+        loop {
+            let mut leaf = connection.interruptible(forest.write(tree, key)).await??;
+            transaction.check_running()?;
+            if leaf.get(key).is_some() || leaf.pruned() > since {
+                return Ok(false);
+            } else if leaf.put(key, &cell).is_ok() {
+                transaction.0.has_changed_rows.set(true);
+                transaction.note_write(tree, key, &leaf, false);
+                return Ok(true);
+            }
+            drop(leaf);
+            connection.interruptible(forest.make_room(tree, key, cell.len())).await??;
+        }
+    }
+
+    /// Deletes a key if it has this value. Either way, [`Self::insert_untouched`] will refuse the key for
+    /// any snapshot that is older than this transaction's commit.
+    pub async fn delete_and_touch(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<()> {
+        let decide = |base: Option<Base<'_>>| {
+            Ok(match base {
+                Some(other) if other.value != value => Edit::Lock,
+                None if baton_host::planted!("missing-entry-leaves-no-trace") => Edit::Leave,
+                _ => Edit::Write(Kind::Delete, Default::default()),
+            })
+        };
+        let request = Request::new(tree, key, Expects::Anything, RowLock::Update);
+        self.transaction().write(request, decide).await.map(drop)
     }
 
     /// Does what [`Statement::insert`] would for each row in turn, fastest if the keys ascend, and
