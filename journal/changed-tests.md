@@ -239,6 +239,8 @@ Read, and not run, by a model that wrote none of these changes.
 | sessions `pipelines_that_add_twice_to_a_row_do_not_deadlock` | Either pipeline may now be the one that succeeds. They overlap, so both orders are right. |
 | sessions `give_and_take` | Neither pipeline may get an error. Both now test their conditions before either commits. |
 | transactions `additions` | A refusal names its reason. |
+| sessions `build_beside_writers` | A mere lock no longer stops a build, so an open update of the indexed column stops it half-way. |
+| sessions `a_concurrent_build_makes_no_free_row_look_locked_and_still_holds_up_its_change` | A build now locks only rows that have changed, so the set-up changes them. The assertions are the same. |
 | transactions `a_long_history_that_is_cached_is_not_walked_in_one_turn` | A read no longer walks far, so it counts the turns of a lock that traces the row, with the same bound. |
 | `protocol.rs`, and `errors.rs` and `code.rs` in `syntax` | They expected `0A000` for `LISTEN`, `NOTIFY`, temporary tables and `CREATEDB`, which now work. Other refused statements took their places, and `code.rs` checks what is parsed. | Meant to be as strict. Only its author has checked. |
 | `tests/cli/definitions/questions.sql` | It leaves out the new built-in role `pg_database_owner`, and lists every stored role as before. | Meant to be as strict. Only its author has checked. |

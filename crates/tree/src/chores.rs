@@ -23,6 +23,8 @@ use crate::split::Link;
 use crate::{Forest, Result, Tree, TreeError};
 
 const MAX_WAITING: usize = 16_384;
+/// So many leaves have several parents.
+const LONG_QUEUE: usize = 512;
 /// Several repairs run at once, so that a parent held by a dead node delays few others.
 const REPAIRERS: usize = 16;
 /// How long a missing link is left to the node that made it. Every node that passes would otherwise
@@ -70,15 +72,26 @@ impl<T> Default for Queue<T> {
 }
 
 impl<T> Queue<T> {
-    fn push(&self, block: BlockId, chore: T) {
-        self.push_within(MAX_WAITING, block, chore);
+    /// Says whether it was added.
+    fn push(&self, block: BlockId, chore: T) -> bool {
+        self.push_within(MAX_WAITING, block, chore)
     }
 
-    fn push_within(&self, limit: usize, block: BlockId, chore: T) {
+    fn push_within(&self, limit: usize, block: BlockId, chore: T) -> bool {
         let mut waiting = self.waiting.lock();
-        if waiting.chores.len() < limit && waiting.blocks.insert(block) {
+        let is_added = waiting.chores.len() < limit && waiting.blocks.insert(block);
+        if is_added {
             waiting.chores.push_back((block, chore));
             self.added.notify_one();
+        }
+        is_added
+    }
+
+    /// Nodes that scan the same empty leaves would otherwise all merge under the same parent at once.
+    fn shuffle_last(&self) {
+        let chores = &mut self.waiting.lock().chores;
+        if chores.len() > LONG_QUEUE {
+            chores.swap(chores.len() - 1, baton_host::random_u64() as usize % chores.len());
         }
     }
 
@@ -202,7 +215,10 @@ impl Forest {
     ) {
         let is_alone = leaf.low().is_empty() && leaf.right().is_none();
         if !is_alone {
-            self.0.chores.merges.push(id, (tree, leaf.low().to_vec()));
+            let merges = &self.0.chores.merges;
+            if merges.push(id, (tree, leaf.low().to_vec())) {
+                merges.shuffle_last();
+            }
         }
     }
 

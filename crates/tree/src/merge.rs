@@ -1,7 +1,8 @@
 //! Merging a sparse node with a neighbour under the same parent.
 //!
-//! A merge is one record over the parent, both children and the reserve. The right child goes, so
-//! no node's low fence ever changes, and the leftmost node of a level stays for the tree's life.
+//! A merge is one record over the parent, both children and the reserve. The right child goes, with
+//! any empty leaves after it that are at hand. So no node's low fence ever changes, and the
+//! leftmost node of a level stays for the tree's life.
 
 use std::ops::Deref;
 
@@ -50,7 +51,7 @@ impl Forest {
             drop(node);
             let parent = self.find(tree, level + 1, target, &read).await?;
             let index = parent.entry_for(target);
-            if level == 0 && std::env::var_os("NOFETCH").is_none() {
+            if level == 0 {
                 self.fetch_empty_leaves(&parent, index).await;
             }
             let rights = [index, index + 1].into_iter();
@@ -112,18 +113,36 @@ impl Forest {
         if !is_worth_merging(&left, &right) {
             return Ok(Attempt::Declined);
         }
-        left.set_right(right.right().zip(right.high()));
-        left.add_all(left.len(), (0..right.len()).map(|at| (right.full_key(at), right.value(at))));
-        if level > 0 {
-            left.note_reshaped();
-        } else if !baton_host::planted!("rule-21-merge-forgets-pruned-mark") {
-            left.raise_mark(right.pruned());
-        }
-        parent.cut(index..index + 1);
-        parent.note_reshaped();
+        absorb(&mut left, &right);
         reserve.free(&mut right.0);
-        BlockMut::finish_together([parent.0, left.0, right.0, reserve.0]);
+        // Other nodes may be waiting for the parent, so each turn with it takes all the empty leaves at hand.
+        let mut freed = vec![right.0];
+        while level == 0
+            && freed.len() < LEAVES_AT_ONCE.min(parent.len() - index)
+            && reserve.room() > 0
+            && let Some(id) = left.right().filter(|&id| id == parent.child(index + freed.len()))
+            && let Some(mut next) = self.cache().try_write(id).map(Node)
+            && next.is_bare()
+            && is_worth_merging(&left, &next)
+        {
+            absorb(&mut left, &next);
+            reserve.free(&mut next.0);
+            freed.push(next.0);
+        }
+        parent.cut(index..index + freed.len());
+        parent.note_reshaped();
+        BlockMut::finish_together([parent.0, left.0, reserve.0].into_iter().chain(freed));
         Ok(Attempt::Merged)
+    }
+}
+
+fn absorb(left: &mut Node<BlockMut>, right: &Node<BlockMut>) {
+    left.set_right(right.right().zip(right.high()));
+    left.add_all(left.len(), (0..right.len()).map(|at| (right.full_key(at), right.value(at))));
+    if left.level() > 0 {
+        left.note_reshaped();
+    } else if !baton_host::planted!("rule-21-merge-forgets-pruned-mark") {
+        left.raise_mark(right.pruned());
     }
 }
 

@@ -100,7 +100,7 @@ impl<B: Deref<Target = [u8]>> List<B> {
         IDS + 8 * self.len()
     }
 
-    fn room(&self) -> usize {
+    pub fn room(&self) -> usize {
         list_capacity(self.0.len()) - self.len()
     }
 }

@@ -1,6 +1,7 @@
 //! DDL, privileges and locks, as sessions on other nodes meet them.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use baton_sql::Request::Sync;
 use futures::future::join;
@@ -188,13 +189,18 @@ fn build_beside_writers(setup: &[&'static str], build: &'static str, tag: &'stat
         with_two(seed, async move |nodes, a, b| {
             a.run("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t SELECT n, n FROM generate_series(1, 3000) n").await;
             a.run(&setup).await;
-            // The build can't pass this row, so for a while it is certainly half done.
-            let mut blocker = nodes[2].connect().await;
-            blocker.run("BEGIN; SELECT FROM t WHERE k = 1501 FOR UPDATE").await;
+            let (mut blocker, mut stager) = (nodes[2].connect().await, nodes[2].connect().await);
+            let let_it_go_on = || baton_host::sleep(Duration::from_millis(300));
             // This writer knows nothing of the index.
             b.run("BEGIN; INSERT INTO t VALUES (0, 0), (5000, 5000)").await;
-            a.start_waiting(build).await;
+            a.send([query(build)]);
+            let_it_go_on().await;
+            stager.run("BEGIN; LOCK t IN ROW EXCLUSIVE MODE").await;
             b.run("COMMIT").await;
+            let_it_go_on().await;
+            // The build can't pass this row, so for a while it is certainly half done.
+            blocker.run("BEGIN; UPDATE t SET v = -v WHERE k = 1501").await;
+            stager.run("COMMIT").await;
             let built = Cell::new(false);
             let build = async {
                 assert_eq!(a.answer().await, tag);
@@ -216,10 +222,11 @@ fn build_beside_writers(setup: &[&'static str], build: &'static str, tag: &'stat
                         blocker.run("COMMIT").await;
                     }
                 }
-                assert!(writes >= 100, "the build passed a locked row");
+                writes
             };
-            join(build, write).await;
+            let ((), writes) = join(build, write).await;
             assert_eq!(nodes[2].check_indexes().await, [""; 0]);
+            assert!(writes >= 100, "the build passed a locked row");
         });
     }
 }

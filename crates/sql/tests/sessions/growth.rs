@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use baton_host::{now, sleep};
 use baton_simhost::{Delay, times_reached};
+use futures::future::join_all;
 
 use crate::harness::*;
 
@@ -184,4 +185,36 @@ fn catches<F: Future<Output = ()> + 'static>(bug: &str, story: fn() -> F) {
         baton_simhost::Config { planted: Some(bug.into()), ..baton_simhost::Config::new(1) };
     let planted = std::panic::catch_unwind(|| drop(baton_simhost::run_with(config, story())));
     assert!(planted.is_err(), "{bug} went unnoticed");
+}
+
+#[test]
+fn a_queue_sheds_its_old_leaves_soon_after_a_report_while_every_node_scans_them() {
+    run_far_apart(async {
+        let cluster = Cluster::with_large_journal();
+        let nodes = join_all([1, 2, 3].map(|id| cluster.start_node(id))).await;
+        let mut session = nodes[0].connect().await;
+        let schema = "CREATE TABLE t (id int PRIMARY KEY, body text);
+            INSERT INTO t SELECT generate_series(1, 6000), repeat('x', 1800)";
+        session.run(schema).await;
+        let report = report_on(&nodes[2]).await;
+        session.run("DELETE FROM t WHERE id < 6000").await;
+        let is_over = Cell::new(false);
+        let consume = async |node: &Node| {
+            let mut consumer = node.connect().await;
+            while !is_over.get() {
+                assert_eq!(consumer.ask("SELECT min(id) FROM t").await, "6000, SELECT 1");
+                sleep(5 * ROUND_TRIP).await;
+            }
+        };
+        let end_report = async {
+            sleep(250 * ROUND_TRIP).await;
+            drop(report);
+            sleep(750 * ROUND_TRIP).await;
+            is_over.set(true);
+            session.ask("SELECT pg_relation_size('t') / 8192").await
+        };
+        let (_, size) = futures::join!(join_all(nodes.iter().map(consume)), end_report);
+        let left: u32 = size.replace(", SELECT 1", "").parse().unwrap();
+        assert!(left < 50, "{left} of 1,500 leaves are left");
+    });
 }

@@ -73,6 +73,8 @@ fn a_concurrent_build_makes_no_free_row_look_locked_and_still_holds_up_its_chang
         second.run(write).await;
         first.run("COMMIT").await;
         baton_host::sleep(Duration::from_millis(100)).await;
+        // It locks only the rows whose keys have been written meanwhile.
+        first.run(&"UPDATE job SET code = -code WHERE id < 3;".repeat(2)).await;
         first.run("BEGIN; INSERT INTO job VALUES (4, 3)").await;
         second.run("COMMIT").await;
         baton_host::sleep(Duration::from_millis(100)).await;

@@ -10,7 +10,8 @@ use crate::row::read::Reader;
 use crate::spans::{Key, Span, successor};
 use crate::{Direction, Error, Result, Sight, Statement};
 
-const LITTER_BEFORE_A_PAUSE: usize = 64;
+/// How many entries' writers are asked about along with the one in hand.
+const LOOK_AHEAD: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Entry<'a> {
@@ -36,9 +37,6 @@ pub struct Scan {
     covered: Option<Span>,
     /// The current value, if it doesn't lie whole in the leaf.
     value: Vec<u8>,
-    /// How many leaves in a row have had nothing but what is waiting to be cleared away.
-    litter_run: usize,
-    has_found: bool,
 }
 
 impl Statement {
@@ -73,8 +71,6 @@ impl Statement {
             entries: 0..0,
             covered: None,
             value: Vec::new(),
-            litter_run: 0,
-            has_found: false,
         }
     }
 }
@@ -112,7 +108,6 @@ impl Scan {
                 }
             }
         };
-        self.has_found = true;
         let (key, stored) = self.leaf.as_ref().expect("a leaf").entry(index);
         let value = within.map_or(&self.value[..], |range| &stored[range]);
         Ok(Some(Entry { key, value, committed }))
@@ -165,21 +160,9 @@ impl Scan {
             Some(reader) => reader,
             none => none.insert(self.statement.reader(self.sight).await?),
         };
+        self.leaf = None;
         let covered = self.covered.take();
         let is_first = covered.is_none();
-        let is_litter = self.leaf.take().is_some_and(|leaf| leaf.is_empty() || reader.saw_litter);
-        self.litter_run = if is_litter && !self.has_found { self.litter_run + 1 } else { 0 };
-        self.has_found = false;
-        if self.litter_run == LITTER_BEFORE_A_PAUSE
-            && let Some(ms) = std::env::var_os("PAUSE")
-        {
-            self.litter_run = 0;
-            connection
-                .interruptible(baton_host::sleep(std::time::Duration::from_millis(
-                    ms.to_str().unwrap().parse().unwrap(),
-                )))
-                .await?;
-        }
         if std::mem::take(&mut reader.saw_litter) {
             node.sweeper.sweep_soon(covered);
         }
