@@ -48,6 +48,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Homes for hot leaves, on 16 machines](placement.md)
 - [Posts](posts.md)
 - [Additions](additions.md)
+- [Costs that grew too fast](growing-costs.md)
 - [Reservable columns, and running a tail again](reservable.md)
 - [Where a transaction's time goes](processor-time.md)
 - [Our own codec for the PostgreSQL protocol](protocol.md)

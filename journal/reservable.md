@@ -22,6 +22,10 @@ By the simulator's clock, with round trips of 2.5 ms, 8 nodes, 200,000 accounts 
 | The same, with a foreign key to the hot account | 6,846 | 11.7 |
 | 800 clients, which fill the cell | 13,794 | 23.2 |
 
+With 800 clients and 800,000 accounts, the hot account came first in every payment, or in half of them. That gave 12,294 and 13,728, and 17,208 and 17,498 once additions were [folded in any order](folding.md).
+**So one row stays short of 20,000 a second at 2.5 ms.** Its rate is its cell's room over an addition's stay, and so should reach that at 2.1 ms. More would take a denser encoding, or room outside the cell.
+An addition with a condition or a set column takes about twice the room. A post costs its holder a pass over the cell, whose time was not measured by itself.
+
 ## Decisions
 
 **The holder only says which of three cases it is.** It knows bounds, but not which constraint they came from. If an addition can never hold, its sender reads the row and runs the statement's own expressions on that.
