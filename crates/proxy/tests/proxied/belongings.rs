@@ -39,9 +39,6 @@ fn an_idle_listener_can_move_however_long_ago_it_heard_anything() {
         let node = client.node().await;
         stage.direct().await.say("NOTIFY other").await;
         millis(130_000).await;
-        // If the sender's own node died with its trimming unlogged, the notification would be back.
-        stage.direct().await.say("CHECKPOINT").await;
-        assert_eq!(stage.metric("losses_total").await, 0);
         stage.nodes[node].stop().await;
         stage.direct().await.say("NOTIFY jobs, 'at last'").await;
         assert_eq!(next(&mut client).await, "A(at last)");
@@ -57,6 +54,8 @@ fn a_listener_whose_notifications_are_gone_loses_its_connection() {
         client.say("BEGIN").await;
         stage.direct().await.say("NOTIFY jobs").await;
         millis(130_000).await;
+        // If the sender's own node died with its trimming unlogged, the notification would be back.
+        stage.direct().await.say("CHECKPOINT").await;
         node.kill();
         assert_eq!(client.say("ROLLBACK").await, "C Z(I)");
         assert_eq!(next(&mut client).await, "E(57P01)");

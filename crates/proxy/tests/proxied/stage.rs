@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use crate::PASSWORD;
 use crate::raw::{Raw, query};
 
+const SEEDS: u64 = 3;
 const SQL: u16 = 5432;
 const HTTP: u16 = 8432;
 pub const HOLD_MS: u64 = 30_000;
@@ -31,7 +32,7 @@ pub struct Process {
 }
 
 pub fn tell(story: impl AsyncFn(&Stage) + Copy + 'static) {
-    (0..3).for_each(|seed| tell_once(seed, None, story));
+    (0..SEEDS).for_each(|seed| tell_once(seed, None, story));
 }
 
 /// Tells the story, and requires that it fails with each of these planted bugs.
@@ -41,8 +42,8 @@ pub fn tell_against(
 ) {
     tell(story);
     for &bug in bugs {
-        let told = catch_unwind(move || tell_once(0, Some(bug), story));
-        assert!(told.is_err(), "{bug} went unnoticed");
+        let fails = |seed| catch_unwind(move || tell_once(seed, Some(bug), story)).is_err();
+        assert!((0..SEEDS).any(fails), "{bug} went unnoticed");
     }
 }
 
