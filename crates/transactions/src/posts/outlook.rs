@@ -37,17 +37,27 @@ pub struct Outlook {
 impl Transaction {
     /// Call this before the pipeline gathers its leaves, and again if the plan may have changed
     /// meanwhile. It then stops waiting for the leaves that it can post to.
+    ///
+    /// A row stays foreseen, though its home may no longer be found. Its leaf has not been fetched, so a
+    /// pipeline that forgot it would think that it could dash, and would lock a hot row.
     pub fn set_course(&self, may_post: bool) {
         let mut outlook = self.0.outlook.borrow_mut();
         (outlook.may_post, outlook.revision) = (may_post, outlook.revision + 1);
-        outlook.foreseen.clear();
+        if planted!("rerouted-pipeline-forgets-its-additions") {
+            outlook.foreseen.clear();
+        }
     }
 
     /// Call this for each update of the tail after [`Self::set_course`], and again after
     /// [`Self::begin_tail`].
     pub fn foresee(&self, tree: Tree, key: &[u8]) {
         let mut outlook = self.0.outlook.borrow_mut();
-        if self.node().placement_of(tree, key).map_or(outlook.is_in_tail, |it| it.takes_additions) {
+        if !is_among(&outlook.foreseen, tree, key)
+            && self
+                .node()
+                .placement_of(tree, key)
+                .map_or(outlook.is_in_tail, |it| it.takes_additions)
+        {
             outlook.foreseen.push((tree, key.into()));
         }
     }

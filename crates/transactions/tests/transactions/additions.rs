@@ -332,3 +332,20 @@ fn more_additions_than_a_cell_holds_wait_for_room_and_take_no_lock() {
         assert_eq!((holder.balance().await, sender.statistics().refused_posts), (1600, 0));
     });
 }
+
+#[test]
+fn a_pipeline_that_has_left_a_leaf_unfetched_still_adds_once_that_has_lost_its_home() {
+    catches(&["rerouted-pipeline-forgets-its-additions"], async |cluster| {
+        let Parties { sender, third, .. } = hot_row(&cluster).await;
+        let route = |client: &Client| {
+            client.run(async |statement, tree| {
+                statement.transaction().set_course(true);
+                statement.transaction().foresee(tree, &key(HOT));
+                Ok(statement.transaction().foresees_additions())
+            })
+        };
+        assert_eq!(route(&sender).await, Ok(true));
+        sleep(millis(20_000)).await;
+        assert_eq!([route(&third).await, route(&sender).await], [Ok(false), Ok(true)]);
+    });
+}
