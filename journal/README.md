@@ -90,3 +90,5 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Several databases](databases.md)
 - [Rehearsing an upgrade, and replacing the secret](rehearsing-upgrades.md)
 - [Checking an earlier release's rows beside the clients](upgrading-beside-clients.md)
+- [GIN](gin.md)
+- [Six real applications](real-applications.md)

@@ -9,7 +9,7 @@ use baton_transactions::{Direction, Error, Sight, Statement};
 use baton_values::{Result, Value, decode_whole_row, encode_key, sql_error};
 
 use super::inverted::{Matches, Sought};
-use super::long::Entries;
+use super::long::{Entries, is_long};
 use super::{RowKey, Wanted, layout};
 use crate::{Index, OrSqlError, Table, to_sql_error};
 
@@ -139,6 +139,27 @@ impl Scan {
                 Some(Matches::new(table, statement, table.indexes[index].tree, sought));
         }
         scan
+    }
+
+    /// For a [search](Self::search): a scan of all the table's rows after the one that it gave last.
+    /// `None` if it reads them all anyway, or if that row's key is not stored whole.
+    pub fn all_that_follow(&self) -> Option<Self> {
+        let Lookups { statement, sight, .. } =
+            self.lookups.as_deref().filter(|_| !is_long(&self.key))?;
+        let (table, keys) = (self.table.clone(), [&self.key[..], &[0]].concat()..vec![0xFF; 9]);
+        let entries =
+            Entries::new(&table, statement, table.tree, Some(keys), Direction::Forward, *sight);
+        Some(Self { table, entries, wanted: self.wanted, key: RowKey::new(), lookups: None })
+    }
+
+    /// Has a search go on after the last row of [such a scan](Self::all_that_follow), if it can.
+    pub fn catch_up_with(&mut self, other: &Self) -> bool {
+        let Some(lookups) = self.lookups.as_mut().filter(|_| !is_long(&other.key)) else {
+            return false;
+        };
+        lookups.fetched.retain(|(key, _)| *key > other.key);
+        lookups.matches.as_mut().expect("it is a search").skip_through(&other.key);
+        true
     }
 
     /// Says how many rows the caller will probably take, as from a `LIMIT`.

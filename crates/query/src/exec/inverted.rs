@@ -7,6 +7,13 @@ use super::Cx;
 use super::scan::{Sieve, wanted_columns};
 use crate::plan::{IndexPath, IndexProbe, Scan};
 
+/// Where most rows match, reading the table beats looking each one up. So a search now and then tries
+/// this many rows in a run, and goes on that way for as long as enough of them match.
+const RUN: usize = 64;
+const ENOUGH: usize = RUN / 4;
+/// It finds at most this many rows between two tries.
+const LONGEST_PAUSE: usize = 4096;
+
 impl<'a> Cx<'a> {
     /// The index may give rows that fail the path's conditions, so each is tested.
     pub(super) async fn search(
@@ -27,8 +34,16 @@ impl<'a> Cx<'a> {
         let mut rows = catalog::Scan::search(table, self.statement(), path.index, sought, wanted);
         expected.into_iter().for_each(|expected| rows.expect_rows(expected));
         let mut row = vec![Value::Null; table.columns.len()];
-        while rows.next_into(&mut row).await? {
-            self.take_row(scan, columns.iter().copied(), &mut row, rows.key());
+        // The conditions might fail for a row that a partial index leaves out.
+        let may_run = table.indexes[path.index].predicate.is_none();
+        let (mut run, mut until_try, mut pause, mut read, mut matched) =
+            (None::<Box<catalog::Scan>>, RUN, RUN, 0, 0);
+        loop {
+            let source = run.as_deref_mut().unwrap_or(&mut rows);
+            if !source.next_into(&mut row).await? {
+                return Ok(());
+            }
+            self.take_row(scan, columns.iter().copied(), &mut row, source.key());
             let passes = self.holds(&path.conditions).await?
                 || baton_host::planted!("inverted-index-is-trusted");
             if passes && sieve()? {
@@ -36,7 +51,20 @@ impl<'a> Cx<'a> {
             } else {
                 self.step().await?;
             }
+            if let Some(running) = &run {
+                (read, matched) = (read + 1, matched + usize::from(passes));
+                if read % RUN == 0
+                    && std::mem::take(&mut matched) < ENOUGH
+                    && rows.catch_up_with(running)
+                {
+                    run = None;
+                }
+            } else if until_try > 0 {
+                until_try -= usize::from(may_run);
+            } else {
+                pause = LONGEST_PAUSE.min(2 * pause);
+                (run, until_try) = (rows.all_that_follow().map(Box::new), pause);
+            }
         }
-        Ok(())
     }
 }

@@ -211,3 +211,25 @@ fn a_row_with_too_many_items_is_refused_and_can_be_deleted() {
         assert_eq!(session.ask("DELETE FROM t").await, "DELETE 1");
     });
 }
+
+#[test]
+fn no_row_is_lost_or_repeated_where_matches_turn_dense_or_sparse() {
+    with_session(async |session| {
+        for key in ["PRIMARY KEY", ""] {
+            let fill = format!(
+                "DROP TABLE IF EXISTS t; CREATE TABLE t (id text {key}, n int, tags int[]);
+                CREATE INDEX ON t USING gin (tags);
+                INSERT INTO t SELECT 10000 + n || repeat('k', 2000 * (n % 7 = 0)::int), n,
+                    ARRAY[n / 700 % 2, 10 + n % 9] FROM generate_series(1, 6000) n"
+            );
+            session.run(&fill).await;
+            for condition in ["@> '{0}'", "@> '{1}'", "&& '{0,13}'", "&& '{0,1}'", "@> '{11}'"] {
+                let found = format!("SELECT n FROM t WHERE (tags {condition})");
+                let sql = format!(
+                    "SELECT ARRAY({found} ORDER BY n) = ARRAY({found}::int = 1 ORDER BY n)"
+                );
+                assert_eq!(session.ask(&sql).await, "t, SELECT 1", "{key} {condition}");
+            }
+        }
+    });
+}

@@ -128,6 +128,13 @@ impl Matches {
         }
     }
 
+    pub fn skip_through(&mut self, key: &RowKey) {
+        if *key >= self.from {
+            self.from.clone_from(key);
+            self.from.push(0);
+        }
+    }
+
     /// The next row's key in its table's tree.
     pub async fn next(&mut self) -> Result<Option<RowKey>> {
         let (mut agreeing, mut turn) = (0, 0);
