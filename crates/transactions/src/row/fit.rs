@@ -83,7 +83,8 @@ impl Attempt<'_> {
         let is_crowded = cell.is_crowded(limits, key);
         match cell.versions.first().map_or(0, |new| new.inline_len()) {
             len if len > MAX_VALUE => return Err(Error::ValueTooLong { len, max: MAX_VALUE }),
-            len if len > max_inline(limits) => {
+            // Folds may have made it this long, and it must stay whole for the next.
+            len if len > max_inline(limits) && cell.additions.is_empty() => {
                 // A recipe can't leave the cell, and would take the room that a crowd has left.
                 let shares = is_on_large && !is_crowded;
                 if let Some(store) = self.values.move_to_overflow(cell, 0, shares) {

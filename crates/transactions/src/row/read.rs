@@ -269,12 +269,17 @@ impl Reader {
         let Some(mut picked) = self.pick_version(tree, key, &cell, &mut arrears).await? else {
             return Ok(None);
         };
+        // The version may have gone to overflow since its additions left the cell.
+        let has_own = || cell.adders().any(|xid| Some(xid) == self.transaction.xid_if_assigned());
+        if !matches!(picked.body, Body::Whole(_)) && (!arrears.is_empty() || has_own()) {
+            let Picked { kind, at, .. } = picked;
+            let row = picked.value(self.transaction.node(), tree).await?;
+            picked = Picked { kind, at, body: Body::Whole(row) };
+        }
         if !arrears.is_empty() {
             baton_host::rare!("addition: a reader needs its slip");
             self.depend_on(Dependency { at: arrears.at, ..Dependency::default() });
-            let (kind, at) = (picked.kind, picked.at.max(Some(arrears.at)));
-            let row = picked.value(self.transaction.node(), tree).await?;
-            picked = Picked { kind, at, body: Body::Whole(row) };
+            picked.at = picked.at.max(Some(arrears.at));
             arrears.add_to(picked.row_mut()?)?;
         }
         if !cell.additions.is_empty() {

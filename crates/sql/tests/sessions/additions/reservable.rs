@@ -304,3 +304,23 @@ fn two_batches_add_to_one_row_more_often_than_its_cell_has_room_for() {
         assert_eq!(c.answer().await, "UPDATE 1");
     });
 }
+
+#[test]
+fn a_row_on_the_verge_of_overflow_keeps_its_additions() {
+    story(async |mut stage| {
+        let schema = "CREATE TABLE long (id int PRIMARY KEY, n int, tag text, pad text);
+            INSERT INTO long SELECT g, 0, '', repeat('x', g) FROM generate_series(1880, 2040, 5) g;
+            ALTER TABLE long ALTER n SET (reservable)";
+        stage.keeper.run(schema).await;
+        let mut a = stage.nodes[0].connect().await;
+        for id in (1880..=2040).step_by(5) {
+            let add = format!("UPDATE long SET n = n + 1, tag = repeat('t', 40) WHERE id = {id}");
+            let read = format!("SELECT n FROM long WHERE id = {id}");
+            a.run(&format!("{add}; COMMIT; BEGIN; {add}; DECLARE c CURSOR FOR {read}")).await;
+            stage.keeper.run(&format!("{read} FOR KEY SHARE")).await;
+            a.run(&format!("UPDATE long SET n = 5 * n, pad = upper(pad) WHERE id = {id}")).await;
+            let answer = a.ask(&format!("FETCH c; COMMIT; {read}")).await;
+            assert_eq!(answer, "2, FETCH 1, COMMIT, 10, SELECT 1", "{id} bytes");
+        }
+    });
+}
