@@ -87,3 +87,23 @@ fn a_check_takes_back_the_pieces_of_a_node_that_has_frozen() {
     let beyond_the_tables = entries.unwrap().parse::<i64>().unwrap() - 9001 * (2 + 2 * 8);
     assert!((0..100).contains(&beyond_the_tables) && said.ends_with("sound\n"), "{said}");
 }
+
+#[test]
+fn books_that_are_kept_in_a_file_notice_a_change_between_runs() {
+    let cluster = Cluster::start(1);
+    let run = |arguments: &str| {
+        let mut command = bench(&cluster, &format!("--accounts 100 {arguments} --books"));
+        command.arg(cluster.folder().with_file_name("books"));
+        command
+    };
+    let mut client = cluster.connect(0);
+    eventually("a payment", || {
+        assert!(output(&mut run("--duration 0.3 --check-later")).ends_with("not checked\n"));
+        (number(&mut client, "SELECT count(*) FROM ledger") > 0).then_some(())
+    });
+    assert!(output(&mut run("--duration 0.3 --as-loaded")).ends_with("books: correct\n"));
+    client.batch_execute("UPDATE accounts SET balance = balance + 1 WHERE id = 7").unwrap();
+    let last = run("--duration 0.3").output().unwrap();
+    let said = String::from_utf8_lossy(&last.stderr);
+    assert!(!last.status.success() && said.contains("the balance of account 7"), "{said}");
+}

@@ -174,6 +174,7 @@ pub struct Summary {
 pub struct Load {
     pub shared: Arc<Shared>,
     pub start: Instant,
+    workload: Workload,
     seed: u64,
     clients: JoinSet<()>,
     reporter: JoinHandle<Tally>,
@@ -253,14 +254,10 @@ impl Load {
             let has_others = failure.is_outage() && servers.count() > 1;
             if has_others { Ok(()) } else { Err(failure).context("cannot connect") }
         })?;
-        let is_as_loaded = schema::ensure(&servers, workload).await? || workload.as_loaded;
+        let is_new = schema::ensure(&servers, workload).await?;
         schema::adapt(&servers, workload).await?;
-        let has_balances = workload.payment.stores_balances();
         let tally = Tally {
-            books: match is_as_loaded {
-                true => Books::as_loaded(workload.size, has_balances),
-                false => Books::read(&servers, has_balances).await?,
-            },
+            books: Books::open(&servers, workload, is_new).await?,
             refused: 0,
             discard: Duration::from_secs_f64(workload.discard),
             waits: Histogram::new_with_max(u32::MAX.into(), 3).expect("the bounds are valid"),
@@ -270,7 +267,7 @@ impl Load {
             start_clients(servers, workload, &mut team).await?;
         team.lead(&shared, &mut clients);
         let reporter = tokio::spawn(report(shared.clone(), start, tally));
-        Ok(Self { shared, start, seed, clients, reporter })
+        Ok(Self { shared, start, workload: workload.clone(), seed, clients, reporter })
     }
 
     /// Waits while the load runs, unless a client fails first.
@@ -289,7 +286,7 @@ impl Load {
 
     /// Lets the transactions under way finish, prints the results, and checks the books.
     pub async fn finish(self) -> Result<(Summary, Vec<Sample>)> {
-        let Self { shared, start, seed, clients, reporter } = self;
+        let Self { shared, start, workload, seed, clients, reporter } = self;
         shared.stop();
         clients.join_all().await;
         let elapsed = start.elapsed();
@@ -318,11 +315,7 @@ impl Load {
         if summary.transactions == 0 && seconds >= 1.0 {
             return Err(anyhow!("no transaction committed"));
         }
-        tally.books.check(&shared.servers).await?;
-        match summary.unsettled {
-            0 => println!("books: correct"),
-            count => println!("books: correct, but for {count} commits whose outcome is unknown"),
-        }
+        tally.books.close(&shared.servers, &workload).await?;
         Ok((summary, tally.samples.unwrap_or_default()))
     }
 }

@@ -64,6 +64,12 @@ pub struct Workload {
     /// The tables are still as they were loaded, so the books need not be read before the run
     #[arg(long)]
     pub as_loaded: bool,
+    /// Keep the books in this file from run to run, so that the tables need not be read before each
+    #[arg(long, value_name = "FILE")]
+    pub books: Option<PathBuf>,
+    /// Leave the check to a later run with the same --books
+    #[arg(long, requires = "books")]
+    pub check_later: bool,
     #[arg(long, short, default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..))]
     pub connections: u32,
     /// Transactions a second, each timed from when it was due [default: flat out]

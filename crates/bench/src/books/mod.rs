@@ -5,12 +5,14 @@
 //! Balances and states are loaded as zero and only the others are kept, so the books grow with the
 //! rows that have changed, and not with the tables.
 
+mod keeping;
 mod running;
 mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
 
 use crate::options::Size;
 use crate::postgres::Servers;
@@ -49,7 +51,7 @@ const TOTALS: [(Total, &str); 10] = [
     (Total::Shippers, "the sum of the shippers"),
 ];
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Totals([i128; TOTALS.len()]);
 
 impl Totals {
@@ -79,7 +81,7 @@ impl Totals {
 }
 
 /// A number for each ID, which is zero unless it is kept here.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Sparse(BTreeMap<i64, i64>);
 
 impl Sparse {
@@ -96,7 +98,7 @@ impl Sparse {
 }
 
 /// The first few differences, and how many there are.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Differences {
     named: Vec<String>,
     count: usize,
@@ -111,7 +113,7 @@ impl Differences {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Books {
     /// Payments store their resulting balances in the ledger.
     has_balances: bool,
@@ -127,7 +129,7 @@ pub struct Books {
 
 impl Books {
     /// The books of tables that nothing has changed since they were loaded.
-    pub fn as_loaded(size: Size, has_balances: bool) -> Self {
+    fn as_loaded(size: Size, has_balances: bool) -> Self {
         let mut books = Self { has_balances, ..Self::default() };
         let accounts = i128::from(size.accounts);
         let every_id = accounts * (accounts + 1) / 2;
@@ -145,7 +147,7 @@ impl Books {
     }
 
     /// Reads the books from a database that nobody is writing to.
-    pub async fn read(servers: &Servers, has_balances: bool) -> Result<Self> {
+    async fn read(servers: &Servers, has_balances: bool) -> Result<Self> {
         let mut books = Self { has_balances, ..Self::default() };
         let open = |piece: Piece| {
             books.totals.add_all(piece.totals);
@@ -191,7 +193,7 @@ impl Books {
     }
 
     /// Fails, naming the first few differences, unless the database holds what these books expect.
-    pub async fn check(&self, servers: &Servers) -> Result<()> {
+    async fn check(&self, servers: &Servers) -> Result<()> {
         let mut audit = Audit::new(self);
         survey(servers, self.has_balances, |piece| audit.compare(&piece)).await?;
         audit.finish()

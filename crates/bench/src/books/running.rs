@@ -6,12 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
+
 use crate::workload::{MAX_AMOUNT, overdraws};
 
 /// An account, and a balance of it.
 type State = (i64, i64);
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct RunningBalances {
     /// How much more often each state has been reached than left. The books' own steps count in
     /// reverse, which cancels the opening and the closing balance.

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::{Total, Totals};
 use crate::postgres::{Connection, Failure, Row, Servers};
 
-const READERS_PER_HOST: usize = 6;
+const READERS_PER_HOST: usize = 10;
 /// A range has this many IDs, which bounds both a reply and the work that a fault wastes.
 const RANGE: i64 = 250_000;
 /// Ranges widen rather than pass this number, in case a table's IDs are sparse.
