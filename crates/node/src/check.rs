@@ -6,14 +6,14 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{BlockId, Member};
+use baton_model::Member;
 use baton_sql::{SqlError, TablePiece, Tally};
-use baton_tree::CheckedBlocks;
+use baton_tree::{CheckPiece, CheckedBlocks};
 use futures::future::{Either, join_all, select};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,8 +24,10 @@ use crate::operator::{Question, Unfinished, ask};
 
 /// An answer lists at most this many problems.
 const MOST_PROBLEMS: usize = 1000;
-/// How many pieces each node works on at a time. Four are enough to fill its link to storage.
-const PIECES_PER_NODE: usize = 4;
+/// How many pieces each node works on at a time, for each of the leader's workers and at least. A piece
+/// mostly waits for its reads.
+const PIECES_PER_WORKER: usize = 2;
+const LEAST_PIECES: usize = 4;
 /// A busy node gives the check one part in this many of its clients' workers.
 const BUSY_SHARE: usize = 4;
 /// How long a node counts as busy after a commit has been noticed.
@@ -60,7 +62,7 @@ pub(crate) trait Piece: Clone + Send + 'static {
     async fn run(self, state: Arc<State>) -> Result<Self::Done, Self::Error>;
 }
 
-impl Piece for Range<BlockId> {
+impl Piece for CheckPiece {
     type Done = CheckedBlocks;
     type Error = Unfinished;
 
@@ -69,7 +71,7 @@ impl Piece for Range<BlockId> {
     }
 
     async fn run(self, state: Arc<State>) -> Result<CheckedBlocks, Unfinished> {
-        state.serving()?.database.forest().check_blocks(self).await.map_err(in_trees)
+        state.serving()?.database.forest().check_piece(self).await.map_err(in_trees)
     }
 }
 
@@ -193,7 +195,8 @@ impl Leader<'_> {
             let (view, own) = (self.state.view(), self.state.current().map(|it| it.life.id()));
             let others = view.members.iter().filter(|member| Some(member.life) != own);
             let nodes = [None].into_iter().chain(others.map(Some));
-            join_all(nodes.flat_map(|node| [node; PIECES_PER_NODE]).map(&work)).await;
+            let each = LEAST_PIECES.max(PIECES_PER_WORKER * baton_host::workers());
+            join_all(nodes.flat_map(|node| std::iter::repeat_n(node, each)).map(&work)).await;
         }
         outcome.take().unwrap_or(Ok(()))
     }
@@ -206,7 +209,11 @@ pub(crate) async fn lead(
 ) -> Result<Findings, Unfinished> {
     let (parts, leader) = (state.serving()?, Leader { state, tell });
     let mut check = parts.database.forest().begin_check().await.map_err(in_trees)?;
-    leader.share("the trees", check.ranges(), |blocks| check.add(blocks)).await?;
+    let mut subject = "the trees";
+    while let Some(pieces) = check.next_round() {
+        leader.share(subject, pieces, |blocks| check.add(blocks)).await?;
+        subject = "the trees' remaining links";
+    }
     let trees = check.finish().await.map_err(in_trees)?;
     let mut problems: Vec<_> = trees.problems.iter().map(ToString::to_string).collect();
 

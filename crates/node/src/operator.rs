@@ -2,7 +2,6 @@
 //! cluster page. A connection carries one question and its answer.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 
 use baton_membership::connect_operator;
@@ -24,7 +23,7 @@ pub(crate) enum Question {
     ResetPassword(String),
     Mend(BTreeSet<BlockId>),
     /// The pieces of a check that another node leads. The answer is `None` after any failure.
-    CheckBlocks(Range<BlockId>),
+    CheckBlocks(baton_tree::CheckPiece),
     TallyRows(TablePiece),
 }
 
@@ -149,7 +148,7 @@ async fn answer(state: Arc<State>, sender: Sender, mut receiver: Receiver) {
             let tell = |progress| sender.send(&CheckNews::Progress(progress));
             sender.send(&CheckNews::Ended(lead(&state, &tell).await));
         }
-        Ok(Ok(Question::CheckBlocks(range))) => sender.send(&run_here(&state, range).await.ok()),
+        Ok(Ok(Question::CheckBlocks(piece))) => sender.send(&run_here(&state, piece).await.ok()),
         Ok(Ok(Question::TallyRows(piece))) => sender.send(&run_here(&state, piece).await.ok()),
         Ok(Ok(Question::Report)) => sender.send(&Report::of(&state)),
         Ok(Ok(Question::ResetPassword(password))) => {

@@ -9,11 +9,16 @@
 //! change gives the block under test a new version, so a finding counts only if it has none.
 //!
 //! No block's check depends on another's, so ranges of them can be shared among nodes.
+//!
+//! Reading each parent's children would read every leaf twice. So the first round is a *roll call*: each
+//! child answers for the entry that names it, in the version of its parent that it finds. A second round
+//! reads the children of only those parents that have an unanswered entry.
 
+use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
 use baton_cache::{Block, CacheError, Mode};
-use baton_model::{BlockId, Damage, HashMap};
+use baton_model::{BlockId, Damage, HashMap, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::divide::PIECES;
@@ -25,6 +30,8 @@ use crate::{Forest, Result, Tree, TreeError, TreeId};
 const READ_AHEAD: usize = 64;
 /// The fewest and the most blocks in a range that one task checks.
 const RANGE_BLOCKS: (u64, u64) = (32, 4096);
+/// How many parents have about as many children as the longest range has blocks.
+const PIECE_PARENTS: usize = 8;
 /// The check stops once it has found this many problems.
 const MAX_PROBLEMS: usize = 100;
 
@@ -65,22 +72,47 @@ impl Usage {
     }
 }
 
-/// What the check of a range of blocks has found.
-#[derive(Serialize, Deserialize)]
+/// A part of the check that any node can do.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum CheckPiece {
+    Blocks(Range<BlockId>),
+    /// The children of these blocks.
+    Children(Vec<BlockId>),
+}
+
+/// For each version of a parent, how many entries it has, less how many children have answered.
+#[derive(Default, Serialize, Deserialize)]
+struct RollCall(BTreeMap<(BlockId, Version), i64>);
+
+impl RollCall {
+    fn add(&mut self, parent: (BlockId, Version), count: i64) {
+        let missing = self.0.entry(parent).or_default();
+        *missing += count;
+        if *missing == 0 {
+            self.0.remove(&parent);
+        }
+    }
+}
+
+/// What the check of a piece has found.
+#[derive(Default, Serialize, Deserialize)]
 pub struct CheckedBlocks {
     first: BlockId,
     /// `None` for a block that has a problem already.
     usages: Vec<Option<Usage>>,
+    roll_call: RollCall,
     report: Report,
 }
 
-/// A check of every block. Any node may check each of its ranges, and in any order.
+/// A check of every block. Any node may check each of its pieces, and in any order.
 pub struct Check {
     forest: Forest,
     /// `None` if they are unsound, which ends the check.
     lists: Option<FreeLists>,
     /// The blocks that disagree with `lists`, perhaps because they have moved since.
     suspects: Vec<BlockId>,
+    /// `None` before the first round.
+    roll_call: Option<RollCall>,
     report: Report,
 }
 
@@ -119,8 +151,21 @@ impl Report {
 }
 
 impl Check {
-    /// Each must be given to [`Forest::check_blocks`], and its result to [`Self::add`].
-    pub fn ranges(&self) -> Vec<Range<BlockId>> {
+    /// The pieces of the next round, or none after the last. Each must first be given to
+    /// [`Forest::check_piece`], and its result to [`Self::add`].
+    pub fn next_round(&mut self) -> Option<Vec<CheckPiece>> {
+        let pieces = match self.roll_call.replace(RollCall::default()) {
+            None => Vec::from_iter(self.ranges().into_iter().map(CheckPiece::Blocks)),
+            Some(RollCall(called)) => {
+                let unanswered = called.into_iter().filter(|&(_, missing)| missing > 0);
+                let parents = Vec::from_iter(unanswered.map(|((parent, _), _)| parent));
+                parents.chunks(PIECE_PARENTS).map(|it| CheckPiece::Children(it.to_vec())).collect()
+            }
+        };
+        (!pieces.is_empty() && !self.report.is_full()).then_some(pieces)
+    }
+
+    fn ranges(&self) -> Vec<Range<BlockId>> {
         let Some(FreeLists { high_water, .. }) = self.lists else { return Vec::new() };
         let size = (high_water / PIECES as u64).clamp(RANGE_BLOCKS.0, RANGE_BLOCKS.1);
         let starts = (FIRST_ALLOCATED..high_water).step_by(size as usize);
@@ -131,8 +176,10 @@ impl Check {
     /// Breaks once there are enough problems.
     pub fn add(
         &mut self,
-        CheckedBlocks { first, usages, report }: CheckedBlocks,
+        CheckedBlocks { first, usages, roll_call, report }: CheckedBlocks,
     ) -> ControlFlow<()> {
+        let called = self.roll_call.as_mut().expect("a round has begun");
+        roll_call.0.into_iter().for_each(|(parent, count)| called.add(parent, count));
         let (all, lists) = (&mut self.report, self.lists.as_ref().expect("there were ranges"));
         for (id, usage) in (first.0..).map(BlockId).zip(usages) {
             if usage.is_some_and(|usage| lists.judge(id, usage).is_err()) {
@@ -150,7 +197,7 @@ impl Check {
     }
 
     pub async fn finish(self) -> Result<Report> {
-        let Self { forest, lists, suspects, mut report } = self;
+        let Self { forest, lists, suspects, mut report, .. } = self;
         report.problems.sort_by_key(|problem| problem.block);
         report.problems.truncate(MAX_PROBLEMS);
         if lists.is_some() && !report.is_full() {
@@ -167,9 +214,11 @@ impl Forest {
     /// Reads every block, and verifies checksums, structure, order and free space.
     pub async fn check(&self) -> Result<Report> {
         let mut check = self.begin_check().await?;
-        for range in check.ranges() {
-            if check.add(self.check_blocks(range).await?).is_break() {
-                break;
+        while let Some(pieces) = check.next_round() {
+            for piece in pieces {
+                if check.add(self.check_piece(piece).await?).is_break() {
+                    break;
+                }
             }
         }
         check.finish().await
@@ -178,22 +227,39 @@ impl Forest {
     pub async fn begin_check(&self) -> Result<Check> {
         let mut report = Report::default();
         let lists = report.note(POOL, self.free_lists().await)?;
-        Ok(Check { forest: self.clone(), lists, suspects: Vec::new(), report })
+        Ok(Check { forest: self.clone(), lists, suspects: Vec::new(), roll_call: None, report })
     }
 
-    /// Checks all that concerns these blocks but their places on the free lists.
-    pub async fn check_blocks(&self, range: Range<BlockId>) -> Result<CheckedBlocks> {
-        let (mut usages, mut report) = (Vec::new(), Report::default());
+    /// Checks all that concerns its blocks but their places on the free lists.
+    pub async fn check_piece(&self, piece: CheckPiece) -> Result<CheckedBlocks> {
         let mut roots = Tree::all_fixed().map(|tree| (tree.id, tree.root)).collect();
-        for id in self.reading_ahead((range.start.0..range.end.0).map(BlockId)) {
-            let outcome = self.check_block(id, &mut roots, &mut report).await;
-            usages.push(report.note(id, outcome)?.map(|block| Usage::of(&block)));
-            if report.is_full() {
-                break;
+        let mut found = CheckedBlocks::default();
+        match piece {
+            CheckPiece::Blocks(range) => {
+                found.first = range.start;
+                for id in self.reading_ahead((range.start.0..range.end.0).map(BlockId)) {
+                    let roll_call = Some(&mut found.roll_call);
+                    let outcome =
+                        self.check_block(id, &mut roots, roll_call, &mut found.report).await;
+                    found
+                        .usages
+                        .push(found.report.note(id, outcome)?.map(|block| Usage::of(&block)));
+                    if found.report.is_full() {
+                        break;
+                    }
+                    baton_host::yield_now().await;
+                }
             }
-            baton_host::yield_now().await;
+            CheckPiece::Children(parents) => {
+                for id in parents {
+                    baton_host::rare!("tree-check-reads-children");
+                    let counted_before = &mut Report::default();
+                    let outcome = self.check_block(id, &mut roots, None, counted_before).await;
+                    found.report.note(id, outcome)?;
+                }
+            }
         }
-        Ok(CheckedBlocks { first: range.start, usages, report })
+        Ok(found)
     }
 
     /// Goes through `ids`, and starts to fetch each block some time before its turn.
@@ -201,17 +267,27 @@ impl Forest {
         &self,
         ids: impl Iterator<Item = BlockId> + Clone,
     ) -> impl Iterator<Item = BlockId> {
+        self.fetching_ahead(ids, Mode::Shared)
+    }
+
+    pub(crate) fn fetching_ahead(
+        &self,
+        ids: impl Iterator<Item = BlockId> + Clone,
+        mode: Mode,
+    ) -> impl Iterator<Item = BlockId> {
         let (mut coming, mut count) = (ids.clone(), READ_AHEAD);
         ids.inspect(move |_| {
             let next = coming.by_ref().take(std::mem::replace(&mut count, 1));
-            next.for_each(|id| self.cache().prefetch(id, Mode::Shared));
+            next.for_each(|id| self.cache().prefetch(id, mode));
         })
     }
 
+    /// Without a `roll_call`, it reads the block's children.
     async fn check_block(
         &self,
         id: BlockId,
         roots: &mut HashMap<TreeId, BlockId>,
+        roll_call: Option<&mut RollCall>,
         report: &mut Report,
     ) -> Result<Block, Stop> {
         let node = Node(self.cache().read(id).await?);
@@ -233,7 +309,7 @@ impl Forest {
                 report.inner_blocks += 1;
             }
         }
-        match self.check_links(&node, roots).await {
+        match self.check_links(&node, roots, roll_call).await {
             Err(Stop::Unsound(_)) if self.has_changed(&node.0).await? => {
                 baton_host::rare!("tree-check-overtaken");
                 Ok(node.0)
@@ -255,6 +331,7 @@ impl Forest {
         &self,
         node: &Node<Block>,
         roots: &mut HashMap<TreeId, BlockId>,
+        roll_call: Option<&mut RollCall>,
     ) -> Result<(), Stop> {
         let (id, level) = (node.tree(), node.level());
         if !roots.contains_key(&id) {
@@ -267,19 +344,48 @@ impl Forest {
         let too_high = root.is_in(id) && root.0.id() != node.0.id() && root.level() <= level;
         require(!too_high, || "it is not below its root".into())?;
 
-        let children =
-            self.reading_ahead((0..node.len()).filter(|_| level > 0).map(|at| node.child(at)));
-        let children =
-            children.enumerate().map(|(at, child)| (child, level - 1, node.full_key(at)));
-        let sibling = node.right().zip(node.high()).map(|(right, high)| (right, level, high));
-        for (linked, level, low) in children.chain(sibling) {
-            let linked_node = Node(self.cache().read(linked).await?);
-            let agrees = has_low_fence(&linked_node) && linked_node.begins(id, level, low);
-            require(agrees, || format!("block {linked} is not the node that it names"))?;
+        let (read, target) = (async |id| self.cache().read(id).await, Target::At(node.low()));
+        let mut sibling = node.right().zip(node.high());
+        let Some(roll_call) = roll_call else { return self.check_children(node).await };
+        if node.0.id() != tree.root {
+            let parent = self.find(tree, level + 1, target, &read).await?;
+            let entry = |at| (at < parent.len()).then(|| (parent.child(at), parent.full_key(at)));
+            let own = parent.entry_for(target);
+            if entry(own) == Some((node.0.id(), node.low())) {
+                roll_call.add((parent.0.id(), parent.0.version()), -1);
+            }
+            // The parent makes the same claim, which is tested as one of its entries.
+            sibling.take_if(|sibling| entry(own + 1) == Some(*sibling));
         }
-        let read = async |id| self.cache().read(id).await;
-        let found = self.find(tree, level, Target::At(node.low()), read).await?.0.id();
-        require(found == node.0.id(), || format!("block {found} has its place in the tree"))
+        if let Some((right, high)) = sibling {
+            self.check_link(right, id, level, high).await?;
+        }
+        let found = self.find(tree, level, target, &read).await?.0.id();
+        require(found == node.0.id(), || format!("block {found} has its place in the tree"))?;
+        if level > 0 {
+            roll_call.add((node.0.id(), node.0.version()), node.len() as i64);
+        }
+        Ok(())
+    }
+
+    async fn check_children(&self, node: &Node<Block>) -> Result<(), Stop> {
+        let children = (0..node.len()).filter(|_| node.level() > 0).map(|at| node.child(at));
+        for (at, child) in self.reading_ahead(children).enumerate() {
+            self.check_link(child, node.tree(), node.level() - 1, node.full_key(at)).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_link(
+        &self,
+        to: BlockId,
+        tree: TreeId,
+        level: u8,
+        low: &[u8],
+    ) -> Result<(), Stop> {
+        let linked = Node(self.cache().read(to).await?);
+        let agrees = has_low_fence(&linked) && linked.begins(tree, level, low);
+        require(agrees, || format!("block {to} is not the node that it names"))
     }
 
     pub(crate) async fn has_changed(&self, block: &Block) -> Result<bool> {

@@ -5,16 +5,18 @@
 //!
 //! A dropped tree is *felled* in the background, one block per record, top down and left to right.
 //! Its root becomes a *stump* that holds the position, so any node can carry on, or two at once.
+//! Only the leaves don't wait for the whole level above them. They follow their own parent, which says
+//! what to fetch ahead, so that a felling of any size keeps its pace in little memory.
 
 use std::collections::VecDeque;
 
-use baton_cache::{BlockMut, Cache, Mode};
+use baton_cache::{BlockMut, Cache, CacheError, Mode};
 use baton_model::BlockId;
 
 use crate::forest::plant;
 use crate::layout::{Kind, get_link, get_u64, link_bytes, retire};
 use crate::node::{Node, PRUNED, RIGHT};
-use crate::{Direction, Forest, Result, Tree, TreeError, TreeId};
+use crate::{Direction, Forest, Progress, Result, Tree, TreeError, TreeId};
 
 const DROPPED: usize = 8;
 const NOTE: usize = 9;
@@ -149,18 +151,29 @@ impl Forest {
         Ok(())
     }
 
-    /// Frees what hangs from a stump, and then the stump. A level's parents have all gone before
-    /// it is begun, so no merge can take a block from under the position, and a late split only
-    /// lengthens the chain ahead of it.
+    /// Frees what hangs from a stump, and then the stump. A block's parent goes before it, so no merge
+    /// can take a block from under the position, and a late split only lengthens the chain ahead of it.
     async fn clear(&self, tree: Tree) -> Result<()> {
         let key = tree.id.key();
         // The children of the blocks freed so far, which are the next to go, and in that order.
         let (mut coming, mut fetched) = (VecDeque::new(), 0usize);
         let (mut in_doubt, mut searched_below) = (None, None);
+        // The children of the block just freed, and where they end if they are leaves but not the last.
+        let mut parentless: Option<(Vec<BlockId>, Option<Vec<u8>>)> = None;
+        let mut progress = Progress::of("freeing a dropped table or index");
         loop {
             baton_host::yield_now().await;
             if let Some(next) = in_doubt.take() {
                 self.find_position(tree, next).await?;
+            }
+            if let Some((children, leaves_end)) = parentless.take() {
+                if let Some(end) = leaves_end
+                    && self.clear_leaves(tree, &children, &end).await?
+                {
+                    progress.advance(1 + children.len());
+                } else if coming.len() < MAX_COMING {
+                    coming.extend(children);
+                }
             }
             fetched = fetched.saturating_sub(1);
             for id in coming.drain(..coming.len().min(FETCH_AHEAD - fetched)) {
@@ -168,6 +181,7 @@ impl Forest {
                 fetched += 1;
             }
             let Some(next) = position(tree, &self.cache().write(tree.root).await?) else {
+                progress.end();
                 return Ok(());
             };
             let other = match next {
@@ -201,15 +215,16 @@ impl Forest {
                     continue;
                 }
                 let below = get_link(&stump, BELOW).or((node.level() > 0).then(|| node.child(0)));
-                if node.level() > 0 && coming.len() < MAX_COMING {
-                    coming.extend((0..node.len()).map(|index| node.child(index)));
-                }
+                let children = (0..node.len()).filter(|_| node.level() > 0);
+                let children = Vec::from_iter(children.map(|index| node.child(index)));
+                let leaves_end = node.high().filter(|_| node.level() == 1).map(<[u8]>::to_vec);
                 match node.right() {
                     Some(right) => set_position(&mut stump, Some(right), below),
                     None => set_position(&mut stump, below, None),
                 }
                 reserve.free(&mut node.0);
                 BlockMut::finish_together([stump, node.0, reserve.0]);
+                parentless = Some((children, leaves_end));
             } else if let Some(mut leaf) = self.as_leaf(Tree::DIRECTORY, other, &key) {
                 leaf.remove(leaf.search(&key).expect("a stump is in the directory"));
                 // Only the stump that stands in for a lost root has no level.
@@ -219,6 +234,38 @@ impl Forest {
                 }
                 BlockMut::finish_together([stump, leaf.into_block(), reserve.0]);
             }
+        }
+    }
+
+    /// Frees the leaves that begin before `end`, all of whose parents have gone. They are probably the
+    /// `expected` ones. False if it meets damage or is overtaken, and leaves the rest for their turn.
+    ///
+    /// The first leaf that it leaves is its parent's first child, which no merge frees.
+    async fn clear_leaves(&self, tree: Tree, expected: &[BlockId], end: &[u8]) -> Result<bool> {
+        let first_leaf = |stump: &[u8]| position(tree, stump).and(get_link(stump, BELOW));
+        let mut fetching = self.fetching_ahead(expected.iter().copied(), Mode::Exclusive);
+        loop {
+            baton_host::yield_now().await;
+            fetching.next();
+            let Some(id) = first_leaf(&self.cache().write(tree.root).await?) else {
+                return Ok(false);
+            };
+            let ([mut stump, leaf], mut reserve) =
+                match self.0.space.pin_to_free([tree.root, id]).await {
+                    Err(TreeError::Cache(CacheError::Damaged(_))) => return Ok(false),
+                    pinned => pinned?,
+                };
+            let mut leaf = Node(leaf);
+            if first_leaf(&stump) != Some(id) {
+                continue;
+            } else if Cache::is_filler(&leaf.0) || !leaf.is_in(tree.id) || leaf.level() > 0 {
+                return Ok(false);
+            } else if leaf.low() >= end {
+                return Ok(true);
+            }
+            stump.put(BELOW, &link_bytes(leaf.right()));
+            reserve.free(&mut leaf.0);
+            BlockMut::finish_together([stump, leaf.0, reserve.0]);
         }
     }
 }

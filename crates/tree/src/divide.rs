@@ -18,6 +18,13 @@ pub struct KeySpan {
 }
 
 impl Forest {
+    /// Where the leaves end that have the same parent as the leaf of `key`. None if they are the last.
+    pub async fn end_of_parent(&self, tree: Tree, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let parent =
+            self.find(tree, 1, Target::At(key), async |id| self.cache().read(id).await).await?;
+        Ok(parent.high().map(<[u8]>::to_vec))
+    }
+
     /// Ranges that hold every key once, whatever changes meanwhile. It reads only the grandparents of
     /// the leaves, and gives one range for a tree that has none.
     pub async fn divide(&self, tree: Tree) -> Result<Vec<KeySpan>> {

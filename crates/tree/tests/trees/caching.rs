@@ -1,9 +1,12 @@
 //! What stays in a cache that is smaller than the trees.
 
+use std::time::Duration;
+
 use baton_cache::Config;
+use baton_simhost::{Delay, Machine};
 use baton_tree::{Direction, Forest, Tree};
 
-use crate::{Dice, open, scan};
+use crate::{Dice, in_use, open, scan, sound};
 
 const BLOCK_SIZE: usize = 1024;
 const CACHED: usize = 3200;
@@ -72,5 +75,36 @@ fn inner_blocks_outlast_the_leaves_that_pass_through() {
         }
         assert!(forest.cache().try_read(leaf).is_none(), "the leaf is still cached");
         assert_eq!(forest.guess_leaf(rare, &key), Some(leaf));
+    });
+}
+
+#[test]
+fn a_check_reads_each_block_about_once_wherever_the_leaves_lie() {
+    with_small_cache(async |forest| {
+        let tree = forest.create_tree(b"").await.unwrap();
+        for key in (0..BIG).map(|number| number.wrapping_mul(2_654_435_761)) {
+            forest.put(tree, &key.to_be_bytes(), &VALUE).await.unwrap();
+        }
+        sound(&forest).await;
+        let before = forest.cache().statistics().blocks_read;
+        let blocks = in_use(&sound(&forest).await);
+        let reads = forest.cache().statistics().blocks_read - before;
+        assert!(reads < blocks * 5 / 4, "{reads} reads of {blocks} blocks");
+    });
+}
+
+#[test]
+fn a_drop_does_not_wait_for_its_leaves_a_few_at_a_time() {
+    with_small_cache(async |forest| {
+        let tree = filled(&forest, BIG).await;
+        let blocks = in_use(&sound(&forest).await);
+        Machine::current().disk().set_delay(Some(Delay::exactly_micros(2000)));
+        let began = baton_host::now();
+        forest.drop_tree(tree).await.unwrap();
+        while forest.unfinished_chores() > 0 {
+            baton_host::sleep(Duration::from_millis(1)).await;
+        }
+        let waits = began.elapsed().as_micros() as u64 / 2000;
+        assert!(waits < blocks / 16, "{blocks} blocks took as long as {waits} reads");
     });
 }
