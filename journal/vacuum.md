@@ -21,3 +21,13 @@ The label names the row and the storing transaction, so each value is judged by 
 whose list of values used to grow without limit behind a long snapshot.
 
 Its price is that any death leads to a read of the whole database, at 8 MB a second or less: three days for 2 TB.
+
+## A pass that never ended
+
+The pass began again with each oldest member. So a database of 2 TB whose nodes are restarted weekly would never have had its later trees visited. The place is now one
+entry in a system tree, and the pass goes round in a circle. Members take pieces by moving that entry on, and no list of claims is needed, since whatever loses a piece also asks for a new lap.
+
+On eight machines under load, each did about 100 leaves a second, far below its limit of 500, because a leaf that it tidies costs several round trips. Sixteen would need two days for 2 TB.
+
+It still reads everything, where the job is far smaller. The dead log names every leaf that a short transaction can have littered, some 100,000 of 250 million. But older litter needs a durable mark before the log is trimmed past it,
+and the masters' lists would have to outlive a second death. That was not built.

@@ -204,10 +204,11 @@ impl NodeState {
         if let Some(forest) = self.forest.get() {
             forest.view_changed(view);
         }
-        if view.lives().next() == Some(self.id) {
+        let is_oldest = view.lives().next() == Some(self.id);
+        if is_oldest {
             self.sweeper.audit_trees();
-            self.vacuum.follow(view);
         }
+        self.vacuum.follow(view, is_oldest);
     }
 
     /// Runs a task that the life can't do without.

@@ -91,6 +91,41 @@ fn a_death_at_any_moment_leaves_no_big_value_or_deleted_row_behind() {
     });
 }
 
+/// A whole pass takes far longer than any node lives here, and the litter is in the last tree.
+#[test]
+fn the_vacuum_reaches_every_tree_though_the_oldest_member_keeps_dying() {
+    catches(&["vacuum-starts-over"], async |mut cluster| {
+        let last = cluster.create_tree().await;
+        let [writer] = cluster.clients(ReadCommitted).await;
+        let filling = writer.run(async |statement, tree| {
+            for at in 100..30_000 {
+                statement.put(tree, &key(at), &[1; 90]).await?;
+            }
+            Ok(())
+        });
+        filling.await.unwrap();
+        writer.commit().await.unwrap();
+        assert!(cluster.tree.id < last.id);
+        writer
+            .run(async move |statement, _| statement.put(last, &key(1), &[1]).await)
+            .await
+            .unwrap();
+        let has_litter = async |client: Client| {
+            let looking = client.call(async move |connection| {
+                !connection.database().forest().read(last, &key(1)).await.unwrap().is_empty()
+            });
+            looking.await
+        };
+        assert!(has_litter(cluster.client(1).await).await);
+        for oldest in (0..3).cycle().take(18) {
+            cluster.nodes[oldest].machine.kill();
+            cluster.nodes[oldest] = cluster.start_node(oldest as u16 + 1).await.expect("it opens");
+            sleep(millis(800)).await;
+        }
+        assert!(!has_litter(cluster.client(1).await).await);
+    });
+}
+
 #[test]
 fn the_vacuum_spares_a_value_that_only_a_savepoint_needs() {
     catches(&["vacuum-ignores-writers"], async |cluster| {

@@ -1,51 +1,18 @@
-//! The vacuum: a slow pass over every tree, for the litter that a sweeper has lost track of.
-//!
-//! The oldest member makes one after a life has ended, since that life's lists have gone with it.
-//! So does any node whose own sweeper has met a full disk or a full list.
+//! Finding the values in overflow that no cell refers to.
 //!
 //! A value in overflow is labelled with its row and the transaction that stored it. Any other one
 //! can refer to the value only by way of a version in the cell, which the row's writer may put on its
 //! shelf and bring back. So once both transactions have ended, a value that the cell lacks is needed
 //! at most by the snapshots that exist already.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
-
 use baton_host::{planted, rare, sleep};
-use baton_model::View;
 use baton_tree::{OverflowId, Tree};
-use tokio::sync::Notify;
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
-use crate::database::{NodeState, system};
+use crate::database::NodeState;
 use crate::row::cell::Cell;
-use crate::spans::Span;
 use crate::{Error, Result, Transaction, Xid};
-
-/// The pause after each leaf and each value, which holds a pass to 8 MB a second.
-const REST: Duration = Duration::from_millis(1);
-
-#[derive(Default)]
-pub struct Vacuum {
-    wanted: Notify,
-    /// How many lives had ended when a view last asked for a pass.
-    ended_lives: AtomicUsize,
-}
-
-impl Vacuum {
-    pub fn ask(&self) {
-        self.wanted.notify_one();
-    }
-
-    /// The oldest member calls this with each view.
-    pub fn follow(&self, view: &View) {
-        let ended = view.last_life.0 as usize - view.members.len();
-        if self.ended_lives.fetch_max(ended, Relaxed) < ended && !planted!("vacuum-never-runs") {
-            self.ask();
-        }
-    }
-}
 
 impl Transaction {
     /// Stores a value that the cell of `key` is about to refer to.
@@ -64,37 +31,9 @@ impl Transaction {
 }
 
 impl NodeState {
-    pub async fn vacuum_when_asked(&self) -> Result<()> {
-        loop {
-            self.vacuum.wanted.notified().await;
-            sleep(self.config.vacuum_delay).await;
-            self.carry_on(self.vacuum_everything().await)?;
-        }
-    }
-
-    async fn vacuum_everything(&self) -> Result<()> {
-        self.outwait_snapshots().await?;
-        let owned = self.forest().trees().await?.into_iter().map(|(tree, _)| tree);
-        for tree in system::OF_CELLS.into_iter().chain(owned) {
-            let everything = Span::new(tree, &[], None);
-            self.carry_on(self.tidy_span(&everything, async || sleep(REST).await).await)?;
-            self.carry_on(self.free_lost_values(tree).await)?;
-        }
-        Ok(())
-    }
-
-    /// Waits until the horizon has passed the present.
-    async fn outwait_snapshots(&self) -> Result<()> {
-        let now = self.pipeline.snapshot().await?.0;
-        while self.horizon.get() < now {
-            sleep(self.config.gossip_period).await;
-        }
-        Ok(())
-    }
-
-    async fn free_lost_values(&self, tree: Tree) -> Result<()> {
+    pub(super) async fn free_lost_values(&self, tree: Tree, rest: impl AsyncFn()) -> Result<()> {
         let mut last = None;
-        while let Some(id) = self.next_lost_value(tree, last, async || sleep(REST).await).await? {
+        while let Some(id) = self.next_lost_value(tree, last, &rest).await? {
             rare!("vacuum-finds-a-lost-value");
             self.free_after_snapshots(tree, id).await?;
             last = Some(id);
