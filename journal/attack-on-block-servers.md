@@ -37,7 +37,7 @@ The faults overlapped: kills, power losses, freezes, cuts, adding, draining and 
 
 - A read can wait for a frozen server whose team is already out, if its own worker's connection still looks open. The story of a slice without a majority allows 100 ms for that. It failed while a new server
   enrolled twice, since nodes were then still dialling when it froze. Ending the grace early was a wrong guess. A new server now enrols once, and that wait remains.
-- Three mirrors that were rolled back still serve the first extent, and take commits to it. A block server may then wait without saying why. A rollback by only a server's last batch or two is not noticed, if that server died before its next save.
+- Three mirrors that were rolled back still served the first extent. That is [fixed](older-root.md).
 - `VACUUM FULL` waits for dead logs to retire, which an outage can put off without limit. This was only read.
 - `baton status --json` once had no `blocks`, amid faults of the root. It asks for the map beside the view, not after it. 100 quiet tries did not repeat that.
 - Two servers that are given the same `--advertise` by mistake are taken for a replaced disk. This was only read.

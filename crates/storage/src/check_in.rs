@@ -1,6 +1,6 @@
 //! What a block server and the root tell each other.
 //!
-//! A block server *checks in* with a majority of the root, and that one exchange serves three rules:
+//! A block server *checks in* with a majority of the root, and that one exchange serves four rules:
 //!
 //! - **The permit.** It stores a life's write only after a check-in, sent after the write arrived, has
 //!   found that a majority still serves the life and holds the write's frontier.
@@ -8,6 +8,9 @@
 //!   folder got so far. So a folder that reaches the root's record has all that its server ever confirmed.
 //! - **One run at a time.** Each start claims a higher incarnation, and the root records nothing more for
 //!   a lower one. So of two copies of a folder, only one goes on.
+//! - **Trust.** The root can't tell a restart from a rollback of all its disks. So a server trusts a new run
+//!   of a mirror only after it has found that the root's record has not gone back. A mirror records nothing
+//!   for a server that doesn't trust it, and admits no node until the servers in half of all seats do.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,10 +18,10 @@ use std::sync::Arc;
 use baton_model::{Level, Levels, LifeId, ViewNumber};
 use serde::{Deserialize, Serialize};
 
-use crate::Frontier;
 use crate::history::Witness;
 use crate::map::{Map, ServerId};
 use crate::seats::Incarnation;
+use crate::{Fingerprint, Frontier};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckIn {
@@ -28,6 +31,8 @@ pub struct CheckIn {
     /// How far the folder has got. None while the server starts, and the mirror then answers only after
     /// it has learned of any decree that may be decided already, since the last run may have known it.
     pub reached: Option<Witness>,
+    /// The runs of the mirrors that the sender trusts.
+    pub trusted: Fingerprint,
     /// The mirror answers once its logs hold this.
     pub frontier: Frontier,
     /// The number of the sender's map.
@@ -37,8 +42,10 @@ pub struct CheckIn {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckedIn {
-    /// It is saved, and includes this check-in.
+    /// It is saved, and includes this check-in if that `counts`.
     pub record: FolderRecord,
+    /// False if the check-in said how far the folder has got, but did not trust this mirror.
+    pub counts: bool,
     pub view: ViewNumber,
     pub level: Level,
     pub last_life: LifeId,

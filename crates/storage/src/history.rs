@@ -100,12 +100,15 @@ impl History {
 
     /// What a client sees that connects now.
     pub fn witness(&self, incarnation: Incarnation, progress: Progress) -> Witness {
-        let run = *self.runs.last().expect("a run has begun");
-        Witness { incarnation, folder: self.folder, run, progress }
+        Witness { incarnation, folder: self.folder, run: self.last_run(), progress }
+    }
+
+    pub fn last_run(&self) -> Run {
+        *self.runs.last().expect("a run has begun")
     }
 
     pub fn last_start(&self) -> Progress {
-        self.runs.last().expect("a run has begun").began_at
+        self.last_run().began_at
     }
 
     pub fn includes(&self, run: &Run) -> bool {

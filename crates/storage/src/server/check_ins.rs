@@ -103,6 +103,14 @@ impl CheckIns {
         map.present().all(|id| state.greeted_by.contains(&map.server(id).folder))
     }
 
+    /// Whether the servers that trust this run fill at least half of the seats of all slices.
+    pub fn is_trusted_in(&self, map: &Map) -> bool {
+        let state = self.state.lock();
+        let seats = map.slices.iter().flat_map(|&team| map.teams[usize::from(team)].holders());
+        let trusting = seats.clone().filter(|server| state.heard.contains_key(server)).count();
+        2 * trusting >= seats.count() || planted!("root-admits-nodes-untrusted")
+    }
+
     pub fn last(&self) -> Vec<LastCheckIn> {
         let last = |(&server, &(at, condition)): (_, &(Instant, _))| LastCheckIn {
             server,
@@ -113,11 +121,11 @@ impl CheckIns {
     }
 
     /// Returns the record, once that is saved.
-    async fn record(&self, check_in: &CheckIn) -> FolderRecord {
+    async fn record(&self, check_in: &CheckIn, counts: bool) -> FolderRecord {
         let CheckIn { server, incarnation: claimed, reached, condition, .. } = *check_in;
         let (record, changed_at) = {
             let mut state = self.state.lock();
-            if claimed >= state.records.entry(server).or_default().claimed {
+            if claimed >= state.records.entry(server).or_default().claimed && counts {
                 state.merge(server, &FolderRecord { claimed, reached });
                 state.heard.extend(reached.map(|_| (server, (now(), condition))));
             }
@@ -168,12 +176,16 @@ impl Service {
         if check_in.reached.is_none() {
             self.settle_view().await;
         }
-        let record = self.check_ins.record(check_in).await;
-        self.reach(&check_in.frontier, LOG_PATIENCE).await?;
+        let counts = check_in.reached.is_none() || check_in.trusted.has(self.history.last_run());
+        let record = self.check_ins.record(check_in, counts).await;
+        if counts {
+            self.reach(&check_in.frontier, LOG_PATIENCE).await?;
+        }
         let votes = self.fence.read();
         let view = &votes.decree.view;
         Ok(CheckedIn {
             record,
+            counts,
             view: view.number,
             level: view.level,
             last_life: view.last_life,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use baton_host::{random_u64, rare, until_true};
 use baton_model::View;
 use futures::future::{Either, select};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, Once};
 
 use super::service::Service;
 use crate::agreement::{Ballot, Decree, Objection, Promise};
@@ -30,6 +30,7 @@ pub struct Proposer {
     turn: tokio::sync::Mutex<()>,
     /// The view that the last promise was asked for.
     wish: Mutex<Option<Arc<View>>>,
+    told_of_distrust: Once,
 }
 
 impl Service {
@@ -47,7 +48,7 @@ impl Service {
                 return Ok(true);
             } else if next.number > number
                 || !self.may_follow(&last)
-                || last.map.as_ref().is_some_and(|map| !map.is_dealt())
+                || self.awaits_block_servers(&last, &next)
             {
                 return Err(Error::Behind);
             } else if next.number < number || joiners != self.clients.lock().joiners() {
@@ -77,6 +78,21 @@ impl Service {
     fn may_follow(&self, last: &Decree) -> bool {
         self.last_skipped_life() <= last.view.last_life
             && (last.view.number.0 > 0 || self.link.mirrors() >= self.link.seeds.len())
+    }
+
+    /// Only an admission waits for block servers. They alone can tell whether the root was rolled back.
+    fn awaits_block_servers(&self, last: &Decree, next: &View) -> bool {
+        let Some(map) = &last.map else { return false };
+        let is_untrusted =
+            next.last_life > last.view.last_life && !self.check_ins.is_trusted_in(map);
+        if is_untrusted {
+            self.proposer.told_of_distrust.call_once(|| {
+                tracing::info!(
+                    "no node is admitted until half of the block servers have checked in"
+                );
+            });
+        }
+        is_untrusted || !map.is_dealt()
     }
 
     /// Waits until any decree that this mirror has accepted is settled one way or the other.

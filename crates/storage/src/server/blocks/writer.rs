@@ -102,6 +102,13 @@ impl Blocks {
 
     async fn stage(&self, writes: Vec<Write>) {
         let freed = Vec::from_iter(writes.iter().flat_map(|write| write.freed.clone()));
+        for write in &writes {
+            let Author::Life(life) = write.author else { continue };
+            for page in &write.pages {
+                let (block, version) = (page.id.0, page.version.0);
+                observe!("write-begins", life.0.into(), self.health.folder, block, version);
+            }
+        }
         let (mut pages, mut repliers) = self.newer_than_stored(writes);
         // These were queued before their extent's freeing. The table would keep them without a place.
         if !planted!("versions-outlive-a-freeing") {

@@ -116,7 +116,8 @@ async fn attempt(
             (candidate.begin_anew(taken, saves, &map).await?, predecessor)
         }
     };
-    candidate.liaison.resume_from(folder.record.lock().basis.clone());
+    let Record { basis, recorded_saves, .. } = folder.record.lock().clone();
+    candidate.liaison.resume_from(basis, recorded_saves);
     candidate.liaison.link.known().folder = Some(folder.history.folder());
     let (root, mut is_first_run) = (Root::open(&candidate.liaison), false);
     loop {
@@ -130,10 +131,6 @@ async fn attempt(
             is_first_run = true;
             continue;
         };
-        if is_root_older(&root, id, &folder).await? {
-            // It must not stay, or what it has seen of these mirrors would cast doubt on the right ones.
-            return Err(NotAdmitted::OlderRoot.into());
-        }
         let here = map.at_address(&candidate.address);
         let standing = map.server(id).standing;
         let was_replaced_here = standing == Standing::Gone && here.is_some();
@@ -178,17 +175,6 @@ async fn find_root(link: &Link) -> Result<(), NotAdmitted> {
         sleep(RETRY).await;
     }
     Ok(())
-}
-
-/// Whether a set of mirrors has lost its record of this folder. Witnesses give away only a lone root:
-/// mirrors that have all restarted take each other's word for the past.
-async fn is_root_older(root: &Root, id: ServerId, folder: &Folder) -> Result<bool, ServerError> {
-    if root.liaison.link.mirrors() == 1 || planted!("slices-trust-an-older-root") {
-        return Ok(false);
-    }
-    let condition = Condition::starting(root.liaison.link.levels);
-    let record = root.check_in(id, Incarnation::default(), None, condition).await?;
-    Ok(record.reached.map_or(0, |it| it.progress.blocks) < folder.record.lock().basis.recorded)
 }
 
 /// Begins an incarnation, unless the folder falls short of the root's record (rule 3). The record is read
@@ -249,6 +235,7 @@ impl Candidate<'_> {
     }
 
     async fn begin_anew(&self, taken: Taken, saves: u64, map: &Map) -> Result<Folder, ServerError> {
+        self.liaison.forget_records();
         let identity = Identity { folder: baton_host::random_u64(), extent_size: map.extent_size };
         let record = identity.first_record(self.liaison.link.known().block_size);
         self.open(taken, Record { saves: saves + 1, ..record }, true).await

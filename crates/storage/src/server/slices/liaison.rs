@@ -15,13 +15,13 @@ use tokio::sync::Notify;
 use super::NotAdmitted;
 use crate::check_in::{CheckIn, CheckedIn, FolderRecord};
 use crate::client::{Fan, Link};
-use crate::history::Witness;
+use crate::history::{Progress, Witness};
 use crate::map::{Amendment, Map, ServerId};
 use crate::protocol::{Answer, Purpose, Request};
 use crate::seats::Incarnation;
 use crate::server::ServerError;
 use crate::server::blocks::{Authority, Basis};
-use crate::{Condition, Error, Frontier};
+use crate::{Condition, Error, Fingerprint, Frontier};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -46,6 +46,10 @@ struct State {
     newest_view: ViewNumber,
     /// The root has recorded the batches up to this one.
     recorded: u64,
+    /// How far the root is known to have recorded this folder, in this run or an earlier one.
+    ever_recorded: Progress,
+    /// The mirrors' runs as they were before the root was last found to have all of that.
+    trusted: Fingerprint,
     /// The later batches, each with its blocks in order.
     unrecorded: VecDeque<(u64, Vec<BlockId>)>,
     /// That of the last batch.
@@ -78,7 +82,7 @@ impl Liaison {
     }
 
     /// Has new connections show the root what the folder saw of it, so that an older root is found out.
-    pub fn resume_from(&self, basis: Basis) {
+    pub fn resume_from(&self, basis: Basis, recorded_saves: u64) {
         if planted!("slices-trust-an-older-root") {
             return;
         }
@@ -86,7 +90,15 @@ impl Liaison {
             mirror.witness = seen;
         }
         let state = &mut *self.state.lock();
+        state.ever_recorded =
+            Progress { control: recorded_saves, journal: 0, blocks: basis.recorded };
         (state.frontier, state.basis) = (basis.frontier.clone(), basis);
+    }
+
+    /// For a folder that begins anew, of which the root has no record.
+    pub fn forget_records(&self) {
+        let state = &mut *self.state.lock();
+        (state.ever_recorded, state.basis.recorded) = Default::default();
     }
 
     pub fn basis(&self) -> Basis {
@@ -99,6 +111,10 @@ impl Liaison {
 
     pub fn recorded(&self) -> u64 {
         self.state.lock().recorded
+    }
+
+    pub fn recorded_saves(&self) -> u64 {
+        self.state.lock().ever_recorded.control
     }
 
     /// How many check-ins have been answered, and when the last was.
@@ -159,15 +175,14 @@ impl Liaison {
     }
 
     /// Takes in a majority's answers to `sent`, and returns their record.
-    fn take_in(&self, sent: CheckIn, answers: &[&CheckedIn]) -> FolderRecord {
-        let mut record = FolderRecord::default();
-        answers.iter().for_each(|answer| record.merge(&answer.record));
+    fn take_in(&self, sent: CheckIn, answers: &[CheckedIn]) -> FolderRecord {
+        let record = record_in(answers);
         if record.claimed > sent.incarnation && !planted!("slices-outlive-their-incarnation") {
             return record;
         }
         answers.iter().flat_map(|answer| &answer.map).for_each(|map| self.link.chart.learn(map));
         let newest = answers.iter().max_by_key(|answer| answer.view).expect("a majority answered");
-        let CheckedIn { view, level, last_life, members, mut serves, .. } = (*newest).clone();
+        let CheckedIn { view, level, last_life, members, mut serves, .. } = newest.clone();
         serves.retain(|life| answers.iter().all(|answer| answer.serves.contains(life)));
 
         let state = &mut *self.state.lock();
@@ -177,7 +192,9 @@ impl Liaison {
             // The view stands for the logs of the dead.
             state.frontier.view = state.frontier.view.max(view);
         }
-        state.recorded = sent.reached.map_or(0, |reached| reached.progress.blocks);
+        let reached = sent.reached.map(|reached| reached.progress).unwrap_or_default();
+        (state.recorded, state.ever_recorded) =
+            (reached.blocks, state.ever_recorded.furthest(reached));
         state.unrecorded.retain(|&(number, _)| number > state.recorded);
         (state.answered, state.answered_at) = (state.sent, baton_host::now());
         self.answered.notify_waiters();
@@ -230,30 +247,63 @@ impl Root {
         condition: Condition,
     ) -> Result<FolderRecord, ServerError> {
         let liaison = &self.liaison;
-        let frontier = {
-            let mut state = liaison.state.lock();
-            state.sent += 1;
-            state.frontier.clone()
-        };
-        let sent = CheckIn {
+        let question = CheckIn {
             server,
-            incarnation,
-            reached,
-            frontier,
+            incarnation: Incarnation::default(),
+            reached: None,
+            trusted: Fingerprint::default(),
+            frontier: Frontier::default(),
             map: liaison.map().number,
             condition,
         };
-        let round = self
-            .fan
-            .on_majority(Request::CheckIn(Box::new(sent.clone())))
-            .await
-            .map_err(ServerError::Log)?;
-        let answers = round.answers().map(|(_, answer)| match answer {
-            Answer::CheckedIn(answer) => &**answer,
-            other => other.mismatched(),
-        });
-        let answers = Vec::from_iter(answers);
-        answers.iter().try_for_each(|it| liaison.link.levels.require(it.level, "the cluster"))?;
-        Ok(liaison.take_in(sent, &answers))
+        loop {
+            let trusted = self.trust_mirrors(&question).await?;
+            let frontier = {
+                let mut state = liaison.state.lock();
+                state.sent += 1;
+                state.frontier.clone()
+            };
+            let sent = CheckIn { incarnation, reached, trusted, frontier, ..question };
+            let answers = self.ask(sent.clone()).await?;
+            if answers.iter().all(|answer| answer.counts) {
+                return Ok(liaison.take_in(sent, &answers));
+            }
+            rare!("slices-check-in-meets-a-new-run");
+        }
     }
+
+    /// Returns the runs of the mirrors that it has met. If one is new, it first asks `question`, which
+    /// changes nothing, and fails if the root has lost any of its record of this folder. Witnesses don't
+    /// show that, because mirrors that have all restarted take each other's word for the past.
+    async fn trust_mirrors(&self, question: &CheckIn) -> Result<Fingerprint, ServerError> {
+        let (state, met) = (&self.liaison.state, self.liaison.link.fingerprint());
+        if state.lock().trusted != met && !planted!("slices-trust-an-older-root") {
+            let record = record_in(&self.ask(question.clone()).await?);
+            let recorded = record.reached.map(|reached| reached.progress).unwrap_or_default();
+            let mut state = state.lock();
+            if recorded.furthest(state.ever_recorded) != recorded {
+                // It must not stay, or what it has seen of these mirrors would cast doubt on the right ones.
+                return Err(NotAdmitted::OlderRoot.into());
+            }
+            state.trusted = met;
+        }
+        Ok(met)
+    }
+
+    async fn ask(&self, check_in: CheckIn) -> Result<Vec<CheckedIn>, ServerError> {
+        let request = Request::CheckIn(Box::new(check_in));
+        let round = self.fan.on_majority(request).await.map_err(ServerError::Log)?;
+        let answers = round.answers().map(|(_, answer)| {
+            let Answer::CheckedIn(answer) = answer else { answer.mismatched() };
+            self.liaison.link.levels.require(answer.level, "the cluster")?;
+            Ok(CheckedIn::clone(answer))
+        });
+        answers.collect()
+    }
+}
+
+fn record_in(answers: &[CheckedIn]) -> FolderRecord {
+    let mut record = FolderRecord::default();
+    answers.iter().for_each(|answer| record.merge(&answer.record));
+    record
 }

@@ -18,6 +18,8 @@
 //!    of the generation that seats it. So it has every write that the old generation can ever confirm.
 //! 6. **A newcomer votes only once the root has recorded that pass**, and only then does the leaver free
 //!    the slice.
+//! 7. **Trust.** It lets a restarted mirror count it only after it has found that the root is not older
+//!    than before. So a root that was rolled back admits no node.
 
 mod admission;
 mod connection;

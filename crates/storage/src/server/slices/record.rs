@@ -25,6 +25,8 @@ pub struct Record {
     pub level: Level,
     /// Numbers this record.
     pub saves: u64,
+    /// The root had recorded the saves up to this one.
+    pub recorded_saves: u64,
     pub history: History,
     /// Whether a map is known to list the folder. Until then it holds nothing of use.
     pub is_enrolled: bool,
@@ -60,6 +62,7 @@ impl Identity {
         Record {
             level: Level::UNSET,
             saves: 0,
+            recorded_saves: 0,
             history: History::new(self.folder),
             is_enrolled: false,
             block_size,
@@ -125,6 +128,7 @@ message! {
         #[prost(message, required, tag = 10)] versions: StoredRoot,
         #[prost(message, required, tag = 11)] basis: StoredBasis,
         #[prost(message, repeated, tag = 12)] cursors: Vec<StoredCursor>,
+        #[prost(uint64, tag = 13)] recorded_saves: u64,
     }
     StoredBasis for Basis [Basis { witnesses, frontier: Frontier { view, logs }, recorded }] {
         #[prost(message, repeated, tag = 1)] witnesses: Vec<StoredSeen>,

@@ -154,15 +154,21 @@ impl Service {
     /// It must not be cancelled.
     pub async fn save(&self) {
         self.store.folder.record.lock().cursors = self.cursors.lock().to_save();
+        self.store.folder.record.lock().recorded_saves = self.root.liaison.recorded_saves();
         self.store.folder.save().await;
     }
 
+    /// The folder is also saved while the root's logs grow, so that even a server which gets no writes can
+    /// tell an older root. That takes two saves: one for the root to record, and one that says so.
     async fn keep_saving(self: Arc<Self>) {
-        let mut saved = Default::default();
+        let (mut seen, mut had_changed) = Default::default();
         loop {
             baton_host::sleep(SAVE_PERIOD).await;
-            let present = (self.store.blocks.last_staged(), self.cursors.lock().to_save());
-            if std::mem::replace(&mut saved, present) != saved {
+            let logs = self.root.liaison.link.witnesses().map(|it| Some(it?.progress.journal));
+            let present = (self.store.blocks.last_staged(), self.cursors.lock().to_save(), logs);
+            let has_changed = std::mem::replace(&mut seen, present) != seen;
+            let is_second = std::mem::replace(&mut had_changed, has_changed);
+            if has_changed || is_second && !planted!("slices-forget-the-last-record") {
                 self.save().await;
             }
         }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
-use baton_host::{planted, rare};
+use baton_host::{observe, planted, rare};
 use baton_model::{BlockId, LifeId, Page, ViewNumber};
 use tokio::sync::{RwLock, oneshot};
 
@@ -54,6 +54,9 @@ impl Store {
         pages: Vec<Page>,
         frontier: &Frontier,
     ) -> Result<(), Error> {
+        for Page { id, version, .. } in &pages {
+            observe!("write-arrives", life.0.into(), self.folder.health.folder, id.0, version.0);
+        }
         let mut needs_permit = !planted!("slices-write-without-a-permit");
         loop {
             if needs_permit {

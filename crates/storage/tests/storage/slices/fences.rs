@@ -1,8 +1,9 @@
 //! An evicted life's late writes, on a block server that has not heard of the eviction.
 
+use baton_model::BlockId;
 use baton_storage::Error;
 
-use super::stage::{EXTENT, Stage, member, read, soon, within};
+use super::stage::{EXTENT, Holder, Stage, member, read, soon, within};
 use super::tell;
 use crate::rig::{Rig, evict, page, pause};
 
@@ -59,10 +60,16 @@ fn a_permit_on_its_way_is_void_once_a_newer_view_has_read() {
 #[test]
 fn a_member_of_a_copy_of_the_root_is_not_served() {
     tell(&["slices-serve-any-root"], async || {
-        let stage = Stage::start(1, 1).await;
+        let stage = Stage::start(1, 2).await;
         stage.write(1..2).await;
         let copy = Rig::new("copy");
         copy.restart_on(stage.roots[0].machine.disk().image());
+        // The copy admits nobody until half of the servers check in, so the other one is copied too.
+        let map = stage.map();
+        let team = map.team(map.slice_of(BlockId(BLOCK)).unwrap()).unwrap();
+        let other = stage.holders.iter().find(|it| !team.involves(stage.id(it))).unwrap();
+        Holder { root: copy.address(), ..stage.outsider() }
+            .restart_on(other.machine.disk().image());
         let ((machine, stranger), (_, namesake)) =
             (member(&copy).await, member(&stage.roots[0]).await);
         assert_eq!(stranger.life(), namesake.life());

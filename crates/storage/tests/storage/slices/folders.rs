@@ -253,35 +253,3 @@ fn a_lost_server_can_be_replaced_after_another_has_moved_to_its_address() {
         }
     });
 }
-
-#[test]
-fn blocks_are_not_served_under_three_mirrors_that_were_all_rolled_back() {
-    tell(&["slices-trust-an-older-root"], async || {
-        let stage = Stage::mirrored(1, 1).await;
-        let (roots, server) = (&stage.roots, &stage.holders[0]);
-        let images = || Vec::from_iter(roots.iter().map(|it| it.machine.disk().image()));
-        let restart_on = |images: Vec<_>| {
-            roots.iter().zip(images).for_each(|(root, image)| root.restart_on(image))
-        };
-        let older = images();
-        stage.write(1..3).await;
-        roots.iter().for_each(|root| Machine::current().link_to(root.machine).cut_both_ways());
-        server.machine.cut_power();
-        let latest = images();
-        restart_on(older);
-        let (machine, session) = member(&roots[0]).await;
-        pause(3000).await;
-        server.restart();
-        let found = machine.call(async move { within(8000, read(&session, EXTENT)).await }).await;
-        assert_eq!(found, Some(None));
-        server.exits_with("the root's folders are older").await;
-
-        machine.kill();
-        roots.iter().for_each(|root| root.machine.kill());
-        restart_on(latest);
-        server.restart();
-        let (machine, session) = member(&roots[0]).await;
-        let found = machine.call(async move { within(20_000, read(&session, EXTENT)).await }).await;
-        assert_eq!(found, Some(Some(Ok(2))));
-    });
-}

@@ -5,6 +5,7 @@ mod disks;
 mod fences;
 mod folders;
 mod moves;
+mod rollbacks;
 mod root;
 mod stage;
 mod storms;

@@ -1,0 +1,93 @@
+//! A root whose folders are all put back to older ones, while the block servers keep theirs.
+
+use baton_model::Lsn;
+use baton_simhost::{DiskImage, Machine};
+
+use super::stage::{EXTENT, Holder, Stage, member, read, within};
+use super::tell;
+use crate::rig::pause;
+
+const BUGS: [&str; 2] = ["slices-trust-an-older-root", "root-admits-nodes-untrusted"];
+
+fn images(stage: &Stage) -> Vec<DiskImage> {
+    Vec::from_iter(stage.roots.iter().map(|root| root.machine.disk().image()))
+}
+
+/// The member is cut off first, so that only the block servers are left to know better.
+fn restart_root_on(stage: &Stage, images: Vec<DiskImage>) {
+    for (root, image) in stage.roots.iter().zip(images) {
+        Machine::current().link_to(root.machine).cut_both_ways();
+        root.restart_on(image);
+    }
+}
+
+/// A node tries to join all the while. Three seconds on, `let_in` has the block servers meet the root.
+async fn assert_nobody_is_admitted(stage: &Stage, let_in: impl Fn(&Holder)) {
+    let (node, root) = (Machine::new("node"), stage.roots[0].clone());
+    node.start(1, std::future::pending());
+    let joins = async move { drop(crate::rig::admit(&root.connect().await).await) };
+    let mut joined = std::pin::pin!(node.call(joins));
+    assert!(within(3000, &mut joined).await.is_none());
+    stage.holders.iter().for_each(let_in);
+    assert!(within(8000, &mut joined).await.is_none());
+    for server in &stage.holders {
+        server.exits_with("the root's folders are older").await;
+    }
+    node.kill();
+}
+
+#[test]
+fn three_mirrors_that_were_all_rolled_back_serve_nothing() {
+    tell(&BUGS, async || {
+        let stage = Stage::mirrored(1, 1).await;
+        let older = images(&stage);
+        stage.write(1..3).await;
+        stage.holders[0].machine.cut_power();
+        let latest = images(&stage);
+        restart_root_on(&stage, older);
+        assert_nobody_is_admitted(&stage, Holder::restart).await;
+
+        restart_root_on(&stage, latest);
+        stage.holders[0].restart();
+        let (machine, session) = member(&stage.roots[0]).await;
+        let found = machine.call(async move { within(20_000, read(&session, EXTENT)).await }).await;
+        assert_eq!(found, Some(Some(Ok(2))));
+    });
+}
+
+#[test]
+fn a_server_that_kept_running_finds_out_too() {
+    tell(&BUGS, async || {
+        let stage = Stage::mirrored(1, 1).await;
+        let older = images(&stage);
+        stage.write(1..2).await;
+        stage.holders[0].machine.pause();
+        restart_root_on(&stage, older);
+        assert_nobody_is_admitted(&stage, |server| server.machine.resume()).await;
+    });
+}
+
+#[test]
+fn servers_that_got_no_write_miss_one_lost_append() {
+    tell(&["slices-forget-the-last-record"], async || {
+        let stage = Stage::mirrored(1, 2).await;
+        pause(10_000).await;
+        let older = images(&stage);
+        stage.session.append(Lsn(0), "a change".into()).await.unwrap();
+        pause(5000).await;
+        stage.holders.iter().for_each(|server| server.machine.cut_power());
+        restart_root_on(&stage, older);
+        assert_nobody_is_admitted(&stage, Holder::restart).await;
+    });
+}
+
+#[test]
+fn a_root_that_has_only_restarted_needs_half_of_the_servers() {
+    tell(&[], async || {
+        let stage = Stage::mirrored(1, 2).await;
+        stage.write(1..2).await;
+        stage.holders[0].stop();
+        restart_root_on(&stage, images(&stage));
+        assert!(within(5000, member(&stage.roots[0])).await.is_some());
+    });
+}
