@@ -292,3 +292,12 @@ With [statistics](statistics.md), `sessions/catalogs.rs` analyzes a table, so th
 Its writers move a row only by chance, so the test now also moves one for certain. Its seeds and checks are the same.
 | `a_listener_whose_notifications_are_gone_…` | It checkpoints before the kill. Without that, the trimming could be lost with its node, and the notification was then rightly delivered. | Its premise was wrong. It expects the same. |
 | The proxy's `tell_against` | A planted bug must fail on one of the story's three seeds, as in the simulator's stories, where it had to on the first. `proxy-errand-receipt-replaced-early` fails on five of the first six, but not on that one. | Weaker for planted bugs, and the same without them |
+## A root that must be trusted
+
+Nobody else has checked these changes yet.
+
+| Test | What changed |
+|-|-|
+| `blocks_are_not_served_under_three_mirrors_…` | It needed the older root to admit a member. `three_mirrors_that_were_all_rolled_back_serve_nothing` tells the same story, and requires that nobody is admitted. |
+| `a_member_of_a_copy_of_the_root_is_not_served` | The copy now needs a block server before it admits the stranger, so there is a second server, which is copied too. The assertions and the planted bug are the same. |
+| `sim/src/checks/rules.rs` | Restored as asked. A block server may stage only a write that arrived before its life's fence. A version may fall only in a folder that was rolled back, or on a server that runs on beside the copy that has replaced it. |

@@ -10,6 +10,8 @@
 //! | `written-at` | level | A message or a record has been written that only this level can read. |
 //! | `view-saved` | last life | A mirror's folder has a view. |
 //! | `life-served` | life, folder | A mirror has let a life tick, read or write. |
+//! | `write-arrives` | life, folder, block, version | A block server is about to ask for a permit. |
+//! | `write-begins` | life, folder, block, version | A server stages the write. `life-served` follows. |
 //! | `log-durable` | life, position, folder | A mirror has synced a log. |
 //! | `log-confirmed`, `log-trimmed` | life, position | A life was told so, or a mirror has trimmed. |
 //! | `block-stored` | block, version, folder, run | A mirror has replaced a block. |
@@ -77,6 +79,8 @@ struct Log {
     end: Option<u64>,
     /// The folders whose servers have served its life since it was fenced.
     served_late: BTreeSet<u64>,
+    /// The folder, block and version of each write that reached a block server before the fence.
+    timely_writes: BTreeSet<[u64; 3]>,
     untrimmed: VecDeque<Change>,
 }
 
@@ -102,6 +106,8 @@ struct Rules {
     speaker_was_rolled_back: bool,
     /// If that machine is a block server, how many copies its blocks have.
     speakers_copies: Option<usize>,
+    /// Whether it is a block server that runs on beside a copy of its folder, which has taken its place.
+    speaker_was_replaced: bool,
     view: View,
     next_view: View,
     /// The highest that any view has had.
@@ -126,6 +132,8 @@ pub(crate) fn watch(cluster: &Rc<Cluster>) {
         rules.speakers_copies = spreading
             .filter(|_| Machine::current().name().starts_with("blocks"))
             .map(|it| it.copies);
+        rules.speaker_was_replaced =
+            rules.speakers_copies.is_some() && cluster.block_machine(Machine::current()).is_none();
         if let Err(violation) = rules.observe(name, numbers) {
             cluster.report(violation);
         }
@@ -144,7 +152,14 @@ impl Rules {
                 require!(Checker::Level, level <= allowed, "level {level} is written at {allowed}");
             }
             ("mirrors", &[count]) => self.mirrors = self.mirrors.max(count as usize),
-            // A block server may finish a write that had its permit before the fence.
+            ("write-arrives", &[life, folder, block, version]) => {
+                let timely = (!self.view.fences(life)).then_some([folder, block, version]);
+                self.logs.entry(life).or_default().timely_writes.extend(timely);
+            }
+            ("write-begins", &[life, folder, block, version]) => {
+                self.begin_write(life, [folder, block, version])?;
+            }
+            // On a block server this only ends writes, each of which was judged as it began.
             ("life-served", _) if self.speakers_copies.is_some() => {}
             ("life-served", &[life, folder]) => self.serve(life, folder)?,
             ("log-durable", &[life, end, folder]) => {
@@ -226,6 +241,14 @@ impl Rules {
         Ok(())
     }
 
+    /// A block server may store a fenced life's write only if that arrived before the fence.
+    fn begin_write(&mut self, life: u64, write: [u64; 3]) -> Verdict {
+        let is_late = self.speakers_copies.is_some()
+            && !self.logs.entry(life).or_default().timely_writes.contains(&write);
+        require!(Checker::Fencing, !is_late, "a block server took {write:?} of fenced life {life}");
+        Ok(())
+    }
+
     /// A part of a log may go only when storage holds every change in it.
     fn forget_log(&mut self, life: u64, end: u64, checker: Checker) -> Verdict {
         let untrimmed = &mut self.logs.entry(life).or_default().untrimmed;
@@ -284,10 +307,16 @@ impl Rules {
         self.has_left(id, version)?;
         let (quorum, block) = (self.quorum(), self.blocks.entry(id).or_default());
         block.stored.reach(folder, version, quorum, self.speaker_was_rolled_back);
-        // Between two runs, a mirror's folder may have been replaced by an older copy.
-        let last = block.last_write.insert(folder, (run, version));
-        let is_lone = quorum == 1 && self.speakers_copies.is_none();
-        let before = last.filter(|&(by, _)| by == run || is_lone).map_or(0, |(_, before)| before);
+        let last = block.last_write.get(&folder).copied();
+        let is_same_run = last.is_none_or(|(by, _)| by == run);
+        let follows_last = match self.speakers_copies {
+            Some(_) if self.speaker_was_replaced => return Ok(()),
+            Some(_) => is_same_run || !self.speaker_was_rolled_back,
+            // Between two runs, a mirror's folder may have been replaced by an older copy.
+            None => is_same_run || quorum == 1,
+        };
+        block.last_write.insert(folder, (run, version));
+        let before = last.filter(|_| follows_last).map_or(0, |(_, before)| before);
         require!(
             Checker::Rule(2),
             before <= version,

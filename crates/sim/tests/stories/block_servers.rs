@@ -2,6 +2,7 @@
 
 use baton_cache::{Cache, CacheError};
 use baton_sim::blocks::{block_of, on_node};
+use baton_sim::checks::Checker;
 use baton_sim::sql::{self, Query};
 use baton_sim::{Scenario, Spreading, Stack};
 use baton_simhost::Machine;
@@ -126,4 +127,33 @@ fn a_checkpoint_that_meets_an_outage_may_be_retried() {
         let refusal = session.query(&Query::new("CHECKPOINT"), &[]).await.unwrap_err();
         assert_eq!(refusal.code(), Some("40001"));
     });
+}
+
+/// The server hears nothing more until the write has come, so it doesn't know of the eviction.
+async fn a_write_arrives_after_its_fence(stage: &Stage) {
+    stage.mirrors_whole().await;
+    put(stage, 2, 2).await;
+    assert!(checkpoint(stage, 2).await);
+    put(stage, 2, 2).await;
+    let server = stage.team_of(block_of(2))[0];
+    let senders = (0..3).map(|node| stage.machine(node)).chain(stage.mirrors());
+    let links = Vec::from_iter(senders.map(|sender| sender.link_to(server)));
+    links.iter().for_each(|link| link.hold());
+    let storing = baton_host::timeout(std::time::Duration::from_millis(50), checkpoint(stage, 2));
+    assert!(storing.await.is_err());
+    stage.machine(2).pause();
+    evicted(stage, 2).await;
+    links[2].heal();
+    millis(50).await;
+    links.iter().for_each(|link| link.heal());
+    stage.machine(2).resume();
+    assert_eq!(get(stage, 0, 2).await, 2);
+}
+
+#[test]
+fn a_block_server_that_takes_a_late_write_is_noticed() {
+    let (story, one_copy) = (a_write_arrives_after_its_fence, |seed| scenario(1, seed));
+    (0..3).for_each(|seed| tell_once(one_copy(seed), story));
+    let violation = expose_in("slices-write-without-a-permit", one_copy, story);
+    assert_eq!(violation.checker, Checker::Fencing);
 }
