@@ -22,7 +22,7 @@ use baton_model::{BlockId, Damage, LifeId, Page, Version};
 use bytes::Bytes;
 pub use hot::{Cursor, HotPages};
 pub use index::LogIndex;
-pub use readers::reader;
+pub use readers::{next_reader, reader};
 pub use replay::{History, ReplayError, Replayed, Replaying};
 use serde::{Deserialize, Serialize};
 

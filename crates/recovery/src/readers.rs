@@ -11,7 +11,7 @@ const NEIGHBOURS: usize = 2;
 /// the only member.
 pub fn reader(view: &View, log: LifeId) -> Option<LifeId> {
     let others = || view.lives().filter(|&life| life != log);
-    let neighbour = others().filter(|&life| life < log).max().or_else(|| others().min())?;
+    let neighbour = neighbour(others, log)?;
     let between = neighbour.min(log).next()..neighbour.max(log);
     let nearer = view.unretired.iter().filter(|dead| between.contains(dead)).count();
     if nearer < NEIGHBOURS || view.has(log) {
@@ -22,6 +22,16 @@ pub fn reader(view: &View, log: LifeId) -> Option<LifeId> {
         (pair ^ pair >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15)
     };
     others().max_by_key(lot)
+}
+
+/// The member that would read a log if its reader died too.
+pub fn next_reader(view: &View, log: LifeId) -> Option<LifeId> {
+    let first = reader(view, log)?;
+    neighbour(|| view.lives().filter(|&life| life != log && life != first), log)
+}
+
+fn neighbour<I: Iterator<Item = LifeId>>(among: impl Fn() -> I, log: LifeId) -> Option<LifeId> {
+    among().filter(|&life| life < log).max().or_else(|| among().min())
 }
 
 #[cfg(test)]
@@ -61,6 +71,16 @@ mod tests {
             ];
             let expected = Some(LifeId(if victim == 1 { 2 } else { victim - 1 }));
             assert_eq!(views.map(|view| reader(&view, LifeId(victim))), [expected; 3]);
+        }
+    }
+
+    #[test]
+    fn the_next_reader_has_the_log_once_its_writer_and_its_reader_are_dead() {
+        let whole = view(1..=5, []);
+        for log in whole.lives() {
+            let dead = [log.0, reader(&whole, log).unwrap().0];
+            let after = view((1..=5).filter(|life| !dead.contains(life)), dead);
+            assert_eq!(reader(&after, log), next_reader(&whole, log));
         }
     }
 

@@ -1,7 +1,8 @@
 //! This node as the reader of other lives' logs.
 //!
 //! It follows a log while its writer lives, a little behind. That is only a head start: whatever it
-//! lacks when the writer dies, it reads from storage then.
+//! lacks when the writer dies, it reads from storage then. In a large cluster each log has a second follower,
+//! since reading all of it would take a third of a second if the first died with its writer.
 //!
 //! The copies of all logs together stay within [`crate::Config::replay_bytes`], and a live one
 //! gives way to the dead. Logs are kept short enough for two dead ones to fit (`log_limit.rs`). One
@@ -15,7 +16,7 @@ use std::time::Duration;
 use baton_host::{Instant, rare};
 use baton_log::BadRecord;
 use baton_model::{Damage, HashMap, LifeId, Lsn, View};
-use baton_recovery::{LogIndex, reader};
+use baton_recovery::{LogIndex, next_reader, reader};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
@@ -31,6 +32,8 @@ const PERIOD: Duration = Duration::from_millis(50);
 const REST: Duration = Duration::from_millis(1);
 /// For one reading. A reader with more than two dead logs has no more in all than it has with two.
 const READS_IN_FLIGHT: usize = 8;
+/// In a smaller cluster, two deaths at once are too rare to be worth a second follower.
+const MEMBERS_FOR_TWO_FOLLOWERS: usize = 5;
 /// How long a live log is left alone once it has been too long to follow.
 const LEFT_ALONE: Duration = Duration::from_secs(5);
 
@@ -96,7 +99,7 @@ impl Cache {
         loop {
             baton_host::sleep(PERIOD).await;
             let view = life.view();
-            let mine = read_by(life.id(), &view, view.lives().chain(view.unretired.clone()));
+            let mine = self.logs_to_follow(&view);
             logs.0.lock().retain(|log, _| mine.contains(log));
             // A log that a death has brought here can wait, but one that is being followed must not.
             let is_new = |log: &LifeId| !logs.0.lock().contains_key(log);
@@ -104,6 +107,16 @@ impl Cache {
             let living = mine.into_iter().filter(|log| view.has(*log) && !(is_busy && is_new(log)));
             futures::future::join_all(living.map(|log| self.catch_up(log))).await;
         }
+    }
+
+    fn logs_to_follow(&self, view: &View) -> Vec<LifeId> {
+        let (me, config) = (Some(self.0.life.id()), &self.0.config);
+        let mut logs = Vec::from_iter(view.lives().chain(view.unretired.iter().copied()));
+        // It needs room for two dead logs and two live ones.
+        let stands_by = logs.len() >= MEMBERS_FOR_TWO_FOLLOWERS
+            && config.replay_bytes as u64 >= 4 * config.longest_log();
+        logs.retain(|&log| reader(view, log) == me || stands_by && next_reader(view, log) == me);
+        logs
     }
 
     /// An error is left for the log's recovery to meet.

@@ -276,3 +276,18 @@ fn no_slice_is_read_for_blocks_that_it_would_leave_out() {
         assert_eq!(times_reached("a dead log is read again for a slice"), 0);
     });
 }
+
+#[test]
+fn a_log_has_been_followed_even_if_its_reader_dies_with_its_writer() {
+    run(1, async {
+        let config = Config { horizon: Duration::from_secs(3600), ..Config::default() };
+        let (_cluster, nodes) = start(config, 5).await;
+        for node in &nodes[2..4] {
+            churn(node, 100, 2).await;
+        }
+        baton_host::sleep(Duration::from_secs(2)).await;
+        nodes[2..4].iter().for_each(|node| node.machine.kill());
+        assert_eq!(add(&nodes[0], BlockId(7)).await, 5);
+        assert_eq!(times_reached("a dead log was followed while it grew"), 2);
+    });
+}
