@@ -15,6 +15,8 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Updating a row beside a big value](big-values.md)
 - [Block servers](block-servers.md)
 - [A block server on one core](block-server-pace.md)
+- [A root that is older than its block servers](older-root.md)
+- [Two terabytes](two-terabytes.md)
 - [The root and the nodes of a spread database](spread-clients.md)
 - [Telling a lost write from one that was never made](block-versions.md)
 - [The catalog and its cache](catalog.md)

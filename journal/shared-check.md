@@ -25,8 +25,18 @@ Storage and three nodes of one worker shared four cores of a very busy machine. 
 The second before the paced check began had a p99 of 770 ms already. Beside that load the paced check had done 32% of the trees after 10 s.
 The unpaced one also ended as sound through a kill of one node, with correct books.
 
+## One read of each block, not two
+
+A parent read all of its children, and each leaf its right sibling, which in a grown index lies anywhere. Now a child finds its own entry in the parent that it needs for its descent anyway, and counts it against that version of the parent.
+Only parents with an uncounted entry have their children read. A sibling is read only if the parent doesn't make the same claim. A test with scattered leaves requires under 1.25 reads a block. [The timings at size](two-terabytes.md) all have this change, so its own gain is counted and not timed.
+
+## Drops
+
+A drop freed all parents of leaves first, remembered 2^20 of their children, and fetched eight ahead. So past 8 GB, or after a crash, it waited for each leaf in turn. Leaves now follow their own parent, 64 ahead. The stump already held both positions,
+so its format is unchanged. A drop is still one task on one node: sharing it needs a position for each part, and freed blocks need only come faster than they are used.
+
 ## Left
 
 - The check does not drop its blocks behind it, so it displaces a node's cache.
 - Storage reads its blocks back one range after another, and stale generated values are looked for by one task.
-- A drop still reads eight blocks ahead, and none once more than 2^20 are to come. The vacuum still starts over with each oldest member.
+- A check goes on after its command has been killed. A `DROP TABLE` waited 26 s for one.

@@ -88,7 +88,7 @@ pub fn run(options: Options) -> Result<()> {
     proxy_file.as_ref().map(|file| list_proxies(&proxies, file)).transpose()?;
     machine::become_server()?;
     let cache = memory::fit_cache(cache, threads, memory::Need::default())?;
-    config.cache.capacity_bytes = cache as usize;
+    config.cache.set_capacity(cache as usize);
     config.cache.fit_logs_to(memory::spare(cache, threads) as usize);
     let fitting = config.spill.memory_bytes.min(memory::for_work(cache as usize) / 2);
     config.spill.memory_bytes = query_memory.map_or(fitting, |bytes| bytes as usize);

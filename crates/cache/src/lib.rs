@@ -70,6 +70,9 @@ impl From<Damage> for CacheError {
     }
 }
 
+/// How many locks a node holds in all, unless its cache is very large.
+const USUAL_LOCKS: usize = 5 << 19;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The memory for blocks, past images included.
@@ -108,6 +111,14 @@ impl Default for Config {
 }
 
 impl Config {
+    /// A large cache brings many locks of its own, so it keeps fewer on blocks that have left it. All of
+    /// them lengthen a remaster, and few of those blocks come back to the same node.
+    pub fn set_capacity(&mut self, bytes: usize) {
+        self.capacity_bytes = bytes;
+        let cached = bytes / (8 << 10);
+        self.uncached_locks = USUAL_LOCKS.saturating_sub(cached).max(USUAL_LOCKS / 4);
+    }
+
     /// Fits the logs to the memory that the process has beside its cache. A reader may have to keep
     /// two dead logs and a live one, so a log's bound is a third of the memory for copies.
     pub fn fit_logs_to(&mut self, spare_bytes: usize) {

@@ -19,6 +19,9 @@ use crate::Cache;
 /// most for one. It keeps the server's queue short for the writes that eviction or a long log waits for.
 const BACKGROUND: usize = 1536;
 const BACKGROUND_SHARE: (usize, usize) = (MAX_WRITE, 768);
+/// Each block server adds this many to every member's share. It has a queue of its own, and the more servers
+/// there are, the longer a write waits for its packet and its check-ins.
+const BACKGROUND_PER_SERVER: usize = 16;
 const RETRY: Duration = Duration::from_millis(200);
 
 /// How many batches a cache of so many blocks may have in flight. Each is copied into a connection's
@@ -123,6 +126,7 @@ impl Cache {
         let WriteBack { queues, shorter, .. } = &self.0.writes;
         let (least, most) = BACKGROUND_SHARE;
         let share = (BACKGROUND / self.0.life.view().members.len().max(1)).clamp(least, most);
+        let share = share + BACKGROUND_PER_SERVER * self.0.life.storage().block_servers();
         let limit = || share + 2 * self.0.occupancy.doomed();
         baton_host::until_true(shorter, || queues.lock().unconfirmed < limit()).await;
     }

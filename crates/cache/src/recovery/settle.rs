@@ -17,11 +17,14 @@ use crate::Cache;
 /// is under 1 GiB goes by a smaller window.
 const WINDOW: usize = 1024;
 const LEAST_WINDOW: usize = 192;
+/// Writes take longer the more block servers there are, so each widens the window by this much.
+const WINDOW_PER_SERVER: usize = 32;
 
 impl Cache {
     /// The window slides, so a bucket with a slow block holds up no other.
     pub(super) async fn settle(&self, view: &Arc<View>) {
-        let window = (self.0.occupancy.capacity() / 128).clamp(LEAST_WINDOW, WINDOW);
+        let widest = WINDOW + WINDOW_PER_SERVER * self.0.life.storage().block_servers();
+        let window = (self.0.occupancy.capacity() / 128).clamp(LEAST_WINDOW, widest);
         let share = window.div_ceil(view.members.len());
         let (mut under_way, mut blocks_under_way) = (FuturesUnordered::new(), 0);
         for id in self.mastered(view) {

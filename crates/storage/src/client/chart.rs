@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use baton_host::{Instant, now, until_true};
@@ -26,6 +26,8 @@ const MEMORY: Duration = Duration::from_millis(600);
 pub struct Chart {
     /// The map's, so that an operation takes no shared lock. Zero if there is none.
     number: AtomicU64,
+    /// How many servers the map has, for the same reason.
+    servers: AtomicUsize,
     layout: Mutex<Option<Arc<Layout>>>,
     changed: Notify,
     pub hedging: Hedging,
@@ -66,6 +68,10 @@ impl Chart {
         self.number.load(SeqCst)
     }
 
+    pub fn servers(&self) -> usize {
+        self.servers.load(Relaxed)
+    }
+
     pub fn layout(&self) -> Option<Arc<Layout>> {
         (self.number() > 0).then(|| self.layout.lock().clone())?
     }
@@ -93,6 +99,7 @@ impl Chart {
         let mut layout = self.layout.lock();
         if map.number > self.number() {
             *layout = Some(Arc::new(Layout::new(map, layout.as_deref())));
+            self.servers.store(map.present().count(), Relaxed);
             self.number.store(map.number, SeqCst);
             self.changed.notify_waiters();
         }

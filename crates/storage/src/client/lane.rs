@@ -33,6 +33,11 @@ const LONGEST_RETRY: Duration = Duration::from_millis(100);
 /// While no request waits, a block server is dialled only at every so manyth retry. A node may have
 /// thousands of lanes to a zone that is down.
 const IDLE_RETRIES: usize = 5;
+/// A paced lane rests this long after each write, for each block server past the first few. So a node's
+/// pages leave in about a thousand packets a second, where each would otherwise have its own.
+const PACE_PER_SERVER: Duration = Duration::from_millis(1);
+const FEW_SERVERS: usize = 8;
+const LONGEST_PACE: Duration = Duration::from_millis(200);
 /// Requests are held back while this many bytes wait to be sent.
 const MAX_BACKLOG: usize = 4 << 20;
 
@@ -43,7 +48,10 @@ pub type Reply = (Incarnation, Result<Answer, Error>);
 pub enum Peer {
     /// Whoever holds this seat of the root.
     Mirror(usize),
-    Blocks(Arc<KnownServer>),
+    Blocks {
+        server: Arc<KnownServer>,
+        is_paced: bool,
+    },
 }
 
 /// Closes when dropped.
@@ -205,16 +213,21 @@ impl Driver {
         let connected = async {
             match &self.peer {
                 Peer::Mirror(seat) => self.follow_seat(seat).await,
-                Peer::Blocks(server) => self.follow_server(server).await,
+                Peer::Blocks { server, is_paced } => self.follow_server(server, *is_paced).await,
             }
         };
         select(pin!(closed), pin!(connected)).await;
     }
 
-    async fn follow_server(&self, server: &KnownServer) {
+    async fn follow_server(&self, server: &KnownServer, is_paced: bool) {
         let mut failures = 0;
         loop {
             if let Ok(connection) = self.link.connect_to_blocks(server, self.purpose).await {
+                if is_paced {
+                    let pace = PACE_PER_SERVER
+                        * self.link.chart.servers().saturating_sub(FEW_SERVERS) as u32;
+                    connection.sender.set_pace(pace.min(LONGEST_PACE));
+                }
                 self.serve(connection, Incarnation::default()).await;
                 server.is_disk_full.store(false, Relaxed);
                 failures = 0;
@@ -333,7 +346,7 @@ impl Driver {
                 silence.set(Duration::ZERO);
             }
             match peer {
-                Peer::Blocks(server) => server.set_late(is_unheard),
+                Peer::Blocks { server, .. } => server.set_late(is_unheard),
                 Peer::Mirror(_) if progress == seen.progress => {}
                 Peer::Mirror(seat) => {
                     seen.progress = progress;
@@ -354,10 +367,12 @@ impl Driver {
                     lane.calls.lock().beat_at = baton_host::now();
                     match peer {
                         Peer::Mirror(seat) => link.set_disk_full(*seat, disk_full),
-                        Peer::Blocks(server) => server.is_disk_full.store(disk_full, Relaxed),
+                        Peer::Blocks { server, .. } => {
+                            server.is_disk_full.store(disk_full, Relaxed)
+                        }
                     }
                 }
-                (ToClient::Seats(_) | ToClient::Roster(..), Peer::Blocks(_)) => {}
+                (ToClient::Seats(_) | ToClient::Roster(..), Peer::Blocks { .. }) => {}
                 (ToClient::Seats(seats), _) => link.learn_seats(&seats),
                 (ToClient::Roster(decree, joiners), Peer::Mirror(seat)) => {
                     link.roster_pushed(*seat, decree, joiners)

@@ -4,6 +4,7 @@
 //! again, so all the answers that it counts are of one generation.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use baton_host::rare;
@@ -22,8 +23,10 @@ use crate::protocol::{Answer, Purpose, Request};
 /// A lane to each block server of the link's map, which is opened when it is first needed.
 pub struct Servers {
     link: Arc<Link>,
-    worker: Option<usize>,
+    /// The lanes are dealt out among these.
+    workers: Option<Range<usize>>,
     purpose: Purpose,
+    is_paced: bool,
     opened: Mutex<Opened>,
 }
 
@@ -39,7 +42,18 @@ struct Opened {
 impl Servers {
     /// The answers are read on `worker`, or else on the thread that first needs the lane.
     pub fn new(worker: Option<usize>, link: &Arc<Link>, purpose: Purpose) -> Self {
-        Self { link: link.clone(), worker, purpose, opened: Mutex::default() }
+        let workers = worker.map(|worker| worker..worker + 1);
+        Self { link: link.clone(), workers, purpose, is_paced: false, opened: Mutex::default() }
+    }
+
+    /// Has each server's answers read on one of these workers instead.
+    pub fn shared_by(self, workers: Range<usize>) -> Self {
+        Self { workers: Some(workers), ..self }
+    }
+
+    /// For requests that no client waits for. They gather for a while, and then leave together.
+    pub fn paced(self) -> Self {
+        Self { is_paced: true, ..self }
     }
 
     /// Asks one server of the map, once.
@@ -89,8 +103,10 @@ impl Servers {
         let Opened { layout, lanes, is_closed, .. } = opened;
         let open = || {
             let known = &layout.as_ref().expect("a map named it").servers[usize::from(server.0)];
-            let lane =
-                Lane::open(self.worker, &self.link, Peer::Blocks(known.clone()), self.purpose);
+            let worker =
+                self.workers.as_ref().map(|all| all.start + usize::from(server.0) % all.len());
+            let peer = Peer::Blocks { server: known.clone(), is_paced: self.is_paced };
+            let lane = Lane::open(worker, &self.link, peer, self.purpose);
             is_closed.then(|| lane.close());
             Arc::new(lane)
         };

@@ -20,7 +20,7 @@ const ABSENCE: Duration = Duration::from_secs(1);
 
 impl Session {
     fn reads(&self) -> &Router {
-        &self.0.reads[baton_host::worker()]
+        self.0.reads_of(baton_host::worker())
     }
 
     /// The root has a connection that neither reads nor writes of blocks hold up.
@@ -53,6 +53,10 @@ impl Session {
         let Some(layout) = self.0.link.chart.layout() else { return (Destination::default(), 1) };
         let team = layout.team_of(id).map(|team| layout.teams[team].destination);
         (team.unwrap_or_default(), 1 + layout.teams.len())
+    }
+
+    pub fn block_servers(&self) -> usize {
+        self.0.link.chart.servers()
     }
 
     /// Whether the block has a team, and too few of that are connected to make a majority.

@@ -2,6 +2,9 @@
 //!
 //! Each worker has its own connections for ticks and for reads, so their answers arrive on the
 //! thread that waits for them. Appends share one connection to each mirror, which keeps them in order.
+//!
+//! Many block servers are read over one connection each, which the workers share. A worker's own would be
+//! used so seldom that each answer needed a packet to acknowledge it.
 
 mod blocks;
 mod watch;
@@ -23,13 +26,15 @@ use super::clock::Clock;
 use super::lane::Lane;
 use super::link::Link;
 use super::round::Fan;
-use super::routing::Router;
+use super::routing::{Router, Servers};
 use crate::agreement::furthest;
 use crate::protocol::{Answer, BEAT, MAX_APPEND, MAX_WRITE, Purpose, Request};
 use crate::{Error, Ticks, VectorClock};
 
 /// A life may have this many times [`MAX_WRITE`] blocks under way, which makes 8,192.
 pub const WRITES_IN_FLIGHT: usize = 128;
+/// With more block servers than this for each worker, the workers share their connections.
+const SERVERS_PER_WORKER: usize = 2;
 /// How many parts of a log are read at a time.
 const WINDOW: usize = 8;
 /// A log is read in parts of this size.
@@ -47,6 +52,7 @@ struct Fans {
     block_size: usize,
     ticks: Vec<Clock>,
     reads: Vec<Router>,
+    shared_reads: Router,
     appends: Fan,
     writes: Router,
     write_window: Semaphore,
@@ -61,14 +67,24 @@ impl Session {
         let on_each = |purpose| (0..=last_worker).map(move |worker| on(worker, purpose));
         let block_size = link.known().block_size;
         let router = |worker| Router::open(Some(worker), link, Purpose::Bulk(life));
+        let ticks = on_each(Purpose::Commits(life)).map(Clock::new).collect();
+        let reads = Vec::from_iter((0..=last_worker).map(router));
+        let servers = || Servers::new(Some(last_worker), link, Purpose::Bulk(life));
         let fans = Arc::new(Fans {
             link: link.clone(),
             life,
             block_size,
-            ticks: on_each(Purpose::Commits(life)).map(Clock::new).collect(),
-            reads: (0..=last_worker).map(router).collect(),
+            ticks,
+            shared_reads: Router {
+                root: reads[last_worker].root.clone(),
+                servers: servers().shared_by(baton_host::workers_for_clients()),
+            },
+            reads,
             appends: on(0, Purpose::Commits(life)),
-            writes: router(last_worker),
+            writes: Router {
+                root: on(last_worker, Purpose::Bulk(life)),
+                servers: servers().paced(),
+            },
             write_window: Semaphore::new(WRITES_IN_FLIGHT * MAX_WRITE),
             recovery: on(last_worker, Purpose::Bulk(life)),
             findings: Default::default(),
@@ -257,9 +273,14 @@ impl Session {
 }
 
 impl Fans {
+    fn reads_of(&self, worker: usize) -> &Router {
+        let are_many = self.link.chart.servers() > SERVERS_PER_WORKER * self.reads.len();
+        if are_many { &self.shared_reads } else { &self.reads[worker] }
+    }
+
     fn close(&self) {
-        let Self { ticks, reads, appends, writes, recovery, .. } = self;
-        let routers = || reads.iter().chain([writes]);
+        let Self { ticks, reads, shared_reads, appends, writes, recovery, .. } = self;
+        let routers = || reads.iter().chain([shared_reads, writes]);
         let fans = ticks.iter().map(|clock| &clock.fan).chain(routers().map(|it| &it.root));
         fans.chain([appends, recovery]).flat_map(Fan::lanes).for_each(|lane| lane.close());
         routers().for_each(|router| router.servers.close());

@@ -33,7 +33,7 @@ pub async fn run(fans: Weak<Fans>) {
     while let Some(fans) = fans.upgrade().filter(|fans| !fans.writes.servers.is_closed()) {
         let number = fans.link.chart.number();
         if std::mem::replace(&mut dialled, number) < number {
-            fans.reads.iter().for_each(|router| drop(router.servers.fans()));
+            (0..fans.reads.len()).for_each(|worker| drop(fans.reads_of(worker).servers.fans()));
         }
         let teams = fans.writes.servers.fans();
         fans.findings.examine(&teams);
