@@ -114,6 +114,12 @@ impl TcpStream {
         self.0.set_keepalive(keepalive);
     }
 
+    /// Turns on Nagle's algorithm: less than a full packet is held back until the last such one has been
+    /// acknowledged.
+    pub fn gather_small_writes(&self) {
+        self.0.gather_small_writes();
+    }
+
     /// Whether dropping the last clone, or the death of the process, resets the connection. What
     /// has not been sent by then is lost.
     pub fn reset_on_close(&self, resets: bool) {

@@ -70,6 +70,7 @@ pub trait Stream: Send + Sync {
     fn poll_writable(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>>;
     fn shutdown(&self, how: Shutdown);
     fn set_keepalive(&self, _: crate::Keepalive) {}
+    fn gather_small_writes(&self) {}
     fn reset_on_close(&self, _: bool) {}
     fn has_unacknowledged(&self) -> bool {
         false

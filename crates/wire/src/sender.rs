@@ -88,9 +88,21 @@ impl Sender {
     /// Has messages that follow a write within `pace` wait for the rest of it, and go together. It
     /// does nothing within one machine, where no network is spared by it.
     pub fn set_pace(&self, pace: Duration) {
-        if !self.0.stream.peer_addr().ip().is_loopback() {
+        if self.crosses_a_network() {
             self.0.outbox.lock().pace = pace;
         }
+    }
+
+    /// Has short messages wait until the earlier ones have arrived, and go together. That is up to one round
+    /// trip, so it saves the more packets the more congested the network is. Nor does this act within one machine.
+    pub fn gather_small_writes(&self) {
+        if self.crosses_a_network() {
+            self.0.stream.gather_small_writes();
+        }
+    }
+
+    fn crosses_a_network(&self) -> bool {
+        !self.0.stream.peer_addr().ip().is_loopback()
     }
 
     /// How many bytes the connection's [`crate::Receiver`] has read, whole messages or not.

@@ -195,6 +195,11 @@ impl Stream for OsStream {
         self.readable.is_confined.store(true, Relaxed);
     }
 
+    fn gather_small_writes(&self) {
+        // It fails only if the connection has, which its reader finds out.
+        let _ = self.readable.socket.set_nodelay(false);
+    }
+
     fn set_keepalive(&self, Keepalive { idle, interval, count, user_timeout }: Keepalive) {
         let socket = SockRef::from(&*self.readable.socket);
         let probes =

@@ -223,11 +223,7 @@ impl Driver {
         let mut failures = 0;
         loop {
             if let Ok(connection) = self.link.connect_to_blocks(server, self.purpose).await {
-                if is_paced {
-                    let pace = PACE_PER_SERVER
-                        * self.link.chart.servers().saturating_sub(FEW_SERVERS) as u32;
-                    connection.sender.set_pace(pace.min(LONGEST_PACE));
-                }
+                self.spare_packets(&connection.sender, is_paced);
                 self.serve(connection, Incarnation::default()).await;
                 server.is_disk_full.store(false, Relaxed);
                 failures = 0;
@@ -239,6 +235,18 @@ impl Driver {
                 }
             }
             failures += 1;
+        }
+    }
+
+    /// A node's requests to many block servers would each have a packet, and packets bound its rate
+    /// (journal/two-terabytes.md).
+    fn spare_packets(&self, sender: &Sender, is_paced: bool) {
+        let many = self.link.chart.servers().saturating_sub(FEW_SERVERS) as u32;
+        if many > 0 && self.purpose.life().is_some() {
+            sender.gather_small_writes();
+        }
+        if is_paced {
+            sender.set_pace(LONGEST_PACE.min(PACE_PER_SERVER * many));
         }
     }
 
