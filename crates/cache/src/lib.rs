@@ -71,7 +71,7 @@ impl From<Damage> for CacheError {
 }
 
 /// How many locks a node holds in all, unless its cache is very large.
-const USUAL_LOCKS: usize = 5 << 19;
+const USUAL_LOCKS: usize = 3 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Config {

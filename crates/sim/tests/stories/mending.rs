@@ -198,9 +198,15 @@ fn a_block_that_storage_still_remembers_is_stored_again_and_no_cache_loses_it() 
     tell_once(Scenario::story(Stack::Sql, 2, 0), async move |stage| {
         let stored = prepare(stage).await;
         cold_start(stage).await;
+        // The vacuum's reads would push the leaf out of storage's tiny cache.
+        millis(5000).await;
         let before = count(stage, 1, "kept").await;
         let leaf = stored.iter().rfind(|block| block.has("keptkept")).unwrap();
         let id = leaf.id;
+        let remind = async move |_: &_, _: &_, storage: &baton_storage::Session| {
+            Ok(storage.read_block(id).await.is_ok())
+        };
+        assert_eq!(baton_sim::blocks::on_node(stage, 0, remind).await, Some(true));
         leaf.harm(stage);
         let is_lost = async move |_: &_, cache: &baton_cache::Cache, _: &_| {
             Ok(cache.lost_version(id).await.is_some())
