@@ -82,6 +82,10 @@ impl Counter {
 }
 
 impl Cache {
+    pub fn cached_blocks(&self) -> u64 {
+        self.0.occupancy.frames() as u64
+    }
+
     /// The blocks that this node sends to others most, each with its transfers a second.
     pub fn hot_blocks(&self) -> Vec<(BlockId, [f32; 1])> {
         self.0.counters.transfers.hottest()
@@ -102,7 +106,7 @@ impl Cache {
             locks_mastered: census.locks_mastered as u64,
             locks_held: census.locks_held as u64,
             lock_bytes: census.lock_bytes as u64,
-            cached_blocks: self.0.occupancy.frames() as u64,
+            cached_blocks: self.cached_blocks(),
             dirty_blocks: census.dirty_blocks as u64,
             past_images: census.past_images as u64,
             blocks_sent: sent_to.values().sum(),

@@ -1,7 +1,11 @@
 //! Finds the node on which sessions that contend for rows should meet. No answer depends on it.
 //!
 //! A session goes to the node that has the most contention, so a crowd grows wherever it began. Whose
-//! locks it has met doesn't count, since sessions that share no row may still share its leaf.
+//! locks it has met doesn't count, since sessions that share no row may still share its leaf. A node's
+//! cache counts too, since each leaf that it lacks would be fetched with hot rows locked.
+//!
+//! While the sessions are still spread, chance decides which node has the most, and each would send them
+//! elsewhere. So of those that come close, all choose the oldest.
 //! A node that is full takes no more (journal/moving-sessions.md).
 
 use std::sync::Arc;
@@ -17,6 +21,13 @@ use super::{Answer, Peers, Question};
 
 /// How often members are asked about their crowds, while any session here wants to know.
 const PERIOD: Duration = Duration::from_millis(100);
+/// Contests count for about this long.
+const MEMORY: Duration = Duration::from_secs(1);
+/// A node comes close if it draws this share of what the best does.
+const CLOSE: f32 = 0.5;
+/// A crowd has gathered on a node that has this share of all contests, and at least this many a second.
+const GATHERED: f32 = 0.7;
+const SMALLEST_CROWD: f32 = 20.0;
 /// What was heard longer ago is not acted on.
 const STALE: Duration = Duration::from_millis(500);
 /// A node is full if its workers are busy for this share of their time, and its transactions wait
@@ -30,6 +41,7 @@ const MOVES_A_PERIOD: usize = 8;
 pub(crate) struct Crowd {
     /// Transactions a second that have met a rival.
     contests: f32,
+    cached_blocks: u64,
     is_full: bool,
 }
 
@@ -58,7 +70,7 @@ struct Survey {
 }
 
 impl Crowds {
-    pub(super) fn own(&self, contests: u64, load: Load) -> Crowd {
+    pub(super) fn own(&self, contests: u64, cached_blocks: u64, load: Load) -> Crowd {
         let mut meter = self.meter.lock();
         let elapsed = meter.at.elapsed();
         if elapsed >= PERIOD {
@@ -68,7 +80,9 @@ impl Crowds {
             let rate = contests.saturating_sub(meter.contests) as f32 / elapsed.as_secs_f32();
             let (busy, waits) = (worked.saturating_sub(meter.worked), load.since(meter.load));
             let crowd = Crowd {
-                contests: meter.crowd.contests.midpoint(rate),
+                contests: rate
+                    + (meter.crowd.contests - rate) * (-elapsed.div_duration_f32(MEMORY)).exp(),
+                cached_blocks,
                 is_full: busy > elapsed.mul_f32(MOST_BUSY)
                     && waits.admission > waits.locks + waits.blocks,
             };
@@ -79,24 +93,32 @@ impl Crowds {
 }
 
 impl Survey {
-    fn choose(&mut self, own: LifeId) -> Option<LifeId> {
-        let candidates = self.crowds.iter().filter(|(life, crowd)| *life == own || !crowd.is_full);
-        let &(best, _) = candidates.max_by(|a, b| a.1.contests.total_cmp(&b.1.contests))?;
-        (best != own).then_some(())?;
+    fn choose(&mut self, own: LifeId, suffers: bool) -> Option<LifeId> {
+        let all = self.crowds.iter().map(|it| it.1.contests).sum::<f32>();
+        let usual = all / self.crowds.len() as f32;
+        let draw = |crowd: &Crowd| (crowd.contests + usual) * crowd.cached_blocks as f32;
+        let candidates =
+            || self.crowds.iter().filter(|(life, crowd)| *life == own || !crowd.is_full);
+        let most = candidates().map(|(_, crowd)| draw(crowd)).reduce(f32::max)?;
+        let &(best, crowd) =
+            candidates().filter(|(_, crowd)| draw(crowd) >= CLOSE * most).min_by_key(|it| it.0)?;
+        let has_gathered = crowd.contests >= SMALLEST_CROWD.max(GATHERED * all);
+        (best != own && (suffers || has_gathered)).then_some(())?;
         self.moves_left = self.moves_left.checked_sub(1)?;
         Some(best)
     }
 }
 
 impl Peers {
-    /// The other member, if any, that a contending session should move to now.
-    pub fn meeting_place(self: &Arc<Self>) -> Option<LifeId> {
+    /// The other member, if any, that a contending session should move to now. One that hardly `suffers`
+    /// itself goes only to a crowd that has gathered already, since each of its turns from afar holds all of that up.
+    pub fn meeting_place(self: &Arc<Self>, suffers: bool) -> Option<LifeId> {
         let (own, mut survey) = (self.life.id(), self.crowds.survey.lock());
         if survey.asked.elapsed() >= PERIOD {
             survey.asked = baton_host::now();
             self.life.spawn(self.clone().survey_crowds());
         }
-        (survey.answered.elapsed() < STALE).then(|| survey.choose(own))?
+        (survey.answered.elapsed() < STALE).then(|| survey.choose(own, suffers))?
     }
 
     async fn survey_crowds(self: Arc<Self>) {
@@ -117,17 +139,27 @@ mod tests {
 
     /// Where a session of life 1 goes.
     fn choice(crowds: &[(f32, bool)]) -> Option<u32> {
-        let crowds = crowds.iter().map(|&(contests, is_full)| Crowd { contests, is_full });
+        let crowds = crowds.iter().map(|&(contests, is_full)| Crowd {
+            contests,
+            cached_blocks: 100,
+            is_full,
+        });
         let crowds = (1..).map(LifeId).zip(crowds).collect();
         let mut survey = Survey { crowds, moves_left: 1, ..Survey::default() };
-        let chosen = survey.choose(LifeId(1));
-        assert_eq!(survey.choose(LifeId(1)), None);
+        let chosen = survey.choose(LifeId(1), true);
+        assert_eq!(survey.choose(LifeId(1), true), None);
         chosen.map(|life| life.0)
     }
 
     #[test]
     fn a_session_joins_the_largest_crowd_that_has_room() {
-        assert_eq!(choice(&[(10.0, false), (30.0, false), (20.0, false), (90.0, true)]), Some(2));
+        assert_eq!(choice(&[(0.0, false), (200.0, false), (20.0, false), (300.0, true)]), Some(2));
         assert_eq!(choice(&[(10.0, true), (5.0, false), (90.0, true)]), None);
+    }
+
+    #[test]
+    fn of_crowds_that_are_alike_all_choose_the_oldest_nodes() {
+        assert_eq!(choice(&[(10.0, false), (30.0, false), (20.0, false)]), None);
+        assert_eq!(choice(&[(0.0, false), (20.0, false), (30.0, false)]), Some(2));
     }
 }

@@ -57,10 +57,11 @@ impl Affinity {
             return;
         }
         let own = env.service.life.id();
-        if self.lost >= WORTH_A_MOVE && !from_afar.is_zero() {
-            self.settle_on(env.service.peers.meeting_place().unwrap_or(own));
-        } else if self.lost >= WORTH_A_MOVE || self.home().is_some() {
-            self.settle_on(own);
+        let suffers = self.lost >= WORTH_A_MOVE;
+        let better =
+            (!from_afar.is_zero()).then(|| env.service.peers.meeting_place(suffers)).flatten();
+        if better.is_some() || suffers || self.home().is_some() {
+            self.settle_on(better.unwrap_or(own));
         }
     }
 
