@@ -23,7 +23,7 @@ The case now makes all 45, with 1.3 flushes each. The longest wait was 0.44 s.
 **Cost.** Such a leaf's other rows, and a reader that is not lent a copy, wait up to 16 ms for the holder to begin its commit. Hot rows that
 share a leaf are thus less often held side by side.
 
-**Still open.** A holder that takes over 16 ms to reach its commit loses the leaf as before. So does one whose rivals already hold another row,
+**Left open until [lines](../lines.md) ended it.** A holder that takes over 16 ms to reach its commit loses the leaf as before. So does one whose rivals already hold another row,
 since they may be keeping a leaf that it needs. In the simulator, with eight clients on eight nodes and syncs of 14 ms, the longest wait in 30 s was:
 
 | Client | Offered a second | Longest wait, s |
@@ -39,4 +39,4 @@ Two fixes were weighed, and neither was built:
   Such stays have no order of age, and a stream of them has starved other nodes before.
 
 **Test.** `crates/sql/tests/sessions/hot_rows.rs`: `a_load_that_one_node_serves_does_not_crawl_on_eight`, which was expected to fail.
-`a_load_of_slow_holders_does_not_crawl_on_eight_nodes` and `a_load_whose_waiters_hold_rows_does_not_crawl_on_eight_nodes` are expected to fail.
+`a_load_of_slow_holders_does_not_crawl_on_eight_nodes` and `a_load_whose_waiters_hold_rows_does_not_crawl_on_eight_nodes` were too, until then.

@@ -34,6 +34,8 @@ const MAX_GATHERED: usize = 8;
 /// A pipeline that has met this many obstacles queues like any other transaction. Its cache may be
 /// too small for its leaves, or its rows never free at one time.
 const MAX_OBSTACLES: u8 = 64;
+/// One that still meets pipelines of its own node after this many is in a crowd of them.
+const OBSTACLES_IN_A_CROWD: u8 = 4;
 /// How long a pipeline waits for one holder of a row before it takes its other locks all the same.
 const GIVE_WAY: Duration = Duration::from_millis(50);
 /// The same for a holder that is dashing too, which at worst is waiting for a leaf.
@@ -75,6 +77,12 @@ impl Wanted {
 impl Gathering {
     fn goes_on(&self) -> bool {
         !self.has_locked && !self.has_given_up && self.obstacles < MAX_OBSTACLES
+    }
+
+    /// For a pipeline whose turn has come in a line, which it may have joined because it gave up.
+    pub fn try_again(&mut self) {
+        (self.has_given_up, self.obstacles) =
+            (false, self.obstacles.min(MAX_OBSTACLES - OBSTACLES_IN_A_CROWD));
     }
 
     pub fn has_locked(&self) -> bool {
@@ -257,7 +265,7 @@ impl Connection {
         let is_dashing = matches!(report, Report::Open { is_dashing: true, .. });
         if !is_dashing || xid.life() != node.id {
             self.0.leaves.borrow_mut().loosen();
-        } else {
+        } else if self.gathering(|gathering| gathering.obstacles) >= OBSTACLES_IN_A_CROWD {
             self.0.leaves.borrow_mut().tempo = Tempo::Brisk;
         }
         if !is_dashing {

@@ -36,8 +36,8 @@ pub enum Question {
     Behind(Party),
     /// Who holds back this waiter in this line of yours?
     Ahead(Xid, PlaceId),
-    /// How long ago did a waiter in this line last get the lock?
-    LineMoved(Xid),
+    /// How long ago did a waiter in this line last get the lock, and how many are left?
+    Line(Xid),
     /// Who uses this table in a way that conflicts with this mode?
     Users(u64, Mode),
     /// Answer when this use of a table has ended.
@@ -60,7 +60,7 @@ pub enum Answer {
     WaitsFor(Option<Edge>),
     Behind(Option<SessionId>),
     Ahead(Option<Party>),
-    Ago(Duration),
+    Line((Duration, usize)),
     Users(Vec<User>),
     Errand(Delivery),
     Post(Applied),
@@ -170,7 +170,7 @@ impl NodeState {
             Question::Status(xids, inquiry) => Answer::Status(self.reports(&xids, inquiry).await?),
             Question::Behind(party) => Answer::Behind(self.session_behind(party)),
             Question::Ahead(line, place) => Answer::Ahead(self.ahead_in_line(line, place)),
-            Question::LineMoved(line) => Answer::Ago(self.time_since_line_moved(line)),
+            Question::Line(line) => Answer::Line(self.progress_of_line(line)),
             Question::WaitsFor(party) => Answer::WaitsFor(self.edge_from(party)),
             Question::Users(table, mode) => Answer::Users(self.users(table, mode)),
             Question::Outwait(user) => {

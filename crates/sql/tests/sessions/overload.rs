@@ -1,4 +1,4 @@
-//! Thousands of clients that send payments as pipelines, as fast as the cluster serves them.
+//! Thousands of clients that send payments as fast as the cluster serves them.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -12,7 +12,6 @@ use futures::future::join_all;
 use crate::harness::*;
 
 const ACCOUNTS: u64 = 20_000;
-const CLIENTS: usize = 2000;
 
 /// The accounts are scattered over the table, whatever their popularity.
 fn account_of_rank(rank: u64) -> u64 {
@@ -25,38 +24,58 @@ fn pick_account() -> u64 {
     account_of_rank((lowest + within(0..=999_999) as f64 / 1e6 * (highest - lowest)).powi(10) as u64)
 }
 
-fn payment() -> Vec<Request> {
-    let mut ids = [pick_account(), pick_account()];
-    let [payer, payee] = ids.map(|id| id.to_string());
-    ids.sort_unstable();
-    let [low, high] = ids.map(|id| id.to_string());
-    let steps: [(_, &[&str]); 5] = [
-        ("begin", &[]),
-        ("enter", &[&payer, &payee]),
-        ("add", &["1", &low]),
-        ("add", &["-1", &high]),
-        ("commit", &[]),
-    ];
-    let steps = steps.iter().flat_map(|(name, params)| [bind("", name, params), execute("", 0)]);
-    steps.chain([Request::Sync]).collect()
+/// How a payment is sent.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Shape {
+    /// As a pipeline whose updates can be additions.
+    Adding,
+    /// As a pipeline that reads the new balances, and so must lock its rows.
+    Locking,
+    /// Statement by statement, into a ledger with foreign keys to the accounts.
+    Stepwise,
 }
 
-async fn connect(node: &Node) -> Connection {
-    let mut session = node.connect().await;
-    let statements = [
-        parse("begin", "BEGIN"),
-        parse("enter", "INSERT INTO ledger (payer, payee) VALUES ($1, $2)"),
-        parse("add", "UPDATE account SET balance = balance + $1 WHERE id = $2"),
-        parse("commit", "COMMIT"),
-        Request::Sync,
-    ];
-    session.exchange(statements).await;
-    session
+impl Shape {
+    async fn connect(self, node: &Node) -> Connection {
+        let mut session = node.connect().await;
+        let returning = if self == Self::Locking { " RETURNING balance * 0" } else { "" };
+        let add = format!("UPDATE account SET balance = balance + $1 WHERE id = $2{returning}");
+        let statements = [
+            parse("begin", "BEGIN"),
+            parse("enter", "INSERT INTO ledger (payer, payee) VALUES ($1, $2)"),
+            parse("add", &add),
+            parse("commit", "COMMIT"),
+            Request::Sync,
+        ];
+        session.exchange(statements).await;
+        session
+    }
+
+    async fn pay(self, session: &mut Connection) {
+        let mut ids = [pick_account(), pick_account()];
+        let [payer, payee] = ids.map(|id| id.to_string());
+        ids.sort_unstable();
+        let [low, high] = ids.map(|id| id.to_string());
+        let updated = if self == Self::Locking { "0, UPDATE 1" } else { "UPDATE 1" };
+        let steps: [(_, &[&str], _); 5] = [
+            ("begin", &[], "BEGIN"),
+            ("enter", &[&payer, &payee], "INSERT 0 1"),
+            ("add", &["1", &low], updated),
+            ("add", &["-1", &high], updated),
+            ("commit", &[], "COMMIT"),
+        ];
+        for part in steps.chunks(if self == Self::Stepwise { 1 } else { steps.len() }) {
+            let requests = part.iter().flat_map(|it| [bind("", it.0, it.1), execute("", 0)]);
+            session.send(requests.chain([Request::Sync]));
+            let expected = Vec::from_iter(part.iter().map(|it| it.2));
+            assert_eq!(session.answer().await, expected.join(", "));
+        }
+    }
 }
 
 /// The payments of the second before a client holds a hot account for 2.5 s, and of the second that
 /// begins a second after its commit.
-async fn rates_around_a_long_hold() -> [u32; 2] {
+async fn rates_around_a_long_hold(shape: Shape, clients: usize) -> [u32; 2] {
     let (cluster, mut nodes) = (Cluster::with_large_journal(), Vec::new());
     for id in 1..=8 {
         nodes.push(cluster.start_node(id).await);
@@ -70,12 +89,16 @@ async fn rates_around_a_long_hold() -> [u32; 2] {
         INSERT INTO account SELECT g, 0, 'a' FROM generate_series(0, {ACCOUNTS}) g"
     );
     holder.run(&schema).await;
-    let sessions = join_all(nodes.iter().cycle().take(CLIENTS).map(connect)).await;
+    for column in ["payer", "payee"].iter().filter(|_| shape == Shape::Stepwise) {
+        holder
+            .run(&format!("ALTER TABLE ledger ADD FOREIGN KEY ({column}) REFERENCES account"))
+            .await;
+    }
+    let sessions = join_all(nodes.iter().cycle().take(clients).map(|it| shape.connect(it))).await;
     let (paid, is_over) = (Cell::new(0), Cell::new(false));
     let pay = async |mut session: Connection| {
         while !is_over.get() {
-            session.send(payment());
-            assert_eq!(session.answer().await, "BEGIN, INSERT 0 1, UPDATE 1, UPDATE 1, COMMIT");
+            shape.pay(&mut session).await;
             paid.set(paid.get() + 1);
         }
     };
@@ -85,12 +108,14 @@ async fn rates_around_a_long_hold() -> [u32; 2] {
         sleep(Duration::from_secs(1)).await;
         paid.get()
     };
+    // Queues for locks take a second more to build up, and to drain.
+    let leeway = if shape == Shape::Adding { 0 } else { 1000 };
     let hold = async {
-        let (before, hot) = (rate_after(500).await, account_of_rank(1));
+        let (before, hot) = (rate_after(500 + leeway).await, account_of_rank(1));
         holder.run(&format!("BEGIN; SELECT FROM account WHERE id = {hot} FOR NO KEY UPDATE")).await;
         sleep(Duration::from_millis(2500)).await;
         holder.run("COMMIT").await;
-        let after = rate_after(1000).await;
+        let after = rate_after(1000 + leeway).await;
         is_over.set(true);
         [before, after]
     };
@@ -99,12 +124,27 @@ async fn rates_around_a_long_hold() -> [u32; 2] {
     rates
 }
 
-#[test]
-fn a_long_hold_of_a_hot_row_leaves_no_convoy_behind() {
+fn leaves_no_convoy(shape: Shape, clients: usize) {
     let (network_delay, disk_delay) = (Delay::micros(1250, 3750), Delay::micros(2000, 6000));
     let config =
         baton_simhost::Config { network_delay, disk_delay, ..baton_simhost::Config::new(1) };
-    let [before, after] = baton_simhost::run_with(config, rates_around_a_long_hold()).output;
+    let [before, after] =
+        baton_simhost::run_with(config, rates_around_a_long_hold(shape, clients)).output;
     println!("{before} payments a second before, and {after} after");
     assert!(after > before / 2, "the rate fell");
+}
+
+#[test]
+fn a_long_hold_of_a_hot_row_leaves_no_convoy_behind() {
+    leaves_no_convoy(Shape::Adding, 2000);
+}
+
+#[test]
+fn nor_does_it_among_pipelines_that_lock_their_rows() {
+    leaves_no_convoy(Shape::Locking, 2000);
+}
+
+#[test]
+fn nor_among_clients_whose_foreign_keys_have_locked_the_rows_first() {
+    leaves_no_convoy(Shape::Stepwise, 500);
 }

@@ -150,6 +150,11 @@ impl Locker {
     pub fn sign(line: Xid, mode: Mode) -> Self {
         Self { xid: line, step: Step(0), mode, waiting: true }
     }
+
+    /// For a sign, which has this in place of a step.
+    pub fn lets_pipelines_pass(&self) -> bool {
+        self.step != Step(0)
+    }
 }
 
 /// Where the older versions are, with enough about them that a writer seldom has to look.
@@ -405,6 +410,13 @@ impl<'a> Cell<'a> {
 
     pub fn signs(&self) -> impl Iterator<Item = &Locker> {
         self.lockers.iter().filter(|locker| locker.waiting)
+    }
+
+    pub fn let_pipelines_pass(&mut self, may: bool) {
+        self.lockers
+            .iter_mut()
+            .filter(|it| it.waiting)
+            .for_each(|sign| sign.step = Step(may.into()));
     }
 
     /// The authors and the lockers.

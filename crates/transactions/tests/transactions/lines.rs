@@ -118,6 +118,35 @@ fn sharers_in_a_line_all_get_the_row_together() {
     });
 }
 
+#[test]
+fn pipelines_stop_passing_a_line_whose_head_finds_the_row_taken() {
+    catches(&["pipelines-pass-the-line-for-ever"], async |cluster| {
+        let (tree, start) = (cluster.tree, baton_host::now());
+        let work = async |number: usize| {
+            let dashes = number < 4;
+            let pay = async move |connection: Connection| {
+                sleep(millis(if dashes { 300 } else { 0 })).await;
+                while start.elapsed() < millis(2000) {
+                    let (began, transaction) = (baton_host::now(), connection.begin(ReadCommitted));
+                    if dashes {
+                        connection.gather(async {}).await;
+                    }
+                    assert_eq!(
+                        add(&transaction.statement(), tree, 1, Sight::ByKey, 1).await,
+                        WRITTEN
+                    );
+                    assert!(began.elapsed() < millis(500), "it waited {:?}", began.elapsed());
+                    sleep(millis(2)).await;
+                    // This waits for nothing, so the next pipeline comes before any waiter has woken.
+                    transaction.rollback();
+                }
+            };
+            cluster.client(0).await.call(pay).await;
+        };
+        join_all((0..8).map(work)).await;
+    });
+}
+
 /// The waits, questions and ticks for each of a crowd that queues for one row.
 fn work_of_each(waiters: usize) -> u64 {
     baton_simhost::run(1, async move {

@@ -103,11 +103,9 @@ impl NodeState {
         Some(Party::Waiter(ahead, mode))
     }
 
-    pub fn time_since_line_moved(&self, line: Xid) -> Duration {
-        self.lines
-            .kept
-            .of(line.0)
-            .get(&line.0)
-            .map_or(Duration::ZERO, |it| it.order.moved.elapsed())
+    /// How long ago a waiter last got the lock, and how many are waiting.
+    pub fn progress_of_line(&self, line: Xid) -> (Duration, usize) {
+        let kept = self.lines.kept.of(line.0);
+        kept.get(&line.0).map(|it| (it.order.moved.elapsed(), it.order.len())).unwrap_or_default()
     }
 }

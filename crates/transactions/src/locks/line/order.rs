@@ -34,7 +34,8 @@ const MAX_TURNS: usize = 32;
 const MAX_RUN: usize = 128;
 /// A line is slow if its locks have lately come further apart than this.
 pub const SLOW: Duration = Duration::from_millis(50);
-const LOCKS_FOR_A_TEMPO: u64 = 3;
+/// A slow line has a few quick locks in a row now and then, so it takes this many to call one brisk.
+const LOCKS_FOR_A_TEMPO: u32 = 8;
 /// A line stays with its keeper until another node has had at least this many more locks than the rest.
 const MIN_LEAD: usize = 16;
 
@@ -73,6 +74,8 @@ pub struct Turn {
     pub is_followed: bool,
     /// The line has other pipelines, which could use the lock while this waiter fetches its leaves.
     pub may_step_aside: bool,
+    /// Holds are short, so a pipeline that finds the row free may have it without joining the line.
+    pub may_be_passed: bool,
     pub tempo: Tempo,
 }
 
@@ -130,8 +133,8 @@ pub struct Order {
     last_taker: Option<Taker>,
     /// When it was founded, or a waiter last got the lock.
     pub moved: Instant,
-    /// How many have, and a moving mean of the time between them.
-    locks: u64,
+    /// How many have, up to [`LOCKS_FOR_A_TEMPO`], and a moving mean of the time between them.
+    locks: u32,
     pace: Duration,
     run: Option<Run>,
     /// How many dashing waiters of one class may have turns at once.
@@ -159,11 +162,15 @@ impl Order {
     }
 
     fn tempo(&self) -> Tempo {
-        match self.locks {
-            ..LOCKS_FOR_A_TEMPO => Tempo::Unknown,
-            _ if self.pace > SLOW => Tempo::Slow,
-            _ => Tempo::Brisk,
+        match self.pace > SLOW {
+            true if self.locks > LOCKS_FOR_A_TEMPO / 3 => Tempo::Slow,
+            false if self.locks == LOCKS_FOR_A_TEMPO => Tempo::Brisk,
+            _ => Tempo::Unknown,
         }
+    }
+
+    pub fn len(&self) -> usize {
+        self.places.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -229,7 +236,8 @@ impl Order {
         });
         // One long hold does not make the line slow.
         let gap = (now - std::mem::replace(&mut self.moved, now)).min(3 * SLOW);
-        (self.locks, self.pace) = (self.locks + 1, (3 * self.pace + gap) / 4);
+        self.pace = (self.locks * self.pace + gap) / (self.locks + 1);
+        self.locks = LOCKS_FOR_A_TEMPO.min(self.locks + 1);
         if self.tempo() == Tempo::Slow {
             (self.run, self.window) = (None, 1);
         }
@@ -276,13 +284,16 @@ impl Order {
         }
         let firsts = self.classes.iter().flat_map(|class| class.waiters.keys().next());
         let pipelines = self.classes.iter().filter(|class| class.want.is_dashing);
+        let pipelines = pipelines.map(|class| class.waiters.len()).sum::<usize>();
+        // A crowd of pipelines may be slow only because each fetches its leaves with the row locked.
+        let is_crowd = pipelines > MAX_TURNS;
         let fresh = Turn {
             after: self.last_taker,
             longest_wait: firsts.min().map_or(Duration::ZERO, |&(since, _)| now - since),
             is_followed: self.places.len() > 1,
             tempo: self.tempo(),
-            may_step_aside: self.tempo() != Tempo::Slow
-                && pipelines.map(|it| it.waiters.len()).sum::<usize>() > 1,
+            may_step_aside: is_crowd || pipelines > 1 && self.tempo() != Tempo::Slow,
+            may_be_passed: self.is_for_row && (is_crowd || self.tempo() == Tempo::Brisk),
         };
         for place in due {
             match self.turns.iter_mut().find(|(other, _)| *other == place) {

@@ -15,6 +15,9 @@ use crate::row::waiter::{Obstacle, Waiter};
 use crate::row::write::Next;
 use crate::{Error, Found, Result, RowLock, Wait, Xid};
 
+/// The head of a line lets no more pipelines pass once it has found the row taken this often.
+const MAX_TURNS_IN_VAIN: u8 = 2;
+
 /// What a request that doesn't block does about a rival.
 fn decline_to_wait(who: &mut Requester<'_>, rival: Xid) -> Result<Next> {
     if who.look(rival) == Standing::Unknown { Ok(Next::Learn) } else { decline(who) }
@@ -141,9 +144,14 @@ impl<'a> Waiter<'a> {
         }
     }
 
+    /// A pipeline that has gathered needs the row for less time than it takes to wake the line's head.
     fn heeds_line(&self, who: &Requester<'_>, cell: &Cell<'_>) -> bool {
+        let mode = who.request.mode;
+        let passes = |sign: &Locker| {
+            sign.lets_pipelines_pass() && mode != Mode::ADDITION && who.leaves().is_dashing()
+        };
         self.place.is_some()
-            || cell.signs().any(|sign| sign.mode.conflicts_with(who.request.mode))
+            || cell.signs().any(|sign| sign.mode.conflicts_with(mode) && !passes(sign))
                 && !baton_host::planted!("newcomer-passes-the-line")
     }
 
@@ -158,13 +166,14 @@ impl<'a> Waiter<'a> {
         self.follow_sign(who, cell);
         let Some(place) = &self.place else { return Ok(None) };
         match place.word() {
-            Some(Word::Go(_)) => {
+            Some(Word::Go(turn)) => {
                 // Nobody who waits to lock the row is ahead of it, so additions may be posted again. One
                 // that is behind puts its sign back when its turn comes.
                 if who.request.mode == Mode::ADDITION {
                     cell.lockers.retain(|it| !it.waiting);
                     cell.lockers.push(Locker::sign(place.line, Mode::ADDITION));
                 }
+                cell.let_pipelines_pass(turn.may_be_passed);
                 Ok(None)
             }
             _ if who.request.wait == Wait::Block => {
@@ -189,6 +198,7 @@ impl<'a> Waiter<'a> {
             let passes = passes(who, cell);
             self.join(who, who.node.found_line(&who.request), passes);
         }
+        self.turns_in_vain = self.turns_in_vain.saturating_add(self.has_turn().into());
         let lack = self.put_up_sign(who, leaf, cell, litter);
         lack.or_else(|| (!self.has_turn()).then_some(Next::Wait(Obstacle::Queue)))
     }
@@ -222,10 +232,15 @@ impl<'a> Waiter<'a> {
         litter: &Litter,
     ) -> Option<Next> {
         let (node, Request { tree, key, mode, .. }) = (who.node, who.request);
-        if cell.signs().any(|sign| sign.mode.covers(mode)) {
+        let stops_passing = self.turns_in_vain >= MAX_TURNS_IN_VAIN
+            && cell.signs().any(Locker::lets_pipelines_pass)
+            && !baton_host::planted!("pipelines-pass-the-line-for-ever");
+        if !cell.signs().any(|sign| sign.mode.covers(mode)) {
+            cell.lockers.push(Locker::sign(self.place.as_ref()?.line, mode));
+        } else if !stops_passing {
             return None;
         }
-        cell.lockers.push(Locker::sign(self.place.as_ref()?.line, mode));
+        cell.let_pipelines_pass(false);
         let mut encoded = who.connection().0.buffer.borrow_mut();
         cell.encode(&mut encoded);
         let needs_split = encoded.len() <= max_len(node.forest().limits(), key, false)

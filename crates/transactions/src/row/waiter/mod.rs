@@ -27,7 +27,7 @@ use crate::{Isolation, Wait, Xid};
 
 const MAX_SPINS: u8 = 8;
 /// How often a pipeline gives up its turn to fetch the leaves that have left during its wait.
-const MAX_STEPS_ASIDE: u8 = 2;
+const MAX_STEPS_ASIDE: u8 = 8;
 /// A transaction that a whole line is waiting for counts as this much older in any other line.
 const HEAD_START: Duration = Duration::from_secs(1);
 
@@ -63,7 +63,11 @@ pub struct Waiter<'a> {
     /// How many more rivals it may spin for before it sleeps.
     spins: u8,
     steps_aside: u8,
+    /// How often it has had its turn and found the row taken.
+    turns_in_vain: u8,
     awaited: Awaited,
+    /// The last holder that it has heard begin its commit.
+    committer: Option<Xid>,
 }
 
 impl<'a> Waiter<'a> {
@@ -78,7 +82,9 @@ impl<'a> Waiter<'a> {
             has_asked: false,
             spins: MAX_SPINS,
             steps_aside: 0,
+            turns_in_vain: 0,
             awaited: Awaited::default(),
+            committer: None,
         }
     }
 
@@ -130,13 +136,15 @@ impl<'a> Waiter<'a> {
     /// Call it as a visit begins. If the pipeline should gather first, this gives up its place. It keeps
     /// its age, and so is soon at the head again.
     pub fn leaves_to_gather(&mut self, who: &Requester<'_>, leaf: &LeafMut<'_>) -> bool {
-        let may_step_aside = |place: &Place<'_>| {
-            self.steps_aside < MAX_STEPS_ASIDE && place.turn().is_some_and(|it| it.may_step_aside)
-        };
+        let may_step_aside =
+            self.turn().is_some_and(|it| it.may_step_aside) && self.steps_aside < MAX_STEPS_ASIDE;
+        if may_step_aside && let Some(gathering) = &mut who.leaves().gathering {
+            gathering.try_again();
+        }
         let gathers = who.request.expects != Expects::NoRow
             && who.request.tree != system::TABLE_LOCKS
             && who.request.mode != Mode::ADDITION
-            && self.place.as_ref().is_none_or(may_step_aside)
+            && (self.place.is_none() || may_step_aside)
             && who.connection().must_gather(leaf);
         if self.place.take_if(|_| gathers).is_some() {
             baton_host::rare!("line: a pipeline steps aside");

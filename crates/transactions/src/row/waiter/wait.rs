@@ -9,7 +9,7 @@ use crate::commit::knowledge::LATEST;
 use crate::commit::status::Inquiry;
 use crate::locks::deadlock::Party;
 use crate::locks::line::Word;
-use crate::locks::line::order::{Taker, Tempo};
+use crate::locks::line::order::{Tempo, Turn};
 use crate::locks::mode::Mode;
 use crate::peers::{Answer, Question};
 use crate::row::request::{Expects, Request};
@@ -21,6 +21,9 @@ use crate::{Error, Result, RowLock, Wait, Xid};
 const FIRST_LOOK_FOR_ROOM: Duration = Duration::from_millis(125);
 /// Its later waits outlast the deadlock timeout by this much, which is enough for a search.
 const TIME_TO_SEARCH: Duration = Duration::from_secs(1);
+/// Errands stay in a line of this length even if it stands still. Back on their own nodes, they would take
+/// the row round all of those once it is free, and more would queue up meanwhile (journal/convoys.md).
+const CROWD: usize = 8;
 
 impl Waiter<'_> {
     pub async fn wait(&mut self, who: &mut Requester<'_>, obstacle: Obstacle) -> Result<()> {
@@ -29,7 +32,10 @@ impl Waiter<'_> {
             Obstacle::Queue => self.await_turn(who).await,
             Obstacle::Rival(xid, held) => {
                 self.note_holder(who, xid, held);
-                self.outwait(who, xid).await?;
+                match self.may_fetch_at_commit(who, xid) && held.conflicts_with(held) {
+                    true => self.await_commit(who, xid).await?,
+                    false => self.outwait(who, xid).await?,
+                }
                 // An older waiter may have taken its turn meanwhile.
                 if self.has_turn() { Ok(()) } else { self.await_turn(who).await }
             }
@@ -58,7 +64,10 @@ impl Waiter<'_> {
 
     async fn prepare_to_sleep(&mut self, who: &mut Requester<'_>) -> Result<()> {
         let Request { tree, key, mode, .. } = who.request;
-        who.leaves().loosen();
+        // One that has stepped aside for its leaves is near the head, and would only have to do so again.
+        if self.steps_aside == 0 {
+            who.leaves().loosen();
+        }
         who.connection().announce_wait(tree, key, mode, self.since());
         who.hold_to_row().await
     }
@@ -95,8 +104,14 @@ impl Waiter<'_> {
             if self.is_held_back() {
                 self.stand_in_line(who).await?;
             }
-            if let Some(taker) = self.turn().and_then(|turn| turn.after) {
-                self.await_commit_of(who, taker).await?;
+            // Unless the line is slow, a pipeline will have begun its commit by the time that the leaf is asked for.
+            if let Some(Turn { after: Some(taker), tempo, .. }) = self.turn()
+                && (!taker.is_dashing || tempo == Tempo::Slow)
+                && who.request.mode.conflicts_with(taker.mode)
+                && self.may_fetch_at_commit(who, taker.xid)
+            {
+                self.note_holder(who, taker.xid, taker.mode);
+                self.await_commit(who, taker.xid).await?;
             }
             if !self.is_held_back() {
                 break;
@@ -123,9 +138,14 @@ impl Waiter<'_> {
                 heard => break heard?,
             }
             // An errand gives up only on a line that stands still.
-            let asking = who.node.ask(place.line.life(), Question::LineMoved(place.line));
-            let Some(Answer::Ago(ago)) = connection.interruptible(asking).await?? else { break };
-            who.leaves().queue_moved = baton_host::now() - ago;
+            let asking = who.node.ask(place.line.life(), Question::Line(place.line));
+            let Some(Answer::Line((still_for, length))) =
+                connection.interruptible(asking).await??
+            else {
+                break;
+            };
+            who.leaves().queue_moved =
+                baton_host::now() - if length < CROWD { still_for } else { Duration::ZERO };
             if connection.lock_deadline(since) <= Some(baton_host::now()) {
                 return Err(Error::LockTimeout);
             }
@@ -134,23 +154,22 @@ impl Waiter<'_> {
         Ok(())
     }
 
-    /// Leaves the leaf with the row's last taker until that begins its commit. A request that is made
-    /// then gets the leaf as soon as the commit is durable, with its stamp.
-    async fn await_commit_of(&mut self, who: &mut Requester<'_>, taker: Taker) -> Result<()> {
-        if who.request.expects == Expects::Row
-            && who.request.mode.conflicts_with(taker.mode)
-            && !taker.is_dashing
-            && Some(taker.xid) != who.transaction.xid_if_assigned()
-            && !who.node.standing(taker.xid, LATEST).has_let_go()
-        {
-            self.note_holder(who, taker.xid, taker.mode);
-            self.prepare_to_sleep(who).await?;
-            let since = self.since();
-            who.connection()
-                .await_release_by(taker.xid, Inquiry::Commit, &mut self.awaited, since)
-                .await?;
-            who.leaves().queue_moved = baton_host::now();
-        }
+    fn may_fetch_at_commit(&self, who: &Requester<'_>, holder: Xid) -> bool {
+        who.request.expects == Expects::Row
+            && self.committer != Some(holder)
+            && who.transaction.xid_if_assigned() != Some(holder)
+            && !who.node.standing(holder, LATEST).has_let_go()
+    }
+
+    /// Waits only until the row's holder begins its commit. A request for the leaf that is made then gets
+    /// it as soon as the commit is durable, and with its stamp.
+    async fn await_commit(&mut self, who: &mut Requester<'_>, holder: Xid) -> Result<()> {
+        self.prepare_to_sleep(who).await?;
+        let (connection, since) = (who.connection(), self.since());
+        connection.await_release_by(holder, Inquiry::Commit, &mut self.awaited, since).await?;
+        self.committer = Some(holder);
+        who.knowledge.forget(holder);
+        who.leaves().queue_moved = baton_host::now();
         Ok(())
     }
 }
