@@ -82,6 +82,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Values that describe themselves](values.md)
 - [Encrypting the cluster's own traffic](wire-encryption.md)
 - [Resuming a session on another node](resuming.md)
+- [One line for each lock](lines.md)
 - [Moving sessions to their hot rows](moving-sessions.md)
 - [The proxy](proxy.md)
 - [An attack on routines, triggers and users' types](attack-on-routines.md)
