@@ -254,6 +254,7 @@ Read, and not run, by a model that wrote none of these changes.
 |-|-|
 | transactions `time_spent_waiting_for_a_table_counts_in_the_queue_for_a_row`, sessions `time_spent_at_the_home_counts_in_the_queue_on_its_own_node` | The older waiter had to come second, behind the head of a gate. It must now come first. |
 | transactions `leaders_keep_their_order_at_their_next_row` | The fifth leader had to wait for the gate's head. It must now pass it like the other four. |
+| transactions `nobody_waits_five_seconds_for_such_rows_while_messages_are_slow` | It is still expected to fail. Most seeds now pass, so it tries up to 100 in place of 4, and stops at the first that fails. |
 | transactions `leaders_that_pass_queues_make_no_deadlock` | It counts the line's mark for a passed waiter, and now on one node too. |
 | transactions `the_waiters_that_earlier_releases_stored_hold_no_lock` | The three stored kinds of claim are read as one, and written back as the plainest. |
 | sessions `a_load_of_slow_holders_does_not_crawl_on_eight_nodes`, `a_load_whose_waiters_hold_rows_does_not_crawl_on_eight_nodes` | They were expected to fail, and now pass unchanged. |

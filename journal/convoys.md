@@ -1,6 +1,6 @@
 # Pipelines that queue behind each other for good
 
-**The limit below was reverted, and the problem is open for pipelines that must lock their rows.** [Additions](additions.md) ended it for the others. Commit f573410 has its code and its tests (`overload.rs`). [An attack](#the-attack-that-reverted-it) found new waits and errors.
+**The limit below was reverted.** [Additions](additions.md) then ended the problem for pipelines that only add, and [lines](lines.md#convoys) for those that lock. Commit f573410 has its code and its tests (`overload.rs`). [An attack](#the-attack-that-reverted-it) found new waits and errors.
 
 **The problem.** On 16 machines, 9,000 clients fell from 38,000 transactions a second to under 10,000, and stayed there. The hub had 5,000 errands waiting for row locks, and asked 29,000 questions a second.
 

@@ -23,16 +23,16 @@ Each node queued its own waiters at a *gate*, and the gates queued by *claims* i
 
 All figures are from the simulator's clock, and from one seed unless they are a range. *Gates* is 6e148534.
 
-| Test | Gates | First line (7a497106) |
-| --- | --- | --- |
-| Eight nodes with syncs of 14 ms: longest wait | 0.42 to 0.75 s | 0.17 to 0.33 s |
-| The same with holders that take 20 ms | 18.8 s | 0.27 to 0.39 s |
-| The same with waiters that hold rows | 22.7 s | 0.27 s |
-| 1,000 pipelines on 16 nodes: commits (longest wait) | 12,017 (1.0 s) | 12,572 (0.7 s) |
-| The same beside 16 slow holders | 6,857 (3.9 s) | 6,456 (2.6 s) |
-| 28 pipelines on 5 nodes, beside 4 | 1,930 (0.23 s) | 1,515 (0.19 s) |
-| A crowd like the audit's, with slow messages: entries | 2,810 to 2,996 | 5,050 to 5,574 |
-| Its longest wait | 5.7 to 9.9 s | 3.8 to 6.0 s |
+| Test | Gates | First line (7a497106) | With passing |
+| --- | --- | --- | --- |
+| Eight nodes with syncs of 14 ms: longest wait | 0.42 to 0.75 s | 0.17 to 0.33 s | |
+| The same with holders that take 20 ms | 18.8 s | 0.27 to 0.39 s | |
+| The same with waiters that hold rows | 22.7 s | 0.27 s | |
+| 1,000 pipelines on 16 nodes: commits (longest wait) | 12,017 (1.0 s) | 12,572 (0.7 s) | 12,840 (0.6 s) |
+| The same beside 16 slow holders | 6,857 (3.9 s) | 6,456 (2.6 s) | 8,673 (1.8 s) |
+| 28 pipelines on 5 nodes, beside 4 | 1,930 (0.23 s) | 1,515 (0.19 s) | 1,834 (0.18 s) |
+| A crowd like the audit's, with slow messages: entries | 2,810 to 2,996 | 5,050 to 5,574 | 5,852 to 6,268 |
+| Its longest wait | 5.7 to 9.9 s | 3.8 to 6.0 s | 3.5 to 5.3 s |
 
 What each rule gains by itself was measured by switching it off in the first line, unless the row says otherwise.
 
@@ -50,6 +50,21 @@ What each rule gains by itself was measured by switching it off in the first lin
 | Keeping the leaves after stepping aside, added later | Payments in the second second after a long hold | 3,204 | 2,372 |
 | A pipeline that holds a row takes a free one, added later | The same | 4,389 | 2,372 |
 
+## Convoys
+
+`sessions/overload.rs` holds a hot account for 2.5 s, on 8 nodes. These are the payments of a second before the hold, and of one after it. Both seconds come one later in the last row.
+
+| | 2,000 pipelines that lock | 500 clients with foreign keys, statement by statement |
+| --- | --- | --- |
+| Gates | 2,622 and 621 | 1,084 and 95 |
+| First line | 2,625 and 1,822 | 808 and 461 |
+| The same with no hold | 2,625 and 5,784 | 808 and 473 |
+| With passing | 3,907 and 3,324 | 476 and 497 |
+
+The pipelines are still warming up before the hold, so the row with no hold is their true ceiling. With passing unlimited, they were back at 5,000 a second one second after the hold.
+
+The crowd still costs something. Over the eight seconds after those, 500 clients with foreign keys made 480 payments a second, and 2,000 made 360. That was not traced. A guess is that more of the cooler rows are held by waiters for the hottest.
+
 ## Wrong guesses
 
 - **That order was what the slow crowd lacked.** In strict order it still waited 4.6 to 6.9 s. A trace showed 240 ms for each turn, of which two thirds went on the ledger's last leaf or on waiting for others who were fetching it.
@@ -58,4 +73,4 @@ What each rule gains by itself was measured by switching it off in the first lin
   brisk or crowded line, and only until its head has twice found the row taken.
 - **That a slow line has no use for stepping aside.** That rule kept a convoy slow for good, so a crowd is exempt from it.
 - **That a holder should inherit the age of those that its run has passed.** Nothing changed, and it was dropped. A leader's head start of a second is within the noise too, and stays because an older test requires it.
-- A limit on a run's time, and making every taker a leader, did nothing that stood out.
+- A limit on a run's time, making every taker a leader, and fetching all of a pipeline's leaves at its turn did nothing that stood out.

@@ -33,7 +33,9 @@ The host took processor time from the third pair. The books were correct in ever
 
 So fewer questions alone end the collapse only at low rates.
 
-## Still open
+## What was left
+
+[Lines](lines.md#convoys) have since ended the first and the third of these in the simulator.
 
 - **With foreign keys to the accounts themselves, at Zipf 0.9, the backlog still doesn't clear.** Without groups, p99 was 29 s in two runs of three. With them it was 29 s in one, and two
   outlasted their 70 s. A further run, on a busy machine, served 411 of 1,590 a second and drained 35 s later, with 918 clients queueing for one account and hundreds for each of four more.

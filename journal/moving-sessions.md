@@ -38,3 +38,24 @@ Transactions a second, from one run each unless a range is given.
 
 With 2.5 ms, **Ferrowing and the ledger gained nothing**. After 14 s, 53 and 64 of their sessions had gathered, and they made 775 and 278. That was not traced. Two guesses: Ferrowing's last
 remote sessions slow the hottest row for all, and the new home must first fetch a million accounts' leaves from the other nodes.
+
+## Gathering at once
+
+Counting each node's sessions through such a run showed three causes.
+
+1. **They gathered late.** Each node chose by the contests of the last 100 ms or so. With slow turns those are a handful, so the nodes chose differently, and sessions wandered for most of the run. On a busy machine they had not met after 19 s.
+2. **They gathered anywhere.** The chosen node had to fetch nearly every leaf, with a hot row locked. The earlier trial had put its clients on the node that had loaded the data.
+3. **The runner counted too long.** `pgbench -T` starts its clock before it connects, which took over 2 s with the delay and a password. The rate was divided by seconds in which nothing had run.
+
+Contests now count for a second, a node's cached blocks count too, and all choose the oldest node that comes close. A session that has met two contests also follows a crowd that has gathered, however little it has lost itself.
+These changes were measured only together, and along with [lines](lines.md). Each side had eight cores of a quiet machine, for one run. In all but one, 63 or 64 sessions met on the node with the data, and the books were right.
+
+| Baton's rate over PostgreSQL's | `UPDATE` | `FOR UPDATE` first | Ferrowing | Ledger | tpcb-like | TPC-C-like | Job queue |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| [With 2.5 ms](../docs/performance.md#hot-rows-statement-by-statement) | 1.05 | 0.48 | 0.66 | 0.71 | 1.02 | 0.80 | 0.42 |
+| With no delay | | | | 0.70 | 0.75 | 0.57 | 0.55 |
+| Baton's rate then | 3,815 | 1,109 | 7,970 | 3,814 | 4,041 | 2,277 | 3,335 |
+
+PostgreSQL's first three rates without the delay were cut from the output. A turn at one row takes 1.3 round trips of 2.5 ms, against PostgreSQL's 1.4. With `FOR UPDATE` it takes 5.2 against 2.5, since the reply waits for the last holder's tick and flush.
+
+**What is left.** Without the delay all sessions share one node's two threads, where PostgreSQL has the eight cores. The job queue pays for two commits and a snapshot, and its short run still had the gathering in it.

@@ -1,4 +1,8 @@
-# Open: the audit's waits still pass 5 s now and then
+# Open: waits like the audit's pass 5 s when messages are slow
+
+**Now.** With [lines](../lines.md), the audit passed on seeds 1 to 10, with three mirrors and 120 s each. Five ran at once on 32 cores, which they kept four fifths busy. The earlier code was not run beside them, and nor was a starved machine tried.
+The simulated crowd with round trips of 12 ms still passed 5 s on 2 of 12 seeds, by up to 0.34 s. Its waiters are served in order, but a turn takes about 200 ms: the wait at a second row, two posts and the commit.
+The rest of this page is about the queues that lines replaced.
 
 **Found by.** The project's audit.
 
@@ -34,7 +38,7 @@ eight cores' time, a round trip between nodes took 5 ms, and a run made a quarte
 Homes for cooler leaves, fewer tries at gathering, and making every followed holder a leader did nothing that stood out from the noise, and were not kept.
 The express claim is a new tag in a cell. It costs a logged write, and may move a row between nodes twice more. No cost was measured.
 
-**What is left.** The audit still fails. Two traced runs had 14 and 8 stalls where the old code had 48 and 70, but the four runs of f1ce398 with three mirrors had 23 to 64,
+**What is left.** The audit still failed. Two traced runs had 14 and 8 stalls where the old code had 48 and 70, but the four runs of f1ce398 with three mirrors had 23 to 64,
 so a gain for the whole audit is not shown. That difference was not traced. The machine's load varied, and f1ce398 also has other changes, and no longer makes those of cause 11 urgent.
 The new code was never run on a quiet machine. A holder still needs about 100 ms on the busy one for its messages, 25 clients may queue for one row, and a rewrite adds
 1 to 3 s to their waits. A wait is as long as its queue takes.

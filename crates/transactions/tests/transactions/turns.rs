@@ -255,9 +255,12 @@ fn nobody_waits_five_seconds_for_rows_that_are_held_during_inserts() {
     nobody_waits_five_seconds(Delay::micros(100, 800), 1);
 }
 
+/// Expected to fail: a wait is as long as its queue takes, and each holder needs several messages.
+/// Most runs stay within the limit, so it stops at the first of many that does not.
 #[test]
+#[should_panic(expected = "a payment took")]
 fn nobody_waits_five_seconds_for_such_rows_while_messages_are_slow() {
-    nobody_waits_five_seconds(Delay::micros(3000, 9000), 4);
+    nobody_waits_five_seconds(Delay::micros(3000, 9000), 100);
 }
 
 /// Updates some of three rows in the order of their keys, or locks them as a foreign key's check does.

@@ -118,8 +118,8 @@ impl Waiter<'_> {
             }
         }
         // The line waits for it to fetch the row's own leaf too.
-        who.leaves().leads_queue |=
-            self.turn().is_some_and(|it| it.tempo == Tempo::Slow && it.is_followed);
+        who.leaves().leads_queue |= who.request.is_for_row()
+            && self.turn().is_some_and(|it| it.tempo == Tempo::Slow && it.is_followed);
         Ok(())
     }
 
