@@ -171,7 +171,8 @@ impl Loader {
             if !self.run.continues_with(key) {
                 Box::pin(self.flush()).await?;
             }
-            if connection.interruptible(forest.read(tree, key)).await??.get(key).is_some() {
+            if Box::pin(connection.interruptible(forest.read(tree, key))).await??.get(key).is_some()
+            {
                 return Ok(false);
             }
         }

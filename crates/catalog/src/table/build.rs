@@ -1,15 +1,18 @@
 //! Fills a new table or index from rows in any order, in bounded memory.
 //!
 //! A tree loads fastest in key order. Rows that arrive in order go straight in. The rest are
-//! sorted in runs, which wait in a scratch tree (a node has no disk) and are then merged.
+//! sorted in runs, by other threads while the next rows are read. The runs wait in a scratch tree,
+//! since they may be larger than the node's own disk, and are then merged.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
 
 use baton_model::{Timestamp, heap};
 use baton_transactions::{Loader, Sight, Tree};
 use baton_values::{Result, SqlError, Value, sql_error};
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
 
 use super::{IndexExpressions, Rows, Wanted, inverted, layout};
 use crate::{OrSqlError, Pace};
@@ -18,6 +21,8 @@ use crate::{OrSqlError, Pace};
 const RUN_BYTES: usize = 16 << 20;
 /// From this size on, a run ends early unless the node has room for it to grow.
 const LEAST_RUN_BYTES: usize = 256 << 10;
+/// A run takes about as long to sort as to read, so more threads than this would find nothing to do.
+const SORTED_AT_ONCE: usize = 2;
 /// A run is stored in about this many pieces, and the merge holds one piece of each.
 const PIECES: usize = 512;
 
@@ -34,6 +39,8 @@ pub struct TreeBuilder<'a> {
     /// Records, each a key and a value after their lengths.
     buffer: Vec<u8>,
     records: Vec<Record>,
+    /// The runs that are being sorted, oldest first.
+    sorting: VecDeque<BoxFuture<'static, (Vec<u8>, Vec<Record>)>>,
     /// The greatest key that has gone straight into the tree.
     loaded_up_to: Vec<u8>,
     scratch: Option<(Tree, Loader)>,
@@ -48,6 +55,17 @@ struct Record {
     at: usize,
     /// Known here, so that copying records out of order need not wait for each one's bytes.
     end: usize,
+}
+
+impl Record {
+    fn key<'b>(&self, buffer: &'b [u8]) -> &'b [u8] {
+        read_record(buffer, self.at).0
+    }
+
+    #[inline]
+    fn compare(&self, other: &Self, buffer: &[u8]) -> std::cmp::Ordering {
+        self.head.cmp(&other.head).then_with(|| self.key(buffer).cmp(other.key(buffer)))
+    }
 }
 
 fn head(key: &[u8]) -> u128 {
@@ -81,7 +99,7 @@ impl<'a> TreeBuilder<'a> {
     ) -> Result<Self> {
         let tree = index.map_or(rows.table.tree, |at| rows.table.indexes[at].tree);
         let loader = rows.statement.transaction().load(tree).await.or_sql()?;
-        let (entry, buffer, records, loaded_up_to, scratch, runs) = Default::default();
+        let (entry, buffer, records, sorting, loaded_up_to, scratch, runs) = Default::default();
         Ok(Self {
             rows,
             index,
@@ -91,6 +109,7 @@ impl<'a> TreeBuilder<'a> {
             entry,
             buffer,
             records,
+            sorting,
             loaded_up_to,
             scratch,
             runs,
@@ -132,13 +151,13 @@ impl<'a> TreeBuilder<'a> {
         // To grow is to double, and other work should still find room afterwards.
         if must_grow && self.run_bytes() >= LEAST_RUN_BYTES && !heap::has_room(4 * self.run_bytes())
         {
-            self.end_run(false).await?;
+            Box::pin(self.end_run(false)).await?;
         }
         let (entry, at) = (&self.entry, self.buffer.len());
         write_record(&mut self.buffer, &entry.key, &entry.value);
         self.records.push(Record { head: head(&entry.key), at, end: self.buffer.len() });
         if self.run_bytes() >= RUN_BYTES {
-            self.end_run(false).await?;
+            Box::pin(self.end_run(false)).await?;
         }
         Ok(())
     }
@@ -185,7 +204,8 @@ impl<'a> TreeBuilder<'a> {
         if cursor.at == cursor.piece.len() {
             let Some(number) = self.runs[cursor.run].next() else { return Ok(false) };
             let key = number.to_be_bytes();
-            let piece = self.rows.statement.get(scratch, &key, Sight::Latest).await.or_sql()?;
+            let piece =
+                Box::pin(self.rows.statement.get(scratch, &key, Sight::Latest)).await.or_sql()?;
             let piece =
                 piece.ok_or_else(|| sql_error!(DATA_CORRUPTED, "a sorted run is missing"))?;
             (cursor.piece, cursor.at) = (piece.value, 0);
@@ -196,27 +216,49 @@ impl<'a> TreeBuilder<'a> {
     }
 
     async fn end_run(&mut self, last: bool) -> Result<()> {
-        let (mut buffer, mut records) =
+        let is_small = self.run_bytes() < LEAST_RUN_BYTES;
+        let (buffer, mut records) =
             (std::mem::take(&mut self.buffer), std::mem::take(&mut self.records));
-        let key = |record: &Record| read_record(&buffer, record.at).0;
-        let order = |a: &Record, b: &Record| a.head.cmp(&b.head).then_with(|| key(a).cmp(key(b)));
-        let came_in_order = records.is_sorted_by(|a, b| order(a, b).is_le());
-        records.sort_unstable_by(order);
-        let (Some(least), Some(greatest)) = (records.first(), records.last()) else {
-            return Ok(());
+        let follows_loaded = |first: &Record| first.key(&buffer) >= &self.loaded_up_to[..];
+        let goes_straight_in = self.runs.is_empty()
+            && self.sorting.is_empty()
+            && (last
+                || records.first().is_none_or(follows_loaded)
+                    && records.is_sorted_by(|a, b| a.compare(b, &buffer).is_le()));
+        let sort = move || {
+            records.sort_unstable_by(|a, b| a.compare(b, &buffer));
+            (buffer, records)
         };
-        if self.runs.is_empty() && (last || came_in_order && key(least) >= &self.loaded_up_to[..]) {
-            self.loaded_up_to = key(greatest).to_vec();
-            for record in &records {
-                let (key, value, _) = read_record(&buffer, record.at);
-                self.load(key, value).await?;
-            }
+        self.sorting.push_back(if is_small {
+            ready(sort()).boxed()
         } else {
-            self.spill(&buffer, &records).await?;
+            baton_host::blocking(sort).boxed()
+        });
+        let may_go_on = |sorting| {
+            !(last || goes_straight_in)
+                && sorting <= SORTED_AT_ONCE
+                && heap::has_room(4 * RUN_BYTES)
+        };
+        while !may_go_on(self.sorting.len())
+            && let Some(oldest) = self.sorting.pop_front()
+        {
+            let connection = self.rows.statement.transaction().connection();
+            let (buffer, records) = connection.interruptible(oldest).await.or_sql()?;
+            match records.last() {
+                Some(greatest) if goes_straight_in => {
+                    self.loaded_up_to = greatest.key(&buffer).to_vec();
+                    for record in &records {
+                        let (key, value, _) = read_record(&buffer, record.at);
+                        self.load(key, value).await?;
+                    }
+                }
+                Some(_) => self.spill(&buffer, &records).await?,
+                None => {}
+            }
+            (self.buffer, self.records) = (buffer, records);
+            self.buffer.clear();
+            self.records.clear();
         }
-        buffer.clear();
-        records.clear();
-        (self.buffer, self.records) = (buffer, records);
         Ok(())
     }
 
