@@ -235,7 +235,11 @@ impl Ord for Value {
     #[inline]
     fn cmp(&self, other: &Value) -> Ordering {
         match (self, other) {
-            (Value::Int(a), Value::Int(b)) => a.cmp(b),
+            (Value::Int(a), Value::Int(b)) | (Value::Timestamp(a), Value::Timestamp(b)) => a.cmp(b),
+            (Value::Text(a), Value::Text(b)) if a.len() <= Text::INLINE_LIMIT => {
+                spend_bytes(0);
+                a.cmp(b)
+            }
             _ => self.cmp_any(other),
         }
     }

@@ -117,6 +117,26 @@ impl<'v> Inputs<'v> {
         })
     }
 
+    /// For conditions that are known not to wait. Most that a scan meets compare a column with a
+    /// constant, which takes a fraction of the time of starting a computation.
+    pub(super) fn all_hold(&self, conditions: &[Expr]) -> Result<bool> {
+        for condition in conditions {
+            let holds = match &condition.kind {
+                Kind::Apply(Op::Compare(comparison), operands)
+                    if let (Some(left), Some(right)) =
+                        (self.leaf(&operands[0]), self.leaf(&operands[1])) =>
+                {
+                    !left.is_null() && !right.is_null() && comparison.holds(left.cmp(right))
+                }
+                _ => self.eval_now(condition)?.is_true(),
+            };
+            if !holds {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Computes a whole expression, as far as `progress` allows.
     #[inline]
     pub(super) fn start<'e>(

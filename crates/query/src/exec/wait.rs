@@ -28,6 +28,7 @@ fn changes_role(function: &str, args: &[Value]) -> bool {
 
 impl<'a> Cx<'a> {
     /// `row` takes the place of the statement's frame.
+    #[inline(always)]
     fn with_inputs<T>(self, row: Option<&[Value]>, compute: impl FnOnce(&Inputs) -> T) -> T {
         let (frame, results) = (self.run.frame.borrow(), self.run.results.borrow());
         let inputs =
@@ -60,12 +61,11 @@ impl<'a> Cx<'a> {
     /// For conditions that are known not to wait.
     #[inline(always)]
     pub(super) fn holds_now(self, conditions: &[Expr]) -> Result<bool> {
-        for condition in conditions {
-            if !self.eval_now(condition)?.is_true() {
-                return Ok(false);
-            }
+        if conditions.is_empty() {
+            Ok(true)
+        } else {
+            self.with_inputs(None, |it| it.all_hold(conditions))
         }
-        Ok(true)
     }
 
     pub(super) fn eval(self, expr: &'a Expr) -> impl Future<Output = Result<Value>> {

@@ -272,6 +272,14 @@ pub fn decode_row(
             Value::Numeric(number) if kind == SMALL_NUMERIC => {
                 *number = read_small_numeric(payload).ok_or_else(damaged)?;
             }
+            Value::Timestamp(micros) if kind == TIMESTAMP => {
+                *micros = read_integer(payload).ok_or_else(damaged)?;
+            }
+            Value::Text(text) if kind == TEXT => {
+                if text.as_bytes() != payload {
+                    *text = read_text(payload).ok_or_else(damaged)?;
+                }
+            }
             _ => *slot = read_value(kind, payload, MAX_DEPTH).ok_or_else(damaged)?,
         }
     }
