@@ -84,6 +84,11 @@ impl Frames {
         }
     }
 
+    /// Call it whenever another client may come to use these frames.
+    pub fn forget_constants(&self) {
+        self.constants.borrow_mut().clear();
+    }
+
     pub fn epoch(&self) -> u64 {
         self.epoch.get()
     }

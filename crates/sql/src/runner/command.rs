@@ -162,7 +162,10 @@ impl Runner {
                 Box::pin(env.import_snapshot(name)).await.map(|()| "SET")?
             }
             Command::DiscardTemporary => self.discard_temporary().await.map(|()| "DISCARD TEMP")?,
-            Command::Vacuous(tag) => tag,
+            Command::DiscardPlans => {
+                env.frames.forget_constants();
+                "DISCARD PLANS"
+            }
             Command::Lock { tables, mode, wait } => {
                 require_block("LOCK TABLE")?;
                 for name in tables {
@@ -280,6 +283,7 @@ impl Runner {
         block.portals.close_all_named(caller);
         env.session.statements.close_all_named(caller);
         env.session.drawn.take();
+        env.frames.forget_constants();
         env.local.note_lock_change(env.connection.holds_advisory_locks());
         env.connection.advisory_unlock_all();
         env.connection.abort_next_xid();

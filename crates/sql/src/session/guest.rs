@@ -129,6 +129,7 @@ async fn run(
     env.local.statement_time.set(order.time);
     env.notifications.sender.set(order.pid);
     env.session.drawn.take();
+    env.frames.forget_constants();
     env.connection.forget_cancel();
     errand.run_on(&env.connection);
 

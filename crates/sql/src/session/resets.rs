@@ -41,12 +41,12 @@ pub(super) fn may_reset(statement: &Statement) -> bool {
                 | SetModes { .. }
                 | Reset(_)
                 | DiscardAll
+                | DiscardPlans
                 | DiscardSequences
                 | DiscardTemporary
                 | Close(_)
                 | Deallocate(_)
                 | Unlisten(_)
-                | Vacuous(_)
         ),
         Statement::Query(_) => plain_select(statement).is_some_and(|select| {
             select.targets.iter().all(|it| is_given(&it.expr) || calls(&it.expr, &CLEAN_UPS))

@@ -74,3 +74,10 @@ SELECT prober(1), currval('probes');
 -- => t|2
 SELECT prober(1), currval('probes');
 -- => t|3
+-- A pool's next client gets none of those results.
+DISCARD PLANS;
+SELECT prober(1), currval('probes');
+-- => t|5
+DISCARD ALL;
+SELECT prober(1), currval('probes');
+-- => t|7

@@ -206,3 +206,22 @@ fn a_call_goes_to_the_home_of_the_hot_row_that_its_arguments_name() {
         assert_eq!(sessions[0].ask("SELECT sum(balance) FROM account").await, "408, SELECT 1");
     });
 }
+
+#[test]
+fn what_an_immutable_call_gave_in_one_errand_is_not_given_to_the_next() {
+    simulate(None, async {
+        let mut stage = Stage::new().await;
+        let functions = "
+            CREATE FUNCTION tenant() RETURNS text IMMUTABLE RETURN current_setting('app.tenant');
+            CREATE FUNCTION whose() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN tenant(); END'";
+        stage.home.run(functions).await;
+        let before = errands_committed();
+        // The home can't tell one session with new settings from another session.
+        for tenant in 0..8 {
+            stage.origin.run(&format!("SET app.tenant = {tenant}")).await;
+            let answer = stage.beside_a_payment(&["SELECT whose()"]).await;
+            assert_eq!(answer, format!("{tenant}, SELECT 1"));
+        }
+        assert!(errands_committed() >= before + 6);
+    });
+}

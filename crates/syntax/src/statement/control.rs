@@ -68,6 +68,7 @@ pub enum Command {
     Declare(Box<Declare>),
     Fetch(Fetch),
     DiscardAll,
+    DiscardPlans,
     DiscardSequences,
     DiscardTemporary,
     Listen(String),
@@ -79,14 +80,12 @@ pub enum Command {
     },
     /// `SET TRANSACTION SNAPSHOT`.
     ImportSnapshot(String),
-    /// Has nothing to act on here, such as `DISCARD PLANS`. Holds its command tag.
-    Vacuous(&'static str),
     Lock {
         tables: Vec<Name>,
         mode: TableLock,
         wait: Wait,
     },
-    /// `VACUUM` or `ANALYZE`. Old versions are pruned as writers go, and plans use no statistics.
+    /// `VACUUM` or `ANALYZE`. Old versions are pruned as writers go.
     Maintain {
         analyzes: bool,
         tag: &'static str,
@@ -207,7 +206,7 @@ impl Parser<'_> {
             ("CLOSE", |this| Ok(Command::Close(this.unless_all(Self::identifier)?))),
             ("DISCARD ALL", |_| Ok(Command::DiscardAll)),
             ("DISCARD SEQUENCES", |_| Ok(Command::DiscardSequences)),
-            ("DISCARD PLANS", |_| Ok(Command::Vacuous("DISCARD PLANS"))),
+            ("DISCARD PLANS", |_| Ok(Command::DiscardPlans)),
             ("DISCARD TEMP", |_| Ok(Command::DiscardTemporary)),
             ("DISCARD TEMPORARY", |_| Ok(Command::DiscardTemporary)),
             ("LISTEN", |this| this.identifier().map(Command::Listen)),
