@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use baton_model::{HashMap, Timestamp};
 use baton_transactions::{SchemaVersion, Sight, TableLock, Transaction, Wait};
-use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, RowType, SqlError, sql_error};
+use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, RowType, SqlError, SqlState, sql_error};
 
 use crate::cache::{Cached, Definitions, Listed};
 use crate::plans::Recording;
@@ -470,17 +470,22 @@ impl Access {
     /// owner of the view through which the relation is reached. A check made while planning holds
     /// as long as the plan's [`Dependencies`] do.
     pub fn require(&self, role: Oid, wanted: Privileges, relation: &Relation) -> Result<()> {
-        if self.directory().allows_on(role, wanted, relation) {
-            return Ok(());
+        if !self.directory().allows_on(role, wanted, relation) {
+            let (kind, Header { name, .. }) = (relation.kind(), &**relation);
+            Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}"))
+        } else if self.is_anothers_temporary(relation) {
+            let message = "cannot access temporary tables of other sessions";
+            Err(SqlError::raised(SqlState::FEATURE_NOT_SUPPORTED, message))
+        } else {
+            Ok(())
         }
-        let (kind, Header { name, .. }) = (relation.kind(), &**relation);
-        Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}"))
     }
 
     /// Whether an error may show the session values from this relation, whoever it is acting as.
     pub fn may_read(&self, relation: &Header) -> bool {
         let role = self.viewpoint.borrow().role;
-        self.directory.borrow().1.allows_on(role, Privileges::SELECT, relation)
+        !self.is_anothers_temporary(relation)
+            && self.directory.borrow().1.allows_on(role, Privileges::SELECT, relation)
     }
 
     /// Puts a table and its schema in an error's fields.
@@ -491,9 +496,9 @@ impl Access {
     /// Like [`Access::require`], but one of `wanted` is enough.
     pub fn require_any(&self, role: Oid, wanted: Privileges, relation: &Relation) -> Result<()> {
         let directory = &self.directory.borrow().1;
-        match wanted.iter().any(|one| directory.allows_on(role, one, relation)) {
-            true => Ok(()),
-            false => self.require(role, wanted, relation),
+        match wanted.iter().find(|&one| directory.allows_on(role, one, relation)) {
+            Some(_) if !relation.is_temporary() => Ok(()),
+            held => self.require(role, held.unwrap_or(wanted), relation),
         }
     }
 

@@ -97,6 +97,11 @@ impl Access {
         self.temporary_of.get().is_some()
     }
 
+    /// Whether it is in another session's temporary schema. Only DDL that cascades may reach it there.
+    pub fn is_anothers_temporary(&self, object: &Header) -> bool {
+        object.is_temporary() && self.directory().schema(object.schema).is_none()
+    }
+
     /// Makes the schema that it is to see.
     pub async fn create_temporary(&self, is_resumable: bool) -> Result<()> {
         let (session, schema) =

@@ -18,7 +18,8 @@ const PATIENCE: (Duration, Duration) = (Duration::from_millis(100), Duration::fr
 pub(crate) async fn run(env: &Environment, named: Vec<Relation>) -> Result<()> {
     let (access, warns) = (&env.access, !named.is_empty());
     let relations = if warns { named.into() } else { access.all_relations(Sight::Latest).await? };
-    for relation in relations.iter().filter(|it| matches!(it, Relation::Table(_))) {
+    let tables = relations.iter().filter(|it| matches!(it, Relation::Table(_)));
+    for relation in tables.filter(|it| !access.is_anothers_temporary(it)) {
         if !access.directory().acts_as(access.role(), relation.owner) {
             if warns {
                 let reason = "only table or database owner can analyze it";

@@ -176,3 +176,55 @@ fn making_and_dropping_them_uses_up_no_oids_and_disturbs_no_other_node() {
         assert_eq!(bystander.ask(distance).await, "2, SELECT 1");
     });
 }
+
+async fn owner_and_stranger(cluster: &Cluster) -> (Connection, Connection) {
+    let mut owner = cluster.start_node(1).await.connect().await;
+    let schema = "CREATE TEMP TABLE t AS SELECT 1 AS n; CREATE TEMP SEQUENCE s; ANALYZE t;
+        CREATE FUNCTION reads() RETURNS int RETURN (SELECT n FROM t);
+        CREATE FUNCTION writes() RETURNS void BEGIN ATOMIC DELETE FROM t; END;
+        CREATE TABLE draws (n int DEFAULT nextval('s'))";
+    owner.run(schema).await;
+    (owner, cluster.start_node(2).await.connect().await)
+}
+
+#[test]
+fn no_stored_definition_leads_a_stranger_to_their_rows() {
+    simulate(None, async {
+        let cluster = Cluster::new();
+        let (mut owner, mut stranger) = owner_and_stranger(&cluster).await;
+        for sql in ["SELECT reads()", "SELECT writes()", "INSERT INTO draws DEFAULT VALUES"] {
+            owner.run(sql).await;
+            assert_eq!(stranger.ask(sql).await, "ERROR:  0A000", "{sql}");
+        }
+    });
+}
+
+#[test]
+fn a_stranger_neither_samples_them_nor_waits_to() {
+    simulate(None, async {
+        let cluster = Cluster::new();
+        let (mut owner, mut stranger) = owner_and_stranger(&cluster).await;
+        let sampled = "SELECT count(*) FROM pg_stats WHERE tablename = 't'";
+        assert_eq!(owner.ask(sampled).await, "1, SELECT 1");
+        owner.run("BEGIN; TABLE t").await;
+        stranger.run("SET lock_timeout = 100").await;
+        let answers = [stranger.ask(sampled).await, stranger.ask("ANALYZE").await];
+        assert_eq!(answers, ["0, SELECT 1", "ANALYZE"]);
+    });
+}
+
+#[test]
+fn event_triggers_know_their_schema_as_pg_temp() {
+    simulate(None, async {
+        let cluster = Cluster::new();
+        let mut session = cluster.start_node(1).await.connect().await;
+        let schema = "CREATE TABLE seen (schema text, identity text);
+            CREATE FUNCTION see() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+                INSERT INTO seen SELECT schema_name, object_identity FROM pg_event_trigger_ddl_commands();
+            END $$;
+            CREATE EVENT TRIGGER see ON ddl_command_end EXECUTE FUNCTION see()";
+        session.run(schema).await;
+        session.run("CREATE TEMP TABLE t ()").await;
+        assert_eq!(session.ask("TABLE seen").await, "pg_temp|pg_temp.t, SELECT 1");
+    });
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use baton_catalog::{Changes, Definition, Directory, Relation, Routine};
+use baton_catalog::{Changes, Definition, Directory, PG_TEMP, Relation, Routine, Schema};
 use baton_values::{Oid, Result, Type, quote_ident};
 
 use crate::ddl::Env;
@@ -63,6 +63,13 @@ pub async fn of(
     Ok((list(0, before), list(1, &env.access.directory())))
 }
 
+pub fn schema_name(directory: &Directory, schema: Oid) -> &str {
+    match directory.schema(schema) {
+        Some(_) if Schema::is_temporary(schema) => PG_TEMP,
+        _ => directory.schema_name(schema),
+    }
+}
+
 fn dotted(names: &[String]) -> String {
     Vec::from_iter(names.iter().map(|name| quote_ident(name))).join(".")
 }
@@ -83,7 +90,7 @@ impl Lister<'_> {
         schema: Option<Oid>,
         path: &[&str],
     ) -> &mut Object {
-        let schema = schema.map(|oid| self.directory.schema_name(oid).to_owned());
+        let schema = schema.map(|oid| schema_name(self.directory, oid).to_owned());
         let names =
             Vec::from_iter(schema.iter().cloned().chain(path.iter().map(|it| (*it).to_owned())));
         let (name, identity) = (path[path.len() - 1].to_owned(), dotted(&names));
@@ -230,6 +237,6 @@ impl Lister<'_> {
             ty if ty.to_string().trim_matches('"') != ty.name() => return Some(ty.to_string()),
             ty => (baton_catalog::PG_CATALOG, ty.name()),
         };
-        Some(dotted(&[self.directory.schema_name(schema), name].map(str::to_owned)))
+        Some(dotted(&[schema_name(self.directory, schema), name].map(str::to_owned)))
     }
 }

@@ -7,7 +7,7 @@ use baton_syntax::code::{self, Code, DomainChange, ExtensionCommand, FieldChange
 use baton_syntax::{Alteration, ColumnChange, CommentTarget, Ddl, GrantTarget, Name, TableChange};
 use baton_values::Value;
 
-use super::objects::Object;
+use super::objects::{Object, schema_name};
 use crate::ddl::{Env, tag};
 use crate::system::class;
 
@@ -172,7 +172,7 @@ pub fn commands(env: &Env, ddl: &Ddl, old: &[Object], new: &[Object]) -> Vec<Vec
     let path = env.access.schemas_for(qualifier).unwrap_or_default();
     let rank = |it: &&Object| {
         path.iter()
-            .take_while(|oid| Some(directory.schema_name(**oid)) != it.schema.as_deref())
+            .take_while(|oid| Some(schema_name(&directory, **oid)) != it.schema.as_deref())
             .count()
     };
     let main = match subject(ddl) {
