@@ -86,6 +86,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Moving sessions to their hot rows](moving-sessions.md)
 - [The proxy](proxy.md)
 - [An attack on routines, triggers and users' types](attack-on-routines.md)
+- [An attack on plans, indexes and databases](attack-on-plans-and-databases.md)
 - [An attack on the proxy](attack-on-the-proxy.md)
 - [Users' code inside a statement](calls-and-triggers.md)
 - [Notifications](notifications.md)

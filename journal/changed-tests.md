@@ -266,6 +266,21 @@ Rows now [spill](spilling.md), so three tests that expected a refusal changed:
 - `sessions/portals.rs` expects a `SCROLL` cursor to keep 160 MB, and not `54000`.
 - `cli/memory.rs` lets its sort end at the spill limit or in `53200`, and then requires `53200` of an `IN` over the same rows.
 | `compare/src/regress/mod.rs` | Temporary tables are no longer turned into ordinary ones. | Stricter. Only its author has checked, and only on `temp`, `async`, `database` and `plancache`. |
+
+## Verdicts on spilling, statistics, new statements and excuses
+
+Read by a model that wrote none of these changes. It did not run the comparison with PostgreSQL's regression tests.
+
+| Test | Is it as strict? |
+|-|-|
+| `portals.rs`, `query_limits.rs` | Yes, for the new promise. But the three statements that were refused are not in `spilling.rs` as they stood: it has their shapes, on small rows with little memory. |
+| `cli/memory.rs` | Nearly. The sort may end in any code of class 53, and not just the two that are meant. The new `IN` requires `53200` as the sort did. |
+| `protocol.rs`, `syntax/tests`, `catalogs.rs`, `calls.rs`, the locale in `compare.sh` | Yes. Only refusals of what now works went, and most have another in their place. |
+| `inverted.rs` | Stricter. It adds a step, and keeps its seeds and checks. |
+| `regress/mod.rs` | Stricter. Both servers get the statement as it is written. |
+| Excused: `foreign_key` 2113 to 2118, `copy2` 293, `create_procedure` 87, `subselect` 824, `triggers` 464 and 1271 | Yes. Each needs a routine or a trigger, so none could be compared before, and each fits its heading. |
+| Excused: `polymorphism` 566 | It could not be compared before either, but it is a real difference: PostgreSQL inlines the function, and so never computes an argument that overflows. |
+
 ## With folding in any order
 
 | Test | What changed | Verdict |
