@@ -62,3 +62,50 @@ None of these was timed by itself.
 ## The question for the full size
 
 Do sixteen nodes hold 60,000 a second on 2 TB through faults, now that nine in ten of the blocks that they lack are in nobody's cache? The rehearsal's caches held two thirds of its data, and its root had half the nodes.
+
+## The full size
+
+[The manual](../docs/performance.md#two-terabytes) has the machines and the main results. These runs came first, in this order, from cold caches. All were flat out, and their books were checked at the very end.
+
+| | Seconds | A second | p50, p99 | Reads, writes and transfers for each |
+| --- | --- | --- | --- | --- |
+| Zipf | 100 | 33,000, rising to 59,000 | 126 ms, 1.6 s | About 3.1, 1.3, 2.2 |
+| Zipf | 70 | 56,400 | 135 ms, 564 ms | About 3.0, 1.3, 1.8 |
+| Uniform keys | 45 | 52,000 | 150 ms, 508 ms | About 4.5, 1.8, 0.9 |
+| Zipf | 100 | 59,800 | 127 ms, 621 ms | |
+
+Uniform keys were no quicker, so hot rows were not the limit. The plan's budget of 2.9 reads and 1.6 writes was right, and its 0.7 transfers were not: at 60,000 there were 2.9, 1.4 and 1.4. By arithmetic there are 850,000 inner blocks,
+which is half of a cache, and every node fetches each for itself. Descents took 40 ms of a transaction after 100 s, and 13 ms after ten minutes. A node that has restarted pays that again.
+
+Workers were half idle, and block servers' cores 62% busy. Every node's tunnel was full, at 16,000 to 36,000 packets a second by machine.
+
+### Nagle's algorithm
+
+A node made 110 reads a second from each server, over a round trip of about 15 ms, and each was a packet. Holding a request until the last is acknowledged should merge a third of them, and costs little on a network that is not congested.
+It was switched on and off in the running nodes' sockets every 15 s, under one flat-out load.
+
+| Thousands a second | First round | Second | Third | One node's packets to block servers, in thousands |
+| --- | --- | --- | --- | --- |
+| Off | 64.5 | 61.8 | 55.8 | 12 to 15 |
+| **On, to block servers** | **76.4** | **76.2** | **68.6** | 7 to 9 |
+| On, to peers too | 68.0 | 65.7 | | 10 |
+
+So it gains 18 to 23% by itself, and `a9e0f8d9` turns it on. Between peers it loses, probably because each hop of a transfer then waits. In the runs with faults that followed, the option was still set from outside, a second or two after each restart.
+The program's own setting of it has not run on separate machines. Nor has the present limit on locks, which is a fifth higher than the one that gave 26 million.
+
+### Faults
+
+At 60,000 the faults came 150, 240, 330, 420 and 525 s in. After the new view, the remaster took 76 to 113 ms and the scan 73 to 137 ms, for logs of 44 to 59 MB that named up to 180,000 blocks each.
+The double kill took a log's writer and its reader, 32 ms apart. Its scan took **75 ms, against 364 ms** in the rehearsal, which is the second follower's gain, though on other machines.
+
+One node was evicted with no fault, and neither its log nor the others' says why. Machines lost up to two cores to their neighbours.
+
+### Unexplained, or left
+
+- **A convoy of row locks.** In the first 80 s from cold, some 15,000 payments waited over 4 s for a lock, up to 27 s, and the rate fell to 17,000. It never came again. A guess is that a pipeline whose inner blocks are missing loses its plan to add, and locks a hot row.
+- **Stalls of over a second**, every 10 to 40 s at 60,000, for a few hundred inserts and look-ups in the ledger at once. They wait for a block. A hot leaf of the index that has lost its home would fit.
+- **Clients don't leave a slow node.** The cluster had a quarter to spare while some connections fell behind. A proxy that moves sessions by their nodes' waits would use it.
+- **Three copies will be slower here**, by arithmetic. Each read asks a second server for its version, which doubles the largest count of packets, and writes grow from 40 MB a second to 120 on each node. Expect 40,000 to 50,000 flat out.
+  A master that remembered the stored version could save the second question, and patches would save the bytes.
+
+With three copies the same steps need 484 cores for about 55 minutes, or 450 core-hours. The block servers should start first, and the other machines once they are generating.
