@@ -349,9 +349,10 @@ impl Statement {
         self.note_read(sight, || Span::point(tree, key));
         let mut left_for = None;
         let edit = |base: Option<Base<'_>>| {
-            let Base { value, changed, origin, is_repeat } = base.expect("a row was expected");
+            let Base { value, changed, origin, is_repeat, lacks_additions } =
+                base.expect("a row was expected");
             let is_own = matches!(origin, Origin::Own(_));
-            let change = decide(Current { value, changed, is_repeat, is_own })?;
+            let change = decide(Current { value, changed, is_repeat, is_own, lacks_additions })?;
             if self.0.is_fresh && !matches!(change, Change::Later | Change::Leave | Change::Lock) {
                 // It may find a row that is too new for its transaction, but not change it.
                 if origin.is_after(self.transaction().snapshot_if_taken()) {
@@ -396,18 +397,24 @@ impl Statement {
 
     pub async fn lock(&self, tree: Tree, key: &[u8], approach: Approach) -> Result<Found<Locked>> {
         let mut locked = None;
-        let decide = |Current { value, changed, .. }: Current<'_>| {
-            locked = Some(Locked { value: value.to_vec(), changed });
+        let decide = |Current { value, changed, lacks_additions, .. }: Current<'_>| {
+            locked = Some((Locked { value: value.to_vec(), changed }, lacks_additions));
             Ok::<_, Error>(Change::Lock)
         };
         Ok(match self.change(tree, key, approach, decide).await? {
             Found::Row(()) => {
-                let mut locked = locked.expect("the row was shown");
+                let (mut locked, lacks_additions) = locked.expect("the row was shown");
                 // A key-share lock takes no notice of other updates, so it shows the snapshot's row.
                 let has_snapshot = self.snapshot_for_write(approach.sight).await?.is_some();
                 if approach.lock == RowLock::KeyShare && has_snapshot && !locked.changed {
                     let seen = self.get(tree, key, approach.sight).await?;
                     locked.value = seen.map_or(locked.value, |row| row.value);
+                } else if locked.changed
+                    && lacks_additions
+                    && !baton_host::planted!("rule-26-key-sharer-skips-additions")
+                {
+                    let newest = Box::pin(self.get(tree, key, Sight::Latest)).await?;
+                    locked.value = newest.map_or(locked.value, |row| row.value);
                 }
                 Found::Row(locked)
             }

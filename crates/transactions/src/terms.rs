@@ -73,6 +73,9 @@ pub struct Current<'a> {
     pub is_repeat: bool,
     /// This transaction wrote it.
     pub is_own: bool,
+    /// The row has pending additions, so it may never have had these numbers (rule 26). Only a key-share
+    /// lock can find that.
+    pub lacks_additions: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

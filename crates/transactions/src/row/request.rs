@@ -78,6 +78,8 @@ pub struct Base<'a> {
     pub changed: bool,
     /// As [`crate::Current::is_repeat`].
     pub is_repeat: bool,
+    /// As [`crate::Current::lacks_additions`].
+    pub lacks_additions: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

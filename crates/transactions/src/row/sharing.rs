@@ -183,7 +183,9 @@ impl Requester<'_> {
         for group in cell.locks().filter_map(|lock| self.group_behind(lock)) {
             group.seen_on.get_or_init(|| decision.dependency);
         }
-        let edit = decide(Some(Base { value, origin, changed, is_repeat: false }))?;
+        let lacks_additions = !cell.additions.is_empty();
+        let edit =
+            decide(Some(Base { value, origin, changed, is_repeat: false, lacks_additions }))?;
         Ok(matches!(edit, Edit::Lock) && self.join_group(&cell)?)
     }
 }

@@ -112,8 +112,14 @@ impl Attempt<'_> {
                 return Ok(self.apply(leaf, cell, litter, edit, true)?);
             }
             let (value, is_repeat) = self.values.show(body.as_ref());
-            let base =
-                live.map(|Live { origin, changed, .. }| Base { value, origin, changed, is_repeat });
+            let lacks_additions = !cell.additions.is_empty();
+            let base = live.map(|Live { origin, changed, .. }| Base {
+                value,
+                origin,
+                changed,
+                is_repeat,
+                lacks_additions,
+            });
             match decide(base)? {
                 Edit::Later => return Ok(Next::Later),
                 Edit::Leave => return Ok(Next::Done(Found::Row(()))),

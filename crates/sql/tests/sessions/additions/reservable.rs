@@ -153,6 +153,61 @@ fn a_cursor_keeps_its_snapshot_when_its_transactions_addition_becomes_a_version(
 }
 
 #[test]
+fn a_key_sharer_that_finds_a_newer_row_sees_its_pending_additions() {
+    catches("rule-26-key-sharer-skips-additions", async |mut stage| {
+        let [mut sharer, mut open] = stage.blocks().await;
+        sharer.run(&format!("DECLARE c CURSOR FOR {BALANCE} FOR KEY SHARE")).await;
+        // An update under the strongest lock counts as a change of the key.
+        stage.keeper.run("TABLE account FOR UPDATE; UPDATE account SET balance = 200").await;
+        open.run(&add(1)).await;
+        stage.keeper.run(&add(20)).await;
+        assert_eq!(sharer.ask("FETCH c").await, "220.00, FETCH 1");
+    });
+}
+
+#[test]
+fn a_key_sharer_sees_its_own_addition_after_its_snapshots_version_has_left_the_cell() {
+    catches("rule-26-key-sharer-skips-additions", async |mut stage| {
+        let [mut old, mut sharer] = stage.blocks().await;
+        old.run("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE account").await;
+        stage.keeper.run("TABLE account FOR UPDATE; UPDATE account SET balance = 200").await;
+        sharer.run(&format!("{}; DECLARE c CURSOR FOR {BALANCE} FOR KEY SHARE", add(1))).await;
+        for _ in 0..500 {
+            stage.keeper.run(&update("wide = wide + 1")).await;
+        }
+        assert_eq!(sharer.ask("FETCH c").await, "201.00, FETCH 1");
+    });
+}
+
+/// More transactions than a cell has room for each add to its row twice.
+fn crowd_adds_twice(between: &'static str) {
+    story(async move |mut stage| {
+        let (sessions, credit) =
+            (stage.blocks::<300>().await, &update("wide = wide + 1, rough = 1"));
+        let payments = Vec::from(sessions).into_iter().map(async |mut session| {
+            assert_eq!(session.ask(credit).await, "UPDATE 1");
+            sleep(Duration::from_millis(500)).await;
+            session.run(between).await;
+            assert_eq!(session.ask(credit).await, "UPDATE 1");
+            session.run("COMMIT").await;
+        });
+        futures::future::join_all(payments).await;
+    });
+}
+
+#[test]
+fn a_crowd_that_fills_a_cell_can_add_to_it_again() {
+    crowd_adds_twice("SELECT");
+}
+
+/// See journal/bugs/second-additions-wait-for-room.md.
+#[test]
+#[should_panic = "40P01"]
+fn a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint() {
+    crowd_adds_twice("SAVEPOINT s");
+}
+
+#[test]
 fn functions_and_triggers_add_too_and_exception_blocks_undo_that() {
     story(async |mut stage| {
         let code = "CREATE FUNCTION post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
