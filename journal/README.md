@@ -4,6 +4,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 [`bugs/`](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test.
 
 - [An attack on additions](attack-on-additions.md)
+- [An attack on reservable columns, folding in any order, and lines](attack-on-reservable-columns-and-lines.md)
 - [An attack on the block servers](attack-on-block-servers.md)
 - [An attack on posts and lock groups](attack-on-posts-and-groups.md)
 - [An attack on short holds and the session](attack-on-replies.md)

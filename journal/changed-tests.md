@@ -289,6 +289,20 @@ Read by a model that wrote none of these changes. It did not run the comparison 
 | `row/addition/tests.rs` | A fold knows a random subset of the commits, and has no snapshot. A pending addition may be older than a version. Every snapshot's sum is checked as before. | The same |
 | `locks/tests/exhaustive` | A later reader has a higher ticket, as in the cache. | The same |
 
+## A second opinion on reservable columns, lines and folding
+
+By a tester who wrote none of them, from the changes between 6e148534 and 283e4036.
+
+| Tests | Verdict |
+|-|-|
+| Escrow's exhaustive check, `give_and_take`, `do_nothing_fails_…`, `a_debit_that_fails_…`, the refusals in transactions `additions` | Stricter. |
+| `pipelines_that_add_twice_…` | As strict. Exactly one must still succeed, and nothing promises which. |
+| The two renamed tests of folds, and `row/addition/tests.rs` | As strict. The dropped assertion stated the old design, and each snapshot's sum is still exact. `a_fold_beside_a_silent_sender_…` has no planted bug now. Six planted bugs went with their code. |
+| The orders in `turns.rs` and `errands.rs`, and the two loads that now pass | As strict, or stricter. Each still requires one exact order or the same bound. |
+| `nobody_waits_five_seconds_for_such_rows_while_messages_are_slow` | Its seeds changed, but only so that it still shows a known fault. The promise is tried harder. |
+| `locks/tests/exhaustive` | As strict. A node has one user at a time there, so two readers that share a peek are left to the simulator. |
+| `sim/src/sql/transfers.rs`, which was not listed | As strict for the old workloads. The new orderly one never adds twice to a row, which stepped round [a real fault](bugs/second-additions-wait-for-room.md). That now has its own test. |
+
 ## Upgrades and the proxy's gaps
 
 Only their author has judged these.
