@@ -37,8 +37,8 @@ by the version of Unicode. A class such as `\w` makes a huge automaton over byte
 
 From PostgreSQL's regression suite, of which 20,358 statements now succeed alike (17,034 before routines). 453 differ that `excused.txt` doesn't list yet, most of them plans that a function returns.
 
-- `json_populate_record` doesn't check a domain over a composite.
 - `name(f())`, for a field of a function's result, gets `42883` and not `0A000`. `LIKE` of a composite type gets `42809`.
-- `COPY` into a view with an `INSTEAD OF` trigger reports no rows.
 - An event trigger for `CREATE TABLESPACE` gets `42601` and not `0A000`.
-- Found separately: `[[:cntrl:]]` misses U+0080 to U+009F.
+- One connection was lost, in a statement that terminates every session of the first superuser, which there includes its own.
+- In `scale`, with a debug build on a crowded machine, `has_schema_privilege` and `has_column_privilege` with arguments of 60 MB closed a bystander's connection.
+- procrastinate's tests call `pg_stat_force_next_flush`, which Baton lacks.

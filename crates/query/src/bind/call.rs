@@ -246,11 +246,12 @@ impl Binder<'_, '_> {
         if !self.was_accepted_before() {
             function.require_supported()?;
         }
+        let first = args.first().map(Expr::declared);
         let (args, result) = (self.coerce_each(args, &function.arg_types)?, function.result);
         let value = Expr::apply(Op::Call(Box::new(function)), args, result);
-        if name.ends_with("_populate_record") {
+        if let Some(row) = first.filter(|_| name.ends_with("_populate_record")) {
             require_row(name, result)?;
-            self.constrain(value, result.into())
+            self.constrain(value, row)
         } else {
             Ok(value)
         }
@@ -281,14 +282,15 @@ impl Binder<'_, '_> {
         }
         let function =
             SetFunction::resolve(name, &types_of(&args))?.with_ctype(|| self.ctype(&args));
+        let first = args.first().map(Expr::declared);
         let args = self.coerce_each(args, &function.arg_types)?;
         let mut row =
             Expr::null(function.result).collated(Collated::derived(function.result, &args));
-        if name.ends_with("_populate_recordset") {
+        if let Some(declared) = first.filter(|_| name.ends_with("_populate_recordset")) {
             require_row(name, row.ty)?;
             refuse([(
-                self.constrain(row.clone(), row.ty.into())? != row,
-                "populating a set of rows whose fields have domains with rules",
+                self.constrain(row.clone(), declared)?.kind != row.kind,
+                "populating a set of rows that have domains with rules",
             )])?;
         }
         if function.columns.len() > 1 {

@@ -105,7 +105,8 @@ impl<'a> Loader<'a> {
         }
         match writer.admit(&mut row).await? {
             true => Box::pin(writer.insert(&row)).await?,
-            false => self.skipped += 1,
+            // As in PostgreSQL, a view's row counts whatever its trigger returns.
+            false => self.skipped += u64::from(!self.rules.is_for_view()),
         }
         Ok(())
     }

@@ -81,3 +81,28 @@ SELECT prober(1), currval('probes');
 DISCARD ALL;
 SELECT prober(1), currval('probes');
 -- => t|7
+-- A populated row obeys the domain that it is of.
+CREATE TYPE pair AS (a int, b int);
+CREATE DOMAIN rising AS pair CHECK ((VALUE).a < (VALUE).b);
+SELECT json_populate_record(NULL::rising, '{"a": 1, "b": 2}');
+-- => (1,2)
+SELECT jsonb_populate_record(NULL::rising, '{"a": 2, "b": 1}');
+-- => ERROR:  23514
+SELECT * FROM json_populate_record(NULL::rising, '{"a": 1, "b": 2}');
+-- => 1|2
+SELECT * FROM json_populate_record(ROW(1, 2)::rising, '{"a": 3}');
+-- => ERROR:  23514
+-- COPY counts a view's rows whatever its trigger returns.
+CREATE VIEW sink AS SELECT 1 AS n;
+CREATE FUNCTION swallow() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$;
+CREATE TRIGGER swallow INSTEAD OF INSERT ON sink FOR EACH ROW EXECUTE FUNCTION swallow();
+COPY sink FROM STDIN;
+1
+\.
+-- => COPY 1
+SELECT c, chr(c) ~ '[[:cntrl:]]', chr(c) ~ '[^[:cntrl:][:alpha:]]' FROM unnest(ARRAY[31, 32, 127, 159, 160]) c;
+-- => 31|t|f
+-- => 32|f|t
+-- => 127|t|f
+-- => 159|t|f
+-- => 160|f|t

@@ -187,6 +187,10 @@ impl Translator<'_> {
 
     fn class(&mut self, name: &str, is_negated: bool) -> Escape {
         let not = if is_negated { "^" } else { "" };
+        // PostgreSQL's are the same in every locale.
+        if name == "cntrl" {
+            return Escape::Class(format!(r"[{not}\x00-\x1F\x7F-\x9F]"));
+        }
         let wide = wide_class(name).filter(|_| self.options.is_wide);
         self.wide_classes += usize::from(wide.is_some());
         Escape::Class(wide.map_or_else(|| format!("[:{not}{name}:]"), |it| format!("[{not}{it}]")))
