@@ -332,3 +332,5 @@ Nobody else has checked these changes yet.
 | `a_member_of_a_copy_of_the_root_is_not_served` | The copy now needs a block server before it admits the stranger, so there is a second server, which is copied too. The assertions and the planted bug are the same. |
 | `a_block_that_storage_still_remembers_…` | Its premise failed once the vacuum was shared: storage's cache of ten blocks no longer had the leaf. It now lets the vacuum end, and has storage read the leaf. The assertions are the same. |
 | `sim/src/checks/rules.rs` | Restored as asked. A block server may stage only a write that arrived before its life's fence. A version may fall only in a folder that was rolled back, or on a server that runs on beside the copy that has replaced it. |
+
+The comparison's generator writes no recursive `UNION` of bit strings, which PostgreSQL refuses and Baton answers. It draws the same numbers as before.

@@ -212,6 +212,8 @@ impl Generator {
         let (name, types) = (self.name("w"), ["int4", self.ordered_type()]);
         let body = if self.chance(30) {
             let (start, union) = (self.literal(types[1]), self.one_of("UNION|UNION ALL"));
+            // PostgreSQL would have to hash the rows, which it can't do for bit strings.
+            let union = if types[1] == "varbit" { "UNION ALL" } else { union };
             let scope = [Term { sql: "c2".into(), ty: types[1] }];
             let step = self.without_subqueries(|this| this.expression(types[1], &scope, 0));
             format!(
