@@ -50,6 +50,19 @@ What each rule gains by itself was measured by switching it off in the first lin
 | Keeping the leaves after stepping aside, added later | Payments in the second second after a long hold | 3,204 | 2,372 |
 | A pipeline that holds a row takes a free one, added later | The same | 4,389 | 2,372 |
 
+## Real processes
+
+Five nodes of four threads served 1,000 clients flat out, with a million accounts, on a quiet 32-core machine and without link-time optimization. The two programs took turns three times, for 9 s of which 5 count.
+Cells have thousands of transactions a second, and p99 in seconds. The books were right each time. The newer commit has other changes too.
+
+| `--payment` | Gates (b3e7d979) | Lines (06765832) |
+| --- | --- | --- |
+| `returning` | 52 to 58 (0.09 to 0.11) | 51 to 61 (0.09 to 0.13) |
+| `function` | 14 to 30 (1.0 to 1.6) | 29 to 30 (0.74 to 0.83) |
+| `function`, with `--hot-account` | 2.3 to 10.1 (0.46 to 3.4) | 7.6 to 9.2 (0.46 to 2.5) |
+
+So the rates are within the old range, and only the function's p99 is better than that. A function's slowest call still takes 3 s. That was not traced. Unlike the pipeline, it inserts its entry with both rows locked.
+
 ## Convoys
 
 `sessions/overload.rs` holds a hot account for 2.5 s, on 8 nodes. These are the payments of a second before the hold, and of one after it. Both seconds come one later in the last row.
