@@ -375,7 +375,7 @@ impl Access {
         wait: Wait,
     ) -> Result<Option<Relation>> {
         if self.may_await_upgrade(mode) {
-            Box::pin(self.await_unique_indexes(oid, wait)).await?;
+            Box::pin(self.await_unique_indexes(oid, mode, wait)).await?;
         }
         let version = self.lock_for_plan(oid.into(), mode, wait).await?;
         match self.cached(|cache| cache.relations.get(&oid).cloned()) {

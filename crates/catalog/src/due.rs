@@ -4,6 +4,7 @@
 //! 2. Writers keep such an index up by today's rules. So if it agrees with its table at one snapshot, it
 //!    does at all later ones.
 //! 3. If it is unique, it can't tell that a key is free. Its table's writers wait until it has been checked.
+//! 4. Nor can a unique index that reads a generated column, until that column has been computed anew.
 //!
 //! [`Index::may_be_stale`]: crate::Index::may_be_stale
 
@@ -31,11 +32,25 @@ pub struct Due {
 pub enum UpgradeStep {
     /// Indexes, of which some are unique.
     UniqueIndexes,
+    /// Indexes, and then generated columns, of which some are in unique ones.
+    UniqueValues,
     Indexes,
     /// Generated columns and checks.
     Values,
     /// Generated columns again, after an error that may pass.
     Retry,
+}
+
+impl UpgradeStep {
+    /// Whether a client must wait for this step before it locks the table in `mode`.
+    fn precedes(self, mode: TableLock) -> bool {
+        match self {
+            Self::UniqueIndexes => mode >= TableLock::RowExclusive,
+            // It updates rows, so a writer that waits for it must have locked none of them.
+            Self::UniqueValues => mode >= TableLock::RowShare,
+            _ => false,
+        }
+    }
 }
 
 impl Catalog {
@@ -68,12 +83,17 @@ impl Access {
 
     /// Whether [`Access::await_unique_indexes`] must come before a lock of this mode.
     pub(crate) fn may_await_upgrade(&self, mode: TableLock) -> bool {
-        self.catalog().tables_due() > 0 && mode >= TableLock::RowExclusive && !self.is_upgrading()
+        self.catalog().tables_due() > 0 && mode >= TableLock::RowShare && !self.is_upgrading()
     }
 
-    /// The caller has no lock that the check needs, so they can't deadlock.
-    pub(crate) async fn await_unique_indexes(&self, table: Oid, wait: Wait) -> Result<()> {
-        while self.due(table).await?.is_some_and(|due| due.step == UpgradeStep::UniqueIndexes) {
+    /// The caller has no lock in this table that the check needs.
+    pub(crate) async fn await_unique_indexes(
+        &self,
+        table: Oid,
+        mode: TableLock,
+        wait: Wait,
+    ) -> Result<()> {
+        while self.due(table).await?.is_some_and(|due| due.step.precedes(mode)) {
             if wait != Wait::Block {
                 return Err(to_sql_error(Error::LockNotAvailable));
             }

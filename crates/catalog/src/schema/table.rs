@@ -306,7 +306,7 @@ impl Index {
 
     /// Whether a new row's entry is sure to find its key free.
     pub fn takes_any_entry(&self) -> bool {
-        !self.is_unique() && self.state == IndexState::Ready
+        !self.is_unique() && self.state == IndexState::Ready && !self.may_be_stale()
     }
 
     /// Whether both are unique, and would refuse the same rows. `REINDEX CONCURRENTLY` makes such a pair.

@@ -151,7 +151,7 @@ impl Stores<Privileges> for u32 {
 
 codes! {
     ObjectClass { Tables = 0, Sequences = 1, Routines = 2 }
-    UpgradeStep { UniqueIndexes = 0, Indexes = 1, Values = 2, Retry = 3 }
+    UpgradeStep { UniqueIndexes = 0, Indexes = 1, Values = 2, Retry = 3, UniqueValues = 4 }
 }
 
 message! {

@@ -431,7 +431,14 @@ impl Rows<'_> {
 
     /// Inserts into one of the table's trees.
     pub(super) async fn claim(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<Inserted> {
-        self.contest(tree, key, Some(value)).await
+        // Each key of a plain index names its row, so that entry is what an earlier release left of it.
+        let has_leftovers = |it: &Index| it.tree == tree && !it.is_unique() && it.may_be_stale();
+        match self.contest(tree, key, Some(value)).await? {
+            Inserted::Duplicate(_) if self.table.indexes.iter().any(has_leftovers) => {
+                Ok(Inserted::Done)
+            }
+            inserted => Ok(inserted),
+        }
     }
 
     /// Finds out whether a key is free, and then inserts the value if there is one. The row that

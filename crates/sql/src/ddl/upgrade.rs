@@ -81,6 +81,7 @@ async fn list_due_tables(env: &Env, relations: &[Relation], unchecked: Unchecked
         }
         let indexes = Suspects::of(&table, unchecked).indexes;
         let step = match indexes.iter().map(|&at| table.indexes[at].is_unique()).max() {
+            _ if has_generated_key(&table) => UpgradeStep::UniqueValues,
             Some(true) => UpgradeStep::UniqueIndexes,
             Some(false) => UpgradeStep::Indexes,
             None => UpgradeStep::Values,
@@ -89,6 +90,12 @@ async fn list_due_tables(env: &Env, relations: &[Relation], unchecked: Unchecked
         env.access.set_due(table.oid, Some(due)).await?;
     }
     Ok(())
+}
+
+/// Whether a unique index reads a generated column that may be stale.
+fn has_generated_key(table: &Table) -> bool {
+    let unique = table.indexes.iter().filter(|index| index.is_unique());
+    unique.flat_map(|index| &index.columns_used).any(|&at| table.columns[at].may_be_stale())
 }
 
 /// Takes a listed step, and leaves its transaction for the caller to commit. It fails with `55P03` if
@@ -124,6 +131,10 @@ pub(crate) async fn take_step(
     // An update needs right indexes, and a check may read a generated column.
     for at in indexes {
         draft.check_index(at, has_room, pauses).await?;
+    }
+    if due.step == UpgradeStep::UniqueValues {
+        // If this fails, the next step tries again beside the writers, who may have to remove the cause.
+        draft.mend_generated(has_room, pauses).await?;
     }
     let next = if due.step < UpgradeStep::Values {
         Some(Due { step: UpgradeStep::Values, ..due })

@@ -5,12 +5,21 @@ use std::time::Duration;
 use crate::harness::{Cluster, Node};
 
 const ROWS: usize = 20_000;
+const WIDEN: &str = "ALTER TABLE form ADD signed date";
 const UNSIGNED: &str = "SELECT count(*) FROM form WHERE (form IS NOT NULL) = false AND n = 7";
 
 /// Gives `story` a node that has just begun to serve a table whose index is yet to be checked. The planted
 /// bug leaves the database as an earlier release would, and with `is_wrong` all its keys are.
 fn during_upgrade(kind: &str, is_wrong: bool, story: impl AsyncFnOnce(&Cluster, Node) + 'static) {
     let index = format!("CREATE {kind} INDEX unsigned ON form (n, (form IS NOT NULL))");
+    let mut steps = [WIDEN, &index];
+    steps.rotate_left(is_wrong.into());
+    during_upgrade_of(&steps, story);
+}
+
+/// The same, where the earlier release ran `steps` on the table.
+fn during_upgrade_of(steps: &[&str], story: impl AsyncFnOnce(&Cluster, Node) + 'static) {
+    let steps = Vec::from_iter(steps.iter().chain(&["CHECKPOINT"]).map(ToString::to_string));
     let planted = Some("stale-indexes".to_owned());
     let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };
     baton_simhost::run_with(config, async move {
@@ -19,9 +28,7 @@ fn during_upgrade(kind: &str, is_wrong: bool, story: impl AsyncFnOnce(&Cluster, 
         let mut session = old.connect().await;
         let rows = format!("SELECT n, repeat('x', 200) FROM generate_series(1, {ROWS}) n");
         session.run(&format!("CREATE TABLE form AS {rows}")).await;
-        let mut steps = ["ALTER TABLE form ADD signed date", &index];
-        steps.rotate_left(is_wrong.into());
-        for step in steps.into_iter().chain(["CHECKPOINT"]) {
+        for step in &steps {
             session.run(step).await;
         }
         old.machine.kill();
@@ -82,4 +89,78 @@ fn a_writer_that_waits_can_time_out_and_the_check_outlasts_its_node() {
         assert_eq!(node.connect().await.ask("INSERT INTO form VALUES (7)").await, "ERROR:  23505");
         assert_mended(&node).await;
     });
+}
+
+/// The planted bug leaves the column's old rows without their values.
+#[test]
+fn a_unique_generated_column_lets_no_duplicate_in_while_it_is_computed_anew() {
+    let column = "ALTER TABLE form ADD code int GENERATED ALWAYS AS (n) STORED";
+    for indexes in [
+        "CREATE UNIQUE INDEX ON form (code)",
+        "CREATE UNIQUE INDEX ON form (abs(code))",
+        "CREATE UNIQUE INDEX ON form (code); CREATE INDEX ON form (abs(n))",
+    ] {
+        during_upgrade_of(&[column, indexes], async |_, node| {
+            let (mut writer, mut locker) = futures::join!(node.connect(), node.connect());
+            let repeat = format!("INSERT INTO form VALUES ({ROWS})");
+            let lock_first = async {
+                locker.run(&format!("BEGIN; SELECT FROM form WHERE n = {ROWS} FOR UPDATE")).await;
+                locker.ask(&repeat).await
+            };
+            let answers = futures::join!(writer.ask(&repeat), lock_first);
+            assert_eq!(<[_; 2]>::from(answers), ["ERROR:  23505"; 2]);
+            assert_eq!(node.check_indexes().await, [""; 0]);
+        });
+    }
+}
+
+/// Each row's entry is the one that it should get once it is signed.
+#[test]
+fn a_stale_entry_of_a_plain_index_refuses_no_write() {
+    let index = "CREATE INDEX ON form (n, (form IS NOT NULL))";
+    during_upgrade_of(&["ALTER TABLE form ADD PRIMARY KEY (n)", index, WIDEN], async |_, node| {
+        let mut writer = node.connect().await;
+        for write in [
+            "BEGIN; DELETE FROM form WHERE n <= 1000",
+            "UPDATE form SET signed = '2020-01-01' WHERE n = 1001",
+            "INSERT INTO form VALUES (1, '', '2020-01-01')",
+            "INSERT INTO form SELECT n, '', '2020-01-01' FROM generate_series(2, 1000) n",
+            "COMMIT",
+        ] {
+            writer.run(write).await;
+        }
+        assert_eq!(node.check_indexes().await, [""; 0]);
+        let signed = "SELECT count(*) FROM form WHERE form IS NOT NULL";
+        assert_eq!(writer.ask(signed).await, "1001, SELECT 1");
+    });
+}
+
+#[test]
+fn a_unique_index_keeps_its_meaning_through_ddl_and_the_death_of_its_checker() {
+    let changes = [
+        "REINDEX TABLE form",
+        "REINDEX INDEX CONCURRENTLY unsigned",
+        "ALTER TABLE form ALTER n TYPE bigint",
+        "CREATE INDEX CONCURRENTLY ON form (signed)",
+    ];
+    for (change, delay) in changes.into_iter().zip([0, 10, 50, 200]) {
+        during_upgrade("UNIQUE", true, async move |cluster, first| {
+            let others = futures::future::join_all([2, 3].map(|id| cluster.start_node(id))).await;
+            let write = async |node: &Node| {
+                let mut session = node.connect().await;
+                for n in (1..=ROWS).step_by(500) {
+                    let repeat = format!("INSERT INTO form VALUES ({n})");
+                    assert_eq!(session.ask(&repeat).await, "ERROR:  23505", "{change}");
+                    baton_host::sleep(Duration::from_millis(20)).await;
+                }
+            };
+            let alter = async { others[0].connect().await.run(change).await };
+            let crash = async {
+                baton_host::sleep(Duration::from_millis(delay)).await;
+                first.machine.kill();
+            };
+            futures::join!(write(&others[0]), write(&others[1]), alter, crash);
+            assert_mended(&others[1]).await;
+        });
+    }
 }
