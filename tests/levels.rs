@@ -19,6 +19,8 @@ const ROOT: &str = env!("CARGO_MANIFEST_DIR");
 /// What these encode never reaches a cluster's processes or its folders.
 const TOOLS: [&str; 5] = ["bench", "compare", "sim", "simhost", "testbed"];
 
+const ALIAS: &str = " stands for ";
+
 type Facts = BTreeSet<String>;
 
 fn text(tokens: impl ToTokens) -> String {
@@ -57,6 +59,9 @@ fn add_items(place: &str, items: &[Item], facts: &mut Facts) {
                     facts.insert(format!("{place} {} {number} {name} ({fields})", it.ident));
                 }
             }
+            Item::Type(it) => {
+                facts.insert(format!("{place} {}{ALIAS}{}", it.ident, text(&it.ty)));
+            }
             Item::Macro(it) if it.ident.is_none() => {
                 let name = text(it.mac.path.segments.last());
                 if ["message", "oneof", "codes", "number"].contains(&&*name) {
@@ -91,10 +96,17 @@ fn add_declarations(place: &str, tokens: TokenStream, facts: &mut Facts) {
     }
 }
 
-fn facts_of(place: &str, source: &str) -> Facts {
-    let mut facts = Facts::new();
-    add_items(place, &syn::parse_file(source).unwrap().items, &mut facts);
-    facts
+/// An alias counts only if a fact of its crate names it.
+fn facts_of(place: &str, sources: &[impl AsRef<str>]) -> Facts {
+    let mut all = Facts::new();
+    for source in sources {
+        add_items(place, &syn::parse_file(source.as_ref()).unwrap().items, &mut all);
+    }
+    let (mut aliases, facts): (Facts, Facts) = all.into_iter().partition(|it| it.contains(ALIAS));
+    let names =
+        BTreeSet::from_iter(facts.iter().flat_map(|it| it.split(|c: char| !c.is_alphanumeric())));
+    aliases.retain(|alias| alias.split(' ').nth(1).is_some_and(|name| names.contains(name)));
+    &facts | &aliases
 }
 
 fn entries(folder: &Path) -> Vec<PathBuf> {
@@ -107,12 +119,14 @@ fn facts_of_the_program() -> Facts {
     for folder in entries(&Path::new(ROOT).join("crates")) {
         let name = folder.file_name().unwrap().to_str().unwrap();
         let mut unvisited = Vec::from_iter((!TOOLS.contains(&name)).then(|| folder.join("src")));
+        let mut sources = Vec::new();
         while let Some(path) = unvisited.pop() {
             unvisited.extend(entries(&path));
             if path.extension().is_some_and(|it| it == "rs") {
-                facts.extend(facts_of(name, &fs::read_to_string(path).unwrap()));
+                sources.push(fs::read_to_string(path).unwrap());
             }
         }
+        facts.extend(facts_of(name, &sources));
     }
     facts
 }
@@ -155,6 +169,7 @@ fn each_kind_of_change_is_told_apart() {
     const RELEASED: &str = "
         #[derive(Serialize)] struct Edge { from: u32, to: u64 }
         #[derive(Serialize)] enum Question { Ping, Cancel(u8) }
+        #[derive(Serialize)] struct Graph(Edges); type Edges = Vec<Edge>; type Unsent = i8;
         message! { StoredEdge for Edge { #[prost(uint32, tag = 1)] from: u32, } }
         oneof! { StoredQuestion in question for Question { 1 => Ping [Question::Ping] {} } }
         codes! { Kind { Plain = 0, Unique = 1 } }";
@@ -162,6 +177,7 @@ fn each_kind_of_change_is_told_apart() {
     for (from, to, passes) in [
         ("struct Edge { from", "/** A wait. */ struct Edge { waiter", harmless),
         ("StoredEdge for", "/** A wait. */ StoredEdge for", harmless),
+        ("Unsent = i8", "Unsent = i16", harmless),
         ("Cancel(u8)", "Cancel(u8), Release", growth),
         ("from: u32, }", "from: u32, #[prost(uint64, tag = 2)] to: u64, }", growth),
         ("{} }", "{} 2 => Pong [Question::Pong] {} }", growth),
@@ -169,13 +185,14 @@ fn each_kind_of_change_is_told_apart() {
         ("to: u64 }", "to: u64, since: u64 }", breakage),
         ("from: u32, to: u64", "to: u64, from: u32", breakage),
         ("Ping, Cancel", "Ping, Release, Cancel", breakage),
+        ("Vec<Edge>", "Option<Edge>", breakage),
         ("tag = 1", "tag = 2", breakage),
         ("1 => Ping", "2 => Ping", breakage),
         ("Unique = 1", "Unique = 2", breakage),
     ] {
         assert!(RELEASED.contains(from), "{from}");
         let (released, now) =
-            (facts_of("", RELEASED), facts_of("", &RELEASED.replacen(from, to, 1)));
+            (facts_of("", &[RELEASED]), facts_of("", &[RELEASED.replacen(from, to, 1)]));
         let verdicts = [false, true].map(|is_new| faults(&released, &now, is_new).is_empty());
         assert_eq!(verdicts, passes, "{to}");
     }
