@@ -80,6 +80,19 @@ fn a_lost_commit() {
 }
 
 #[test]
+fn a_reset_is_excused_only_if_a_commit_may_have_left_no_trace() {
+    let blamed = Some(Checker::Continuity);
+    for (may_store, rows, verdict) in [(true, 0, None), (true, 1, blamed), (false, 0, blamed)] {
+        let mut story = Story::new();
+        let attempt = story.read(0, 1, &[(X, FIRST)]);
+        (attempt.may_store, attempt.ending) = (may_store, Ending::Unknown);
+        attempt.added = vec![Row { table: "ledger", id: attempt.id }; rows];
+        story.0.resets.push(AttemptId(1));
+        assert_eq!(story.verdict(), verdict);
+    }
+}
+
+#[test]
 fn a_lost_update() {
     let mut story = Story::new();
     story.commit(0, 9, &[], X);

@@ -300,6 +300,13 @@ impl Session {
         if commits {
             self.cluster.history().attempt(id).commit_sent = Some(sent);
         }
+        let only_reads = |it: &Statement| {
+            matches!(
+                it.meaning,
+                Meaning::Reads { locked: false, .. } | Meaning::Repeats | Meaning::Audits
+            ) || ["BEGIN", "COMMIT"].iter().any(|word| it.query.sql.starts_with(word))
+        };
+        self.cluster.history().attempt(id).may_store |= !batch.iter().all(only_reads);
         let mut queries: Vec<_> = batch.iter().map(|statement| &statement.query).collect();
         let ends_block = queries.last().is_some_and(|last| last.sql == "COMMIT");
         let is_whole_block = ends_block && queries.len() > 1;
