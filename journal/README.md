@@ -95,5 +95,6 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Several databases](databases.md)
 - [Rehearsing an upgrade, and replacing the secret](rehearsing-upgrades.md)
 - [Checking an earlier release's rows beside the clients](upgrading-beside-clients.md)
+- [An attack on upgrades, the second secret and the proxy's gaps](attack-on-upgrades.md)
 - [GIN](gin.md)
 - [Six real applications](real-applications.md)

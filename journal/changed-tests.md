@@ -305,7 +305,7 @@ By a tester who wrote none of them, from the changes between 6e148534 and 283e40
 
 ## Upgrades and the proxy's gaps
 
-Only their author has judged these.
+A tester who wrote none of these has judged them, except the last two rows' repairs, which are that tester's own.
 
 | Test | What changed | Verdict |
 |-|-|-|
@@ -313,15 +313,16 @@ Only their author has judged these.
 | `what_was_sent_behind_a_lost_begin_does_not_commit_by_itself` | It expects `40001` and an end, in place of a reset. | Stricter |
 | `a_member_that_only_the_proxy_cannot_reach_…` | 400 ms in place of 3 s. | Stricter |
 | `tests/cli/{upgrade,memory}.rs`, `no_room.rs`, `full_disk.rs` | They wait for the check of rows, which no longer precedes serving. A node must serve within 1 s, where it had 20. | As strict. `sessions/upgrade.rs` covers the time in between. |
-| `a_change_of_its_files_or_sighup_reloads_…` | It no longer requires that a new certificate stays unused until SIGHUP. | The promise changed |
+| `a_change_of_its_files_or_sighup_reloads_…` | It no longer requires that a new certificate stays unused until SIGHUP. | The promise changed. Slightly weaker: only a line of the log now shows that SIGHUP reloads. |
 | `membership/tests/cluster/levels.rs` | A machine plays a release, in place of a field of its config. | As strict |
-| The fault `restart_proxy` | Nodes send keepalives once the proxy is back. Without any, a session kept its table lock for good after its proxy's power cut, in one seed of 60. | The model lacked what real sockets have. No check changed. |
+| The fault `restart_proxy` | Nodes send keepalives once the proxy is back. Without any, a session kept its table lock for good after its proxy's power cut, in one seed of 60. | No check changed, but the model is now kinder than real sockets, which take 15 to 30 s. The README lists that wait. |
 | `a_listener_whose_notifications_are_gone_…` | A `CHECKPOINT` comes before the kill, so that the trimming outlasts it. | As strict |
+| The proxy's `tell_against` | A planted bug had to fail on any of three seeds, in place of the first. | It was weaker, and is restored. `proxy-errand-receipt-replaced-early` names seed 1, and all others must fail on seed 0. |
+| `Continuity`, again | It excuses a reset if the attempt sent more than plain reads, and has neither a known ID nor a row of its own. | It took such a commit for an abort (`reservable`, seed 307). Still stricter than before the first row. |
 
 With [statistics](statistics.md), `sessions/catalogs.rs` analyzes a table, so that `pg_stats` has rows to look up. In `sessions/inverted.rs`, the planted bug about moved rows went unnoticed once the run's schedule had shifted.
 Its writers move a row only by chance, so the test now also moves one for certain. Its seeds and checks are the same.
-| `a_listener_whose_notifications_are_gone_…` | It checkpoints before the kill. Without that, the trimming could be lost with its node, and the notification was then rightly delivered. | Its premise was wrong. It expects the same. |
-| The proxy's `tell_against` | A planted bug must fail on one of the story's three seeds, as in the simulator's stories, where it had to on the first. `proxy-errand-receipt-replaced-early` fails on five of the first six, but not on that one. | Weaker for planted bugs, and the same without them |
+
 ## A root that must be trusted
 
 Nobody else has checked these changes yet.

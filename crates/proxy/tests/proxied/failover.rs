@@ -269,6 +269,35 @@ fn a_request_that_has_lost_three_nodes_is_not_given_a_fourth() {
 }
 
 #[test]
+fn a_payment_that_has_lost_three_nodes_gets_its_true_outcome() {
+    for (last_stay, outcome, stored) in [(500, "E(40001) closed", ""), (1100, "C Z(I)", "1")] {
+        tell(async move |stage| {
+            let mut client = stage.client().await;
+            let steps = ["BEGIN", PAY, "SELECT 1 FROM pg_sleep(1)", "COMMIT"].map(extended);
+            client.send(&[steps.concat(), sync()].concat()).await;
+            for stay in [900, 900, last_stay] {
+                millis(stay - 200).await;
+                let page = stage.get("/metrics").await;
+                let has_it = |at: &usize| page.contains(&format!("node=\"{}\"}} 1", at + 1));
+                let node = (0..3).find(has_it).unwrap();
+                let machine = stage.nodes[node].machine;
+                let link = || machine.link_to(stage.proxy.machine);
+                link().hold();
+                millis(100).await;
+                stage.lose(machine, link(), &mut client, &[]).await;
+                stage.start_node(node);
+            }
+            let replies = client.replies().await;
+            assert!(replies.ends_with(outcome), "{replies}");
+            assert_eq!(stage.metric("losses_total").await, 3);
+            assert_eq!(stage.metric("resets_total").await, 0);
+            millis(3000).await;
+            assert_eq!(stage.invoices().await, stored);
+        });
+    }
+}
+
+#[test]
 fn a_request_outlasts_any_number_of_broken_connections_to_living_nodes() {
     tell(async |stage| {
         let mut client = stage.client().await;

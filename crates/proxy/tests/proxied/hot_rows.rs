@@ -2,8 +2,8 @@
 
 use futures::future::join_all;
 
-use crate::raw::{Raw, extended};
-use crate::stage::{Stage, millis, tell, tell_against};
+use crate::raw::{Raw, extended, query};
+use crate::stage::{MEMORY, Stage, millis, tell, tell_against_on, within};
 use crate::standing::{call, parse, synced};
 
 const ADD: &str = "UPDATE account SET balance = balance + 1 WHERE id = 1 RETURNING balance";
@@ -60,9 +60,36 @@ fn an_errand_whose_origin_is_lost_is_answered_from_its_homes_receipt() {
     });
 }
 
+/// See `journal/bugs/unkept-errand-is-reset.md`.
+#[test]
+#[should_panic = "it has committed, and got no reply"]
+fn an_errand_that_could_not_be_kept_gets_its_reply() {
+    tell(async |stage| {
+        let (mut client, before) = sender_of_errands(stage).await;
+        let pad = "x".repeat(17_000);
+        let mut hogs = join_all((0..MEMORY / 16_000).map(|_| stage.client())).await;
+        for hog in &mut hogs {
+            hog.say(&format!("PREPARE large AS SELECT '{pad}'")).await;
+        }
+        let origin = stage.node_of(&mut client).await;
+        let others = stage.nodes.iter().filter(|it| it.machine != origin);
+        others.for_each(|it| origin.link_to(it.machine).hold());
+        // The first request takes all that a session may keep for free.
+        let first = query(&format!("SELECT 1--{}", &pad[..(16 << 10) - 17]));
+        within(100, client.ask(&[first, payment()].concat())).await;
+        baton_simhost::heal_network();
+        stage.lose(origin, origin.link_to(stage.proxy.machine), &mut client, &[]).await;
+        let replies = client.replies().await;
+        let entries = stage.direct().await.value("SELECT count(*) FROM entry").await;
+        assert_eq!(entries, (before + 1).to_string());
+        assert!(!replies.contains("E("), "{replies}");
+        assert!(replies.ends_with("C Z(I)"), "it has committed, and got no reply: {replies}");
+    });
+}
+
 #[test]
 fn an_errands_receipt_stays_until_its_origin_has_recorded_its_id() {
-    tell_against(&["proxy-errand-receipt-replaced-early"], async |stage| {
+    tell_against_on(1, &["proxy-errand-receipt-replaced-early"], async |stage| {
         let (mut client, _) = sender_of_errands(stage).await;
         let (origin, mut paid) = (stage.node_of(&mut client).await, Vec::new());
         // Its ticks pass, and its appends don't.

@@ -35,15 +35,24 @@ pub fn tell(story: impl AsyncFn(&Stage) + Copy + 'static) {
     (0..SEEDS).for_each(|seed| tell_once(seed, None, story));
 }
 
-/// Tells the story, and requires that it fails with each of these planted bugs.
+/// Tells the story, and requires that its first seed fails with each of these planted bugs.
 pub fn tell_against(
+    bugs: &[&str],
+    story: impl AsyncFn(&Stage) + Copy + std::panic::UnwindSafe + 'static,
+) {
+    tell_against_on(0, bugs, story);
+}
+
+/// The same, where it is `seed` that must fail.
+pub fn tell_against_on(
+    seed: u64,
     bugs: &[&str],
     story: impl AsyncFn(&Stage) + Copy + std::panic::UnwindSafe + 'static,
 ) {
     tell(story);
     for &bug in bugs {
-        let fails = |seed| catch_unwind(move || tell_once(seed, Some(bug), story)).is_err();
-        assert!((0..SEEDS).any(fails), "{bug} went unnoticed");
+        let told = catch_unwind(move || tell_once(seed, Some(bug), story));
+        assert!(told.is_err(), "{bug} went unnoticed");
     }
 }
 
@@ -160,7 +169,13 @@ impl Stage {
         self.lose(node, self.proxy.machine.link_to(node), client, requests).await;
     }
 
-    async fn lose(&self, node: Machine, link: baton_simhost::Link, client: &mut Raw, bytes: &[u8]) {
+    pub async fn lose(
+        &self,
+        node: Machine,
+        link: baton_simhost::Link,
+        client: &mut Raw,
+        bytes: &[u8],
+    ) {
         link.hold();
         let kill = async {
             millis(100).await;
