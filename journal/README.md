@@ -51,6 +51,9 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Homes for hot leaves, on 16 machines](placement.md)
 - [Posts](posts.md)
 - [Additions](additions.md)
+- [Folding additions in any order](folding.md)
+- [What skew cost on sixteen machines](skew.md)
+- [Posting to cold leaves too](scattering.md)
 - [Costs that grew too fast](growing-costs.md)
 - [Reservable columns, and running a tail again](reservable.md)
 - [Where a transaction's time goes](processor-time.md)

@@ -25,6 +25,7 @@ on huge pages when mimalloc was told to hand back only whole ones, and 100% when
 none. Its peak was lower too, 192 MiB against 210 MiB with `--cache 64MiB`. With mimalloc's defaults,
 under Ferrowing, only 35 to 50% of a node's resident memory was on huge pages.
 
-**Set aside.** A second process that shares the address space would make the close take under 1 ms
-at any size. But every node would show twice in `ps`, with the same command line, and killing the
-wrong one would do nothing.
+**A second process** that shares the address space makes the close take under 1 ms at any size. It was
+first set aside, since a node then shows twice in `ps`, with the same command line, and killing the wrong
+one does nothing. A cache of 16 GiB would hide a kill for 130 ms, though. So a node now starts one once it
+has 2 GiB resident (`8302769c`). Its gain on a real node was not measured by itself.

@@ -134,11 +134,30 @@ CI and the simulator build without LTO.
 One node of one thread, with 256 pipelines on a busy machine and without LTO, had the same flat profile at `cebbda5`. The kernel took 26%. Copies took 5%, of which 1.9 points were the session's loop building its futures.
 That loop itself took 2.1%, and latching and pinning blocks 5%. Nothing else had much over 1%. No change was tried, since none of those could have been told from that machine's noise.
 
+## Four more trials
+
+One build without LTO had a switch for each, on a quiet machine of 32 cores. Each cell has three runs of 3 or 4 s, and the books were correct.
+The first two columns are µs for a transaction on nodes of one thread, with 256 clients. The others are thousands a second: three nodes of six threads with 512 clients, and 16 of one with 9,000.
+
+| Trial | One node | Three | Three of six | Sixteen | Kept |
+| --- | --- | --- | --- | --- | --- |
+| None | 95, 91, 92 | 187, 196, 195 | 54, 56, 59 | 45, 52, 57 | |
+| 16 transactions start in a turn, not four | 87, 82, 86 | 180, 190, 198 | 56, 54, 56 | 54, 58, 59 | On a lone node. Sixteen had seconds with a p99 of up to 2.6 s. |
+| The program's code copied to huge pages | 93, 87, 89 | 184, 192, 198 | 56, 60, 60 | | No |
+| Each worker's own references to the tops of trees | 94, 87, 98 | 189, 188, 195 | 55, 55, 60 | | No |
+| Links within a machine write once a millisecond | | | | 54, 55, 61 | No |
+
+Only the longer turn on one node gained more than the range without it. Paced links took the kernel's share on 16 nodes from 71 to 119 µs down to 51 to 59, and won each pair.
+They would slow a cluster that is not saturated, so they need a rule for when to begin, and none was measured.
+
+Fewer, larger steps did not help either: [posts in place of every transfer](scattering.md) lowered the ceiling. On three nodes of six threads, `memmove` has 3.4% of the samples, and no function of Baton's has 2%.
+Finding and latching blocks takes under 4%, so the workers' shared latches were the wrong suspect.
+
+In a profile of the function payment on a crowded machine, the interpreter and its frames took about an eighth. The rest is the statements' own, so that shape gains only as all transactions do.
+
 ## What remains
 
 No single function is worth a twentieth, so twice the floor needs fewer steps, and not faster ones. None of these has been built:
 
 - A path for prepared statements by key, which finds each row once. Today a payment's leaf is visited to prefetch it, to gather, to write and to stamp, and its parameters are decoded up to three times.
-- Each worker's own references to inner blocks. With five threads, latching buckets and reading frames took 6.9% of the samples, against 4.6% with one.
-- One write for the replies to exchanges that arrive together. pgbench sends none such, and an earlier trial gained a tenth.
 - Fewer copies of a block that moves. A transfer costs about 30 µs and three hops, which is why three nodes are slower than one on one machine.

@@ -22,7 +22,7 @@ A simulated cluster of 16 nodes with packets of 2.5 ms showed the same classes o
 | A look-up borrowed its index leaf from another home. | A spot goes to the one node that scans it. | `a5ee84f2` |
 | An errand's reads did not share a snapshot, since a guest has a timeout. | They do. | `167355ff` |
 | The planner's averages began at zero. | A heavy load's first samples count up to four times. | `2f6fd5dc` |
-| A pipeline that was routed again forgot a hot row whose home it no longer found. It had not fetched that leaf, took itself for ready to dash, and locked the row. | The row stays foreseen. | |
+| A pipeline that was routed again forgot a hot row whose home it no longer found. It had not fetched that leaf, took itself for ready to dash, and locked the row. | The row stays foreseen. | `0cdb0e4f` |
 | `baton_next_xact_id()` behind a commit took a tick and a packet of its own. | The commit vouches for it, and they share a write. | `af715e82` |
 
 ## Gains in the simulator
@@ -36,3 +36,7 @@ A simulated cluster of 16 nodes with packets of 2.5 ms showed the same classes o
 | All but the last two rows | 37,500 | 310 ms | 16 |
 
 The first run had an index whose leaves were all full, which costs it more splits. The last made 44,800 with a p99 of 198 ms a second later. An errand's ticks fell from 17 ms to 9.
+
+## The question for the last run
+
+Do these changes hold 60,000 a second for five minutes and through kills, and what do the other shapes of payment make? One machine can't serve that rate with room to spare.

@@ -3,6 +3,8 @@
 //! A block's hop between nodes takes several turns. If every ready client began its work at once, a
 //! turn on a busy worker would last tens of milliseconds, and every node would wait that long for
 //! the blocks that are here. So work that is under way goes first, and overload queues here.
+//!
+//! Nobody waits for a lone node's blocks, so more start there, and share each turn's system calls.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -10,7 +12,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use baton_model::waits::Cause;
 use tokio::sync::Semaphore;
 
-const PER_TURN: usize = 4;
+/// How many start on a lone node, and how many of those places one takes in a cluster.
+const PER_TURN: usize = 16;
+const PLACES_IN_A_CLUSTER: u32 = 4;
 
 pub(crate) struct Turnstile {
     room: Semaphore,
@@ -24,9 +28,14 @@ impl Default for Turnstile {
 }
 
 impl Turnstile {
-    pub async fn pass(self: &Arc<Self>) {
-        Cause::Admission.during(self.room.acquire()).await.expect("it is never closed").forget();
-        if self.passed.fetch_add(1, Ordering::Relaxed) == 0 {
+    pub async fn pass(self: &Arc<Self>, is_alone: bool) {
+        let places = if is_alone { 1 } else { PLACES_IN_A_CLUSTER };
+        Cause::Admission
+            .during(self.room.acquire_many(places))
+            .await
+            .expect("it is never closed")
+            .forget();
+        if self.passed.fetch_add(places as usize, Ordering::Relaxed) == 0 {
             let this = self.clone();
             // This runs behind all the tasks that are ready now.
             baton_host::spawn(async move {

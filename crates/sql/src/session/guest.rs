@@ -71,7 +71,7 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
     loop {
         let errand = service.database.next_errand().await;
         let seat = seats.clone().acquire_owned().await.expect("it is never closed");
-        turnstile.pass().await;
+        turnstile.pass(false).await;
         let lodge = lodge.clone();
         service.life.spawn(async move {
             let request = errand.request.clone();

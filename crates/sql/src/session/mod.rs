@@ -467,7 +467,8 @@ impl Conversation<'_> {
         }
         if block.is_idle() {
             env.local.stopwatch.take();
-            env.local.engine.worker().turnstile.pass().await;
+            let is_alone = env.service.life.view().members.len() == 1;
+            env.local.engine.worker().turnstile.pass(is_alone).await;
         }
         Ok(())
     }
