@@ -16,7 +16,7 @@ Every find came from that reading. The loads found nothing.
 
 Between 40 and 120 clients used four to six real nodes, a third of them through the proxy. They sent pipelines, some with a read in the same packet, and payments
 statement by statement with savepoints, on 16 hot rows with checks, conditions or foreign keys. Others read at each level, locked rows, deleted parents, and took row,
-advisory and table locks in mixed modes, some with timeouts of 40 or 60 ms. Nodes were killed, frozen, cut off, evicted and stopped. Three runs had three mirrors and
+advisory and table locks in mixed modes, some with timeouts of 40 or 60 ms. Nodes were killed, frozen, cut off, evicted and stopped. Four runs had three mirrors and
 three block servers, which were killed and frozen too.
 
 | Code | Runs | Transactions | Payments | Commits in doubt | Faults | Backups restored |
@@ -24,6 +24,7 @@ three block servers, which were killed and frozen too.
 | With lines, before slips and glimpses | 5 | 61,486 | 30,785 | 95 | 88 | 7 |
 | 283e4036 | 5 | 78,888 | 31,872 | 99 | 106 | 6 |
 | 7bcd1680 with fixes of the first two finds, and updates that set columns | 2 | 60,619 | 30,382 | 99 | 77 | 6 |
+| With all three fixes | 3 | 59,797 | 27,095 | 29 | 64 | 6 |
 
 - Every acknowledged payment was there, and no failed one. `baton_outcome` agreed with the ledger.
 - Each read had every addition that was acknowledged, or seen by another read, before it began.
