@@ -75,7 +75,7 @@ Do sixteen nodes hold 60,000 a second on 2 TB through faults, now that nine in t
 | Zipf | 100 | 59,800 | 127 ms, 621 ms | |
 
 Uniform keys were no quicker, so hot rows were not the limit. The plan's budget of 2.9 reads and 1.6 writes was right, and its 0.7 transfers were not: at 60,000 there were 2.9, 1.4 and 1.4. By arithmetic there are 850,000 inner blocks,
-which is half of a cache, and every node fetches each for itself. Descents took 40 ms of a transaction after 100 s, and 13 ms after ten minutes. A node that has restarted pays that again.
+which is half of a cache, and every node fetches each for itself. Descents took 40 ms of a transaction after 100 s of load, and 13 ms after 500 s. A node that has restarted pays that again.
 
 Workers were half idle, and block servers' cores 62% busy. Every node's tunnel was full, at 16,000 to 36,000 packets a second by machine.
 
@@ -91,7 +91,7 @@ It was switched on and off in the running nodes' sockets every 15 s, under one f
 | On, to peers too | 68.0 | 65.7 | | 10 |
 
 So it gains 18 to 23% by itself, and `a9e0f8d9` turns it on. Between peers it loses, probably because each hop of a transfer then waits. In the runs with faults that followed, the option was still set from outside, a second or two after each restart.
-The program's own setting of it has not run on separate machines. Nor has the present limit on locks, which is a fifth higher than the one that gave 26 million.
+The program's own setting of it was read back from a node's sockets on one machine, but has not run on separate ones. Nor has the present limit on locks, which is a fifth higher than the one that gave 26 million.
 
 ### Faults
 
@@ -99,6 +99,11 @@ At 60,000 the faults came 150, 240, 330, 420 and 525 s in. After the new view, t
 The double kill took a log's writer and its reader, 32 ms apart. Its scan took **75 ms, against 364 ms** in the rehearsal, which is the second follower's gain, though on other machines.
 
 One node was evicted with no fault, and neither its log nor the others' says why. Machines lost up to two cores to their neighbours.
+
+### The check
+
+It took 43 s for storage's checksums, 7.9 minutes for the trees and 10.8 for the tables. Each of those two passes reads 2.05 TB through sixteen links, at 270 and 200 MB a second each, where such a link has carried 320 to 350.
+A large `DROP` has been timed only in simulation, and no vacuum of this size has run to its end.
 
 ### Unexplained, or left
 
@@ -109,3 +114,4 @@ One node was evicted with no fault, and neither its log nor the others' says why
   A master that remembered the stored version could save the second question, and patches would save the bytes.
 
 With three copies the same steps need 484 cores for about 55 minutes, or 450 core-hours. The block servers should start first, and the other machines once they are generating.
+`scripts/two-terabytes` has been run only on one machine, with three copies on twelve servers.
