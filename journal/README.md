@@ -101,3 +101,4 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [An attack on upgrades, the second secret and the proxy's gaps](attack-on-upgrades.md)
 - [GIN](gin.md)
 - [Six real applications](real-applications.md)
+- [Counting statements](counting-statements.md)

@@ -305,7 +305,7 @@ By a tester who wrote none of them, from the changes between 6e148534 and 283e40
 
 ## Upgrades and the proxy's gaps
 
-A tester who wrote none of these has judged them, except the last two rows' repairs, which are that tester's own.
+A tester who wrote none of these has judged them, except the last two rows' repairs, which are that tester's own. Another reader has checked the last row, and agrees.
 
 | Test | What changed | Verdict |
 |-|-|-|
@@ -325,7 +325,7 @@ Its writers move a row only by chance, so the test now also moves one for certai
 
 ## A root that must be trusted
 
-Nobody else has checked these changes yet.
+A reader who wrote none of these has checked the last three. The two stories keep their assertions, and the rules are stricter.
 
 | Test | What changed |
 |-|-|
