@@ -40,3 +40,40 @@ The first run had an index whose leaves were all full, which costs it more split
 ## The question for the last run
 
 Do these changes hold 60,000 a second for five minutes and through kills, and what do the other shapes of payment make? One machine can't serve that rate with room to spare.
+
+## Results on sixteen machines
+
+Each column had its own set of machines, and those differ by a third, so compare ratios. Each cell is one run with 9,000 connections, and the books were correct. [The manual](../docs/performance.md#sixteen-machines) has all of the last column's runs.
+
+| A second, and p99 | Before (`6e148534`) | The first group above | All (`16f7da69`) |
+| --- | --- | --- | --- |
+| Flat out | 43,300, 5.6 s, with a convoy | 84,500, 869 ms | 87,200, 317 ms |
+| With uniform keys | 66,700, 451 ms, from cold caches | 149,200, 135 ms | 111,600, 203 ms |
+| Ratio | 0.65 | 0.57 | 0.78 |
+| At a fixed rate | 50,000 for 10 s: 1.8 s | 60,000 for 10 s: 557 ms | 60,000 for 300 s: 2.9 s |
+
+So the first group gave no better ratio, and the homes of index leaves did the most. The last flat-out run was still rising, and made 93,000 to 98,000 in its last five seconds.
+
+On one machine, 16 nodes of one thread made 45,000, 52,000 and 57,000 of the goal's 60,000, and 56,000, 58,000 and 62,000 with uniform keys. From the fourth second on, none of those Zipf runs had a p99 over 320 ms.
+Three nodes of six threads had a p99 of 23 to 29 ms, where an earlier day's runs with additions had 34.
+
+## What is left
+
+- **The p99 at 60,000 is a backlog.** In five seconds near the end of that run, 152 of 300,000 transactions waited over 512 ms on their nodes, while clients saw 7 to 9 s. A connection has a transaction due every 150 ms,
+  and falls behind for good if its mean exceeds that. The median was 90 ms. One client machine lost 3.5 cores to its neighbours, and is the likely cause. The waits were not split by client machine, so that is not shown.
+- **A hot look-up takes 130 to 300 ms under load.** It waits for two rounds of questions, and for the way to ledger leaves that their parents don't name yet. Questions are now the largest part, so the first guess may yet come right.
+- **The function payment collapsed,** to 740 a second with 2,000 clients. Its errands waited 9.5 s for row locks and then went back to their origins, and the hottest leaf went round all nodes. That build lacked `d4acb498`.
+- **One account in every payment** took 7,000 additions a second, and its slowest posts waited 400 ms. That fits the room in its cell.
+
+## With a hub, and compression
+
+These are single runs of `scripts/roofline` from shortly before `a203cd0`, which compressed long messages and ran every hot payment on one node.
+
+| Ferrowing | Seconds | A second | p99 | Longest wait | Skeleton |
+| --- | --- | --- | --- | --- | --- |
+| Offered 60,000 | 200 | 60,000 | 195 ms | 5.0 s, in the backlog of its start | p99 of 90 ms |
+| Flat out | 20 | 81,500, and 50,300 in another run | 836 ms | 1.1 s | 152,000 |
+| Flat out, with uniform keys | 7 | 108,800 | 219 ms | 2.7 s | |
+| With `RETURNING balance`, offered 45,000 | 10 | 44,700 | 121 ms | 373 ms | |
+| Statement by statement, with uniform keys, offered 60,000 | 8 | 60,400 | 2.5 s | 6.1 s | |
+| Statement by statement, with Zipf 0.9 and 256 clients | 6 | 690 | 4.8 s | 9.3 s | |
