@@ -52,7 +52,7 @@ Each column had its own set of machines, and those differ by a third, so compare
 | Ratio | 0.65 | 0.57 | 0.78 |
 | At a fixed rate | 50,000 for 10 s: 1.8 s | 60,000 for 10 s: 557 ms | 60,000 for 300 s: 2.9 s |
 
-So the first group gave no better ratio, and the homes of index leaves did the most. The last flat-out run was still rising, and made 93,000 to 98,000 in its last five seconds.
+So the first group gave no better ratio, and the later changes did. They were not told apart here. The last flat-out run was still rising, and made 93,000 to 98,000 in its last five seconds.
 
 On one machine, 16 nodes of one thread made 45,000, 52,000 and 57,000 of the goal's 60,000, and 56,000, 58,000 and 62,000 with uniform keys. From the fourth second on, none of those Zipf runs had a p99 over 320 ms.
 Three nodes of six threads had a p99 of 23 to 29 ms, where an earlier day's runs with additions had 34.
