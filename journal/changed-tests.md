@@ -335,3 +335,6 @@ A reader who wrote none of these has checked the last three. The two stories kee
 | `sim/src/checks/rules.rs` | Restored as asked. A block server may stage only a write that arrived before its life's fence. A version may fall only in a folder that was rolled back, or on a server that runs on beside the copy that has replaced it. |
 
 The comparison's generator writes no recursive `UNION` of bit strings, which PostgreSQL refuses and Baton answers. It draws the same numbers as before.
+
+`every_planted_bug_is_caught` leaves out the bugs that a test names, and looked for those only under `tests/`. It now sees files of unit tests too. That takes the four bugs of a line's order
+from random runs, which missed `line-holds-back-a-holder`. The exhaustive check requires each to fail. Only its author has checked this change.

@@ -13,7 +13,10 @@ pub fn planted_bugs() -> BTreeSet<String> {
 
 /// The planted bugs that no test names.
 pub fn unclaimed_bugs() -> BTreeSet<String> {
-    let (mut bugs, tests) = (planted_bugs(), sources("tests"));
+    let (mut bugs, mut tests) = (planted_bugs(), sources("tests"));
+    // A file of unit tests may switch bugs on too.
+    let is_test = |it: &String| it.contains("#[test]") && !it.contains(concat!("planted", "!("));
+    tests.extend(sources("src").into_iter().filter(is_test));
     bugs.retain(|bug| !tests.iter().any(|test| test.contains(&format!("\"{bug}\""))));
     bugs
 }
