@@ -338,3 +338,6 @@ The comparison's generator writes no recursive `UNION` of bit strings, which Pos
 
 `every_planted_bug_is_caught` leaves out the bugs that a test names, and looked for those only under `tests/`. It now sees files of unit tests too. That takes the four bugs of a line's order
 from random runs, which missed `line-holds-back-a-holder`. The exhaustive check requires each to fail. Only its author has checked this change.
+
+Three unit tests had never run on the merged code. `no_aggregate_panics` now counts a percentile's rows first, as the executor does. The model of additions calls the one that is being admitted open.
+The shortcuts' test expected one above a node's own slips, but the field for that was never set, so none was ever made. The field is gone, and the test requires that there is none. An old snapshot thus reads all the history of a row with slips.

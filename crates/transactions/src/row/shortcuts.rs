@@ -5,7 +5,7 @@
 //! pass its snapshot, and so reads about log² n chunks of n.
 //!
 //! A shortcut states a fact about the row's past, so it is right wherever the row has been meanwhile.
-//! But it must not pass a slip that its reader needs, so on a row with slips it spans only this node's chunks.
+//! But it must not pass a slip that its reader needs, so no chunk that lies above a slip gets one.
 //! What the node remembers in order to make them may be lost at any time.
 
 use baton_model::{BlockId, HashMap, Timestamp};
@@ -69,7 +69,6 @@ pub struct Trails(HashMap<(Tree, Key), Trail>);
 #[derive(Default)]
 pub struct Trail {
     spills: u64,
-    last: Option<ChunkAddress>,
     /// Each with its number, the oldest first.
     targets: Vec<(u64, Shortcut)>,
 }
@@ -93,7 +92,7 @@ impl Trails {
 impl Trail {
     /// The shortcut for the next chunk.
     pub fn next(&mut self, chunk: &Cell<'_>) -> Option<Shortcut> {
-        if chunk.spill.is_some_and(|below| below.has_slips && Some(below.into()) != self.last) {
+        if chunk.spill.is_some_and(|below| below.has_slips) {
             self.targets.clear();
         }
         if let Some(at) = chunk.slips.iter().map(|slip| slip.at).min() {
@@ -128,7 +127,7 @@ mod tests {
             offset,
             last_break: Timestamp(0),
             rekeyed: false,
-            has_slips: true,
+            has_slips: false,
         };
         let (mut trail, mut chunk) =
             (Trail::default(), Cell { spill: Some(below(3)), ..Cell::default() });
@@ -142,7 +141,7 @@ mod tests {
         // It committed at 40, and was folded at 60.
         chunk.slips.extend(Slip::parse(0, &mut Input(&[60, 20, 0])));
         assert_eq!(trail.next(&chunk).map(|it| it.earliest), Some(Timestamp(40)));
-        chunk.spill = Some(below(9));
+        chunk.spill = Some(Spill { has_slips: true, ..below(3) });
         assert!(trail.next(&chunk).is_none());
     }
 }

@@ -100,7 +100,8 @@ proptest! {
                 offer.set(column, &field);
             }
             let mut cell = Cell::parse(&old).unwrap();
-            let (standing, count) = (|xid: Xid| fates[xid.0 as usize].1, fates.len());
+            let count = fates.len();
+            let standing = |xid: Xid| fates.get(xid.0 as usize).map_or(Standing::Open, |it| it.1);
             let mut litter = cell.tidy(standing, Timestamp(0));
             match event {
                 0 | 1 => {
