@@ -10,6 +10,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [An attack on short holds and the session](attack-on-replies.md)
 - [An attack on storage, the formats and the shared check](attack-on-storage-and-formats.md)
 - [Statistics, and plans for values](statistics.md)
+- [Ten month-end reports](month-end-reports.md)
 - [Spilling](spilling.md)
 - [Backup](backup.md)
 - [The baseline](baseline.md)
