@@ -13,6 +13,7 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [Ten month-end reports](month-end-reports.md)
 - [Spilling](spilling.md)
 - [Backup](backup.md)
+- [The archive, and backups in parts](archive.md)
 - [The baseline](baseline.md)
 - [Updating a row beside a big value](big-values.md)
 - [Block servers](block-servers.md)

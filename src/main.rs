@@ -44,6 +44,8 @@ enum Command {
     Check(options::Target),
     /// Take a consistent backup of a running cluster
     Backup(commands::backup::Options),
+    /// Keep copying the logs, so that any second can be restored
+    Archive(commands::archive::Options),
     /// Verify a backup, and make a new database from it
     Restore(commands::restore::Options),
     /// Evict nodes without the consent of half of them, so that fewer can carry on
@@ -80,6 +82,7 @@ fn main() -> ExitCode {
         Command::Status(options) => commands::status::run(&options),
         Command::Check(target) => commands::check::run(&target),
         Command::Backup(options) => commands::backup::run(&options),
+        Command::Archive(options) => commands::archive::run(&options),
         Command::Restore(options) => commands::restore::run(&options),
         Command::Evict(options) => commands::evict::run(&options),
         Command::Abandon(options) => commands::abandon::run(&options),

@@ -1,6 +1,7 @@
 //! One module for each command.
 
 pub mod abandon;
+pub mod archive;
 pub mod backup;
 pub mod blocks;
 pub mod check;

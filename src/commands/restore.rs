@@ -1,7 +1,7 @@
 //! `baton restore`.
 
 use anyhow::{Result, ensure};
-use baton_backup::{Backup, Location, Manifest};
+use baton_backup::{Backup, Location, Manifest, Time};
 use indicatif::HumanBytes;
 
 use super::say;
@@ -11,9 +11,12 @@ use crate::seeding::Destination;
 #[derive(clap::Args)]
 #[command(mut_arg("dir", |dir| dir.required_unless_present_any(["plan", "verify_only"])))]
 pub struct Options {
-    /// The backup: a folder, or s3://BUCKET/PREFIX
+    /// The backup or archive: a folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     from: Location,
+    /// The moment of an archive to go back to, like 2027-01-05T16:42:27Z [default: its last]
+    #[arg(long, value_name = "TIMESTAMP")]
+    time: Option<Time>,
     #[command(flatten)]
     to: Destination,
     /// Read and check the whole backup, and write nothing
@@ -21,9 +24,12 @@ pub struct Options {
     verify_only: bool,
 }
 
-pub fn run(Options { from, to, verify_only }: &Options) -> Result<()> {
+pub fn run(Options { from, time, to, verify_only }: &Options) -> Result<()> {
     baton_host::run(1, async {
-        let backup = Backup::open(from.open()?).await?;
+        let backup = match *time {
+            Some(time) => Backup::open_at(from.open()?, time).await?,
+            None => Backup::open(from.open()?).await?,
+        };
         let Manifest { id, taken_at, block_size, .. } = &backup.manifest;
         let describe =
             |blocks| format!("as of {taken_at}, {}", HumanBytes(blocks * *block_size as u64));
@@ -33,9 +39,10 @@ pub fn run(Options { from, to, verify_only }: &Options) -> Result<()> {
             drop(bar);
             return say(format_args!("{from} is sound: the database {}", describe(blocks)));
         }
+        let id = format!("{id} as of {taken_at}");
         let prepared = to.prepare(async || Ok(id.clone())).await?;
         let Some(((seeding, planned), dir)) = prepared.zip(to.dir.as_ref()) else { return Ok(()) };
-        ensure!(planned == *id, "the plan was written for another backup");
+        ensure!(planned == id, "the plan was written for another backup: {planned}");
         let bar = Bar::new("restoring");
         let blocks = backup.restore_to(&seeding, &|done, total| bar.show(done, total)).await?;
         drop(bar);

@@ -4,15 +4,16 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
+use baton_backup::Time;
 use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::bank::{self, Bank, Transfer};
 use crate::bucket::Bucket;
 use crate::harness::{
-    Cluster, Process, assert_advises, baton, eventually, free_address, number, output,
+    Cluster, Process, assert_advises, baton, eventually, free_address, get, number, output,
 };
 
 fn backup(cluster: &Cluster, to: impl AsRef<Path>) -> Command {
@@ -86,6 +87,50 @@ fn back_up_and_restore(mut cluster: Cluster, mut restored: Cluster) {
     drop(cluster);
 
     output(bucket.offer_to(&mut restore("s3://ledger/a/monday", &restored.folder())));
+    restored.start_all();
+    check_restored(&restored, &transfers, [began, ended]);
+}
+
+#[test]
+fn an_archive_under_load_and_through_a_crash_restores_the_second_before_a_wrong_delete() {
+    let (mut cluster, mut restored) = (Cluster::start(3), Cluster::plan(1));
+    let (bank, bucket, http) = (Bank::open(&cluster), Bucket::start(), free_address());
+    let run = |words: String| {
+        let mut command = baton(&words);
+        bucket.offer_to(&mut command);
+        command
+    };
+    let archive = format!("archive --storage {} --to s3://ledger/a --http {http}", cluster.storage);
+    let archive = Process::start(&mut run(archive));
+    eventually("a first moment", || get(&http, "/health", "").filter(|(code, _)| *code == 200));
+    cluster.stop_node(1, Signal::KILL);
+    bank.work();
+
+    // A loaded machine may leave gaps, so the time is one that the archive has named.
+    let (began, least) = (Instant::now(), Time::before(SystemTime::now() + Duration::from_secs(1)));
+    let verify = "restore --from s3://ledger/a --verify-only";
+    let time = eventually("a later moment", || {
+        let report = output(&mut run(verify.into()));
+        let named: Time = report.split([' ', ',']).find_map(|word| word.parse().ok()).unwrap();
+        let time = Time(named.0 + 1);
+        let is_there = || run(format!("{verify} --time {time}")).output().unwrap().status.success();
+        (time > least && is_there()).then_some(time)
+    });
+    let ended = Instant::now();
+    bank.work();
+    let transfers = bank.close();
+    cluster.connect(0).batch_execute("DELETE FROM ledger").unwrap();
+    assert!(archive.stop(Signal::TERM).success());
+    drop(cluster);
+
+    for (time, advice) in [
+        ("2001-01-01T00:00:00Z", "the archive begins at"),
+        ("2999-01-01T00:00:00+02", "the archive ends at"),
+        ("2027-01-01T00:00:00", "with its offset"),
+    ] {
+        assert_advises(&mut run(format!("{verify} --time {time}")), advice);
+    }
+    output(run(format!("restore --from s3://ledger/a --time {time} --dir")).arg(restored.folder()));
     restored.start_all();
     check_restored(&restored, &transfers, [began, ended]);
 }

@@ -1,6 +1,7 @@
 //! A stand-in for an S3-style store, on loopback: one bucket in memory, with put, get and list.
 
 use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
@@ -212,13 +213,20 @@ impl State {
         let prefix = query.split('&').find_map(|pair| pair.strip_prefix("prefix=")).unwrap_or("");
         let prefix = percent_decode_str(prefix).decode_utf8().unwrap();
         let matching = self.objects.iter().filter(|(name, _)| name.starts_with(&*prefix));
+        let has_delimiter = query.split('&').any(|pair| pair.starts_with("delimiter="));
         let entries = matching.map(|(name, object)| {
+            if has_delimiter && let Some((folder, _)) = name[prefix.len()..].split_once('/') {
+                return format!(
+                    "<CommonPrefixes><Prefix>{prefix}{folder}/</Prefix></CommonPrefixes>"
+                );
+            }
             format!(
                 "<Contents><Key>{name}</Key><Size>{}</Size>\
                  <LastModified>2020-01-01T00:00:00Z</LastModified></Contents>",
                 object.len()
             )
         });
+        let entries = BTreeSet::from_iter(entries);
         let list = format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(entries));
         (200, String::new(), list.into())
     }

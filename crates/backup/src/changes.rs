@@ -7,12 +7,12 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use baton_host::{Task, spawn_task};
+use baton_host::{Task, planted, spawn_task};
 use baton_log::{Append, BadRecord, Change};
 use baton_model::{BlockId, Page, Version};
 use bytes::Bytes;
 
-use crate::{Error, Manifest, Result, Store, frame};
+use crate::{Backup, Error, Result, Store, frame};
 
 /// The runs share this much memory for what they read ahead, within these bounds for one read.
 const READ_AHEAD: u64 = 256 << 20;
@@ -24,11 +24,13 @@ pub struct Unsorted {
     encoded: Vec<u8>,
     /// Each change's block and version, and where it starts and ends in `encoded`.
     index: Vec<(BlockId, Version, u32, u32)>,
+    /// How many of them have been given out as pieces.
+    in_pieces: usize,
 }
 
 impl Unsorted {
     pub fn with_capacity(bytes: usize) -> Self {
-        Self { encoded: Vec::with_capacity(bytes), index: Vec::new() }
+        Self { encoded: Vec::with_capacity(bytes), index: Vec::new(), in_pieces: 0 }
     }
 
     pub fn add(&mut self, append: &[u8]) -> Result<(), BadRecord> {
@@ -48,6 +50,19 @@ impl Unsorted {
         self.encoded.len() + size_of_val(&self.index[..])
     }
 
+    /// A copy of the changes that have come since the last call, if any have.
+    pub fn next_piece(&mut self) -> Option<Self> {
+        let fresh = &self.index[std::mem::replace(&mut self.in_pieces, self.index.len())..];
+        let &(_, _, from, _) = fresh.first()?;
+        let index =
+            fresh.iter().map(|&(id, version, start, end)| (id, version, start - from, end - from));
+        Some(Self {
+            encoded: self.encoded[from as usize..].to_vec(),
+            index: index.collect(),
+            in_pieces: 0,
+        })
+    }
+
     /// Sorts the changes into the object `name`.
     pub fn into_run(mut self, name: &str, frame_bytes: usize) -> Vec<u8> {
         self.index.sort_unstable();
@@ -55,7 +70,7 @@ impl Unsorted {
         for (_, _, start, end) in self.index {
             writer.add(&self.encoded[start as usize..end as usize]);
         }
-        writer.finish()
+        writer.finish_with_mark()
     }
 }
 
@@ -64,6 +79,8 @@ struct Run {
     frames: frame::Reader,
     /// What is left of the present frame.
     changes: Bytes,
+    /// Whether the object may end here: its length is on record, or the last frame was the mark.
+    may_end: bool,
     store: Store,
     name: String,
     unasked: std::ops::Range<u64>,
@@ -85,9 +102,11 @@ impl Run {
     async fn peek(&mut self, read: &Cell<u64>) -> Result<Option<(BlockId, Version)>> {
         while self.changes.is_empty() {
             if let Some(contents) = self.frames.next()? {
+                self.may_end |= contents.is_empty();
                 self.changes = contents.into();
             } else if self.frames.is_finished() {
-                return Ok(None);
+                let early = || Error::damaged(format!("{} ends early", self.name));
+                return self.may_end.then_some(None).ok_or_else(early);
             } else {
                 let bytes = self.read_ahead().expect("an unfinished run has more to read").await?;
                 read.set(read.get() + bytes.len() as u64);
@@ -108,12 +127,14 @@ pub struct Merge<'a> {
 
 impl<'a> Merge<'a> {
     /// It adds the bytes that it reads to `read`.
-    pub async fn open(store: &Store, manifest: &Manifest, read: &'a Cell<u64>) -> Result<Self> {
-        let share = READ_AHEAD / manifest.changes.len().max(1) as u64;
-        let open = |(name, length): (String, u64)| {
+    pub async fn open(backup: &Backup, read: &'a Cell<u64>) -> Result<Self> {
+        let Backup { store, manifest, later } = backup;
+        let share = READ_AHEAD / (manifest.changes.len() + later.len()).max(1) as u64;
+        let open = |(number, (name, length)): (usize, (String, u64))| {
             let mut run = Run {
                 frames: frame::Reader::new(name.clone(), length),
                 changes: Bytes::new(),
+                may_end: number < manifest.changes.len() || planted!("archive-trusts-lengths"),
                 store: store.clone(),
                 name,
                 unasked: 0..length,
@@ -123,7 +144,8 @@ impl<'a> Merge<'a> {
             run.read_ahead();
             run
         };
-        let runs = manifest.change_objects().map(open).collect();
+        let runs =
+            manifest.change_objects().chain(later.iter().cloned()).enumerate().map(open).collect();
         let mut merge = Self { runs, next: BinaryHeap::new(), read };
         for run in 0..merge.runs.len() {
             merge.queue(run).await?;

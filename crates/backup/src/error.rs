@@ -1,6 +1,10 @@
 //! Why a backup or a restore fails. Each message is one line that says what to do.
 
+use std::sync::Arc;
+
 use baton_model::LifeId;
+
+use crate::Time;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -31,6 +35,33 @@ pub enum Error {
     BadLog { life: LifeId, cause: baton_log::BadRecord },
     #[error("the database has used up its lives; move its data to a new one with pg_dump")]
     OutOfLives,
+    #[error(
+        "write the time with its offset, like 2027-01-05T16:42:27Z or '2027-01-05 17:42:27+01'"
+    )]
+    BadTime,
+    #[error(
+        "{0} is no archive; `baton archive` and `baton backup --incremental` make one in an empty place"
+    )]
+    NoArchive(String),
+    #[error(
+        "{0} belongs to another database; check --storage, or give this one a place of its own"
+    )]
+    OtherDatabase(String),
+    #[error("the archive in {0} has no moment yet; wait until its first base is copied")]
+    NoMoment(String),
+    #[error("the archive begins at {0}; give that time or a later one")]
+    TooEarly(Time),
+    #[error("the archive ends at {0}; give that time or an earlier one")]
+    TooLate(Time),
+    #[error("the archive has a gap from {0} to {1}; give one of those times, or one outside them")]
+    Gap(Time, Time),
+    #[error("the backup's last --part is {0}")]
+    NoSuchShare(usize),
+    #[error("no backup in parts has begun in {0}; start one with --parts")]
+    NoShares(String),
+    /// Of an upload that several wait for.
+    #[error(transparent)]
+    Upload(#[from] Arc<Error>),
     #[error(transparent)]
     WrongLevel(#[from] baton_model::WrongLevel),
     #[error(transparent)]
@@ -40,6 +71,14 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn lacks(name: &str) -> Self {
+        Self::Damaged(format!("{name} is missing"))
+    }
+
+    pub(crate) fn unreadable(name: &str) -> impl Fn(serde_json::Error) -> Self + Copy {
+        move |cause| Self::Damaged(format!("{name} cannot be read ({cause})"))
+    }
+
     pub(crate) fn damaged(cause: impl ToString) -> Self {
         Self::Damaged(cause.to_string())
     }

@@ -47,6 +47,15 @@ impl<'a> Writer<'a> {
         self.object
     }
 
+    /// Ends the object with an empty frame, so that a reader needs no length to know that it is whole.
+    pub fn finish_with_mark(mut self) -> Vec<u8> {
+        if !self.contents.is_empty() {
+            self.end_frame();
+        }
+        self.end_frame();
+        self.object
+    }
+
     fn end_frame(&mut self) {
         assert!(self.contents.len() <= MAX_CONTENTS, "a frame of {} bytes", self.contents.len());
         let payload = self.compressor.compress(&self.contents).expect("zstd takes any bytes");

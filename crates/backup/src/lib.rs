@@ -13,24 +13,34 @@
 //!   that was acknowledged before some moment and none that was sent after it, so it holds whatever
 //!   its changes depend on.
 //!
+//! An *archive* goes on following the logs, and records several cuts a second.
+//!
 //! `docs/backup.md` has the format and the limits.
 
+mod archive;
 mod changes;
+mod copy;
 mod error;
 mod frame;
 mod location;
 mod manifest;
+mod moments;
 mod restore;
+mod shares;
 mod store;
 mod tail;
 mod take;
+mod time;
 
+pub use archive::{Health, add_base, archive};
 pub use error::Error;
 pub use location::Location;
 pub use manifest::Manifest;
 pub use restore::Backup;
+pub use shares::copy_share;
 pub use store::Store;
-pub use take::{Sizes, take};
+pub use take::{Sizes, take, take_in_shares};
+pub use time::Time;
 
 type Result<T, E = Error> = std::result::Result<T, E>;
 

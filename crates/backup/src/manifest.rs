@@ -10,7 +10,7 @@ use crate::{Error, Result};
 pub const NAME: &str = "manifest.json";
 /// The format of the whole backup. Earlier ones are laid out the same, and read too. The releases that
 /// wrote them would misread today's definitions of tables, so they must refuse this one.
-const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -31,6 +31,12 @@ pub struct Manifest {
     /// No block of each of those objects lies below this. Backups of releases up to 0.6 have none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub starts: Vec<BlockId>,
+    /// The name of each of those objects, unless all are in this backup's folder.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub names: Vec<String>,
+    /// A checksum of the IDs and versions in each, which tells a later backup what may be unchanged.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub digests: Vec<u32>,
     /// The length of each object of changes. Each is in order of block, then version.
     pub changes: Vec<u64>,
 }
@@ -51,6 +57,20 @@ pub fn changes_name(id: &str, number: usize) -> String {
     format!("{id}/changes/{number:07}")
 }
 
+/// The folder of the pieces of one run of changes.
+pub fn pieces_folder(id: &str, run: usize) -> String {
+    format!("{id}/pieces/{run:07}")
+}
+
+pub fn piece_name(id: &str, run: usize, number: usize) -> String {
+    format!("{}/{number:03}", pieces_folder(id, run))
+}
+
+/// Each attempt at anything has an ID of its own, so a late upload of an earlier one overwrites nothing.
+pub fn new_id() -> String {
+    format!("{:016x}", baton_host::random_u64())
+}
+
 impl Manifest {
     pub fn level(&self) -> Level {
         self.level.unwrap_or(Level::FIRST)
@@ -63,7 +83,11 @@ impl Manifest {
 
     /// Each object's name and length.
     pub(crate) fn block_objects(&self) -> impl Iterator<Item = (String, u64)> {
-        (0..).map(|number| blocks_name(&self.id, number)).zip(self.blocks.iter().copied())
+        (0..).map(|number| self.block_object(number)).zip(self.blocks.iter().copied())
+    }
+
+    pub(crate) fn block_object(&self, number: usize) -> String {
+        self.names.get(number).cloned().unwrap_or_else(|| blocks_name(&self.id, number))
     }
 
     /// A range that covers the blocks of one object.
@@ -85,12 +109,12 @@ impl Manifest {
         serde_json::to_vec(&sealed).expect("a manifest is JSON")
     }
 
-    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+    pub(crate) fn decode(name: &str, bytes: &[u8]) -> Result<Self> {
         #[derive(Deserialize)]
         struct AnyFormat {
             format: u32,
         }
-        let unreadable = |error| Error::damaged(format!("{NAME} cannot be read ({error})"));
+        let unreadable = Error::unreadable(name);
         let AnyFormat { format } = serde_json::from_slice(bytes).map_err(unreadable)?;
         if !(1..=FORMAT).contains(&format) {
             return Err(Error::Format { found: format, known: FORMAT });
@@ -104,7 +128,7 @@ impl Manifest {
         Levels::ours().require(sealed.backup.level.unwrap_or(Level::FIRST), "the backup")?;
         let sealed: Sealed<Self> = serde_json::from_slice(bytes).map_err(unreadable)?;
         if sealed.checksum != sealed.backup.checksum() {
-            return Err(Error::damaged(format!("{NAME} fails its checksum")));
+            return Err(Error::damaged(format!("{name} fails its checksum")));
         }
         Ok(sealed.backup)
     }

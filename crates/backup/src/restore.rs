@@ -4,6 +4,7 @@
 //! transaction is committed there exactly if its commit record came before the cut (rule 19).
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 
@@ -13,36 +14,60 @@ use baton_storage::{Seeding, Seeds};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::changes::Merge;
-use crate::{Error, Manifest, Progress, Result, Store, frame, manifest};
+use crate::moments::{self, Moment};
+use crate::{Error, Manifest, Progress, Result, Store, Time, frame, manifest};
 
 const READS_IN_FLIGHT: usize = 8;
 const WRITES_IN_FLIGHT: usize = 5;
 const WRITE_BLOCKS: usize = 1024;
 
-/// A finished backup whose objects are all there.
+/// A finished backup, or one moment of an archive, whose objects are all there.
 pub struct Backup {
-    store: Store,
+    pub(crate) store: Store,
+    /// For a moment, this is its base's, with the moment's cut.
     pub manifest: Manifest,
+    /// The runs that lead from a base to the moment, with the lengths that they were found to have.
+    pub(crate) later: Vec<(String, u64)>,
 }
 
 impl Backup {
+    /// Of an archive, this opens the last moment.
     pub async fn open(store: Store) -> Result<Self> {
-        let manifest = match store.get(manifest::NAME).await? {
-            Some(bytes) => Manifest::decode(&bytes)?,
-            None if store.is_empty().await? => return Err(Error::Missing(store.place())),
-            None => return Err(Error::Unfinished(store.place())),
-        };
-        let present = store.list(&manifest.id).await?;
-        for (name, length) in manifest.block_objects().chain(manifest.change_objects()) {
-            match present.get(&name) {
-                None => return Err(Error::damaged(format!("{name} is missing"))),
-                Some(&found) if found != length => {
-                    return Err(Error::damaged(format!("{name} has {found} bytes, not {length}")));
-                }
-                Some(_) => {}
+        match store.get_first(manifest::NAME).await? {
+            Some(bytes) => Self::of(store, Manifest::decode(manifest::NAME, &bytes)?).await,
+            None if moments::owner(&store).await?.is_some() => {
+                let last = moments::last(&store).await?;
+                Self::of_moment(store, last).await
+            }
+            None if store.is_empty().await? => Err(Error::Missing(store.place())),
+            None => Err(Error::Unfinished(store.place())),
+        }
+    }
+
+    /// Opens an archive at a moment that is not after `time`, and at most a second before it.
+    pub async fn open_at(store: Store, time: Time) -> Result<Self> {
+        moments::owner(&store).await?.ok_or_else(|| Error::NoArchive(store.place()))?;
+        let moment = moments::at(&store, time).await?;
+        Self::of_moment(store, moment).await
+    }
+
+    async fn of(store: Store, manifest: Manifest) -> Result<Self> {
+        let objects = Vec::from_iter(manifest.block_objects().chain(manifest.change_objects()));
+        let found = measure(&store, objects.iter().map(|(name, _)| name.clone()).collect()).await?;
+        for ((name, length), (_, found)) in objects.into_iter().zip(found) {
+            if found != length {
+                return Err(Error::damaged(format!("{name} has {found} bytes, not {length}")));
             }
         }
-        Ok(Self { store, manifest })
+        Ok(Self { store, manifest, later: Vec::new() })
+    }
+
+    async fn of_moment(store: Store, moment: Moment) -> Result<Self> {
+        let Moment { last_life, clock, level, .. } = moment;
+        let (taken_at, base) = (moment.latest.to_string(), moment.read_base(&store).await?);
+        let manifest = Manifest { taken_at, last_life, clock, level: Some(level), ..base };
+        let later = measure(&store, moment.changes.names()).await?;
+        Ok(Self { later, ..Self::of(store, manifest).await? })
     }
 
     /// Does all that a restore does but write. Returns the number of blocks.
@@ -86,12 +111,13 @@ impl Backup {
         progress: Progress<'_>,
         mut output: impl AsyncFnMut(Vec<Page>) -> Result<()>,
     ) -> Result<u64> {
-        let (Self { store, manifest }, read) = (self, Cell::new(0));
+        let (Self { store, manifest, later }, read) = (self, Cell::new(0));
         let objects = manifest.block_objects().enumerate();
         let objects = objects.filter_map(|(number, it)| wants(manifest.span(number)).then_some(it));
         let (block_size, objects) = (manifest.block_size, Vec::from_iter(objects));
-        let total = objects.iter().map(|(_, length)| length).chain(&manifest.changes).sum();
-        let mut changes = Merge::open(store, manifest, &read).await?;
+        let total =
+            objects.iter().chain(later).map(|(_, length)| length).chain(&manifest.changes).sum();
+        let mut changes = Merge::open(self, &read).await?;
         let parts = stream::iter(objects).map(|(name, length)| {
             let (pages, read) = (spawn_task(part(store.clone(), name, length, block_size)), &read);
             async move { pages.await.inspect(|_| read.set(read.get() + length)) }
@@ -137,7 +163,21 @@ impl Backup {
     }
 }
 
-async fn part(store: Store, name: String, length: u64, block_size: usize) -> Result<Vec<Page>> {
+/// Gives each name its object's length. All must be there.
+async fn measure(store: &Store, names: Vec<String>) -> Result<Vec<(String, u64)>> {
+    let folders =
+        BTreeSet::from_iter(names.iter().filter_map(|name| Some(name.rsplit_once('/')?.0)));
+    let lists = stream::iter(folders).map(|folder| store.list(folder));
+    let present = lists.buffered(READS_IN_FLIGHT).try_concat().await?;
+    let measure = |name: String| match present.get(&name) {
+        Some(&length) => Ok((name, length)),
+        None => Err(Error::lacks(&name)),
+    };
+    names.into_iter().map(measure).collect()
+}
+
+/// Reads one object of blocks.
+pub async fn part(store: Store, name: String, length: u64, block_size: usize) -> Result<Vec<Page>> {
     if length == 0 {
         return Ok(Vec::new());
     }

@@ -9,9 +9,11 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::client::HttpError;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::location::{FIRST_OUTAGE, OUTAGE};
-use crate::{Error, Result};
+use crate::{Error, Result, frame};
 
 /// What a store answers when a request has paused, been damaged or been delayed on its way. It gives
 /// these the status of a bad request, so `object_store` does not retry them.
@@ -23,6 +25,7 @@ const SPOILED: [&str; 5] = [
     "RequestTimeTooSkewed",
 ];
 const RESEND_PAUSE: Duration = Duration::from_secs(1);
+const RECORD_FRAME: usize = 128 << 10;
 
 #[derive(Clone)]
 pub struct Store {
@@ -71,6 +74,32 @@ impl Store {
         self.persist(OUTAGE, lengths).await
     }
 
+    /// The folders directly under `prefix`, in order.
+    pub(crate) async fn folders(&self, prefix: &str) -> Result<Vec<String>> {
+        let prefix = Path::from(prefix);
+        let top = self.persist(OUTAGE, || self.objects.list_with_delimiter(Some(&prefix))).await?;
+        let mut folders = Vec::from_iter(top.common_prefixes.into_iter().map(String::from));
+        folders.sort_unstable();
+        Ok(folders)
+    }
+
+    /// Writes a *record*, which is JSON in frames.
+    pub(crate) async fn put_record(&self, name: &str, record: &impl Serialize) -> Result<()> {
+        let mut writer = frame::Writer::new(name, RECORD_FRAME);
+        let json = serde_json::to_vec(record).expect("a record is JSON");
+        json.chunks(RECORD_FRAME).for_each(|chunk| writer.add(chunk));
+        self.put(name, writer.finish()).await.map(drop)
+    }
+
+    pub(crate) async fn get_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let Some(object) = self.get(name).await? else { return Ok(None) };
+        let mut frames = frame::Reader::new(name.into(), object.len() as u64);
+        frames.feed(&object);
+        let json: Vec<_> =
+            std::iter::from_fn(|| frames.next().transpose()).collect::<Result<_>>()?;
+        serde_json::from_slice(&json.concat()).map(Some).map_err(Error::unreadable(name))
+    }
+
     /// Returns the object's length, once it is durable.
     pub(crate) async fn put(&self, name: &str, object: Vec<u8>) -> Result<u64> {
         let (name, length, object) = (name.into(), object.len() as u64, PutPayload::from(object));
@@ -101,15 +130,29 @@ impl Store {
         }
     }
 
+    /// Like [`Self::get`], for a command's first request.
+    pub(crate) async fn get_first(&self, name: &str) -> Result<Option<Bytes>> {
+        self.get_from(&self.probe, FIRST_OUTAGE, name).await
+    }
+
     pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        self.get_from(&self.objects, OUTAGE, name).await
+    }
+
+    async fn get_from(
+        &self,
+        objects: &Arc<dyn ObjectStore>,
+        limit: Duration,
+        name: &str,
+    ) -> Result<Option<Bytes>> {
         let name = Path::from(name);
         let object = || async {
-            match async { self.probe.get(&name).await?.bytes().await }.await {
+            match async { objects.get(&name).await?.bytes().await }.await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 result => result.map(Some),
             }
         };
-        self.persist(FIRST_OUTAGE, object).await
+        self.persist(limit, object).await
     }
 
     pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {

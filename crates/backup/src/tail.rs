@@ -6,16 +6,17 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_host::{Task, spawn_task};
+use baton_host::{Task, planted, spawn_task};
 use baton_model::{LifeId, Lsn};
 use baton_storage::{Cut, End, Follower, MAX_LOG_READ, Wanted};
-use futures::future::{Either, select};
-use futures::{StreamExt, stream};
+use futures::future::{Either, Shared, select};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 
 use crate::changes::Unsorted;
-use crate::manifest::changes_name;
+use crate::manifest::{changes_name, piece_name};
 use crate::{Error, Result, Sizes, Store};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -24,6 +25,9 @@ const RENEWAL: Duration = Duration::from_secs(1);
 const READS_IN_FLIGHT: usize = 4;
 const RUNS_IN_FLIGHT: usize = 2;
 
+/// Gives an object's length, once it is durable.
+pub type Upload = Shared<Task<Result<u64, Arc<Error>>>>;
+
 pub struct Tail<'a> {
     follower: &'a Follower,
     store: &'a Store,
@@ -31,8 +35,10 @@ pub struct Tail<'a> {
     sizes: Sizes,
     wanted: Wanted,
     unsorted: Unsorted,
-    uploading: VecDeque<Task<Result<u64>>>,
+    uploading: VecDeque<Upload>,
     uploaded: Vec<u64>,
+    /// How many pieces of the open run have been uploaded by themselves.
+    pub pieces: usize,
 }
 
 impl<'a> Tail<'a> {
@@ -46,23 +52,29 @@ impl<'a> Tail<'a> {
         let (wanted, unsorted) =
             (follower.begin().await?, Unsorted::with_capacity(sizes.run_bytes));
         let (uploading, uploaded) = Default::default();
-        Ok(Self { follower, store, id, sizes, wanted, unsorted, uploading, uploaded })
+        Ok(Self { follower, store, id, sizes, wanted, unsorted, uploading, uploaded, pieces: 0 })
     }
 
     /// Copies the logs as they grow, until `is_enough` is set.
     pub async fn follow(&mut self, is_enough: &Cell<bool>) -> Result<()> {
         while !is_enough.get() {
             let next_poll = baton_host::now() + POLL;
-            for (life, end) in self.follower.hold(&self.wanted).await? {
-                match end {
-                    End::AtLeast(end) => self.copy(life, end).await?,
-                    End::Final(end) => {
-                        self.copy_exactly(life, end).await?;
-                        self.wanted.from.remove(&life);
-                    }
+            self.catch_up().await?;
+            baton_host::sleep_until(next_poll).await;
+        }
+        Ok(())
+    }
+
+    /// Copies what is settled by now.
+    pub async fn catch_up(&mut self) -> Result<()> {
+        for (life, end) in self.follower.hold(&self.wanted).await? {
+            match end {
+                End::AtLeast(end) => self.copy(life, end).await?,
+                End::Final(end) => {
+                    self.copy_exactly(life, end).await?;
+                    self.wanted.from.remove(&life);
                 }
             }
-            baton_host::sleep_until(next_poll).await;
         }
         Ok(())
     }
@@ -70,17 +82,45 @@ impl<'a> Tail<'a> {
     /// Copies the logs up to a cut. Returns it, and the length of each run.
     pub async fn finish(mut self) -> Result<(Cut, Vec<u64>)> {
         let cut = self.follower.cut(&self.wanted).await?;
-        for (&life, &end) in &cut.ends {
-            self.copy_exactly(life, end).await?;
-        }
+        self.copy_up_to(&cut).await?;
         self.follower.release().await?;
         if self.unsorted.bytes() > 0 {
-            self.upload();
+            self.close_run();
         }
         for upload in self.uploading {
             self.uploaded.push(upload.await?);
         }
         Ok((cut, self.uploaded))
+    }
+
+    /// Tries for a cut, and goes on. Once the uploads have ended, the closed runs and the open one's
+    /// pieces hold the logs up to it.
+    pub async fn mark(&mut self) -> Result<Option<(Cut, Vec<Upload>)>> {
+        let Some(cut) = self.follower.try_cut(&self.wanted).await? else { return Ok(None) };
+        self.copy_up_to(&cut).await?;
+        if planted!("archive-copies-past-its-cut") {
+            self.catch_up().await?;
+        }
+        if self.pieces == self.sizes.run_pieces {
+            self.make_room().await?;
+            self.close_run();
+        }
+        let name = piece_name(self.id, self.runs(), self.pieces);
+        let piece = self.unsorted.next_piece().map(|piece| self.upload(name, piece));
+        self.pieces += usize::from(piece.is_some());
+        Ok(Some((cut, self.uploading.iter().cloned().chain(piece).collect())))
+    }
+
+    /// How many runs are closed.
+    pub fn runs(&self) -> usize {
+        self.uploaded.len() + self.uploading.len()
+    }
+
+    async fn copy_up_to(&mut self, cut: &Cut) -> Result<()> {
+        for (&life, &end) in &cut.ends {
+            self.copy_exactly(life, end).await?;
+        }
+        Ok(())
     }
 
     async fn copy_exactly(&mut self, life: LifeId, end: Lsn) -> Result<()> {
@@ -103,7 +143,7 @@ impl<'a> Tail<'a> {
                 at.0 += append.len() as u64;
                 if self.unsorted.bytes() >= self.sizes.run_bytes {
                     self.make_room().await?;
-                    self.upload();
+                    self.close_run();
                 }
             }
             if renewed.elapsed() > RENEWAL {
@@ -128,17 +168,22 @@ impl<'a> Tail<'a> {
         };
         let oldest = self.uploading.pop_front().expect("runs are in flight");
         let (Either::Left((length, _)) | Either::Right((length, _))) =
-            select(oldest, pin!(renew)).await;
+            select(oldest.err_into::<Error>(), pin!(renew)).await;
         self.uploaded.push(length?);
         Ok(())
     }
 
-    fn upload(&mut self) {
-        let name = changes_name(self.id, self.uploaded.len() + self.uploading.len());
-        let Sizes { run_bytes, frame_bytes, .. } = self.sizes;
-        let unsorted = std::mem::replace(&mut self.unsorted, Unsorted::with_capacity(run_bytes));
-        let (store, label) = (self.store.clone(), name.clone());
-        let run = baton_host::blocking(move || unsorted.into_run(&label, frame_bytes));
-        self.uploading.push_back(spawn_task(async move { store.put(&name, run.await).await }));
+    fn close_run(&mut self) {
+        let run =
+            std::mem::replace(&mut self.unsorted, Unsorted::with_capacity(self.sizes.run_bytes));
+        self.uploading.push_back(self.upload(changes_name(self.id, self.runs()), run));
+        self.pieces = 0;
+    }
+
+    fn upload(&self, name: String, changes: Unsorted) -> Upload {
+        let (store, label, frame_bytes) =
+            (self.store.clone(), name.clone(), self.sizes.frame_bytes);
+        let run = baton_host::blocking(move || changes.into_run(&label, frame_bytes));
+        spawn_task(async move { store.put(&name, run.await).await.map_err(Arc::new) }).shared()
     }
 }

@@ -44,7 +44,8 @@ impl Cluster {
     /// Takes a backup, and starts a server on what it restores to. `None` if the backup fails.
     pub async fn start_restored_backup(self: &Rc<Self>) -> Option<Replica> {
         let store = Store::new("memory".into(), Arc::new(InMemory::new()));
-        let sizes = Sizes { part_blocks: 64, run_bytes: 1 << 20, frame_bytes: 8 << 10 };
+        let sizes =
+            Sizes { part_blocks: 64, run_bytes: 1 << 20, run_pieces: 3, frame_bytes: 8 << 10 };
         baton_backup::take(&self.observer(), &store, sizes, &|_, _| ()).await.ok()?;
         let machine = self.machine_for_a_copy();
         machine.start(1, pending());

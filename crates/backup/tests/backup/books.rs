@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use baton_cache::{BlockMut, Cache, CacheError};
 use baton_host::{Instant, now};
@@ -39,6 +40,12 @@ impl Books {
         self.raises.borrow().len()
     }
 
+    pub fn longest_wait_since(&self, since: Instant) -> Duration {
+        let raises = self.raises.borrow();
+        let later = raises.iter().filter(|raise| raise.confirmed > since);
+        later.map(|raise| raise.confirmed - raise.began).max().expect("raises go on")
+    }
+
     pub fn close(&self) {
         self.is_closed.set(true);
     }
@@ -70,7 +77,11 @@ impl Books {
 
     /// Checks that `counters` are those of one moment, which is not before `earliest`.
     pub fn judge(&self, counters: &[u64], earliest: Instant) {
-        let (mut latest_held, mut first_left_out) = (earliest, now());
+        self.judge_between(counters, earliest, now());
+    }
+
+    pub fn judge_between(&self, counters: &[u64], earliest: Instant, latest: Instant) {
+        let (mut latest_held, mut first_left_out) = (earliest, latest);
         for Raise { counters: raised, began, confirmed } in &*self.raises.borrow() {
             match raised.map(|(id, value)| counters[id.0 as usize] >= value) {
                 [true, true] => latest_held = latest_held.max(*began),

@@ -11,6 +11,7 @@ use baton_simhost::{Config, Delay, DiskImage, Machine, heal_network, run_with};
 use baton_storage::{AbandonError, Storage};
 use baton_testbed::secret;
 
+use crate::archive::{Chosen, start_with, until_healthy};
 use crate::faults::until_in_sync;
 use crate::stage::{Stage, read_counters, server_config, start_mirror};
 
@@ -109,6 +110,27 @@ fn a_restore_lies_above_the_lives_of_an_epoch_that_began_after_its_backup() {
                 read_counters(restored).await.0 > original,
                 "seed {seed}: a life is used again"
             );
+        });
+    }
+}
+
+#[test]
+fn an_archive_goes_on_in_a_new_epoch_and_keeps_the_moments_of_the_old() {
+    for seed in 0..3 {
+        run_with(config(seed), async move {
+            let stage = Stage::start(3).await;
+            let (storage, health) = start_with(&stage, A_WHILE * 100, 256 << 10).await;
+            until_in_sync(&stage, &storage).await;
+            until_healthy(&health).await;
+            let before = Chosen::now();
+            sleep(millis(1500..2000)).await;
+            cut_power(&stage);
+            stage.mirrors[..2].iter().for_each(|&mirror| start_mirror(mirror, &stage.mirrors));
+            sleep(A_WHILE).await;
+            assert!(abandon_the_third(&stage).await);
+            sleep(A_WHILE * 2).await;
+            compare_with_the_database(&stage).await;
+            before.judge(&stage).await.unwrap();
         });
     }
 }

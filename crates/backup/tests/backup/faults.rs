@@ -11,7 +11,7 @@ use baton_storage::{MirrorState, Storage};
 use crate::stage::{Stage, machines, start_mirror};
 
 /// Makes the mirrors differ, and has the operator hear them at different times.
-fn skew(stage: &Stage) {
+pub fn skew(stage: &Stage) {
     let delay = || pick(&[Delay::micros(20, 200), Delay::micros(1000, 6000)]);
     let nodes = Vec::from_iter(stage.nodes.borrow().iter().map(|node| node.machine));
     for &mirror in &stage.mirrors {
@@ -33,7 +33,7 @@ pub async fn until_in_sync(stage: &Stage, storage: &Storage) {
     }
 }
 
-async fn strike(stage: &Stage, storage: &Storage) {
+pub async fn strike(stage: &Stage, storage: &Storage) {
     let (mirror, is_mirrored) = (pick(&stage.mirrors), stage.mirrors.len() > 1);
     match below(if is_mirrored { 5 } else { 3 }) {
         0 => stage.crash_a_node().await,

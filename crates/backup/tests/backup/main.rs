@@ -1,8 +1,12 @@
 //! Backups of simulated clusters under load and faults, judged by what their restores hold.
 
+mod archive;
 mod books;
+mod bucket;
 mod epochs;
 mod faults;
+mod increments;
+mod shares;
 mod spread;
 mod stage;
 mod stalls;

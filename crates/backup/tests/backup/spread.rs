@@ -15,7 +15,7 @@ use crate::stage::{FOLDER, Stage, machines};
 /// The numbers of copies and of servers.
 type Shape = Option<(usize, usize)>;
 
-async fn strike(stage: &Stage, storage: &Storage) {
+pub async fn strike(stage: &Stage, storage: &Storage) {
     if stage.block_servers.is_empty() {
         return stage.crash_a_node().await;
     }

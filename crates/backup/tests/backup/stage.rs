@@ -15,12 +15,13 @@ use baton_storage::map::Map;
 use baton_storage::{Seeding, Server, ServerConfig, Storage};
 use baton_testbed::{Cluster, secret, start_block_server};
 use futures::future::join_all;
-use object_store::memory::InMemory;
 
 use crate::books::{self, Books};
+use crate::bucket::Bucket;
 
 const BLOCK_SIZE: usize = 512;
-const SIZES: Sizes = Sizes { part_blocks: 4, run_bytes: 8 << 10, frame_bytes: 1 << 10 };
+pub const SIZES: Sizes =
+    Sizes { part_blocks: 4, run_bytes: 8 << 10, run_pieces: 3, frame_bytes: 1 << 10 };
 pub const FOLDER: &str = "/data";
 pub const HOLD_BYTES: u64 = 24 << 20;
 
@@ -61,7 +62,8 @@ pub struct Stage {
     pub operator: Machine,
     pub books: Books,
     config: Config,
-    store: Store,
+    pub bucket: Arc<Bucket>,
+    pub store: Store,
 }
 
 impl Stage {
@@ -70,6 +72,7 @@ impl Stage {
     }
 
     pub async fn with_map(mirrors: usize, map: Option<Arc<Map>>) -> Self {
+        let bucket = Arc::new(Bucket::default());
         let stage = Self {
             block_servers: machines("blocks", map.as_ref().map_or(0, |map| map.wanted)),
             mirrors: machines("mirror", mirrors),
@@ -77,7 +80,8 @@ impl Stage {
             operator: Machine::new("operator"),
             books: Books::default(),
             config: Config::tiny(BLOCK_SIZE, 24 + below(100)),
-            store: Store::new("memory".into(), Arc::new(InMemory::new())),
+            store: Store::new("memory".into(), bucket.clone()),
+            bucket,
         };
         for &mirror in &stage.mirrors {
             let config = server_config(mirror, &stage.mirrors);

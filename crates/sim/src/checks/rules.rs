@@ -180,7 +180,7 @@ impl Rules {
             }
             ("block-leaves", &[_, block, version]) => self.has_left(block, version)?,
             // A backup may fail for this, and the database loses nothing.
-            ("hold-lapsed", _) => {}
+            ("hold-lapsed" | "logs-paused", _) => {}
             _ => panic!("no checker knows the observation {name} {numbers:?}"),
         }
         Ok(())

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use baton_host::{planted, timeout};
+use baton_host::{planted, timeout, wall_clock};
 use baton_model::{LifeId, Lsn, Timestamp};
 use bytes::Bytes;
 use futures::future::select;
@@ -37,6 +37,8 @@ pub struct Cut {
     pub ends: Positions,
     /// Above every timestamp that had been issued.
     pub clock: Timestamp,
+    /// The moment lies in here, by this machine's clock.
+    pub during: Range<SystemTime>,
 }
 
 /// Its connections live on the thread that made it.
@@ -77,16 +79,50 @@ impl Follower {
 
     /// Finds a cut of the wanted logs, and waits until it is settled.
     pub async fn cut(&self, wanted: &Wanted) -> Result<Cut, Error> {
-        let (mut limit, hold) = (FIRST_PAUSE, || ForBackup::Hold(self.id, wanted.clone()));
-        let paused = loop {
-            if let Some(accounts) = self.pause(limit).await? {
-                break accounts;
+        let mut limit = FIRST_PAUSE;
+        loop {
+            let began = wall_clock();
+            if let Some(paused) = self.pause(limit).await? {
+                return self.settle(wanted, paused, began).await;
             }
             baton_host::sleep(limit).await;
             limit = MAX_PAUSE.min(2 * limit);
-            self.accounts(hold()).await?;
+            self.accounts(ForBackup::Hold(self.id, wanted.clone())).await?;
+        }
+    }
+
+    /// One attempt at a cut, cheap enough to repeat for ever. A lone server is not paused. Mirrors are,
+    /// for the shortest limit, and only if they answer fast enough for that to succeed.
+    pub async fn try_cut(&self, wanted: &Wanted) -> Result<Option<Cut>, Error> {
+        let asked = baton_host::now();
+        let before = self.accounts(ForBackup::Look).await?;
+        let began = wall_clock();
+        let at_one_moment = if before.quorum == 1 {
+            let now = self.accounts(ForBackup::Look).await?;
+            // A log that was retired just now may have grown since the others' ends were read.
+            let is_known = |life| {
+                now.longest(life) < Lsn(u64::MAX)
+                    || !matches!(before.settled(life), Some(End::AtLeast(_)))
+            };
+            (now.quorum == 1 && wanted.lives(now.last_life()).all(is_known)).then_some(now)
+        } else if asked.elapsed() < FIRST_PAUSE || planted!("archive-pauses-from-afar") {
+            self.pause(FIRST_PAUSE).await?
+        } else {
+            None
         };
-        let last_life = paused.last_life();
+        let Some(accounts) = at_one_moment else { return Ok(None) };
+        self.settle(wanted, accounts, began).await.map(Some)
+    }
+
+    /// Waits until the logs are settled as far as they reached at one moment since `began`.
+    async fn settle(
+        &self,
+        wanted: &Wanted,
+        paused: Accounts,
+        began: SystemTime,
+    ) -> Result<Cut, Error> {
+        let (last_life, during) = (paused.last_life(), began..wall_clock());
+        let hold = || ForBackup::Hold(self.id, wanted.clone());
         loop {
             let (now, mut ends) = (self.accounts(hold()).await?, Positions::new());
             for life in wanted.lives(last_life) {
@@ -100,7 +136,7 @@ impl Follower {
             if ends.len() == wanted.lives(last_life).count() {
                 let value = now.all.iter().map(|account| account.clock).max().unwrap_or_default();
                 let clock = Reading { value, seat: 0 }.timestamp();
-                return Ok(Cut { last_life, ends, clock });
+                return Ok(Cut { last_life, ends, clock, during });
             }
             baton_host::sleep(RETRY).await;
         }

@@ -19,6 +19,7 @@ pub(super) struct Pause {
 impl Logs {
     /// Takes the place of any other pause, but does not prolong one that may be holding commits up.
     pub fn pause(&self, token: u64, limit: Duration) {
+        baton_host::observe!("logs-paused", token);
         let pause = &mut self.state.lock().pause;
         let running = pause.map(|pause| pause.until).filter(|&until| until > now());
         *pause = Some(Pause { token, until: running.unwrap_or_else(|| now() + limit) });

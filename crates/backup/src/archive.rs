@@ -1,0 +1,207 @@
+//! Archives the logs for good, so that any second can be restored.
+//!
+//! A *stream* follows the logs without a break, and cuts them several times a second. Beside it,
+//! ordinary backups are taken into the same place, as *bases*. A moment is a base that ended before
+//! its cut, and the stream from before that base began. Replay passes over what both of them hold.
+//! When a stream breaks, a new one begins with a new base, and the time between them is a gap.
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use baton_host::{Instant, now, planted, sleep, sleep_until, timeout};
+use baton_storage::{Cut, Follower, Storage};
+use futures::StreamExt;
+use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
+use futures::future::try_join_all;
+
+use crate::manifest::new_id;
+use crate::moments::{self, Changes, Moment};
+use crate::tail::{Tail, Upload};
+use crate::take::{Job, level};
+use crate::{Error, Manifest, Progress, Result, Sizes, Store, Time};
+
+/// Two cuts in a row may fail before a second has none.
+const CUT_PERIOD: Duration = Duration::from_millis(250);
+/// Moments are gathered for this long into one record.
+const RECORD_PERIOD: Duration = Duration::from_secs(1);
+const MOST_IN_A_RECORD: usize = 256;
+/// An archive whose last moment is older than this has fallen behind.
+const MOST_LAG: Duration = Duration::from_secs(10);
+const STREAM_RETRY: Duration = Duration::from_secs(1);
+/// The wait after a base fails. It doubles, since each attempt may leave much behind.
+const BASE_RETRY: Duration = Duration::from_secs(5);
+
+/// How an archive is doing.
+#[derive(Default)]
+pub struct Health {
+    /// When the last recorded moment was.
+    reached: Cell<Option<Instant>>,
+    base_failure: RefCell<Option<String>>,
+}
+
+impl Health {
+    /// Says what is wrong, if anything is.
+    pub fn check(&self) -> Result<(), String> {
+        match (self.reached.get().map(Instant::elapsed), &*self.base_failure.borrow()) {
+            (Some(lag), _) if lag > MOST_LAG => {
+                Err(format!("the archive is {} s behind", lag.as_secs()))
+            }
+            (_, Some(failure)) => Err(format!("the archive cannot copy a base: {failure}")),
+            (None, None) => Err("the archive has yet to record a moment".into()),
+            (Some(_), None) => Ok(()),
+        }
+    }
+}
+
+/// Adds one backup to an archive, or begins one with it. Returns its time, and the room that it adds.
+pub async fn add_base(
+    storage: &Storage,
+    store: &Store,
+    sizes: Sizes,
+    progress: Progress<'_>,
+) -> Result<(Time, u64)> {
+    moments::claim(store, storage.database()).await?;
+    let (base, cut) = take_base(storage, store, sizes, progress).await?;
+    let moment = [Moment::new(&cut, base.level(), base.id.clone(), Changes::default())];
+    moments::record(store, &moment).await?;
+    let objects = base.block_objects().chain(base.change_objects());
+    let own = objects.filter(|(name, _)| name.starts_with(&base.id));
+    Ok((moment[0].latest, own.map(|(_, length)| length).sum()))
+}
+
+async fn take_base(
+    storage: &Storage,
+    store: &Store,
+    sizes: Sizes,
+    progress: Progress<'_>,
+) -> Result<(Manifest, Cut)> {
+    // Without an earlier base that can be read, this one is a full copy.
+    let earlier = async { moments::last(store).await?.read_base(store).await }.await.ok();
+    let job = Job { storage, store, sizes, shares: 0, earlier: earlier.as_ref(), progress };
+    let (base, cut) = job.run().await?;
+    store.put(&moments::base_name(&base.id), base.encode()).await?;
+    Ok((base, cut))
+}
+
+/// Archives into `store`, with `base_period` between bases. It outlasts the faults of storage and of
+/// the store, and returns only what trying again cannot mend.
+pub async fn archive(
+    storage: &Storage,
+    store: &Store,
+    sizes: Sizes,
+    base_period: Duration,
+    health: &Health,
+) -> Error {
+    if let Err(error) = moments::claim(store, storage.database()).await {
+        return error;
+    }
+    loop {
+        let (follower, (base, open_run)) = (storage.follow(), Default::default());
+        let stream = Stream { storage, store, sizes, health, id: new_id(), base, open_run };
+        let Err(error) = stream.run(&follower, base_period).await;
+        if !matches!(error, Error::Storage(_) | Error::Store { .. } | Error::Upload(_)) {
+            return error;
+        }
+        tracing::warn!(%error, "the archive has a gap from here until a new base is copied");
+        // A hold that is not released lapses.
+        let _ = timeout(STREAM_RETRY, follower.release()).await;
+        sleep(STREAM_RETRY).await;
+    }
+}
+
+struct Stream<'a> {
+    storage: &'a Storage,
+    store: &'a Store,
+    sizes: Sizes,
+    health: &'a Health,
+    id: String,
+    /// The last finished base, and a run that was open before it began.
+    base: RefCell<Option<(String, usize)>>,
+    open_run: Cell<usize>,
+}
+
+/// A moment whose objects are on their way.
+struct Pending {
+    moment: Moment,
+    began: Instant,
+    uploads: Vec<Upload>,
+}
+
+impl Stream<'_> {
+    async fn run(&self, follower: &Follower, base_period: Duration) -> Result<Infallible> {
+        let tail = Tail::start(follower, self.store, &self.id, self.sizes).await?;
+        let (sender, receiver) = unbounded();
+        let (cuts, records) = (self.cut(tail, sender), self.record(receiver));
+        let Err(error) =
+            futures::future::try_join3(cuts, records, self.take_bases(base_period)).await;
+        Err(error)
+    }
+
+    async fn take_bases(&self, period: Duration) -> Result<Infallible> {
+        let mut retry = BASE_RETRY;
+        loop {
+            let mut first_run = self.open_run.get();
+            tracing::info!("copying a base");
+            let taken = take_base(self.storage, self.store, self.sizes, &|_, _| ()).await;
+            self.health.base_failure.replace(taken.as_ref().err().map(Error::to_string));
+            match taken {
+                Ok((base, _)) => {
+                    if planted!("archive-joins-its-base-late") {
+                        first_run = self.open_run.get();
+                    }
+                    tracing::info!(base = base.id, stream = self.id, first_run, "copied a base");
+                    self.base.replace(Some((base.id, first_run)));
+                    retry = BASE_RETRY;
+                    sleep(period).await;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot copy a base");
+                    sleep(retry).await;
+                    retry = period.min(2 * retry);
+                }
+            }
+        }
+    }
+
+    async fn cut(&self, mut tail: Tail<'_>, found: UnboundedSender<Pending>) -> Result<Infallible> {
+        let mut last = Time::default();
+        loop {
+            // The base is chosen first, so that none of it is ahead of the cut.
+            let (began, base) = (now(), self.base.borrow().clone());
+            if let Some((base, first_run)) = base
+                && let Some((cut, uploads)) = tail.mark().await?
+            {
+                let (id, runs) = (self.id.clone(), first_run..tail.runs());
+                let changes = Changes { id, runs, pieces: tail.pieces };
+                let mut moment = Moment::new(&cut, level(self.storage).await?, base, changes);
+                // The machine's clock may be set back.
+                last = moment.latest.max(last.next());
+                moment.latest = last;
+                found
+                    .unbounded_send(Pending { moment, began, uploads })
+                    .expect("both end together");
+            }
+            tail.catch_up().await?;
+            self.open_run.set(tail.runs());
+            sleep_until(began + CUT_PERIOD).await;
+        }
+    }
+
+    async fn record(&self, found: UnboundedReceiver<Pending>) -> Result<Infallible> {
+        let mut batches = found.ready_chunks(MOST_IN_A_RECORD);
+        loop {
+            let batch = batches.next().await.expect("both end together");
+            let (next, reached) = (now() + RECORD_PERIOD, batch.last().map(|it| it.began));
+            let (moments, uploads): (Vec<_>, Vec<_>) =
+                batch.into_iter().map(|it| (it.moment, it.uploads)).unzip();
+            if planted!("archive-records-ahead-of-its-objects") {
+                moments::record(self.store, &moments).await?;
+            }
+            try_join_all(uploads.concat()).await?;
+            moments::record(self.store, &moments).await?;
+            self.health.reached.set(reached);
+            sleep_until(next).await;
+        }
+    }
+}

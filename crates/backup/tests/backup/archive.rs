@@ -1,0 +1,360 @@
+//! Archives under load and faults, judged by what a restore to a chosen time holds.
+
+use std::cell::Cell;
+use std::future::pending;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use baton_backup::{Backup, Error, Health, Sizes, Time};
+use baton_host::{Instant, now, sleep, wall_clock};
+use baton_simhost::random::{millis, pick};
+use baton_simhost::{Config, Delay, Machine, run_with};
+use baton_storage::Storage;
+use baton_storage::map::{ExtentSize, Map};
+
+use crate::faults::{self, seeds, until_in_sync};
+use crate::spread;
+use crate::stage::{FOLDER, SIZES, Stage, read_counters, start_mirror};
+
+const SECOND: Duration = Duration::from_secs(1);
+const RARELY: Duration = Duration::from_secs(1000);
+
+/// One instant, by the books' clock and by the archive's.
+#[derive(Clone, Copy)]
+pub struct Chosen(Instant, Time);
+
+impl Chosen {
+    pub fn now() -> Self {
+        Self(now(), Time::before(wall_clock()))
+    }
+
+    /// Checks that a restore holds the raises of one moment in the second before.
+    pub async fn judge(self, stage: &Stage) -> Result<(), Error> {
+        let (Self(instant, time), store) = (self, stage.store.clone());
+        let machine = Machine::new("restored");
+        machine.start(1, pending());
+        let restore = async move {
+            Backup::open_at(store, time).await?.restore(FOLDER.as_ref(), &|_, _| ()).await
+        };
+        machine.call(restore).await.unwrap()?;
+        machine.cut_power();
+        start_mirror(machine, &[]);
+        stage.books.judge_between(&read_counters(machine).await.1, instant - SECOND, instant);
+        machine.kill();
+        Ok(())
+    }
+}
+
+async fn start(stage: &Stage, base_period: Duration) -> (Storage, Rc<Health>) {
+    start_with(stage, base_period, pick(&[16 << 10, 256 << 10])).await
+}
+
+pub async fn start_with(
+    stage: &Stage,
+    base_period: Duration,
+    run_bytes: usize,
+) -> (Storage, Rc<Health>) {
+    let (storage, health) = (stage.connect().await, Rc::new(Health::default()));
+    let (started, store) = ((storage.clone(), health.clone()), stage.store.clone());
+    drop(stage.operator.call(async move {
+        let sizes = Sizes { run_bytes, ..SIZES };
+        panic!("{}", baton_backup::archive(&storage, &store, sizes, base_period, &health).await)
+    }));
+    started
+}
+
+async fn until_blocks_are_stored(stage: &Stage) {
+    let storage = stage.connect().await;
+    let wait = async move {
+        while storage.follow().occupied().await.unwrap().is_empty() {
+            sleep(SECOND / 10).await;
+        }
+    };
+    stage.operator.call(wait).await.unwrap();
+}
+
+pub async fn until_healthy(health: &Health) {
+    while health.check().is_err() {
+        sleep(SECOND / 10).await;
+    }
+}
+
+/// A time that the archive has had the leisure to record.
+async fn choose_and_wait() -> Chosen {
+    let chosen = Chosen::now();
+    sleep(2 * SECOND).await;
+    chosen
+}
+
+fn failure<F: Future<Output = ()> + 'static>(
+    story: impl Fn(u64) -> F,
+    count: u64,
+    bug: Option<&str>,
+) -> Option<String> {
+    seeds(count).find_map(|seed| {
+        let (planted, time_limit) = (bug.map(String::from), 200 * SECOND);
+        let run =
+            || drop(run_with(Config { planted, time_limit, ..Config::new(seed) }, story(seed)));
+        let panic = std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)).err()?;
+        Some(format!("seed {seed}: {}", baton_simhost::panic_message(&*panic)))
+    })
+}
+
+pub fn catches<F: Future<Output = ()> + 'static>(
+    story: impl Fn(u64) -> F,
+    bug: &str,
+    symptoms: &[&str],
+) {
+    let failure = failure(story, 40, Some(bug)).expect("the bug is caught");
+    assert!(symptoms.iter().any(|symptom| failure.contains(symptom)), "{failure}");
+}
+
+/// One server, three mirrors, or either with block servers.
+async fn any_stage(seed: u64) -> Stage {
+    let map = (seed % 4 >= 2).then(|| Arc::new(Map::new(pick(&[1, 3]), 4, ExtentSize(4))));
+    Stage::with_map([1, 3][seed as usize % 2], map).await
+}
+
+/// Chooses times while `strike` is called again and again, and then ends the load.
+async fn choose_during(stage: &Stage, strike: impl AsyncFn()) -> Vec<Chosen> {
+    let (mut chosen, is_done) = (Vec::new(), Cell::new(false));
+    let choose = async {
+        for _ in 0..8 {
+            sleep(millis(100..600)).await;
+            chosen.push(Chosen::now());
+        }
+        is_done.set(true);
+    };
+    let faults = async {
+        while !is_done.get() {
+            strike().await;
+            sleep(millis(0..300)).await;
+        }
+    };
+    futures::join!(choose, faults);
+    stage.books.close();
+    sleep(3 * SECOND).await;
+    chosen
+}
+
+async fn kills(seed: u64) {
+    let stage = any_stage(seed).await;
+    until_healthy(&start(&stage, pick(&[SECOND, RARELY])).await.1).await;
+    for chosen in choose_during(&stage, async || stage.crash_a_node().await).await {
+        chosen.judge(&stage).await.unwrap();
+    }
+}
+
+#[test]
+fn every_second_can_be_restored_while_nodes_are_killed() {
+    assert_eq!(failure(kills, 4, None), None);
+}
+
+#[test]
+fn logs_that_end_after_the_cut_or_begin_after_the_base_are_caught() {
+    let symptoms = ["a raise is lost", "half of a", "it lacks version"];
+    catches(any_faults, "archive-copies-past-its-cut", &symptoms);
+    catches(slow_bases, "archive-joins-its-base-late", &symptoms);
+}
+
+/// The stream moves on between a base's cut and the end of its uploads.
+async fn slow_bases(seed: u64) {
+    let stage = any_stage(seed).await;
+    until_blocks_are_stored(&stage).await;
+    stage.bucket.is_slow.store(true, Relaxed);
+    until_healthy(&start_with(&stage, SECOND / 2, 512 << 10).await.1).await;
+    for chosen in choose_during(&stage, async || stage.crash_a_node().await).await {
+        chosen.judge(&stage).await.unwrap();
+    }
+}
+
+#[test]
+fn every_second_can_be_restored_though_the_store_is_slow() {
+    assert_eq!(failure(slow_bases, 4, None), None);
+}
+
+#[test]
+fn the_log_that_a_stalled_archive_holds_does_not_lengthen_the_pause_after_a_kill() {
+    let pause = async |is_archived: bool, stall: Duration, may_lapse: bool| {
+        let stage = Stage::start(1).await;
+        if is_archived {
+            until_healthy(&start(&stage, RARELY).await.1).await;
+            stage.bucket.is_stalled.store(true, Relaxed);
+        }
+        baton_simhost::on_observation(move |name, _| assert!(may_lapse || name != "hold-lapsed"));
+        sleep(stall).await;
+        let killed = now();
+        stage.nodes.borrow()[0].machine.kill();
+        sleep(SECOND).await;
+        stage.books.longest_wait_since(killed)
+    };
+    // The longer stall reaches the hold's limit.
+    for (stall, may_lapse) in [(2 * SECOND, false), (5 * SECOND, true)] {
+        let [without, with]: [Duration; 2] = [false, true].map(|is_archived| {
+            seeds(4)
+                .map(|seed| baton_simhost::run(seed, pause(is_archived, stall, may_lapse)))
+                .sum()
+        });
+        println!("the pauses add up to {with:?} with the archive, and {without:?} without");
+        assert!(with < without * 3 / 2);
+    }
+}
+
+async fn any_faults(seed: u64) {
+    let stage = any_stage(seed).await;
+    let (storage, health) = start(&stage, pick(&[SECOND / 2, RARELY])).await;
+    until_in_sync(&stage, &storage).await;
+    until_healthy(&health).await;
+    let strike = async || match stage.block_servers.is_empty() {
+        true => {
+            faults::skew(&stage);
+            faults::strike(&stage, &storage).await;
+        }
+        false => spread::strike(&stage, &storage).await,
+    };
+    for chosen in choose_during(&stage, strike).await {
+        match chosen.judge(&stage).await {
+            // Storage or the archive itself stood still. Both edges of the gap can be restored.
+            Err(Error::Gap(from, to)) => {
+                let Chosen(instant, time) = chosen;
+                assert!(from <= time && time < to);
+                let before = instant - Duration::from_millis(time.0 - from.0);
+                Chosen(before, from).judge(&stage).await.unwrap();
+                let after = Backup::open_at(stage.store.clone(), to).await.unwrap();
+                after.verify(&|_, _| ()).await.unwrap();
+            }
+            result => result.unwrap(),
+        }
+    }
+    choose_and_wait().await.judge(&stage).await.unwrap();
+}
+
+#[test]
+fn a_time_is_restored_exactly_or_named_as_a_gap_whatever_fails() {
+    assert_eq!(failure(any_faults, 8, None), None);
+}
+
+async fn restart(seed: u64) {
+    let stage = any_stage(seed).await;
+    stage.bucket.is_slow.store(true, Relaxed);
+    let early = Chosen::now();
+    until_healthy(&start_with(&stage, RARELY, 4 << 20).await.1).await;
+    let before = choose_and_wait().await;
+    // The last moment is whole whenever the archive might die.
+    for _ in 0..100 {
+        Backup::open(stage.store.clone()).await.map(drop).unwrap();
+        sleep(millis(0..40)).await;
+    }
+    stage.operator.cut_power();
+    sleep(SECOND * 3 / 2).await;
+    let between = Chosen::now();
+    assert!(matches!(between.judge(&stage).await, Err(Error::TooLate(_))));
+    stage.operator.start(1, pending());
+    until_healthy(&start_with(&stage, RARELY, 4 << 20).await.1).await;
+    stage.books.close();
+    choose_and_wait().await.judge(&stage).await.unwrap();
+    before.judge(&stage).await.unwrap();
+    assert!(matches!(between.judge(&stage).await, Err(Error::Gap(..))));
+    assert!(matches!(early.judge(&stage).await, Err(Error::TooEarly(_))));
+}
+
+#[test]
+fn an_archive_that_is_killed_keeps_its_moments_and_names_the_gap() {
+    assert_eq!(failure(restart, 2, None), None);
+}
+
+#[test]
+fn a_hidden_gap_and_a_moment_ahead_of_its_objects_are_caught() {
+    catches(restart, "archive-hides-gaps", &["a raise is lost"]);
+    catches(restart, "archive-records-ahead-of-its-objects", &["is missing"]);
+}
+
+async fn bad_store(seed: u64) {
+    let stage = Stage::start(1).await;
+    let (_, health) = start(&stage, RARELY).await;
+    until_healthy(&health).await;
+    let fault = [&stage.bucket.is_stalled, &stage.bucket.is_full][seed as usize % 2];
+    fault.store(true, Relaxed);
+    let began = now();
+    while health.check().is_ok() {
+        assert!(began.elapsed() < 11 * SECOND, "the health check does not fail");
+        let confirmed = stage.books.len();
+        sleep(SECOND / 4).await;
+        assert!(stage.books.len() > confirmed, "commits wait for the archive");
+    }
+    stage.crash_a_node().await;
+    stage.books.close();
+    fault.store(false, Relaxed);
+    until_healthy(&health).await;
+    sleep(5 * SECOND).await;
+    choose_and_wait().await.judge(&stage).await.unwrap();
+}
+
+#[test]
+fn an_archive_that_falls_behind_is_unhealthy_until_it_has_caught_up_and_commits_go_on() {
+    assert_eq!(failure(bad_store, 2, None), None);
+}
+
+async fn from_afar(_: u64) {
+    let stage = Stage::start(3).await;
+    let (storage, health) = start(&stage, RARELY).await;
+    until_in_sync(&stage, &storage).await;
+    until_healthy(&health).await;
+    stage.books.close();
+    for &mirror in &stage.mirrors {
+        stage.operator.link_to(mirror).set_delay(Delay::micros(40_000, 50_000));
+    }
+    sleep(SECOND).await;
+    baton_simhost::on_observation(|name, _| assert_ne!(name, "logs-paused"));
+    sleep(11 * SECOND).await;
+    assert!(health.check().is_err());
+}
+
+#[test]
+fn an_archive_that_is_too_far_from_the_mirrors_is_unhealthy_and_never_pauses_them() {
+    assert_eq!(failure(from_afar, 1, None), None);
+    catches(from_afar, "archive-pauses-from-afar", &["logs-paused"]);
+}
+
+async fn damage(_: u64) {
+    let stage = Stage::start(1).await;
+    until_blocks_are_stored(&stage).await;
+    until_healthy(&start(&stage, RARELY).await.1).await;
+    sleep(SECOND).await;
+    stage.books.close();
+    stage.nodes.take().iter().for_each(|node| node.machine.kill());
+    sleep(3 * SECOND).await;
+    stage.operator.kill();
+    let verify = async || Backup::open(stage.store.clone()).await?.verify(&|_, _| ()).await;
+    let bucket = &stage.bucket;
+    let stream = bucket.names("/pieces/").await[0].split('/').next().unwrap().to_owned();
+    let runs = format!("{stream}/changes/");
+    for kind in ["/pieces/", &runs, "/blocks/", "/manifest.json", "moments/"] {
+        let name = bucket.names(kind).await.pop().unwrap();
+        let sound = bucket.remove(&name).await;
+        let is_refused = async || {
+            let refusal = verify().await.map_or_else(|error| error.to_string(), |_| String::new());
+            assert!(refusal.contains(&name), "{name} is not named: {refusal}");
+        };
+        // Without its last record, the archive just ends sooner.
+        if kind != "moments/" {
+            is_refused().await;
+        }
+        let mut flipped = sound.clone();
+        flipped[sound.len() / 2] ^= 1;
+        for damaged in [&flipped[..], &sound[..sound.len() - 1], &[]] {
+            bucket.insert(&name, damaged).await;
+            is_refused().await;
+        }
+        bucket.insert(&name, &sound).await;
+        verify().await.unwrap();
+    }
+}
+
+#[test]
+fn an_object_that_is_missing_altered_or_cut_short_is_refused_by_name() {
+    assert_eq!(failure(damage, 1, None), None);
+    catches(damage, "archive-trusts-lengths", &["is not named"]);
+}

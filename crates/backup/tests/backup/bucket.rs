@@ -1,0 +1,92 @@
+//! A store in memory, whose uploads can be slow, stall or fail.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use baton_host::sleep;
+use baton_simhost::random::millis;
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+
+#[derive(Debug, Default)]
+pub struct Bucket {
+    objects: InMemory,
+    pub is_slow: AtomicBool,
+    pub is_stalled: AtomicBool,
+    pub is_full: AtomicBool,
+}
+
+impl Bucket {
+    pub async fn names(&self, containing: &str) -> Vec<String> {
+        let all: Vec<_> = self.list(None).try_collect().await.unwrap();
+        all.iter().map(|it| it.location.to_string()).filter(|it| it.contains(containing)).collect()
+    }
+
+    pub async fn remove(&self, name: &str) -> Vec<u8> {
+        let bytes = self.get(&name.into()).await.unwrap().bytes().await.unwrap();
+        self.delete(&name.into()).await.unwrap();
+        bytes.into()
+    }
+
+    pub async fn insert(&self, name: &str, bytes: &[u8]) {
+        self.objects.put(&name.into(), bytes.to_vec().into()).await.unwrap();
+    }
+}
+
+impl std::fmt::Display for Bucket {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.objects.fmt(f)
+    }
+}
+
+#[async_trait::async_trait]
+impl ObjectStore for Bucket {
+    async fn put_opts(&self, at: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
+        if self.is_slow.load(Relaxed) {
+            sleep(millis(0..400)).await;
+        }
+        while self.is_stalled.load(Relaxed) {
+            sleep(millis(50..100)).await;
+        }
+        if self.is_full.load(Relaxed) {
+            return Err(Error::Generic { store: "bucket", source: "it is full".into() });
+        }
+        self.objects.put_opts(at, bytes, how).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        at: &Path,
+        how: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.objects.put_multipart_opts(at, how).await
+    }
+
+    async fn get_opts(&self, at: &Path, how: GetOptions) -> Result<GetResult> {
+        self.objects.get_opts(at, how).await
+    }
+
+    fn delete_stream(
+        &self,
+        all: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        self.objects.delete_stream(all)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.objects.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.objects.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
+        self.objects.copy_opts(from, to, how).await
+    }
+}
