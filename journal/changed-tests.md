@@ -341,3 +341,12 @@ from random runs, which missed `line-holds-back-a-holder`. The exhaustive check 
 
 Three unit tests had never run on the merged code. `no_aggregate_panics` now counts a percentile's rows first, as the executor does. The model of additions calls the one that is being admitted open.
 The shortcuts' test expected one above a node's own slips, but the field for that was never set, so none was ever made. The field is gone, and the test requires that there is none. An old snapshot thus reads all the history of a row with slips.
+For [the archive](archive.md), and not yet checked by anyone else:
+
+| Test | Change |
+| --- | --- |
+| `tests/cli/bucket.rs` | The mock ignored a listing's delimiter, and now honours it as S3 does. |
+| `sim/src/checks/rules.rs` | Knows the new observation `logs-paused`. |
+| `an_object_that_is_missing_…` (new) | Its first form found no object of blocks to damage. It now waits until some block is stored. |
+| `the_log_that_a_stalled_archive_holds_…` (new) | Its first form required the hold to last through a stall of 5 s, but it lapsed. It now compares the pauses after that stall, and after one of 2 s in which the hold must last. The bound is the same. |
+| `archive-joins-its-base-late` (new) | A store that answers at once hid this planted bug, so it got a story with a slow store. |
