@@ -34,11 +34,17 @@ pub struct Viewpoint {
     pub role: Oid,
     /// Schema names, among which `$user` stands for the role's.
     pub search_path: Vec<String>,
+    /// If not, a statement that policies would bind fails.
+    pub row_security: bool,
 }
 
 impl Default for Viewpoint {
     fn default() -> Self {
-        Self { role: SUPERUSER, search_path: vec!["$user".into(), "public".into()] }
+        Self {
+            role: SUPERUSER,
+            search_path: vec!["$user".into(), "public".into()],
+            row_security: true,
+        }
     }
 }
 
@@ -482,10 +488,10 @@ impl Access {
     }
 
     /// Whether an error may show the session values from this relation, whoever it is acting as.
-    pub fn may_read(&self, relation: &Header) -> bool {
+    pub fn may_read(&self, relation: &Table) -> bool {
         let role = self.viewpoint.borrow().role;
         !self.is_anothers_temporary(relation)
-            && self.directory.borrow().1.allows_on(role, Privileges::SELECT, relation)
+            && self.directory.borrow().1.shows_every_row(role, relation)
     }
 
     /// Puts a table and its schema in an error's fields.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_model::Timestamp;
 use baton_transactions::{SchemaVersion, TableLock, Wait};
-use baton_values::{Oid, Result, RowType};
+use baton_values::{Oid, Result, RowType, sql_error};
 
 use crate::access::NEVER;
 use crate::{Access, Directory, IndexState, Relation, Table, Viewpoint};
@@ -79,6 +79,19 @@ impl Access {
             }
         }
         readable
+    }
+
+    /// Whether the table's policies bind the role. It is an error if they do, and the session has
+    /// asked for all rows or none, as a dump does.
+    pub fn needs_policies(&self, role: Oid, table: &Table) -> Result<bool> {
+        match self.directory().restricts(role, table) {
+            true if !self.viewpoint.borrow().row_security => Err(sql_error!(
+                INSUFFICIENT_PRIVILEGE,
+                "query would be affected by row-level security policy for table \"{}\"",
+                table.name
+            )),
+            restricts => Ok(restricts),
+        }
     }
 
     fn defined_since(&self, table: &Arc<Table>) -> Timestamp {

@@ -233,6 +233,20 @@ pub async fn define_trigger_condition(
     bind::run(Lookups::new(env), bind).await
 }
 
+/// Like [`Expression::define`], for a policy's condition. It checks no privileges.
+pub async fn define_policy(
+    env: &dyn Environment,
+    table: &Arc<Table>,
+    text: &str,
+) -> Result<StoredSql> {
+    let text = baton_syntax::without_parentheses(text)?;
+    let expr = baton_syntax::expression(text)?;
+    let bind = |binder: &mut Binder| {
+        binder.recording(text, |it| it.lone_policy(table, &expr).map(|_| Vec::new()))
+    };
+    bind::run(Lookups::without_privileges(env), bind).await
+}
+
 /// Fails if the condition of one of the table's triggers no longer binds.
 pub async fn check_trigger_conditions(env: &dyn Environment, table: &Arc<Table>) -> Result<()> {
     let bind = |binder: &mut Binder| {

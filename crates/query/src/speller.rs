@@ -38,6 +38,8 @@ pub struct Speller<'a> {
     context: &'a dyn Context,
     sql: &'a StoredSql,
     notes: Notes,
+    /// The table of a policy.
+    own_table: Option<&'a Table>,
 }
 
 /// Text that no longer binds can't be used, so it has no meaning to keep, and needs no notes.
@@ -66,7 +68,7 @@ impl<'a> Speller<'a> {
             }
             false => Notes::default(),
         };
-        Ok(Self { context, sql, notes }.finish(sql.spelling_over(context, table)))
+        Ok(Self { context, sql, notes, own_table: None }.finish(sql.spelling_over(context, table)))
     }
 
     /// A view's query.
@@ -77,7 +79,7 @@ impl<'a> Speller<'a> {
         sql: &'a StoredSql,
     ) -> Result<Self> {
         let notes = Notes::of_query(env, listed, sql);
-        Ok(Self { context, sql, notes: unless_broken(notes)? })
+        Ok(Self { context, sql, notes: unless_broken(notes)?, own_table: None })
     }
 
     /// A statement in a routine's body.
@@ -92,7 +94,28 @@ impl<'a> Speller<'a> {
             context,
             sql,
             notes: unless_broken(Notes::of_statement(env, listed, routine, sql))?,
+            own_table: None,
         })
+    }
+
+    /// A policy's condition, which may have subqueries.
+    pub fn of_policy(
+        env: &dyn Environment,
+        context: &'a dyn Context,
+        listed: &dyn Definitions,
+        sql: &'a StoredSql,
+        table: &'a Table,
+    ) -> Result<Self> {
+        let notes = Notes::of_policy(env, listed, sql, &Arc::new(table.clone()));
+        Ok(Self { context, sql, notes: unless_broken(notes)?, own_table: Some(table) })
+    }
+
+    /// Beside a subquery's items, only the table's name keeps a column from being taken for theirs.
+    fn own_name(&self, mark: &Mark) -> Option<String> {
+        let table = self.own_table?;
+        let name = self.sql.own_name(mark, table)?;
+        let has_rivals = mark.meaning != Meaning::OwnTable && !self.notes.items.is_empty();
+        Some(if has_rivals { format!("{}.{name}", quote_ident(&table.name)) } else { name })
     }
 
     /// Whether a parameter's name might now mean something else, or nothing.
@@ -109,9 +132,10 @@ impl<'a> Speller<'a> {
     /// won't do as an alias. `start` is that of its mark.
     pub fn shares_its_name(&self, start: usize, source: &Source) -> bool {
         let Notes { items, aliased, references, .. } = &self.notes;
-        items.iter().any(|(name, oid)| *name == *source.name && *oid != Some(source.oid))
-            && (!aliased.contains(&start)
-                || references.values().any(|it| it.relation == start && it.has_schema))
+        self.own_table.is_some_and(|table| table.name == source.name)
+            || items.iter().any(|(name, oid)| *name == *source.name && *oid != Some(source.oid))
+                && (!aliased.contains(&start)
+                    || references.values().any(|it| it.relation == start && it.has_schema))
     }
 
     /// `relations` go by the starts of their marks.
@@ -130,7 +154,7 @@ impl<'a> Speller<'a> {
                 }
                 None => recorded.clone(),
             }),
-            _ => None,
+            _ => self.own_name(mark),
         });
         for reference in self.notes.references.values() {
             let Some(Shown { name, schema, .. }) = relations.get(&reference.relation) else {

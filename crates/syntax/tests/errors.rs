@@ -46,7 +46,7 @@ fn what_only_postgresql_has_is_refused_by_its_name() {
             "CREATE AGGREGATE",
         ),
         ("CREATE LOCAL TEMP RECURSIVE VIEW v (n) AS SELECT 1", "CREATE RECURSIVE VIEW"),
-        ("ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ALTER TABLE ... ENABLE ROW LEVEL SECURITY"),
+        ("ALTER TABLE t ENABLE ALWAYS RULE r", "ALTER TABLE ... ENABLE ALWAYS RULE"),
         ("CREATE ROLE r CREATEROLE", "CREATEROLE for a role"),
     ] {
         let error = error(sql);

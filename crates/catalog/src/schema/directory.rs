@@ -75,6 +75,8 @@ pub struct Role {
     pub login: bool,
     pub inherit: bool,
     pub creates_databases: bool,
+    /// `BYPASSRLS`.
+    pub bypasses_policies: bool,
     pub password: Option<ScramVerifier>,
     /// The roles that were granted to this one.
     pub member_of: Vec<Oid>,
@@ -246,6 +248,7 @@ impl Role {
             login: false,
             inherit: true,
             creates_databases: false,
+            bypasses_policies: false,
             password: None,
             member_of: Vec::new(),
         }

@@ -6,6 +6,7 @@ mod directory;
 mod event_trigger;
 mod extension;
 mod part;
+mod policy;
 mod privileges;
 mod routine;
 mod semantics;
@@ -28,6 +29,7 @@ pub use directory::{
 pub use event_trigger::{DdlEvent, EventTrigger};
 pub use extension::{Extension, PLPGSQL_EXTENSION};
 pub use part::{IndexPart, Key, OperatorClass};
+pub use policy::{Policy, PolicyCommand, RowSecurity};
 pub use privileges::{Acl, DefaultPrivileges, ObjectClass, PUBLIC_ROLE, Privileges};
 pub use routine::{Hints, Language, Parallel, Parameter, ParameterMode, Routine, StandardBody};
 pub use semantics::Semantics;
@@ -79,6 +81,8 @@ pub struct View {
     pub mentions_regclass: bool,
     /// As a table's.
     pub triggers: Vec<Trigger>,
+    /// Its query has the rights and the policies of the current role, and not its owner's.
+    pub security_invoker: bool,
 }
 
 impl View {

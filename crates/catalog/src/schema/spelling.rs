@@ -56,14 +56,19 @@ impl Spelling<'_> {
 impl StoredSql {
     /// An expression, with today's names of its table and columns too.
     pub fn spelling_over(&self, context: &dyn Context, table: &Table) -> Spelling<'_> {
+        self.spelling(context, |mark| self.own_name(mark, table))
+    }
+
+    /// Today's name of the expression's table or of its column, if the mark is for one of those.
+    pub fn own_name(&self, mark: &Mark, table: &Table) -> Option<String> {
         let own = self.binding.as_ref().and_then(|binding| binding.own_table.as_ref());
-        self.spelling(context, |mark| match &mark.meaning {
+        match &mark.meaning {
             Meaning::OwnTable => Some(quote_ident(&table.name)),
             Meaning::OwnColumn(at) => {
                 Some(quote_ident(&table.columns[own?.columns[*at].position].name))
             }
             _ => None,
-        })
+        }
     }
 
     /// The text with today's names of its types and functions, and of its constants that have one

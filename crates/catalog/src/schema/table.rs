@@ -7,7 +7,7 @@ use baton_model::Timestamp;
 use baton_transactions::Tree;
 use baton_values::{NO_TYPMOD, Oid, Type, Typmod, Value};
 
-use super::{Collation, Header, IndexPart, Key, Semantics, StoredSql, Trigger};
+use super::{Collation, Header, IndexPart, Key, RowSecurity, Semantics, StoredSql, Trigger};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Table {
@@ -29,6 +29,7 @@ pub struct Table {
     pub disabled_as_parent: Vec<Oid>,
     /// In the order of their names, in which they fire.
     pub triggers: Vec<Trigger>,
+    pub security: RowSecurity,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -104,6 +104,7 @@ impl View {
             disabled_as_child: Vec::new(),
             disabled_as_parent: Vec::new(),
             triggers: self.triggers.clone(),
+            security: super::RowSecurity::default(),
         }
     }
 }

@@ -193,6 +193,7 @@ message! {
         #[prost(message, optional, tag = 6)] password: Option<StoredVerifier>,
         #[prost(uint32, repeated, tag = 7)] member_of: Vec<u32>,
         #[prost(bool, tag = 8)] creates_databases: bool,
+        #[prost(bool, tag = 9)] bypasses_policies: bool,
     }
     StoredVerifier for ScramVerifier {
         #[prost(uint32, tag = 1)] iterations: u32,

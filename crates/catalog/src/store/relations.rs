@@ -11,8 +11,8 @@ use super::routines::StoredTrigger;
 use crate::{
     Binding, Check, Collation, Column, ColumnDefault, Composite, Declared, Deferral, ForeignKey,
     Header, Identity, Implied, Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning,
-    OperatorClass, ReferentialAction, Relation, Semantics, Sequence, Source, SourceColumn,
-    StoredSql, Table, View, VirtualTable,
+    OperatorClass, Policy, PolicyCommand, ReferentialAction, Relation, RowSecurity, Semantics,
+    Sequence, Source, SourceColumn, StoredSql, Table, View, VirtualTable,
 };
 
 #[derive(Clone, prost::Message)]
@@ -65,6 +65,7 @@ impl Stores<Semantics> for u32 {
 codes! {
     Collation { Default = 1, C = 2, Posix = 3, UcsBasic = 4 }
     OperatorClass { Text = 1, Varchar = 2, Bpchar = 3, Jsonb = 4, JsonbPath = 5, Array = 6 }
+    PolicyCommand { All = 0, Select = 1, Insert = 2, Update = 3, Delete = 4 }
     Identity { Always = 0, ByDefault = 1 }
     IndexKind { Plain = 0, Unique = 1, UniqueConstraint = 2, PrimaryKey = 3, Inverted = 4 }
     IndexState { Announced = 0, Building = 1, Ready = 2, Abandoned = 3, Doubted = 4 }
@@ -92,6 +93,22 @@ message! {
         #[prost(uint32, repeated, tag = 9)] disabled_as_child: Vec<u32>,
         #[prost(uint32, repeated, tag = 10)] disabled_as_parent: Vec<u32>,
         #[prost(message, repeated, tag = 11)] triggers: Vec<StoredTrigger>,
+        #[prost(message, required, tag = 12)] security: StoredRowSecurity,
+    }
+    StoredRowSecurity for RowSecurity {
+        #[prost(bool, tag = 1)] is_enabled: bool,
+        #[prost(bool, tag = 2)] is_forced: bool,
+        #[prost(message, repeated, tag = 3)] policies: Vec<StoredPolicy>,
+    }
+    StoredPolicy for Policy {
+        #[prost(uint32, tag = 1)] oid: u32,
+        #[prost(string, tag = 2)] name: String,
+        #[prost(uint32, tag = 3)] command: u32,
+        #[prost(bool, tag = 4)] is_permissive: bool,
+        #[prost(uint32, repeated, tag = 5)] roles: Vec<u32>,
+        #[prost(message, optional, tag = 6)] using: Option<StoredText>,
+        #[prost(message, optional, tag = 7)] check: Option<StoredText>,
+        #[prost(string, optional, tag = 8)] comment: Option<String>,
     }
     StoredView for View {
         #[prost(message, required, tag = 1)] header: StoredHeader,
@@ -100,6 +117,7 @@ message! {
         #[prost(uint32, repeated, tag = 4)] sources: Vec<u32>,
         #[prost(bool, tag = 5)] mentions_regclass: bool,
         #[prost(message, repeated, tag = 6)] triggers: Vec<StoredTrigger>,
+        #[prost(bool, tag = 7)] security_invoker: bool,
     }
     StoredSequence for Sequence {
         #[prost(message, required, tag = 1)] header: StoredHeader,

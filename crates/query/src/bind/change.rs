@@ -62,9 +62,13 @@ impl Binder<'_, '_> {
         }
     }
 
+    pub(super) fn names_any(&self, rows: &[&TableSlots]) -> bool {
+        rows.iter().flat_map(|row| row.all()).any(|slot| self.slots[slot.0].named)
+    }
+
     /// Fails unless the role may select from the table, if the statement reads any of `rows`.
     pub(super) fn require_select(&self, rows: &[&TableSlots]) -> Result<()> {
-        if rows.iter().flat_map(|row| row.all()).any(|slot| self.slots[slot.0].named) {
+        if self.names_any(rows) {
             self.require(Privileges::SELECT, &Relation::Table(rows[0].table.clone()))?;
         }
         Ok(())
@@ -81,7 +85,8 @@ impl Binder<'_, '_> {
             Some((node, item)) => {
                 node.extend(row.all().zip(item.columns.into_iter().map(|it| it.expr)).collect())
             }
-            None => self.scan(&row, alias.as_ref())?,
+            // Its policies depend on whether the rest of the statement reads the row.
+            None => self.scan(&row, alias.as_ref(), Vec::new())?,
         };
         let item = self.target_item(&row, alias.clone(), *span);
         self.add_item(item)?;
@@ -100,7 +105,7 @@ impl Binder<'_, '_> {
 
     /// UPDATE or DELETE.
     pub(super) fn change(&mut self, change: &ast::Change) -> Result<Bound> {
-        let (old, rows) = self.rows_to_change(change)?;
+        let (old, mut rows) = self.rows_to_change(change)?;
         let (assignments, returning) = (change.assignments.as_ref(), &change.returning);
         let mut rules = self.rules(&old.table)?;
         let mut columns = Vec::new();
@@ -115,7 +120,8 @@ impl Binder<'_, '_> {
         self.require_select(&[&old, &rules.row])?;
         let (_, event) = action(assignments.is_some());
         self.add_triggers(&mut rules, event, assignments.as_deref().unwrap_or_default())?;
-        let change = Change { old, rules, assignments, by_key: false, additive: None };
+        let mut change = Change { old, rules, assignments, by_key: false, additive: None };
+        self.secure_change(&mut change, &mut rows)?;
         Ok(Bound { node: rows.then(Operator::Change(Box::new(change))), columns })
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Column, Privileges, Relation, Sequence, Table, View};
+use baton_catalog::{Column, PolicyCommand, Privileges, Relation, Sequence, Table, View};
 use baton_syntax::Name;
 use baton_syntax::ast::{self, Span};
 use baton_values::{Oid, Result, Text, sql_error};
@@ -104,12 +104,18 @@ impl Binder<'_, '_> {
         first
     }
 
-    pub(super) fn scan(&mut self, row: &TableSlots, alias: Option<&Text>) -> Result<Node> {
+    pub(super) fn scan(
+        &mut self,
+        row: &TableSlots,
+        alias: Option<&Text>,
+        policies: Vec<Expr>,
+    ) -> Result<Node> {
         let scan = Scan {
             row: TableSlots { table: self.env.access().readable(&row.table), ..*row },
             alias: alias.map(Text::to_string),
             computed_indexes: self.computed_indexes(row)?,
             wanted: Vec::new(),
+            policies,
             path: None,
         };
         Ok(Node::new(Operator::Scan(Box::new(scan)), []))
@@ -147,7 +153,8 @@ impl Binder<'_, '_> {
             Relation::View(view) => self.view(view)?,
             Relation::Table(table) => {
                 let row = self.table_slots(table);
-                (self.scan(&row, alias.map(|alias| &alias.name))?, table_item(&row, None))
+                let policies = self.visibility(self.role, &row, PolicyCommand::Select)?;
+                (self.scan(&row, alias.map(|alias| &alias.name), policies)?, table_item(&row, None))
             }
         };
         let name = Some(relation.name.as_str().into());
@@ -159,7 +166,8 @@ impl Binder<'_, '_> {
 
     pub(super) fn view(&mut self, view: &Arc<View>) -> Result<(Node, Item)> {
         let first = self.slots.len();
-        let role = std::mem::replace(&mut self.role, view.owner);
+        let within = self.role_within(view);
+        let role = std::mem::replace(&mut self.role, within);
         let bound = self.stored_query(&view.query);
         self.role = role;
         self.views.push(ViewUse { view: view.clone(), role, slots: first..self.slots.len() });

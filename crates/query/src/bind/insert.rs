@@ -91,7 +91,9 @@ impl Binder<'_, '_> {
                 xmax = Some(slot);
             }
         }
-        let insert = Insert { rules, values, on_conflict, xmax, may_batch: false };
+        let has_arbiter = insert.on_conflict.as_ref().is_some_and(|it| it.arbiter.is_some());
+        let mut insert = Insert { rules, values, on_conflict, xmax, may_batch: false };
+        self.secure_insert(&mut insert, has_arbiter)?;
         Ok(Bound { node: node.then(Operator::Insert(Box::new(insert))), columns })
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_catalog::{Privileges, Relation, View};
+use baton_catalog::{PolicyCommand, Privileges, Relation, View};
 use baton_syntax::ast;
 use baton_transactions::{RowLock, Wait};
 use baton_values::meter::spend;
@@ -55,25 +55,26 @@ impl Binder<'_, '_> {
         })
     }
 
-    fn lock_above(&self, mut node: Node, clauses: &[Clause], nullable: bool) -> Result<Node> {
+    fn lock_above(&mut self, mut node: Node, clauses: &[Clause], nullable: bool) -> Result<Node> {
         let mut targets = Vec::new();
         self.find_targets(&mut node, clauses, nullable, &mut targets)?;
         Ok(if targets.is_empty() { node } else { node.then(Operator::Lock(targets)) })
     }
 
     /// Each view on the way to a table needs `UPDATE` from its reader, and the table needs it from
-    /// the owner of the last.
-    fn require_right_to_lock(&self, row: &TableSlots) -> Result<()> {
+    /// the role within the last, which is returned.
+    fn require_right_to_lock(&self, row: &TableSlots) -> Result<Oid> {
         let mut role = self.role;
         for used in self.views.iter().rev().filter(|used| used.slots.contains(&row.first.0)) {
             self.require_of(used.role, Privileges::UPDATE, &Relation::View(used.view.clone()))?;
-            role = used.view.owner;
+            role = self.role_within(&used.view);
         }
         self.require_of(role, Privileges::UPDATE, &Relation::Table(row.table.clone()))
+            .map(|()| role)
     }
 
     fn find_targets(
-        &self,
+        &mut self,
         node: &mut Node,
         clauses: &[Clause],
         nullable: bool,
@@ -81,7 +82,7 @@ impl Binder<'_, '_> {
     ) -> Result<()> {
         let mut descend =
             |input: &mut Node, nullable| self.find_targets(input, clauses, nullable, targets);
-        match (&node.operator, &mut node.inputs[..]) {
+        match (&mut node.operator, &mut node.inputs[..]) {
             (Operator::Scan(scan), _) => {
                 let own =
                     || clauses.iter().filter(|clause| clause.slots.contains(&scan.row.first.0));
@@ -91,7 +92,7 @@ impl Binder<'_, '_> {
                         "FOR UPDATE on the nullable side of an outer join",
                     ));
                 }
-                self.require_right_to_lock(&scan.row)?;
+                let role = self.require_right_to_lock(&scan.row)?;
                 let mut waits = [Wait::NoWait, Wait::SkipLocked].into_iter();
                 let wait = waits.find(|wait| own().any(|clause| clause.wait == *wait));
                 targets.push(LockTarget {
@@ -101,6 +102,11 @@ impl Binder<'_, '_> {
                     wait: wait.unwrap_or_default(),
                     frozen: Vec::new(),
                 });
+                for condition in self.visibility(role, &scan.row, PolicyCommand::Update)? {
+                    if !scan.policies.contains(&condition) {
+                        scan.policies.push(condition);
+                    }
+                }
             }
             (Operator::Join(join), [left, right]) => {
                 descend(left, nullable || join.kind == JoinKind::Full)?;

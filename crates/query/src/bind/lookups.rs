@@ -81,6 +81,7 @@ pub(crate) struct Lookups<'e> {
     /// Those of the routine whose statement this is.
     pub(super) variables: Option<&'e dyn Variables>,
     checks_privileges: bool,
+    pub(super) applies_policies: bool,
     /// Where to look in place of the catalog.
     listed: Option<&'e dyn Definitions>,
     answers: Vec<(Question, Answer)>,
@@ -95,6 +96,7 @@ impl<'e> Lookups<'e> {
             role,
             variables: None,
             checks_privileges: true,
+            applies_policies: true,
             listed: None,
             answers: Vec::new(),
             waiting: None,
@@ -107,7 +109,7 @@ impl<'e> Lookups<'e> {
 
     /// For binding what won't be run.
     pub fn without_privileges(env: &'e dyn Environment) -> Self {
-        Self { checks_privileges: false, ..Self::new(env) }
+        Self { checks_privileges: false, applies_policies: false, ..Self::new(env) }
     }
 
     /// For replaying stored text without taking a lock or waiting.
@@ -116,14 +118,14 @@ impl<'e> Lookups<'e> {
     }
 
     /// For a statement that runs with the rights of the owner of `relation`, and calls it `name`.
-    /// The caller has locked it.
+    /// The caller has locked it. No policy applies, since a foreign key holds for all rows.
     pub fn as_owner(env: &'e dyn Environment, name: &str, relation: Relation) -> Self {
         let answer = |lock| {
             let question = Question::Relation(Sought::Name(Name::unqualified(name)), lock);
             (question, Box::new(relation.clone()) as Answer)
         };
         let answers = [TableLock::RowShare, TableLock::RowExclusive].map(answer).into();
-        Self { role: relation.owner, answers, ..Self::new(env) }
+        Self { role: relation.owner, applies_policies: false, answers, ..Self::new(env) }
     }
 
     fn ask<T: Clone + 'static>(&mut self, question: Question) -> Result<T> {

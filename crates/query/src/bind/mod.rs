@@ -22,6 +22,7 @@ mod lookups;
 mod merging;
 mod order;
 mod overloads;
+mod policies;
 mod query;
 mod routine;
 mod rules;
@@ -76,6 +77,8 @@ pub(crate) struct Binder<'a, 'e> {
     relations: Vec<Relation>,
     /// The views that have been bound, each after those within it.
     views: Vec<lock::ViewUse>,
+    /// The rows whose policies are being bound, outermost first.
+    policy_rows: Vec<crate::plan::TableSlots>,
     /// See [`merging::rerunning_values`].
     rerunning: Vec<crate::plan::Slot>,
     ctes: usize,
@@ -132,6 +135,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             shapes: Vec::new(),
             relations: Vec::new(),
             views: Vec::new(),
+            policy_rows: Vec::new(),
             rerunning: Vec::new(),
             ctes: 0,
             moved_ctes: Vec::new(),

@@ -214,8 +214,9 @@ impl Binder<'_, '_> {
         let in_generated = generated.iter_mut().map(|(_, expr)| expr);
         let in_checks = checks.iter_mut().map(|(_, expr)| expr);
         in_indexes.chain(in_generated).chain(in_checks).for_each(|expr| rebase(expr, &row));
-        let (triggers, run_ahead) = (Vec::new(), false);
-        let rules = Rules { row, generated, checks, computed_indexes, triggers, run_ahead };
+        let (triggers, policies, run_ahead) = Default::default();
+        let rules =
+            Rules { row, generated, checks, computed_indexes, triggers, policies, run_ahead };
         let run_ahead = rules.exprs().any(Expr::may_wait);
         Ok(Rules { run_ahead, ..rules })
     }

@@ -266,6 +266,9 @@ impl Binder<'_, '_> {
             _ => self.item(&names(&parts[..parts.len() - 1]))?.relation,
         };
         self.note_read(output, relation.is_none());
+        if self.is_of_policys_subquery(&output.expr) {
+            return Ok(());
+        }
         // `OLD` and `NEW` keep their names, whatever their table is called.
         let is_of_trigger = self.level().place == super::triggers::CONDITION;
         let recording = self.recorder().expect("it is recording");
@@ -324,6 +327,9 @@ impl Binder<'_, '_> {
     fn note_unnamed(&mut self, columns: &[Output]) {
         for column in columns {
             self.note_read(column, false);
+            if self.is_of_policys_subquery(&column.expr) {
+                continue;
+            }
             let own = self.recorder().and_then(|recording| recording.own_table.as_mut());
             own.zip(source_column(column)).map(|(own, column)| own_column(own, column));
         }

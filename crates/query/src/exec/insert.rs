@@ -138,6 +138,8 @@ impl<'a> Cx<'a> {
         key: &[u8],
         row: &mut Vec<Value>,
     ) -> Result<bool> {
+        // PostgreSQL tests the conditions first, and so shows them a hidden row.
+        writer.require_right_to_update().await?;
         if !self.holds(&update.conditions).await? {
             return Ok(false);
         }

@@ -7,7 +7,7 @@ use baton_values::{Result, SqlError, Value, sql_error, to_text};
 
 use super::triggers::Transition;
 use super::{Cx, eval_immutable};
-use crate::plan::{Rules, identical};
+use crate::plan::{PolicyCheck, Rules, identical};
 use crate::{Environment, TableExpressions};
 
 pub(super) struct Writer<'a> {
@@ -91,6 +91,12 @@ impl<'a> Writer<'a> {
             for (column, value) in &rules.generated {
                 row[*column] = cx.eval_on(value, row).await?;
             }
+            let policies =
+                if old.is_some() { &rules.policies.updated } else { &rules.policies.inserted };
+            if !policies.is_empty() {
+                cx.load(rules.row.all(), row.iter().cloned());
+                self.require_policies(policies, "").await?;
+            }
             self.require_values(row)?;
             for (name, check) in &rules.checks {
                 self.judge(name, &cx.eval_on(check, row).await?, row)?;
@@ -98,6 +104,25 @@ impl<'a> Writer<'a> {
         }
         let rows = Vec::from_iter(old.into_iter().chain(new.as_deref().map(Vec::as_slice)));
         cx.nesting(self.expressions.compute(None, &rows)).await.map(|()| true)
+    }
+
+    /// For the row that an upsert would update, which is in the frame.
+    pub async fn require_right_to_update(&self) -> Result<()> {
+        self.require_policies(&self.rules.policies.conflicting, " (USING expression)").await
+    }
+
+    async fn require_policies(&self, checks: &'a [PolicyCheck], clause: &str) -> Result<()> {
+        for PolicyCheck { name, condition } in checks {
+            if !self.cx.eval(condition).await?.is_true() {
+                let name = name.as_ref().map(|name| format!(" \"{name}\"")).unwrap_or_default();
+                return Err(sql_error!(
+                    INSUFFICIENT_PRIVILEGE,
+                    "new row violates row-level security policy{name}{clause} for table \"{}\"",
+                    self.table.name
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Makes a new row ready to be written. False if a trigger has called that off.

@@ -78,8 +78,16 @@ fn is_built_in(expr: &Expr) -> bool {
 }
 
 fn are_built_in(rules: &Rules) -> bool {
-    let Rules { row: _, generated: _, checks: _, computed_indexes: _, triggers, run_ahead } = rules;
-    triggers.is_empty() && !run_ahead && rules.exprs().all(is_built_in)
+    let Rules {
+        row: _,
+        generated: _,
+        checks: _,
+        computed_indexes: _,
+        triggers,
+        policies,
+        run_ahead,
+    } = rules;
+    triggers.is_empty() && policies.is_empty() && !run_ahead && rules.exprs().all(is_built_in)
 }
 
 /// Exact types convert without loss up this order.

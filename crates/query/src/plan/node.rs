@@ -334,7 +334,12 @@ impl Operator {
     pub fn each_expr(&mut self, visit: &mut dyn FnMut(&mut Expr)) {
         match self {
             Operator::Current(_) | Operator::Virtual { .. } | Operator::Lock(_) => {}
-            Operator::Scan(scan) => scan.path.iter_mut().flat_map(IndexPath::exprs).for_each(visit),
+            Operator::Scan(scan) => scan
+                .path
+                .iter_mut()
+                .flat_map(IndexPath::exprs)
+                .chain(&mut scan.policies)
+                .for_each(visit),
             Operator::Values { rows, .. } | Operator::Combine(Combine { sources: rows, .. }) => {
                 rows.iter_mut().flatten().for_each(visit);
             }
@@ -373,6 +378,7 @@ impl Operator {
             Operator::Insert(insert) => insert.each_expr(visit),
             Operator::Change(change) => {
                 change.assignments.iter_mut().flatten().for_each(|(_, expr)| visit(expr));
+                change.rules.policies.conditions().for_each(visit);
             }
         }
     }

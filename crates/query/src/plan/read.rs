@@ -68,6 +68,8 @@ pub struct Scan {
     pub computed_indexes: Vec<IndexExprs>,
     /// For each column and then the key, whether anything reads it.
     pub wanted: Vec<bool>,
+    /// What row security asks of a row. The planner takes these out: see `planner::secured`.
+    pub policies: Vec<Expr>,
     /// `None` reads the whole table.
     pub path: Option<IndexPath>,
 }

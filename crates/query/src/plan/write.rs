@@ -30,9 +30,39 @@ pub struct Rules {
     pub computed_indexes: Vec<IndexExprs>,
     /// Those that the statement may fire, in order of name for each event.
     pub triggers: Vec<BoundTrigger>,
+    pub policies: WritePolicies,
     /// Something that comes before a row's write may wait, or must run just once. So it can't run
     /// while the row's leaf is pinned (rule 10), and the row is locked in a visit of its own.
     pub run_ahead: bool,
+}
+
+/// What row security asks of the rows that a statement writes. These may have subqueries, so unlike
+/// the other rules they are among their operator's expressions, and read the statement's frame.
+#[derive(Clone, Debug, Default)]
+pub struct WritePolicies {
+    /// Over [`Rules::row`], as is the next.
+    pub inserted: Vec<PolicyCheck>,
+    pub updated: Vec<PolicyCheck>,
+    /// Over [`ConflictUpdate::existing`].
+    pub conflicting: Vec<PolicyCheck>,
+}
+
+#[derive(Clone, Debug)]
+pub struct PolicyCheck {
+    /// That of a restrictive policy.
+    pub name: Option<String>,
+    pub condition: Expr,
+}
+
+impl WritePolicies {
+    pub fn is_empty(&self) -> bool {
+        self.inserted.is_empty() && self.updated.is_empty() && self.conflicting.is_empty()
+    }
+
+    pub(super) fn conditions(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let Self { inserted, updated, conflicting } = self;
+        [inserted, updated, conflicting].into_iter().flatten().map(|check| &mut check.condition)
+    }
 }
 
 /// A trigger, for one of its events.
@@ -119,7 +149,7 @@ impl Rules {
 
 impl Insert {
     pub(super) fn each_expr(&mut self, visit: &mut dyn FnMut(&mut Expr)) {
-        self.values.iter_mut().for_each(&mut *visit);
+        self.values.iter_mut().chain(self.rules.policies.conditions()).for_each(&mut *visit);
         if let Some(OnConflict { update: Some(update), .. }) = &mut self.on_conflict {
             let assigned = update.assignments.iter_mut().map(|(_, expr)| expr);
             assigned.chain(&mut update.conditions).for_each(visit);

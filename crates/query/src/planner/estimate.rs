@@ -1,7 +1,7 @@
 //! Estimates how many rows a tree gives and what they cost. A table without statistics is taken to be large.
 
 use super::known::{Known, Size};
-use super::{Goal, path, push};
+use super::{Goal, path, push, secured};
 use crate::plan::*;
 
 pub(super) const TABLE_ROWS: f64 = 100_000.0;
@@ -75,6 +75,11 @@ pub(super) fn estimate(known: &Known, node: &Node, conditions: Vec<Expr>, goal: 
         }
         Operator::Virtual { .. } | Operator::CteScan(_) => fixed(OTHER_ROWS),
         Operator::Scan(scan) => {
+            let mut conditions = std::borrow::Cow::from(&conditions);
+            if !scan.policies.is_empty() {
+                conditions.to_mut().retain(|it| secured::may_narrow(scan, it));
+                conditions.to_mut().extend_from_slice(&scan.policies);
+            }
             let one = path::choose(known, scan, &conditions, goal).estimate;
             let either = path::alternatives(known, scan, &conditions).map(|(_, either)| either);
             let best = either.filter(|either| either.total(goal) < one.total(goal)).unwrap_or(one);

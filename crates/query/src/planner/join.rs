@@ -91,7 +91,7 @@ impl Input {
                 false => probe.cost >= TABLE_ROWS * OPEN_RANGE_SHARE,
             };
         let is_adaptive = outer.rows >= MIN_ADAPTIVE_ROWS
-            && matches!(self.node.operator, Operator::Scan(_))
+            && matches!(&self.node.operator, Operator::Scan(scan) if scan.policies.is_empty())
             && !self.conditions.iter().chain(links).any(|it| it.may_wait() || it.is_volatile());
         let values = || self.alone.rows * (2 + self.node.row_slots().len()) as f64;
         let may_loop = is_cheap && !self.is_volatile;

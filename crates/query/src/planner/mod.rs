@@ -26,6 +26,7 @@ mod prune;
 mod push;
 mod recheck;
 mod rescan;
+mod secured;
 mod share;
 mod term;
 mod unread;
@@ -93,6 +94,10 @@ pub(crate) fn plan(context: &dyn Context, known: &mut Known, plan: &mut Plan) ->
         let mut planner = Planner { known, subqueries: inner, joined, earlier, slots };
         *node = planner.plan(node.take(), Vec::new(), &goal).node;
     }
+    assert!(
+        !plan.has(|it| matches!(it, Operator::Scan(scan) if !scan.policies.is_empty())),
+        "the executor would pass over a scan's policies"
+    );
     unread::drop_served_columns(plan);
     let mut sets = 0;
     plan.each_expr(&mut |expr| fold::fix_sets(expr, &mut sets));
@@ -151,6 +156,9 @@ impl Planner<'_> {
                 let mut all = std::mem::take(own);
                 all.extend(conditions);
                 return self.plan(node.inputs.swap_remove(0), all, goal);
+            }
+            Operator::Scan(scan) if !scan.policies.is_empty() => {
+                return self.plan_secured(node, conditions, goal);
             }
             Operator::Scan(_) => return self.plan_scan(node, conditions, goal),
             Operator::Join(_) => return self.plan_join(node, conditions, goal),

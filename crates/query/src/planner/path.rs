@@ -15,7 +15,7 @@ const MAX_ALTERNATIVES: usize = 8;
 pub(super) struct Choice {
     path: Option<IndexPath>,
     /// The positions of the conditions that the path makes sure of.
-    served: Vec<usize>,
+    pub served: Vec<usize>,
     /// It names its rows by a whole unique key.
     is_exact: bool,
     pub estimate: Estimate,

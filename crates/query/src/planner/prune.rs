@@ -79,6 +79,10 @@ impl Pruner<'_> {
         }
         match &mut node.operator {
             Operator::Scan(scan) => {
+                for mut policy in std::mem::take(&mut scan.policies) {
+                    self.expr(&mut policy)?;
+                    policy.split_into(&mut scan.policies);
+                }
                 scan.wanted = scan.row.all().map(|slot| self.is_read[slot.0]).collect();
                 for expr in scan.computed_indexes.iter_mut().flat_map(IndexExprs::exprs) {
                     fold(self.context, expr)?;

@@ -56,6 +56,11 @@ pub(crate) async fn run(client: &mut Link<'_>, env: &Rc<Environment>, copy: &Cop
     env.require_right_to_change(table, "COPY FROM")?;
     let _in_use = env.frames.using(table.oid);
     env.access.require(env.access.role(), Privileges::INSERT, &relation)?;
+    if env.access.needs_policies(env.access.role(), table)? {
+        let error =
+            sql_error!(FEATURE_NOT_SUPPORTED, "COPY FROM not supported with row-level security");
+        return Err(error.with_hint("Use INSERT statements instead.").into());
+    }
     let names: Vec<_> = columns.iter().map(|&at| table.columns[at].name.as_str()).collect();
     let options = Options::new(&copy.options, &names, true)?;
     let condition = match &copy.condition {

@@ -196,6 +196,14 @@ impl Draft<'_> {
             TableChange::SwitchTriggers(which, enabled) => {
                 Box::pin(self.switch_triggers(which, *enabled)).await
             }
+            TableChange::EnableRowSecurity(is_on) => {
+                self.table.security.is_enabled = *is_on;
+                Ok(())
+            }
+            TableChange::ForceRowSecurity(is_on) => {
+                self.table.security.is_forced = *is_on;
+                Ok(())
+            }
             TableChange::Tune => Ok(()),
         }
     }
@@ -264,6 +272,7 @@ impl Draft<'_> {
                 format!("trigger {} on table {}", trigger.name, self.table.header.name),
             )?;
         }
+        dropping.policies(env, &mut self.table, |it| it.reads(oid, at))?;
         self.table.checks.retain(|it| !names_column(&it.expression, &it.columns_used, at));
         self.drop_foreign_keys(|key| key.columns.contains(&at)).await?;
         let needs_it = |index: &&Index| {

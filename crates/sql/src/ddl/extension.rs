@@ -2,8 +2,8 @@
 //! of its functions. Whoever changes one has seized that entry.
 
 use baton_catalog::{
-    Extension, Header, Hints, Language, ObjectClass, Parallel, Parameter, ParameterMode, Routine,
-    SUPERUSER,
+    Database, Extension, Header, Hints, Language, ObjectClass, Parallel, Parameter, ParameterMode,
+    Privileges, Routine, SUPERUSER,
 };
 use baton_syntax::code::{ExtensionChange, ExtensionCommand};
 use baton_transactions::Sight;
@@ -82,7 +82,18 @@ async fn create(
         return taken();
     }
     let source = available(name, version)?;
-    env.require_superuser(&format!("create extension \"{name}\""))?;
+    if !crate::system::is_trusted(source) {
+        env.require_superuser(&format!("create extension \"{name}\""))?;
+    }
+    // It has no script to run, and its functions belong to the first superuser.
+    let directory = access.directory();
+    let may_create =
+        |it: &Database| directory.allows(access.role(), Privileges::CREATE, it.owner, &it.acl);
+    if !directory.own_database().is_some_and(may_create) {
+        let error =
+            sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied to create extension \"{name}\"");
+        return Err(error.with_hint("It takes the CREATE privilege on the current database."));
+    }
     let schema = creation_schema(env, schema).await?;
     access.lock_directory().await?;
     if exists() {

@@ -21,6 +21,7 @@ mod grant;
 mod index;
 mod like;
 mod naming;
+mod policy;
 mod refill;
 mod rename;
 mod reservable;
@@ -175,6 +176,9 @@ async fn alter(
         }
         (Alteration::Sequence(options), Named::Relation(Relation::Sequence(sequence))) => {
             sequence::alter(env, &sequence, options).await
+        }
+        (&Alteration::SecurityInvoker(security_invoker), Named::Relation(Relation::View(view))) => {
+            env.access.save(baton_catalog::View { security_invoker, ..(*view).clone() }).await
         }
         (how, named) => rename::relation(env, named, how).await,
     }

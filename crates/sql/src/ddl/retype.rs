@@ -87,6 +87,14 @@ impl Draft<'_> {
                     "cannot alter type of a column used by a view, a trigger or a generated column";
                 return Err(sql_error!(FEATURE_NOT_SUPPORTED, "{message}"));
             }
+            let oid = self.table.oid;
+            let needs_it = |it: &baton_catalog::Relation| super::policy::needs_column(it, oid, *at);
+            if self.table.security.policies.iter().any(|it| it.reads(oid, *at))
+                || !super::relations_where(self.env, needs_it).await?.is_empty()
+            {
+                let message = "cannot alter type of a column used in a policy definition";
+                return Err(sql_error!(FEATURE_NOT_SUPPORTED, "{message}"));
+            }
             self.retype_column(retype).await?;
             if !retype.keeps_values {
                 refill.conversions.push((*at, retype.transform.clone()));

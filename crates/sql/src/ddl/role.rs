@@ -115,6 +115,7 @@ async fn set_options(env: &Env, oid: Oid, name: &str, options: &[RoleOption]) ->
                 RoleOption::Superuser(on) => role.superuser = on,
                 RoleOption::Login(on) => role.login = on,
                 RoleOption::Inherit(on) => role.inherit = on,
+                RoleOption::BypassPolicies(on) => role.bypasses_policies = on,
                 RoleOption::CreateDatabases(on) => role.creates_databases = on,
                 RoleOption::Password(_) | RoleOption::InRoles(_) => {}
             }
@@ -218,6 +219,7 @@ async fn is_needed_in(access: &Access, role: Oid) -> Result<bool> {
         || directory.extensions.iter().any(|extension| extension.owner == role)
         || directory.event_triggers.iter().any(|trigger| trigger.owner == role)
         || directory.domains.iter().any(|domain| domain.owner == role || domain.refers_to(role))
+        || listed.relations.iter().flat_map(|it| it.policies()).any(|it| it.roles.contains(&role))
         || listed
             .relations
             .iter()

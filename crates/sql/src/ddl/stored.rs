@@ -153,7 +153,8 @@ pub(crate) fn stored_sql(relation: &Relation) -> Vec<&StoredSql> {
             let defaults = table.columns.iter().filter_map(Column::expression);
             let keys = table.indexes.iter().flat_map(Index::expressions);
             let checks = table.checks.iter().map(|check| &check.expression);
-            defaults.chain(keys).chain(checks).chain(conditions).collect()
+            let policies = table.security.policies.iter().flat_map(|it| it.expressions());
+            defaults.chain(keys).chain(checks).chain(conditions).chain(policies).collect()
         }
         Relation::View(view) => conditions.chain([&view.query]).collect(),
         Relation::Sequence(_) | Relation::Virtual(_) | Relation::Composite(_) => Vec::new(),

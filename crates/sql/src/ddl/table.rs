@@ -41,6 +41,7 @@ pub(super) async fn create(env: &Env, create: &CreateTable, call: Call<'_>) -> R
         disabled_as_child,
         disabled_as_parent,
         triggers: Vec::new(),
+        security: baton_catalog::RowSecurity::default(),
     };
     env.access.create(table.clone()).await?;
     super::require_own_type_name(env, &table).await?;

@@ -27,6 +27,7 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
         sources: plan.prepared.relations().iter().map(|source| source.oid).collect(),
         mentions_regclass: plan.names_relations,
         triggers: Vec::new(),
+        security_invoker: create.security_invoker,
     };
     if !binds(env, &view).await? {
         return Err(SqlError::unsupported("storing this query as a view"));

@@ -206,6 +206,7 @@ impl Values {
                 let path = read_name_list(value, ',').unwrap_or_default();
                 Arc::make_mut(&mut self.viewpoint).search_path = path;
             }
+            "row_security" => Arc::make_mut(&mut self.viewpoint).row_security = value == "on",
             "session_authorization" => self.put("role", "none", directory)?,
             "role" => {
                 let (me, role) = (self.session_role, (value != "none").then(role).transpose()?);

@@ -233,7 +233,9 @@ impl Source<'_> {
         let directory = self.env.access.directory();
         let may_use = |schema| self.env.access.require_on_schema(schema, Privileges::USAGE).is_ok();
         let table = self.describe_tree(out, tree).filter(|it| {
-            self.may_any(Privileges::SELECT, it) && directory.schema(it.schema).is_some_and(may_use)
+            self.may_any(Privileges::SELECT, it)
+                && !directory.restricts(self.env.access.role(), it)
+                && directory.schema(it.schema).is_some_and(may_use)
         });
         let Some((table, columns)) =
             table.and_then(|it| Some((it, it.clustered()?.key_columns()?)))

@@ -106,6 +106,10 @@ impl Source<'_> {
             }
             self.needs(out, ("pg_proc", routine.oid, 0), routine.objects().chain([routine.schema]));
         }
+        for (table, policy) in self.each_policy() {
+            depends(out, ("pg_policy", policy.oid, 0), whole(table.oid), "a");
+            self.needs(out, ("pg_policy", policy.oid, 0), policy.objects());
+        }
         for (relation, trigger) in self.each_trigger() {
             let object = ("pg_trigger", trigger.oid, 0);
             let in_condition = trigger.condition.iter().flat_map(StoredSql::objects);

@@ -86,6 +86,7 @@ impl Source<'_> {
             row!(out, oid = role.oid, rolname = &role.name, rolsuper = role.superuser);
             set!(out, rolinherit = role.inherit, rolcanlogin = role.login);
             set!(out, rolcreaterole = role.superuser, rolcreatedb = role.creates_databases);
+            set!(out, rolbypassrls = role.bypasses_policies);
             match out.name() {
                 "pg_authid" => {
                     set!(out, rolpassword = role.password.as_ref().map(crate::password::spell))
@@ -101,6 +102,7 @@ impl Source<'_> {
             set!(
                 out,
                 usecreatedb = role.creates_databases,
+                usebypassrls = role.bypasses_policies,
                 useconfig = self.own_settings(role.oid)
             );
         }
@@ -161,6 +163,7 @@ impl Source<'_> {
                 _ => add("pg_class", relation.oid, 0, &relation.comment),
             }
             relation.triggers().iter().for_each(|it| add("pg_trigger", it.oid, 0, &it.comment));
+            relation.policies().iter().for_each(|it| add("pg_policy", it.oid, 0, &it.comment));
             relation.indexes().iter().for_each(|it| add("pg_class", it.oid, 0, &it.comment));
             if let Relation::Table(table) = relation {
                 for (_, oid) in table.constraints() {

@@ -6,6 +6,11 @@ use baton_values::{EXTENSIONS, Extension};
 use super::Source;
 use super::table::{Output, row, set};
 
+/// Whether a role that is no superuser may install it.
+pub(crate) fn is_trusted(extension: &Extension) -> bool {
+    extension.name != "pg_stat_statements"
+}
+
 impl Source<'_> {
     pub(super) fn extensions(&self, out: &mut Output) {
         for it in self.names.directory.all_extensions() {
@@ -35,7 +40,7 @@ impl Source<'_> {
                 );
             } else {
                 set!(out, version = it.version, installed = is_installed, relocatable = !is_fixed);
-                set!(out, schema = is_fixed.then_some("pg_catalog"));
+                set!(out, schema = is_fixed.then_some("pg_catalog"), trusted = is_trusted(it));
             }
         }
     }

@@ -66,6 +66,8 @@ declare_functions! {
     pg_database_size(Name) -> Int8, Volatile;
 
     acldefault(Char, Oid) -> Array(AclItem.oid()), Stable;
+    row_security_active(Text) -> Bool, Stable;
+    row_security_active(Oid) -> Bool, Stable;
     has_table_privilege(Text, Text) -> Bool, Stable;
     has_table_privilege(Oid, Text) -> Bool, Stable;
     has_table_privilege(Name, Text, Text) -> Bool, Stable;
@@ -233,6 +235,7 @@ impl Source<'_> {
                 Some(name) => name.into(),
                 None => format!("unknown (OID={})", oid()).into(),
             },
+            "row_security_active" => self.row_security_active(&args[0])?.into(),
             "pg_get_expr" if pretty => args[0].clone(),
             "pg_get_expr" => definitions::enclosed(text()).into(),
             "pg_get_indexdef" => {

@@ -27,7 +27,7 @@ pub(super) struct Lookup {
 struct Maps {
     /// In the order of their OIDs.
     relations: Vec<Relation>,
-    /// For each relation, index, constraint, trigger and row type, its relation.
+    /// For each relation, index, constraint, trigger, policy and row type, its relation.
     owners: HashMap<Oid, Oid>,
     /// Each relation and index, by schema and name.
     by_name: HashMap<Oid, HashMap<String, Oid>>,
@@ -46,6 +46,7 @@ impl Maps {
                 by_name.entry(relation.schema).or_default().insert(name.clone(), oid);
             }
             owners.extend(relation.triggers().iter().map(|trigger| (trigger.oid, owner)));
+            owners.extend(relation.policies().iter().map(|policy| (policy.oid, owner)));
             if has_row_type(relation) {
                 let row_type = Type::Composite(owner).oid();
                 owners.extend([(row_type, owner), (row_type + 1, owner)]);

@@ -17,6 +17,7 @@ mod listing;
 mod lookup;
 mod names;
 mod page;
+mod policies;
 mod privileges;
 mod recoveries;
 mod relations;
@@ -38,6 +39,7 @@ use baton_values::{
     Context, EnumType, IntervalStyle, Oid, Result, SqlError, TimeZone, Type, Value,
 };
 pub(crate) use blockers::Blockers;
+pub(crate) use extensions::is_trusted;
 pub(crate) use functions::{FUNCTIONS, call};
 use futures::stream::{LocalBoxStream, iter, once};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -201,6 +203,8 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "pg_enum" => source.enum_labels(out),
         "pg_proc" => source.routines(key, out),
         "pg_trigger" => source.triggers(out),
+        "pg_policy" => source.policies(out).await?,
+        "pg_policies" => source.policy_summaries(out).await?,
         "pg_event_trigger" => source.event_triggers(out),
         "pg_operator" => built_ins::operators(out),
         "pg_cast" => built_ins::casts(out),

@@ -73,6 +73,8 @@ impl Source<'_> {
                         relhasindex = !table.indexes.is_empty()
                     );
                     set!(out, relhastriggers = has_triggers(table));
+                    set!(out, relrowsecurity = table.security.is_enabled);
+                    set!(out, relforcerowsecurity = table.security.is_forced);
                     if let Ok(at) = surveys.binary_search_by_key(oid, |survey| survey.table)
                         && surveys[at].is_of(table)
                     {
@@ -84,6 +86,7 @@ impl Source<'_> {
                     out,
                     relkind = "v",
                     relhasrules = true,
+                    reloptions = view.security_invoker.then(|| array(["security_invoker=true"])),
                     relhastriggers = !view.triggers.is_empty()
                 ),
                 Relation::Sequence(_) => set!(out, relkind = "S", relfilenode = *oid),
@@ -297,6 +300,10 @@ impl Source<'_> {
             row!(out, schemaname = self.names.schema(relation.schema), tablename = &relation.name);
             set!(out, tableowner = self.names.role(relation.owner), hastriggers = has_triggers);
             set!(out, hasindexes = !relation.indexes().is_empty());
+            set!(
+                out,
+                rowsecurity = matches!(relation, Relation::Table(it) if it.security.is_enabled)
+            );
         }
     }
 

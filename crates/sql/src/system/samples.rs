@@ -13,14 +13,13 @@ pub(super) fn float4(number: f64) -> f64 {
 }
 
 impl Source<'_> {
-    /// They quote rows, and so are shown only to those who may read the table.
+    /// They quote rows, and so are shown only to those who may read them all.
     pub(super) async fn column_statistics(&self, out: &mut Output) -> Result<()> {
         let access = &self.env.access;
-        for listed in
-            self.scope.iter().filter(|it| matches!(it, Relation::Table(_)) && access.may_read(it))
-        {
+        let is_readable = |it: &Relation| matches!(it, Relation::Table(it) if access.may_read(it));
+        for listed in self.scope.iter().filter(|it| is_readable(it)) {
             let locked = access.by_oid(listed.oid, TableLock::AccessShare, Wait::Block).await?;
-            let Some(Relation::Table(table)) = &locked else { continue };
+            let Some(Relation::Table(table)) = &locked.filter(is_readable) else { continue };
             let Some(statistics) = access.statistics(table).await? else { continue };
             for (at, column) in table.live_columns() {
                 let Some(found) = statistics.column(table, at) else { continue };

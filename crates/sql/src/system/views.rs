@@ -44,7 +44,7 @@ impl Source<'_> {
         Ok(Some(text + "END"))
     }
 
-    fn spelled(&self, sql: &StoredSql, speller: &Speller) -> String {
+    pub(super) fn spelled(&self, sql: &StoredSql, speller: &Speller) -> String {
         let relations = sql.marks().iter().filter_map(|Mark { bytes, meaning }| {
             let Meaning::Relation(source) = meaning else { return None };
             Some((bytes.start, self.shown(sql, speller, bytes.start, source)?))

@@ -45,6 +45,7 @@ mod protocol;
 mod query_limits;
 mod rechecks;
 mod roles;
+mod row_security;
 mod scripts;
 mod shared_check;
 mod shared_locks;

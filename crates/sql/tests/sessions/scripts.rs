@@ -188,6 +188,8 @@ scripts!(
     rights_to_see,
     roles,
     routine_definitions,
+    row_security,
+    row_security_definitions,
     sequences,
     settings,
     shown_as_declared,

@@ -26,6 +26,13 @@ impl UtilityOption {
     }
 }
 
+fn boolean_option(name: &str, text: &str) -> Result<bool> {
+    let value = parse_text(&NoSession, Type::Bool, text).map_err(|_| {
+        sql_error!(INVALID_PARAMETER_VALUE, "invalid value for boolean option \"{name}\": {text}")
+    })?;
+    Ok(value == Value::Bool(true))
+}
+
 impl Parser<'_> {
     /// Empty if no list comes next.
     pub(super) fn utility_options(&mut self) -> Result<Vec<UtilityOption>> {
@@ -113,19 +120,30 @@ impl Parser<'_> {
                     return invalid(format!("parameter \"{name}\" specified more than once"));
                 }
                 ("reservable", None) => reservable = Some(!is_reset),
-                ("reservable", Some(text)) => match parse_text(&NoSession, Type::Bool, &text) {
-                    Ok(value) => reservable = Some(value == Value::Bool(true)),
-                    Err(_) => {
-                        return invalid(format!(
-                            "invalid value for boolean option \"{name}\": {text}"
-                        ));
-                    }
-                },
+                ("reservable", Some(text)) => reservable = Some(boolean_option(&name, &text)?),
                 ("n_distinct" | "n_distinct_inherited", _) => {}
                 _ => return invalid(format!("unrecognized parameter \"{name}\"")),
             }
         }
         Ok(reservable)
+    }
+
+    /// `(name [= value])` of a view. Returns the value of `security_invoker`, which is the only one.
+    pub(super) fn view_options(&mut self) -> Result<bool> {
+        let one = |this: &mut Self| {
+            let name = this.label()?;
+            if name != "security_invoker" {
+                return this.unsupported(format_args!("the option \"{name}\" of a view"));
+            }
+            this.after("=", Self::value)?.map_or(Ok(true), |text| boolean_option(&name, &text))
+        };
+        match self.list_in_parens(one)?[..] {
+            [value] => Ok(value),
+            _ => Err(sql_error!(
+                INVALID_PARAMETER_VALUE,
+                "parameter \"security_invoker\" specified more than once"
+            )),
+        }
     }
 
     /// `COLLATE`, of which only the names of the one collation are taken.

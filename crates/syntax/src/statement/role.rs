@@ -14,6 +14,7 @@ pub enum RoleOption {
     Login(bool),
     Inherit(bool),
     CreateDatabases(bool),
+    BypassPolicies(bool),
     Password(Option<String>),
     InRoles(Vec<String>),
 }
@@ -84,13 +85,14 @@ impl Parser<'_> {
                 ("NOINHERIT", RoleOption::Inherit(false)),
                 ("CREATEDB", RoleOption::CreateDatabases(true)),
                 ("NOCREATEDB", RoleOption::CreateDatabases(false)),
+                ("BYPASSRLS", RoleOption::BypassPolicies(true)),
+                ("NOBYPASSRLS", RoleOption::BypassPolicies(false)),
                 ("PASSWORD NULL", RoleOption::Password(None)),
             ]);
-            let lacking = ["NOCREATEROLE", "NOREPLICATION", "NOBYPASSRLS"];
+            let lacking = ["NOCREATEROLE", "NOREPLICATION"];
             // A superuser has these anyway, and `pg_dumpall` lists them.
             let is_superuser = options.iter().any(|it| matches!(it, RoleOption::Superuser(true)));
-            let implied =
-                ["CREATEROLE", "REPLICATION", "BYPASSRLS"].into_iter().filter(|_| is_superuser);
+            let implied = ["CREATEROLE", "REPLICATION"].into_iter().filter(|_| is_superuser);
             if let Some(flag) = flag {
                 options.push(flag);
             } else if self.take("PASSWORD") || self.take("ENCRYPTED PASSWORD") {
@@ -98,7 +100,7 @@ impl Parser<'_> {
             } else if self.take("IN ROLE") || self.take("IN GROUP") {
                 options.push(RoleOption::InRoles(self.list(Self::role)?));
             } else if !lacking.into_iter().chain(implied).any(|power| self.take(power)) {
-                const OTHERS: &str = "ADD USER,ADMIN,BYPASSRLS,CONNECTION LIMIT,CREATEROLE,\
+                const OTHERS: &str = "ADD USER,ADMIN,CONNECTION LIMIT,CREATEROLE,\
                     DROP USER,REPLICATION,ROLE,SYSID,UNENCRYPTED PASSWORD,\
                     USER,VALID UNTIL";
                 if let Some(clause) = OTHERS.split(',').find(|clause| self.at(clause)) {

@@ -105,6 +105,7 @@ pub enum Alteration {
     Fields(Vec<super::code::FieldChange>),
     Sequence(Vec<SequenceOption>),
     Role(Vec<RoleOption>),
+    SecurityInvoker(bool),
     /// `beside` is another label, and whether the new one goes after it.
     AddLabel {
         label: String,
@@ -143,6 +144,7 @@ pub struct IndexItem {
 pub struct CreateView {
     pub name: Name,
     pub replace: bool,
+    pub security_invoker: bool,
     pub columns: Vec<String>,
     pub query: Query,
     pub text: String,
@@ -196,7 +198,7 @@ impl Parser<'_> {
         const OTHERS: &str = "ACCESS METHOD,AGGREGATE,CAST,COLLATION,CONSTRAINT,\
             CONVERSION,DEFAULT CONVERSION,\
             FOREIGN DATA WRAPPER,FOREIGN TABLE,LANGUAGE,LARGE OBJECT,MATERIALIZED VIEW,\
-            OPERATOR CLASS,OPERATOR FAMILY,OPERATOR,OWNED,POLICY,PROCEDURAL LANGUAGE,\
+            OPERATOR CLASS,OPERATOR FAMILY,OPERATOR,OWNED,PROCEDURAL LANGUAGE,\
             PUBLICATION,RECURSIVE VIEW,RULE,SERVER,STATISTICS,SUBSCRIPTION,SYSTEM,\
             TABLESPACE,TEXT SEARCH CONFIGURATION,TEXT SEARCH DICTIONARY,TEXT SEARCH PARSER,\
             TEXT SEARCH TEMPLATE,TRANSFORM,TRUSTED,ASSERTION,USER MAPPING FOR,\
@@ -285,9 +287,7 @@ impl Parser<'_> {
 
     fn create_view(&mut self, replace: bool) -> Result<Ddl> {
         let (name, columns) = (self.name()?, self.optional_columns()?);
-        if self.at("WITH") {
-            return self.unsupported("an option of a view");
-        }
+        let security_invoker = self.take("WITH") && self.view_options()?;
         self.expect("AS")?;
         let (mut query, text) = self.with_text(|this| this.plannable(Self::query))?;
         if super::take_into(&mut query.tree).is_some() {
@@ -296,7 +296,7 @@ impl Parser<'_> {
         if self.at("WITH") {
             return self.unsupported("WITH CHECK OPTION");
         }
-        Ok(Ddl::CreateView(CreateView { name, replace, columns, query, text }))
+        Ok(Ddl::CreateView(CreateView { name, replace, security_invoker, columns, query, text }))
     }
 
     fn create_index(&mut self, unique: bool) -> Result<Ddl> {
@@ -438,6 +438,10 @@ impl Parser<'_> {
                 Kind::Table => Alteration::Table(self.list(Self::table_change)?),
                 Kind::Sequence if let Some(first) = self.sequence_option()? => {
                     Alteration::Sequence([vec![first], self.sequence_options()?].concat())
+                }
+                Kind::View if self.take("SET") => Alteration::SecurityInvoker(self.view_options()?),
+                Kind::View if self.take("RESET") => {
+                    self.view_options().map(|_| Alteration::SecurityInvoker(false))?
                 }
                 Kind::Role => Alteration::Role(self.role_options()?),
                 Kind::Type if self.take("ADD VALUE") => self.add_label()?,

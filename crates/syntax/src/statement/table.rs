@@ -109,6 +109,8 @@ pub enum TableChange {
         to: String,
     },
     SwitchTriggers(Triggers, Enabled),
+    EnableRowSecurity(bool),
+    ForceRowSecurity(bool),
     /// A change of tuning that Baton doesn't have, and that changes no result.
     Tune,
 }
@@ -379,6 +381,14 @@ impl Parser<'_> {
     }
 
     pub(super) fn table_change(&mut self) -> Result<TableChange> {
+        let enabling = [("ENABLE ROW LEVEL SECURITY", true), ("DISABLE ROW LEVEL SECURITY", false)];
+        if let Some(is_on) = self.choose(&enabling) {
+            return Ok(TableChange::EnableRowSecurity(is_on));
+        }
+        let forcing = [("FORCE ROW LEVEL SECURITY", true), ("NO FORCE ROW LEVEL SECURITY", false)];
+        if let Some(is_on) = self.choose(&forcing) {
+            return Ok(TableChange::ForceRowSecurity(is_on));
+        }
         if self.take("ADD") {
             if let Some(constraint) = self.table_constraint()? {
                 return Ok(TableChange::AddConstraint(constraint));

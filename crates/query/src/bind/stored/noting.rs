@@ -35,6 +35,17 @@ impl Notes {
         Binder::new(&mut lookups).take_notes(sql, |it| it.statement(&query, &[]))
     }
 
+    pub fn of_policy(
+        env: &dyn Environment,
+        listed: &dyn Definitions,
+        sql: &StoredSql,
+        table: &Arc<Table>,
+    ) -> Result<Self> {
+        let expr = baton_syntax::expression(&sql.text)?;
+        Binder::new(&mut Lookups::among(env, listed))
+            .take_notes(sql, |it| it.lone_policy(table, &expr))
+    }
+
     pub fn of_expression(
         env: &dyn Environment,
         listed: &dyn Definitions,

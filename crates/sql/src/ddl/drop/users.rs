@@ -1,14 +1,14 @@
 //! Drops what needs a type or a routine, or has some object as a constant, as `nextval` has its
-//! sequence: columns, defaults, checks, indexes, triggers, views, routines and domains.
+//! sequence: columns, defaults, checks, indexes, triggers, policies, views, routines and domains.
 
 use baton_catalog::{
-    Column, ColumnDefault, Domain, OrSqlError, Relation, Routine, StoredSql, Table, Trigger,
+    Column, ColumnDefault, Domain, OrSqlError, Policy, Relation, Routine, StoredSql, Table, Trigger,
 };
 use baton_transactions::Wait;
 use baton_values::{Oid, Result};
 
 use super::{Dropping, LOCK};
-use crate::ddl::{Draft, Env, routine, stored, types};
+use crate::ddl::{Draft, Env, policy, routine, stored, types};
 
 fn draws(column: &Column, object: Oid) -> bool {
     matches!(column.default, Some(ColumnDefault::Sequence { sequence, .. }) if sequence == object)
@@ -22,13 +22,35 @@ fn trigger_needs(trigger: &Trigger, object: Oid) -> bool {
     trigger.function == object || trigger.condition.iter().any(|it| it.objects().contains(&object))
 }
 
+fn policy_needs(policy: &Policy, object: Oid) -> bool {
+    policy.objects().any(|it| it == object)
+}
+
 impl Dropping {
+    /// Takes the policies that pass a test out of a definition, which the caller saves.
+    pub fn policies(
+        &self,
+        env: &Env,
+        table: &mut Table,
+        depends: impl Fn(&Policy) -> bool,
+    ) -> Result<()> {
+        let Table { header, security, .. } = table;
+        security.policies.extract_if(.., |it| depends(it)).try_for_each(|policy| {
+            self.allow_unlisted(
+                env,
+                header.oid,
+                format!("policy {} on table {}", policy.name, header.name),
+            )
+        })
+    }
+
     /// The caller has locked the object, so that it gets no new users.
     pub(super) async fn users_of(&self, env: &Env, object: Oid) -> Result<()> {
         let uses = |it: &Relation| {
             it.row_columns().into_iter().flatten().any(|it| draws(it, object) || is_of(it, object))
                 || it.triggers().iter().any(|trigger| trigger.function == object)
                 || it.oid != object && stored::refers_to(it, object)
+                || it.oid != object && it.policies().iter().any(|it| policy_needs(it, object))
         };
         for user in self.dependents(env, object, uses).await? {
             Box::pin(self.parts_of_relation(env, user.oid, object)).await?;
@@ -44,9 +66,16 @@ impl Dropping {
         Ok(())
     }
 
-    /// Drops the views and routines that need a column of a locked relation.
+    /// Drops the views, routines and other tables' policies that need a column of a locked relation.
     pub async fn users_of_column(&self, env: &Env, relation: Oid, at: usize) -> Result<()> {
         self.views(env, relation, |view| view.query.reads(relation, at)).await?;
+        for bearer in
+            self.dependents(env, relation, |it| policy::needs_column(it, relation, at)).await?
+        {
+            let mut table = Table::clone(&*env.access.table(bearer.oid, LOCK).await?);
+            self.policies(env, &mut table, |it| it.reads(relation, at))?;
+            env.access.save(table).await?;
+        }
         let needs = |it: &Routine| it.statements().iter().any(|sql| sql.reads(relation, at));
         for user in self.candidates(env, relation).await?.routines.iter().filter(|it| needs(it)) {
             Box::pin(self.dependent_routine(env, user.oid, needs)).await?;
@@ -134,6 +163,7 @@ impl Dropping {
             self.allow_unlisted(env, table.oid, format!("{part} of table {}", table.name))
         };
         let mut draft = Draft::of(env, table);
+        self.policies(env, &mut draft.table, |it| policy_needs(it, object))?;
         for at in 0..table.columns.len() {
             let column = &draft.table.columns[at];
             let (name, in_default) = (&column.name, column.expression().is_some_and(refers));

@@ -203,6 +203,9 @@ impl Lister<'_> {
         for index in relation.indexes() {
             self.add(("pg_class", index.oid, 0), "index", Some(schema), &[&index.name]);
         }
+        for policy in relation.policies() {
+            self.add_part(("pg_policy", policy.oid, 0), "policy", schema, [name, &policy.name]);
+        }
         for trigger in relation.triggers() {
             self.add_part(("pg_trigger", trigger.oid, 0), "trigger", schema, [name, &trigger.name]);
         }

@@ -78,6 +78,11 @@ fn subject(ddl: &Ddl) -> Option<Named<'_>> {
         Ddl::Comment { target: CommentTarget::Constraint(_, name), .. } => ("constraint", name),
         Ddl::Code(Code::CreateRoutine(create)) => (WHOLE, &create.name.name),
         Ddl::Code(Code::AlterRoutine(signature, _)) => (WHOLE, &signature.name.name),
+        Ddl::Code(Code::Policy(policy)) => match &policy.action {
+            code::PolicyAction::Drop { .. } => return None,
+            code::PolicyAction::Rename(to) => ("policy", to),
+            _ => ("policy", &policy.name),
+        },
         Ddl::Code(Code::CreateTrigger(create)) => ("trigger", &create.name),
         Ddl::Code(Code::AlterDomain(_, DomainChange::RenameCheck { to, .. })) => ("constraint", to),
         Ddl::Code(Code::AlterDomain(name, _)) => (WHOLE, &name.name),
@@ -108,6 +113,7 @@ fn originals(ddl: &Ddl) -> Vec<Named<'_>> {
         Ddl::Drop { names, .. } | Ddl::Code(Code::DropDomains { names, .. }) => {
             names.iter().map(whole).collect()
         }
+        Ddl::Code(Code::Policy(policy)) => vec![("policy", &policy.name)],
         Ddl::DropIndexConcurrently { name, .. } => vec![whole(name)],
         Ddl::Alter { alteration: Alteration::Table(changes), .. } => {
             changes.iter().filter_map(of_table).collect()

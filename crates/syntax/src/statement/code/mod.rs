@@ -1,8 +1,9 @@
-//! The statements that define and run users' code: routines, triggers, domains, composite types
-//! and extensions.
+//! The statements that define and run users' code: routines, triggers, policies, domains,
+//! composite types and extensions.
 
 mod event_trigger;
 mod extension;
+mod policy;
 mod routine;
 mod trigger;
 mod types;
@@ -13,6 +14,7 @@ pub use baton_catalog::Timing;
 pub use baton_values::Volatility;
 pub use event_trigger::{EventTriggerChange, EventTriggerCommand};
 pub use extension::{ExtensionChange, ExtensionCommand};
+pub use policy::{PolicyAction, PolicyClauses, PolicyStatement};
 pub use routine::{
     Argument, ArgumentMode, Body, CreateRoutine, Returns, RoutineKind, RoutineOption, Signature,
 };
@@ -52,6 +54,7 @@ pub enum Code {
         cascade: bool,
     },
     Extension(ExtensionCommand),
+    Policy(PolicyStatement),
     EventTrigger(EventTriggerCommand),
     Comment(Object, Option<String>),
 }
@@ -88,6 +91,7 @@ impl Code {
             Code::DropDomains { .. } => ("DROP", "DOMAIN"),
             Code::Extension(command) => return command.tag().to_owned(),
             Code::EventTrigger(command) => return command.tag().to_owned(),
+            Code::Policy(statement) => return statement.action.tag().to_owned(),
             Code::Comment(..) => return "COMMENT".to_owned(),
         };
         format!("{verb} {noun}")
@@ -102,6 +106,9 @@ impl Parser<'_> {
         }
         if let Some(command) = self.event_trigger_command()? {
             return Ok(Some(Code::EventTrigger(command)));
+        }
+        if let Some(statement) = self.policy_statement()? {
+            return Ok(Some(Code::Policy(statement)));
         }
         let names_object = |this: &Self, ahead| {
             let word = this.peek(ahead).bare();

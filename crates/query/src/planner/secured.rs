@@ -1,0 +1,71 @@
+//! Plans the scan of a table that has policies, so that no condition can tell of a hidden row.
+//!
+//! A function could keep its argument, and even a division tells by failing. So the scan is planned
+//! with its policies and only those of the statement's conditions that can do no such thing. The
+//! others are put above the finished plan, which nothing reorders.
+
+use baton_values::Type;
+
+use super::estimate::estimate;
+use super::{Goal, Planned, Planner, path};
+use crate::plan::*;
+
+/// Whether computing it can neither fail nor have an effect.
+fn is_inert(expr: &Expr) -> bool {
+    use Type::{Bpchar, Int2, Int4, Int8, Name, Numeric, Text, Varchar};
+    !expr.any(&mut |part| match &part.kind {
+        // Records of different shapes fail to compare, but only if their first fields are equal.
+        _ if part.ty.element().unwrap_or(part.ty).is_row() => true,
+        Kind::Const(_) | Kind::Param(_) | Kind::Slot(_) | Kind::Subject | Kind::Element => false,
+        Kind::Apply(Op::Cast(cast), _) => !matches!(
+            (cast.from, cast.to),
+            (Int2, Int4)
+                | (Int2 | Int4, Int8)
+                | (Int2 | Int4 | Int8, Numeric)
+                | (Varchar | Bpchar | Name, Text)
+        ),
+        Kind::Apply(Op::Compare(_) | Op::InSet { .. } | Op::Quantified { .. }, _) => false,
+        Kind::Apply(Op::And | Op::Or | Op::Not | Op::IsNull | Op::Is(_), _) => false,
+        _ => true,
+    })
+}
+
+/// Whether it only compares the row with values that an index would compute before it reads any.
+fn is_plain_comparison(row: &TableSlots, condition: &Expr) -> bool {
+    let is_fixed = |it: &Expr| !it.reads(|slot| row.position(slot).is_some()) && !it.is_volatile();
+    matches!(&condition.kind,
+        Kind::Apply(Op::Compare(_) | Op::InSet { .. } | Op::Quantified { .. }, args)
+            if args.iter().all(|it| is_inert(it) || is_fixed(it)))
+}
+
+/// Whether a condition may help to choose an index.
+pub(super) fn may_narrow(scan: &Scan, condition: &Expr) -> bool {
+    scan.policies.is_empty() || is_inert(condition) || is_plain_comparison(&scan.row, condition)
+}
+
+impl Planner<'_> {
+    pub(super) fn plan_secured(
+        &mut self,
+        mut node: Node,
+        conditions: Vec<Expr>,
+        goal: &Goal,
+    ) -> Planned {
+        let Operator::Scan(scan) = &mut node.operator else { unreachable!("called on a scan") };
+        let (narrowing, others): (Vec<_>, Vec<_>) =
+            conditions.into_iter().partition(|it| may_narrow(scan, it));
+        let (mut early, mut late) = (std::mem::take(&mut scan.policies), Vec::new());
+        let served =
+            path::choose(self.known, scan, &[&narrowing[..], &early].concat(), goal).served;
+        for (at, condition) in narrowing.into_iter().enumerate() {
+            match is_inert(&condition) || served.contains(&at) {
+                true => early.push(condition),
+                false => late.push(condition),
+            }
+        }
+        late.extend(others);
+        let mut rows = estimate(self.known, &node, early.clone(), goal);
+        let visible = self.plan_scan(node, early, goal);
+        rows.is_ordered = visible.is_ordered;
+        self.filter_with_semi_joins(visible.node, late, rows, goal)
+    }
+}

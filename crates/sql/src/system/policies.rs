@@ -1,0 +1,62 @@
+//! `pg_policy` and `pg_policies`.
+
+use baton_catalog::{Policy, PolicyCommand, StoredSql, Table};
+use baton_query::Speller;
+use baton_values::{Result, Value};
+
+use super::Source;
+use super::definitions::enclosed;
+use super::table::{Output, array, row, set};
+
+impl Source<'_> {
+    pub(super) fn each_policy(&self) -> impl Iterator<Item = (&Table, &Policy)> {
+        self.each_table().flat_map(|it| it.security.policies.iter().map(move |policy| (it, policy)))
+    }
+
+    pub(super) async fn policies(&self, out: &mut Output) -> Result<()> {
+        for (table, policy) in self.each_policy() {
+            let command = match policy.command {
+                PolicyCommand::All => "*",
+                PolicyCommand::Select => "r",
+                PolicyCommand::Insert => "a",
+                PolicyCommand::Update => "w",
+                PolicyCommand::Delete => "d",
+            };
+            let [using, check] = self.policy_texts(table, policy).await?;
+            row!(out, oid = policy.oid, polname = &policy.name, polrelid = table.oid);
+            set!(out, polcmd = command, polpermissive = policy.is_permissive);
+            set!(out, polroles = array(policy.roles.iter().copied()));
+            set!(out, polqual = using, polwithcheck = check);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn policy_summaries(&self, out: &mut Output) -> Result<()> {
+        for (table, policy) in self.each_policy() {
+            let roles = policy.roles.iter().map(|it| self.names.role(*it).unwrap_or("public"));
+            let kind = if policy.is_permissive { "PERMISSIVE" } else { "RESTRICTIVE" };
+            let [using, check] =
+                self.policy_texts(table, policy).await?.map(|it| it.as_deref().map(enclosed));
+            row!(out, schemaname = self.names.schema(table.schema), tablename = &table.name);
+            set!(out, policyname = &policy.name, permissive = kind, cmd = policy.command.word());
+            set!(out, roles = array(std::collections::BTreeSet::from_iter(roles)));
+            set!(out, qual = using, with_check = check);
+        }
+        Ok(())
+    }
+
+    async fn policy_texts(&self, table: &Table, policy: &Policy) -> Result<[Option<String>; 2]> {
+        baton_query::end_long_turn().await;
+        let text = |sql: &StoredSql| {
+            Speller::of_policy(self.env, self, self.listing, sql, table)
+                .map(|it| self.spelled(sql, &it))
+        };
+        let [using, check] = [&policy.using, &policy.check].map(|it| it.as_ref().map(text));
+        Ok([using.transpose()?, check.transpose()?])
+    }
+
+    pub(super) fn row_security_active(&self, table: &Value) -> Result<bool> {
+        let (access, table) = (&self.env.access, self.listing.table(self.relation_given(table)?));
+        Ok(table.is_some_and(|table| access.directory().restricts(access.role(), table)))
+    }
+}

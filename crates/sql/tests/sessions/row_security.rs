@@ -1,0 +1,143 @@
+//! Policies where sessions meet: after a wait, across nodes, in errands and in the views of waits.
+
+use crate::across_nodes::with_two;
+use crate::harness::*;
+
+const ACCOUNTS: &str = "
+    CREATE TABLE accounts (id int PRIMARY KEY, tenant text, balance int);
+    INSERT INTO accounts VALUES (1, 'a', 1), (2, 'b', 1);
+    CREATE ROLE clerk; GRANT ALL ON accounts TO clerk;
+    ALTER TABLE accounts ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY own ON accounts USING (tenant = current_setting('app.tenant'))";
+const AS_A: &str = "SET ROLE clerk; SET app.tenant = a";
+
+#[test]
+fn a_row_that_is_hidden_during_a_wait_is_passed_over() {
+    with_two(1, async |_, owner, clerk| {
+        owner.run(ACCOUNTS).await;
+        owner.run("CREATE TABLE mine AS SELECT 'a' AS name; GRANT ALL ON mine TO clerk").await;
+        clerk.run(AS_A).await;
+        for policy in [
+            "tenant = 'a'",
+            "tenant = current_setting('app.tenant')",
+            "tenant IN (TABLE mine)",
+            "EXISTS (SELECT FROM mine WHERE name = tenant)",
+        ] {
+            owner.run(&format!("ALTER POLICY own ON accounts USING ({policy})")).await;
+            for (sql, answer) in [
+                ("UPDATE accounts SET tenant = 'a' WHERE id = 1", "UPDATE 0"),
+                ("UPDATE accounts SET balance = 1 / balance", "UPDATE 0"),
+                ("DELETE FROM accounts WHERE id = 1 AND 1 / balance = 1", "DELETE 0"),
+                ("DELETE FROM accounts USING mine WHERE length(name) / balance = 1", "DELETE 0"),
+                ("SELECT * FROM accounts WHERE id = 1 FOR UPDATE", "SELECT 0"),
+                ("SELECT * FROM accounts WHERE 1 / balance = 1 FOR SHARE", "SELECT 0"),
+                (
+                    "INSERT INTO accounts AS a VALUES (1, 'a', 1) ON CONFLICT (id) \
+                     DO UPDATE SET tenant = 'a' WHERE 1 / a.balance = 1",
+                    "ERROR:  42501",
+                ),
+            ] {
+                owner.run("UPDATE accounts SET tenant = 'a', balance = 1 WHERE id = 1").await;
+                owner
+                    .run("BEGIN; UPDATE accounts SET tenant = 'b', balance = 0 WHERE id = 1")
+                    .await;
+                clerk.start_waiting(sql).await;
+                owner.run("COMMIT").await;
+                assert_eq!(clerk.answer().await, answer, "{sql} under {policy}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_prepared_statement_obeys_what_another_node_has_changed() {
+    with_two(2, async |_, owner, clerk| {
+        owner.run(ACCOUNTS).await;
+        clerk.run(AS_A).await;
+        clerk.run("PREPARE ids AS SELECT array_agg(id ORDER BY id) FROM accounts").await;
+        for (change, ids) in [
+            ("CREATE ROLE staff", "{1}"),
+            ("ALTER POLICY own ON accounts USING (id = 2)", "{2}"),
+            ("ALTER POLICY own ON accounts TO staff", "NULL"),
+            ("GRANT staff TO clerk", "{2}"),
+            ("ALTER ROLE clerk BYPASSRLS", "{1,2}"),
+            ("ALTER ROLE clerk NOBYPASSRLS", "{2}"),
+            ("ALTER TABLE accounts OWNER TO staff", "{1,2}"),
+            ("ALTER TABLE accounts FORCE ROW LEVEL SECURITY", "{2}"),
+            ("DROP POLICY own ON accounts", "NULL"),
+        ] {
+            owner.run(change).await;
+            assert_eq!(clerk.ask("EXECUTE ids").await, format!("{ids}, SELECT 1"), "{change}");
+        }
+    });
+}
+
+#[test]
+fn errands_and_additions_keep_to_their_own_tenants_rows() {
+    for (is_reservable, check) in [(false, "balance > 0"), (true, "balance > 0"), (true, "true")] {
+        with_two(3, async move |nodes, owner, _| {
+            owner.run(ACCOUNTS).await;
+            owner
+                .run(&format!(
+                    "ALTER TABLE accounts ALTER balance SET (reservable = {is_reservable});
+                     CREATE ROLE fixed; GRANT ALL ON accounts TO fixed;
+                     ALTER POLICY own ON accounts TO clerk WITH CHECK ({check});
+                     CREATE POLICY b ON accounts TO fixed USING (tenant = 'b') WITH CHECK ({check})"
+            ))
+                .await;
+            let mut sessions = Vec::new();
+            for who in [AS_A, "SET ROLE clerk; SET app.tenant = b", "SET ROLE fixed"] {
+                for node in nodes {
+                    let mut session = node.connect().await;
+                    session.run(who).await;
+                    sessions.push(session);
+                }
+            }
+            let pay = || {
+                pipeline(&[
+                    "UPDATE accounts SET balance = balance + 1 WHERE id = 1",
+                    "UPDATE accounts SET balance = balance + 1 WHERE id = 2",
+                ])
+            };
+            make_hot(&mut sessions, pay).await;
+            owner.run("UPDATE accounts SET balance = 0").await;
+            let before = errands_committed();
+            for at in (0..9).cycle().take(90) {
+                sessions[at].send(pay());
+                let tags = if at < 3 { "UPDATE 1, UPDATE 0" } else { "UPDATE 0, UPDATE 1" };
+                assert_eq!(sessions[at].answer().await, tags);
+            }
+            assert!(errands_committed() > before, "nothing was shipped");
+            let balances = owner.ask("SELECT balance FROM accounts ORDER BY id").await;
+            assert_eq!(balances, "30, 60, SELECT 2");
+        });
+    }
+}
+
+#[test]
+fn an_addition_to_a_reservable_column_is_checked() {
+    with_session(async |session| {
+        session.run(ACCOUNTS).await;
+        session.run("ALTER TABLE accounts ALTER balance SET (reservable)").await;
+        session.run("ALTER POLICY own ON accounts USING (true) WITH CHECK (balance < 3)").await;
+        session.run(AS_A).await;
+        let add = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
+        assert_eq!(session.ask(add).await, "UPDATE 1");
+        assert_eq!(session.ask(add).await, "ERROR:  42501");
+        assert_eq!(session.ask("COPY accounts FROM STDIN").await, "ERROR:  0A000");
+    });
+}
+
+#[test]
+fn the_key_of_a_wait_is_kept_from_a_role_that_policies_bind() {
+    with_two(4, async |nodes, holder, waiter| {
+        holder.run(ACCOUNTS).await;
+        holder.run("BEGIN; DELETE FROM accounts WHERE id = 2").await;
+        waiter.start_waiting("DELETE FROM accounts WHERE id = 2").await;
+        let (mut watcher, keys) = (nodes[2].connect().await, "SELECT key FROM baton_lock_waits");
+        watcher.run("ALTER ROLE clerk BYPASSRLS; SET ROLE clerk").await;
+        assert_eq!(watcher.ask(keys).await, "2, SELECT 1");
+        watcher.run("RESET ROLE; ALTER ROLE clerk NOBYPASSRLS; SET ROLE clerk").await;
+        assert_eq!(watcher.ask(keys).await, "NULL, SELECT 1");
+    });
+}
