@@ -75,6 +75,11 @@ pub async fn prepare(
     prepare_with(Lookups::new(env), statement, parameters).await
 }
 
+/// For the query of a new view, which is not to be run: it has no policies.
+pub async fn prepare_for_view(env: &dyn Environment, query: &Query) -> Result<Prepared> {
+    prepare_with(Lookups::without_policies(env), query, &[]).await
+}
+
 pub(crate) async fn prepare_with(
     lookups: Lookups<'_>,
     statement: &Query,

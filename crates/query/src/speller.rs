@@ -164,6 +164,13 @@ impl<'a> Speller<'a> {
             let parts: Vec<_> = schema.chain([name]).map(|part| quote_ident(part)).collect();
             spelling.replace(reference.bytes.clone(), parts.join("."));
         }
+        for bytes in &self.notes.own_references {
+            let is_marked =
+                self.sql.marks().binary_search_by_key(&bytes.start, |it| it.bytes.start).is_ok();
+            if let Some(table) = self.own_table.filter(|_| !is_marked) {
+                spelling.replace(bytes.clone(), quote_ident(&table.name));
+            }
+        }
         for (bytes, alias) in self.notes.join_aliases.values() {
             spelling.replace(bytes.clone(), alias.clone());
         }

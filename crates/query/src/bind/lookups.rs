@@ -107,9 +107,13 @@ impl<'e> Lookups<'e> {
         Self { variables: Some(variables), ..self }
     }
 
+    pub fn without_policies(env: &'e dyn Environment) -> Self {
+        Self { applies_policies: false, ..Self::new(env) }
+    }
+
     /// For binding what won't be run.
     pub fn without_privileges(env: &'e dyn Environment) -> Self {
-        Self { checks_privileges: false, applies_policies: false, ..Self::new(env) }
+        Self { checks_privileges: false, ..Self::without_policies(env) }
     }
 
     /// For replaying stored text without taking a lock or waiting.
@@ -125,7 +129,7 @@ impl<'e> Lookups<'e> {
             (question, Box::new(relation.clone()) as Answer)
         };
         let answers = [TableLock::RowShare, TableLock::RowExclusive].map(answer).into();
-        Self { role: relation.owner, applies_policies: false, answers, ..Self::new(env) }
+        Self { role: relation.owner, answers, ..Self::without_policies(env) }
     }
 
     fn ask<T: Clone + 'static>(&mut self, question: Question) -> Result<T> {

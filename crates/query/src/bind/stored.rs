@@ -397,6 +397,13 @@ impl Binder<'_, '_> {
 
     /// How this query could name a column of one of its items, if it could.
     fn reference_to(&mut self, column: &Output) -> Option<StarColumn> {
+        // A policy's own table can have no alias, so it goes by the names that it has now.
+        if let Some(row) = self.policy_rows.last()
+            && let Some(at) = column.expr.as_slot().and_then(|slot| row.position(slot))
+        {
+            let (table, name) = (row.table.name.as_str(), row.table.columns[at].name.as_str());
+            return Some(StarColumn { item: Some((table.into(), None)), name: name.into() });
+        }
         let is_it = |found: Option<&Output>| found.is_some_and(|found| found.expr == column.expr);
         let level = self.levels.len() - 1;
         let name = Some(column.name.clone()).filter(|name| name != "?column?")?;

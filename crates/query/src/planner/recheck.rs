@@ -29,6 +29,9 @@ fn rebuild(node: &Node, is_optional: bool) -> Node {
         Node::new(Operator::Current(node.row_slots()), []).filter(Vec::from_iter(present))
     };
     crate::with_stack(|| match &node.operator {
+        Operator::Scan(scan) if baton_host::planted!("policies-forgotten-after-a-wait") => {
+            fixed(Some(scan.row.key()))
+        }
         Operator::Scan(scan) => fixed(Some(scan.row.key())).filter(scan.policies.clone()),
         Operator::Derived(derived) => fixed(derived.run),
         Operator::Current(_)

@@ -63,6 +63,9 @@ impl Planner<'_> {
             }
         }
         late.extend(others);
+        if baton_host::planted!("condition-runs-before-policies") {
+            early.append(&mut late);
+        }
         let mut rows = estimate(self.known, &node, early.clone(), goal);
         let visible = self.plan_scan(node, early, goal);
         rows.is_ordered = visible.is_ordered;

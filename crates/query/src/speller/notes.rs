@@ -15,6 +15,8 @@ use crate::bind::StringOperand;
 /// given by the start of its mark.
 #[derive(Default)]
 pub(crate) struct Notes {
+    /// Where a policy names its own table.
+    pub own_references: Vec<Range<usize>>,
     /// The name of each item in `FROM`, and its relation if it is one.
     pub items: Vec<(Text, Option<Oid>)>,
     /// The relations that have an alias.

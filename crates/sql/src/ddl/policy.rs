@@ -34,7 +34,7 @@ pub(super) async fn run(env: &Env, statement: &PolicyStatement) -> Result<()> {
         (&PolicyAction::Create { is_permissive, command, ref clauses }, _) => {
             let mut policy = Policy {
                 oid: env.access.new_oid_in(table.oid).await?,
-                name: free(name)?,
+                name: name.clone(),
                 command,
                 is_permissive,
                 roles: vec![PUBLIC_ROLE],
@@ -43,6 +43,7 @@ pub(super) async fn run(env: &Env, statement: &PolicyStatement) -> Result<()> {
                 comment: None,
             };
             set_clauses(env, &table, &mut policy, clauses).await?;
+            free(name)?;
             policies.push(policy);
         }
         (_, None) => {

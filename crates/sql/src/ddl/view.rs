@@ -15,7 +15,7 @@ use super::{
 use crate::runner::Plan;
 
 pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
-    let plan = Plan::without_parameters(env, &create.query).await?;
+    let plan = Plan::for_view(env, &create.query).await?;
     if plan.prepared.writes() {
         return Err(SqlError::unsupported("a view that locks or changes rows"));
     }

@@ -119,9 +119,17 @@ impl Plan {
         query: &Query,
         types: &[Option<Type>],
     ) -> Result<Arc<Self>> {
-        let plan = Plan::new(env, query, types).await?;
-        match plan.prepared.parameters().len() {
-            count if count == types.len() => Ok(plan),
+        Self::make(env, query, types).await?.taking_only(types.len())
+    }
+
+    /// It describes a new view's query, and must not be run.
+    pub async fn for_view(env: &Environment, query: &Query) -> Result<Arc<Self>> {
+        Self::record(env, query, || baton_query::prepare_for_view(env, query)).await?.taking_only(0)
+    }
+
+    fn taking_only(self, parameters: usize) -> Result<Arc<Self>> {
+        match self.prepared.parameters().len() {
+            count if count == parameters => Ok(Arc::new(self)),
             count => Err(sql_error!(UNDEFINED_PARAMETER, "there is no parameter ${count}")),
         }
     }

@@ -19,6 +19,7 @@ pub fn enclosed(sql: &str) -> String {
     use Expr::*;
     match baton_syntax::expression(sql) {
         Ok(Literal(_) | Column(_) | Call(_) | Cast(..) | Nested(_) | Array(_)) => sql.into(),
+        Ok(Subquery(baton_syntax::ast::SubqueryKind::Scalar, _)) => sql.into(),
         _ => format!("({sql})"),
     }
 }

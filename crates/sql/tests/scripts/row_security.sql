@@ -68,7 +68,10 @@ SELECT owners(), row_security_active('account');
 -- => 4|t
 COPY account TO STDOUT;
 -- => ERROR:  42501
+CREATE VIEW restored AS TABLE account;
 RESET row_security;
+SELECT count(*) FROM restored;
+-- => 2
 EXECUTE ids;
 -- => {1,2}|2|4
 SET ROLE rs_bob;

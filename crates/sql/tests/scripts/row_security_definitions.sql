@@ -84,7 +84,8 @@ RESET ROLE;
 DROP POLICY q ON t;
 
 -- A policy keeps its meaning, and so does the text that is shown for it.
-CREATE POLICY p ON t USING (EXISTS (SELECT * FROM member WHERE member.tenant = t.tenant AND who = current_user AND id > 0));
+CREATE POLICY p ON t USING (EXISTS (SELECT * FROM member WHERE member.tenant = t.tenant AND who = current_user AND id > 0)
+  AND to_jsonb(t.*) ? 'id' AND t.tableoid > 0 AND (SELECT own.tenant FROM (SELECT t.*) own) = 'b');
 ALTER TABLE member ADD id int DEFAULT 0;
 ALTER TABLE member RENAME who TO whom;
 ALTER TABLE member RENAME TO staff;

@@ -1,6 +1,6 @@
 //! Policies where sessions meet: after a wait, across nodes, in errands and in the views of waits.
 
-use crate::across_nodes::with_two;
+use crate::across_nodes::{PLANTED, with_two};
 use crate::harness::*;
 
 const ACCOUNTS: &str = "
@@ -47,6 +47,32 @@ fn a_row_that_is_hidden_during_a_wait_is_passed_over() {
             }
         }
     });
+}
+
+#[test]
+#[should_panic = "UPDATE 1"]
+fn a_recheck_without_policies_is_noticed() {
+    PLANTED.set(Some("policies-forgotten-after-a-wait"));
+    a_row_that_is_hidden_during_a_wait_is_passed_over();
+}
+
+#[test]
+fn a_key_finds_its_row_before_the_policies_and_other_conditions_follow_them() {
+    with_two(5, async |_, owner, clerk| {
+        owner.run(ACCOUNTS).await;
+        clerk.run(AS_A).await;
+        let probe = "SELECT FROM accounts WHERE id = length(current_user) - 3 AND tenant::int = 0";
+        assert_eq!(clerk.ask(probe).await, "SELECT 0");
+        let plan = clerk.ask(&format!("EXPLAIN {probe}")).await;
+        assert!(plan.contains("Index Cond: (id = "), "{plan}");
+    });
+}
+
+#[test]
+#[should_panic = "22P02"]
+fn a_condition_that_meets_a_hidden_row_is_noticed() {
+    PLANTED.set(Some("condition-runs-before-policies"));
+    a_key_finds_its_row_before_the_policies_and_other_conditions_follow_them();
 }
 
 #[test]

@@ -117,11 +117,17 @@ impl Binder<'_, '_> {
 
     /// Notes `table` or `schema.table`, if that names a relation.
     pub(in crate::bind) fn note_reference(&mut self, parts: &[ast::Ident]) {
-        if self.is_noting()
-            && let Some(relation) = self.item(&names(parts)).ok().and_then(|it| self.written_at(it))
-            && let Some(notes) = self.notes()
-        {
-            let bytes = parts[0].span.through(parts[parts.len() - 1].span).bytes();
+        if !self.is_noting() {
+            return;
+        }
+        let Ok(item) = self.item(&names(parts)) else { return };
+        let is_own = self.policy_rows.last().is_some_and(|row| row.range() == item.slots);
+        let (relation, bytes) =
+            (self.written_at(item), parts[0].span.through(parts[parts.len() - 1].span).bytes());
+        let notes = self.notes().expect("it is noting");
+        if is_own {
+            notes.own_references.push(bytes);
+        } else if let Some(relation) = relation {
             let has_schema = parts.len() > 1;
             notes.references.insert(bytes.start, Reference { bytes, relation, has_schema });
         }

@@ -205,7 +205,7 @@ pub fn commands(env: &Env, ddl: &Ddl, old: &[Object], new: &[Object]) -> Vec<Vec
         let names = [
             Some(tag),
             Some(it.kind),
-            it.schema.as_deref().filter(|_| it.kind != "trigger"),
+            it.schema.as_deref().filter(|_| !matches!(it.kind, "trigger" | "policy")),
             Some(&it.identity),
         ];
         [
