@@ -104,3 +104,4 @@ Each file is one design decision: the problem, what was tried, and why the desig
 - [GIN](gin.md)
 - [Six real applications](real-applications.md)
 - [Counting statements](counting-statements.md)
+- [Row security](row-security.md)

@@ -30,7 +30,6 @@ An errand now computes each such call anew, and that cost is not measured. Keepi
 
 ## Leads
 
-- A database's owner can't install `pgcrypto` or `uuid-ossp`, though PostgreSQL allows it and `pg_available_extension_versions` calls them trusted.
 - A bare `VACUUM FULL` still waits for other sessions' temporary tables, since it promises to purge all tables.
 - `CREATE VIEW` needs the right to read its tables, which PostgreSQL asks only when the view is used.
 - Not tried: a concurrent build whose snapshot grows too old or that needs several rounds, and `DROP DATABASE` during a sample.

@@ -402,7 +402,8 @@ impl Binder<'_, '_> {
             && let Some(at) = column.expr.as_slot().and_then(|slot| row.position(slot))
         {
             let (table, name) = (row.table.name.as_str(), row.table.columns[at].name.as_str());
-            return Some(StarColumn { item: Some((table.into(), None)), name: name.into() });
+            let alias = Some(column.name.clone()).filter(|then| then != name);
+            return Some(StarColumn { item: Some((table.into(), None)), name: name.into(), alias });
         }
         let is_it = |found: Option<&Output>| found.is_some_and(|found| found.expr == column.expr);
         let level = self.levels.len() - 1;
@@ -415,12 +416,12 @@ impl Binder<'_, '_> {
                 if item.is_some_and(|item| item.relation.is_none()) {
                     self.note_bare_name(&column.name);
                 }
-                return Some(StarColumn { item: Some((table, written_at)), name });
+                return Some(StarColumn { item: Some((table, written_at)), name, alias: None });
             }
         }
         let is_unique = is_it(self.unqualified_column(level, &column.name).ok()?);
         self.note_bare_name(&column.name);
-        is_unique.then_some(StarColumn { item: None, name })
+        is_unique.then_some(StarColumn { item: None, name, alias: None })
     }
 
     /// The type that a name stands for. In stored text, it is the one that it first stood for.

@@ -51,6 +51,8 @@ pub(crate) struct StarColumn {
     /// The item whose name must come first, and its relation if it is one.
     pub item: Option<(Text, Option<usize>)>,
     pub name: Text,
+    /// The name that it must come out under, if that is another.
+    pub alias: Option<Text>,
 }
 
 impl StarColumn {
@@ -58,7 +60,12 @@ impl StarColumn {
     pub fn spell<'n>(&self, renamed: impl Fn(usize) -> Option<&'n String>) -> String {
         let Some((item, relation)) = &self.item else { return quote_ident(&self.name) };
         let item = relation.and_then(renamed).map_or(item.as_str(), String::as_str);
-        format!("{}.{}", quote_ident(item), quote_ident(&self.name))
+        let column = format!("{}.{}", quote_ident(item), quote_ident(&self.name));
+        match &self.alias {
+            // Unlike a bare alias, this may stand in a `ROW` too.
+            Some(alias) => format!("(SELECT {column} AS {})", quote_ident(alias)),
+            None => column,
+        }
     }
 }
 

@@ -50,7 +50,7 @@ fn a_row_that_is_hidden_during_a_wait_is_passed_over() {
 }
 
 #[test]
-#[should_panic = "UPDATE 1"]
+#[should_panic = "22012"]
 fn a_recheck_without_policies_is_noticed() {
     PLANTED.set(Some("policies-forgotten-after-a-wait"));
     a_row_that_is_hidden_during_a_wait_is_passed_over();
