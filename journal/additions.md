@@ -1,6 +1,6 @@
 # Additions
 
-[The manual](../docs/hot-rows.md#additions) describes the result, and rules 25 and 26 of [the architecture](../docs/architecture.md) keep it safe.
+[The manual](../docs/hot-rows.md#additions) describes the result, and rules 25 and 26 of [the architecture](../docs/internals/architecture.md) keep it safe.
 
 ## The problem
 

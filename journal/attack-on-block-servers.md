@@ -1,6 +1,6 @@
 # An attack on the block servers
 
-A model that wrote none of them read their code against [their rules](../docs/block-servers.md#how-they-work), and checked clients' histories on real processes.
+A model that wrote none of them read their code against [their rules](../docs/internals/block-servers.md#how-they-work), and checked clients' histories on real processes.
 
 ## Finds
 

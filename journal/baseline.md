@@ -15,7 +15,7 @@ Later versions are measured against **`1acd967`**. It is the first commit on whi
 | Ferrowing flat out, 3 nodes, 512 connections | 65,500 a second (64,800 to 72,800), p99 33 ms | At `070f752`. The changes since are three fixes and a read-ahead for dropped trees. |
 
 Both are from a 32-core virtual machine. The first is from `baton bench failover --nodes 16 --cache 1GiB --connections 1000 --rate 5000
---down 1 --warmup 5`, and [Performance](../docs/performance.md) has the command for the second.
+--down 1 --warmup 5`, and [Performance](measured-throughput.md) has the command for the second.
 
 **The machine matters.** Sixteen nodes, storage and the clients barely fit on 8 cores at 5,000 a second. Of ten such runs at
 earlier commits, on machines of differing speed, five kept survivors waiting for over 5 s, and up to 28 s. The worst had waits of 9 s before any

@@ -29,7 +29,7 @@ and the scan. It keeps the plain lists, so it is a full remaster at its best.
 Neither does anything before a crash, so they cost the same in steady throughput. The gap grows with the number of nodes.
 
 On 16 nodes with 32 million locks and 20,000 transactions a second, on 32 cores, a draft of that commit made survivors wait 175 ms
-(314 at worst, of 3 kills) and bystanders 101 ms. Lazy remastering takes 73 and 35 ms in [the same setting](../docs/pause.md), though
+(314 at worst, of 3 kills) and bystanders 101 ms. Lazy remastering takes 73 and 35 ms in [the same setting](measured-pauses.md), though
 on another machine of the same kind.
 
 ## What is left

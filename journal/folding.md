@@ -1,6 +1,6 @@
 # Folding additions in any order
 
-Rule 26 of [the architecture](../docs/architecture.md) has the result, which is commit `3e37243e`.
+Rule 26 of [the architecture](../docs/internals/architecture.md) has the result, which is commit `3e37243e`.
 
 ## The problem and its roofline
 

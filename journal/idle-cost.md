@@ -17,7 +17,7 @@ no scheme with a constant for each node can test them all four times a second. B
 | Always beat to a few watchers only, and ask everybody on suspicion | A cut link that is in use would be noticed from its echo, which load delays, and so 125 to 375 ms later. Not tried. |
 | Beat to a few watchers only while nobody sends or doubts anything | Chosen. Under load, and in any trouble, the protocol is the old one. So is it always up to eight members. |
 
-[membership.md](../docs/membership.md#deciding-on-the-next-view) has the rules. Three details were not obvious:
+[membership.md](../docs/internals/membership.md#deciding-on-the-next-view) has the rules. Three details were not obvious:
 
 - **The alert is a time that shrinks at each hop.** With a flag, members keep each other awake. With a flag that isn't passed on, a member never wakes if the link to it is the one that is cut.
 - **On waking, an unwatched member counts as last heard two beats ago**, the earliest that its watchers could have let pass. So nobody need say whom they doubt, and a member that

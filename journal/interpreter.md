@@ -56,7 +56,7 @@ Small calls are still two to six times slower than PostgreSQL's. Each passes thr
 The node's processor time for each was 117, 127 and 135 µs as a call, against 134, 154 and 183 µs as a pipeline. The gain of footprints, and the cost of errors from the home, have not been timed by themselves.
 
 **On three nodes.** The goals were three times PostgreSQL's rate with hot accounts, and twice with uniform ones. **Both are missed:** against PostgreSQL's best row in each round, the ratios are
-1.59, 1.65 and 1.66 with hot accounts, and 1.21, 1.10 and 1.08 with uniform ones. [The manual](../docs/performance.md#a-payment-as-one-call) has the command and the machine. Its host was busy in the first round.
+1.59, 1.65 and 1.66 with hot accounts, and 1.21, 1.10 and 1.08 with uniform ones. [The manual](measured-throughput.md#a-payment-as-one-call) has the command and the machine. Its host was busy in the first round.
 The commit was `129f4fcc`, which precedes the repairs of [the attack on routines](attack-on-routines.md).
 
 | Keys | Server and payment | Clients | Thousands a second | p99, ms | Workers' busy time for each commit, µs |

@@ -1,6 +1,6 @@
 # One line for each lock
 
-[The manual](../docs/transactions.md#lines) has the rules.
+[The manual](../docs/internals/transactions.md#lines) has the rules.
 
 ## The problem
 

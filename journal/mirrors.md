@@ -73,6 +73,6 @@ before copying only by luck. Both have stories.
 
 ## What it costs
 
-[docs/storage.md](../docs/storage.md#what-mirrors-cost) has the current figures. Sending blocks to only two mirrors, and
+[docs/storage.md](measured-costs.md#what-mirrors-cost) has the current figures. Sending blocks to only two mirrors, and
 letting the third copy them, would spare a third of a node's writes. It was not built, because three mirrors already
 kept 99% of one server's throughput at `9117f77`, when hot rows were the limit. With those faster, the share is 86%.

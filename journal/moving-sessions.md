@@ -52,7 +52,7 @@ These changes were measured only together, and along with [lines](lines.md). Eac
 
 | Baton's rate over PostgreSQL's | `UPDATE` | `FOR UPDATE` first | Ferrowing | Ledger | tpcb-like | TPC-C-like | Job queue |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| [With 2.5 ms](../docs/performance.md#hot-rows-statement-by-statement) | 1.05 | 0.48 | 0.66 | 0.71 | 1.02 | 0.80 | 0.42 |
+| [With 2.5 ms](measured-throughput.md#hot-rows-statement-by-statement) | 1.05 | 0.48 | 0.66 | 0.71 | 1.02 | 0.80 | 0.42 |
 | With no delay | | | | 0.70 | 0.75 | 0.57 | 0.55 |
 | Baton's rate then | 3,815 | 1,109 | 7,970 | 3,814 | 4,041 | 2,277 | 3,335 |
 

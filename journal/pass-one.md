@@ -43,4 +43,4 @@ Each append names its own position, so the reader can tell that it has missed no
 would leave a newcomer without its buckets' changes.
 
 **What is left.** If a node and its log's reader die together, another reads the whole log from storage. That is the
-worst of the double kills in [the pauses](../docs/pause.md).
+worst of the double kills in [the pauses](measured-pauses.md).

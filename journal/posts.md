@@ -1,6 +1,6 @@
 # Posts
 
-[The manual](../docs/hot-rows.md#posts) describes the result, and rule 24 of [the architecture](../docs/architecture.md) keeps it safe.
+[The manual](../docs/internals/hot-rows.md#posts) describes the result, and rule 24 of [the architecture](../docs/internals/architecture.md) keeps it safe.
 
 ## The problem
 

@@ -5,7 +5,7 @@ rolling restart failed up to 19 payments. This entry is about the proxy's own si
 
 **The roofline.** A pipeline needs two reads and two writes in the proxy, and one record each way to decrypt or encrypt. Echoes and notes ride in those same
 writes. A wait can't be shorter than the cluster's own: the survivors' pause after a kill, and the 250 ms of silence after a freeze. The
-[measured waits](../docs/proxy.md#waits) are within 30 ms of the second, and a kill hardly shows above a calm period. That was a light load.
+[measured waits](measured-costs.md#waits-behind-the-proxy) are within 30 ms of the second, and a kill hardly shows above a calm period. That was a light load.
 
 ## Choices
 

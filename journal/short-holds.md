@@ -10,7 +10,7 @@ of its own (rule 17), as did every later statement of the transaction.
 
 ## The design
 
-[transactions.md](../docs/transactions.md#replies-within-a-block) has the rules. There are four parts.
+[transactions.md](../docs/internals/transactions.md#replies-within-a-block) has the rules. There are four parts.
 
 1. **Ticks are numbered.** A statement notes the next number as it arrives, and any tick with that number vouches for it. So a wait for a lock hides the tick, and on a busy node it is somebody else's.
 2. **A bare tag needs only a tick since `BEGIN`.**

@@ -43,7 +43,7 @@ Do these changes hold 60,000 a second for five minutes and through kills, and wh
 
 ## Results on sixteen machines
 
-Each column had its own set of machines, and those differ by a third, so compare ratios. Each cell is one run with 9,000 connections, and the books were correct. [The manual](../docs/performance.md#sixteen-machines) has all of the last column's runs.
+Each column had its own set of machines, and those differ by a third, so compare ratios. Each cell is one run with 9,000 connections, and the books were correct. [The manual](measured-throughput.md#sixteen-machines) has all of the last column's runs.
 
 | A second, and p99 | Before (`6e148534`) | The first group above | All (`16f7da69`) |
 | --- | --- | --- | --- |

@@ -65,7 +65,7 @@ Do sixteen nodes hold 60,000 a second on 2 TB through faults, now that nine in t
 
 ## The full size
 
-[The manual](../docs/performance.md#two-terabytes) has the machines and the main results. These runs came first, in this order, from cold caches. All were flat out, and their books were checked at the very end.
+[The manual](measured-throughput.md#two-terabytes) has the machines and the main results. These runs came first, in this order, from cold caches. All were flat out, and their books were checked at the very end.
 
 | | Seconds | A second | p50, p99 | Reads, writes and transfers for each |
 | --- | --- | --- | --- | --- |

@@ -12,7 +12,8 @@ const MAX_LINES: usize = 600;
 
 /// The paths and texts of the project's files with this extension.
 fn files(extension: &str) -> Vec<(PathBuf, String)> {
-    let top = ["README.md", "crates", "docs", "examples", "journal", "src", "tests"];
+    let top =
+        ["CHANGELOG.md", "README.md", "crates", "docs", "examples", "journal", "src", "tests"];
     let mut unvisited = Vec::from(top.map(|name| Path::new(ROOT).join(name)));
     let mut found = Vec::new();
     while let Some(path) = unvisited.pop() {
@@ -75,7 +76,7 @@ fn the_tests_that_hold_the_guarantees_exist() {
     let code = files("rs");
     let functions: BTreeSet<_> =
         code.iter().flat_map(|(_, text)| between(text, "fn ", &['(', '<'])).collect();
-    let page = fs::read_to_string(Path::new(ROOT).join("docs/guarantees.md")).unwrap();
+    let page = fs::read_to_string(Path::new(ROOT).join("tests/guarantees.md")).unwrap();
     let quoted = page.split('`').skip(1).step_by(2).filter_map(|name| name.rsplit("::").next());
     // A test's name is a sentence, and so is longer than any function or setting of SQL's.
     let tests: Vec<_> =

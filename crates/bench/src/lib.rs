@@ -2,7 +2,7 @@
 //!
 //! A run loads the tables if it must, offers transactions, and then checks the books against what
 //! its clients were told. `baton bench failover` does the same on a cluster of its own, while it
-//! injects faults. `docs/benchmark.md` says what each figure means.
+//! injects faults. `docs/internals/benchmark.md` says what each figure means.
 //!
 //! This is a client, so it runs on the operating system and not behind `baton-host`.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]

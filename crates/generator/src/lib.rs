@@ -3,7 +3,7 @@
 //! A [`Template`] is a small, real database with the benchmark's empty tables, made by SQL. The
 //! [`Generator`] puts packed trees in place of those tables' trees. Every block then follows from
 //! the template and its own address, so machines that share a template can each build any part of
-//! one database, in any order. `docs/benchmark.md` has the command.
+//! one database, in any order. `docs/internals/benchmark.md` has the command.
 
 mod entries;
 mod template;

@@ -1,4 +1,4 @@
-//! Who is in the cluster, and how members talk to each other. See `docs/membership.md`.
+//! Who is in the cluster, and how members talk to each other. See `docs/internals/membership.md`.
 //!
 //! A process starts one [`Membership`], and through it lives one [`Life`] after another. The
 //! decisions are made by the I/O-free machine in `protocol`, which `driver` runs on a thread of

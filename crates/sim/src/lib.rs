@@ -1,5 +1,5 @@
 //! The simulator: the shipped cluster, its clients and its faults, on one thread from one seed.
-//! See `docs/testing.md`.
+//! See `docs/internals/testing.md`.
 //!
 //! [`simulate`] runs a script on a [`Cluster`], then heals every fault, requires progress, and
 //! gives the clients' [`history`] to the [`checks`]. The script is either [`random_run`] or a

@@ -1,4 +1,4 @@
-//! Runs seeds of the simulator. See `docs/testing.md`.
+//! Runs seeds of the simulator. See `docs/internals/testing.md`.
 
 use std::process::ExitCode;
 

@@ -5,7 +5,7 @@
 //!
 //! A write puts an *intent*, a row version marked with the transaction's ID, in the leaf at once.
 //! The intent is the row lock, and travels with the block. A commit is one log record, and
-//! recovery has no undo pass. `docs/transactions.md` has the formats and the protocols.
+//! recovery has no undo pass. `docs/internals/transactions.md` has the formats and the protocols.
 //!
 //! - `row`: a row's versions in its cell, and how they are read, written and pruned.
 //! - `commit`: timestamps, commit records, and how anyone learns a transaction's outcome.

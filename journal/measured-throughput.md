@@ -1,6 +1,6 @@
 # Performance
 
-What a node's failure costs is under [Pauses](pause.md).
+What a node's failure costs is under [Pauses](measured-pauses.md).
 
 ## Throughput
 
@@ -13,7 +13,7 @@ It takes about six minutes. Measured once, at commit `54604a4`, on one 32-core A
 Baton has one storage server, and 3 nodes of 6 threads or 1 node of 12, each with a 6 GiB cache. PostgreSQL 18.6 has `shared_buffers=16GB wal_buffers=64MB
 maintenance_work_mem=1GB max_wal_size=12GB checkpoint_timeout=30min jit=off`. They take turns on the same cores, with syncs on and without TLS.
 
-[Ferrowing](benchmark.md) has 10 million accounts. The other workloads are pgbench's, prepared, at scale 100: its own two, and those in
+[Ferrowing](../docs/internals/benchmark.md) has 10 million accounts. The other workloads are pgbench's, prepared, at scale 100: its own two, and those in
 [`scripts/pgbench/`](../scripts/pgbench). Clients are spread over Baton's nodes without regard to keys.
 
 | Thousands of transactions a second | Clients | Nodes | Baton | PostgreSQL | Ratio | Goal | Longest wait: Baton, PostgreSQL |
@@ -63,7 +63,7 @@ baton bench --url "$URL" --accounts 1000000 --payment function --skew 0.9 -c 512
 ```
 
 Three nodes of `baton up --cache 4GiB` and PostgreSQL 18.6 took turns three times on one 32-core AMD EPYC virtual machine, at commit `129f4fcc` without link-time optimization.
-PostgreSQL had `shared_buffers=12GB wal_buffers=64MB max_wal_size=12GB checkpoint_timeout=30min jit=off`, and the best of [the client counts tried](../journal/interpreter.md#speed). The books were correct.
+PostgreSQL had `shared_buffers=12GB wal_buffers=64MB max_wal_size=12GB checkpoint_timeout=30min jit=off`, and the best of [the client counts tried](interpreter.md#speed). The books were correct.
 
 | Thousands of transactions a second | Baton, 512 clients | PostgreSQL | Ratio | Goal | Median p99: Baton, PostgreSQL |
 | --- | --- | --- | --- | --- | --- |
@@ -73,7 +73,7 @@ PostgreSQL had `shared_buffers=12GB wal_buffers=64MB max_wal_size=12GB checkpoin
 ### Hot rows, statement by statement
 
 Eight two-thread nodes, storage, a proxy and the clients shared eight cores, as PostgreSQL 18 and its clients did. A relay added 2.5 ms to every round trip but that from the client to its proxy. The first two columns have 16 clients on
-one row, and the others 64. Cells have transactions a second, and the longest wait in seconds, from one run of 14 s without its first five. Baton was built without link-time optimization. [The journal](../journal/moving-sessions.md#gathering-at-once) has the rates without the delay.
+one row, and the others 64. Cells have transactions a second, and the longest wait in seconds, from one run of 14 s without its first five. Baton was built without link-time optimization. [The journal](moving-sessions.md#gathering-at-once) has the rates without the delay.
 
 | | `UPDATE` | `FOR UPDATE` first | Ferrowing | Locking ledger | tpcb-like | TPC-C-like | `SKIP LOCKED` queue |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -100,7 +100,7 @@ The *skeleton* is a program that only sends Ferrowing's messages and keeps its l
 | The same through three kills | 9,000 | 65 | 60,600 | 9.2 s | | No survivor over 400 ms: **missed** |
 | `--payment function` | 2,000 | 18 | **740** | 29 s | PostgreSQL: 10,200 | 30,000: **missed** |
 
-The rest went through a [proxy](proxy.md) on each client machine, flat out and with `--no-outcomes`.
+The rest went through a [proxy](../docs/proxy.md) on each client machine, flat out and with `--no-outcomes`.
 
 | Ferrowing | Clients | Seconds | A second | p99 | PostgreSQL | Goal |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -148,7 +148,7 @@ Sixteen nodes with caches of 14 GiB, three root mirrors and four clients had 8 c
 The virtual machines were joined by tunnels, which carry about 25,000 packets a second from each, and the slowest served half as much as the fastest.
 
 `scripts/two-terabytes` has the settings, and makes a run like the third row. Each row is one run, shortly before commit `16f7da69` and without link-time optimization.
-[The journal](../journal/two-terabytes.md#the-full-size) has the exact steps. The books of all runs were checked together, and were correct.
+[The journal](two-terabytes.md#the-full-size) has the exact steps. The books of all runs were checked together, and were correct.
 
 | Ferrowing, as pipelines | Seconds | A second | p50 | p99 | Skeleton, with 8 KiB blocks and no faults |
 | --- | --- | --- | --- | --- | --- |

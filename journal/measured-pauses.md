@@ -1,6 +1,6 @@
 # Pauses
 
-How long clients wait when a node fails. [The load generator](benchmark.md#measuring-a-pause) defines the waits.
+How long clients wait when a node fails. [The load generator](../docs/internals/benchmark.md#measuring-a-pause) defines the waits.
 Each is timed from when its transaction was due, and given in milliseconds as the median of the faults with the worst
 in brackets. The books were correct after every run that has figures here.
 
@@ -33,7 +33,7 @@ backlog draining. A frozen node's clients wait 1,000 ms before they give up on i
 
 | Goal, for the worst fault | Result |
 | --- | --- |
-| No survivor waits over 5 s | Met in these runs. [Guarantees](guarantees.md#4-after-a-crash-the-others-carry-on) has the limits. |
+| No survivor waits over 5 s | Met in these runs. [Guarantees](../docs/guarantees.md#4-after-a-crash-the-others-carry-on) has the limits. |
 | Kill: survivors 100 ms | **Missed**: 215 and 121. Waits with no fault reached 139 and 114. |
 | Kill: orphans 500 ms | Met. |
 | Kill: p99 under 20 ms again within 1 s | **Missed**: 1,171 (2,140). It also passes 20 ms with no fault. |
@@ -116,7 +116,7 @@ minutes, at `5b64304`. **No node was evicted.** They went on committing 11,600 a
 
 ## On separate machines
 
-On [sixteen machines, with an earlier commit](../journal/skew.md#with-a-hub-and-compression), at 40,000 transactions a second and with no extra locks, four nodes were killed in turn, the last of them the hub.
+On [sixteen machines, with an earlier commit](skew.md#with-a-hub-and-compression), at 40,000 transactions a second and with no extra locks, four nodes were killed in turn, the last of them the hub.
 Measured once, shortly before commit `a203cd0`, with compressed traffic.
 
 | Recovered after | Survivor | Orphan | Bystander | Any, with no fault | During a rejoin |
@@ -127,7 +127,7 @@ The worst waits follow the hub's death, while its successor fetches the hot leav
 
 The next table is of three nodes with two threads and 2 million locks each, on machines of their own. A fourth had storage and 1,700 clients, at
 2,000 transactions a second over a million accounts. The machines were joined by tunnels, and a transaction took about 11 ms.
-Measured at `74af421` with [`baton bench watch`](benchmark.md#on-separate-machines).
+Measured at `74af421` with [`baton bench watch`](../docs/internals/benchmark.md#on-separate-machines).
 
 | Fault | Faults | Survivor | Orphan | Bystander | Any, with no fault |
 | --- | --- | --- | --- | --- | --- |
@@ -148,7 +148,7 @@ baton bench failover --nodes 3 --node-threads 4 --cache 1GiB --accounts 1000000 
 | | Killed | Frozen |
 | --- | --- | --- |
 | MariaDB 10.11 Galera with `evs.suspect_timeout=PT0.31S`, under sysbench | 444 (466) | 491 (1,443) |
-| Baton's [baseline](../journal/baseline.md) | 84 (111) | 385 (399) |
+| Baton's [baseline](baseline.md) | 84 (111) | 385 (399) |
 | Baton at `82afecc` | 35 (37) | 273 (277) |
 
 The machine's noise shows in Baton's last run too: one wait between two freezes, with no fault, was 759 ms.
