@@ -204,7 +204,7 @@ Read by a model that wrote none of these changes. It did not repeat their counts
 
 ## The simulator's proxies
 
-The proxy's author made three changes after seeds had failed. They were read against the design's table of [what a client gets](../docs/continuity.md) when its node is lost.
+The proxy's author made three changes after seeds had failed. They were read against the design's table of [what a client gets](../docs/proxy.md) when its node is lost.
 The forms before c367fca0 were never committed, and none of the stricter forms below was run.
 
 | Change | Commit | Verdict | Reason, and what restores it |

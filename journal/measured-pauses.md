@@ -1,4 +1,4 @@
-# Pauses
+# Pauses, as measured before 0.7.0
 
 How long clients wait when a node fails. [The load generator](../docs/internals/benchmark.md#measuring-a-pause) defines the waits.
 Each is timed from when its transaction was due, and given in milliseconds as the median of the faults with the worst

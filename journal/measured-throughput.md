@@ -1,4 +1,4 @@
-# Performance
+# Throughput, as measured before 0.7.0
 
 What a node's failure costs is under [Pauses](measured-pauses.md).
 

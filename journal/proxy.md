@@ -1,7 +1,7 @@
 # The proxy
 
 **The problem.** No driver moves a live session. With stock pools, a frozen node kept its clients for 12 s, or 3 s behind the shipped HAProxy file, and a
-rolling restart failed up to 19 payments. This entry is about the proxy's own side. [continuity.md](../docs/continuity.md) has the protocol.
+rolling restart failed up to 19 payments. This entry is about the proxy's own side. [The internals page](../docs/internals/proxy.md) has the protocol.
 
 **The roofline.** A pipeline needs two reads and two writes in the proxy, and one record each way to decrypt or encrypt. Echoes and notes ride in those same
 writes. A wait can't be shorter than the cluster's own: the survivors' pause after a kill, and the 250 ms of silence after a freeze. The

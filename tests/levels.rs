@@ -1,4 +1,5 @@
-//! Fails when a type that is sent or stored changes without a new level. See `docs/internals/formats.md`.
+//! Fails when a type that is sent or stored changes without a new level.
+//! See `docs/internals/formats.md`.
 //!
 //! The source is boiled down to *facts*: one for each struct and each variant that serde encodes, and one
 //! for each numbered field or code. A release records them in `tests/levels/`, by running this test with

@@ -15,7 +15,7 @@
 //!
 //! An *archive* goes on following the logs, and records several cuts a second.
 //!
-//! `docs/backup.md` has the format and the limits.
+//! `docs/internals/backup.md` has the format.
 
 mod archive;
 mod changes;

@@ -9,7 +9,7 @@
 //! It is a set of one or three *mirrors*, with no leader. A client asks them all, and goes on when a
 //! majority has answered. Only a change of view needs [`agreement`] among them.
 //!
-//! `docs/storage.md` describes the files, the limits and what is assumed of the disk.
+//! `docs/internals/storage.md` has the files, the limits and what is assumed of the disk.
 
 pub mod agreement;
 mod check_in;

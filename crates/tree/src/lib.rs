@@ -2,8 +2,8 @@
 //!
 //! After Lehman and Yao, "Efficient Locking for Concurrent Operations on B-Trees" (1981). Unlike
 //! theirs, our nodes carry both fences and can be merged and reused, and a descent trusts no inner
-//! block. `docs/internals/trees.md` has the formats. Everything rests on three invariants, each of which
-//! holds after every log record:
+//! block. `docs/internals/trees.md` has the formats. Everything rests on three invariants,
+//! each of which holds after every log record:
 //!
 //! 1. The live nodes of one level of one tree divide the key space between them. So a current
 //!    block that names the tree and level, and whose fences enclose a key, is that key's node, by

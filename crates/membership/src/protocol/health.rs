@@ -1,4 +1,5 @@
-//! Whether this process is sick: alive, but not finishing its work. See `docs/internals/membership.md`.
+//! Whether this process is sick: alive, but not finishing its work.
+//! See `docs/internals/membership.md`.
 //!
 //! Each process judges itself, from its own vital signs and from what its peers report. A trouble
 //! first shows as a *symptom*, which heartbeats carry, and becomes a *sickness* if it lasts. A sick

@@ -1,6 +1,7 @@
 //! Which statements can keep storage's round trips out of the time for which they hold rows.
 //!
-//! See rules 17, 18 and 20 in `docs/internals/architecture.md`, and `replies.rs` in the transactions crate.
+//! See rules 17, 18 and 20 in `docs/internals/architecture.md`, and `replies.rs` in the
+//! transactions crate.
 
 use baton_transactions::{RowLock, Wait};
 

@@ -1,4 +1,5 @@
-//! The checker notices each kind of damage. The offsets here are those of `docs/internals/trees.md`.
+//! The checker notices each kind of damage.
+//! The offsets here are those of `docs/internals/trees.md`.
 
 use baton_cache::BlockMut;
 use baton_model::BlockId;

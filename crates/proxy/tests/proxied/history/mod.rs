@@ -1,5 +1,5 @@
 //! Records what clients send and get through the proxy while machines fail, and checks the record
-//! against what is stored and against `docs/continuity.md`.
+//! against what is stored and against `docs/proxy.md`.
 //!
 //! `HISTORIES=100..200` runs other seeds.
 

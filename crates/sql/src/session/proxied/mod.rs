@@ -1,6 +1,6 @@
 //! A session behind a proxy, which can go on at another node when this one is lost.
 //!
-//! `baton-continuity` has the rules, and `docs/continuity.md` what a client gets. A session with a direct
+//! `baton-continuity` has the rules, and `docs/proxy.md` what a client gets. A session with a direct
 //! connection has none of this.
 //!
 //! - `mark`: where a session stands, and which of its commits an echo puts in doubt.
