@@ -1,7 +1,7 @@
 //! Purging: wiping the copies of erased data that lie outside the trees which still hold rows.
 //!
 //! `VACUUM FULL` copies a table's live rows into new trees. What was erased is then still in the
-//! old trees until they are felled, in version blocks, and in the replies that receipts keep.
+//! old trees until they are felled, in version blocks, in the vacuum's place, and in the replies that receipts keep.
 
 use std::sync::Arc;
 
@@ -42,6 +42,7 @@ impl NodeState {
         }
         self.audit_trees().await?;
         self.forest().finish_drops().await?;
+        self.wipe_vacuums_keys().await?;
         self.wipe_versions(&forgetful).await?;
         if purge == Purge::Everything {
             self.forest().scrub_all().await?;

@@ -1,6 +1,10 @@
 //! After `VACUUM FULL`, what a backup would copy holds nothing that was erased.
 
+use std::time::Duration;
+
+use baton_host::sleep;
 use baton_sql::Request;
+use baton_transactions::Config;
 
 use crate::harness::*;
 
@@ -62,6 +66,37 @@ fn nor_do_versions_that_an_old_snapshot_kept_or_replies_to_errands() {
         assert!(!nodes[0].storage_holds("erased").await);
         assert!(old.ask("SELECT * FROM t").await.contains("40001"));
     });
+}
+
+#[test]
+fn nor_do_the_keys_at_which_the_vacuum_has_stood() {
+    // A second death sets the pass's end within the first table, and the other keeps it from getting there.
+    let is_kept = |deaths: u16, pause| async move {
+        let (cluster, vacuum_delay) = (Cluster::with_large_journal(), Duration::from_millis(10));
+        let node = cluster.start_node_with(1, Config { vacuum_delay, ..Config::tiny() }).await;
+        let mut session = node.connect().await;
+        for (table, key) in [("t", "erased"), ("u", "kept")] {
+            let card = format!("'{key}' || g / 10 || repeat('x', 500) || g");
+            let rows = format!("SELECT {card}, repeat('x', 1000) FROM generate_series(1, 5000) g");
+            let create = format!("CREATE TABLE {table} (card text PRIMARY KEY, note text)");
+            session.run(&format!("{create}; INSERT INTO {table} {rows}")).await;
+        }
+        for id in 2..2 + deaths {
+            cluster.start_node(id).await.machine.kill();
+            sleep(Duration::from_millis(pause)).await;
+        }
+        session.run("TRUNCATE t").await;
+        session.run("VACUUM FULL t").await;
+        node.storage_holds("erased").await
+    };
+    for (deaths, pauses, bug) in [
+        (1, &[15_000][..], "vacuum-leaves-keys-in-unused-bytes"),
+        (2, &[300, 900], "vacuum-keeps-an-erased-key"),
+    ] {
+        let is_ever_kept = |bug| pauses.iter().any(|&pause| with_bug(bug, is_kept(deaths, pause)));
+        assert!(!is_ever_kept(None));
+        assert!(is_ever_kept(Some(bug)), "{bug} went unnoticed");
+    }
 }
 
 #[test]

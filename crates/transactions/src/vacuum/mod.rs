@@ -101,9 +101,7 @@ impl NodeState {
                 while self.horizon.get() < old.due {
                     sleep(self.config.gossip_period).await;
                 }
-                let owned = self.forest().trees().await?.into_iter().map(|(tree, _)| tree);
-                trees = Vec::from_iter(system::OF_CELLS.into_iter().chain(owned));
-                trees.sort_unstable();
+                trees = self.trees_to_vacuum().await?;
             }
             let mut new = old.clone();
             let Some(tree) = new.settle_on(&trees) else {
@@ -117,6 +115,28 @@ impl NodeState {
             }
         }
         progress.end();
+        Ok(())
+    }
+
+    async fn trees_to_vacuum(&self) -> Result<Vec<Tree>> {
+        let owned = self.forest().trees().await?.into_iter().map(|(tree, _)| tree);
+        let mut trees = Vec::from_iter(system::OF_CELLS.into_iter().chain(owned));
+        trees.sort_unstable();
+        Ok(trees)
+    }
+
+    /// The pass keeps its place by keys of rows, and those of a dropped tree may have been erased.
+    pub async fn wipe_vacuums_keys(&self) -> Result<()> {
+        while let Some(old) = self.stored_pass().await? {
+            let new = old.clone().without_keys_beyond(&self.trees_to_vacuum().await?);
+            let is_done = new == old || planted!("vacuum-keeps-an-erased-key");
+            if is_done || self.swap_pass(Some(old), Some(new)).await? {
+                break;
+            }
+        }
+        if !planted!("vacuum-leaves-keys-in-unused-bytes") {
+            self.forest().scrub_leaves(system::SEQUENCES).await?;
+        }
         Ok(())
     }
 

@@ -62,6 +62,15 @@ impl Pass {
         }
     }
 
+    /// The same pass, without the keys of any tree that is not among `trees`.
+    pub fn without_keys_beyond(mut self, trees: &[Tree]) -> Self {
+        let places = self.end.iter_mut().chain([&mut self.next]);
+        for place in places.filter(|place| trees.iter().all(|tree| tree.id != place.tree)) {
+            place.part = Part::Values;
+        }
+        self
+    }
+
     /// Moves on to one of `trees`, which are in order, and returns that. None if the pass is over.
     pub fn settle_on(&mut self, trees: &[Tree]) -> Option<Tree> {
         let mut index = trees.partition_point(|tree| tree.id < self.next.tree);
