@@ -38,11 +38,16 @@ pub struct Health {
     /// When the last recorded moment was.
     reached: Cell<Option<Instant>>,
     base_failure: RefCell<Option<String>>,
+    /// The last moment's time, while the clock is behind that.
+    postdated: Cell<Option<Time>>,
 }
 
 impl Health {
     /// Says what is wrong, if anything is.
     pub fn check(&self) -> Result<(), String> {
+        if let Some(last) = self.postdated.get() {
+            return Err(format!("the clock is behind the archive, which has reached {last}"));
+        }
         match (self.reached.get().map(Instant::elapsed), &*self.base_failure.borrow()) {
             (Some(lag), _) if lag > MOST_LAG => {
                 Err(format!("the archive is {} s behind", lag.as_secs()))
@@ -63,7 +68,8 @@ pub async fn add_base(
 ) -> Result<(Time, u64)> {
     moments::claim(store, storage.database()).await?;
     let (base, cut) = take_base(storage, store, sizes, progress).await?;
-    let moment = [Moment::new(&cut, base.level(), base.id.clone(), Changes::default())];
+    let moment = Moment::new(&cut, base.level(), base.id.clone(), Changes::default());
+    let moment = [moment.after(moments::end(store).await)];
     moments::record(store, &moment).await?;
     let objects = base.block_objects().chain(base.change_objects());
     let own = objects.filter(|(name, _)| name.starts_with(&base.id));
@@ -165,7 +171,7 @@ impl Stream<'_> {
     }
 
     async fn cut(&self, mut tail: Tail<'_>, found: UnboundedSender<Pending>) -> Result<Infallible> {
-        let mut last = Time::default();
+        let mut last = moments::end(self.store).await;
         loop {
             // The base is chosen first, so that none of it is ahead of the cut.
             let (began, base) = (now(), self.base.borrow().clone());
@@ -174,10 +180,10 @@ impl Stream<'_> {
             {
                 let (id, runs) = (self.id.clone(), first_run..tail.runs());
                 let changes = Changes { id, runs, pieces: tail.pieces };
-                let mut moment = Moment::new(&cut, level(self.storage).await?, base, changes);
-                // The machine's clock may be set back.
-                last = moment.latest.max(last.next());
-                moment.latest = last;
+                let level = level(self.storage).await?;
+                let moment = Moment::new(&cut, level, base, changes).after(last);
+                last = moment.latest;
+                self.health.postdated.set(moment.is_postdated().then_some(last));
                 found
                     .unbounded_send(Pending { moment, began, uploads })
                     .expect("both end together");

@@ -59,6 +59,10 @@ pub enum Error {
     NoSuchShare(usize),
     #[error("no backup in parts has begun in {0}; start one with --parts")]
     NoShares(String),
+    #[error(
+        "the backup in {0} is not running on this storage; give --storage as the command with --parts has it"
+    )]
+    NoLeader(String),
     /// Of an upload that several wait for.
     #[error(transparent)]
     Upload(#[from] Arc<Error>),

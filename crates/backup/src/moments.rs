@@ -60,6 +60,16 @@ impl Moment {
         Self { earliest, latest, last_life: cut.last_life, clock: cut.clock, level, base, changes }
     }
 
+    /// Keeps the moments in order, even if the machine's clock has been set back.
+    pub fn after(self, last: Time) -> Self {
+        Self { latest: self.latest.max(last.next()), ..self }
+    }
+
+    /// Whether the time that it goes by is far ahead of the clock's.
+    pub fn is_postdated(&self) -> bool {
+        self.latest.0 > self.earliest.0 + PRECISION
+    }
+
     pub async fn read_base(&self, store: &Store) -> Result<Manifest> {
         Levels::ours().require(self.level, "the archive")?;
         let name = base_name(&self.base);
@@ -134,13 +144,21 @@ async fn around(store: &Store, time: Time) -> Result<(Option<Moment>, Option<Tim
         Some((_, name)) => store.get_record(name).await?.ok_or_else(|| Error::lacks(name))?,
         None => Vec::new(),
     };
-    let rest = moments.split_off(moments.partition_point(|moment| moment.latest <= time));
+    let is_past =
+        |moment: &Moment| moment.latest <= time || planted!("archive-overshoots-the-time");
+    let rest = moments.split_off(moments.partition_point(is_past));
     let next = rest.iter().map(|it| it.latest).chain(later.iter().map(|&(first, ..)| first)).min();
     Ok((moments.pop(), next))
 }
 
 pub async fn last(store: &Store) -> Result<Moment> {
     around(store, Time(u64::MAX)).await?.0.ok_or_else(|| Error::NoMoment(store.place()))
+}
+
+/// The time of the last moment, if there is one that can be read.
+pub async fn end(store: &Store) -> Time {
+    let last = last(store).await.ok().filter(|_| !planted!("archive-forgets-its-end"));
+    last.map(|moment| moment.latest).unwrap_or_default()
 }
 
 /// The moment that goes by `time`, or else the last that surely lies in the second before it.

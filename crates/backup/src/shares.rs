@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
-use baton_host::{now, sleep};
+use baton_host::{now, planted, sleep};
 use baton_model::BlockId;
 use baton_storage::Storage;
 use futures::future::{Either, select, try_join_all};
@@ -31,6 +31,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 struct Plan {
     id: String,
     database: u64,
+    /// The leader's. It tells the database from its copies, which have the same ID.
+    hold: u64,
     sizes: Sizes,
     occupied: Vec<Range<BlockId>>,
     shares: usize,
@@ -66,7 +68,8 @@ pub async fn lead(
     progress: Progress<'_>,
 ) -> Result<Vec<Object>> {
     let (store, total) = (copy.store, copy.bytes(&occupied));
-    let plan = Plan { id: copy.id.into(), database, sizes: copy.sizes, occupied, shares };
+    let (id, hold) = (copy.id.into(), copy.follower.hold_id());
+    let plan = Plan { id, database, hold, sizes: copy.sizes, occupied, shares };
     store.put_record(PLAN, &plan).await?;
     progress(0, total);
     let (done, turn) = (vec![Cell::new(0); shares], Mutex::new(()));
@@ -124,6 +127,9 @@ pub async fn copy_share(
     }
     let parts = plan.deal().into_iter().nth(share).ok_or(Error::NoSuchShare(plan.shares))?;
     let (follower, id, block_size) = (&storage.follow(), &new_id(), storage.block_size());
+    if !follower.finds_hold(plan.hold).await? && !planted!("share-is-taken-from-a-copy") {
+        return Err(Error::NoLeader(store.place()));
+    }
     let copy = Copy { follower, store, id, sizes: plan.sizes, block_size, earlier: None };
     let done = Cell::new(0);
     let advance = |bytes, total| {

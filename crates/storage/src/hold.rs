@@ -3,6 +3,7 @@
 //! There is no I/O here. A mirror's copy of a living log can end with appends that no majority has,
 //! and that a fence will cut off. So a backup copies only what is *settled*.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use baton_model::{LifeId, Lsn};
@@ -22,6 +23,11 @@ pub struct Wanted {
 impl Wanted {
     pub(crate) fn start_of(&self, life: LifeId) -> Option<Lsn> {
         self.from.get(&life).copied().or((life > self.last_life).then_some(Lsn(0)))
+    }
+
+    /// Rises as a backup goes on: it meets new lives, finishes the logs of dead ones, and copies more.
+    pub(crate) fn progress(&self) -> impl Ord + use<> {
+        (self.last_life, Reverse(self.from.len()), self.from.values().map(|at| at.0).sum::<u64>())
     }
 
     /// The wanted lives, of those up to `last_life`.

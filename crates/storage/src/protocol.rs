@@ -290,6 +290,8 @@ pub enum ForBackup {
     ReadRange(Range<BlockId>),
     RangeVersions(Range<BlockId>),
     ReadBlock(BlockId),
+    /// Whether it has this hold.
+    IsHeld(u64),
 }
 
 impl ForBackup {
@@ -344,6 +346,7 @@ pub enum Answer {
     CheckedIn(Box<CheckedIn>),
     Map(Arc<Map>),
     LastCheckIns(Vec<LastCheckIn>),
+    Held(bool),
 }
 
 impl Answer {

@@ -358,3 +358,56 @@ fn an_object_that_is_missing_altered_or_cut_short_is_refused_by_name() {
     assert_eq!(failure(damage, 1, None), None);
     catches(damage, "archive-trusts-lengths", &["is not named"]);
 }
+
+async fn freezes(_: u64) {
+    let stage = Stage::start(1).await;
+    until_healthy(&start_with(&stage, RARELY, 4 << 20).await.1).await;
+    stage.books.close();
+    // A freeze then often falls between the server's reading and its arrival.
+    stage.mirrors[0].link_to(stage.operator).set_delay(Delay::micros(40_000, 40_000));
+    for _ in 0..20 {
+        stage.operator.pause();
+        sleep(SECOND / 10).await;
+        stage.raise_once().await;
+        sleep(2 * SECOND).await;
+        let frozen @ Chosen(instant, time) = Chosen::now();
+        stage.operator.resume();
+        sleep(millis(3000..3300)).await;
+        let Err(Error::Gap(_, to)) = frozen.judge(&stage).await else { panic!("it has no gap") };
+        Chosen(instant + Duration::from_millis(to.0 - time.0), to).judge(&stage).await.unwrap();
+    }
+}
+
+#[test]
+fn the_first_moment_after_a_freeze_of_the_archive_is_as_recent_as_its_time() {
+    assert_eq!(failure(freezes, 1, None), None);
+    catches(freezes, "archive-names-a-vague-cut", &["a raise is lost"]);
+}
+
+async fn clock_set_back(_: u64) {
+    let stage = Stage::start(1).await;
+    stage.books.close();
+    stage.operator.skew_wall_clock(20 * SECOND);
+    until_healthy(&start(&stage, RARELY).await.1).await;
+    stage.operator.cut_power();
+    stage.operator.skew_wall_clock(Duration::ZERO);
+    stage.operator.start(1, pending());
+    let (_, health) = start(&stage, RARELY).await;
+    stage.raise_once().await;
+    let raised = now();
+    sleep(5 * SECOND).await;
+    let restored = Machine::new("restored");
+    stage.restore(restored).await.unwrap().unwrap();
+    start_mirror(restored, &[]);
+    stage.books.judge(&read_counters(restored).await.1, raised);
+    assert!(health.check().unwrap_err().contains("the clock is behind"));
+    until_healthy(&health).await;
+    sleep(2 * SECOND).await;
+    choose_and_wait().await.judge(&stage).await.unwrap();
+}
+
+#[test]
+fn the_last_moment_is_the_newest_though_the_clock_was_set_back_at_a_restart() {
+    assert_eq!(failure(clock_set_back, 1, None), None);
+    catches(clock_set_back, "archive-forgets-its-end", &["a raise is lost"]);
+}

@@ -56,7 +56,7 @@ impl Books {
     }
 
     /// The later blocks come into use as time passes, so some are first written during a backup.
-    async fn raise(&self, cache: &Cache) -> Result<(), CacheError> {
+    pub async fn raise(&self, cache: &Cache) -> Result<(), CacheError> {
         let in_use = (8 + self.len() / 8).min(BLOCKS);
         let first = below(in_use - 1);
         let ids = [first, first + 1 + below(in_use - first - 1)].map(|at| BlockId(at as u64));

@@ -1,6 +1,7 @@
 //! Backups of simulated clusters under load and faults, judged by what their restores hold.
 
 mod archive;
+mod backlogs;
 mod books;
 mod bucket;
 mod epochs;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_backup::{copy_share, take_in_shares};
+use baton_backup::{Error, copy_share, take_in_shares};
 use baton_host::{now, sleep};
 use baton_simhost::Machine;
 use baton_simhost::random::{millis, pick};
@@ -13,7 +13,8 @@ use baton_storage::Storage;
 use baton_storage::map::{ExtentSize, Map};
 use baton_testbed::secret;
 
-use crate::stage::{SIZES, Stage, machines, server_config};
+use crate::archive::catches;
+use crate::stage::{SIZES, Stage, machines, server_config, start_mirror};
 
 const SHARES: usize = 3;
 
@@ -70,4 +71,29 @@ fn a_backup_in_shares_holds_one_moment_though_helpers_and_servers_die() {
         println!("seed {seed}");
         baton_simhost::run(seed, story(seed));
     }
+}
+
+async fn aimed_at_a_copy(_: u64) {
+    let (stage, copy) = (Stage::start(1).await, Machine::new("copy"));
+    copy.disk().restore(stage.mirrors[0].disk().image());
+    start_mirror(copy, &[]);
+    sleep(Duration::from_secs(1)).await;
+    stage.books.close();
+    sleep(Duration::from_secs(5)).await;
+    let (storage, store, began) = (stage.connect().await, stage.store.clone(), now());
+    let lead = async move { take_in_shares(&storage, &store, SIZES, 1, &|_, _| ()).await };
+    let backup = stage.operator.call(lead);
+    let other = Storage::connect(&server_config(copy, &[]).listen, &secret()).await.unwrap();
+    let copied = copy_share(&other, &stage.store, 0, &|_, _| ()).await;
+    backup.await.unwrap().unwrap();
+    let restored = Machine::new("restored");
+    stage.restore(restored).await.unwrap().unwrap();
+    stage.judge(&[restored], began).await;
+    assert!(matches!(copied, Err(Error::NoLeader(_))));
+}
+
+#[test]
+fn a_share_is_not_taken_from_a_copy_of_the_database() {
+    baton_simhost::run(1, aimed_at_a_copy(1));
+    catches(aimed_at_a_copy, "share-is-taken-from-a-copy", &["a raise is lost", "half of a"]);
 }

@@ -122,6 +122,13 @@ impl Stage {
         .await;
     }
 
+    /// One more raise, after the books are closed.
+    pub async fn raise_once(&self) {
+        let (books, node) = (self.books.clone(), self.nodes.borrow()[0].clone());
+        let machine = node.machine;
+        machine.call(async move { books.raise(&node.cache).await }).await.unwrap().unwrap();
+    }
+
     pub async fn connect(&self) -> Storage {
         let address = server_config(self.mirrors[0], &[]).listen;
         let connect = async move { Storage::connect(&address, &secret()).await.unwrap() };

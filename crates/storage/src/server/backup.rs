@@ -41,15 +41,10 @@ impl Service {
             }
             ForBackup::Resume(token) => Answer::Resumed(self.logs.resume(token)),
             ForBackup::ReadHeld(life, range) => {
-                let read = self.logs.read(life, range.clone()).await;
-                match (read, self.logs.extent(life)) {
-                    (_, Err(Error::LogRetired(_))) => return Err(Error::NotHeld(life)),
-                    (_, Ok(extent)) if extent.start > range.start => {
-                        return Err(Error::NotHeld(life));
-                    }
-                    (read, _) => read.map(|(at, appends)| Answer::Appends(at, appends))?,
-                }
+                let (at, appends) = self.logs.read_held(life, range).await?;
+                Answer::Appends(at, appends)
             }
+            ForBackup::IsHeld(id) => Answer::Held(self.holds.lock().holds.contains_key(&id)),
             ForBackup::Occupied => Answer::Ranges(self.blocks.occupied()),
             ForBackup::ReadRange(range) => {
                 let seat = self.record.lock().place.seat.expect("a mirror that votes has a seat");
@@ -93,11 +88,15 @@ impl Service {
 
     /// Ends the holds that are due to lapse, and frees what they kept.
     pub fn review_holds(self: &Arc<Self>, limit: u64) {
-        let is_too_much = self.health.is_disk_full() || self.logs.held_bytes() > limit;
+        let is_disk_full = self.health.is_disk_full();
+        let is_too_much = is_disk_full || self.logs.held_bytes() > limit;
         // A mirror that is called in sync must be fit to go on, and its next pass frees the logs anyway.
         let has_dropped_own =
             is_too_much && self.has_fallen_behind() && self.holds.lock().drop_unstored();
-        let has_lapsed = self.holds.lock().lapse(is_too_much);
+        let has_lapsed = {
+            let mut holds = self.holds.lock();
+            holds.lapse(is_disk_full) || is_too_much && holds.lapse_furthest_behind()
+        };
         if has_lapsed {
             baton_host::observe!("hold-lapsed", self.health.folder);
             tracing::warn!(is_too_much, "no longer keeping logs for a backup that has stalled");

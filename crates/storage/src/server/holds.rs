@@ -66,11 +66,24 @@ impl Holds {
         self.holds.remove(&id);
     }
 
-    /// Ends the backups' holds that have not been renewed, or all if they keep too much. Says whether
-    /// any ended.
-    pub fn lapse(&mut self, is_too_much: bool) -> bool {
-        let lapses = |_: &u64, hold: &mut Hold| is_too_much || hold.renewed.elapsed() > LEASE;
+    /// Ends the backups' holds that have not been renewed, or all on a full disk. Says whether any ended.
+    pub fn lapse(&mut self, is_disk_full: bool) -> bool {
+        let lapses = |_: &u64, hold: &mut Hold| is_disk_full || hold.renewed.elapsed() > LEASE;
         self.holds.extract_if(OWN + 1.., lapses).count() > 0
+    }
+
+    /// Ends the backup's hold that keeps the most, if there is one. The others may be keeping up.
+    pub fn lapse_furthest_behind(&mut self) -> bool {
+        if baton_host::planted!("holds-lapse-together") {
+            return self.lapse(true);
+        }
+        let behind = self.holds.range(OWN + 1..).min_by_key(|(_, hold)| hold.wanted.progress());
+        behind.map(|(&id, _)| id).inspect(|&id| self.release(id)).is_some()
+    }
+
+    pub fn without_backups(&self) -> Self {
+        let own = self.holds.get(&OWN).map(|hold| (OWN, hold.clone()));
+        Self { holds: own.into_iter().collect(), ..Self::default() }
     }
 
     /// From where a log is held, if it is.

@@ -265,7 +265,9 @@ impl Service {
         record.folders = self.check_ins.records();
         record.holds = holds;
         record.holds.finals.extend(self.holds.lock().finals.clone());
-        record.log_starts = self.logs.starts_to_save(&record.acceptor.decree.view, &record.holds);
+        let retention = self.logs.retention(&record.acceptor.decree.view, &record.holds);
+        record.log_starts = retention.read_at_start.clone();
+        record.backlog = retention.backlog.clone();
         record.trims = self.logs.extents().into_iter().map(|(life, it)| (life, it.start)).collect();
         // These come last, so that they are as recent as whatever else is saved.
         record.witnesses = self.link.witnesses();
@@ -280,7 +282,7 @@ impl Service {
         baton_host::observe!("view-saved", record.acceptor.decree.view.last_life.0.into());
         self.health.control.store(record.progress.control, SeqCst);
         self.clock.lock().saved(record.ceiling);
-        self.logs.saved(&record.log_starts);
+        self.logs.saved(&retention);
         self.clients.lock().show_seats(&record.place);
         self.mirroring.saved_view.store(record.copied.view.0, SeqCst);
         if !self.mirroring.is_displaced() {

@@ -25,6 +25,8 @@ use crate::ticks::Reading;
 const LOG_PATIENCE: Duration = Duration::from_millis(100);
 /// The longest that the first attempt at a cut may hold commits up. It doubles with each failure.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
+/// A cut that took longer has no time to go by. This process or storage stood still in its midst.
+const LEAST_PRECISE: Duration = Duration::from_millis(750);
 /// How often a read that gets no answer asks whether an epoch has begun.
 const EPOCH_POLL: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(20);
@@ -56,6 +58,16 @@ impl Follower {
         let (logs, blocks) =
             (Fan::open(None, link, Purpose::Backup), Router::open(None, link, Purpose::Backup));
         Self { id: baton_host::random_u64(), epoch: OnceLock::new(), logs, blocks }
+    }
+
+    pub fn hold_id(&self) -> u64 {
+        self.id
+    }
+
+    /// Whether another follower's hold is here. A copy of the folders from before it began lacks it.
+    pub async fn finds_hold(&self, id: u64) -> Result<bool, Error> {
+        let round = self.logs.on_majority(Request::Backup(ForBackup::IsHeld(id))).await?;
+        Ok(round.answers().any(|(_, answer)| matches!(answer, Answer::Held(true))))
     }
 
     /// Has the logs held, and returns all of them that the stored blocks may lack.
@@ -111,7 +123,9 @@ impl Follower {
             None
         };
         let Some(accounts) = at_one_moment else { return Ok(None) };
-        self.settle(wanted, accounts, began).await.map(Some)
+        let cut = self.settle(wanted, accounts, began).await?;
+        let is_precise = cut.during.end.duration_since(began).is_ok_and(|it| it < LEAST_PRECISE);
+        Ok((is_precise || planted!("archive-names-a-vague-cut")).then_some(cut))
     }
 
     /// Waits until the logs are settled as far as they reached at one moment since `began`.

@@ -149,6 +149,7 @@ message! {
         #[prost(string, repeated, tag = 22)] moved_from: Vec<String>,
         #[prost(uint64, repeated, tag = 23)] awaited_blocks: Vec<u64>,
         #[prost(message, repeated, tag = 24)] folders: Vec<StoredFolder>,
+        #[prost(message, optional, tag = 25)] backlog: Option<StoredLogStarts>,
     }
 
     StoredHistory for History {

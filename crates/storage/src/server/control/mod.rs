@@ -61,6 +61,8 @@ pub struct Record {
     /// No reading of the clock from this one up has been given.
     pub ceiling: u64,
     pub log_starts: LogStarts,
+    /// Where the logs start for backups, if that is too far back to read at a start.
+    pub backlog: Option<LogStarts>,
     pub holds: Holds,
     pub lineage: Lineage,
     pub copied: Copied,
@@ -108,6 +110,7 @@ impl Record {
             cursors: [None; MAX_MIRRORS],
             ceiling: 1,
             log_starts: LogStarts::default(),
+            backlog: None,
             holds: Holds::default(),
             lineage: Lineage::default(),
             copied: Copied::default(),

@@ -83,6 +83,7 @@ fn full_record() -> Record {
         cursors: [None, Some(witness(200)), None],
         ceiling: 210,
         log_starts: LogStarts { journal: 220, limit: 221, lives: positions(222) },
+        backlog: None,
         holds,
         lineage: Lineage {
             is_doubted: true,

@@ -7,6 +7,7 @@ mod index;
 mod intake;
 mod journal;
 mod pause;
+mod retention;
 mod writer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,14 +15,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use baton_model::{LifeId, Lsn, View};
+use baton_model::{LifeId, Lsn};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use super::control::{LogStarts, Record};
 use super::health::Health;
-use super::holds::Holds;
 use super::service::Fence;
 use super::{ServerConfig, ServerError};
 use crate::Error;
@@ -29,6 +29,7 @@ use crate::agreement::Extents;
 use index::{Index, Log, OnDisk};
 use intake::Intake;
 use journal::{Append, Group, Journal};
+use retention::Backlog;
 
 /// How many reads of the journal run at once. Each takes a thread, and a few copies of a whole group.
 const MAX_READS: usize = 4;
@@ -64,6 +65,7 @@ struct State {
     needed: u64,
     /// How much of the extent only backups want, as of the last save.
     held_bytes: u64,
+    backlog: Option<Arc<Backlog>>,
     pause: Option<pause::Pause>,
 }
 
@@ -109,10 +111,11 @@ impl Logs {
             intakes: BTreeMap::new(),
             queue: VecDeque::new(),
             queued_bytes: 0,
-            extent: start..end,
+            extent: record.backlog.as_ref().map_or(start, |backlog| backlog.journal)..end,
             recorded_limit: 0,
             needed: 0,
             held_bytes: 0,
+            backlog: Backlog::of(record, end),
             pause: None,
         };
         state.match_intakes(&record.log_starts);
@@ -158,56 +161,10 @@ impl Logs {
         }
     }
 
-    /// Where the logs that `view` or a backup needs start, once the trims so far take effect.
-    pub fn starts_to_save(&self, view: &View, holds: &Holds) -> LogStarts {
-        let limit = self.journal.limit();
-        let mut state = self.state.lock();
-        let mut starts = LogStarts { journal: state.extent.end, limit, lives: BTreeMap::new() };
-        for life in view.lives().chain(view.unretired.iter().copied()) {
-            let (start, group) = state.start(life);
-            starts.lives.insert(life, start);
-            starts.journal = starts.journal.min(group.unwrap_or(u64::MAX));
-        }
-        let unheld = starts.journal;
-        for &life in state.intakes.keys() {
-            if let Some((log, from)) = state.index.log(life).zip(holds.start_of(life)) {
-                let (start, group) = log.first_after(from);
-                starts
-                    .lives
-                    .entry(life)
-                    .and_modify(|kept| *kept = start.min(*kept))
-                    .or_insert(start);
-                starts.journal = starts.journal.min(group.unwrap_or(u64::MAX));
-            }
-        }
-        state.held_bytes = unheld - starts.journal;
-        starts
-    }
-
-    pub fn held_bytes(&self) -> u64 {
-        self.state.lock().held_bytes
-    }
-
     /// Waits until there is a segment that the next save would make usable.
     pub async fn until_segment_added(&self) {
         let is_added = || self.journal.limit() > self.state.lock().recorded_limit;
         baton_host::until_true(&self.segment_added, is_added).await;
-    }
-
-    /// Drops what the saved record no longer needs.
-    pub fn saved(&self, starts: &LogStarts) {
-        let mut state = self.state.lock();
-        let retired = state.index.keep(&starts.lives);
-        state.match_intakes(starts);
-        state.extent.start = starts.journal;
-        state.recorded_limit = starts.limit;
-        drop(state);
-        self.work.notify_one();
-        self.committed.notify_waiters();
-        if !retired.is_empty() {
-            drop(baton_host::blocking(move || drop(retired)));
-        }
-        self.room_wanted.notify_one();
     }
 
     /// The durable part of a log.
