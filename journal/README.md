@@ -134,6 +134,7 @@ Each entry records one design decision or one measurement: the problem, what was
 ## Attacks on new mechanisms
 
 - [An attack on additions](attack-on-additions.md)
+- [An attack on archives](attack-on-archives.md)
 - [An attack on the block servers](attack-on-block-servers.md)
 - [An attack on plans, indexes and databases](attack-on-plans-and-databases.md)
 - [An attack on posts and lock groups](attack-on-posts-and-groups.md)

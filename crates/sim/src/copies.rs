@@ -3,6 +3,7 @@
 //! A copy may serve or refuse to. The checkers see only the original, which must not notice.
 
 use std::future::pending;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -16,6 +17,13 @@ use object_store::memory::InMemory;
 use crate::cluster::{Cluster, POLL};
 use crate::mirrors::address_of;
 use crate::process;
+
+pub(crate) const SIZES: Sizes =
+    Sizes { part_blocks: 64, run_bytes: 1 << 20, run_pieces: 3, frame_bytes: 8 << 10 };
+
+pub(crate) fn new_store() -> Store {
+    Store::new("memory".into(), Arc::new(InMemory::new()))
+}
 
 /// The running storage servers of one copy.
 pub struct Replica {
@@ -43,17 +51,23 @@ impl Cluster {
 
     /// Takes a backup, and starts a server on what it restores to. `None` if the backup fails.
     pub async fn start_restored_backup(self: &Rc<Self>) -> Option<Replica> {
-        let store = Store::new("memory".into(), Arc::new(InMemory::new()));
-        let sizes =
-            Sizes { part_blocks: 64, run_bytes: 1 << 20, run_pieces: 3, frame_bytes: 8 << 10 };
-        baton_backup::take(&self.observer(), &store, sizes, &|_, _| ()).await.ok()?;
+        let store = new_store();
+        baton_backup::take(&self.observer(), &store, SIZES, &|_, _| ()).await.ok()?;
+        let backup = Backup::open(store).await.expect("a finished backup can be opened");
+        Some(self.start_restored(backup).await?.expect("a finished backup can be restored"))
+    }
+
+    /// `None` if the copies are stopped meanwhile.
+    pub(crate) async fn start_restored(
+        self: &Rc<Self>,
+        backup: Backup,
+    ) -> Option<Result<Replica, baton_backup::Error>> {
         let machine = self.machine_for_a_copy();
         machine.start(1, pending());
-        let restore =
-            async { Backup::open(store).await?.restore(Path::new("/data"), &|_, _| ()).await };
-        machine.call(restore).await?.expect("a finished backup can be restored");
+        let restore = async move { backup.restore(Path::new("/data"), &|_, _| ()).await };
+        let restored = machine.call(restore).await?;
         machine.kill();
-        Some(Replica::start(self, vec![machine]))
+        Some(restored.map(|_| Replica::start(self, vec![machine])))
     }
 
     pub(crate) fn stop_copies(&self) {
@@ -85,9 +99,11 @@ impl Replica {
         }
     }
 
-    /// Starts a node of the copy on a new machine.
-    pub fn start_node(&self, node: usize) {
-        self.start_node_on(self.cluster.machine_for_a_copy(), node);
+    /// Starts a node of the copy on a new machine, and returns where it serves SQL.
+    pub fn start_node(&self, node: usize) -> SocketAddr {
+        let machine = self.cluster.machine_for_a_copy();
+        self.start_node_on(machine, node);
+        machine.address(process::SQL_PORT_OF_COPIES)
     }
 
     /// Ends a node of the original, and starts one of the copy with its ID and its peer address.

@@ -150,6 +150,15 @@ pub struct FinalState {
     pub rows: BTreeSet<Row>,
 }
 
+/// What a restored database held.
+#[derive(Clone, Debug)]
+pub struct Restored {
+    /// Its moment must lie in here.
+    pub within: Range<Instant>,
+    /// In order of key.
+    pub registers: Vec<Register>,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct History {
     pub attempts: Vec<Attempt>,
@@ -164,6 +173,7 @@ pub struct History {
     pub calms: Vec<Range<Instant>>,
     /// Times for which two of three mirrors were out.
     pub blackouts: Vec<Range<Instant>>,
+    pub restores: Vec<Restored>,
     pub last: FinalState,
 }
 

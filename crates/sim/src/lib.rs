@@ -6,6 +6,7 @@
 //! story that a test tells.
 
 mod ailment;
+mod archive;
 mod block_servers;
 pub mod blocks;
 pub mod checks;

@@ -90,9 +90,11 @@ pub async fn twin(cluster: Rc<Cluster>, node: usize) {
     serve(&cluster, &cluster.twin, node).await;
 }
 
-/// It has an SQL port of its own, so that the original's clients do not find it.
+/// The original's clients must not find them.
+pub const SQL_PORT_OF_COPIES: u16 = SQL_PORT + 1;
+
 pub async fn node_of_copy(cluster: Rc<Cluster>, machine: Machine, node: usize, set: Vec<String>) {
-    let result = run_node(&cluster, &NodeMachine::on(machine), node, set, SQL_PORT + 1).await;
+    let result = run_node(&cluster, &NodeMachine::on(machine), node, set, SQL_PORT_OF_COPIES).await;
     tracing::info!(?result, "a node of a copy stops");
 }
 

@@ -9,8 +9,9 @@ use std::time::Duration;
 use baton_host::{Instant, now, sleep, timeout};
 use baton_simhost::Machine;
 use baton_simhost::random::{one_in, pick};
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, OptionFuture, join_all, select};
 
+use crate::archive::Archive;
 use crate::checks::{self, Checker, LONGEST_STALL, Verdict, Violation, require, rules};
 use crate::cluster::Cluster;
 use crate::faults::{self, Tally};
@@ -120,6 +121,8 @@ pub(crate) async fn step<T>(what: &str, work: impl Future<Output = T>) -> Verdic
 
 /// Random transactions under random faults.
 pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
+    let archive = OptionFuture::from(cluster.scenario.has_archive.then(|| Archive::start(cluster)));
+    let archive = archive.await.transpose()?;
     let clients = cluster.start_clients();
     let tally = faults::inject(cluster).await;
     cluster.heal();
@@ -132,6 +135,9 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
     }
     cluster.pace.stop();
     step("finishing the clients' transactions", join_all(clients)).await?;
+    if let Some(archive) = archive {
+        archive.restore_some(cluster).await?;
+    }
     Ok(tally)
 }
 

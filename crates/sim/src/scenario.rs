@@ -57,6 +57,8 @@ pub enum Workload {
     Spilling,
     /// Processes go to the next release and back, and the level is raised, all amid the faults.
     Upgrade,
+    /// An archive runs through the faults, and is then restored to the times of some commits.
+    Archived,
 }
 
 /// The block servers that a database starts with.
@@ -111,6 +113,7 @@ pub struct Scenario {
     pub has_reservable: bool,
     pub has_listeners: bool,
     pub has_lodgers: bool,
+    pub has_archive: bool,
     /// The operator has the next release, and so does every machine that is added.
     pub upgrades: bool,
     pub tiny_transaction_limits: bool,
@@ -182,6 +185,7 @@ impl Scenario {
             has_reservable: false,
             has_listeners: false,
             has_lodgers: false,
+            has_archive: false,
             tiny_transaction_limits: !(seed / 2).is_multiple_of(4),
             weather: if outages { Weather::Outages } else { Weather::Storm },
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
@@ -225,6 +229,7 @@ impl Scenario {
             has_reservable: false,
             has_listeners: false,
             has_lodgers: false,
+            has_archive: false,
             tiny_transaction_limits: false,
             weather: Weather::Storm,
             faults: 0,
@@ -266,6 +271,9 @@ impl Scenario {
                 Self { has_listeners: true, ..self.with_proxy_and_no_disaster() }
             }
             Workload::Lodgers => Self { has_lodgers: true, ..self.with_proxy_and_no_disaster() },
+            Workload::Archived => {
+                Self { has_archive: self.stack == Stack::Sql, ends_in_disaster: false, ..self }
+            }
             Workload::Impatient => Self { has_impatience: true, ..self },
             Workload::Proxied => Self { proxies: self.proxies.max(1), ..self },
             Workload::Spilling => Self { has_code: true, always_spills: true, ..self },

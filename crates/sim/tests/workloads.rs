@@ -136,3 +136,23 @@ fn a_message_or_a_record_above_the_views_level_is_noticed() {
         assert!(failures.values().any(|it| it.checker == Checker::Level), "{bug}: {failures:?}");
     }
 }
+
+#[test]
+fn an_archive_restores_to_the_second_that_is_asked_for() {
+    all_pass(Stack::Sql, Workload::Archived, 4);
+    passes(&Sweep {
+        workload: Workload::Archived,
+        is_spread: true,
+        ..Sweep::new(Stack::Sql, 0..2)
+    });
+}
+
+#[test]
+fn a_restore_with_later_commits_is_noticed() {
+    let is_caught = (0..10).any(|seed| {
+        let (workload, bug) = (Workload::Archived, Some("archive-overshoots-the-time".to_owned()));
+        let sweep = Sweep { workload, bug, ..Sweep::new(Stack::Sql, seed..seed + 1) };
+        sweep.run(|_, _, _| {}).failures.values().any(|it| it.checker == Checker::Restore)
+    });
+    assert!(is_caught);
+}

@@ -6,6 +6,7 @@ pub(crate) mod losses;
 mod notifications;
 mod order;
 mod outcomes;
+mod restores;
 pub mod rules;
 
 use std::fmt;
@@ -41,6 +42,8 @@ pub enum Checker {
     Continuity,
     /// A listener hears of every commit once, whole and in the same order as the others.
     Notifications,
+    /// An archive restores to one moment, within a second before the time that was asked for.
+    Restore,
     /// No message or record is written above the view's level.
     Level,
     /// Once the faults heal, every node commits again and every dead log is retired.
@@ -94,6 +97,7 @@ pub fn check(history: &History) -> Verdict {
     data::only_whole_commits_are_seen(history)?;
     order::commits_and_snapshots_fit_one_timeline(history)?;
     notifications::listeners_hear_whole_commits_in_one_order(history)?;
+    restores::each_holds_one_moment(history)?;
     availability::survivors_keep_answering(history)?;
     availability::nobody_waits_long_in_a_calm(history)?;
     availability::victims_stop_committing(history)?;

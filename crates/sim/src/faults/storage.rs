@@ -63,9 +63,9 @@ impl Injector {
         let Some(copy) = copy else { return self.count("start_copy", -1) };
         let node = below(cluster.scenario.nodes);
         if one_in(2) {
-            copy.take_over_machine(node)
+            copy.take_over_machine(node);
         } else {
-            copy.start_node(node)
+            copy.start_node(node);
         }
         sleep(cluster.scenario.silence * 2).await;
         self.last().await;

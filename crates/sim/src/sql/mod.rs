@@ -12,6 +12,7 @@ mod session;
 mod statement;
 mod transfers;
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -21,8 +22,9 @@ use baton_simhost::random::{millis, one_in, pick, within};
 
 use crate::checks::{Checker, LONGEST_STALL, Verdict, require};
 use crate::cluster::Cluster;
-use crate::history::{Attempt, AttemptId, Ending, FinalState, Outcome, Row};
+use crate::history::{Attempt, AttemptId, Ending, FinalState, Outcome, Register, Row};
 use crate::scenario::Weather;
+use connection::{Connection, Protocol, Replies};
 use impatience::Impatience;
 use program::Author;
 use session::number;
@@ -233,6 +235,24 @@ pub async fn ask_for_outcomes(cluster: &Rc<Cluster>, is_chosen: impl Fn(&Attempt
         Some(())
     };
     persist(cluster, None, ask).await;
+}
+
+/// Of a copy of the database, and in order of key.
+pub async fn read_registers_at(address: SocketAddr) -> Vec<Register> {
+    let query = Query::new("SELECT key, version, writer FROM registers ORDER BY key");
+    let read = async || {
+        let mut connection = Connection::open(address, Protocol::Simple, None).await.ok()?;
+        let mut replies = Replies::default();
+        connection.send(&[&query], None).await.ok()?;
+        connection.receive(&mut replies).await.ok()?;
+        replies.completed.pop()
+    };
+    loop {
+        match read().await {
+            Some((rows, _)) => return rows.iter().map(|row| session::register(row)).collect(),
+            None => sleep(millis(1..50)).await,
+        }
+    }
 }
 
 pub async fn read_everything(cluster: &Rc<Cluster>) -> Verdict<FinalState> {
