@@ -6,6 +6,18 @@ Each entry records one design decision or one measurement: the problem, what was
 
 ## Measurements
 
+- [An attack on additions](attack-on-additions.md)
+- [An attack on reservable columns, folding in any order, and lines](attack-on-reservable-columns-and-lines.md)
+- [An attack on the block servers](attack-on-block-servers.md)
+- [An attack on posts and lock groups](attack-on-posts-and-groups.md)
+- [An attack on short holds and the session](attack-on-replies.md)
+- [An attack on storage, the formats and the shared check](attack-on-storage-and-formats.md)
+- [Statistics, and plans for values](statistics.md)
+- [Ten month-end reports](month-end-reports.md)
+- [Partitions](partitions.md)
+- [Spilling](spilling.md)
+- [Backup](backup.md)
+- [The archive, and backups in parts](archive.md)
 - [The baseline](baseline.md)
 - [Throughput, as measured before 0.7.0](measured-throughput.md)
 - [Pauses, as measured before 0.7.0](measured-pauses.md)

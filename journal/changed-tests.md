@@ -351,3 +351,4 @@ For [the archive](archive.md), and not yet checked by anyone else:
 | `the_log_that_a_stalled_archive_holds_…` (new) | Its first form required the hold to last through a stall of 5 s, but it lapsed. It now compares the pauses after that stall, and after one of 2 s in which the hold must last. The bound is the same. |
 | `archive-joins-its-base-late` (new) | A store that answers at once hid this planted bug, so it got a story with a slow store. |
 `syntax/tests/errors.rs` and `sessions/protocol.rs` expected `0A000` for `ENABLE ROW LEVEL SECURITY`, which now works. They ask the same of `ENABLE ALWAYS RULE`.
+`what_is_not_implemented_is_refused_as_such` now tries `PARTITION BY HASH`, since ranges work.

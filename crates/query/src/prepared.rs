@@ -99,9 +99,10 @@ pub(crate) async fn prepare_with(
     crate::end_long_turn().await;
     let (mut known, mut bound) = (planner::Known::default(), None);
     let planned = metered(|| {
-        bound = plan
-            .has(|op| matches!(op, Operator::Scan(_)))
-            .then(|| crate::with_stack(|| plan.clone()));
+        // A partitioned table's own trees are empty, so their sizes would mislead a variant.
+        bound = (plan.has(|op| matches!(op, Operator::Scan(_)))
+            && !plan.has(|op| matches!(op, Operator::Scan(scan) if scan.partitions.is_some())))
+        .then(|| crate::with_stack(|| plan.clone()));
         planner::plan(env, &mut known, &mut plan).map(|()| planner::find_change_by_key(&mut plan))
     });
     let variants = bound.and_then(|bound| Variants::new(bound, &plan, known));
@@ -117,7 +118,8 @@ pub(crate) async fn prepare_with(
     failure = failure
         .or_else(|| routines.iter().find_map(|it| env.access().require_execute(role, it).err()));
     plan.has(|op| {
-        routines.extend(op.rules().iter().flat_map(|it| &it.triggers).map(|it| it.routine.clone()));
+        let rules = op.rules().into_iter().flat_map(|it| it.with_partitions());
+        routines.extend(rules.flat_map(|it| &it.triggers).map(|it| it.routine.clone()));
         false
     });
     let notifies = runs && plan.notifies();
@@ -175,7 +177,7 @@ impl Prepared {
 
     /// Whether it reads the rows of a table for which `test` holds.
     pub fn scans(&self, test: impl Fn(Oid) -> bool) -> bool {
-        self.plan.has(|op| matches!(op, Operator::Scan(scan) if test(scan.row.table.oid)))
+        self.plan.has(|op| matches!(op, Operator::Scan(scan) if test(scan.row.table.oid) || scan.row.table.partitions().any(&test)))
     }
 
     /// Whether running it may turn a `regclass` into a name, or a name into one.

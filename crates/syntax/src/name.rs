@@ -10,6 +10,8 @@ use baton_values::{Result, SqlError, quote_ident, sql_error};
 pub struct Name {
     pub schema: Option<String>,
     pub name: String,
+    /// It follows `ONLY`, and so means a table without its partitions.
+    pub only: bool,
 }
 
 impl Name {
@@ -18,7 +20,7 @@ impl Name {
     }
 
     pub fn unqualified(name: &str) -> Self {
-        Self { schema: None, name: name.to_owned() }
+        Self { schema: None, name: name.to_owned(), only: false }
     }
 
     pub fn make_temporary(&mut self) -> Result<()> {
@@ -45,7 +47,11 @@ impl Name {
             }
             _ => return Err(sql_error!(SYNTAX_ERROR, "improper qualified name: {}", whole())),
         };
-        Ok(Self { schema: schema.map(|it| it.as_ref().to_owned()), name: name.as_ref().to_owned() })
+        Ok(Self {
+            schema: schema.map(|it| it.as_ref().to_owned()),
+            name: name.as_ref().to_owned(),
+            only: false,
+        })
     }
 
     /// Fails unless it is one of the names of the only collation.

@@ -292,10 +292,10 @@ impl<'s> Parser<'s> {
         Name::from_parts(self.database, parts)
     }
 
-    /// `ONLY` and `*` mean nothing without inheritance.
     pub fn table_name(&mut self) -> Result<Name> {
         if self.take("ONLY") {
-            return if self.at("(") { self.in_parens(Self::name) } else { self.name() };
+            let name = if self.at("(") { self.in_parens(Self::name) } else { self.name() }?;
+            return Ok(Name { only: true, ..name });
         }
         let name = self.name()?;
         self.take("*");

@@ -46,6 +46,11 @@ pub trait Context {
         None
     }
 
+    /// A partition and its parent, or a partitioned table alone. Nothing for any other relation.
+    fn partition_ancestors(&self, _relation: Oid) -> Vec<Oid> {
+        Vec::new()
+    }
+
     /// What there is to tell of the running event trigger's event, unless that is not the named one.
     fn report_of(&self, _event: &str) -> Option<Vec<Vec<Value>>> {
         None

@@ -6,6 +6,7 @@ mod directory;
 mod event_trigger;
 mod extension;
 mod part;
+mod partition;
 mod policy;
 mod privileges;
 mod routine;
@@ -29,6 +30,7 @@ pub use directory::{
 pub use event_trigger::{DdlEvent, EventTrigger};
 pub use extension::{Extension, PLPGSQL_EXTENSION};
 pub use part::{IndexPart, Key, OperatorClass};
+pub use partition::{Inherited, Partition, PartitionBound, PartitionOf, Partitioning, Strategy};
 pub use policy::{Policy, PolicyCommand, RowSecurity};
 pub use privileges::{Acl, DefaultPrivileges, ObjectClass, PUBLIC_ROLE, Privileges};
 pub use routine::{Hints, Language, Parallel, Parameter, ParameterMode, Routine, StandardBody};

@@ -7,7 +7,10 @@ use baton_model::Timestamp;
 use baton_transactions::Tree;
 use baton_values::{NO_TYPMOD, Oid, Type, Typmod, Value};
 
-use super::{Collation, Header, IndexPart, Key, RowSecurity, Semantics, StoredSql, Trigger};
+use super::{
+    Collation, Header, IndexPart, Key, PartitionOf, Partitioning, RowSecurity, Semantics,
+    StoredSql, Trigger,
+};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Table {
@@ -30,6 +33,8 @@ pub struct Table {
     /// In the order of their names, in which they fire.
     pub triggers: Vec<Trigger>,
     pub security: RowSecurity,
+    pub partitioning: Option<Partitioning>,
+    pub partition_of: Option<PartitionOf>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

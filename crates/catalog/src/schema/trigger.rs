@@ -105,6 +105,8 @@ impl View {
             disabled_as_parent: Vec::new(),
             triggers: self.triggers.clone(),
             security: super::RowSecurity::default(),
+            partitioning: None,
+            partition_of: None,
         }
     }
 }

@@ -10,9 +10,10 @@ use super::directory::StoredAcl;
 use super::routines::StoredTrigger;
 use crate::{
     Binding, Check, Collation, Column, ColumnDefault, Composite, Declared, Deferral, ForeignKey,
-    Header, Identity, Implied, Index, IndexKind, IndexPart, IndexState, Key, Mark, Meaning,
-    OperatorClass, Policy, PolicyCommand, ReferentialAction, Relation, RowSecurity, Semantics,
-    Sequence, Source, SourceColumn, StoredSql, Table, View, VirtualTable,
+    Header, Identity, Implied, Index, IndexKind, IndexPart, IndexState, Inherited, Key, Mark,
+    Meaning, OperatorClass, Partition, PartitionBound, PartitionOf, Partitioning, Policy,
+    PolicyCommand, ReferentialAction, Relation, RowSecurity, Semantics, Sequence, Source,
+    SourceColumn, StoredSql, Strategy, Table, View, VirtualTable,
 };
 
 #[derive(Clone, prost::Message)]
@@ -66,6 +67,7 @@ codes! {
     Collation { Default = 1, C = 2, Posix = 3, UcsBasic = 4 }
     OperatorClass { Text = 1, Varchar = 2, Bpchar = 3, Jsonb = 4, JsonbPath = 5, Array = 6 }
     PolicyCommand { All = 0, Select = 1, Insert = 2, Update = 3, Delete = 4 }
+    Strategy { Range = 0, List = 1 }
     Identity { Always = 0, ByDefault = 1 }
     IndexKind { Plain = 0, Unique = 1, UniqueConstraint = 2, PrimaryKey = 3, Inverted = 4 }
     IndexState { Announced = 0, Building = 1, Ready = 2, Abandoned = 3, Doubted = 4 }
@@ -94,6 +96,33 @@ message! {
         #[prost(uint32, repeated, tag = 10)] disabled_as_parent: Vec<u32>,
         #[prost(message, repeated, tag = 11)] triggers: Vec<StoredTrigger>,
         #[prost(message, required, tag = 12)] security: StoredRowSecurity,
+        #[prost(message, optional, tag = 13)] partitioning: Option<StoredPartitioning>,
+        #[prost(message, optional, tag = 14)] partition_of: Option<StoredPartitionOf>,
+    }
+    StoredPartitioning for Partitioning {
+        #[prost(uint32, tag = 1)] strategy: u32,
+        #[prost(uint64, tag = 2)] column: u64,
+        #[prost(message, repeated, tag = 3)] partitions: Vec<StoredPartition>,
+    }
+    StoredPartition for Partition {
+        #[prost(uint32, tag = 1)] table: u32,
+        #[prost(message, optional, tag = 2)] bound: Option<StoredPartitionBound>,
+    }
+    StoredPartitionBound for PartitionBound {
+        #[prost(message, repeated, tag = 1)] values: Vec<StoredValue>,
+        #[prost(message, optional, tag = 2)] from: Option<StoredValue>,
+        #[prost(message, optional, tag = 3)] to: Option<StoredValue>,
+    }
+    StoredPartitionOf for PartitionOf {
+        #[prost(uint32, tag = 1)] parent: u32,
+        #[prost(uint64, tag = 2)] column: u64,
+        #[prost(bool, tag = 3)] is_default: bool,
+        #[prost(message, repeated, tag = 4)] bounds: Vec<StoredPartitionBound>,
+        #[prost(message, repeated, tag = 5)] inherited: Vec<StoredInherited>,
+    }
+    StoredInherited for Inherited {
+        #[prost(uint32, tag = 1)] own: u32,
+        #[prost(uint32, tag = 2)] origin: u32,
     }
     StoredRowSecurity for RowSecurity {
         #[prost(bool, tag = 1)] is_enabled: bool,

@@ -33,6 +33,8 @@ pub enum Edit {
     Lock,
     Update(Vec<Value>),
     Delete,
+    /// Delete it, since it goes on in another partition. Whoever waits for it gets `40001`.
+    Depart,
 }
 
 #[derive(Clone, Debug)]
@@ -215,6 +217,7 @@ impl Rows<'_> {
                     Edit::Leave => (Change::Leave, Modified::Kept),
                     Edit::Lock => (Change::Lock, Modified::Kept),
                     Edit::Delete => (Change::Delete, Modified::Deleted { old }),
+                    Edit::Depart => (Change::Move(self.nowhere()), Modified::Deleted { old }),
                     Edit::Update(new) => {
                         new_key = self.changed_key(&old, &new)?;
                         let put = || Change::Put(layout::encode(table, &new));
@@ -343,6 +346,13 @@ impl Rows<'_> {
             return Ok(database.next_row_id().to_be_bytes().into());
         };
         long::check_length(key.len()).map(|()| long::shorten(key))
+    }
+
+    /// A key that no row can have. A waiter that follows a move there fails, and so loses no update.
+    /// Each is new, since a transaction tells the rows that it has moved apart by their keys.
+    fn nowhere(&self) -> Vec<u8> {
+        let id = self.statement.transaction().connection().database().next_row_id();
+        [&[0xFF; 9][..], &id.to_be_bytes()].concat()
     }
 
     fn changed_key(&self, old: &[Value], new: &[Value]) -> Result<Option<Vec<u8>>> {

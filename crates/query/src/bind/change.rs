@@ -86,7 +86,7 @@ impl Binder<'_, '_> {
                 node.extend(row.all().zip(item.columns.into_iter().map(|it| it.expr)).collect())
             }
             // Its policies depend on whether the rest of the statement reads the row.
-            None => self.scan(&row, alias.as_ref(), Vec::new())?,
+            None => self.scan(&row, &change.table, alias.as_ref(), Vec::new())?,
         };
         let item = self.target_item(&row, alias.clone(), *span);
         self.add_item(item)?;
@@ -120,6 +120,12 @@ impl Binder<'_, '_> {
         self.require_select(&[&old, &rules.row])?;
         let (_, event) = action(assignments.is_some());
         self.add_triggers(&mut rules, event, assignments.as_deref().unwrap_or_default())?;
+        // A row that changes its partition is deleted from one, and inserted into another.
+        for partition in rules.partitions.iter_mut().filter(|_| assignments.is_some()) {
+            self.add_triggers(partition, Events::DELETE, &[])?;
+            self.add_triggers(partition, Events::INSERT, &[])?;
+            rules.run_ahead |= partition.run_ahead;
+        }
         let mut change = Change { old, rules, assignments, by_key: false, additive: None };
         self.secure_change(&mut change, &mut rows)?;
         Ok(Bound { node: rows.then(Operator::Change(Box::new(change))), columns })

@@ -107,17 +107,28 @@ impl Binder<'_, '_> {
     pub(super) fn scan(
         &mut self,
         row: &TableSlots,
+        name: &Name,
         alias: Option<&Text>,
         policies: Vec<Expr>,
     ) -> Result<Node> {
-        let scan = Scan {
+        let mut scan = Scan {
             row: TableSlots { table: self.env.access().readable(&row.table), ..*row },
             alias: alias.map(Text::to_string),
             computed_indexes: self.computed_indexes(row)?,
             wanted: Vec::new(),
             policies,
             path: None,
+            partitions: None,
         };
+        if row.table.partitioning.is_some() {
+            refuse([(
+                name.only && self.is_in_stored_text(),
+                "ONLY of a partitioned table in a definition",
+            )])?;
+            if !name.only {
+                self.reach_partitions(&mut scan)?;
+            }
+        }
         Ok(Node::new(Operator::Scan(Box::new(scan)), []))
     }
 
@@ -154,7 +165,10 @@ impl Binder<'_, '_> {
             Relation::Table(table) => {
                 let row = self.table_slots(table);
                 let policies = self.visibility(self.role, &row, PolicyCommand::Select)?;
-                (self.scan(&row, alias.map(|alias| &alias.name), policies)?, table_item(&row, None))
+                (
+                    self.scan(&row, written, alias.map(|alias| &alias.name), policies)?,
+                    table_item(&row, None),
+                )
             }
         };
         let name = Some(relation.name.as_str().into());

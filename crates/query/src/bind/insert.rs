@@ -2,9 +2,10 @@
 
 use baton_catalog::{Events, Identity, IndexState, Privileges, Relation, Table};
 use baton_syntax::ast::{self, Arbiter, Overriding};
-use baton_values::{Result, sql_error};
+use baton_values::{Result, SqlError, sql_error};
 
 use super::change::{only_default, whole_column};
+use super::partitions::arbiters_in;
 use super::scope::{Item, Source};
 use super::select::expand;
 use super::{Binder, Bound, Place};
@@ -37,6 +38,13 @@ impl Columns<'_> {
         }
         Ok(())
     }
+}
+
+pub(super) fn no_arbiter() -> SqlError {
+    sql_error!(
+        INVALID_COLUMN_REFERENCE,
+        "there is no unique or exclusion constraint matching the ON CONFLICT specification"
+    )
 }
 
 impl Binder<'_, '_> {
@@ -183,7 +191,11 @@ impl Binder<'_, '_> {
         };
         // Around a concurrent rebuild's swap, another upsert may take the twin for its arbiter.
         let is_twin = |at: usize, of: &usize| table.indexes[at].is_twin_of(&table.indexes[*of]);
-        let arbiters = unique.filter(|at| arbiters.iter().any(|of| is_twin(*at, of))).collect();
+        let arbiters: Vec<_> =
+            unique.filter(|at| arbiters.iter().any(|of| is_twin(*at, of))).collect();
+        let in_partition =
+            |it: &Rules| arbiters_in(&it.row.table, table, &arbiters, arbiter.as_ref());
+        let in_partitions = rules.partitions.iter().map(in_partition).collect::<Result<_>>()?;
         let mut update = None;
         if !assignments.is_empty() {
             self.require(Privileges::UPDATE, &Relation::Table(table.clone()))?;
@@ -200,7 +212,7 @@ impl Binder<'_, '_> {
         }
         self.require_select(&[&existing, &rules.row])?;
         self.level().items.clear();
-        Ok(OnConflict { arbiters, update })
+        Ok(OnConflict { arbiters, in_partitions, update })
     }
 
     /// The unique indexes on just these keys whose predicates the given one implies.
@@ -237,10 +249,7 @@ impl Binder<'_, '_> {
         };
         let arbiters: Vec<_> = (0..row.table.indexes.len()).filter(fits).collect();
         if arbiters.is_empty() {
-            return Err(sql_error!(
-                INVALID_COLUMN_REFERENCE,
-                "there is no unique or exclusion constraint matching the ON CONFLICT specification"
-            ));
+            return Err(no_arbiter());
         }
         Ok(arbiters)
     }

@@ -98,6 +98,7 @@ impl Binder<'_, '_> {
                 targets.push(LockTarget {
                     precedes_writes: false,
                     row: scan.row.clone(),
+                    partitions: scan.partitions.as_ref().map(|it| it.tables.clone()),
                     lock,
                     wait: wait.unwrap_or_default(),
                     frozen: Vec::new(),

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::sync::Arc;
 
-use baton_catalog::{Access, Declared, Privileges, Relation, Routine};
+use baton_catalog::{Access, Declared, Privileges, Relation, Routine, Table};
 use baton_syntax::Name;
 use baton_transactions::{TableLock, Wait};
 use baton_values::meter::{metered, spend};
@@ -183,6 +183,27 @@ impl Binder<'_, '_> {
             self.relations.push(relation.clone());
         }
         Ok(relation)
+    }
+
+    /// Locks a table's partitions, which take no privilege when they are reached through it.
+    pub(super) fn partitions_of(
+        &mut self,
+        table: &Table,
+        lock: TableLock,
+    ) -> Result<Vec<Arc<Table>>> {
+        let find = |oid| match self.lookups.ask(Question::Relation(Sought::Oid(oid), lock))? {
+            Relation::Table(partition) => Ok(partition),
+            _ => Err(gone(oid)),
+        };
+        table.partitions().map(find).collect()
+    }
+
+    /// A table that the statement has found already.
+    pub(super) fn found_table(&self, oid: Oid) -> Option<&Table> {
+        self.lookups.answers.iter().find_map(|(_, answer)| match answer.downcast_ref() {
+            Some(Relation::Table(table)) if table.oid == oid => Some(&**table),
+            _ => None,
+        })
     }
 
     pub(super) fn type_named(&mut self, name: Name) -> Result<Option<Declared>> {

@@ -22,6 +22,7 @@ mod lookups;
 mod merging;
 mod order;
 mod overloads;
+mod partitions;
 mod policies;
 mod query;
 mod routine;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::{ColumnDefault, Declared, Key, StoredSql, Table};
 use baton_syntax::ast;
+use baton_transactions::TableLock;
 use baton_values::{Category, Result, SqlState, Type, Volatility, sql_error};
 
 use super::from::table_item;
@@ -215,8 +216,18 @@ impl Binder<'_, '_> {
         let in_checks = checks.iter_mut().map(|(_, expr)| expr);
         in_indexes.chain(in_generated).chain(in_checks).for_each(|expr| rebase(expr, &row));
         let (triggers, policies, run_ahead) = Default::default();
-        let rules =
-            Rules { row, generated, checks, computed_indexes, triggers, policies, run_ahead };
+        let partitions = self.partitions_of(table, TableLock::RowExclusive)?;
+        let partitions = partitions.iter().map(|it| self.rules(it)).collect::<Result<_>>()?;
+        let rules = Rules {
+            row,
+            generated,
+            checks,
+            computed_indexes,
+            triggers,
+            policies,
+            run_ahead,
+            partitions,
+        };
         let run_ahead = rules.exprs().any(Expr::may_wait);
         Ok(Rules { run_ahead, ..rules })
     }

@@ -325,7 +325,17 @@ impl Binder<'_, '_> {
         };
         let expr = match (name.as_str(), owner) {
             ("tableoid", Some(item @ Item { relation: Some((oid, _)), .. })) => {
-                let expr = item.unless_absent(Expr::constant(*oid, Type::Oid));
+                let partitioning = self.found_table(*oid).and_then(|it| it.partitioning.as_ref());
+                let expr = item.unless_absent(match partitioning {
+                    None => Expr::constant(*oid, Type::Oid),
+                    Some(by) => {
+                        let key =
+                            item.columns.iter().find(|it| it.origin == Some((*oid, by.column)));
+                        let key =
+                            key.ok_or_else(|| SqlError::unsupported("this use of tableoid"))?;
+                        super::partitions::partition_oid(by, &key.expr)
+                    }
+                });
                 let slots = item.slots.clone();
                 // It takes the right to read the table, unless it is the schema that reads it.
                 if !slots.is_empty() && !self.is_in_stored_text() {

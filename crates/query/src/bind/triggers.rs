@@ -61,6 +61,11 @@ impl Binder<'_, '_> {
                 condition,
             });
         }
+        for partition in &mut rules.partitions {
+            self.add_triggers(partition, event, assigned)?;
+            partition.triggers.retain(|bound| bound.trigger.for_each_row);
+            rules.run_ahead |= partition.run_ahead;
+        }
         Ok(())
     }
 

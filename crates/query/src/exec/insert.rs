@@ -23,13 +23,18 @@ impl<'a> Cx<'a> {
             row.clear();
             self.eval_all(&insert.values, &mut row).await?;
             self.load(insert.xmax, [Value::Int(0)]);
+            let routed = writer.route(&row)?;
+            let writer = routed.as_ref().map_or(&writer, |(_, to)| to);
             if !writer.admit(&mut row).await? {
                 continue;
             }
-            match insert.on_conflict.as_ref().filter(|it| !it.arbiters.is_empty()) {
+            let on_conflict = insert.on_conflict.as_ref().map(|it| {
+                (it, &routed.as_ref().map_or(&it.arbiters, |(at, _)| &it.in_partitions[*at])[..])
+            });
+            match on_conflict.filter(|(_, arbiters)| !arbiters.is_empty()) {
                 None => writer.insert(&row).await?,
                 Some(on_conflict) => {
-                    if !Box::pin(self.upsert(&writer, insert, on_conflict, &mut row)).await? {
+                    if !Box::pin(self.upsert(writer, insert, on_conflict, &mut row)).await? {
                         continue;
                     }
                 }
@@ -77,20 +82,20 @@ impl<'a> Cx<'a> {
         self,
         writer: &Writer<'_>,
         insert: &Insert,
-        on_conflict: &'a OnConflict,
+        (on_conflict, arbiters): (&'a OnConflict, &[usize]),
         row: &mut Vec<Value>,
     ) -> Result<bool> {
-        let table = &insert.rules.row.table;
+        let table = writer.table;
         let twice = || {
             sql_error!(
                 CARDINALITY_VIOLATION,
                 "ON CONFLICT DO UPDATE command cannot affect row a second time"
             )
         };
-        let is_by_key = on_conflict.arbiters.iter().all(|at| table.indexes[*at].tree == table.tree);
+        let is_by_key = arbiters.iter().all(|at| table.indexes[*at].tree == table.tree);
         let mut locked = None;
         loop {
-            let Some(conflict) = writer.try_insert(row, &on_conflict.arbiters).await? else {
+            let Some(conflict) = writer.try_insert(row, arbiters).await? else {
                 return Ok(true);
             };
             if conflict.after_snapshot {

@@ -30,6 +30,7 @@ mod loader;
 mod materialize;
 mod merge_join;
 mod moving;
+mod partitions;
 mod pending;
 mod prefetch;
 mod queue;

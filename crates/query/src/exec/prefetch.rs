@@ -7,7 +7,7 @@ use baton_values::Value;
 use smallvec::SmallVec;
 
 use super::eval::Inputs;
-use crate::plan::{Expr, KeyMatch, Kind, Node, Op, Operator};
+use crate::plan::{Expr, Insert, KeyMatch, Kind, Node, Op, Operator};
 use crate::{Environment, Prepared};
 
 type Prefix = SmallVec<[Value; 2]>;
@@ -72,18 +72,14 @@ pub fn add_to_route(
             _ => {}
         }
     }
-    if let Operator::Insert(insert) = &prepared.plan.root.operator {
+    if let Operator::Insert(insert) = &prepared.plan.root.operator
+        && let Some(table) = destination(insert, &known_values(env, parameters))
+    {
         let rises = |index: &&Index| {
             let first = index.parts[0].column().map(|column| &insert.values[column]);
             first.is_some_and(|value| draws_in_order(env, value))
         };
-        let indexes = insert
-            .rules
-            .row
-            .table
-            .indexes
-            .iter()
-            .filter(|it| !it.parts.is_empty() && !it.is_inverted());
+        let indexes = table.indexes.iter().filter(|it| !it.parts.is_empty() && !it.is_inverted());
         indexes.filter(rises).for_each(|index| route.add_edge(index.tree));
     }
 }
@@ -97,16 +93,35 @@ fn draws_in_order(env: &dyn Environment, value: &Expr) -> bool {
     }
 }
 
+/// The table that gets an insert's rows, unless that is a partition which is not known yet.
+fn destination<'p>(
+    insert: &'p Insert,
+    value: &impl Fn(&Expr) -> Option<Value>,
+) -> Option<&'p Table> {
+    let Some(by) = &insert.rules.row.table.partitioning else {
+        return Some(&insert.rules.row.table);
+    };
+    Some(&insert.rules.partitions[by.route(&value(&insert.values[by.column])?)?].row.table)
+}
+
+/// Computes the expressions that follow from the parameters alone.
+fn known_values<'e>(
+    env: &'e dyn Environment,
+    parameters: &'e [Value],
+) -> impl Fn(&Expr) -> Option<Value> {
+    let inputs = Inputs::new(env, &[], parameters, &[]);
+    move |expr: &Expr| {
+        let is_known = !expr.reads(|_| true) && !expr.may_wait() && !expr.is_volatile();
+        is_known.then(|| inputs.eval_now(expr).ok()).flatten().filter(|value| !value.is_null())
+    }
+}
+
 pub(super) fn places<'p>(
     env: &dyn Environment,
     prepared: &'p Prepared,
     parameters: &[Value],
 ) -> SmallVec<[Place<'p>; 2]> {
-    let inputs = Inputs::new(env, &[], parameters, &[]);
-    let value = |expr: &Expr| {
-        let is_known = !expr.reads(|_| true) && !expr.may_wait() && !expr.is_volatile();
-        is_known.then(|| inputs.eval_now(expr).ok()).flatten().filter(|value| !value.is_null())
-    };
+    let value = known_values(env, parameters);
     let mut places = SmallVec::new();
     if prepared.explain.is_none() && prepared.failure.is_none() {
         find_places(&prepared.plan.root, &value, &mut places);
@@ -121,7 +136,7 @@ fn find_places<'p>(
 ) {
     match &node.operator {
         Operator::Scan(scan) => {
-            let Some(path) = &scan.path else { return };
+            let (Some(path), None) = (&scan.path, &scan.partitions) else { return };
             let known = path.equal.iter().map_while(|part| match part {
                 KeyMatch::Equal(expr) => value(expr),
                 KeyMatch::AnyOf(_) | KeyMatch::Null => None,
@@ -133,7 +148,7 @@ fn find_places<'p>(
             }
         }
         Operator::Insert(insert) => {
-            let table = &*insert.rules.row.table;
+            let Some(table) = destination(insert, value) else { return };
             let key = |index: &Index| -> Option<Prefix> {
                 index.parts.iter().map(|part| value(&insert.values[part.column()?])).collect()
             };

@@ -24,6 +24,11 @@ pub(super) fn wanted_columns(scan: &Scan) -> impl Iterator<Item = usize> {
     (0..scan.row.table.columns.len()).filter(|column| scan.wanted[*column])
 }
 
+pub(super) fn direction(scan: &Scan) -> Direction {
+    let is_backward = scan.path.as_ref().is_some_and(|path| path.backward);
+    if is_backward { Direction::Backward } else { Direction::Forward }
+}
+
 impl<'a> Cx<'a> {
     /// The key that a scan by key names. No row has one with a NULL in it.
     pub(super) async fn named_key(self, scan: &'a Scan) -> Result<Option<RowKey>> {
@@ -103,8 +108,12 @@ impl<'a> Cx<'a> {
         {
             Box::pin(self.learn_snapshots_labels()).await?;
         }
+        let chosen = match &scan.partitions {
+            Some(partitions) => Box::pin(self.prune(scan, partitions)).await?,
+            None => Vec::new(),
+        };
         let Some(path) = &scan.path else {
-            return self.read(scan, None, expected, &mut sieve).await;
+            return self.read(scan, &chosen, None, expected, &mut sieve).await;
         };
         if !path.probes.is_empty() {
             return Box::pin(self.search(scan, path, expected, &mut sieve)).await;
@@ -127,7 +136,7 @@ impl<'a> Cx<'a> {
                 low: low.as_ref(),
                 high: high.as_ref(),
             };
-            self.read(scan, Some(range), expected, &mut sieve).await?;
+            self.read(scan, &chosen, Some(range), expected, &mut sieve).await?;
             let Some(part) =
                 (0..picked.len()).rfind(|part| picked[*part] + 1 < choices[*part].len())
             else {
@@ -143,20 +152,7 @@ impl<'a> Cx<'a> {
     async fn choices(self, scan: &Scan, path: &'a IndexPath) -> Result<Option<Vec<Vec<Value>>>> {
         let mut choices = Vec::with_capacity(path.equal.len());
         for (wanted, part) in path.equal.iter().zip(&scan.row.table.indexes[path.index].parts) {
-            let mut values = match wanted {
-                KeyMatch::Null => {
-                    choices.push(vec![Value::Null]);
-                    continue;
-                }
-                KeyMatch::Equal(value) => vec![self.eval(value).await?],
-                KeyMatch::AnyOf(array) => match self.eval(array).await? {
-                    Value::Array(array) => array.items.clone(),
-                    _ => Vec::new(),
-                },
-            };
-            values.retain(|value| !value.is_null());
-            values.sort_unstable();
-            values.dedup();
+            let mut values = self.matching(wanted).await?;
             if values.is_empty() {
                 return Ok(None);
             }
@@ -168,8 +164,24 @@ impl<'a> Cx<'a> {
         Ok(Some(choices))
     }
 
+    /// The values that match, in rising order.
+    pub(super) async fn matching(self, wanted: &'a KeyMatch) -> Result<Vec<Value>> {
+        let mut values = match wanted {
+            KeyMatch::Null => return Ok(vec![Value::Null]),
+            KeyMatch::Equal(value) => vec![self.eval(value).await?],
+            KeyMatch::AnyOf(array) => match self.eval(array).await? {
+                Value::Array(array) => array.items.clone(),
+                _ => Vec::new(),
+            },
+        };
+        values.retain(|value| !value.is_null());
+        values.sort_unstable();
+        values.dedup();
+        Ok(values)
+    }
+
     /// `None` if a limit is NULL, which no value is within.
-    async fn tightest(
+    pub(super) async fn tightest(
         self,
         limits: &'a [KeyLimit],
         is_lower: bool,
@@ -194,12 +206,16 @@ impl<'a> Cx<'a> {
     async fn read(
         self,
         scan: &Scan,
+        chosen: &[usize],
         range: Option<KeyRange<'_>>,
         expected: Option<usize>,
         sieve: &mut impl Sieve,
     ) -> Result<()> {
-        let is_backward = scan.path.as_ref().is_some_and(|path| path.backward);
-        let direction = if is_backward { Direction::Backward } else { Direction::Forward };
+        if let Some(all) = &scan.partitions {
+            return Box::pin(self.read_partitions((scan, all), chosen, range, expected, sieve))
+                .await;
+        }
+        let direction = direction(scan);
         let (table, columns) =
             (&scan.row.table, wanted_columns(scan).collect::<SmallVec<[_; 8]>>());
         let wanted: Wanted = columns.iter().copied().collect();

@@ -10,6 +10,7 @@ use baton_values::{Result, SqlError, Value};
 
 use super::Cx;
 use super::addition::Look;
+use super::partitions::split_key;
 use super::usage::Reading;
 use super::writer::Writer;
 use crate::plan::{Change, Expr, LockTarget, Node, Slot, TableSlots, identical};
@@ -50,17 +51,25 @@ impl<'a> Cx<'a> {
         let mut rows = self.open(&inputs[0]);
         while rows.next().await? {
             let (mut displaced, mut is_locked) = (None, true);
-            for LockTarget { row, lock, wait, frozen, precedes_writes } in targets {
+            for LockTarget { row, partitions, lock, wait, frozen, precedes_writes } in targets {
                 let approach = Approach { sight: Sight::Snapshot, lock: *lock, wait: *wait };
-                let (table, key) = (Rows::new(&row.table, self.statement()), self.get(row.key()));
-                let locked = match table.try_lock(key.as_bytes(), approach).await? {
-                    Ok(locked) => locked,
-                    Err(Missed::AlreadyWritten) if *precedes_writes => continue,
-                    Err(_) => {
-                        is_locked = false;
-                        break;
+                let key = self.get(row.key());
+                let (table, key) = match partitions {
+                    Some(tables) => {
+                        let (at, key) = split_key(key.as_bytes());
+                        (&tables[at], key)
                     }
+                    None => (&row.table, key.as_bytes()),
                 };
+                let locked =
+                    match Rows::new(table, self.statement()).try_lock(key, approach).await? {
+                        Ok(locked) => locked,
+                        Err(Missed::AlreadyWritten) if *precedes_writes => continue,
+                        Err(_) => {
+                            is_locked = false;
+                            break;
+                        }
+                    };
                 if locked.changed {
                     self.learn_labels(&row.table, &locked.row).await?;
                     displaced.get_or_insert_with(|| self.displace(&inputs[0]));
@@ -240,8 +249,7 @@ impl<'a> Cx<'a> {
     ) -> Result<()> {
         let approach =
             Approach { sight: Sight::Snapshot, lock: weakest_lock(change), wait: Wait::Block };
-        let Some(locked) =
-            writer.rows.lock(self.get(change.old.key()).as_bytes(), approach).await?
+        let Some(locked) = writer.lock(self.get(change.old.key()).as_bytes(), approach).await?
         else {
             return Ok(());
         };

@@ -1,10 +1,11 @@
 //! Writes single rows of one table under its rules: triggers, generated columns, NOT NULL, CHECK
 //! and foreign keys.
 
-use baton_catalog::{Column, Conflict, Edit, Modified, Refused, Rows, Table};
+use baton_catalog::{Column, Conflict, Edit, LockedRow, Modified, Refused, Rows, Table};
 use baton_transactions::{Approach, RowLock, Sight, Wait};
 use baton_values::{Result, SqlError, Value, sql_error, to_text};
 
+use super::partitions::split_key;
 use super::triggers::Transition;
 use super::{Cx, eval_immutable};
 use crate::plan::{PolicyCheck, Rules, identical};
@@ -13,9 +14,19 @@ use crate::{Environment, TableExpressions};
 pub(super) struct Writer<'a> {
     cx: Cx<'a>,
     rules: &'a Rules,
-    table: &'a Table,
+    pub table: &'a Table,
     pub rows: Rows<'a>,
     expressions: TableExpressions<'a>,
+    reached: Reached<'a>,
+}
+
+/// How a statement came to a table, which decides what becomes of a row that is outside its bound.
+#[derive(Clone, Copy)]
+enum Reached<'a> {
+    Directly,
+    ThroughRouting,
+    /// By a scan of the parent that has these rules.
+    InScan(&'a Rules),
 }
 
 /// New rows that have been admitted, and are yet to be written.
@@ -57,7 +68,83 @@ impl<'a> Writer<'a> {
     pub fn new(cx: Cx<'a>, rules: &'a Rules) -> Self {
         let table = &*rules.row.table;
         let expressions = TableExpressions::new(cx.run.env, &rules.computed_indexes);
-        Self { cx, rules, table, rows: Rows::new(table, cx.statement()), expressions }
+        Self {
+            cx,
+            rules,
+            table,
+            rows: Rows::new(table, cx.statement()),
+            expressions,
+            reached: Reached::Directly,
+        }
+    }
+
+    fn of_partition(&self, at: usize, reached: Reached<'a>) -> Box<Self> {
+        Box::new(Self { reached, ..Self::new(self.cx, &self.rules.partitions[at]) })
+    }
+
+    /// The position and the writer of a new row's partition, if the table is partitioned.
+    pub fn route(&self, row: &[Value]) -> Result<Option<(usize, Box<Self>)>> {
+        let Some(by) = &self.table.partitioning else { return Ok(None) };
+        let (env, key) = (self.cx.run.env, &row[by.column]);
+        let Some(at) = by.route(key) else {
+            let (table, column) = (&self.table.name, &self.table.columns[by.column]);
+            let mut error =
+                sql_error!(CHECK_VIOLATION, "no partition of relation \"{table}\" found for row");
+            error.detail = show(env, self.table, std::iter::once((column, key))).map(|key| {
+                format!("Partition key of the failing row contains ({}) = ({key}).", column.name)
+            });
+            return Err(env.access().naming(self.table, error));
+        };
+        Ok(Some((at, self.of_partition(at, Reached::ThroughRouting))))
+    }
+
+    /// Locks the row whose key a scan gave, and gives its key of now in the same form.
+    pub async fn lock(&self, key: &[u8], approach: Approach) -> Result<Option<LockedRow>> {
+        if self.table.partitioning.is_none() {
+            return self.rows.lock(key, approach).await;
+        }
+        let (at, own) = split_key(key);
+        let rows = Rows::new(&self.rules.partitions[at].row.table, self.cx.statement());
+        let mut locked = rows.lock(own, approach).await?;
+        locked.iter_mut().for_each(|it| it.key.insert_from_slice(0, &key[..key.len() - own.len()]));
+        Ok(locked)
+    }
+
+    /// The parent's rules, if an updated row is to go on in another of its partitions.
+    fn departs(&self, new: &[Value]) -> Option<&'a Rules> {
+        match self.reached {
+            Reached::InScan(parent) if !self.table.admits(new) => Some(parent),
+            _ => None,
+        }
+    }
+
+    /// Deletes a locked row, and inserts its new version through the parent.
+    async fn relocate(
+        &self,
+        parent: &'a Rules,
+        key: &[u8],
+        old: Vec<Value>,
+        mut new: Vec<Value>,
+    ) -> Result<Modified> {
+        if !self.run_ahead(Some(&old), None).await? {
+            return Ok(Modified::Absent);
+        }
+        let edit = if baton_host::planted!("moved-row-seems-deleted") {
+            Edit::Delete
+        } else {
+            Edit::Depart
+        };
+        let left =
+            self.visit(key, Sight::Occupant, RowLock::Update, |_, _| Ok(edit.clone())).await?;
+        if !matches!(left, Modified::Deleted { .. }) {
+            return Ok(left);
+        }
+        let (_, to) = Self::new(self.cx, parent).route(&new)?.expect("a parent is partitioned");
+        if !to.admit(&mut new).await? {
+            return Ok(Modified::Absent);
+        }
+        to.insert(&new).await?;
+        Ok(Modified::Updated { old, new, was_own: false })
     }
 
     /// Computes the generated columns and applies the constraints, none of which waits.
@@ -88,6 +175,9 @@ impl<'a> Writer<'a> {
             return Ok(false);
         }
         if let Some(row) = &mut new {
+            if self.departs(row).is_some() {
+                return Ok(true);
+            }
             for (column, value) in &rules.generated {
                 row[*column] = cx.eval_on(value, row).await?;
             }
@@ -146,7 +236,19 @@ impl<'a> Writer<'a> {
             );
             return Err(self.about(row, error).with_column(name));
         }
-        Ok(())
+        match self.reached {
+            _ if self.table.admits(row) => Ok(()),
+            Reached::Directly => Err(self.about(
+                row,
+                sql_error!(
+                    CHECK_VIOLATION,
+                    "new row for relation \"{table}\" violates partition constraint"
+                ),
+            )),
+            _ => Err(SqlError::unsupported(
+                "moving a row to another partition by ON CONFLICT or a BEFORE INSERT trigger",
+            )),
+        }
     }
 
     fn judge(&self, check: &str, outcome: &Value, row: &[Value]) -> Result<()> {
@@ -197,7 +299,7 @@ impl<'a> Writer<'a> {
     }
 
     pub fn gather(&self, mut row: Vec<Value>, batch: &mut Batch) -> Result<()> {
-        self.complete(&mut row)?;
+        self.route(&row)?.as_ref().map_or(self, |(_, to)| to).complete(&mut row)?;
         batch.bytes += row.iter().map(Value::memory_size).sum::<usize>();
         batch.rows.push(row);
         Ok(())
@@ -206,16 +308,26 @@ impl<'a> Writer<'a> {
     /// Inserts the rows of a batch, which is much faster than one by one, and returns them.
     pub async fn insert_all(&self, batch: &mut Batch) -> Result<Vec<Vec<Value>>, Refused> {
         let Batch { rows, .. } = std::mem::take(batch);
-        if rows.is_empty() {
-            return Ok(rows);
+        let by = self.table.partitioning.as_ref();
+        let partition = |row: &Vec<Value>| by.map(|by| by.route(&row[by.column]));
+        let mut done = 0;
+        for run in rows.chunk_by(|a, b| partition(a) == partition(b)) {
+            let routed = self.route(&run[0]).map_err(|error| Refused { row: done, error })?;
+            let written = routed.as_ref().map_or(self, |(_, to)| to).insert_run(run).await;
+            written.map_err(|Refused { row, error }| Refused { row: done + row, error })?;
+            done += run.len();
         }
-        let keys = self.rows.insert_all(&rows, &self.expressions).await?;
+        Ok(rows)
+    }
+
+    async fn insert_run(&self, rows: &[Vec<Value>]) -> Result<(), Refused> {
+        let keys = self.rows.insert_all(rows, &self.expressions).await?;
         for (at, (row, key)) in rows.iter().zip(keys).enumerate() {
             self.follow_up(&key, None, Some(row))
                 .await
                 .map_err(|error| Refused { row: at, error })?;
         }
-        Ok(rows)
+        Ok(())
     }
 
     /// Inserts an admitted row unless it has a duplicate in one of `arbiters`.
@@ -235,6 +347,11 @@ impl<'a> Writer<'a> {
         lock: RowLock,
         decide: impl FnMut(&[Value], bool) -> Result<Edit>,
     ) -> Result<Modified> {
+        if self.table.partitioning.is_some() {
+            let (at, key) = split_key(key);
+            let partition = self.of_partition(at, Reached::InScan(self.rules));
+            return Box::pin(partition.modify_in_two_visits(key, sight, lock, decide)).await;
+        }
         match self.rules.run_ahead {
             true => Box::pin(self.modify_in_two_visits(key, sight, lock, decide)).await,
             false => self.visit(key, sight, lock, decide).await,
@@ -271,9 +388,15 @@ impl<'a> Writer<'a> {
             return Ok(Modified::Absent);
         }
         // The lock may have followed the row to another key.
-        let (moved, edit) = (self.rows.key_of(&old), new.map_or(Edit::Delete, Edit::Update));
-        self.visit(moved.as_deref().unwrap_or(key), Sight::Occupant, lock, |_, _| Ok(edit.clone()))
-            .await
+        let moved = self.rows.key_of(&old);
+        let key = moved.as_deref().unwrap_or(key);
+        let edit = match new {
+            Some(new) if let Some(parent) = self.departs(&new) => {
+                return Box::pin(self.relocate(parent, key, old, new)).await;
+            }
+            new => new.map_or(Edit::Delete, Edit::Update),
+        };
+        self.visit(key, Sight::Occupant, lock, |_, _| Ok(edit.clone())).await
     }
 
     async fn visit(

@@ -54,7 +54,7 @@ impl Plan {
                 let Insert { rules, values: _, on_conflict, xmax: _, may_batch: _ } = &**insert;
                 on_conflict.is_none()
                     && self.root.inputs[0].listed_rows().is_some()
-                    && rules.row.table.foreign_keys.is_empty()
+                    && rules.with_partitions().all(|it| it.row.table.foreign_keys.is_empty())
                     && are_built_in(rules)
             }
             _ => false,
@@ -86,8 +86,13 @@ fn are_built_in(rules: &Rules) -> bool {
         triggers,
         policies,
         run_ahead,
+        partitions,
     } = rules;
-    triggers.is_empty() && policies.is_empty() && !run_ahead && rules.exprs().all(is_built_in)
+    triggers.is_empty()
+        && policies.is_empty()
+        && !run_ahead
+        && rules.exprs().all(is_built_in)
+        && partitions.iter().all(are_built_in)
 }
 
 /// Exact types convert without loss up this order.

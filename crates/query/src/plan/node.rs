@@ -334,12 +334,11 @@ impl Operator {
     pub fn each_expr(&mut self, visit: &mut dyn FnMut(&mut Expr)) {
         match self {
             Operator::Current(_) | Operator::Virtual { .. } | Operator::Lock(_) => {}
-            Operator::Scan(scan) => scan
-                .path
-                .iter_mut()
-                .flat_map(IndexPath::exprs)
-                .chain(&mut scan.policies)
-                .for_each(visit),
+            Operator::Scan(scan) => {
+                let keys = scan.partitions.as_mut().map(|it| &mut it.keys);
+                let in_paths = scan.path.iter_mut().chain(keys).flat_map(IndexPath::exprs);
+                in_paths.chain(&mut scan.policies).for_each(visit);
+            }
             Operator::Values { rows, .. } | Operator::Combine(Combine { sources: rows, .. }) => {
                 rows.iter_mut().flatten().for_each(visit);
             }

@@ -72,6 +72,19 @@ pub struct Scan {
     pub policies: Vec<Expr>,
     /// `None` reads the whole table.
     pub path: Option<IndexPath>,
+    /// Set if the rows are in the table's partitions. The plan is made as for one table.
+    pub partitions: Option<Box<Partitions>>,
+}
+
+/// Where a scan of a partitioned table finds its rows. Each row's key starts with a position in `tables`.
+#[derive(Clone, Debug, Default)]
+pub struct Partitions {
+    /// In the order of `Partitioning::partitions`.
+    pub tables: Arc<[Arc<Table>]>,
+    /// What the conditions say of the partition key, as if that had an index.
+    pub keys: IndexPath,
+    /// The rows must come in the order of the scan's index.
+    pub are_merged: bool,
 }
 
 /// Which entries of an index to read. The expressions don't depend on the table.
@@ -118,7 +131,8 @@ impl Scan {
     pub fn is_by_key(&self) -> bool {
         self.path.as_ref().is_some_and(|path| {
             let index = &self.row.table.indexes[path.index];
-            index.tree == self.row.table.tree
+            self.partitions.is_none()
+                && index.tree == self.row.table.tree
                 && path.equal.len() == index.parts.len()
                 && path.equal.iter().all(|part| matches!(part, KeyMatch::Equal(_)))
         })

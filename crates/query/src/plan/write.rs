@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Events, Routine, Timing, Trigger};
+use baton_catalog::{Events, Routine, Table, Timing, Trigger};
 use baton_transactions::{RowLock, Wait};
 
 use super::{Expr, IndexExprs, Slot, TableSlots};
@@ -10,6 +10,8 @@ use super::{Expr, IndexExprs, Slot, TableSlots};
 #[derive(Clone, Debug)]
 pub struct LockTarget {
     pub row: TableSlots,
+    /// Those of its scan.
+    pub partitions: Option<Arc<[Arc<Table>]>>,
     pub lock: RowLock,
     pub wait: Wait,
     /// The columns that a lateral `UNION ALL` or `FULL JOIN` reads. A re-check keeps the row of
@@ -34,6 +36,9 @@ pub struct Rules {
     /// Something that comes before a row's write may wait, or must run just once. So it can't run
     /// while the row's leaf is pinned (rule 10), and the row is locked in a visit of its own.
     pub run_ahead: bool,
+    /// Those of each partition, in the order of `Partitioning::partitions`. Rows are written under
+    /// these, and only the statement's triggers are the parent's.
+    pub partitions: Vec<Rules>,
 }
 
 /// What row security asks of the rows that a statement writes. These may have subqueries, so unlike
@@ -91,6 +96,8 @@ pub struct Insert {
 pub struct OnConflict {
     /// The unique indexes whose conflicts are handled, as positions in `Table::indexes`.
     pub arbiters: Vec<usize>,
+    /// The same for each of [`Rules::partitions`].
+    pub in_partitions: Vec<Vec<usize>>,
     /// `None` for `DO NOTHING`.
     pub update: Option<ConflictUpdate>,
 }
@@ -117,7 +124,15 @@ pub struct Change {
 }
 
 impl Rules {
+    pub fn with_partitions(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(&self.partitions)
+    }
+
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.with_partitions().flat_map(Self::own_exprs)
+    }
+
+    fn own_exprs(&self) -> impl Iterator<Item = &Expr> {
         let generated = self.generated.iter().map(|(_, value)| value);
         let indexed =
             self.computed_indexes.iter().flat_map(|it| it.parts.iter().chain(&it.predicate));

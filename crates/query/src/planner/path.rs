@@ -1,6 +1,6 @@
 //! Chooses how to read one table.
 
-use baton_catalog::{Index, IndexPart, IndexState};
+use baton_catalog::{Index, IndexPart, IndexState, Key};
 use baton_values::SortOrder;
 
 use super::cost::{self, Reading};
@@ -127,12 +127,17 @@ impl Planner<'_> {
         let choices: Vec<_> = [best].into_iter().chain(rival).collect();
         let served: Vec<_> = choices.iter().flat_map(|choice| choice.served.clone()).collect();
         let is_race = choices.len() > 1;
+        let partitions = scan.partitions.as_ref().map(|it| {
+            let keys = partition_keys(known, scan, &conditions);
+            let are_merged = estimate.is_ordered && !goal.order.is_empty();
+            Box::new(Partitions { tables: it.tables.clone(), keys, are_merged })
+        });
         let read = |Choice { mut path, mut served, .. }| {
             served.sort_unstable();
             if let Some(path) = &mut path {
                 path.conditions = served.iter().map(|at| conditions[*at].clone()).collect();
             }
-            let mut scan = Scan { path, ..Scan::clone(scan) };
+            let mut scan = Scan { path, partitions: partitions.clone(), ..Scan::clone(scan) };
             // A race knows its rows by their keys.
             scan.wanted[scan.row.table.columns.len()] |= is_race;
             Node::new(Operator::Scan(Box::new(scan)), [])
@@ -176,55 +181,15 @@ impl Candidate<'_> {
         }
     }
 
-    /// The range that the conditions allow, and the positions of those that it makes sure of.
-    fn narrow(&self, conditions: &[Expr]) -> (IndexPath, Vec<usize>) {
-        let row = &self.scan.row;
-        let is_fixed = |value: &Expr| {
-            !value.reads(|slot| row.position(slot).is_some()) && !value.is_volatile()
-        };
-        let (mut path, mut served) =
-            (IndexPath { index: self.at, ..IndexPath::default() }, Vec::new());
-        for (at, part) in self.index.parts.iter().enumerate() {
-            let is_part = |expr: &Expr| self.is_part(at, part, expr);
-            let terms = || {
-                conditions
-                    .iter()
-                    .enumerate()
-                    .filter_map(|(i, c)| Some((i, term(self.known, c, &is_part, &is_fixed)?)))
-            };
-            let matches =
-                terms().filter_map(|(position, term)| Some((position, term.into_match().ok()?)));
-            if let Some((position, found)) =
-                matches.min_by_key(|found| matches!(found.1, KeyMatch::AnyOf(_)))
-            {
-                served.push(position);
-                path.equal.push(found);
-                continue;
-            }
-            // Lists that come from the fields of rows are not combined, as their product is large.
-            let among = terms().find_map(|(_, term)| match term {
-                Term::Among(values) => Some(KeyMatch::AnyOf(values)),
-                _ => None,
-            });
-            if let Some(among) = among {
-                path.equal.push(among);
-                break;
-            }
-            for (position, term) in terms() {
-                served
-                    .extend(term.add_limits(&mut path.lower, &mut path.upper).then_some(position));
-            }
-            break;
-        }
-        (path, served)
-    }
-
     /// `None` if the index is of no use.
     fn fit(&self, conditions: &[Expr], goal: &Goal) -> Option<Choice> {
         if self.index.is_inverted() {
             return self.search(conditions);
         }
-        let (mut path, served) = self.narrow(conditions);
+        let is_part = |at, part: &IndexPart, expr: &Expr| self.is_part(at, part, expr);
+        let (mut path, served) =
+            narrow(self.known, &self.scan.row, &self.index.parts, is_part, conditions);
+        path.index = self.at;
         let direction = self.direction(&path, &goal.order);
         let is_narrowed =
             !path.equal.is_empty() || !path.lower.is_empty() || !path.upper.is_empty();
@@ -268,6 +233,10 @@ impl Candidate<'_> {
 
     /// Whether reading backward gives `order`, if either way does.
     fn direction(&self, path: &IndexPath, order: &[SortKey]) -> Option<bool> {
+        // Partitions are merged by the values of columns.
+        if self.scan.partitions.is_some() && self.index.has_expression() {
+            return None;
+        }
         let table = &self.scan.row.table;
         let is_pinned =
             |at| matches!(path.equal.get(at), Some(KeyMatch::Equal(_) | KeyMatch::Null));
@@ -314,4 +283,63 @@ impl Candidate<'_> {
         }
         (!order.is_empty()).then_some(backward == Some(true))
     }
+}
+
+/// The range that the conditions allow, and the positions of those that it makes sure of.
+fn narrow(
+    known: &Known,
+    row: &TableSlots,
+    parts: &[IndexPart],
+    is_part: impl Fn(usize, &IndexPart, &Expr) -> bool,
+    conditions: &[Expr],
+) -> (IndexPath, Vec<usize>) {
+    let is_fixed =
+        |value: &Expr| !value.reads(|slot| row.position(slot).is_some()) && !value.is_volatile();
+    let (mut path, mut served) = (IndexPath::default(), Vec::new());
+    for (at, part) in parts.iter().enumerate() {
+        let is_part = |expr: &Expr| is_part(at, part, expr);
+        let terms = || {
+            conditions
+                .iter()
+                .enumerate()
+                .filter_map(|(i, c)| Some((i, term(known, c, &is_part, &is_fixed)?)))
+        };
+        let matches =
+            terms().filter_map(|(position, term)| Some((position, term.into_match().ok()?)));
+        if let Some((position, found)) =
+            matches.min_by_key(|found| matches!(found.1, KeyMatch::AnyOf(_)))
+        {
+            served.push(position);
+            path.equal.push(found);
+            continue;
+        }
+        // Lists that come from the fields of rows are not combined, as their product is large.
+        let among = terms().find_map(|(_, term)| match term {
+            Term::Among(values) => Some(KeyMatch::AnyOf(values)),
+            _ => None,
+        });
+        if let Some(among) = among {
+            path.equal.push(among);
+            break;
+        }
+        for (position, term) in terms() {
+            served.extend(term.add_limits(&mut path.lower, &mut path.upper).then_some(position));
+        }
+        break;
+    }
+    (path, served)
+}
+
+/// What the conditions say of a partitioned table's key. They are all still tested.
+fn partition_keys(known: &Known, scan: &Scan, conditions: &[Expr]) -> IndexPath {
+    let column = scan.row.table.partitioning.as_ref().expect("it has partitions").column;
+    let part = IndexPart {
+        key: Key::Column(column),
+        order: SortOrder::ASCENDING,
+        class: None,
+        collation: None,
+    };
+    let is_key = |_, _: &IndexPart, expr: &Expr| expr.as_slot() == Some(scan.row.column(column));
+    let plain = Vec::from_iter(conditions.iter().filter(|it| !it.may_wait()).cloned());
+    narrow(known, &scan.row, &[part], is_key, &plain).0
 }

@@ -51,10 +51,16 @@ pub(crate) async fn run(client: &mut Link<'_>, env: &Rc<Environment>, copy: &Cop
     };
     let columns = copied_columns(table, columns)?;
     if !copy.from_client {
+        if table.partitioning.is_some() {
+            let error =
+                sql_error!(WRONG_OBJECT_TYPE, "cannot copy from partitioned table \"{name}\"");
+            return Err(error.with_hint("Try the COPY (SELECT ...) TO variant.").into());
+        }
         return copy_out(client, env, copy, &select(name, table, &columns)?).await;
     }
     env.require_right_to_change(table, "COPY FROM")?;
     let _in_use = env.frames.using(table.oid);
+    table.partitions().for_each(|partition| env.frames.note_relation(partition));
     env.access.require(env.access.role(), Privileges::INSERT, &relation)?;
     if env.access.needs_policies(env.access.role(), table)? {
         let error =

@@ -222,6 +222,9 @@ impl Draft<'_> {
         let parent =
             granted_table(env, &to.table, Privileges::REFERENCES, TableLock::ShareRowExclusive)
                 .await?;
+        if parent.partitioning.is_some() {
+            return Err(SqlError::unsupported("a foreign key to a partitioned table"));
+        }
         super::temporary::require_like_parent(&self.table, &parent)?;
         let (parent_index, parent_columns) = referenced_key(&parent, &to.columns)?;
         if parent_columns.len() != columns.len() {

@@ -45,7 +45,7 @@ pub(super) async fn run(
                     None => Err(types::no_type(name)),
                 }
             }
-            _ => match find_droppable(env, name, LOCK).await? {
+            _ => match find_after_parent(env, name).await? {
                 Some(named) => {
                     require_kind(&named, kind, name)?;
                     found.push((named, dropping));
@@ -100,6 +100,17 @@ async fn find_droppable(env: &Env, name: &Name, lock: TableLock) -> Result<Optio
     find_allowed(env, name, lock, may).await
 }
 
+/// A partition's users lock its parent first, so any other order would deadlock with them.
+async fn find_after_parent(env: &Env, name: &Name) -> Result<Option<Named>> {
+    if let Some(Relation::Table(table)) = env.access.peek(name.qualifier(), &name.name).await?
+        && let Some(of) = table.partition_of.as_ref().filter(|_| table.name == name.name)
+    {
+        require_right_to_drop(env, table.schema, table.owner, "table", &table.name)?;
+        env.access.by_oid(of.parent, LOCK, Wait::Block).await?;
+    }
+    find_droppable(env, name, LOCK).await
+}
+
 async fn is_composite(env: &Env, name: &Name, dropping: &Dropping) -> Result<bool> {
     types::is_composite(env, name).await.map_err(|error| match error.state {
         SqlState::WRONG_OBJECT_TYPE => dropping.refusal(&format!("relation {name}")),
@@ -118,6 +129,7 @@ pub(super) async fn index_concurrently(env: &Env, name: &Name, if_exists: bool) 
         return skip_or_fail(env, if_exists, missing(env, Kind::Index, name));
     };
     let Named::Index(table, at) = named else { return Err(super::wrong_kind(name, Kind::Index)) };
+    super::index::require_unpartitioned(&table, "DROP INDEX CONCURRENTLY")?;
     super::concurrently::retire(env, table.oid, table.indexes[at].oid).await
 }
 
@@ -339,6 +351,10 @@ impl Dropping {
         match &relation {
             Relation::Table(table) => {
                 super::require_not_in_use(env, "DROP TABLE", table)?;
+                for partition in table.partitions() {
+                    Box::pin(self.remove(env, partition)).await?;
+                }
+                Box::pin(super::partition::delist(env, table, LOCK)).await?;
                 let mut draft = Draft::of(env, table);
                 draft.drop_foreign_keys(|_| true).await?;
                 draft.table.columns.iter_mut().for_each(|column| column.default = None);
@@ -358,7 +374,7 @@ impl Dropping {
         if index.is_constraint() {
             return Err(self.refusal(&format!("constraint {} on table {}", index.name, table.name)));
         }
-        Ok(())
+        super::partition::require_own(table, index.oid, &index.name)
     }
 
     async fn index(&self, env: &Env, table: &Table, at: usize) -> Result<()> {
@@ -367,7 +383,8 @@ impl Dropping {
         super::require_no_cursor(env, "DROP INDEX", table)?;
         let mut draft = Draft::of(env, &*env.access.table(table.oid, LOCK).await?);
         draft.drop_index(index.oid, self).await?;
-        draft.save().await
+        draft.save().await?;
+        super::partition::pass_on(env, table, LOCK, false).await
     }
 
     /// Drops the foreign keys that refer to a table, or only to one of its indexes.
@@ -378,7 +395,10 @@ impl Dropping {
         for child in children(env, &*env.access.table(parent, LOCK).await?, refers).await? {
             let mut child = Draft::of(env, &*env.access.table(child.oid, LOCK).await?);
             for key in child.table.foreign_keys.iter().filter(|key| refers(key)) {
-                if !self.listed.contains(&child.table.oid) {
+                // A partition's copy of a key goes with its parent's.
+                if !self.listed.contains(&child.table.oid)
+                    && child.table.origin_of(key.oid).is_none()
+                {
                     self.allow(
                         env,
                         format!("constraint {} on table {}", key.name, child.table.name),

@@ -37,10 +37,20 @@ pub(super) async fn create(env: &Env, create: &CreateIndex) -> Result<()> {
         return skip_or_fail(env, create.if_not_exists, name_taken(name));
     }
     if !create.concurrently {
+        let old = draft.snapshot();
         draft.add_index(index).await?;
-        return draft.save().await;
+        draft.save().await?;
+        return super::partition::pass_on(env, &old, lock, create.table.only).await;
     }
+    require_unpartitioned(&draft.table, "CREATE INDEX CONCURRENTLY")?;
     draft.add_index_concurrently(index).await
+}
+
+pub(super) fn require_unpartitioned(table: &Table, action: &str) -> Result<()> {
+    match table.partitioning {
+        Some(_) => Err(SqlError::unsupported(format_args!("{action} on a partitioned table"))),
+        None => Ok(()),
+    }
 }
 
 /// What an expression adds to the name that is made up for its index.
@@ -242,6 +252,7 @@ async fn to_reindex(
         Named::Index(table, at) => (table, Some(at)),
         Named::Relation(relation) => (env.access.table(relation.oid, lock).await?, None),
     };
+    require_unpartitioned(&table, "REINDEX")?;
     let all = table.secondary_indexes().map(|(at, _)| at);
     let chosen = all.filter(|at| only.is_none_or(|only| only == *at)).collect();
     Ok((table, chosen))

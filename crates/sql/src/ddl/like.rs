@@ -65,22 +65,25 @@ impl Draft<'_> {
                     let options = self.options_of(sequence).await?;
                     self.give_sequence(at, identity, &options).await?;
                 }
-                default @ Some(ColumnDefault::Sequence { sequence, .. }) => {
-                    // The lock makes a `DROP SEQUENCE` wait, and so find this default too.
-                    env.access.by_oid(sequence, TableLock::AccessShare, Wait::Block).await?;
-                    self.table.columns[at].default = default;
-                }
                 default => self.table.columns[at].default = default,
             }
         }
         // A generated column may read one that comes after it.
-        for (_, old) in model.table.live_columns() {
+        self.adopt_defaults(&model.table).await
+    }
+
+    /// Makes the defaults that were copied from another table this one's own.
+    pub(super) async fn adopt_defaults(&mut self, from: &Table) -> Result<()> {
+        for (_, old) in from.live_columns() {
             let at = column_position(&self.table, &old.name)?;
             let mut default = self.table.columns[at].default.take();
             if let Some(ColumnDefault::Expression(sql) | ColumnDefault::Generated(sql)) =
                 &mut default
             {
-                *sql = self.adopt(sql, &model.table).await?;
+                *sql = self.adopt(sql, from).await?;
+            } else if let Some(ColumnDefault::Sequence { sequence, .. }) = default {
+                // The lock makes a `DROP SEQUENCE` wait, and so find this default too.
+                self.env.access.by_oid(sequence, TableLock::AccessShare, Wait::Block).await?;
             }
             self.table.columns[at].default = default;
         }
@@ -104,7 +107,7 @@ impl Draft<'_> {
             self.require_free_constraint_name(&old.name)?;
             let (oid, columns_used) = (
                 self.env.access.new_oid_in(self.table.oid).await?,
-                self.places_of(model, &old.columns_used)?,
+                self.places_of(&model.table, &old.columns_used)?,
             );
             let expression = self.adopt(&old.expression, &model.table).await?;
             self.table.checks.push(Check {
@@ -121,7 +124,8 @@ impl Draft<'_> {
             model.table.indexes.iter().filter(|_| model.gives("INDEXES")).collect();
         indexes.sort_by_key(|index| index.kind != IndexKind::PrimaryKey);
         for old in indexes {
-            let index = self.copy_index(model, old).await?;
+            let index = self.copy_index(&model.table, old).await?;
+            let index = Index { comment: model.comment(&old.comment), ..index };
             self.add_key(index, Contents::New).await?;
         }
         // The table is empty, so no index has entries that this could make wrong.
@@ -129,16 +133,16 @@ impl Draft<'_> {
         Ok(())
     }
 
-    async fn copy_index(&self, model: &Model<'_>, old: &Index) -> Result<Index> {
+    pub(super) async fn copy_index(&self, model: &Table, old: &Index) -> Result<Index> {
         let (mut parts, mut labels) = (Vec::new(), Vec::new());
         for part @ IndexPart { key, .. } in &old.parts {
             let (key, label) = match key {
                 Key::Column(at) => (
                     Key::Column(self.places_of(model, &[*at])?[0]),
-                    model.table.columns[*at].name.clone(),
+                    model.columns[*at].name.clone(),
                 ),
                 Key::Expression { sql, ty } => {
-                    let sql = self.adopt(sql, &model.table).await?;
+                    let sql = self.adopt(sql, model).await?;
                     let label = index::label(&sql)?;
                     (Key::Expression { sql, ty: *ty }, label)
                 }
@@ -156,7 +160,7 @@ impl Draft<'_> {
             }
         };
         let predicate = match &old.predicate {
-            Some(sql) => Some(self.adopt(sql, &model.table).await?),
+            Some(sql) => Some(self.adopt(sql, model).await?),
             None => None,
         };
         Ok(Index {
@@ -169,17 +173,14 @@ impl Draft<'_> {
             state: IndexState::Ready,
             complete_since: None,
             columns_used: self.places_of(model, &old.columns_used)?,
-            comment: model.comment(&old.comment),
+            comment: None,
             computed_by: Semantics::CURRENT,
             ..old.clone()
         })
     }
 
     /// Where some of the model's columns are in this table.
-    fn places_of(&self, model: &Model<'_>, columns: &[usize]) -> Result<Vec<usize>> {
-        columns
-            .iter()
-            .map(|at| column_position(&self.table, &model.table.columns[*at].name))
-            .collect()
+    fn places_of(&self, model: &Table, columns: &[usize]) -> Result<Vec<usize>> {
+        columns.iter().map(|at| column_position(&self.table, &model.columns[*at].name)).collect()
     }
 }

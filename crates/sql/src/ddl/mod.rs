@@ -21,6 +21,7 @@ mod grant;
 mod index;
 mod like;
 mod naming;
+mod partition;
 mod policy;
 mod refill;
 mod rename;
@@ -148,6 +149,7 @@ async fn alter(
         (Kind::Type, _) => return types::alter(env, name, how).await,
         (Kind::Role, _) => return role::alter(env, &name.name, how).await,
         (_, Alteration::Table(changes)) => alter::lock_for(changes),
+        (_, Alteration::Partition(change)) => partition::lock_for(change),
         (_, Alteration::Sequence(_)) => TableLock::ShareRowExclusive,
         // No statement but DDL needs an index's name to stay as it is.
         (Kind::Index, Alteration::Rename(_)) => TableLock::ShareUpdateExclusive,
@@ -169,7 +171,13 @@ async fn alter(
     match (how, named) {
         (_, Named::Relation(Relation::Composite(_))) => Err(wrong_kind(name, kind)),
         (Alteration::Table(changes), Named::Relation(Relation::Table(table))) => {
+            if table.partitioning.is_some() || table.partition_of.is_some() {
+                return Box::pin(partition::alter_table(env, &table, name.only, changes)).await;
+            }
             alter::run(env, &table, changes).await
+        }
+        (Alteration::Partition(change), named) => {
+            Box::pin(partition::change(env, name, named, change)).await
         }
         (Alteration::Table(_), _) => {
             Err(SqlError::unsupported("this ALTER TABLE of what is no table"))

@@ -26,6 +26,11 @@ pub(super) async fn create(env: &Env, create: &CreateTable, call: Call<'_>) -> R
     for like in &create.likes {
         found.push(super::like::Model::find(env, like).await?);
     }
+    let mut parent = None;
+    if let Some((name, bound)) = create.partition_of.as_deref() {
+        parent =
+            Some((super::owned_table(env, name, TableLock::ShareUpdateExclusive).await?, bound));
+    }
     let tree = env.transaction().create_tree().await.or_sql()?;
     let (columns, indexes, checks, foreign_keys, referenced_by) = Default::default();
     let (constraint_comments, disabled_as_child, disabled_as_parent) = Default::default();
@@ -42,6 +47,8 @@ pub(super) async fn create(env: &Env, create: &CreateTable, call: Call<'_>) -> R
         disabled_as_parent,
         triggers: Vec::new(),
         security: baton_catalog::RowSecurity::default(),
+        partitioning: None,
+        partition_of: None,
     };
     env.access.create(table.clone()).await?;
     super::require_own_type_name(env, &table).await?;
@@ -51,6 +58,9 @@ pub(super) async fn create(env: &Env, create: &CreateTable, call: Call<'_>) -> R
     let mut draft = Draft { env, table };
     if let (Some((names, _, with_data)), Some((plan, params))) = (&create.from_query, plan) {
         return draft.define_by(names, &plan, params, *with_data).await;
+    }
+    if let Some((parent, _)) = &parent {
+        draft.take_columns_of(parent).await?;
     }
     let (mut places, mut models) = (Vec::new(), Vec::new());
     for place in 0..=create.columns.len() {
@@ -81,6 +91,12 @@ pub(super) async fn create(env: &Env, create: &CreateTable, call: Call<'_>) -> R
         if !constraints[..at].iter().any(|earlier| repeats(constraint, earlier)) {
             draft.add_constraint(constraint, super::constraint::Contents::New).await?;
         }
+    }
+    if let Some((strategy, column)) = &create.partition_by {
+        draft.partition_by(*strategy, column)?;
+    }
+    if let Some((parent, bound)) = &parent {
+        Box::pin(draft.join(parent, bound)).await?;
     }
     draft.save().await.map(|()| None)
 }
@@ -156,8 +172,13 @@ pub(super) async fn truncate(
     for name in names {
         let table =
             granted_table(env, name, Privileges::TRUNCATE, TableLock::AccessExclusive).await?;
-        if tables.iter().all(|listed| listed.oid != table.oid) {
-            tables.push(table);
+        if name.only && table.partitioning.is_some() {
+            return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table"));
+        }
+        for oid in std::iter::once(table.oid).chain(table.partitions()) {
+            if tables.iter().all(|listed| listed.oid != oid) {
+                tables.push(env.access.table(oid, TableLock::AccessExclusive).await?);
+            }
         }
     }
     let unlisted_child = |tables: &[Arc<Table>]| {

@@ -48,14 +48,31 @@ pub(super) async fn create(env: &Env, create: &CreateTrigger) -> Result<()> {
         if !create.replace || old.deferral.is_some() {
             return Err(taken("trigger", &create.name, &relation));
         }
+        require_unshared(&table, &old, "replacing")?;
         // Events that are waiting know their trigger only by its OID.
         super::require_not_in_use(env, "replace a trigger of", &table)?;
         (trigger.oid, trigger.comment) = (old.oid, old.comment);
     } else if create.deferral.is_some() && has_constraint(&table, &create.name) {
         return Err(taken("constraint", &create.name, &relation));
     }
+    if table.partition_of.is_some() && trigger.for_each_row && !create.transition_tables.is_empty()
+    {
+        return Err(SqlError::unsupported("a row trigger with a transition table on a partition"));
+    }
     relation.triggers_mut().push(trigger);
-    save(env, relation).await
+    save(env, relation).await?;
+    super::partition::pass_on(env, &table, TableLock::ShareRowExclusive, false).await
+}
+
+fn require_unshared(table: &Table, trigger: &Trigger, action: &str) -> Result<()> {
+    if table.partitioning.is_some() && trigger.for_each_row
+        || table.origin_of(trigger.oid).is_some()
+    {
+        return Err(SqlError::unsupported(format_args!(
+            "{action} a trigger that partitions share"
+        )));
+    }
+    Ok(())
 }
 
 async fn save(env: &Env, mut relation: Relation) -> Result<()> {
@@ -219,6 +236,9 @@ pub(super) async fn rename(env: &Env, name: &str, table: &Name, how: &Alteration
     {
         return Err(taken("constraint", to, &relation));
     }
+    if let Relation::Table(table) = &relation {
+        require_unshared(table, &table.triggers[at], "renaming")?;
+    }
     relation.triggers_mut()[at].name.clone_from(to);
     save(env, relation).await
 }
@@ -251,9 +271,13 @@ pub(super) async fn drop(env: &Env, name: &str, table: &Name, if_exists: bool) -
     };
     if let Relation::Table(table) = &relation {
         super::require_not_in_use(env, "drop a trigger of", table)?;
+        super::partition::require_own(table, table.triggers[at].oid, name)?;
     }
+    let old = relation.clone();
     relation.triggers_mut().remove(at);
-    save(env, relation).await
+    save(env, relation).await?;
+    let Relation::Table(old) = old else { return Ok(()) };
+    super::partition::pass_on(env, &old, TableLock::AccessExclusive, false).await
 }
 
 /// Whether a trigger names a column, after `UPDATE OF` or in its condition.

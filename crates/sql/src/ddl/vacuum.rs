@@ -19,6 +19,9 @@ pub(crate) async fn vacuum_full(env: &Env, names: &[Name]) -> Result<()> {
         if relation.is_some()
             || !system.any(|it| it.name == name.name && schemas.contains(&it.schema))
         {
+            if let Some(Relation::Table(table)) = &relation {
+                oids.extend(table.partitions());
+            }
             oids.push(relation.ok_or_else(|| no_relation(name))?.oid);
         }
     }

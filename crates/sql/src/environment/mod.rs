@@ -460,6 +460,11 @@ impl Context for Environment {
         Names::new(&self.access, self.listing.borrow().as_deref()).spell(self, alias, oid)
     }
 
+    fn partition_ancestors(&self, relation: Oid) -> Vec<Oid> {
+        self.consult(Consulted::RelationNames);
+        self.listing.borrow().iter().flat_map(|it| it.partition_ancestors(relation)).collect()
+    }
+
     fn object_oid(&self, alias: Type, name: &str) -> Result<Oid> {
         if alias.names_listed_objects() {
             self.consult(Consulted::RelationNames);

@@ -178,7 +178,7 @@ impl Runner {
                     self.require_alone(tag, &call)?;
                 }
                 let mut named = Vec::new();
-                for Name { schema, name } in tables {
+                for Name { schema, name, .. } in tables {
                     let lock = TableLock::AccessShare;
                     named.push(env.access.relation(schema.as_deref(), name, lock).await?);
                 }
@@ -359,6 +359,13 @@ async fn lock(env: &Environment, name: &Name, mode: TableLock, wait: Wait) -> Re
     require(env.access.role(), &relation)?;
     let (mut pending, mut seen) = (vec![relation], baton_model::HashSet::default());
     while let Some(relation) = pending.pop() {
+        if let Relation::Table(table) = &relation
+            && !(name.only && seen.is_empty())
+        {
+            for partition in table.partitions() {
+                env.access.by_oid(partition, mode, wait).await.map_err(explain)?;
+            }
+        }
         if let Relation::View(view) = relation
             && seen.insert(view.oid)
         {

@@ -122,9 +122,10 @@ impl Source<'_> {
         let predicate =
             |sql: String| format!(" WHERE {}", if pretty { sql } else { enclosed(&sql) });
         format!(
-            "CREATE {}INDEX {} ON {} USING {} ({parts}){}{}{}",
+            "CREATE {}INDEX {} ON {}{} USING {} ({parts}){}{}{}",
             when(index.is_unique(), "UNIQUE "),
             quote_ident(&index.name),
+            when(table.partitioning.is_some(), "ONLY "),
             short.unwrap_or_else(|| self.names.qualify(table.schema, &table.name)),
             index.kind.method(),
             included(table, index),

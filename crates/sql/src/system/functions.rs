@@ -122,12 +122,12 @@ declare_functions! {
     pg_has_role(Name, Oid, Text) -> Bool, Stable;
     pg_has_role(Oid, Name, Text) -> Bool, Stable;
     pg_has_role(Oid, Oid, Text) -> Bool, Stable;
+    pg_get_partkeydef(Oid) -> Text, Stable;
+    pg_get_partition_constraintdef(Oid) -> Text, Stable;
 
     // No OID names an object of these kinds, but tools' queries mention the functions.
     pg_get_ruledef(Oid) -> Text, Stable;
     pg_get_ruledef(Oid, Bool) -> Text, Stable;
-    pg_get_partkeydef(Oid) -> Text, Stable;
-    pg_get_partition_constraintdef(Oid) -> Text, Stable;
     pg_get_statisticsobjdef(Oid) -> Text, Stable;
     pg_get_statisticsobjdef_columns(Oid) -> Text, Stable;
     pg_opclass_is_visible(Oid) -> Bool, Stable;
@@ -236,7 +236,11 @@ impl Source<'_> {
                 None => format!("unknown (OID={})", oid()).into(),
             },
             "row_security_active" => self.row_security_active(&args[0])?.into(),
-            "pg_get_expr" if pretty => args[0].clone(),
+            "pg_get_partkeydef" => self.partition_key_text(oid()).into(),
+            "pg_get_partition_constraintdef" => self.partition_condition_text(oid()).into(),
+            "pg_get_expr" if pretty || text() == "DEFAULT" || text().starts_with("FOR VALUES ") => {
+                args[0].clone()
+            }
             "pg_get_expr" => definitions::enclosed(text()).into(),
             "pg_get_indexdef" => {
                 let spell = |(table, index)| match args.get(1).map_or(0, Value::as_int) {

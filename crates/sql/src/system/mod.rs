@@ -17,6 +17,7 @@ mod listing;
 mod lookup;
 mod names;
 mod page;
+mod partitions;
 mod policies;
 mod privileges;
 mod recoveries;
@@ -190,6 +191,8 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "pg_stats" => source.column_statistics(out).await?,
         "pg_attrdef" => source.defaults(out),
         "pg_index" => source.indexes(out),
+        "pg_inherits" => source.inheritance(out),
+        "pg_partitioned_table" => source.partitioned_tables(out),
         "pg_constraint" => source.constraints(out),
         "pg_sequence" => source.sequences(out),
         "pg_rewrite" => source.rules(out),

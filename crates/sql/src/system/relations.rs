@@ -75,6 +75,12 @@ impl Source<'_> {
                     set!(out, relhastriggers = has_triggers(table));
                     set!(out, relrowsecurity = table.security.is_enabled);
                     set!(out, relforcerowsecurity = table.security.is_forced);
+                    set!(out, relispartition = table.partition_of.is_some());
+                    set!(out, relpartbound = self.bound_text(table));
+                    if let Some(by) = &table.partitioning {
+                        set!(out, relkind = "p", relam = 0, relfilenode = 0);
+                        set!(out, relhassubclass = !by.partitions.is_empty());
+                    }
                     if let Ok(at) = surveys.binary_search_by_key(oid, |survey| survey.table)
                         && surveys[at].is_of(table)
                     {
@@ -99,6 +105,12 @@ impl Source<'_> {
                 set!(out, relam = index_method(index.is_inverted()));
                 set!(out, relnatts = index.parts.len() + index.include.len());
                 set!(out, relpersistence = persistence);
+                if let Relation::Table(table) = relation {
+                    set!(out, relispartition = table.origin_of(index.oid).is_some());
+                    if table.partitioning.is_some() {
+                        set!(out, relkind = "I", relfilenode = 0);
+                    }
+                }
             }
         }
     }
@@ -113,6 +125,7 @@ impl Source<'_> {
     }
 
     fn attributes_of(&self, relation: Oid, columns: &[Column], out: &mut Output) {
+        let is_inherited = matches!(self.listing.relation(relation), Some(Relation::Table(it)) if it.partition_of.is_some());
         for (number, column) in (1..).zip(columns) {
             let (ty, layout) = (column.ty, types::Layout::of(column.ty));
             row!(out, attrelid = relation, attnum = number, attlen = ty.length());
@@ -131,6 +144,7 @@ impl Source<'_> {
                 Identity::Always => "a",
                 Identity::ByDefault => "d",
             });
+            set!(out, attislocal = !is_inherited, attinhcount = i32::from(is_inherited));
             set!(out, attname = &column.name, atttypid = column.declared().oid());
             set!(out, atttypmod = column.declared().own_typmod());
             set!(out, attndims = i32::from(matches!(ty, Type::Array(_))));
@@ -200,7 +214,7 @@ impl Source<'_> {
                 indisunique = index.is_unique(),
                 indnullsnotdistinct = !index.nulls_distinct,
                 indisprimary = index.kind == IndexKind::PrimaryKey,
-                indisvalid = index.state == IndexState::Ready,
+                indisvalid = index.state == IndexState::Ready && self.is_complete(table, index),
                 indisready = matches!(index.state, IndexState::Building | IndexState::Ready),
                 indislive = index.state != IndexState::Abandoned,
                 indkey = vector(keys.chain(index.include.iter().map(|at| at + 1))),
@@ -226,6 +240,13 @@ impl Source<'_> {
                 confmatchtype = " ",
                 connoinherit = true
             );
+            // The constraint of an index or of a trigger has the OID after theirs.
+            if let Some(origin) = table.origin_of(constraint.oid() & !1) {
+                set!(out, conislocal = false, coninhcount = 1);
+                if !matches!(constraint, Constraint::Check(_)) {
+                    set!(out, conparentid = origin | constraint.oid() & 1);
+                }
+            }
             match constraint {
                 Constraint::Key(index) => {
                     let kind = if index.kind == IndexKind::PrimaryKey { "p" } else { "u" };

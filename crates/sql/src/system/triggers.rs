@@ -57,12 +57,17 @@ impl Source<'_> {
                 Timing::InsteadOf => 1 << 6,
             };
 
+            let origin = match relation {
+                Relation::Table(table) => table.origin_of(trigger.oid),
+                _ => None,
+            };
             let arguments: Vec<u8> =
                 trigger.arguments.iter().flat_map(|it| it.bytes().chain([0])).collect();
             row!(
                 out,
                 oid = trigger.oid,
                 tgrelid = relation.oid,
+                tgparentid = origin.unwrap_or(0),
                 tgname = &trigger.name,
                 tgfoid = trigger.function,
                 tgtype = i32::from(trigger.events.bits() | u8::from(trigger.for_each_row) | timing),

@@ -38,6 +38,7 @@ mod open_differences;
 mod overload;
 mod own_changes;
 mod parameters;
+mod partitions;
 mod plans;
 mod portals;
 mod posted_inserts;

@@ -238,7 +238,7 @@ fn what_is_not_implemented_is_refused_as_such() {
         session.run("CREATE TABLE t (k int)").await;
         for sql in [
             "CREATE TABLE u () INHERITS (t)",
-            "CREATE TABLE u (k int) PARTITION BY RANGE (k)",
+            "CREATE TABLE u (k int) PARTITION BY HASH (k)",
             "CREATE TABLE u (k int) INHERITS (t)",
             "CREATE TABLE u (k int UNIQUE DEFERRABLE)",
             "CREATE TABLE u (v text COLLATE \"de_DE\")",

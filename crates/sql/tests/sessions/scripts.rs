@@ -170,6 +170,7 @@ scripts!(
     inverted_indexes,
     kept_constraints,
     long_keys,
+    partitions,
     privileges,
     query_evaluation,
     query_expressions,

@@ -6,6 +6,7 @@ mod copy;
 mod database;
 mod explain;
 mod option;
+mod partition;
 mod role;
 mod schema;
 mod table;
@@ -17,6 +18,7 @@ pub use control::{Command, Control, Declare, Fetch, Movement, SettingScope};
 pub use copy::{Copy, CopyOption, CopySource};
 pub use database::{DatabaseAction, DatabaseOptions};
 pub use explain::Explain;
+pub use partition::{BoundSpec, Detaching, PartitionChange};
 pub use role::{Grant, GrantTarget, RoleOption};
 pub use schema::{
     Alteration, CommentTarget, CreateIndex, CreateView, Ddl, DefaultSetting, Kind, SequenceOption,
@@ -149,6 +151,8 @@ impl Parser<'_> {
             columns: Vec::new(),
             likes: Vec::new(),
             on_commit: None,
+            partition_by: None,
+            partition_of: None,
             constraints: Vec::new(),
             from_query: Some((Vec::new(), query, true)),
         }))))

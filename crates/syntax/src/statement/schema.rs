@@ -3,7 +3,9 @@
 use baton_catalog::{Collation, IndexKind, OperatorClass};
 use baton_values::{KeywordClass, Result, SortOrder};
 
-use super::{CreateTable, DatabaseAction, Grant, Query, RoleOption, TableChange};
+use super::{
+    CreateTable, DatabaseAction, Detaching, Grant, PartitionChange, Query, RoleOption, TableChange,
+};
 use crate::Name;
 use crate::ast::{BaseType, TypeName};
 use crate::lexer;
@@ -82,6 +84,11 @@ impl Ddl {
         match self {
             Ddl::CreateIndex(create) if create.concurrently => Some("CREATE INDEX CONCURRENTLY"),
             Ddl::DropIndexConcurrently { .. } => Some("DROP INDEX CONCURRENTLY"),
+            Ddl::Alter {
+                alteration:
+                    Alteration::Partition(PartitionChange::Detach(_, Detaching::Concurrently)),
+                ..
+            } => Some("ALTER TABLE ... DETACH CONCURRENTLY"),
             Ddl::Reindex { concurrently: true, .. } => Some("REINDEX CONCURRENTLY"),
             Ddl::Database(
                 _,
@@ -102,6 +109,7 @@ pub enum Alteration {
     SetSchema(String),
     SetOwner(String),
     Table(Vec<TableChange>),
+    Partition(PartitionChange),
     Fields(Vec<super::code::FieldChange>),
     Sequence(Vec<SequenceOption>),
     Role(Vec<RoleOption>),
@@ -419,7 +427,7 @@ impl Parser<'_> {
         }
         let if_exists = self.take("IF EXISTS");
         let name = match kind {
-            Kind::Role => Name { schema: None, name: self.role()? },
+            Kind::Role => Name::unqualified(&self.role()?),
             _ => self.table_name()?,
         };
         if kind == Kind::Role && ["IN DATABASE", "SET", "RESET"].iter().any(|it| self.at(it)) {
@@ -435,6 +443,9 @@ impl Parser<'_> {
             Alteration::SetOwner(self.role()?)
         } else {
             match kind {
+                Kind::Table | Kind::Index if let Some(change) = self.partition_change(kind)? => {
+                    Alteration::Partition(change)
+                }
                 Kind::Table => Alteration::Table(self.list(Self::table_change)?),
                 Kind::Sequence if let Some(first) = self.sequence_option()? => {
                     Alteration::Sequence([vec![first], self.sequence_options()?].concat())
@@ -521,7 +532,7 @@ impl Parser<'_> {
 
     fn object_name(&mut self, kind: Kind) -> Result<Name> {
         match kind {
-            Kind::Role => Ok(Name { schema: None, name: self.role()? }),
+            Kind::Role => Ok(Name::unqualified(&self.role()?)),
             Kind::Type => match self.type_name()? {
                 TypeName { base: BaseType::Named(name, _), modifiers, is_array: false }
                     if modifiers.is_empty() =>

@@ -1,9 +1,9 @@
 //! Columns and constraints, in `CREATE TABLE` and `ALTER TABLE`.
 
-use baton_catalog::{Collation, Deferral, Enabled, Identity, ReferentialAction};
+use baton_catalog::{Collation, Deferral, Enabled, Identity, ReferentialAction, Strategy};
 use baton_values::{Result, sql_error};
 
-use super::{Query, SequenceOption};
+use super::{BoundSpec, Query, SequenceOption};
 use crate::Name;
 use crate::ast::{Expr, TypeName};
 use crate::parser::Parser;
@@ -19,6 +19,9 @@ pub struct CreateTable {
     /// `AS`: names for the first columns, the query, and whether to fill the table.
     pub from_query: Option<(Vec<String>, Query, bool)>,
     pub on_commit: Option<OnCommit>,
+    /// With the name of the key's column.
+    pub partition_by: Option<(Strategy, String)>,
+    pub partition_of: Option<Box<(Name, BoundSpec)>>,
 }
 
 /// What each commit does to a temporary table.
@@ -145,12 +148,12 @@ impl Parser<'_> {
         if self.at("OF") {
             return self.unsupported("a typed table");
         }
-        self.refuse(&["PARTITION OF"])?;
+        let partition_of = self.after("PARTITION OF", Self::partition_of)?.map(Box::new);
         let (mut columns, mut likes, mut constraints) = (Vec::new(), Vec::new(), Vec::new());
         let only_names = self.is_ident(1) && matches!(self.peek(2).bare(), "," | ")");
-        let defines = self.at("(") && !only_names;
+        let defines = partition_of.is_some() || self.at("(") && !only_names;
         let names = if defines { Vec::new() } else { self.optional_columns()? };
-        if defines {
+        if defines && partition_of.is_none() {
             self.items(|this| {
                 match this.table_constraint()? {
                     None if this.take("LIKE") => likes.push(this.like(columns.len())?),
@@ -160,7 +163,9 @@ impl Parser<'_> {
                 Ok(())
             })?;
         }
-        self.refuse(&["INHERITS", "PARTITION BY"])?;
+        self.refuse(&["INHERITS"])?;
+        let partition_by =
+            if defines { self.after("PARTITION BY", Self::partition_key)? } else { None };
         if let Some(method) = self.after("USING", Self::identifier)?.filter(|it| it != "heap") {
             return self.unsupported(format_args!("the table access method \"{method}\""));
         }
@@ -184,7 +189,17 @@ impl Parser<'_> {
             let query = self.plannable(Self::query)?;
             from_query = Some((names, query, self.take("WITH DATA") || !self.take("WITH NO DATA")));
         }
-        Ok(CreateTable { name, if_not_exists, columns, likes, constraints, from_query, on_commit })
+        Ok(CreateTable {
+            name,
+            if_not_exists,
+            columns,
+            likes,
+            constraints,
+            from_query,
+            on_commit,
+            partition_by,
+            partition_of,
+        })
     }
 
     fn like(&mut self, place: usize) -> Result<Like> {

@@ -38,9 +38,11 @@ pub fn add_pairs(
 
 pub fn register(r: &mut Registry) {
     r.add("format_type", &[Oid, Int4], Text, |c| Ok(name_type(c))).takes_nulls().stable();
-    // No table is partitioned.
-    r.add_set("pg_partition_ancestors", &[RegClass], RegClass, |_| Ok([])).columns =
-        vec![("relid", RegClass)];
+    r.add_set("pg_partition_ancestors", &[RegClass], RegClass, |c| {
+        let ancestors = c.cx.partition_ancestors(c.int(0) as crate::Oid);
+        Ok(ancestors.into_iter().map(|oid| Ok(oid.into())))
+    })
+    .columns = vec![("relid", RegClass)];
     add_pairs(r, "pg_get_keywords", &[], [("word", Text), ("catcode", Char)], |_| {
         let classes = KEYWORDS.iter();
         let words = classes

@@ -1,0 +1,138 @@
+//! How a table's rows are divided among its partitions.
+//!
+//! A partition is a table like any other, and its parent's trees stay empty. Invariant: both have the
+//! same columns at the same positions, so a row or a bound expression of one serves for the other.
+
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::ops::RangeBounds;
+
+use baton_values::{Oid, Value};
+
+use super::Table;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strategy {
+    Range,
+    List,
+}
+
+/// The parent's side. Only a concurrent `DETACH` changes it without the strongest lock.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Partitioning {
+    pub strategy: Strategy,
+    pub column: usize,
+    /// In the order of their bounds, with the default one last.
+    pub partitions: Vec<Partition>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Partition {
+    pub table: Oid,
+    /// `None` for the default partition.
+    pub bound: Option<PartitionBound>,
+}
+
+/// A list of values, or else a range, which never holds NULL.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PartitionBound {
+    pub values: Vec<Value>,
+    /// The first value in the range. `None` is `MINVALUE`.
+    pub from: Option<Value>,
+    /// The first value beyond it. `None` is `MAXVALUE`.
+    pub to: Option<Value>,
+}
+
+/// The partition's side, which lets it be written without a lock on its parent. After an
+/// unfinished concurrent `DETACH`, the parent doesn't list it, and may even be gone.
+#[derive(Clone, Debug, PartialEq)]
+pub struct PartitionOf {
+    pub parent: Oid,
+    pub column: usize,
+    pub is_default: bool,
+    /// Its own one, or for the default partition those of all the others.
+    pub bounds: Vec<PartitionBound>,
+    pub inherited: Vec<Inherited>,
+}
+
+/// An index, a check, a foreign key or a trigger that stands for one of the parent's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Inherited {
+    pub own: Oid,
+    pub origin: Oid,
+}
+
+impl PartitionBound {
+    pub fn contains(&self, value: &Value) -> bool {
+        match value {
+            Value::Null => self.values.contains(value),
+            _ => self.meets(Included(value), Included(value)),
+        }
+    }
+
+    /// Whether it may hold a value within these limits, other than NULL.
+    pub fn meets(&self, low: Bound<&Value>, high: Bound<&Value>) -> bool {
+        if !self.values.is_empty() {
+            return self.values.iter().any(|it| !it.is_null() && (low, high).contains(it));
+        }
+        let ends_later = match (low, &self.to) {
+            (Included(low) | Excluded(low), Some(to)) => low < to,
+            _ => true,
+        };
+        ends_later && self.from.as_ref().is_none_or(|from| (Unbounded, high).contains(from))
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let Self { values, from, to } = other;
+        match values.is_empty() {
+            true => self.meets(
+                from.as_ref().map_or(Unbounded, Included),
+                to.as_ref().map_or(Unbounded, Excluded),
+            ),
+            false => values.iter().any(|value| self.contains(value)),
+        }
+    }
+}
+
+impl Partitioning {
+    /// The position of the partition for a row with this key.
+    pub fn route(&self, key: &Value) -> Option<usize> {
+        self.partitions.iter().position(|it| it.bound.as_ref().is_none_or(|it| it.contains(key)))
+    }
+
+    pub fn add(&mut self, partition: Partition) {
+        let least = |it: &PartitionBound| it.values.iter().min().or(it.from.as_ref()).cloned();
+        self.partitions.push(partition);
+        self.partitions.sort_by_cached_key(|it| (it.bound.is_none(), it.bound.as_ref().map(least)));
+    }
+
+    pub fn default_partition(&self) -> Option<Oid> {
+        self.partitions.last().filter(|it| it.bound.is_none()).map(|it| it.table)
+    }
+
+    pub fn bounds(&self) -> Vec<PartitionBound> {
+        self.partitions.iter().filter_map(|it| it.bound.clone()).collect()
+    }
+}
+
+impl Table {
+    pub fn partitions(&self) -> impl Iterator<Item = Oid> {
+        self.partitioning.iter().flat_map(|it| &it.partitions).map(|it| it.table)
+    }
+
+    /// False if it is a partition, and the row belongs in another.
+    pub fn admits(&self, row: &[Value]) -> bool {
+        self.partition_of.as_ref().is_none_or(|of| {
+            of.bounds.iter().any(|bound| bound.contains(&row[of.column])) != of.is_default
+        })
+    }
+
+    /// The parent's object that one of this partition's stands for.
+    pub fn origin_of(&self, own: Oid) -> Option<Oid> {
+        self.partition_of.as_ref()?.inherited.iter().find(|it| it.own == own).map(|it| it.origin)
+    }
+
+    /// The position of the index that stands for one of the parent's.
+    pub fn index_for(&self, origin: Oid) -> Option<usize> {
+        self.indexes.iter().position(|index| self.origin_of(index.oid) == Some(origin))
+    }
+}

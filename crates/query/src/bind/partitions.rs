@@ -1,0 +1,83 @@
+//! What a statement takes from the partitions of a table that it names.
+
+use std::sync::Arc;
+
+use baton_catalog::{IndexState, Partition, Partitioning, Table};
+use baton_syntax::ast::Arbiter;
+use baton_values::{Comparison, Result, Type, Value};
+
+use super::Binder;
+use super::insert::no_arbiter;
+use crate::plan::{Expr, Op, Partitions, Scan};
+
+impl Binder<'_, '_> {
+    /// Has a scan read the partitions, and rely only on what holds in all of them.
+    pub(super) fn reach_partitions(&mut self, scan: &mut Scan) -> Result<()> {
+        let found = self.partitions_of(&scan.row.table, self.table_lock)?;
+        let tables: Arc<[_]> = found.iter().map(|it| self.env.access().readable(it)).collect();
+        let parent = Arc::make_mut(&mut scan.row.table);
+        for index in &mut parent.indexes {
+            let has_it = |table: &Arc<Table>| {
+                table
+                    .index_for(index.oid)
+                    .is_some_and(|at| table.indexes[at].state == IndexState::Ready)
+            };
+            if index.is_inverted() || !tables.iter().all(has_it) {
+                index.state = IndexState::Building;
+            }
+        }
+        // The order of every other index ends in that of this one.
+        if parent.clustered().is_some_and(|key| key.state != IndexState::Ready) {
+            parent.indexes.iter_mut().for_each(|index| index.state = IndexState::Building);
+        }
+        for (at, column) in parent.columns.iter_mut().enumerate() {
+            column.not_null &= tables.iter().all(|table| table.columns[at].not_null);
+        }
+        scan.partitions = Some(Box::new(Partitions { tables, ..Partitions::default() }));
+        Ok(())
+    }
+}
+
+/// A partition's indexes for the `arbiters` of its parent.
+pub(super) fn arbiters_in(
+    partition: &Table,
+    parent: &Table,
+    arbiters: &[usize],
+    written: Option<&Arbiter>,
+) -> Result<Vec<usize>> {
+    let indexes = &partition.indexes;
+    let unique = (0..indexes.len()).filter(|at| indexes[*at].is_unique());
+    if written.is_none() {
+        return Ok(unique.collect());
+    }
+    let own = arbiters.iter().map(|at| partition.index_for(parent.indexes[*at].oid));
+    let own: Vec<_> = own.collect::<Option<_>>().ok_or_else(no_arbiter)?;
+    Ok(unique.filter(|at| own.iter().any(|of| indexes[*at].is_twin_of(&indexes[*of]))).collect())
+}
+
+/// The `tableoid` of a row, which follows from its `key`.
+pub(super) fn partition_oid(partitioning: &Partitioning, key: &Expr) -> Expr {
+    let compare = |how, value: &Value| match value {
+        Value::Null => Expr::test(Op::IsNull, [key.clone()]),
+        _ => Expr::test(Op::Compare(how), [key.clone(), Expr::constant(value.clone(), key.ty)]),
+    };
+    let mut cases = Vec::new();
+    for Partition { table, bound } in &partitioning.partitions {
+        let test = match bound {
+            None => Expr::constant(true, Type::Bool),
+            Some(range) if range.values.is_empty() => {
+                let mut tests = vec![key.clone().into_not_null_test()];
+                tests.extend(range.from.iter().map(|from| compare(Comparison::Ge, from)));
+                tests.extend(range.to.iter().map(|to| compare(Comparison::Lt, to)));
+                Expr::test(Op::And, tests)
+            }
+            Some(list) => Expr::test(
+                Op::Or,
+                Vec::from_iter(list.values.iter().map(|it| compare(Comparison::Eq, it))),
+            ),
+        };
+        cases.extend([test, Expr::constant(*table, Type::Oid)]);
+    }
+    cases.push(Expr::null(Type::Oid));
+    Expr::apply(Op::Case, cases, Type::Oid)
+}

@@ -1,0 +1,111 @@
+//! Reads those of a table's partitions that may have the rows which a scan wants.
+
+use std::ops::Bound;
+
+use baton_catalog::{self as catalog, KeyRange, Partition, Wanted};
+use baton_transactions::Sight;
+use baton_values::{Result, Value};
+
+use super::Cx;
+use super::scan::{Sieve, direction, wanted_columns};
+use super::usage::Reading;
+use crate::plan::{Partitions, Scan};
+
+/// Takes a key from a scan of partitions apart, into a partition's position and a key within that.
+pub(super) fn split_key(key: &[u8]) -> (usize, &[u8]) {
+    let (at, own) = key.split_first_chunk().expect("the key names its partition");
+    (u32::from_be_bytes(*at) as usize, own)
+}
+
+/// A partition's scan, with its next row.
+struct Head {
+    at: usize,
+    rows: catalog::Scan,
+    row: Vec<Value>,
+}
+
+impl<'a> Cx<'a> {
+    /// The positions of the partitions to read, given the parameters and the outer rows of now.
+    pub(super) async fn prune(self, scan: &Scan, partitions: &'a Partitions) -> Result<Vec<usize>> {
+        let by = scan.row.table.partitioning.as_ref().expect("it has partitions");
+        let keys = &partitions.keys;
+        if let Some(wanted) = keys.equal.first() {
+            let values = self.matching(wanted).await?;
+            let mut chosen = Vec::from_iter(values.iter().filter_map(|key| by.route(key)));
+            chosen.sort_unstable();
+            chosen.dedup();
+            return Ok(chosen);
+        }
+        let (Some(low), Some(high)) =
+            (self.tightest(&keys.lower, true).await?, self.tightest(&keys.upper, false).await?)
+        else {
+            return Ok(Vec::new());
+        };
+        let (low, high): (Bound<&Value>, _) = (low.as_ref(), high.as_ref());
+        let may_have = |it: &Partition| it.bound.as_ref().is_none_or(|it| it.meets(low, high));
+        Ok((0..by.partitions.len()).filter(|at| may_have(&by.partitions[*at])).collect())
+    }
+
+    /// `range` is of one of the parent's indexes.
+    pub(super) async fn read_partitions(
+        self,
+        (scan, partitions): (&Scan, &Partitions),
+        chosen: &[usize],
+        range: Option<KeyRange<'_>>,
+        expected: Option<usize>,
+        sieve: &mut impl Sieve,
+    ) -> Result<()> {
+        let parent = &scan.row.table;
+        let index = range.map(|range| &parent.indexes[range.index]);
+        let merged_by =
+            index.into_iter().chain(parent.clustered()).filter(|_| partitions.are_merged);
+        let parts = merged_by.flat_map(|index| &index.parts);
+        let order = Vec::from_iter(parts.filter_map(|part| Some((part.column()?, part.order))));
+        let is_backward = scan.path.as_ref().is_some_and(|path| path.backward);
+        let compare = |a: &Head, b: &Head| {
+            let (a, b) = if is_backward { (b, a) } else { (a, b) };
+            let mut each = order.iter().map(|(at, order)| order.compare(&a.row[*at], &b.row[*at]));
+            each.find(|it| it.is_ne()).unwrap_or(std::cmp::Ordering::Equal)
+        };
+        let wanted: Wanted = wanted_columns(scan).chain(order.iter().map(|(at, _)| *at)).collect();
+        let open = |at: usize| {
+            let table = &partitions.tables[at];
+            let own = |range: KeyRange<'_>| table.index_for(parent.indexes[range.index].oid);
+            let range = range.map(|it| KeyRange { index: own(it).expect("all have it"), ..it });
+            let mut rows = catalog::Scan::new(
+                table,
+                self.statement(),
+                range,
+                direction(scan),
+                Sight::Snapshot,
+                wanted,
+            );
+            expected.into_iter().for_each(|count| rows.expect_rows(count));
+            Box::new(Head { at, rows, row: vec![Value::Null; table.columns.len()] })
+        };
+        let mut reading = Reading::new(self, scan);
+        for together in chosen.chunks(if partitions.are_merged { usize::MAX } else { 1 }) {
+            // The head whose row comes first is the last in `ready`.
+            let mut spent = Vec::from_iter(together.iter().copied().map(open));
+            let mut ready = Vec::<Box<Head>>::new();
+            loop {
+                while let Some(mut head) = spent.pop() {
+                    if head.rows.next_into(&mut head.row).await? {
+                        ready.insert(ready.partition_point(|it| compare(it, &head).is_gt()), head);
+                    }
+                    self.step().await?;
+                }
+                let Some(mut head) = ready.pop() else { break };
+                let mut key = catalog::RowKey::from_slice(&(head.at as u32).to_be_bytes());
+                key.extend_from_slice(head.rows.key());
+                self.take_row(scan, wanted_columns(scan), &mut head.row, &key);
+                spent.push(head);
+                reading.count_row();
+                if sieve()? {
+                    self.emit().await?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

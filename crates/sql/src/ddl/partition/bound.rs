@@ -1,0 +1,59 @@
+//! Computes a new partition's bound, and checks it against the others.
+
+use baton_catalog::{PartitionBound, Strategy};
+use baton_query::Purpose;
+use baton_syntax::BoundSpec;
+use baton_values::{Result, sql_error};
+
+use crate::ddl::Draft;
+
+/// `None` for the default partition.
+pub(super) async fn compute(
+    parent: &Draft<'_>,
+    name: &str,
+    spec: &BoundSpec,
+) -> Result<Option<PartitionBound>> {
+    let by = super::partitioning(&parent.table)?;
+    let ty = parent.table.columns[by.column].declared();
+    let value = async |text: &str| {
+        parent.store(text, Purpose::Default, Some(ty)).await?.1.eval(&**parent.env, &[]).await
+    };
+    let invalid =
+        |fault| Err(sql_error!(INVALID_OBJECT_DEFINITION, "partition \"{name}\" {fault}"));
+    let mut bound = PartitionBound { values: Vec::new(), from: None, to: None };
+    match (spec, by.strategy) {
+        (BoundSpec::Default, _) if by.default_partition().is_none() => return Ok(None),
+        (BoundSpec::Default, _) => return invalid("conflicts with the existing default partition"),
+        (BoundSpec::List(texts), Strategy::List) => {
+            for text in texts {
+                let value = value(text).await?;
+                if !bound.values.contains(&value) {
+                    bound.values.push(value);
+                }
+                baton_query::end_long_turn().await;
+            }
+        }
+        (BoundSpec::Range(from, to), Strategy::Range) => {
+            for (end, text) in [(&mut bound.from, from), (&mut bound.to, to)] {
+                if let Some(text) = text
+                    && end.insert(value(text).await?).is_null()
+                {
+                    return invalid("cannot have NULL in its range bound");
+                }
+            }
+            if bound.to.is_some() && bound.from >= bound.to {
+                return invalid("has an empty range bound");
+            }
+        }
+        _ => {
+            return Err(sql_error!(
+                INVALID_TABLE_DEFINITION,
+                "the bound of \"{name}\" does not fit the partitioning of its parent"
+            ));
+        }
+    }
+    if by.bounds().iter().any(|other| other.overlaps(&bound)) {
+        return invalid("would overlap another partition");
+    }
+    Ok(Some(bound))
+}

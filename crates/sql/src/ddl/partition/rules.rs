@@ -1,0 +1,192 @@
+//! What keeps partitions like their parent: which tables may join it, and how either may be altered.
+
+use baton_catalog::{Column, ColumnDefault, Relation, Table};
+use baton_syntax::{ColumnChange, ConstraintKind, TableChange};
+use baton_values::{Oid, Result, SqlError, sql_error};
+
+use super::inherit::is_same;
+use crate::ddl::{Env, alter, require_owner};
+
+pub(super) fn require_supported(table: &Table) -> Result<()> {
+    if table.is_temporary() {
+        return Err(SqlError::unsupported("partitioning a temporary table"));
+    }
+    let triggers = || table.triggers.iter().filter(|it| it.transition_tables() != [None; 2]);
+    if triggers().any(|it| it.for_each_row || table.partitioning.is_some()) {
+        return Err(SqlError::unsupported("a transition table across partitions"));
+    }
+    let Some(by) = &table.partitioning else { return Ok(()) };
+    let mut unique = table.indexes.iter().filter(|index| index.is_unique());
+    let fault = if table.partition_of.is_some() {
+        "partitioning a partition"
+    } else if unique.any(|index| index.parts.iter().all(|part| part.column() != Some(by.column))) {
+        "a unique constraint that lacks its table's partition key"
+    } else if table.checks.iter().any(|it| !it.validated)
+        || table.foreign_keys.iter().any(|it| !it.validated)
+    {
+        "NOT VALID on a partitioned table"
+    } else if !table.referenced_by.is_empty() {
+        "a foreign key to a partitioned table"
+    } else if table.primary_key().is_some() && table.clustered().is_none() {
+        "USING INDEX on a partitioned table"
+    } else {
+        return Ok(());
+    };
+    Err(SqlError::unsupported(fault))
+}
+
+/// Fails unless a table's definition lets it be attached.
+pub(super) fn require_fit(table: &Table, parent: &Table) -> Result<()> {
+    let name = &table.name;
+    if table.partition_of.is_some() {
+        return Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is already a partition"));
+    }
+    let differs = |kind, part: &str| {
+        Err(sql_error!(
+            DATATYPE_MISMATCH,
+            "table \"{name}\" differs from its parent in {kind} \"{part}\""
+        ))
+    };
+    let fits = |own: &Column, origin: &Column| {
+        (own.declared(), own.collation, own.is_generated())
+            == (origin.declared(), origin.collation, origin.is_generated())
+            && own.not_null >= origin.not_null
+            && (!own.is_generated() || is_same(own.expression(), origin.expression()))
+    };
+    for (_, Column { name, .. }) in table.live_columns().chain(parent.live_columns()) {
+        let places = table.column(name).zip(parent.column(name));
+        if !places.is_some_and(|(own, origin)| fits(&table.columns[own], &parent.columns[origin])) {
+            return differs("column", name);
+        }
+    }
+    if let Some(check) =
+        parent.checks.iter().find(|it| table.checks.iter().all(|own| own.name != it.name))
+    {
+        return differs("constraint", &check.name);
+    }
+    let [own, origin] = [table, parent].map(|it| it.columns.iter().map(|column| &column.name));
+    if !own.eq(origin) {
+        return Err(SqlError::unsupported("a partition whose columns, dropped ones included, are in other places than its parent's")
+            .with_hint("Make it with CREATE TABLE ... PARTITION OF."));
+    }
+    Ok(())
+}
+
+/// Fails if an index or a trigger, which is about to go, stands for one of the parent's.
+pub(in crate::ddl) fn require_own(table: &Table, object: Oid, name: &str) -> Result<()> {
+    match table.origin_of(object) {
+        None => Ok(()),
+        Some(_) => Err(sql_error!(
+            DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop {name} because the parent of {} requires it",
+            table.name
+        )),
+    }
+}
+
+/// `ALTER TABLE` of a partitioned table or of a partition.
+pub(in crate::ddl) async fn alter_table(
+    env: &Env,
+    table: &Table,
+    only: bool,
+    changes: &[TableChange],
+) -> Result<()> {
+    let Some(by) = &table.partitioning else {
+        let of = table.partition_of.as_ref().expect("it is one or the other");
+        if let Some(Relation::Table(parent)) = env.access.peek_at(of.parent).await? {
+            changes.iter().try_for_each(|change| require_local(table, &parent, change))?;
+        }
+        return Box::pin(alter::run(env, table, changes)).await;
+    };
+    for change in changes {
+        if let TableChange::DropColumn { name, .. }
+        | TableChange::Column(name, ColumnChange::Type { .. }) = change
+            && table.column(name) == Some(by.column)
+        {
+            return Err(sql_error!(
+                INVALID_TABLE_DEFINITION,
+                "cannot drop or retype column \"{name}\" because it is the partition key"
+            ));
+        }
+    }
+    let mut repeated = 0;
+    for change in changes.iter().filter(|_| !by.partitions.is_empty()) {
+        repeated += usize::from(is_repeated(table, change, only)?);
+    }
+    if repeated != 0 && repeated != changes.len() {
+        return Err(SqlError::unsupported("this mix of changes to a partitioned table")
+            .with_hint("Make each in a statement of its own."));
+    }
+    Box::pin(alter::run(env, table, changes)).await?;
+    let lock = alter::lock_for(changes);
+    let parent = env.access.table(table.oid, lock).await?;
+    for oid in table.partitions().filter(|_| repeated > 0) {
+        // Each partition would get a sequence of its own.
+        let added = &parent.columns[table.columns.len()..];
+        if added.iter().any(|it| matches!(it.default, Some(ColumnDefault::Sequence { .. }))) {
+            return Err(SqlError::unsupported("adding a serial column to a table with partitions"));
+        }
+        let partition = env.access.table(oid, lock).await?;
+        require_owner(env, partition.owner, "table", &partition.name)?;
+        env.frames.note_relation(oid);
+        Box::pin(alter::run(env, &partition, changes)).await?;
+    }
+    super::pass_on(env, table, lock, only).await
+}
+
+/// Whether a change of a parent is to be made in each partition too. Constraints are copied instead.
+fn is_repeated(parent: &Table, change: &TableChange, only: bool) -> Result<bool> {
+    use ColumnChange::{AddIdentity, Default, DropIdentity, SetIdentity};
+    let is_required =
+        |name: &String| parent.column(name).is_none_or(|at| parent.columns[at].not_null);
+    match change {
+        TableChange::Tune
+        | TableChange::Column(_, AddIdentity(..) | SetIdentity(..) | DropIdentity { .. }) => {
+            Ok(false)
+        }
+        TableChange::Column(_, Default(_) | ColumnChange::Tune) => Ok(!only),
+        TableChange::AddConstraint(new) if matches!(&new.kind, ConstraintKind::Key { columns, .. } if columns.iter().all(is_required)) => {
+            Ok(false)
+        }
+        TableChange::AddConstraint(new)
+            if matches!(new.kind, ConstraintKind::Key { primary: false, .. }) =>
+        {
+            Ok(false)
+        }
+        TableChange::AddConstraint(_) | TableChange::DropConstraint { .. } if !only => Ok(false),
+        TableChange::AddColumn { constraints, .. } if !only && constraints.is_empty() => Ok(true),
+        TableChange::DropColumn { .. } | TableChange::Column(..) if !only => Ok(true),
+        _ => Err(SqlError::unsupported("this ALTER TABLE of a table with partitions")),
+    }
+}
+
+/// Fails if a change of a partition would make it unlike its parent.
+fn require_local(table: &Table, parent: &Table, change: &TableChange) -> Result<()> {
+    use ColumnChange::{DropExpression, NotNull, Rename, Type};
+    let is_inherited = |name: &str| {
+        table.constraints().any(|(own, oid)| own == name && table.origin_of(oid & !1).is_some())
+    };
+    let (kind, name) = match change {
+        TableChange::AddColumn { .. } => {
+            return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot add column to a partition"));
+        }
+        TableChange::DropColumn { name, .. }
+        | TableChange::Column(name, Rename(_) | Type { .. } | DropExpression { .. }) => {
+            ("column", name)
+        }
+        TableChange::Column(name, NotNull(false))
+            if parent.column(name).is_some_and(|at| parent.columns[at].not_null) =>
+        {
+            ("column", name)
+        }
+        TableChange::DropConstraint { name, .. }
+        | TableChange::DeferConstraint(name, _)
+        | TableChange::RenameConstraint { from: name, .. }
+            if is_inherited(name) =>
+        {
+            ("constraint", name)
+        }
+        _ => return Ok(()),
+    };
+    Err(sql_error!(INVALID_TABLE_DEFINITION, "cannot change inherited {kind} \"{name}\""))
+}

@@ -1,0 +1,129 @@
+//! The catalogs of partitions, and the texts of their keys and bounds.
+
+use baton_catalog::{Index, PartitionBound, Relation, Strategy, Table, spell_constant};
+use baton_values::{Oid, Type, Value, quote_ident};
+
+use super::listing::Listing;
+use super::table::{Output, row, set, vector};
+use super::{Source, types};
+
+impl Listing {
+    pub fn partition_ancestors(&self, oid: Oid) -> Vec<Oid> {
+        match self.relation(oid) {
+            Some(Relation::Table(table)) if let Some(of) = &table.partition_of => {
+                vec![oid, of.parent]
+            }
+            Some(Relation::Table(table)) if table.partitioning.is_some() => vec![oid],
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl Source<'_> {
+    fn listed_table(&self, oid: Oid) -> Option<&Table> {
+        match self.listing.relation(oid)? {
+            Relation::Table(table) => Some(table),
+            _ => None,
+        }
+    }
+
+    pub(super) fn partitioned_tables(&self, out: &mut Output) {
+        for table in self.each_table() {
+            let Some(by) = &table.partitioning else { continue };
+            let key = &table.columns[by.column];
+            row!(out, partrelid = table.oid, partnatts = 1, partattrs = vector([by.column + 1]));
+            set!(out, partstrat = if by.strategy == Strategy::Range { "r" } else { "l" });
+            set!(out, partdefid = by.default_partition().unwrap_or(0));
+            set!(out, partclass = vector([types::operator_class(key.ty)]));
+            set!(out, partcollation = vector([self.collation_of(key)]));
+        }
+    }
+
+    pub(super) fn inheritance(&self, out: &mut Output) {
+        for table in self.each_table() {
+            let parent = table.partition_of.as_ref().and_then(|of| self.listed_table(of.parent));
+            let Some(parent) = parent else { continue };
+            row!(out, inhrelid = table.oid, inhparent = parent.oid, inhseqno = 1);
+            set!(out, inhdetachpending = parent.partitions().all(|oid| oid != table.oid));
+            for index in &table.indexes {
+                if let Some(origin) = table.origin_of(index.oid) {
+                    row!(out, inhrelid = index.oid, inhparent = origin, inhseqno = 1);
+                }
+            }
+        }
+    }
+
+    /// Whether each of the table's partitions has its part of an index.
+    pub(super) fn is_complete(&self, table: &Table, index: &Index) -> bool {
+        table
+            .partitions()
+            .all(|oid| self.listed_table(oid).is_some_and(|it| it.index_for(index.oid).is_some()))
+    }
+
+    pub(super) fn partition_key_text(&self, table: Oid) -> Option<String> {
+        let table = self.listed_table(table)?;
+        let by = table.partitioning.as_ref()?;
+        let strategy = if by.strategy == Strategy::Range { "RANGE" } else { "LIST" };
+        Some(format!("{strategy} ({})", quote_ident(&table.columns[by.column].name)))
+    }
+
+    pub(super) fn bound_text(&self, table: &Table) -> Option<String> {
+        let of = table.partition_of.as_ref()?;
+        let ty = table.columns[of.column].ty;
+        let spell = |value: &Value| {
+            if value.is_null() {
+                return "NULL".to_owned();
+            }
+            let text = spell_constant(self.env, ty, value, false);
+            if text.starts_with('\'') { spell_constant(self.env, ty, value, true) } else { text }
+        };
+        let end = |value: &Option<Value>, open: &str| value.as_ref().map_or(open.into(), spell);
+        Some(match &of.bounds[..] {
+            [PartitionBound { values, from, to }] if !of.is_default => match values.is_empty() {
+                true => format!(
+                    "FOR VALUES FROM ({}) TO ({})",
+                    end(from, "MINVALUE"),
+                    end(to, "MAXVALUE")
+                ),
+                false => format!(
+                    "FOR VALUES IN ({})",
+                    Vec::from_iter(values.iter().map(spell)).join(", ")
+                ),
+            },
+            _ => "DEFAULT".to_owned(),
+        })
+    }
+
+    /// A condition that holds for just the rows which a partition admits.
+    pub(super) fn partition_condition_text(&self, table: Oid) -> Option<String> {
+        let table = self.listed_table(table)?;
+        let of = table.partition_of.as_ref().filter(|of| !of.bounds.is_empty())?;
+        let column = &table.columns[of.column];
+        let each =
+            of.bounds.iter().map(|it| self.bound_test(&quote_ident(&column.name), column.ty, it));
+        let any = joined(each, " OR ");
+        Some(if of.is_default { format!("(NOT {any})") } else { any })
+    }
+
+    fn bound_test(&self, key: &str, ty: Type, bound: &PartitionBound) -> String {
+        let test = |how, value: &Value| match value {
+            Value::Null => format!("({key} IS NULL)"),
+            _ => format!("({key} {how} {})", spell_constant(self.env, ty, value, false)),
+        };
+        let mut tests =
+            Vec::from_iter((!bound.contains(&Value::Null)).then(|| format!("({key} IS NOT NULL)")));
+        tests.extend(bound.from.iter().map(|from| test(">=", from)));
+        tests.extend(bound.to.iter().map(|to| test("<", to)));
+        if !bound.values.is_empty() {
+            tests.push(joined(bound.values.iter().map(|value| test("=", value)), " OR "));
+        }
+        joined(tests.into_iter(), " AND ")
+    }
+}
+
+fn joined(tests: impl Iterator<Item = String>, word: &str) -> String {
+    match &Vec::from_iter(tests)[..] {
+        [only] => only.clone(),
+        all => format!("({})", all.join(word)),
+    }
+}

@@ -1,0 +1,203 @@
+//! Partitions beside other sessions, and while nodes fail. `scripts/partitions.sql` has the rest.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use baton_host::{now, sleep};
+use baton_simhost::random::{below, millis, pick};
+use futures::future::join_all;
+
+use crate::faults::*;
+use crate::harness::*;
+
+const SCHEMA: &str = "
+    CREATE TABLE entry (id int, month int, PRIMARY KEY (id, month)) PARTITION BY RANGE (month);
+    CREATE INDEX ON entry (month);
+    CREATE TABLE first PARTITION OF entry FOR VALUES FROM (0) TO (1);
+    CREATE TABLE second PARTITION OF entry FOR VALUES FROM (1) TO (2);
+    CREATE TABLE third PARTITION OF entry FOR VALUES FROM (2) TO (3)";
+const SPARE: &str = "CREATE TABLE spare PARTITION OF entry FOR VALUES FROM (-9) TO (0)";
+
+async fn three_nodes(cluster: &Cluster) -> Vec<Node> {
+    let mut nodes = Vec::new();
+    for id in 1..=3 {
+        nodes.push(cluster.start_node(id).await);
+    }
+    nodes[0].connect().await.run(SCHEMA).await;
+    nodes
+}
+
+#[test]
+fn a_waiter_is_told_that_its_row_has_changed_partitions() {
+    let waiters = [
+        "DELETE FROM entry",
+        "SELECT FROM entry WHERE id = 2 FOR UPDATE",
+        "DELETE FROM first WHERE id = 2 AND month = 0",
+    ];
+    for waiter in waiters {
+        let race = async move || {
+            let cluster = Cluster::new();
+            let nodes = three_nodes(&cluster).await;
+            let (mut a, mut b) = (nodes[0].connect().await, nodes[1].connect().await);
+            a.run("INSERT INTO entry VALUES (1, 0), (2, 0)").await;
+            a.run("BEGIN; UPDATE entry SET month = 1").await;
+            b.start_waiting(waiter).await;
+            a.run("COMMIT").await;
+            b.answer().await.contains("40001")
+        };
+        assert!(with_bug(None, race()), "{waiter}");
+        assert!(!with_bug(Some("moved-row-seems-deleted"), race()), "{waiter}");
+    }
+}
+
+#[test]
+fn a_concurrent_detach_holds_nobody_up_and_can_be_finished_later() {
+    with_bug(None, async {
+        let cluster = Cluster::new();
+        let nodes = three_nodes(&cluster).await;
+        let [mut a, mut b, mut c] =
+            [nodes[0].connect().await, nodes[1].connect().await, nodes[2].connect().await];
+        a.run("BEGIN; INSERT INTO entry VALUES (1, 0)").await;
+        b.run("SET statement_timeout = 500").await;
+        assert!(
+            b.ask("ALTER TABLE entry DETACH PARTITION third CONCURRENTLY").await.contains("57014")
+        );
+        b.run("RESET statement_timeout").await;
+        b.start_waiting("ALTER TABLE entry DETACH PARTITION first CONCURRENTLY").await;
+        c.run("INSERT INTO entry VALUES (2, 1)").await;
+        assert!(c.ask("INSERT INTO entry VALUES (3, 0)").await.contains("23514"));
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, "ALTER TABLE");
+        assert_eq!(ids(&c.ask("SELECT id FROM entry").await), [2]);
+        assert_eq!(ids(&c.ask("SELECT id FROM first").await), [1]);
+        assert!(c.ask("INSERT INTO third VALUES (4, 7)").await.contains("23514"));
+        c.run("ALTER TABLE entry DETACH PARTITION third FINALIZE").await;
+        c.run("INSERT INTO third VALUES (4, 7)").await;
+    });
+}
+
+fn ids(answer: &str) -> Vec<usize> {
+    answer.split(", ").filter_map(|line| line.parse().ok()).collect()
+}
+
+/// Makes payments for two seconds, with `change` in the middle. Gives their number, how many were
+/// errands, and the longest time that one took beside the change.
+fn pay(table: &'static str, change: &'static str) -> (usize, u64, Duration) {
+    with_bug(None, async move {
+        let cluster = Cluster::new();
+        let nodes = three_nodes(&cluster).await;
+        let mut admin = nodes[0].connect().await;
+        admin.run(SPARE).await;
+        admin
+            .run(
+                "CREATE TABLE plain (LIKE entry INCLUDING ALL);
+            INSERT INTO entry SELECT n, -1 FROM generate_series(1, 20000) n;
+            CREATE TABLE account (id int PRIMARY KEY, balance int);
+            INSERT INTO account VALUES (1, 0), (2, 0)",
+            )
+            .await;
+        let (count, longest, middle) =
+            (Cell::new(0), Cell::new(Duration::ZERO), now() + Duration::from_secs(1));
+        let client = async |node: &Node| {
+            let mut session = node.connect().await;
+            while now() < middle + Duration::from_secs(1) {
+                let (start, id) = (now(), count.replace(count.get() + 1).to_string());
+                let insert = format!("INSERT INTO {table} VALUES ($1, 1)");
+                let insert = [parse("", &insert), bind("", "", &[&id]), execute("", 0)];
+                let updates = pipeline(&[
+                    "UPDATE account SET balance = balance + 1 WHERE id = 1",
+                    "UPDATE account SET balance = balance - 1 WHERE id = 2",
+                ]);
+                let replies = session.exchange(insert.into_iter().chain(updates)).await.join(", ");
+                assert!(!replies.contains("ERROR"), "{replies}");
+                if now() > middle {
+                    longest.set(longest.get().max(now() - start));
+                }
+            }
+        };
+        let change = async {
+            sleep(Duration::from_secs(1)).await;
+            admin.run(change).await;
+        };
+        futures::join!(join_all(nodes.iter().map(&client)), change);
+        assert_eq!(ids(&admin.ask(&format!("SELECT count(*) FROM {table}")).await), [count.get()]);
+        (count.get(), errands_committed(), longest.get())
+    })
+}
+
+#[test]
+fn payments_keep_their_pace_while_a_partition_is_dropped() {
+    let (plain, divided) = (pay("plain", "SELECT 1"), pay("entry", "DROP TABLE spare"));
+    println!("payments, errands and longest time: {plain:?} plain, {divided:?} partitioned");
+    assert!(divided.0 * 10 >= plain.0 * 9 && divided.1 * 10 >= plain.1 * 9);
+    assert!(divided.2 < Duration::from_millis(100));
+}
+
+#[test]
+fn each_confirmed_row_is_in_one_partition_through_moves_and_faults() {
+    let changes = [
+        SPARE,
+        "DROP TABLE spare",
+        "ALTER TABLE entry DETACH PARTITION spare",
+        "ALTER TABLE entry DETACH PARTITION spare CONCURRENTLY",
+        "ALTER TABLE entry DETACH PARTITION spare FINALIZE",
+        "ALTER TABLE entry ATTACH PARTITION spare FOR VALUES FROM (-9) TO (0)",
+        "CREATE INDEX later ON entry (id)",
+        "DROP INDEX later",
+    ];
+    for seed in seeds(1..3) {
+        baton_simhost::run(seed, async move {
+            let cluster = Cluster::new();
+            let nodes = three_nodes(&cluster).await;
+            let (issued, end) = (Cell::new(0_usize), now() + Duration::from_secs(8));
+            let [saved, in_doubt] = [(); 2].map(|()| RefCell::new(BTreeSet::new()));
+            let client = async |node: &Node| {
+                while now() < end {
+                    sleep(millis(1..30)).await;
+                    let Ok(mut session) = node.connect_with(&[("user", "baton")]).await else {
+                        continue;
+                    };
+                    let id = issued.replace(issued.get() + 1);
+                    let inserted = session
+                        .attempt(&format!("INSERT INTO entry VALUES ({id}, {})", below(3)))
+                        .await;
+                    if inserted.is_ok() { &saved } else { &in_doubt }.borrow_mut().insert(id);
+                    let moves =
+                        format!("UPDATE entry SET month = (month + 1) % 3 WHERE id > {id} - 3");
+                    _ = session.attempt(&moves).await;
+                    let before = saved.borrow().clone();
+                    if let Ok(answer) = session
+                        .attempt(&format!("SELECT id FROM entry WHERE id > {id} - 20 ORDER BY id"))
+                        .await
+                    {
+                        let seen = ids(&answer);
+                        assert!(seen.is_sorted_by(|a, b| a < b), "twice or out of order: {answer}");
+                        assert!(
+                            before.range(id.saturating_sub(19)..).all(|id| seen.contains(id)),
+                            "lost: {answer}"
+                        );
+                    }
+                }
+            };
+            let alter = async {
+                while now() < end {
+                    sleep(millis(50..200)).await;
+                    if let Ok(mut session) = nodes[0].connect_with(&[("user", "baton")]).await {
+                        let answer = session.ask(pick(&changes)).await;
+                        assert!(!answer.contains("XX0") && !answer.contains("40P01"), "{answer}");
+                    }
+                }
+            };
+            let clients = join_all(nodes.iter().cycle().take(6).map(&client));
+            futures::join!(clients, alter, keep_failing(&cluster, &nodes, end));
+            sleep(Duration::from_secs(5)).await;
+            let mut rows =
+                ids(&nodes[1].connect().await.ask("SELECT id FROM entry ORDER BY id").await);
+            rows.retain(|id| !in_doubt.borrow().contains(id));
+            assert!(rows.len() > 50, "only {} rows", rows.len());
+            assert_eq!(rows, Vec::from_iter(saved.take()));
+            assert_eq!(nodes[2].check_indexes().await, [""; 0]);
+        });
+    }
+}
