@@ -1,8 +1,6 @@
 //! Reads those of a table's partitions that may have the rows which a scan wants.
 
-use std::ops::Bound;
-
-use baton_catalog::{self as catalog, KeyRange, Partition, Wanted};
+use baton_catalog::{self as catalog, KeyRange, Partition, Strategy, Wanted};
 use baton_transactions::Sight;
 use baton_values::{Result, Value};
 
@@ -41,7 +39,7 @@ impl<'a> Cx<'a> {
         else {
             return Ok(Vec::new());
         };
-        let (low, high): (Bound<&Value>, _) = (low.as_ref(), high.as_ref());
+        let (low, high) = (low.as_ref(), high.as_ref());
         let may_have = |it: &Partition| it.bound.as_ref().is_none_or(|it| it.meets(low, high));
         Ok((0..by.partitions.len()).filter(|at| may_have(&by.partitions[*at])).collect())
     }
@@ -84,7 +82,18 @@ impl<'a> Cx<'a> {
             Box::new(Head { at, rows, row: vec![Value::Null; table.columns.len()] })
         };
         let mut reading = Reading::new(self, scan);
-        for together in chosen.chunks(if partitions.are_merged { usize::MAX } else { 1 }) {
+        // If the order starts with the key of the ranges, a LIMIT may spare the later partitions.
+        let by = parent.partitioning.as_ref().expect("it has partitions");
+        let are_ranges = by.strategy == Strategy::Range
+            && chosen.iter().all(|at| by.partitions[*at].bound.is_some());
+        let leading = order.get(range.map_or(0, |range| range.prefix.len()));
+        let by_key = leading.filter(|(column, _)| are_ranges && *column == by.column);
+        let mut chosen = chosen.to_vec();
+        if by_key.is_some_and(|(_, order)| order.descending != is_backward) {
+            chosen.reverse();
+        }
+        let at_once = if partitions.are_merged && by_key.is_none() { usize::MAX } else { 1 };
+        for together in chosen.chunks(at_once) {
             // The head whose row comes first is the last in `ready`.
             let mut spent = Vec::from_iter(together.iter().copied().map(open));
             let mut ready = Vec::<Box<Head>>::new();

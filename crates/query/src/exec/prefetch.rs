@@ -7,7 +7,7 @@ use baton_values::Value;
 use smallvec::SmallVec;
 
 use super::eval::Inputs;
-use crate::plan::{Expr, Insert, KeyMatch, Kind, Node, Op, Operator};
+use crate::plan::{Expr, Insert, KeyMatch, Kind, Node, Op, Operator, Scan};
 use crate::{Environment, Prepared};
 
 type Prefix = SmallVec<[Value; 2]>;
@@ -93,6 +93,19 @@ fn draws_in_order(env: &dyn Environment, value: &Expr) -> bool {
     }
 }
 
+/// The table and the index that a scan reads, unless it may read several partitions.
+fn source<'p>(
+    scan: &'p Scan,
+    index: usize,
+    value: &impl Fn(&Expr) -> Option<Value>,
+) -> Option<(&'p Table, usize)> {
+    let table = &scan.row.table;
+    let Some(partitions) = &scan.partitions else { return Some((table, index)) };
+    let [KeyMatch::Equal(key)] = &partitions.keys.equal[..] else { return None };
+    let partition = &partitions.tables[table.partitioning.as_ref()?.route(&value(key)?)?];
+    Some((partition, partition.index_for(table.indexes[index].oid)?))
+}
+
 /// The table that gets an insert's rows, unless that is a partition which is not known yet.
 fn destination<'p>(
     insert: &'p Insert,
@@ -136,7 +149,7 @@ fn find_places<'p>(
 ) {
     match &node.operator {
         Operator::Scan(scan) => {
-            let (Some(path), None) = (&scan.path, &scan.partitions) else { return };
+            let Some(path) = &scan.path else { return };
             let known = path.equal.iter().map_while(|part| match part {
                 KeyMatch::Equal(expr) => value(expr),
                 KeyMatch::AnyOf(_) | KeyMatch::Null => None,
@@ -144,7 +157,8 @@ fn find_places<'p>(
             let prefix: Prefix = known.collect();
             // A backward scan starts at the other end of the range.
             if !prefix.is_empty() && prefix.len() == path.equal.len() && !path.backward {
-                places.push(Place(&scan.row.table, path.index, prefix));
+                let source = source(scan, path.index, value);
+                places.extend(source.map(|(table, index)| Place(table, index, prefix)));
             }
         }
         Operator::Insert(insert) => {

@@ -255,7 +255,12 @@ impl<'a> Settler<'a> {
                 let statement = baton_syntax::query(&text)?.into();
                 let types = link.columns(Side::Parent).map(|column| Some(column.ty)).cycle();
                 let types: Vec<_> = types.take(parameters.len()).collect();
-                let lookups = Lookups::as_owner(self.env, "child", Relation::Table(child.clone()));
+                // An inherited key acts in the name of the partitioned table, whose triggers fire instead.
+                let mut target = child.clone();
+                if child.origin_of(link.key.oid).is_some() {
+                    Arc::make_mut(&mut target).triggers.retain(|trigger| trigger.for_each_row);
+                }
+                let lookups = Lookups::as_owner(self.env, "child", Relation::Table(target));
                 let prepared = Rc::new(prepare_with(lookups, &statement, &types).await?);
                 self.plans.retain(|planned| planned.purpose != purpose);
                 let planned = Planned { purpose, child: child.clone(), prepared: prepared.clone() };

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use baton_host::{now, sleep};
 use baton_simhost::random::{below, millis, pick};
+use baton_sql::Request;
 use futures::future::join_all;
 
 use crate::faults::*;
@@ -101,15 +102,15 @@ fn pay(table: &'static str, change: &'static str) -> (usize, u64, Duration) {
             (Cell::new(0), Cell::new(Duration::ZERO), now() + Duration::from_secs(1));
         let client = async |node: &Node| {
             let mut session = node.connect().await;
+            let enter = parse("enter", &format!("INSERT INTO {table} VALUES ($1, 1)"));
+            let add = parse("add", "UPDATE account SET balance = balance + 1 WHERE id = $1");
+            session.exchange([enter, add, Request::Sync]).await;
             while now() < middle + Duration::from_secs(1) {
                 let (start, id) = (now(), count.replace(count.get() + 1).to_string());
-                let insert = format!("INSERT INTO {table} VALUES ($1, 1)");
-                let insert = [parse("", &insert), bind("", "", &[&id]), execute("", 0)];
-                let updates = pipeline(&[
-                    "UPDATE account SET balance = balance + 1 WHERE id = 1",
-                    "UPDATE account SET balance = balance - 1 WHERE id = 2",
-                ]);
-                let replies = session.exchange(insert.into_iter().chain(updates)).await.join(", ");
+                let calls =
+                    [bind("", "enter", &[&id]), bind("", "add", &["1"]), bind("", "add", &["2"])];
+                let calls = calls.into_iter().flat_map(|call| [call, execute("", 0)]);
+                let replies = session.exchange(calls.chain([Request::Sync])).await.join(", ");
                 assert!(!replies.contains("ERROR"), "{replies}");
                 if now() > middle {
                     longest.set(longest.get().max(now() - start));
@@ -130,6 +131,7 @@ fn pay(table: &'static str, change: &'static str) -> (usize, u64, Duration) {
 fn payments_keep_their_pace_while_a_partition_is_dropped() {
     let (plain, divided) = (pay("plain", "SELECT 1"), pay("entry", "DROP TABLE spare"));
     println!("payments, errands and longest time: {plain:?} plain, {divided:?} partitioned");
+    assert!(plain.1 > 0, "no payment was an errand");
     assert!(divided.0 * 10 >= plain.0 * 9 && divided.1 * 10 >= plain.1 * 9);
     assert!(divided.2 < Duration::from_millis(100));
 }
@@ -200,4 +202,26 @@ fn each_confirmed_row_is_in_one_partition_through_moves_and_faults() {
             assert_eq!(nodes[2].check_indexes().await, [""; 0]);
         });
     }
+}
+
+#[test]
+fn what_partitions_lack_is_refused() {
+    with_session(async |session| {
+        session.run(SCHEMA).await;
+        session.run("CREATE TABLE swapped (month int NOT NULL, id int NOT NULL)").await;
+        for sql in [
+            "ALTER TABLE entry ATTACH PARTITION swapped DEFAULT",
+            "CREATE TABLE u PARTITION OF entry DEFAULT PARTITION BY LIST (id)",
+            "CREATE TEMP TABLE u PARTITION OF entry DEFAULT",
+            "CREATE TABLE u (a int, b int) PARTITION BY RANGE (a, b)",
+            "CREATE TABLE u (a float8) PARTITION BY RANGE (a)",
+            "ALTER TABLE swapped ADD FOREIGN KEY (id, month) REFERENCES entry",
+            "ALTER TABLE entry ADD n serial",
+            "ALTER TABLE entry ADD CHECK (id > 0) NOT VALID",
+            "ALTER TABLE ONLY entry ADD n int",
+            "REINDEX TABLE entry",
+        ] {
+            assert!(session.ask(sql).await.contains("0A000"), "{sql}");
+        }
+    });
 }
