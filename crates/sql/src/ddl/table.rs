@@ -28,8 +28,7 @@ pub(super) async fn create(env: &Env, create: &CreateTable, call: Call<'_>) -> R
     }
     let mut parent = None;
     if let Some((name, bound)) = create.partition_of.as_deref() {
-        parent =
-            Some((super::owned_table(env, name, TableLock::ShareUpdateExclusive).await?, bound));
+        parent = Some((super::owned_table(env, name, TableLock::AccessExclusive).await?, bound));
     }
     let tree = env.transaction().create_tree().await.or_sql()?;
     let (columns, indexes, checks, foreign_keys, referenced_by) = Default::default();

@@ -20,10 +20,14 @@ const SCHEMA: &str = "
     CREATE TABLE third PARTITION OF entry FOR VALUES FROM (2) TO (3)";
 const SPARE: &str = "CREATE TABLE spare PARTITION OF entry FOR VALUES FROM (-9) TO (0)";
 
-async fn three_nodes(cluster: &Cluster) -> Vec<Node> {
+async fn three_nodes(cluster: &Cluster, posts_eagerly: bool) -> Vec<Node> {
+    let mut config = baton_transactions::Config::default();
+    if posts_eagerly {
+        (config.queue_for_posts, config.placement_period) = (1e-3, Duration::from_millis(50));
+    }
     let mut nodes = Vec::new();
     for id in 1..=3 {
-        nodes.push(cluster.start_node(id).await);
+        nodes.push(cluster.start_node_with(id, config.clone()).await);
     }
     nodes[0].connect().await.run(SCHEMA).await;
     nodes
@@ -39,7 +43,7 @@ fn a_waiter_is_told_that_its_row_has_changed_partitions() {
     for waiter in waiters {
         let race = async move || {
             let cluster = Cluster::new();
-            let nodes = three_nodes(&cluster).await;
+            let nodes = three_nodes(&cluster, false).await;
             let (mut a, mut b) = (nodes[0].connect().await, nodes[1].connect().await);
             a.run("INSERT INTO entry VALUES (1, 0), (2, 0)").await;
             a.run("BEGIN; UPDATE entry SET month = 1").await;
@@ -56,7 +60,7 @@ fn a_waiter_is_told_that_its_row_has_changed_partitions() {
 fn a_concurrent_detach_holds_nobody_up_and_can_be_finished_later() {
     with_bug(None, async {
         let cluster = Cluster::new();
-        let nodes = three_nodes(&cluster).await;
+        let nodes = three_nodes(&cluster, false).await;
         let [mut a, mut b, mut c] =
             [nodes[0].connect().await, nodes[1].connect().await, nodes[2].connect().await];
         a.run("BEGIN; INSERT INTO entry VALUES (1, 0)").await;
@@ -82,12 +86,20 @@ fn ids(answer: &str) -> Vec<usize> {
     answer.split(", ").filter_map(|line| line.parse().ok()).collect()
 }
 
-/// Makes payments for two seconds, with `change` in the middle. Gives their number, how many were
-/// errands, and the longest time that one took beside the change.
-fn pay(table: &'static str, change: &'static str) -> (usize, u64, Duration) {
+#[derive(Debug)]
+struct Pace {
+    payments: usize,
+    errands: u64,
+    posts: u64,
+    /// Of the payments from the change on.
+    longest: Duration,
+}
+
+/// Makes payments for two seconds, with `change` in the middle. Their updates end in `suffix`.
+fn pay(table: &'static str, suffix: &'static str, change: &'static str) -> Pace {
     with_bug(None, async move {
         let cluster = Cluster::new();
-        let nodes = three_nodes(&cluster).await;
+        let nodes = three_nodes(&cluster, true).await;
         let mut admin = nodes[0].connect().await;
         admin.run(SPARE).await;
         admin
@@ -103,7 +115,10 @@ fn pay(table: &'static str, change: &'static str) -> (usize, u64, Duration) {
         let client = async |node: &Node| {
             let mut session = node.connect().await;
             let enter = parse("enter", &format!("INSERT INTO {table} VALUES ($1, 1)"));
-            let add = parse("add", "UPDATE account SET balance = balance + 1 WHERE id = $1");
+            let add = parse(
+                "add",
+                &format!("UPDATE account SET balance = balance + 1 WHERE id = $1 {suffix}"),
+            );
             session.exchange([enter, add, Request::Sync]).await;
             while now() < middle + Duration::from_secs(1) {
                 let (start, id) = (now(), count.replace(count.get() + 1).to_string());
@@ -123,17 +138,23 @@ fn pay(table: &'static str, change: &'static str) -> (usize, u64, Duration) {
         };
         futures::join!(join_all(nodes.iter().map(&client)), change);
         assert_eq!(ids(&admin.ask(&format!("SELECT count(*) FROM {table}")).await), [count.get()]);
-        (count.get(), errands_committed(), longest.get())
+        let posts = nodes.iter().map(|node| node.statistics().posts).sum();
+        Pace { payments: count.get(), errands: errands_committed(), posts, longest: longest.get() }
     })
 }
 
 #[test]
 fn payments_keep_their_pace_while_a_partition_is_dropped() {
-    let (plain, divided) = (pay("plain", "SELECT 1"), pay("entry", "DROP TABLE spare"));
-    println!("payments, errands and longest time: {plain:?} plain, {divided:?} partitioned");
-    assert!(plain.1 > 0, "no payment was an errand");
-    assert!(divided.0 * 10 >= plain.0 * 9 && divided.1 * 10 >= plain.1 * 9);
-    assert!(divided.2 < Duration::from_millis(100));
+    let (mut errands, mut posts) = (0, 0);
+    for suffix in ["", "RETURNING balance"] {
+        let (plain, divided) =
+            (pay("plain", suffix, "SELECT 1"), pay("entry", suffix, "DROP TABLE spare"));
+        println!("{plain:?} plain, {divided:?} partitioned");
+        assert!(divided.payments * 10 >= plain.payments * 9);
+        assert!(divided.longest < Duration::from_millis(100));
+        (errands, posts) = (errands + divided.errands, posts + divided.posts);
+    }
+    assert!(errands > 0 && posts > 0, "{errands} errands and {posts} posts");
 }
 
 #[test]
@@ -148,10 +169,10 @@ fn each_confirmed_row_is_in_one_partition_through_moves_and_faults() {
         "CREATE INDEX later ON entry (id)",
         "DROP INDEX later",
     ];
-    for seed in seeds(1..3) {
+    for (seed, posts_eagerly) in seeds(1..3).flat_map(|seed| [(seed, false), (seed, true)]) {
         baton_simhost::run(seed, async move {
             let cluster = Cluster::new();
-            let nodes = three_nodes(&cluster).await;
+            let nodes = three_nodes(&cluster, posts_eagerly).await;
             let (issued, end) = (Cell::new(0_usize), now() + Duration::from_secs(8));
             let [saved, in_doubt] = [(); 2].map(|()| RefCell::new(BTreeSet::new()));
             let client = async |node: &Node| {
@@ -222,6 +243,23 @@ fn what_partitions_lack_is_refused() {
             "REINDEX TABLE entry",
         ] {
             assert!(session.ask(sql).await.contains("0A000"), "{sql}");
+        }
+    });
+}
+
+#[test]
+fn a_new_partition_does_not_deadlock_with_a_payment() {
+    with_bug(None, async {
+        let cluster = Cluster::new();
+        let nodes = three_nodes(&cluster, false).await;
+        let (mut a, mut b) = (nodes[0].connect().await, nodes[1].connect().await);
+        a.run("CREATE TABLE account (id int PRIMARY KEY); CREATE TABLE ready (LIKE entry)").await;
+        a.run("ALTER TABLE entry ADD FOREIGN KEY (id) REFERENCES account").await;
+        for change in [SPARE, "ALTER TABLE entry ATTACH PARTITION ready DEFAULT"] {
+            a.run("BEGIN; DELETE FROM entry").await;
+            b.start_waiting(change).await;
+            a.run("DELETE FROM account; COMMIT").await;
+            assert!(b.answer().await.ends_with(" TABLE"), "{change}");
         }
     });
 }

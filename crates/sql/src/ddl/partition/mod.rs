@@ -45,6 +45,10 @@ pub(super) async fn change(
     match (change, named) {
         (PartitionChange::Attach(name, bound), Named::Relation(Relation::Table(parent))) => {
             partitioning(&parent)?;
+            // It will lock the tables that these refer to, for which the parent's users may then wait.
+            if !parent.foreign_keys.is_empty() {
+                env.access.table(parent.oid, LOCK).await?;
+            }
             let table = owned_table(env, name, LOCK).await?;
             require_not_in_use(env, "ALTER TABLE", &table)?;
             rules::require_fit(&table, &parent)?;
@@ -104,7 +108,7 @@ impl Draft<'_> {
         self.adopt_defaults(parent).await
     }
 
-    /// Makes the table a partition. The parent's users go on while its rows are checked and indexed.
+    /// Makes the table a partition. It needs the parent's strongest lock only at the end.
     pub(super) async fn join(&mut self, parent: &Table, spec: &BoundSpec) -> Result<()> {
         let (env, by) = (self.env, partitioning(parent)?);
         let bound = bound::compute(&Draft::of(env, parent), &self.table.name, spec).await?;
