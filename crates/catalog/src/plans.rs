@@ -81,6 +81,24 @@ impl Access {
         readable
     }
 
+    /// The table with the partitions that this transaction may have read already. A concurrent `DETACH`
+    /// takes one off the list under the table's users, and an older snapshot must still find its rows.
+    pub async fn partitioned_as_first_seen(&self, mut table: Arc<Table>) -> Result<Arc<Table>> {
+        if let Some(leaving) = table.partitioning.as_ref().and_then(|by| by.leaving.clone())
+            && !self.may_rely_on(self.defined_since(&table))
+            && !baton_host::planted!("detach-changes-a-snapshot")
+            && let Some(Relation::Table(partition)) =
+                self.by_oid(leaving.table, TableLock::AccessShare, Wait::Block).await?
+            && partition.is_partition_of(table.oid)
+            // Columns change only when nobody is using the table.
+            && partition.has_shape_of(&table)
+            && let Some(by) = &mut Arc::make_mut(&mut table).partitioning
+        {
+            by.add(leaving);
+        }
+        Ok(table)
+    }
+
     /// Whether the table's policies bind the role. It is an error if they do, and the session has
     /// asked for all rows or none, as a dump does.
     pub fn needs_policies(&self, role: Oid, table: &Table) -> Result<bool> {

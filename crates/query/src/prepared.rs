@@ -99,10 +99,9 @@ pub(crate) async fn prepare_with(
     crate::end_long_turn().await;
     let (mut known, mut bound) = (planner::Known::default(), None);
     let planned = metered(|| {
-        // A partitioned table's own trees are empty, so their sizes would mislead a variant.
-        bound = (plan.has(|op| matches!(op, Operator::Scan(_)))
-            && !plan.has(|op| matches!(op, Operator::Scan(scan) if scan.partitions.is_some())))
-        .then(|| crate::with_stack(|| plan.clone()));
+        bound = plan
+            .has(|op| matches!(op, Operator::Scan(_)))
+            .then(|| crate::with_stack(|| plan.clone()));
         planner::plan(env, &mut known, &mut plan).map(|()| planner::find_change_by_key(&mut plan))
     });
     let variants = bound.and_then(|bound| Variants::new(bound, &plan, known));
@@ -177,7 +176,9 @@ impl Prepared {
 
     /// Whether it reads the rows of a table for which `test` holds.
     pub fn scans(&self, test: impl Fn(Oid) -> bool) -> bool {
-        self.plan.has(|op| matches!(op, Operator::Scan(scan) if test(scan.row.table.oid) || scan.row.table.partitions().any(&test)))
+        self.plan.has(
+            |op| matches!(op, Operator::Scan(scan) if scan.row.table.with_partitions().any(&test)),
+        )
     }
 
     /// Whether running it may turn a `regclass` into a name, or a name into one.

@@ -29,6 +29,9 @@ pub(crate) async fn run(env: &Environment, named: Vec<Relation>) -> Result<()> {
             access.by_oid(relation.oid, TableLock::AccessShare, Wait::Block).await?
         {
             access.analyze(&table).await?;
+            for partition in table.partitions().filter(|_| warns) {
+                access.analyze(&access.table(partition, TableLock::AccessShare).await?).await?;
+            }
         }
     }
     Ok(())

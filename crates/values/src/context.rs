@@ -46,8 +46,8 @@ pub trait Context {
         None
     }
 
-    /// A partition and its parent, or a partitioned table alone. Nothing for any other relation.
-    fn partition_ancestors(&self, _relation: Oid) -> Vec<Oid> {
+    /// A partitioned table and then its partitions, if the relation is one of them.
+    fn partition_family(&self, _relation: Oid) -> Vec<Oid> {
         Vec::new()
     }
 

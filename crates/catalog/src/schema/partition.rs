@@ -6,9 +6,9 @@
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
 
-use baton_values::{Oid, Value};
+use baton_values::{Context, Oid, Type, Value, quote_ident};
 
-use super::Table;
+use super::{Table, spell_constant};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Strategy {
@@ -23,6 +23,8 @@ pub struct Partitioning {
     pub column: usize,
     /// In the order of their bounds, with the default one last.
     pub partitions: Vec<Partition>,
+    /// Set if the last change of that list was a concurrent `DETACH`. See [`crate::Access::partitioned_as_first_seen`].
+    pub leaving: Option<Partition>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -119,6 +121,21 @@ impl Table {
         self.partitioning.iter().flat_map(|it| &it.partitions).map(|it| it.table)
     }
 
+    pub fn with_partitions(&self) -> impl Iterator<Item = Oid> {
+        std::iter::once(self.oid).chain(self.partitions())
+    }
+
+    /// Whether a row of one serves for the other.
+    pub fn has_shape_of(&self, other: &Table) -> bool {
+        let [own, other] = [self, other].map(|it| it.columns.iter().map(|it| (it.dropped, it.ty)));
+        own.eq(other)
+    }
+
+    /// It stays true until a concurrent `DETACH` has been finished.
+    pub fn is_partition_of(&self, parent: Oid) -> bool {
+        self.partition_of.as_ref().is_some_and(|of| of.parent == parent)
+    }
+
     /// False if it is a partition, and the row belongs in another.
     pub fn admits(&self, row: &[Value]) -> bool {
         self.partition_of.as_ref().is_none_or(|of| {
@@ -134,5 +151,39 @@ impl Table {
     /// The position of the index that stands for one of the parent's.
     pub fn index_for(&self, origin: Oid) -> Option<usize> {
         self.indexes.iter().position(|index| self.origin_of(index.oid) == Some(origin))
+    }
+
+    /// A condition that holds for just the rows which a partition admits.
+    pub fn bound_condition(&self, context: &dyn Context) -> Option<String> {
+        let of = self.partition_of.as_ref().filter(|of| !of.bounds.is_empty())?;
+        let column = &self.columns[of.column];
+        let each =
+            of.bounds.iter().map(|it| it.condition(context, &quote_ident(&column.name), column.ty));
+        let any = joined(each, " OR ");
+        Some(if of.is_default { format!("(NOT {any})") } else { any })
+    }
+}
+
+impl PartitionBound {
+    fn condition(&self, context: &dyn Context, key: &str, ty: Type) -> String {
+        let test = |how, value: &Value| match value {
+            Value::Null => format!("({key} IS NULL)"),
+            _ => format!("({key} {how} {})", spell_constant(context, ty, value, false)),
+        };
+        let mut tests =
+            Vec::from_iter((!self.contains(&Value::Null)).then(|| format!("({key} IS NOT NULL)")));
+        tests.extend(self.from.iter().map(|from| test(">=", from)));
+        tests.extend(self.to.iter().map(|to| test("<", to)));
+        if !self.values.is_empty() {
+            tests.push(joined(self.values.iter().map(|value| test("=", value)), " OR "));
+        }
+        joined(tests.into_iter(), " AND ")
+    }
+}
+
+fn joined(tests: impl Iterator<Item = String>, word: &str) -> String {
+    match &Vec::from_iter(tests)[..] {
+        [only] => only.clone(),
+        all => format!("({})", all.join(word)),
     }
 }

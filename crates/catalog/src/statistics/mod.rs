@@ -102,9 +102,13 @@ impl Catalog {
     pub fn tables_to_watch(&self, database: &Database) -> Vec<(Oid, f64)> {
         let (definitions, known) = (self.committed.read(), &mut *self.statistics.tables.write());
         known.retain(|table, _| definitions.relations.contains_key(table));
+        let guess = |oid| match &definitions.relations.get(&oid)?.relation {
+            Relation::Table(table) => database.forest().guess_leaves(table.tree),
+            _ => None,
+        };
         let sized = definitions.relations.values().filter_map(|cached| {
             let Relation::Table(table) = &cached.relation else { return None };
-            let leaves = database.forest().guess_leaves(table.tree)?;
+            let leaves = table.with_partitions().filter_map(guess).reduce(|a, b| a + b)?;
             let earlier = known.get(&table.oid).filter(|it| it.survey.is_of(table));
             let most = earlier.map_or(leaves, |it| it.survey.leaves.max(leaves));
             (most >= FEWEST_LEAVES && !table.is_temporary()).then_some((table.oid, leaves))

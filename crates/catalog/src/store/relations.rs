@@ -103,6 +103,7 @@ message! {
         #[prost(uint32, tag = 1)] strategy: u32,
         #[prost(uint64, tag = 2)] column: u64,
         #[prost(message, repeated, tag = 3)] partitions: Vec<StoredPartition>,
+        #[prost(message, optional, tag = 4)] leaving: Option<StoredPartition>,
     }
     StoredPartition for Partition {
         #[prost(uint32, tag = 1)] table: u32,

@@ -56,11 +56,21 @@ impl Question {
 
     async fn answer(self, access: &Access) -> Result<Answer> {
         Ok(match self {
-            Question::Relation(Sought::Name(name), lock) => {
-                Box::new(access.relation(name.qualifier(), &name.name, lock).await?)
-            }
-            Question::Relation(Sought::Oid(oid), lock) => {
-                Box::new(access.by_oid(oid, lock, Wait::Block).await?.ok_or_else(|| gone(oid))?)
+            Question::Relation(sought, lock) => {
+                let found = match sought {
+                    Sought::Name(name) => {
+                        access.relation(name.qualifier(), &name.name, lock).await?
+                    }
+                    Sought::Oid(oid) => {
+                        access.by_oid(oid, lock, Wait::Block).await?.ok_or_else(|| gone(oid))?
+                    }
+                };
+                Box::new(match found {
+                    Relation::Table(table) if table.partitioning.is_some() => {
+                        Relation::Table(Box::pin(access.partitioned_as_first_seen(table)).await?)
+                    }
+                    other => other,
+                })
             }
             Question::Type(name) => {
                 Box::new(access.type_named(name.qualifier(), &name.name).await?)
@@ -195,7 +205,17 @@ impl Binder<'_, '_> {
             Relation::Table(partition) => Ok(partition),
             _ => Err(gone(oid)),
         };
-        table.partitions().map(find).collect()
+        let partitions = table.partitions().map(find).collect::<Result<Vec<_>>>()?;
+        // They differ only in the midst of an `ALTER TABLE`, which binds views again and may run code.
+        match partitions.iter().all(|it| it.has_shape_of(table)) {
+            true => Ok(partitions),
+            false if !self.lookups.checks_privileges => Ok(Vec::new()),
+            false => Err(sql_error!(
+                OBJECT_IN_USE,
+                "cannot use \"{}\" while its partitions are being altered",
+                table.name
+            )),
+        }
     }
 
     /// A table that the statement has found already.

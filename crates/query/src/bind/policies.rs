@@ -51,7 +51,7 @@ impl Binder<'_, '_> {
         if assignments.is_some() {
             command = PolicyCommand::Update;
             rules.policies.updated = self.for_write(&rules.row, command, Age::New, reads)?;
-            rules.run_ahead |= !rules.policies.is_empty();
+            rules.check_policies_ahead();
         }
         let mut found = self.for_write(old, command, Age::Existing, reads)?;
         let mut nodes = vec![rows];
@@ -79,7 +79,7 @@ impl Binder<'_, '_> {
                 self.for_write(&update.existing, command, Age::Existing, reads)?;
             policies.updated = self.for_write(row, command, Age::New, reads)?;
         }
-        rules.run_ahead |= !rules.policies.is_empty();
+        rules.check_policies_ahead();
         Ok(())
     }
 

@@ -325,15 +325,19 @@ impl Binder<'_, '_> {
         };
         let expr = match (name.as_str(), owner) {
             ("tableoid", Some(item @ Item { relation: Some((oid, _)), .. })) => {
-                let partitioning = self.found_table(*oid).and_then(|it| it.partitioning.as_ref());
-                let expr = item.unless_absent(match partitioning {
+                let parent =
+                    self.found_table(*oid).and_then(|it| Some((it, it.partitioning.as_ref()?)));
+                let expr = item.unless_absent(match parent {
                     None => Expr::constant(*oid, Type::Oid),
-                    Some(by) => {
+                    Some((table, by)) => {
                         let key =
                             item.columns.iter().find(|it| it.origin == Some((*oid, by.column)));
-                        let key =
-                            key.ok_or_else(|| SqlError::unsupported("this use of tableoid"))?;
-                        super::partitions::partition_oid(by, &key.expr)
+                        // Stored text sees only the columns that it names.
+                        let unseen = Expr::slot(
+                            Slot(item.slots.start + by.column),
+                            table.columns[by.column].ty,
+                        );
+                        super::partitions::partition_oid(by, key.map_or(&unseen, |it| &it.expr))
                     }
                 });
                 let slots = item.slots.clone();

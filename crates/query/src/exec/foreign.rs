@@ -154,8 +154,9 @@ impl Cx<'_> {
                 continue;
             }
             // A lock keeps only other transactions from the parent.
+            let may_be_target = foreign.parent == table.oid || table.partition_of.is_some();
             let may_lose_parent =
-                self.run.writes_in_with || foreign.parent == table.oid && self.run.changes_old_rows;
+                self.run.writes_in_with || may_be_target && self.run.changes_old_rows;
             let (link, key) = (Link::new(env, table, foreign).await?, pick(new, &foreign.columns));
             // As in PostgreSQL, a wait is left for the statement's end, and what counts is the parent
             // that is there then. It may be a later row's, or that of a commit in the meantime.

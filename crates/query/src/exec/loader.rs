@@ -59,10 +59,10 @@ impl<'a> Loader<'a> {
         let may_batch = !rules.run_ahead
             && !rules.exprs().chain(computed.iter().map(|(_, it)| it)).any(Expr::runs_code);
         let run = Run { statement: Some(statement), ..Run::bare(env) };
-        if !may_batch || !rules.triggers.is_empty() {
+        if !may_batch || rules.with_partitions().any(|it| !it.triggers.is_empty()) {
             // A stable function sees the database as it was when the statement began.
             run.context().statement().snapshot().await.or_sql()?;
-            run.pending.hold(env, table.oid);
+            table.with_partitions().for_each(|oid| run.pending.hold(env, oid));
             run.context().fire_for_statement(&rules, Timing::Before).await?;
         }
         let (batch, numbers, skipped) = Default::default();
@@ -103,10 +103,9 @@ impl<'a> Loader<'a> {
         if self.may_batch {
             return writer.gather(row, &mut self.batch);
         }
-        match writer.admit(&mut row).await? {
-            true => Box::pin(writer.insert(&row)).await?,
+        if !Box::pin(writer.place(&mut row)).await? {
             // As in PostgreSQL, a view's row counts whatever its trigger returns.
-            false => self.skipped += u64::from(!self.rules.is_for_view()),
+            self.skipped += u64::from(!self.rules.is_for_view());
         }
         Ok(())
     }

@@ -280,7 +280,7 @@ impl<'a> Settler<'a> {
         };
         let statement = self.search.insert(statement.or_sql()?).clone();
         let run = Run::new(self.env, &prepared.plan, parameters.to_vec(), statement);
-        self.pending.hold(self.env, child.oid);
+        child.with_partitions().for_each(|oid| self.pending.hold(self.env, oid));
         let run = Run { pending: self.pending.clone(), ..run };
         let (mut rows, mut is_found) = (run.context().open(&prepared.plan.root), false);
         // The child's checks and defaults are its owner's code, and get no more than that one's rights.

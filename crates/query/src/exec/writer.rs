@@ -24,8 +24,11 @@ pub(super) struct Writer<'a> {
 #[derive(Clone, Copy)]
 enum Reached<'a> {
     Directly,
-    ThroughRouting,
-    /// By a scan of the parent that has these rules.
+    /// With a new row of the parent that has these rules.
+    ThroughRouting(&'a Rules),
+    /// With an updated row that has left another partition of that parent.
+    ByMove(&'a Rules),
+    /// By a scan of that parent.
     InScan(&'a Rules),
 }
 
@@ -82,6 +85,17 @@ impl<'a> Writer<'a> {
         Box::new(Self { reached, ..Self::new(self.cx, &self.rules.partitions[at]) })
     }
 
+    /// The rules of the table that the statement names. Only that one's policies and privileges count.
+    fn named(&self) -> &'a Rules {
+        match self.reached {
+            Reached::Directly => self.rules,
+            _ if baton_host::planted!("partition-escapes-its-parents-policies") => self.rules,
+            Reached::ThroughRouting(parent) | Reached::ByMove(parent) | Reached::InScan(parent) => {
+                parent
+            }
+        }
+    }
+
     /// The position and the writer of a new row's partition, if the table is partitioned.
     pub fn route(&self, row: &[Value]) -> Result<Option<(usize, Box<Self>)>> {
         let Some(by) = &self.table.partitioning else { return Ok(None) };
@@ -95,7 +109,7 @@ impl<'a> Writer<'a> {
             });
             return Err(env.access().naming(self.table, error));
         };
-        Ok(Some((at, self.of_partition(at, Reached::ThroughRouting))))
+        Ok(Some((at, self.of_partition(at, Reached::ThroughRouting(self.rules)))))
     }
 
     /// Locks the row whose key a scan gave, and gives its key of now in the same form.
@@ -139,7 +153,8 @@ impl<'a> Writer<'a> {
         if !matches!(left, Modified::Deleted { .. }) {
             return Ok(left);
         }
-        let (_, to) = Self::new(self.cx, parent).route(&new)?.expect("a parent is partitioned");
+        let (_, mut to) = Self::new(self.cx, parent).route(&new)?.expect("a parent is partitioned");
+        to.reached = Reached::ByMove(parent);
         if !to.admit(&mut new).await? {
             return Ok(Modified::Absent);
         }
@@ -177,14 +192,17 @@ impl<'a> Writer<'a> {
         if let Some(row) = &mut new {
             if self.departs(row).is_some() {
                 return Ok(true);
+            } else if old.is_some() {
+                self.require_bound(row)?;
             }
             for (column, value) in &rules.generated {
                 row[*column] = cx.eval_on(value, row).await?;
             }
-            let policies =
-                if old.is_some() { &rules.policies.updated } else { &rules.policies.inserted };
+            let Rules { row: slots, policies, .. } = self.named();
+            let is_update = old.is_some() || matches!(self.reached, Reached::ByMove(_));
+            let policies = if is_update { &policies.updated } else { &policies.inserted };
             if !policies.is_empty() {
-                cx.load(rules.row.all(), row.iter().cloned());
+                cx.load(slots.all(), row.iter().cloned());
                 self.require_policies(policies, "").await?;
             }
             self.require_values(row)?;
@@ -198,7 +216,7 @@ impl<'a> Writer<'a> {
 
     /// For the row that an upsert would update, which is in the frame.
     pub async fn require_right_to_update(&self) -> Result<()> {
-        self.require_policies(&self.rules.policies.conflicting, " (USING expression)").await
+        self.require_policies(&self.named().policies.conflicting, " (USING expression)").await
     }
 
     async fn require_policies(&self, checks: &'a [PolicyCheck], clause: &str) -> Result<()> {
@@ -208,7 +226,7 @@ impl<'a> Writer<'a> {
                 return Err(sql_error!(
                     INSUFFICIENT_PRIVILEGE,
                     "new row violates row-level security policy{name}{clause} for table \"{}\"",
-                    self.table.name
+                    self.named().row.table.name
                 ));
             }
         }
@@ -236,6 +254,11 @@ impl<'a> Writer<'a> {
             );
             return Err(self.about(row, error).with_column(name));
         }
+        self.require_bound(row)
+    }
+
+    fn require_bound(&self, row: &[Value]) -> Result<()> {
+        let table = &self.table.name;
         match self.reached {
             _ if self.table.admits(row) => Ok(()),
             Reached::Directly => Err(self.about(
@@ -265,7 +288,7 @@ impl<'a> Writer<'a> {
 
     fn about(&self, row: &[Value], mut error: SqlError) -> SqlError {
         let values = self.table.live_columns().map(|(at, column)| (column, &row[at]));
-        error.detail = show(self.cx.run.env, self.table, values)
+        error.detail = show(self.cx.run.env, &self.named().row.table, values)
             .map(|row| format!("Failing row contains ({row})."));
         self.cx.run.env.access().naming(self.table, error)
     }
@@ -289,11 +312,22 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
+    /// Admits a new row, and inserts it where it belongs. False if a trigger has called that off.
+    pub async fn place(&self, row: &mut Vec<Value>) -> Result<bool> {
+        let routed = self.route(row)?;
+        let to = routed.as_ref().map_or(self, |(_, to)| to);
+        Ok(to.admit(row).await? && to.insert(row).await.map(|()| true)?)
+    }
+
     /// For a row that has been admitted.
     pub async fn insert(&self, row: &[Value]) -> Result<()> {
         if self.rules.is_for_view() {
             return Ok(());
         }
+        assert!(
+            self.table.partitioning.is_none(),
+            "no scan would find a row in a parent's own tree"
+        );
         let key = self.rows.insert(row, &self.expressions).await?;
         self.follow_up(&key, None, Some(row)).await
     }

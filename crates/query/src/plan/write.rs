@@ -37,7 +37,7 @@ pub struct Rules {
     /// while the row's leaf is pinned (rule 10), and the row is locked in a visit of its own.
     pub run_ahead: bool,
     /// Those of each partition, in the order of `Partitioning::partitions`. Rows are written under
-    /// these, and only the statement's triggers are the parent's.
+    /// these, and only the policies and the statement's triggers are the parent's.
     pub partitions: Vec<Rules>,
 }
 
@@ -126,6 +126,14 @@ pub struct Change {
 impl Rules {
     pub fn with_partitions(&self) -> impl Iterator<Item = &Self> {
         std::iter::once(self).chain(&self.partitions)
+    }
+
+    /// Its policies also bind the rows that are written under its partitions' rules.
+    pub fn check_policies_ahead(&mut self) {
+        if !self.policies.is_empty() {
+            self.run_ahead = true;
+            self.partitions.iter_mut().for_each(|partition| partition.run_ahead = true);
+        }
     }
 
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {

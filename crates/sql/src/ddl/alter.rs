@@ -72,6 +72,17 @@ fn pass_of_constraint(constraint: &Constraint) -> Pass {
 }
 
 pub(super) async fn run(env: &Env, table: &Table, changes: &[TableChange]) -> Result<()> {
+    run_part(env, table, changes, None).await
+}
+
+/// In a partition, `repeated` says of each of its parent's changes whether to make it. Then new columns
+/// get no constraints, since those are copied from the parent.
+pub(super) async fn run_part(
+    env: &Env,
+    table: &Table,
+    changes: &[TableChange],
+    repeated: Option<&[bool]>,
+) -> Result<()> {
     let is_rename = |change: &TableChange| {
         matches!(
             change,
@@ -83,7 +94,9 @@ pub(super) async fn run(env: &Env, table: &Table, changes: &[TableChange]) -> Re
     }
     let mut draft = Draft::of(env, table);
     let retypes = Box::pin(draft.plan_retypes(changes)).await?;
-    let of_pass = |now| changes.iter().filter(move |change| pass(change) == now);
+    let made =
+        || (0..changes.len()).filter(|at| repeated.is_none_or(|it| it[*at])).map(|at| &changes[at]);
+    let of_pass = |now| made().filter(move |change| pass(change) == now);
     for change in of_pass(Pass::Drops) {
         Box::pin(draft.change(change)).await?;
     }
@@ -101,7 +114,7 @@ pub(super) async fn run(env: &Env, table: &Table, changes: &[TableChange]) -> Re
     }
     for now in [Pass::NotNull, Pass::KeysUsingIndex, Pass::Keys, Pass::Constraints, Pass::Rest] {
         for (constraint, contents) in &of_new_columns {
-            if pass_of_constraint(constraint) == now {
+            if pass_of_constraint(constraint) == now && repeated.is_none() {
                 Box::pin(draft.add_constraint(constraint, *contents)).await?;
             }
         }

@@ -42,7 +42,14 @@ impl<'l> Model<'l> {
 impl Draft<'_> {
     pub(super) async fn append_like(&mut self, model: &Model<'_>) -> Result<()> {
         let env = self.env;
-        for (_, old) in model.table.live_columns() {
+        for (place, old) in model.table.columns.iter().enumerate() {
+            if old.dropped {
+                // It can be attached to the model only if each column is in the same place.
+                let keeps_place =
+                    model.table.partitioning.is_some() && place == self.table.columns.len();
+                self.table.columns.extend(keeps_place.then(|| old.clone()));
+                continue;
+            }
             let comment = model.comment(&old.comment);
             let new = Column {
                 default: None,

@@ -460,9 +460,9 @@ impl Context for Environment {
         Names::new(&self.access, self.listing.borrow().as_deref()).spell(self, alias, oid)
     }
 
-    fn partition_ancestors(&self, relation: Oid) -> Vec<Oid> {
+    fn partition_family(&self, relation: Oid) -> Vec<Oid> {
         self.consult(Consulted::RelationNames);
-        self.listing.borrow().iter().flat_map(|it| it.partition_ancestors(relation)).collect()
+        self.listing.borrow().iter().flat_map(|it| it.partition_family(relation)).collect()
     }
 
     fn object_oid(&self, alias: Type, name: &str) -> Result<Oid> {

@@ -303,6 +303,9 @@ impl Source<'_> {
         } else {
             let oid = self.relation_given(object)?;
             match (self.listing.table(oid), self.listing.index(oid)) {
+                (Some(table), _) | (_, Some((table, _))) if table.partitioning.is_some() => {
+                    Vec::new()
+                }
                 (Some(table), _) if function == "pg_total_relation_size" => table.trees().collect(),
                 (Some(table), _) if function == "pg_indexes_size" => {
                     table.trees().skip(1).collect()

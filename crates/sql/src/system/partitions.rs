@@ -1,32 +1,23 @@
 //! The catalogs of partitions, and the texts of their keys and bounds.
 
-use baton_catalog::{Index, PartitionBound, Relation, Strategy, Table, spell_constant};
-use baton_values::{Oid, Type, Value, quote_ident};
+use baton_catalog::{Index, PartitionBound, Strategy, Table, spell_constant};
+use baton_values::{Oid, Value, quote_ident};
 
 use super::listing::Listing;
 use super::table::{Output, row, set, vector};
 use super::{Source, types};
 
 impl Listing {
-    pub fn partition_ancestors(&self, oid: Oid) -> Vec<Oid> {
-        match self.relation(oid) {
-            Some(Relation::Table(table)) if let Some(of) = &table.partition_of => {
-                vec![oid, of.parent]
-            }
-            Some(Relation::Table(table)) if table.partitioning.is_some() => vec![oid],
-            _ => Vec::new(),
-        }
+    pub fn partition_family(&self, oid: Oid) -> Vec<Oid> {
+        let root =
+            self.table(oid).and_then(|it| it.partition_of.as_ref()).map_or(oid, |of| of.parent);
+        let parent = self.table(root).filter(|it| it.partitioning.is_some());
+        let family = Vec::from_iter(parent.into_iter().flat_map(|it| it.with_partitions()));
+        if family.contains(&oid) { family } else { Vec::new() }
     }
 }
 
 impl Source<'_> {
-    fn listed_table(&self, oid: Oid) -> Option<&Table> {
-        match self.listing.relation(oid)? {
-            Relation::Table(table) => Some(table),
-            _ => None,
-        }
-    }
-
     pub(super) fn partitioned_tables(&self, out: &mut Output) {
         for table in self.each_table() {
             let Some(by) = &table.partitioning else { continue };
@@ -41,7 +32,7 @@ impl Source<'_> {
 
     pub(super) fn inheritance(&self, out: &mut Output) {
         for table in self.each_table() {
-            let parent = table.partition_of.as_ref().and_then(|of| self.listed_table(of.parent));
+            let parent = table.partition_of.as_ref().and_then(|of| self.listing.table(of.parent));
             let Some(parent) = parent else { continue };
             row!(out, inhrelid = table.oid, inhparent = parent.oid, inhseqno = 1);
             set!(out, inhdetachpending = parent.partitions().all(|oid| oid != table.oid));
@@ -57,11 +48,11 @@ impl Source<'_> {
     pub(super) fn is_complete(&self, table: &Table, index: &Index) -> bool {
         table
             .partitions()
-            .all(|oid| self.listed_table(oid).is_some_and(|it| it.index_for(index.oid).is_some()))
+            .all(|oid| self.listing.table(oid).is_some_and(|it| it.index_for(index.oid).is_some()))
     }
 
     pub(super) fn partition_key_text(&self, table: Oid) -> Option<String> {
-        let table = self.listed_table(table)?;
+        let table = self.listing.table(table)?;
         let by = table.partitioning.as_ref()?;
         let strategy = if by.strategy == Strategy::Range { "RANGE" } else { "LIST" };
         Some(format!("{strategy} ({})", quote_ident(&table.columns[by.column].name)))
@@ -94,36 +85,7 @@ impl Source<'_> {
         })
     }
 
-    /// A condition that holds for just the rows which a partition admits.
     pub(super) fn partition_condition_text(&self, table: Oid) -> Option<String> {
-        let table = self.listed_table(table)?;
-        let of = table.partition_of.as_ref().filter(|of| !of.bounds.is_empty())?;
-        let column = &table.columns[of.column];
-        let each =
-            of.bounds.iter().map(|it| self.bound_test(&quote_ident(&column.name), column.ty, it));
-        let any = joined(each, " OR ");
-        Some(if of.is_default { format!("(NOT {any})") } else { any })
-    }
-
-    fn bound_test(&self, key: &str, ty: Type, bound: &PartitionBound) -> String {
-        let test = |how, value: &Value| match value {
-            Value::Null => format!("({key} IS NULL)"),
-            _ => format!("({key} {how} {})", spell_constant(self.env, ty, value, false)),
-        };
-        let mut tests =
-            Vec::from_iter((!bound.contains(&Value::Null)).then(|| format!("({key} IS NOT NULL)")));
-        tests.extend(bound.from.iter().map(|from| test(">=", from)));
-        tests.extend(bound.to.iter().map(|to| test("<", to)));
-        if !bound.values.is_empty() {
-            tests.push(joined(bound.values.iter().map(|value| test("=", value)), " OR "));
-        }
-        joined(tests.into_iter(), " AND ")
-    }
-}
-
-fn joined(tests: impl Iterator<Item = String>, word: &str) -> String {
-    match &Vec::from_iter(tests)[..] {
-        [only] => only.clone(),
-        all => format!("({})", all.join(word)),
+        self.listing.table(table)?.bound_condition(self.env)
     }
 }

@@ -25,6 +25,7 @@ impl Source<'_> {
                 let Some(found) = statistics.column(table, at) else { continue };
                 let schema = self.names.directory.schema_name(table.schema);
                 row!(out, schemaname = schema, tablename = &table.name, attname = &column.name);
+                set!(out, inherited = table.partitioning.is_some());
                 self.describe_column((table, at), found, statistics.survey.rows, out);
             }
             baton_query::end_long_turn().await;

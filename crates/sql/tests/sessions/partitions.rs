@@ -69,6 +69,11 @@ fn a_concurrent_detach_holds_nobody_up_and_can_be_finished_later() {
             b.ask("ALTER TABLE entry DETACH PARTITION third CONCURRENTLY").await.contains("57014")
         );
         b.run("RESET statement_timeout").await;
+        a.run("ROLLBACK").await;
+        assert!(c.ask("ALTER TABLE third ADD note text").await.contains("42809"));
+        c.run("ALTER TABLE entry DETACH PARTITION third FINALIZE").await;
+        c.run("ALTER TABLE third ADD note text").await;
+        a.run("BEGIN; INSERT INTO entry VALUES (1, 0)").await;
         b.start_waiting("ALTER TABLE entry DETACH PARTITION first CONCURRENTLY").await;
         c.run("INSERT INTO entry VALUES (2, 1)").await;
         assert!(c.ask("INSERT INTO entry VALUES (3, 0)").await.contains("23514"));
@@ -77,7 +82,7 @@ fn a_concurrent_detach_holds_nobody_up_and_can_be_finished_later() {
         assert_eq!(ids(&c.ask("SELECT id FROM entry").await), [2]);
         assert_eq!(ids(&c.ask("SELECT id FROM first").await), [1]);
         assert!(c.ask("INSERT INTO third VALUES (4, 7)").await.contains("23514"));
-        c.run("ALTER TABLE entry DETACH PARTITION third FINALIZE").await;
+        c.run("ALTER TABLE third DROP CONSTRAINT third_month_check").await;
         c.run("INSERT INTO third VALUES (4, 7)").await;
     });
 }
@@ -261,5 +266,55 @@ fn a_new_partition_does_not_deadlock_with_a_payment() {
             a.run("DELETE FROM account; COMMIT").await;
             assert!(b.answer().await.ends_with(" TABLE"), "{change}");
         }
+    });
+}
+
+#[test]
+fn a_report_keeps_the_partition_that_is_detached_under_it() {
+    let second_count = async || {
+        let cluster = Cluster::new();
+        let nodes = three_nodes(&cluster, false).await;
+        let (mut report, mut other, mut admin) =
+            (nodes[0].connect().await, nodes[0].connect().await, nodes[1].connect().await);
+        let count = "SELECT count(*) FROM entry";
+        admin.run("INSERT INTO entry VALUES (1, 0), (2, 1)").await;
+        report.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+        assert_eq!(ids(&report.ask(count).await), [2]);
+        admin.start_waiting("ALTER TABLE entry DETACH PARTITION first CONCURRENTLY").await;
+        assert_eq!(ids(&other.ask(count).await), [1]);
+        assert!(
+            other
+                .ask("ALTER TABLE entry DETACH PARTITION third CONCURRENTLY")
+                .await
+                .contains("55000")
+        );
+        let again = ids(&report.ask(count).await);
+        assert_eq!(ids(&other.ask(count).await), [1]);
+        report.run("COMMIT").await;
+        assert_eq!(admin.answer().await, "ALTER TABLE");
+        assert_eq!(ids(&report.ask(count).await), [1]);
+        again
+    };
+    assert_eq!(with_bug(None, second_count()), [2]);
+    assert_eq!(with_bug(Some("detach-changes-a-snapshot"), second_count()), [1]);
+}
+
+#[test]
+fn a_parents_statistics_weigh_its_partitions_by_their_sizes() {
+    with_session(async |session| {
+        session.run(SCHEMA).await;
+        session
+            .run("INSERT INTO entry SELECT n, (n > 2000)::int FROM generate_series(1, 20000) n")
+            .await;
+        let rows = "SELECT reltuples::int FROM pg_class WHERE relname = 'entry'";
+        let shares = "SELECT (100 * unnest(most_common_freqs))::int FROM pg_stats
+            WHERE tablename = 'entry' AND attname = 'month' ORDER BY 1";
+        // Nobody runs `ANALYZE`.
+        sleep(Duration::from_secs(30)).await;
+        let (rows, shares) = (ids(&session.ask(rows).await), ids(&session.ask(shares).await));
+        assert!(
+            matches!((&rows[..], &shares[..]), ([17_000..23_000], [5..15, 85..95])),
+            "{rows:?} {shares:?}"
+        );
     });
 }

@@ -171,6 +171,7 @@ scripts!(
     kept_constraints,
     long_keys,
     partitions,
+    partitions_together,
     privileges,
     query_evaluation,
     query_expressions,

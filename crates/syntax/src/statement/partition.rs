@@ -3,7 +3,7 @@
 use baton_catalog::Strategy;
 use baton_values::Result;
 
-use super::Kind;
+use super::{Constraint, Kind};
 use crate::Name;
 use crate::parser::Parser;
 
@@ -44,10 +44,16 @@ impl Parser<'_> {
         Ok((strategy, self.in_parens(Self::identifier)?))
     }
 
-    pub(super) fn partition_of(&mut self) -> Result<(Name, BoundSpec)> {
+    pub(super) fn partition_of(
+        &mut self,
+        constraints: &mut Vec<Constraint>,
+    ) -> Result<(Name, BoundSpec)> {
         let parent = self.name()?;
         if self.at("(") {
-            return self.unsupported("a list of columns or constraints in PARTITION OF");
+            *constraints = self.list_in_parens(|this| match this.table_constraint()? {
+                Some(constraint) => Ok(constraint),
+                None => this.unsupported("a column's options in PARTITION OF"),
+            })?;
         }
         Ok((parent, self.partition_bound()?))
     }

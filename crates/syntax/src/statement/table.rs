@@ -148,8 +148,10 @@ impl Parser<'_> {
         if self.at("OF") {
             return self.unsupported("a typed table");
         }
-        let partition_of = self.after("PARTITION OF", Self::partition_of)?.map(Box::new);
+
         let (mut columns, mut likes, mut constraints) = (Vec::new(), Vec::new(), Vec::new());
+        let partition_of =
+            self.after("PARTITION OF", |this| this.partition_of(&mut constraints))?.map(Box::new);
         let only_names = self.is_ident(1) && matches!(self.peek(2).bare(), "," | ")");
         let defines = partition_of.is_some() || self.at("(") && !only_names;
         let names = if defines { Vec::new() } else { self.optional_columns()? };
@@ -285,7 +287,7 @@ impl Parser<'_> {
         ])
     }
 
-    fn table_constraint(&mut self) -> Result<Option<Constraint>> {
+    pub(super) fn table_constraint(&mut self) -> Result<Option<Constraint>> {
         let name = self.after("CONSTRAINT", Self::identifier)?;
         if self.at("EXCLUDE USING") || self.at("EXCLUDE (") {
             return self.unsupported("an exclusion constraint");

@@ -20,30 +20,57 @@ fn name_type(c: &Call<'_>) -> Option<String> {
     })
 }
 
-/// Adds a set-returning function with two named columns.
-pub fn add_pairs(
+/// Adds a set-returning function with named columns.
+pub fn add_rows<const N: usize>(
     r: &mut Registry,
     name: &'static str,
     params: &[Type],
-    columns: [(&'static str, Type); 2],
-    pairs: impl Fn(&Call<'_>) -> crate::Result<Vec<[Value; 2]>> + Send + Sync + 'static,
+    columns: [(&'static str, Type); N],
+    rows: impl Fn(&Call<'_>) -> crate::Result<Vec<[Value; N]>> + Send + Sync + 'static,
 ) {
     let shape: Arc<[_]> = columns.map(|(name, ty)| (name.into(), ty)).into();
     r.add_set(name, params, Record, move |c| {
         let shape = shape.clone();
-        Ok(pairs(c)?.into_iter().map(move |pair| Ok(Value::record(shape.clone(), pair.into()))))
+        Ok(rows(c)?.into_iter().map(move |row| Ok(Value::record(shape.clone(), row.into()))))
     })
     .columns = columns.into();
 }
 
-pub fn register(r: &mut Registry) {
-    r.add("format_type", &[Oid, Int4], Text, |c| Ok(name_type(c))).takes_nulls().stable();
-    r.add_set("pg_partition_ancestors", &[RegClass], RegClass, |c| {
-        let ancestors = c.cx.partition_ancestors(c.int(0) as crate::Oid);
-        Ok(ancestors.into_iter().map(|oid| Ok(oid.into())))
+fn register_partitions(r: &mut Registry) {
+    let family = |c: &Call<'_>| {
+        let own = c.int(0) as crate::Oid;
+        (own, c.cx.partition_family(own))
+    };
+    r.add("pg_partition_root", &[RegClass], RegClass, move |c| Ok(family(c).1.first().copied()))
+        .stable();
+    r.add_set("pg_partition_ancestors", &[RegClass], RegClass, move |c| {
+        let (own, all) = family(c);
+        let line =
+            all.into_iter().enumerate().rev().filter(move |&(at, oid)| at == 0 || oid == own);
+        Ok(line.map(|(_, oid)| Ok(oid.into())))
     })
     .columns = vec![("relid", RegClass)];
-    add_pairs(r, "pg_get_keywords", &[], [("word", Text), ("catcode", Char)], |_| {
+    let columns =
+        [("relid", RegClass), ("parentrelid", RegClass), ("isleaf", Type::Bool), ("level", Int4)];
+    add_rows(r, "pg_partition_tree", &[RegClass], columns, move |c| {
+        let (own, all) = family(c);
+        let row = |&oid: &crate::Oid| {
+            let is_leaf = oid != all[0];
+            [
+                oid.into(),
+                is_leaf.then_some(all[0]).into(),
+                is_leaf.into(),
+                i32::from(oid != own).into(),
+            ]
+        };
+        Ok(all.iter().filter(|oid| own == **oid || own == all[0]).map(row).collect())
+    });
+}
+
+pub fn register(r: &mut Registry) {
+    r.add("format_type", &[Oid, Int4], Text, |c| Ok(name_type(c))).takes_nulls().stable();
+    register_partitions(r);
+    add_rows(r, "pg_get_keywords", &[], [("word", Text), ("catcode", Char)], |_| {
         let classes = KEYWORDS.iter();
         let words = classes
             .flat_map(|(class, words)| words.split(' ').map(|word| [word, class].map(Value::from)));
@@ -52,7 +79,7 @@ pub fn register(r: &mut Registry) {
         Ok(words)
     });
     let columns = [("option_name", Text), ("option_value", Text)];
-    add_pairs(r, "pg_options_to_table", &[Type::TEXT_ARRAY], columns, |c| {
+    add_rows(r, "pg_options_to_table", &[Type::TEXT_ARRAY], columns, |c| {
         let options = c.array(0).items.iter().filter(|item| !item.is_null()).map(|item| {
             let mut parts = item.as_str().splitn(2, '=');
             [parts.next(), parts.next()].map(Value::from)
@@ -62,7 +89,7 @@ pub fn register(r: &mut Registry) {
     let arrays = Type::BUILT_IN.iter().filter_map(|ty| ty.array());
     for array in arrays.chain([Type::Int2Vector, Type::OidVector]) {
         let columns = [("x", array.element().expect("an array")), ("n", Int4)];
-        add_pairs(r, "_pg_expandarray", &[array], columns, |c| {
+        add_rows(r, "_pg_expandarray", &[array], columns, |c| {
             Ok(c.array(0)
                 .items
                 .iter()

@@ -254,18 +254,12 @@ pub fn register(r: &mut Registry) {
             })
             .columns = vec![("value", result)];
             let columns = [("key", Text), ("value", result)];
-            super::catalog::add_pairs(
-                r,
-                name(&format!("each{suffix}")),
-                &[ty],
-                columns,
-                move |c| {
-                    members(c)?
-                        .into_iter()
-                        .map(|(key, value)| Ok([key.into(), value.into_value(result)?]))
-                        .collect()
-                },
-            );
+            super::catalog::add_rows(r, name(&format!("each{suffix}")), &[ty], columns, move |c| {
+                members(c)?
+                    .into_iter()
+                    .map(|(key, value)| Ok([key.into(), value.into_value(result)?]))
+                    .collect()
+            });
         }
         r.add_set(name("object_keys"), &[ty], Text, |c| {
             Ok(members(c)?.into_iter().map(|member| Ok(member.0.into())).collect::<Vec<_>>())

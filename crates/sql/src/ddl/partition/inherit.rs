@@ -4,6 +4,7 @@ use baton_catalog::{
     Check, ForeignKey, Index, IndexKind, IndexPart, IndexState, Inherited, Key, StoredSql, Table,
     Trigger,
 };
+use baton_syntax::Triggers;
 use baton_transactions::TableLock;
 use baton_values::{Oid, Result, SqlError, sql_error};
 
@@ -45,6 +46,35 @@ pub(in crate::ddl) async fn pass_on(
     Ok(())
 }
 
+/// Has the partitions' copies of these triggers enabled or disabled, as the parent's now are.
+pub(super) async fn pass_on_switches(
+    env: &Env,
+    parent: &Table,
+    which: &Triggers,
+    lock: TableLock,
+) -> Result<()> {
+    let is_meant = |it: &&Trigger| !matches!(which, Triggers::Named(name) if *name != it.name);
+    for oid in parent.partitions() {
+        let old = env.access.table(oid, lock).await?;
+        let mut new = Table::clone(&old);
+        for trigger in &mut new.triggers {
+            let origin =
+                parent.triggers.iter().find(|it| Some(it.oid) == old.origin_of(trigger.oid));
+            trigger.enabled = origin.filter(is_meant).map_or(trigger.enabled, |it| it.enabled);
+        }
+        if matches!(which, Triggers::All) {
+            let is_off = |key: &Oid| match old.origin_of(*key) {
+                Some(origin) => parent.disabled_as_child.contains(&origin),
+                None => old.disabled_as_child.contains(key),
+            };
+            new.disabled_as_child =
+                old.foreign_keys.iter().map(|it| it.oid).filter(is_off).collect();
+        }
+        env.access.save(new).await?;
+    }
+    Ok(())
+}
+
 /// Whether expressions of a partition and of its parent are sure to mean the same.
 pub(super) fn is_same(a: Option<&StoredSql>, b: Option<&StoredSql>) -> bool {
     let [a, b] = [a, b].map(|sql| {
@@ -71,8 +101,8 @@ fn can_stand_for(own: &Index, origin: &Index) -> bool {
 }
 
 impl Draft<'_> {
-    /// Drops what the parent no longer has, takes all that it has beyond `earlier`, and saves.
-    pub(super) async fn inherit(&mut self, parent: &Table, earlier: &[Oid]) -> Result<()> {
+    /// Drops what the parent no longer has.
+    pub(super) async fn disinherit(&mut self, parent: &Table) -> Result<()> {
         let kept = heritage(parent);
         let gone = Vec::from_iter(self.inherited().extract_if(.., |it| !kept.contains(&it.origin)));
         for Inherited { own, .. } in gone {
@@ -82,6 +112,12 @@ impl Draft<'_> {
             let subject = format!("an index of partition {}", self.table.name);
             Box::pin(self.drop_index(own, &Dropping::new(subject, false))).await?;
         }
+        Ok(())
+    }
+
+    /// Does that, takes all that the parent has beyond `earlier`, and saves.
+    pub(super) async fn inherit(&mut self, parent: &Table, earlier: &[Oid]) -> Result<()> {
+        self.disinherit(parent).await?;
         for origin in parent.indexes.iter().filter(|it| !earlier.contains(&it.oid)) {
             Box::pin(self.inherit_index(parent, origin)).await?;
         }

@@ -10,13 +10,14 @@ use baton_catalog::{
     Column, Named, OrSqlError, Partition, PartitionOf, Partitioning, Relation, Semantics, Strategy,
     Table,
 };
-use baton_syntax::{BoundSpec, Detaching, Kind, Name, PartitionChange};
+use baton_syntax::{BoundSpec, Constraint, ConstraintKind, Detaching, Kind, Name, PartitionChange};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, Type, Value, sql_error};
 
 pub(super) use inherit::pass_on;
 pub(super) use rules::{alter_table, require_own};
 
+use super::constraint::Contents;
 use super::{Draft, Env, column_position, find_owned, owned_table, require_not_in_use};
 
 const LOCK: TableLock = TableLock::AccessExclusive;
@@ -88,7 +89,8 @@ impl Draft<'_> {
         if key.domain.is_some() || !types.contains(&key.ty) {
             return Err(SqlError::unsupported("a partition key of this type"));
         }
-        self.table.partitioning = Some(Partitioning { strategy, column, partitions: Vec::new() });
+        self.table.partitioning =
+            Some(Partitioning { strategy, column, partitions: Vec::new(), leaving: None });
         rules::require_supported(&self.table)
     }
 
@@ -149,6 +151,7 @@ async fn change_partitions(
     let mut parent = Draft::of(env, &*env.access.table(parent, lock).await?);
     require_not_in_use(env, "change the partitions of", &parent.table)?;
     let by = parent.table.partitioning.as_mut().expect("a parent is partitioned");
+    by.leaving = None;
     change(by);
     if let Some(default) = by.default_partition() {
         let mut default = Draft::of(env, &*env.access.table(default, LOCK).await?);
@@ -167,7 +170,8 @@ pub(super) async fn delist(env: &Env, table: &Table, lock: TableLock) -> Result<
         && env.access.by_oid(of.parent, lock, Wait::Block).await?.is_some()
     {
         change_partitions(env, of.parent, lock, |by| {
-            by.partitions.retain(|it| it.table != table.oid)
+            let delisted = by.partitions.extract_if(.., |it| it.table == table.oid).next();
+            by.leaving = delisted.filter(|_| lock != LOCK);
         })
         .await?;
     }
@@ -176,7 +180,7 @@ pub(super) async fn delist(env: &Env, table: &Table, lock: TableLock) -> Result<
 
 async fn detach(env: &Env, parent: &Table, name: &Name, how: Detaching) -> Result<()> {
     let has_default = partitioning(parent)?.default_partition().is_some();
-    let is_its = |it: &Table| it.partition_of.as_ref().is_some_and(|of| of.parent == parent.oid);
+    let is_its = |it: &Table| it.is_partition_of(parent.oid);
     let stranger = || {
         sql_error!(
             UNDEFINED_TABLE,
@@ -200,6 +204,11 @@ async fn detach(env: &Env, parent: &Table, name: &Name, how: Detaching) -> Resul
         (Detaching::AtOnce, _) => delist(env, &table, LOCK).await?,
         _ if has_default => return not_ready("CONCURRENTLY rules out a default partition"),
         (Detaching::Concurrently, _) => {
+            if let Some(earlier) = &partitioning(parent)?.leaving
+                && matches!(env.access.peek_at(earlier.table).await?, Some(Relation::Table(it)) if is_its(&it))
+            {
+                return not_ready("that of another partition is pending, which FINALIZE completes");
+            }
             delist(env, &table, TableLock::ShareUpdateExclusive).await?;
             super::commit_and_begin(env).await?;
         }
@@ -215,6 +224,19 @@ async fn detach(env: &Env, parent: &Table, name: &Name, how: Detaching) -> Resul
         return Err(stranger());
     }
     require_not_in_use(env, "ALTER TABLE", &draft.table)?;
+    // As in PostgreSQL, a concurrent one leaves the bound behind as a check.
+    if how != Detaching::AtOnce
+        && let Some(condition) = draft.table.bound_condition(&**env)
+        && let text = baton_syntax::without_parentheses(&condition)?
+        && draft.table.checks.iter().all(|check| check.expression.text != text)
+    {
+        let check = Constraint {
+            name: None,
+            kind: ConstraintKind::Check(text.to_owned()),
+            not_valid: false,
+        };
+        Box::pin(draft.add_constraint(&check, Contents::New)).await?;
+    }
     let of = draft.table.partition_of.take().expect("it is a partition");
     draft.table.triggers.retain(|trigger| of.inherited.iter().all(|it| it.own != trigger.oid));
     draft.save().await

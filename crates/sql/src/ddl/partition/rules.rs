@@ -4,8 +4,8 @@ use baton_catalog::{Column, ColumnDefault, Relation, Table};
 use baton_syntax::{ColumnChange, ConstraintKind, TableChange};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
-use super::inherit::is_same;
-use crate::ddl::{Env, alter, require_owner};
+use super::inherit::{is_same, pass_on_switches};
+use crate::ddl::{Draft, Env, alter, require_owner};
 
 pub(super) fn require_supported(table: &Table) -> Result<()> {
     if table.is_temporary() {
@@ -109,18 +109,12 @@ pub(in crate::ddl) async fn alter_table(
             ));
         }
     }
-    let mut repeated = 0;
-    for change in changes.iter().filter(|_| !by.partitions.is_empty()) {
-        repeated += usize::from(is_repeated(table, change, only)?);
-    }
-    if repeated != 0 && repeated != changes.len() {
-        return Err(SqlError::unsupported("this mix of changes to a partitioned table")
-            .with_hint("Make each in a statement of its own."));
-    }
+    let is_repeated = |change| Ok(!by.partitions.is_empty() && is_repeated(table, change, only)?);
+    let repeated = changes.iter().map(is_repeated).collect::<Result<Vec<_>>>()?;
     Box::pin(alter::run(env, table, changes)).await?;
     let lock = alter::lock_for(changes);
     let parent = env.access.table(table.oid, lock).await?;
-    for oid in table.partitions().filter(|_| repeated > 0) {
+    for oid in table.partitions().filter(|_| repeated.contains(&true)) {
         // Each partition would get a sequence of its own.
         let added = &parent.columns[table.columns.len()..];
         if added.iter().any(|it| matches!(it.default, Some(ColumnDefault::Sequence { .. }))) {
@@ -129,7 +123,16 @@ pub(in crate::ddl) async fn alter_table(
         let partition = env.access.table(oid, lock).await?;
         require_owner(env, partition.owner, "table", &partition.name)?;
         env.frames.note_relation(oid);
-        Box::pin(alter::run(env, &partition, changes)).await?;
+        // A constraint that the statement drops must not stand in the way of its other changes.
+        let mut draft = Draft::of(env, &partition);
+        Box::pin(draft.disinherit(&parent)).await?;
+        draft.save().await?;
+        Box::pin(alter::run_part(env, &draft.table, changes, Some(&repeated))).await?;
+    }
+    for change in changes.iter().filter(|_| !only) {
+        if let TableChange::SwitchTriggers(which, _) = change {
+            pass_on_switches(env, &parent, which, lock).await?;
+        }
     }
     super::pass_on(env, table, lock, only).await
 }
@@ -141,6 +144,10 @@ fn is_repeated(parent: &Table, change: &TableChange, only: bool) -> Result<bool>
         |name: &String| parent.column(name).is_none_or(|at| parent.columns[at].not_null);
     match change {
         TableChange::Tune
+        | TableChange::EnableRowSecurity(_)
+        | TableChange::ForceRowSecurity(_)
+        | TableChange::SwitchTriggers(..)
+        | TableChange::ValidateConstraint(_)
         | TableChange::Column(_, AddIdentity(..) | SetIdentity(..) | DropIdentity { .. }) => {
             Ok(false)
         }
@@ -154,8 +161,17 @@ fn is_repeated(parent: &Table, change: &TableChange, only: bool) -> Result<bool>
             Ok(false)
         }
         TableChange::AddConstraint(_) | TableChange::DropConstraint { .. } if !only => Ok(false),
-        TableChange::AddColumn { constraints, .. } if !only && constraints.is_empty() => Ok(true),
-        TableChange::DropColumn { .. } | TableChange::Column(..) if !only => Ok(true),
+        // A check is known in the partitions by its name.
+        TableChange::RenameConstraint { from, .. } if !only => {
+            Ok(parent.checks.iter().any(|check| check.name == *from))
+        }
+        TableChange::AddColumn { .. }
+        | TableChange::DropColumn { .. }
+        | TableChange::Column(..)
+            if !only =>
+        {
+            Ok(true)
+        }
         _ => Err(SqlError::unsupported("this ALTER TABLE of a table with partitions")),
     }
 }
@@ -178,6 +194,11 @@ fn require_local(table: &Table, parent: &Table, change: &TableChange) -> Result<
             if parent.column(name).is_some_and(|at| parent.columns[at].not_null) =>
         {
             ("column", name)
+        }
+        TableChange::RenameConstraint { from, .. }
+            if table.checks.iter().all(|it| it.name != *from) =>
+        {
+            return Ok(());
         }
         TableChange::DropConstraint { name, .. }
         | TableChange::DeferConstraint(name, _)
