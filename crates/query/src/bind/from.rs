@@ -132,7 +132,7 @@ impl Binder<'_, '_> {
         Ok(Node::new(Operator::Scan(Box::new(scan)), []))
     }
 
-    fn relation_item(
+    pub(super) fn relation_item(
         &mut self,
         written: &Name,
         span: Span,

@@ -1,7 +1,8 @@
 //! A function in FROM.
 
+use baton_syntax::Name;
 use baton_syntax::ast::{self, CallForm};
-use baton_values::{Result, Text, Type, sql_error};
+use baton_values::{Comparison, Result, Text, Type, sql_error};
 
 use super::call::function_name;
 use super::json::record_source;
@@ -130,6 +131,9 @@ impl Binder<'_, '_> {
         own_name: &str,
         ordinality: Option<Slot>,
     ) -> Result<Rows> {
+        if let ("pg_stat_get_activity", [pid]) = (function, &args[..]) {
+            return self.activity(pid.clone(), ordinality);
+        }
         if !super::call::returns_set(function) {
             let value = self.scalar(function, args)?;
             return self.one_row(value, own_name, ordinality);
@@ -151,6 +155,26 @@ impl Binder<'_, '_> {
             });
         }
         Ok(Rows { node, columns, whole: rows.pop().filter(|_| !is_zip && named.len() < 2) })
+    }
+
+    /// The row of `pg_stat_activity` that has this ID, or all for NULL. In PostgreSQL the view reads the function.
+    fn activity(&mut self, pid: Expr, ordinality: Option<Slot>) -> Result<Rows> {
+        let is_unusual = ordinality.is_some()
+            || pid.is_volatile()
+            || self.is_in_stored_text()
+            || self.is_recording();
+        refuse([(is_unusual, "this use of pg_stat_get_activity")])?;
+        let view =
+            Name { schema: Some("pg_catalog".into()), ..Name::unqualified("pg_stat_activity") };
+        let (node, Item { columns, .. }) = self.relation_item(&view, ast::Span::default(), None)?;
+        let own = columns.iter().find(|it| it.name == "pid").expect("the view has it").expr.clone();
+        let wanted = Expr::apply(
+            Op::Coalesce,
+            vec![self.argument(pid, Type::Int4, "pg_stat_get_activity")?, own.clone()],
+            Type::Int4,
+        );
+        let node = node.filter(vec![Expr::test(Op::Compare(Comparison::Eq), [own, wanted])]);
+        Ok(Rows { node, columns, whole: None })
     }
 
     /// The fields of a value of a composite type, or else the value under this name.

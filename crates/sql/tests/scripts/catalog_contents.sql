@@ -85,3 +85,10 @@ SELECT indexname FROM pg_indexes WHERE tablename = 'made_up';
 -- => made_up_a_case_timezone_expr_idx
 SELECT conkey FROM pg_constraint WHERE conrelid = 'made_up'::regclass;
 -- => {3,1}
+
+-- A job queue reads its own session's start from the function behind pg_stat_activity.
+SELECT pid = pg_backend_pid(), backend_start IS NOT NULL, state FROM pg_catalog.pg_stat_get_activity(pg_backend_pid());
+-- => t|t|active
+SELECT n, EXISTS (SELECT FROM pg_stat_get_activity(n)) FROM (VALUES (0), (NULL)) given (n);
+-- => 0|f
+-- => NULL|t
