@@ -1,24 +1,23 @@
 //! Makes random functions and triggers, and compares what statements then do. Each of them writes
-//! to a log what it has seen, so the order in which they run is compared too.
+//! to a log what it has seen, and notifies of it, so the order in which they run is compared too.
 //!
 //! That order must not be a planner's choice. So every write finds its rows by a range of one index,
 //! and PostgreSQL is told to use it. Nor does a body update a child whose parent is missing for the
 //! moment: PostgreSQL then checks an unchanged key, and fails, if the transaction has written that row.
 
-use anyhow::ensure;
-use fastrand::Rng;
+use crate::episodes::Grammar;
 
-use crate::client::{Answer, Servers};
-use crate::differences::Differences;
-use crate::terminal::{Terminal, Transaction};
+pub const GRAMMAR: Grammar = Grammar {
+    schema: SCHEMA,
+    extra: TRIGGER,
+    statements: STATEMENTS,
+    file: "1$n\t$n\t$n\n2$n\t$n\t$n\n",
+    state: &STATE,
+    least_logged: 20,
+    gaps,
+};
 
-const SETTINGS: &str = "-c search_path=compare_code";
-const BY_INDEX: &str = "-c enable_seqscan=off -c enable_bitmapscan=off";
-const STATEMENTS_PER_SEED: usize = 40;
-
-const SCHEMA: &str =
-    "ROLLBACK; DROP SCHEMA IF EXISTS compare_code CASCADE; CREATE SCHEMA compare_code;
-    CREATE TABLE log (n serial PRIMARY KEY, note text); CREATE SEQUENCE fuel;
+const SCHEMA: &str = "CREATE TABLE log (n serial PRIMARY KEY, note text); CREATE SEQUENCE fuel;
     CREATE TABLE parent (id int PRIMARY KEY, link int, v int CHECK (v < 400));
     CREATE TABLE child (id int PRIMARY KEY, v int,
         link int CONSTRAINT link REFERENCES parent ON DELETE $a ON UPDATE $a $d);
@@ -28,7 +27,8 @@ const SCHEMA: &str =
     CREATE FUNCTION total() RETURNS int $o LANGUAGE plpgsql AS
         'BEGIN RETURN (SELECT sum(v) FROM parent) + (SELECT sum(v) FROM child); END';
     CREATE FUNCTION note(what text) RETURNS int LANGUAGE sql AS
-        'INSERT INTO log (note) VALUES (concat(what, '' at '', total())) RETURNING 1';
+        'SELECT pg_notify(''compare_code'', what);
+        INSERT INTO log (note) VALUES (concat(what, '' at '', total())) RETURNING 1';
     CREATE FUNCTION pay(k int, amount int DEFAULT 1) RETURNS int LANGUAGE plpgsql AS
         'BEGIN PERFORM note(''pay'' || k); $b RETURN amount; END';
     CREATE FUNCTION several(VARIADIC ks int[]) RETURNS TABLE (k int, was int) LANGUAGE plpgsql AS
@@ -139,95 +139,4 @@ fn gaps(letter: &str) -> &'static [&'static str] {
         ],
         _ => &["1", "2", "3", "4", "5"],
     }
-}
-
-#[derive(clap::Args)]
-pub struct Options {
-    #[command(flatten)]
-    servers: Servers,
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
-    /// How many seeds to run. Each has its own functions and triggers.
-    #[arg(long, default_value_t = 200)]
-    count: u64,
-}
-
-struct Comparison {
-    baton: Terminal,
-    postgres: Terminal,
-    differences: Differences,
-    /// The lines that functions and triggers have logged.
-    logged: u64,
-}
-
-impl Comparison {
-    /// The answer, unless the servers disagree.
-    async fn ask(
-        &mut self,
-        history: &str,
-        sql: &str,
-        file: &str,
-    ) -> anyhow::Result<Option<Answer>> {
-        let (expected, actual) =
-            tokio::try_join!(self.postgres.ask(sql, file), self.baton.ask(sql, file))?;
-        if expected != actual {
-            self.differences.add(&format!("{history}\n{sql};"), &expected, &actual);
-        }
-        Ok((expected == actual).then_some(actual))
-    }
-
-    /// It ends at the first difference.
-    async fn episode(&mut self, seed: u64) -> anyhow::Result<()> {
-        let random = &mut Rng::with_seed(seed);
-        let mut fill = |forms: &[&str]| crate::forms::fill(random, forms, gaps);
-        let mut history = format!("-- seed {seed}\n{};", fill(&[SCHEMA]));
-        for number in 0..1 + seed % 6 {
-            history += &format!("\n{};", fill(&[TRIGGER]).replace('#', &number.to_string()));
-        }
-        tokio::try_join!(self.postgres.must(&history), self.baton.must(&history))?;
-        for _ in 0..STATEMENTS_PER_SEED {
-            let sql = match self.postgres.transaction {
-                Transaction::Failed => fill(&["ROLLBACK", "ROLLBACK TO s"]),
-                _ => fill(STATEMENTS),
-            };
-            if self.ask(&history, &sql, &fill(&["1$n\t$n\t$n\n2$n\t$n\t$n\n"])).await?.is_none() {
-                return Ok(());
-            }
-            history += &format!("\n{sql};");
-            let is_failed = self.postgres.transaction == Transaction::Failed;
-            for query in STATE.into_iter().filter(|_| !is_failed) {
-                match self.ask(&history, query, "").await? {
-                    None => return Ok(()),
-                    Some(Answer::Success(log)) if query == STATE[0] => self.logged += log.count,
-                    Some(_) => {}
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-pub async fn run(options: &Options) -> anyhow::Result<()> {
-    let mut comparison = Comparison {
-        baton: Terminal::connect(&options.servers.baton, SETTINGS).await?,
-        postgres: Terminal::connect(&options.servers.postgres, &format!("{SETTINGS} {BY_INDEX}"))
-            .await?,
-        differences: Differences::default(),
-        logged: 0,
-    };
-    for seed in options.seed..options.seed + options.count {
-        comparison.episode(seed).await?;
-    }
-    let Comparison { baton, postgres, differences, logged } = comparison;
-    for mut server in [baton, postgres] {
-        server.must("ROLLBACK; DROP SCHEMA compare_code CASCADE").await?;
-    }
-    let differed = differences.print(2);
-    println!(
-        "{} seeds: {logged} calls were logged alike, and {differed} seeds differed",
-        options.count
-    );
-    ensure!(differed == 0, "the functions or triggers differ");
-    ensure!(logged >= 20 * options.count, "too few functions and triggers ran");
-    Ok(())
 }

@@ -10,6 +10,7 @@ mod client;
 mod code;
 mod differences;
 mod dumps;
+mod episodes;
 mod forms;
 mod fuzz;
 mod generate;
@@ -22,6 +23,7 @@ mod scale;
 mod schedule;
 mod subqueries;
 mod suites;
+mod tenants;
 mod terminal;
 mod timing;
 
@@ -39,7 +41,9 @@ enum Command {
     /// Has two ordinary roles run random DDL, and compares what succeeds and what it leaves.
     Migrations(migrations::Options),
     /// Makes random functions and triggers, and compares what statements then do, and in which order.
-    Code(code::Options),
+    Code(episodes::Options),
+    /// Has two ordinary roles use a partitioned ledger under random policies, while its partitions change.
+    Tenants(episodes::Options),
     /// Dumps generated tables and views after many renames, and loads them into both servers.
     Dumps(dumps::Options),
     /// Interleaves generated transactions, and compares who waits and what each one gets.
@@ -67,7 +71,8 @@ async fn main() -> anyhow::Result<()> {
         Command::Calls(options) => calls::run(&options).await,
         Command::Positions(options) => positions::run(&options).await,
         Command::Migrations(options) => migrations::run(&options).await,
-        Command::Code(options) => code::run(&options).await,
+        Command::Code(options) => episodes::run(&code::GRAMMAR, &options).await,
+        Command::Tenants(options) => episodes::run(&tenants::GRAMMAR, &options).await,
         Command::Dumps(options) => dumps::run(&options).await,
         Command::Races(options) => races::run(&options).await,
         Command::Subqueries(options) => subqueries::run(&options).await,

@@ -25,6 +25,8 @@ pub enum Transaction {
 pub struct Terminal {
     socket: TcpStream,
     received: BytesMut,
+    /// The payloads of notifications.
+    heard: Vec<String>,
     pub transaction: Transaction,
 }
 
@@ -53,7 +55,12 @@ impl Terminal {
         let handle = TcpStream::from_std(socket.try_clone()?)?;
         drop(server.clone().options(options).connect_raw(handle, NoTls).await?);
         let socket = TcpStream::from_std(socket)?;
-        Ok(Terminal { socket, received: BytesMut::new(), transaction: Transaction::None })
+        Ok(Terminal {
+            socket,
+            received: BytesMut::new(),
+            heard: Vec::new(),
+            transaction: Transaction::None,
+        })
     }
 
     /// Runs SQL that has no reason to fail.
@@ -61,6 +68,19 @@ impl Terminal {
         let answer = self.ask(sql, "").await?;
         ensure!(answer.is_success(), "{answer} from: {sql}");
         Ok(())
+    }
+
+    /// Ends the transaction, and takes all that has been sent to a channel on which it listens, as rows.
+    pub async fn all_heard(&mut self, channel: &str) -> anyhow::Result<Answer> {
+        const LAST: &str = "that is all";
+        self.must(&format!("ROLLBACK; NOTIFY {channel}, '{LAST}'")).await?;
+        let start = std::time::Instant::now();
+        while self.heard.last().is_none_or(|payload| payload != LAST) {
+            ensure!(start.elapsed().as_secs() < 60, "a notification never came");
+            self.must("SELECT").await?;
+        }
+        let rows = Vec::from_iter(self.heard.drain(..).map(|payload| vec![Some(payload)]));
+        Ok(Answer::Success(Success { count: rows.len() as u64, rows, ..Success::default() }))
     }
 
     /// `input` is the file for a `COPY ... FROM STDIN`. Fails only if the server gives no answer.
@@ -93,6 +113,9 @@ impl Terminal {
                 Some(Message::CommandComplete(done)) => {
                     let last_word = done.tag()?.rsplit(' ').next().unwrap_or_default();
                     success.count = last_word.parse().unwrap_or(0);
+                }
+                Some(Message::NotificationResponse(body)) => {
+                    self.heard.push(body.message()?.into())
                 }
                 Some(Message::ErrorResponse(body)) => failure = Some(error(&body)),
                 Some(Message::ReadyForQuery(ready)) => {

@@ -292,6 +292,11 @@ impl Cluster {
         if self.scenario.has_listeners {
             clients.extend((0..4).map(|_| baton_host::spawn_task(sql::listener(self.clone()))));
         }
+        if self.scenario.has_partitions {
+            clients
+                .extend((0..3).map(|_| baton_host::spawn_task(sql::carry_parcels(self.clone()))));
+            clients.push(baton_host::spawn_task(sql::turn_months(self.clone())));
+        }
         if self.scenario.has_lodgers {
             clients.extend((0..3).map(|_| baton_host::spawn_task(sql::keep_notes(self.clone()))));
             clients.push(baton_host::spawn_task(sql::copy_databases(self.clone())));

@@ -53,6 +53,8 @@ pub enum Workload {
     Notifications,
     /// Some clients keep temporary tables, and one copies and drops a database.
     Lodgers,
+    /// The registers are partitioned. Other rows move between partitions that come and go, under a policy.
+    Partitions,
     /// Functions and triggers, on nodes where every sort, grouping and queued trigger spills.
     Spilling,
     /// Processes go to the next release and back, and the level is raised, all amid the faults.
@@ -114,6 +116,7 @@ pub struct Scenario {
     pub has_listeners: bool,
     pub has_lodgers: bool,
     pub has_archive: bool,
+    pub has_partitions: bool,
     /// The operator has the next release, and so does every machine that is added.
     pub upgrades: bool,
     pub tiny_transaction_limits: bool,
@@ -186,6 +189,7 @@ impl Scenario {
             has_listeners: false,
             has_lodgers: false,
             has_archive: false,
+            has_partitions: false,
             tiny_transaction_limits: !(seed / 2).is_multiple_of(4),
             weather: if outages { Weather::Outages } else { Weather::Storm },
             faults: if outages { 2 } else { pick(&[3, 4, 6, 8, 12]) as usize },
@@ -230,6 +234,7 @@ impl Scenario {
             has_listeners: false,
             has_lodgers: false,
             has_archive: false,
+            has_partitions: false,
             tiny_transaction_limits: false,
             weather: Weather::Storm,
             faults: 0,
@@ -274,6 +279,11 @@ impl Scenario {
             Workload::Archived => {
                 Self { has_archive: self.stack == Stack::Sql, ends_in_disaster: false, ..self }
             }
+            Workload::Partitions => Self {
+                has_partitions: true,
+                has_code: self.hot_registers > 2,
+                ..self.with_proxy_and_no_disaster()
+            },
             Workload::Impatient => Self { has_impatience: true, ..self },
             Workload::Proxied => Self { proxies: self.proxies.max(1), ..self },
             Workload::Spilling => Self { has_code: true, always_spills: true, ..self },

@@ -75,6 +75,24 @@ fn the_bugs_that_are_planted_in_calls_and_triggers_are_caught() {
 }
 
 #[test]
+fn the_cluster_keeps_its_promises_on_partitions() {
+    all_pass(Stack::Sql, Workload::Partitions, 8);
+}
+
+#[test]
+fn the_bugs_that_are_planted_in_partitions_are_caught() {
+    for bug in [
+        "moved-row-seems-deleted",
+        "partition-escapes-its-parents-policies",
+        "detach-changes-a-snapshot",
+    ] {
+        let (workload, planted) = (Workload::Partitions, Some(bug.to_owned()));
+        let sweep = Sweep { workload, bug: planted, ..Sweep::new(Stack::Sql, 0..40) };
+        assert!(!sweep.run(|_, _, _| {}).failures.is_empty(), "{bug} went unnoticed");
+    }
+}
+
+#[test]
 fn the_cluster_keeps_its_promises_through_proxies() {
     all_pass(Stack::Sql, Workload::Proxied, 8);
 }

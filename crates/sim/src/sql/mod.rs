@@ -6,6 +6,7 @@ mod impatience;
 mod listeners;
 mod lodgers;
 mod migrations;
+mod partitions;
 mod program;
 mod scram;
 mod session;
@@ -34,6 +35,7 @@ pub use connection::{Failure, Query};
 pub(crate) use impatience::stop_long_transactions;
 pub(crate) use listeners::listener;
 pub(crate) use lodgers::{copy_databases, keep_notes};
+pub(crate) use partitions::{carry_parcels, turn_months};
 pub use program::{Delivery, Program};
 pub use scram::PASSWORD;
 pub use session::Session;
@@ -96,9 +98,12 @@ pub async fn set_up(cluster: &Rc<Cluster>) {
     let code = code.chain(lodgers::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_lodgers));
     let accounts = transfers::SCHEMA.iter().filter(|_| cluster.scenario.has_transfers);
     let accounts = accounts.chain(cluster.scenario.has_reservable.then_some(&transfers::DECLARE));
-    for sql in
-        SCHEMA.iter().chain(migrated).chain(accounts).copied().chain([fill.as_str()]).chain(code)
-    {
+    let schema = match cluster.scenario.has_partitions {
+        true => partitions::schema(cluster.scenario.registers),
+        false => SCHEMA.iter().map(|sql| sql.to_string()).collect(),
+    };
+    let tables = schema.iter().map(String::as_str).chain(migrated.chain(accounts).copied());
+    for sql in tables.chain([fill.as_str()]).chain(code) {
         // An earlier try may have committed after all.
         let done_already = ["42P07", "42710", "23505"];
         let run = async |session: &mut Session| {
@@ -135,7 +140,9 @@ pub async fn client(cluster: Rc<Cluster>) {
             continue;
         }
         let orderly = cluster.pace.orderly.get();
-        if cluster.scenario.changes_schema && !orderly && one_in(200) {
+        // As in PostgreSQL, a partitioned table can't be indexed concurrently.
+        let may_index = cluster.scenario.changes_schema && !cluster.scenario.has_partitions;
+        if may_index && !orderly && one_in(200) {
             let sql = "CREATE INDEX CONCURRENTLY IF NOT EXISTS by_version ON registers (version)";
             // Another client may make or drop it meanwhile.
             let _ = session.query(&Query::new(sql), &["42P07", "42704"]).await;
