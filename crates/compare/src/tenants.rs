@@ -9,7 +9,15 @@ use crate::episodes::Grammar;
 pub const GRAMMAR: Grammar = Grammar {
     schema: SCHEMA,
     extra: "CREATE POLICY p# ON $t $p; CREATE $g EXECUTE FUNCTION fired($m)",
-    statements: &["$u; $q", "$u; $x", "$u; $x", "$u; $x", "RESET ROLE; $x", "RESET ROLE; $a", "$c"],
+    statements: &[
+        "$u; $q",
+        "$u; $x",
+        "$u; $x",
+        "$u; $x",
+        "RESET ROLE; $x",
+        "RESET ROLE; SET CONSTRAINTS ALL IMMEDIATE; $a",
+        "$c",
+    ],
     file: "2$n\t$d\t$n\t$n\n3$n\t$d\t$n\t$n\n",
     state: &[
         "RESET ROLE; WITH gone AS (DELETE FROM log RETURNING *) SELECT note FROM gone ORDER BY 1",
@@ -110,9 +118,9 @@ fn gaps(letter: &str) -> &'static [&'static str] {
         ],
         "y" => &["id, day", "id DESC, day DESC", "payer, day DESC, id", "day DESC, amount DESC, id DESC"],
         "x" => &[
-            "INSERT INTO $t VALUES ($n + 16, $d, $n, $n) $r",
-            "INSERT INTO $t SELECT n * $n, n % 8, $n, $n FROM generate_series(100, 140) n",
-            "INSERT INTO $t AS l SELECT n, n * 5 % 8, $n, $n FROM generate_series($n, 5) n ON CONFLICT $h $r",
+            "INSERT INTO ledger VALUES ($n + 16, $d, $n, $n) $r",
+            "INSERT INTO ledger SELECT n * $n, n % 8, $n, $n FROM generate_series(100, 140) n",
+            "INSERT INTO ledger AS l SELECT n, n * 5 % 8, $n, $n FROM generate_series($n, 5) n ON CONFLICT $h $r",
             "UPDATE $t SET $z WHERE id = $n + $n $r",
             "UPDATE $t SET $z WHERE id = $n + $n $r",
             "UPDATE $t SET amount = $n",
@@ -120,11 +128,11 @@ fn gaps(letter: &str) -> &'static [&'static str] {
             "DELETE FROM $t WHERE id > 12 AND $w",
             "WITH gone AS (DELETE FROM $t WHERE id = $n RETURNING *)
                 INSERT INTO ledger SELECT id, $d, payer, amount FROM gone",
-            "COPY $t (id, day, payer, amount) FROM STDIN",
+            "COPY ledger (id, day, payer, amount) FROM STDIN",
             "UPDATE account SET id = id + 5 WHERE id = $n + $n",
             "DELETE FROM account WHERE id = $n + 4",
             "SELECT post($n, $d)",
-            "EXECUTE credit",
+            "EXECUTE credit", "INSERT INTO early VALUES ($n + 16, 2, $n, $n) $r",
         ],
         "h" => &["DO NOTHING", "(id, day) DO NOTHING", "(id, day) DO UPDATE SET amount = l.amount + excluded.amount", "(id, day) DO UPDATE SET payer = $n"],
         "z" => &["amount = amount + $n", "day = $d", "day = day + 1, payer = $n + 1", "payer = $n"],

@@ -144,7 +144,9 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
                     println!("{subject}\n  {error:#}\n");
                     pair =
                         Pair::connect(&options.servers).await.context("after a lost connection")?;
-                    LOST
+                    excuse(test, line)
+                        .filter(|reason| *reason == "end their own session")
+                        .unwrap_or(LOST)
                 }
                 Ok(Err(refusal)) => {
                     if options.verbose {
@@ -200,7 +202,8 @@ fn judge(sql: &str, expected: &Answer, actual: &Answer) -> Option<&'static str> 
         (Answer::Success(_), _) if actual.state() == "42601" => None,
         _ if actual.is_success()
             && expected.is_success()
-            && regex!("(?i)^explain").is_match(sql) =>
+            && regex!(r"(?i)^explain|\b(explain_\w+|check_estimated_rows|hash_join_batches)\(")
+                .is_match(sql) =>
         {
             Some("show each server's own plan")
         }

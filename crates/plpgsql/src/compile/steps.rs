@@ -7,7 +7,7 @@ use super::blocks::states;
 use super::{Compiler, loops};
 use crate::Host;
 use crate::machine::SUBJECT_FIELD;
-use crate::program::{Op, Part, Purpose, Raise};
+use crate::program::{Destination, Op, Part, Purpose, Raise};
 use crate::signature::Kind;
 
 /// The hidden variable that holds the subject of a `CASE`.
@@ -99,6 +99,13 @@ impl<H: Host> Compiler<'_, H> {
             Action::Perform(sql) => self.run(&tree::Source::Static(sql.clone()), Purpose::Discard),
             Action::Diagnostics { is_stacked, items } => {
                 for (variable, item) in items {
+                    if let Destination::Row(_) = self.destination(std::slice::from_ref(variable))? {
+                        return Err(sql_error!(
+                            SYNTAX_ERROR,
+                            "\"{}\" is not a scalar variable",
+                            variable.join(".")
+                        ));
+                    }
                     self.emit(Op::Diagnostic { item: item.clone(), is_stacked: *is_stacked });
                     self.emit(Op::Store(self.target(variable)?));
                 }

@@ -27,7 +27,7 @@ fn require_types(
     what: &str,
 ) -> Result<()> {
     let name = |ty| format_type(context, ty, NO_TYPMOD);
-    let differs = |&at: &usize| found[at].1 != wanted[at] && found[at].1 != Type::Unknown;
+    let differs = |&at: &usize| found[at].1 != wanted[at];
     let detail = match (0..found.len().min(wanted.len())).find(differs) {
         Some(at) => format!(
             "Returned type {} does not match expected type {} in column {}.",

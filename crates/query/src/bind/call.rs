@@ -202,15 +202,19 @@ impl Binder<'_, '_> {
         {
             return self.cast(args.swap_remove(0), (*ty).into());
         }
-        if let ([arg], None) = (&args[..], function_kind(name))
+        if let ([_], None) = (&args[..], function_kind(name))
             && self.env.functions(name).is_empty()
         {
             // This refuses the name of a type that Baton lacks.
             parse_type(name)?;
-            // `column(row)` is another way to write `row.column`.
-            if let Ok(field) = self.field(arg, name) {
-                return Ok(field);
-            }
+        }
+        // Where no function fits, `column(row)` is another way to write `row.column`.
+        if let [arg] = &args[..]
+            && (function_kind(name).is_none() && self.env.functions(name).is_empty()
+                || arg.ty.is_row() && Function::scalar(name, &[arg.ty]).is_err())
+            && let Ok(field) = self.field(arg, name)
+        {
+            return Ok(field);
         }
         self.scalar(name, args)
     }

@@ -195,6 +195,16 @@ impl Binder<'_, '_> {
     }
 
     pub(crate) fn rules(&mut self, table: &Arc<Table>) -> Result<Rules> {
+        let mut rules = self.own_rules(table)?;
+        for partition in self.partitions_of(table, TableLock::RowExclusive)? {
+            rules.partitions.push(self.own_rules(&partition)?);
+        }
+        rules.run_ahead |= rules.partitions.iter().any(|it| it.run_ahead);
+        Ok(rules)
+    }
+
+    /// Leaves out the table's partitions.
+    pub(crate) fn own_rules(&mut self, table: &Arc<Table>) -> Result<Rules> {
         let row = self.table_slots(table);
         let (mut generated, mut checks) = (Vec::new(), Vec::new());
         for (at, column) in table.live_columns() {
@@ -215,9 +225,7 @@ impl Binder<'_, '_> {
         let in_generated = generated.iter_mut().map(|(_, expr)| expr);
         let in_checks = checks.iter_mut().map(|(_, expr)| expr);
         in_indexes.chain(in_generated).chain(in_checks).for_each(|expr| rebase(expr, &row));
-        let (triggers, policies, run_ahead) = Default::default();
-        let partitions = self.partitions_of(table, TableLock::RowExclusive)?;
-        let partitions = partitions.iter().map(|it| self.rules(it)).collect::<Result<_>>()?;
+        let (triggers, policies, run_ahead, partitions) = Default::default();
         let rules = Rules {
             row,
             generated,

@@ -40,7 +40,10 @@ impl<'a> Cx<'a> {
             return Ok(Vec::new());
         };
         let (low, high) = (low.as_ref(), high.as_ref());
-        let may_have = |it: &Partition| it.bound.as_ref().is_none_or(|it| it.meets(low, high));
+        // Only a limit rules out NULL, which may be all that a partition holds.
+        let is_open = keys.lower.is_empty() && keys.upper.is_empty();
+        let may_have =
+            |it: &Partition| is_open || it.bound.as_ref().is_none_or(|it| it.meets(low, high));
         Ok((0..by.partitions.len()).filter(|at| may_have(&by.partitions[*at])).collect())
     }
 

@@ -74,7 +74,7 @@ async fn rules_and_rows(
     table: &Arc<Table>,
     statement: &Statement,
 ) -> Result<(Rules, Scan)> {
-    let rules = bind::run(Lookups::new(env), |binder: &mut Binder| binder.rules(table)).await?;
+    let rules = bind::run(Lookups::new(env), |binder: &mut Binder| binder.own_rules(table)).await?;
     if rules.names_relations() {
         env.load_relation_names().await?;
     }

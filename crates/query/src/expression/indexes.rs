@@ -37,7 +37,7 @@ impl<'a> TableExpressions<'a> {
     /// For building or checking indexes. As in PostgreSQL, that runs the table's functions with its
     /// owner's rights, so that nobody can borrow those of a superuser who maintains it.
     pub async fn bind(env: &'a dyn Environment, table: &Arc<Table>) -> Result<Self> {
-        let bind = |binder: &mut Binder| binder.rules(table);
+        let bind = |binder: &mut Binder| binder.own_rules(table);
         let indexes = bind::run(Lookups::new(env), bind).await?.computed_indexes.into();
         Ok(Self { env, indexes, owner: Some(table.owner), computed: RefCell::default() })
     }

@@ -21,6 +21,9 @@ pub(super) struct Model<'l> {
 impl<'l> Model<'l> {
     pub async fn find(env: &Env, like: &'l Like) -> Result<Self> {
         let name = &like.source;
+        if let Some(Relation::Composite(_)) = env.access.peek(name.qualifier(), &name.name).await? {
+            return Err(SqlError::unsupported("LIKE of a composite type"));
+        }
         let source =
             env.access.relation(name.qualifier(), &name.name, TableLock::AccessShare).await?;
         env.access.require(env.access.role(), Privileges::SELECT, &source)?;

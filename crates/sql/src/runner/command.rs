@@ -372,7 +372,10 @@ async fn lock(env: &Environment, name: &Name, mode: TableLock, wait: Wait) -> Re
             baton_query::end_long_turn().await;
             for &source in &view.sources {
                 if let Some(relation) = env.access.peek_at(source).await? {
-                    require(view.owner, &relation)?;
+                    require(
+                        if view.security_invoker { env.access.role() } else { view.owner },
+                        &relation,
+                    )?;
                 }
                 pending.extend(env.access.by_oid(source, mode, wait).await.map_err(explain)?);
             }

@@ -9,6 +9,16 @@ use super::{Source, types};
 
 impl Listing {
     pub fn partition_family(&self, oid: Oid) -> Vec<Oid> {
+        if let Some((table, _)) = self.index(oid) {
+            let Some(root) = table.origin_of(oid).or(table.partitioning.as_ref().map(|_| oid))
+            else {
+                return Vec::new();
+            };
+            let tables =
+                self.partition_family(table.oid).into_iter().filter_map(|it| self.table(it));
+            let parts = tables.filter_map(|it| Some(it.indexes[it.index_for(root)?].oid));
+            return std::iter::once(root).chain(parts).collect();
+        }
         let root =
             self.table(oid).and_then(|it| it.partition_of.as_ref()).map_or(oid, |of| of.parent);
         let parent = self.table(root).filter(|it| it.partitioning.is_some());

@@ -109,6 +109,10 @@ impl Source<'_> {
                     set!(out, relispartition = table.origin_of(index.oid).is_some());
                     if table.partitioning.is_some() {
                         set!(out, relkind = "I", relfilenode = 0);
+                        set!(
+                            out,
+                            relhassubclass = self.listing.partition_family(index.oid).len() > 1
+                        );
                     }
                 }
             }

@@ -192,3 +192,23 @@ SELECT tally(), pg_total_relation_size('site');
 -- => 3|0
 DROP TABLE site CASCADE;
 DROP ROLE warden;
+
+-- A partition may hold nothing but NULL.
+CREATE TABLE flag (up bool) PARTITION BY LIST (up);
+CREATE TABLE raised PARTITION OF flag FOR VALUES IN (true);
+CREATE TABLE unset PARTITION OF flag FOR VALUES IN (NULL);
+INSERT INTO flag VALUES (true), (NULL);
+-- => INSERT 0 2
+SELECT count(*), (SELECT count(*) FROM flag WHERE up IS NOT TRUE), (SELECT count(*) FROM flag WHERE up > false) FROM flag;
+-- => 2|1|1
+CREATE INDEX by_state ON flag (up);
+SELECT * FROM pg_partition_tree('by_state');
+-- => by_state|NULL|f|0
+-- => raised_up_idx|by_state|t|1
+-- => unset_up_idx|by_state|t|1
+DELETE FROM flag;
+-- => DELETE 2
+CREATE TABLE state (up bool PRIMARY KEY);
+ALTER TABLE flag ADD FOREIGN KEY (up) REFERENCES state;
+ALTER TABLE flag ATTACH PARTITION state FOR VALUES IN (false);
+-- => ERROR:  0A000

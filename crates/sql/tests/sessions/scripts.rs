@@ -148,6 +148,7 @@ scripts!(
     bulk_inserts,
     calls,
     catalog_contents,
+    code_and_roles,
     char_order,
     composite_types,
     code_dependencies,

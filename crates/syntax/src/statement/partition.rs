@@ -69,7 +69,14 @@ impl Parser<'_> {
         }
         let mut end = |word, open| {
             self.expect(word)?;
-            self.in_parens(|this| (!this.take(open)).then(|| this.expression_text()).transpose())
+            self.in_parens(|this| {
+                let text = (!this.take(open)).then(|| this.expression_text()).transpose()?;
+                if this.at(",") {
+                    this.unsupported("a range bound of several columns")
+                } else {
+                    Ok(text)
+                }
+            })
         };
         Ok(BoundSpec::Range(end("FROM", "MINVALUE")?, end("TO", "MAXVALUE")?))
     }

@@ -17,7 +17,7 @@ use super::{Env, tag};
 /// Those about roles and databases belong to no one database, and a superuser must always be able to
 /// drop a trigger that fails.
 fn fires_triggers(tag: &str) -> bool {
-    let exempt = ["ROLE", "DATABASE", "EVENT TRIGGER", "TRUNCATE", "REINDEX"];
+    let exempt = ["ROLE", "DATABASE", "TABLESPACE", "EVENT TRIGGER", "TRUNCATE", "REINDEX"];
     !exempt.iter().any(|word| tag.contains(word))
 }
 

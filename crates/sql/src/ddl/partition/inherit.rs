@@ -185,6 +185,11 @@ impl Draft<'_> {
             return Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{cannot}"));
         }
         if !can_stand_for(own, origin) {
+            if [own, origin].iter().all(|it| it.expressions().next().is_some()) {
+                return Err(SqlError::unsupported(
+                    "attaching an index that is written otherwise than its parent",
+                ));
+            }
             return Err(sql_error!(INVALID_OBJECT_DEFINITION, "{cannot}")
                 .with_detail("The index definitions do not match."));
         }

@@ -41,6 +41,7 @@ pub(super) fn require_fit(table: &Table, parent: &Table) -> Result<()> {
     if table.partition_of.is_some() {
         return Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is already a partition"));
     }
+
     let differs = |kind, part: &str| {
         Err(sql_error!(
             DATATYPE_MISMATCH,
@@ -63,6 +64,9 @@ pub(super) fn require_fit(table: &Table, parent: &Table) -> Result<()> {
         parent.checks.iter().find(|it| table.checks.iter().all(|own| own.name != it.name))
     {
         return differs("constraint", &check.name);
+    }
+    if parent.foreign_keys.iter().any(|key| key.parent == table.oid) {
+        return Err(SqlError::unsupported("attaching a table that its parent refers to"));
     }
     let [own, origin] = [table, parent].map(|it| it.columns.iter().map(|column| &column.name));
     if !own.eq(origin) {

@@ -2,7 +2,7 @@
 
 use baton_catalog::{ParameterMode, Routine};
 use baton_syntax::code::{ArgumentMode, RoutineKind, Signature};
-use baton_values::{Oid, Result, SqlState, Type, sql_error, to_text};
+use baton_values::{Oid, Result, SqlError, SqlState, Type, sql_error, to_text};
 
 use super::declared_type;
 use crate::ddl::drop::Found;
@@ -66,6 +66,12 @@ async fn look_up(env: &Env, Signature { kind, name, arguments }: &Signature) -> 
     }
     let noun = if *kind == RoutineKind::Procedure { "procedure" } else { "function" };
     let mut found = env.access.routines(name.qualifier(), &name.name).await?;
+    if found.is_empty()
+        && name.qualifier().is_none_or(|it| it == "pg_catalog")
+        && baton_values::Postgres::Function.has(&name.name)
+    {
+        return Ok(Err(SqlError::unsupported("changing a built-in function")));
+    }
     let Some(arguments) = arguments else {
         found.retain(|it| kind.covers(it));
         return match &found[..] {
