@@ -14,7 +14,6 @@ Each entry records one design decision or one measurement: the problem, what was
 - [An attack on storage, the formats and the shared check](attack-on-storage-and-formats.md)
 - [Statistics, and plans for values](statistics.md)
 - [Ten month-end reports](month-end-reports.md)
-- [Partitions](partitions.md)
 - [Spilling](spilling.md)
 - [Backup](backup.md)
 - [The archive, and backups in parts](archive.md)
@@ -125,6 +124,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Temporary tables](temporary-tables.md)
 - [Several databases](databases.md)
 - [Row security](row-security.md)
+- [Partitions](partitions.md)
 - [Counting statements](counting-statements.md)
 - [Six real applications](real-applications.md)
 
@@ -152,6 +152,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [An attack on posts and lock groups](attack-on-posts-and-groups.md)
 - [An attack on short holds and the session](attack-on-replies.md)
 - [An attack on reservable columns, folding in any order, and lines](attack-on-reservable-columns-and-lines.md)
+- [An attack on partitions and row security](attack-on-partitions-and-policies.md)
 - [An attack on routines, triggers and users' types](attack-on-routines.md)
 - [An attack on storage, the formats and the shared check](attack-on-storage-and-formats.md)
 - [An attack on the rules for subqueries](attack-on-subqueries.md)
