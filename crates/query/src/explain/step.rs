@@ -148,7 +148,7 @@ impl Step {
             Self::titled(title.to_owned(), "Index Scan")
                 .with("Scan Direction", if path.backward { "Backward" } else { "Forward" })
                 .naming(" using", "Index Name", &scan.row.table.indexes[path.index].name)
-                .noting("Index Cond", Detail::Text(names.list(&path.conditions, " AND ")))
+                .noting("Index Cond", Detail::Text(index_condition(scan, path, names)))
         });
         let step = step.naming(" on", "Relation Name", &scan.row.table.name);
         match &scan.alias {
@@ -179,4 +179,30 @@ impl Step {
         let step = Self::titled(verb.to_owned(), "ModifyTable").with("Operation", verb);
         step.naming(" on", "Relation Name", &row.table.name)
     }
+}
+
+/// The entries that a scan reads. They are spelled from the path's own limits, since a condition such as
+/// `LIKE` narrows the range though the range does not make sure of it.
+fn index_condition(scan: &Scan, path: &IndexPath, names: &Names) -> String {
+    let index = &scan.row.table.indexes[path.index];
+    if index.is_inverted() {
+        return names.list(&path.conditions, " AND ");
+    }
+    let computed = scan.computed_indexes.iter().find(|exprs| exprs.index == path.index);
+    let part = |at: usize| match index.parts[at].column() {
+        Some(column) => names.slot(scan.row.column(column)),
+        None => names.expr(&computed.expect("the planner matched the expression").parts[at]),
+    };
+    let matches = path.equal.iter().enumerate().map(|(at, sought)| match sought {
+        KeyMatch::Equal(value) => format!("({} = {})", part(at), names.expr(value)),
+        KeyMatch::AnyOf(values) => format!("({} = ANY ({}))", part(at), names.expr(values)),
+        KeyMatch::Null => format!("({} IS NULL)", part(at)),
+    });
+    let limit = |sign: char, KeyLimit { value, inclusive }: &KeyLimit| {
+        let or_equal = if *inclusive { "=" } else { "" };
+        format!("({} {sign}{or_equal} {})", part(path.equal.len()), names.expr(value))
+    };
+    let lower = path.lower.iter().map(|it| limit('>', it));
+    let upper = path.upper.iter().map(|it| limit('<', it));
+    Vec::from_iter(matches.chain(lower).chain(upper)).join(" AND ")
 }

@@ -100,7 +100,7 @@ pub struct IndexPath {
     pub backward: bool,
     /// An inverted index has these, in place of all the above.
     pub probes: Vec<IndexProbe>,
-    /// The conditions that the path stands for, which EXPLAIN shows.
+    /// The conditions that the path stands for.
     pub conditions: Vec<Expr>,
 }
 

@@ -47,6 +47,30 @@ fn first_word(text: &str) -> &str {
 }
 
 #[test]
+fn a_scan_shows_the_range_that_it_reads() {
+    with_session(async |session| {
+        session.run(SCHEMA).await;
+        for (source, range) in [
+            ("account WHERE email LIKE 'a%'", "(email >= 'a') AND (email <= 'b')"),
+            (
+                "account WHERE lower(email) LIKE 'ab_'",
+                "(lower(email) >= 'ab') AND (lower(email) <= 'ac')",
+            ),
+            ("ledger WHERE payee IS NULL", "(payee IS NULL)"),
+            ("ledger WHERE id IN (1, 2)", "(id = ANY ('{1,2}'))"),
+            ("ledger WHERE id = 1 AND amount = 5 OR id = 2", "(id = ANY (ARRAY[1, 2]))"),
+            (
+                "entry WHERE 7 > id AND book = 2 AND 1 = tenant",
+                "(tenant = 1) AND (book = 2) AND (id < 7)",
+            ),
+        ] {
+            let plan = session.ask(&format!("EXPLAIN SELECT FROM {source}")).await;
+            assert!(plan.contains(&format!("Index Cond: {range},")), "{source}: {plan}");
+        }
+    });
+}
+
+#[test]
 fn conditions_find_their_indexes() {
     check(&[
         ("SELECT * FROM account WHERE id = 1::int8", "account_pkey"),
