@@ -56,19 +56,41 @@ fn modules_state_their_purpose_and_stay_short() {
     assert!(faults.is_empty(), "{faults:#?}");
 }
 
+/// The file and the anchor of each link from a page into the project.
+fn links<'t>(page: &Path, text: &'t str) -> impl Iterator<Item = (PathBuf, &'t str)> {
+    between(text, "](", &[')']).filter(|link| !link.contains("://")).map(|link| {
+        let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
+        (if file.is_empty() { page.into() } else { page.with_file_name(file) }, anchor)
+    })
+}
+
 #[test]
 fn links_in_the_docs_lead_somewhere() {
     let mut broken = Vec::new();
-    for (path, text) in files("md") {
-        for link in between(&text, "](", &[')']).filter(|link| !link.contains("://")) {
-            let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
-            let target = if file.is_empty() { path.clone() } else { path.with_file_name(file) };
+    for (page, text) in files("md") {
+        for (target, anchor) in links(&page, &text) {
             if !target.exists() || !anchor.is_empty() && !has_heading(&target, anchor) {
-                broken.push(format!("{link} in {}", path.display()));
+                broken.push(format!("{}#{anchor} in {}", target.display(), page.display()));
             }
         }
     }
     assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn links_in_the_release_archive_stay_within_it() {
+    let root = Path::new(ROOT).canonicalize().unwrap();
+    let script = fs::read_to_string(root.join("scripts/release")).unwrap();
+    let shipped = between(&script, "shipped=(", &[')']).next().unwrap();
+    let is_shipped = |path: &Path| {
+        let is_listed =
+            |path: PathBuf| shipped.split(' ').any(|it| path.starts_with(root.join(it)));
+        path.canonicalize().is_ok_and(is_listed)
+    };
+    let pages = Vec::from_iter(files("md").into_iter().filter(|(page, _)| is_shipped(page)));
+    let targets = pages.iter().flat_map(|(page, text)| links(page, text));
+    let missing = Vec::from_iter(targets.filter(|(target, _)| !is_shipped(target)));
+    assert!(!pages.is_empty() && missing.is_empty(), "scripts/release leaves out {missing:#?}");
 }
 
 #[test]
