@@ -16,6 +16,7 @@ mod login;
 mod opening;
 mod proxies;
 mod scram;
+pub mod scram_client;
 mod tls;
 mod tls_client;
 mod watch;

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use baton_pgwire::scram_client::{BOUND, Binding, Exchange, PLAIN, Password};
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::message::backend::Message;
 use postgres_protocol::message::frontend;
@@ -13,7 +15,6 @@ use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tokio_postgres::config::{ChannelBinding, Config, Host, SslMode};
 
-use super::scram::{BOUND, Binding, Exchange, PLAIN, Password};
 use super::{Connection, Failure, tls};
 
 /// How long [`Servers::on_any`] keeps trying.
@@ -129,7 +130,8 @@ impl Servers {
             match (message, &mut exchange) {
                 (Message::AuthenticationSasl(offer), None) => {
                     let is_offered = offer.mechanisms().any(|name| Ok(name == BOUND))?;
-                    let begun = exchange.insert(Exchange::new(self.binding(end_point, is_offered)));
+                    let binding = self.binding(end_point, is_offered);
+                    let begun = exchange.insert(Exchange::new(binding, nonce()));
                     if must_bind && !begun.is_bound() {
                         return refuse("the server does not offer channel binding");
                     }
@@ -179,6 +181,11 @@ impl Servers {
             None => Binding::None,
         }
     }
+}
+
+fn nonce() -> String {
+    let random = ring::rand::generate::<[u8; 18]>(&ring::rand::SystemRandom::new());
+    BASE64_STANDARD.encode(random.expect("the system has randomness").expose())
 }
 
 #[cfg(test)]

@@ -2,7 +2,6 @@
 //! it cannot send a transaction as one pipeline, as pgbench does.
 
 mod login;
-mod scram;
 mod tls;
 
 use std::io;

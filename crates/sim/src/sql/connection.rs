@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 
 use baton_host::TcpStream;
 use baton_model::HashMap;
+use baton_pgwire::scram_client::{Binding, Exchange, PLAIN, Password};
 use bytes::BytesMut;
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::IsNull;
@@ -13,7 +14,12 @@ use postgres_protocol::message::backend::{ErrorResponseBody, Message};
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::scram::Scram;
+pub const PASSWORD: &str = "simulated";
+
+thread_local! {
+    /// All of a run's connections share it, so that it is stretched only once.
+    static KEPT_PASSWORD: Password = Password::new(PASSWORD.into());
+}
 
 /// A null is the empty string.
 pub type Rows = Vec<Vec<String>>;
@@ -155,15 +161,22 @@ impl Connection {
         let mut output = BytesMut::new();
         let settings = [("user", "baton"), ("database", "baton"), ("deadlock_timeout", "20")];
         frontend::startup_message(settings.into_iter().chain(setting), &mut output)?;
-        let scram = Scram::new();
+        let mut scram = Exchange::new(Binding::None, format!("{:016x}", baton_host::random_u64()));
         loop {
             connection.stream.write_all_buf(&mut output).await?;
             match connection.next_message().await? {
                 Message::AuthenticationSasl(_) => {
-                    frontend::sasl_initial_response("SCRAM-SHA-256", &scram.first(), &mut output)?;
+                    frontend::sasl_initial_response(
+                        PLAIN,
+                        scram.first_message().as_bytes(),
+                        &mut output,
+                    )?;
                 }
                 Message::AuthenticationSaslContinue(challenge) => {
-                    frontend::sasl_response(&scram.answer(challenge.data()), &mut output)?;
+                    let challenge = String::from_utf8_lossy(challenge.data());
+                    let proof = KEPT_PASSWORD.with(|password| scram.prove(password, &challenge));
+                    let proof = proof.expect("the challenge is complete");
+                    frontend::sasl_response(proof.as_bytes(), &mut output)?;
                 }
                 Message::BackendKeyData(key) => {
                     connection.key = (key.process_id(), key.secret_key())

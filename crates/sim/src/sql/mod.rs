@@ -8,7 +8,6 @@ mod lodgers;
 mod migrations;
 mod partitions;
 mod program;
-mod scram;
 mod session;
 mod statement;
 mod transfers;
@@ -31,13 +30,13 @@ use program::Author;
 use session::number;
 use statement::{SCHEMA, SCRATCH, TABLES};
 
+pub use connection::PASSWORD;
 pub use connection::{Failure, Query};
 pub(crate) use impatience::stop_long_transactions;
 pub(crate) use listeners::listener;
 pub(crate) use lodgers::{copy_databases, keep_notes};
 pub(crate) use partitions::{carry_parcels, turn_months};
 pub use program::{Delivery, Program};
-pub use scram::PASSWORD;
 pub use session::Session;
 pub use statement::Statement;
 

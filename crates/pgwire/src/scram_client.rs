@@ -1,13 +1,13 @@
 //! The client's side of SCRAM-SHA-256 (RFC 5802), with channel binding (RFC 5929).
 //!
-//! The stock implementation stretches the password for every connection. Real clients do that on their
-//! own machines, and doing it here for thousands would take the cores from the servers being measured.
+//! It serves the benchmark and the simulator. The stock implementation stretches the password for every
+//! connection, which would take the cores from the servers under test, and no seed controls its nonce.
 
 use std::num::NonZeroU32;
 
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use parking_lot::Mutex;
-use ring::{digest, hmac, pbkdf2, rand};
+use ring::{digest, hmac, pbkdf2};
 
 pub const PLAIN: &str = "SCRAM-SHA-256";
 pub const BOUND: &str = "SCRAM-SHA-256-PLUS";
@@ -53,9 +53,8 @@ impl Password {
 }
 
 impl Exchange {
-    pub fn new(binding: Binding) -> Self {
-        let random = rand::generate::<[u8; 18]>(&rand::SystemRandom::new());
-        let nonce = BASE64.encode(random.expect("the system has randomness").expose());
+    /// `nonce` is random text without a comma.
+    pub fn new(binding: Binding, nonce: String) -> Self {
         Self { binding, nonce, awaited: None }
     }
 
