@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use baton_catalog::{Column, Declared, StoredSql, Table, Trigger};
 use baton_syntax::ast;
-use baton_values::{Cast, Context, Oid, Result, Type, Typmod, Value, Volatility, always_fits};
+use baton_values::{Cast, Context, Oid, Result, Type, Value, Volatility, always_fits};
 
 pub use indexes::TableExpressions;
 
@@ -179,10 +179,6 @@ impl Expression {
 
     pub fn ty(&self) -> Type {
         self.0.ty
-    }
-
-    pub fn typmod(&self) -> Typmod {
-        self.0.typmod
     }
 
     pub fn volatility(&self) -> Volatility {

@@ -13,14 +13,12 @@ impl SqlState {
 
     pub const SUCCESSFUL_COMPLETION: Self = Self(*b"00000");
     pub const WARNING: Self = Self(*b"01000");
-    pub const CONNECTION_FAILURE: Self = Self(*b"08006");
     pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
     pub const FEATURE_NOT_SUPPORTED: Self = Self(*b"0A000");
     pub const INVALID_GRANT_OPERATION: Self = Self(*b"0LP01");
     pub const STACKED_DIAGNOSTICS_ACCESSED_WITHOUT_ACTIVE_HANDLER: Self = Self(*b"0Z002");
     pub const CASE_NOT_FOUND: Self = Self(*b"20000");
     pub const CARDINALITY_VIOLATION: Self = Self(*b"21000");
-    pub const DATA_EXCEPTION: Self = Self(*b"22000");
     pub const STRING_DATA_RIGHT_TRUNCATION: Self = Self(*b"22001");
     pub const NUMERIC_VALUE_OUT_OF_RANGE: Self = Self(*b"22003");
     pub const NULL_VALUE_NOT_ALLOWED: Self = Self(*b"22004");
@@ -51,12 +49,10 @@ impl SqlState {
     pub const INVALID_BINARY_REPRESENTATION: Self = Self(*b"22P03");
     pub const BAD_COPY_FILE_FORMAT: Self = Self(*b"22P04");
     pub const UNTRANSLATABLE_CHARACTER: Self = Self(*b"22P05");
-    pub const RESTRICT_VIOLATION: Self = Self(*b"23001");
     pub const NOT_NULL_VIOLATION: Self = Self(*b"23502");
     pub const FOREIGN_KEY_VIOLATION: Self = Self(*b"23503");
     pub const UNIQUE_VIOLATION: Self = Self(*b"23505");
     pub const CHECK_VIOLATION: Self = Self(*b"23514");
-    pub const INVALID_CURSOR_STATE: Self = Self(*b"24000");
     pub const ACTIVE_SQL_TRANSACTION: Self = Self(*b"25001");
     pub const READ_ONLY_SQL_TRANSACTION: Self = Self(*b"25006");
     pub const NO_ACTIVE_SQL_TRANSACTION: Self = Self(*b"25P01");
@@ -80,8 +76,6 @@ impl SqlState {
     pub const INSUFFICIENT_PRIVILEGE: Self = Self(*b"42501");
     pub const SYNTAX_ERROR: Self = Self(*b"42601");
     pub const INVALID_NAME: Self = Self(*b"42602");
-    pub const INVALID_COLUMN_DEFINITION: Self = Self(*b"42611");
-    pub const NAME_TOO_LONG: Self = Self(*b"42622");
     pub const DUPLICATE_COLUMN: Self = Self(*b"42701");
     pub const AMBIGUOUS_COLUMN: Self = Self(*b"42702");
     pub const UNDEFINED_COLUMN: Self = Self(*b"42703");
@@ -135,7 +129,6 @@ impl SqlState {
     pub const TRANSACTION_TIMEOUT: Self = Self(*b"25P04");
     pub const IDLE_SESSION_TIMEOUT: Self = Self(*b"57P05");
     pub const IO_ERROR: Self = Self(*b"58030");
-    pub const SNAPSHOT_TOO_OLD: Self = Self(*b"72000");
     pub const RAISE_EXCEPTION: Self = Self(*b"P0001");
     pub const NO_DATA_FOUND: Self = Self(*b"P0002");
     pub const TOO_MANY_ROWS: Self = Self(*b"P0003");

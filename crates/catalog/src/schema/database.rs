@@ -69,10 +69,6 @@ impl Database {
     pub fn realm(oid: Oid) -> u32 {
         if oid == FIRST_DATABASE { 0 } else { oid }
     }
-
-    pub fn of_realm(realm: u32) -> Oid {
-        if realm == 0 { FIRST_DATABASE } else { realm }
-    }
 }
 
 impl Directory {

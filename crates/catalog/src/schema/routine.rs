@@ -1,6 +1,6 @@
 //! Functions and procedures.
 
-use baton_values::{FIRST_USER_OID, Oid, Type, Volatility};
+use baton_values::{FIRST_USER_OID, Oid, Volatility};
 
 use super::{Declared, Header, StoredSql};
 
@@ -153,10 +153,6 @@ impl Routine {
             .filter_map(Declared::object)
             .chain(defaults.flat_map(StoredSql::objects))
             .chain(in_body)
-    }
-
-    pub fn is_for_triggers(&self) -> bool {
-        self.result.ty == Type::Trigger
     }
 }
 
