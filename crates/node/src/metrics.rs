@@ -19,6 +19,17 @@ pub(crate) fn render(
     mirrors: &[Mirror],
     spread: Option<&Spread>,
 ) -> String {
+    let mut text = Exposition::default();
+    figures(&mut text, report);
+    workers(&mut text);
+    storage(&mut text, mirrors);
+    spread.inspect(|spread| block_servers(&mut text, spread));
+    latencies(&mut text, report, waits);
+    last_recovery(&mut text, report);
+    text.into()
+}
+
+fn figures(text: &mut Exposition, report: &Report) {
     let Report { sql, cache, transactions, .. } = report;
     let figures = [
         ("can_commit", "1 while this node can commit", report.can_commit.into()),
@@ -58,14 +69,15 @@ pub(crate) fn render(
         ("fold_rounds_total", "Rounds of questions to fold additions", transactions.fold_rounds),
         ("refetches_total", "Leaves that a pipeline had to fetch again", transactions.refetches),
     ];
-    let mut text = Exposition::default();
     for (name, help, value) in figures {
         text.figure(name, help, value);
     }
 
     let sent = cache.blocks_sent_to.iter().map(|(node, blocks)| (label("node", node), *blocks));
     text.family("blocks_sent_to_total", "Blocks sent to each of the present members", sent);
+}
 
+fn workers(text: &mut Exposition) {
     let times = (0..baton_host::workers()).flat_map(|worker| {
         let WorkerTimes { working, polling } = baton_host::worker_times(worker);
         [("working", working), ("polling", polling)].map(|(state, time)| {
@@ -77,7 +89,9 @@ pub(crate) fn render(
         "Each worker's time at work, and polling for work in vain",
         times,
     );
+}
 
+fn storage(text: &mut Exposition, mirrors: &[Mirror]) {
     let in_sync = mirrors.iter().map(|it| (&*it.address, it.state == MirrorState::InSync));
     // A set that has begun to grow lacks its third mirror, whose address this node wasn't given.
     let in_sync = in_sync.chain((mirrors.len() == 2).then_some(("unknown", false)));
@@ -90,8 +104,9 @@ pub(crate) fn render(
         it.disk_use.map(|used| (label("address", &it.address), used.block_bytes + used.log_bytes))
     });
     text.family("storage_bytes", "The size of a storage server's blocks and logs", sizes);
-    spread.inspect(|spread| block_servers(&mut text, spread));
+}
 
+fn latencies(text: &mut Exposition, Report { sql, .. }: &Report, waits: &Waits) {
     // Bucket `i` ends at 2^(i + 1) microseconds, and the last has no end.
     let ends = (1..sql.latency.len()).map(|power| (1u64 << power) as f64 / 1e6);
     text.histogram(
@@ -112,24 +127,24 @@ pub(crate) fn render(
         });
         text.family(name, help, seconds);
     }
+}
 
-    if let steps @ [first, ..] = report.since_last_loss() {
-        let ends =
-            ["remaster", "scan", "replay"].into_iter().enumerate().filter_map(|(index, phase)| {
-                // A later view takes over the phases that it finds unfinished.
-                steps.iter().find_map(|step| {
-                    let late = step.started_us.saturating_sub(first.started_us) as f64 / 1e6;
-                    let end = [step.remaster_ms, step.scan_ms, step.replay_ms][index]? / 1e3;
-                    Some((label("phase", phase), late + end))
-                })
-            });
-        text.family(
-            "last_recovery_seconds",
-            "When each phase ended, from the view that lost a member",
-            ends,
-        );
-    }
-    text.into()
+fn last_recovery(text: &mut Exposition, report: &Report) {
+    let steps @ [first, ..] = report.since_last_loss() else { return };
+    let ends =
+        ["remaster", "scan", "replay"].into_iter().enumerate().filter_map(|(index, phase)| {
+            // A later view takes over the phases that it finds unfinished.
+            steps.iter().find_map(|step| {
+                let late = step.started_us.saturating_sub(first.started_us) as f64 / 1e6;
+                let end = [step.remaster_ms, step.scan_ms, step.replay_ms][index]? / 1e3;
+                Some((label("phase", phase), late + end))
+            })
+        });
+    text.family(
+        "last_recovery_seconds",
+        "When each phase ended, from the view that lost a member",
+        ends,
+    );
 }
 
 fn label(name: &'static str, value: impl ToString) -> Labels {

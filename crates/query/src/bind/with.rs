@@ -48,7 +48,7 @@ impl Binder<'_, '_> {
         is_top: bool,
         body: impl FnOnce(&mut Self) -> Result<Bound>,
     ) -> Result<Bound> {
-        let Some(ast::With { recursive, ctes: written }) = with else {
+        let Some(with @ ast::With { recursive, ctes: written }) = with else {
             let bound = body(self)?;
             if !is_top || self.moved_ctes.is_empty() {
                 return Ok(bound);
@@ -65,71 +65,12 @@ impl Binder<'_, '_> {
             let lock = std::mem::replace(&mut binder.table_lock, TableLock::AccessShare);
             // Each may be put in place of its reader, which may be the next.
             binder.deepen(2 * written.len())?;
-            let declare = |binder: &mut Self, cte: &ast::Cte| {
-                let name = cte.alias.name.clone();
-                spend(binder.level().ctes.len());
-                if binder.level().ctes.iter().any(|other| other.name == name) {
-                    return Err(sql_error!(
-                        DUPLICATE_ALIAS,
-                        "WITH query name \"{name}\" specified more than once"
-                    ));
-                }
-                let columns = Err(SqlError::unsupported("reading a later WITH query"));
-                let id = binder.new_cte_id();
-                binder.level().ctes.push(VisibleCte {
-                    name,
-                    id,
-                    generation,
-                    readers: 0,
-                    columns,
-                    stands_alone: false,
-                });
-                Ok(())
-            };
             if *recursive {
-                written.iter().try_for_each(|cte| declare(binder, cte))?;
+                written.iter().try_for_each(|cte| binder.declare_cte(cte, generation))?;
             }
             let mut definitions = Vec::new();
-            for (at, cte) in written.iter().enumerate() {
-                let ast::Cte { alias, query, materialized } = cte;
-                let writes = query.body.changes_rows();
-                refuse([(
-                    writes && !is_top,
-                    "changing a table in a WITH that is not at the top level",
-                )])?;
-                let tied_reads = binder.reads_of_tied_ctes();
-                let mut bound = binder.cte_query(cte, recursive.then_some(at))?;
-                binder.resolve_unknowns(&mut bound)?;
-                rename(&mut bound.columns, Some(alias))?;
-                if !recursive {
-                    declare(binder, cte)?;
-                }
-                let mut outputs: Vec<_> =
-                    bound.columns.iter().map(|column| column.expr.clone()).collect();
-                let (mut is_correlated, mut reads_outer_row) = (false, false);
-                let mut note = |expr: &mut Expr| {
-                    is_correlated |= expr.reads(|slot| !binder.is_local(slot));
-                    reads_outer_row |= expr.reads(|slot| binder.is_of_outer_row(slot, generation));
-                };
-                bound.node.each_expr(&mut note);
-                outputs.iter_mut().for_each(note);
-                let inline = !is_correlated
-                    && *materialized != Some(true)
-                    && !is_volatile(&mut bound.node, &outputs);
-                binder.level().ctes[at].readers = 0;
-                let stands_alone = !reads_outer_row && binder.reads_of_tied_ctes() == tied_reads;
-                let rank = binder.new_cte_id().0;
-                let visible = &mut binder.level().ctes[at];
-                visible.stands_alone = stands_alone;
-                visible.columns = match writes && outputs.is_empty() {
-                    true => {
-                        Err(SqlError::unsupported("reading a WITH query that has no RETURNING"))
-                    }
-                    false => Ok(bound.columns),
-                };
-                let cte =
-                    Cte { id: visible.id, name: visible.name.to_string(), outputs, inline, writes };
-                definitions.push(Definition { rank, cte, query: bound.node });
+            for at in 0..written.len() {
+                definitions.push(binder.define_cte(with, at, generation, is_top)?);
             }
             binder.table_lock = lock;
             let mut bound = body(binder)?;
@@ -155,6 +96,71 @@ impl Binder<'_, '_> {
             }
             Ok(binder.enclose(generation, definitions, bound))
         })
+    }
+
+    /// Brings a CTE's name into sight. It can't be read until it is defined.
+    fn declare_cte(&mut self, cte: &ast::Cte, generation: Slot) -> Result<()> {
+        let name = cte.alias.name.clone();
+        spend(self.level().ctes.len());
+        if self.level().ctes.iter().any(|other| other.name == name) {
+            return Err(sql_error!(
+                DUPLICATE_ALIAS,
+                "WITH query name \"{name}\" specified more than once"
+            ));
+        }
+        let columns = Err(SqlError::unsupported("reading a later WITH query"));
+        let id = self.new_cte_id();
+        self.level().ctes.push(VisibleCte {
+            name,
+            id,
+            generation,
+            readers: 0,
+            columns,
+            stands_alone: false,
+        });
+        Ok(())
+    }
+
+    /// Binds the query of one of the CTEs, and lets those that follow read it.
+    fn define_cte(
+        &mut self,
+        with: &ast::With,
+        at: usize,
+        generation: Slot,
+        is_top: bool,
+    ) -> Result<Definition> {
+        let cte @ ast::Cte { alias, query, materialized } = &with.ctes[at];
+        let writes = query.body.changes_rows();
+        refuse([(writes && !is_top, "changing a table in a WITH that is not at the top level")])?;
+        let tied_reads = self.reads_of_tied_ctes();
+        let mut bound = self.cte_query(cte, with.recursive.then_some(at))?;
+        self.resolve_unknowns(&mut bound)?;
+        rename(&mut bound.columns, Some(alias))?;
+        if !with.recursive {
+            self.declare_cte(cte, generation)?;
+        }
+        let mut outputs: Vec<_> = bound.columns.iter().map(|column| column.expr.clone()).collect();
+        let (mut is_correlated, mut reads_outer_row) = (false, false);
+        let mut note = |expr: &mut Expr| {
+            is_correlated |= expr.reads(|slot| !self.is_local(slot));
+            reads_outer_row |= expr.reads(|slot| self.is_of_outer_row(slot, generation));
+        };
+        bound.node.each_expr(&mut note);
+        outputs.iter_mut().for_each(note);
+        let inline = !is_correlated
+            && *materialized != Some(true)
+            && !is_volatile(&mut bound.node, &outputs);
+        self.level().ctes[at].readers = 0;
+        let stands_alone = !reads_outer_row && self.reads_of_tied_ctes() == tied_reads;
+        let rank = self.new_cte_id().0;
+        let visible = &mut self.level().ctes[at];
+        visible.stands_alone = stands_alone;
+        visible.columns = match writes && outputs.is_empty() {
+            true => Err(SqlError::unsupported("reading a WITH query that has no RETURNING")),
+            false => Ok(bound.columns),
+        };
+        let cte = Cte { id: visible.id, name: visible.name.to_string(), outputs, inline, writes };
+        Ok(Definition { rank, cte, query: bound.node })
     }
 
     /// The statement's own CTEs and those that were moved there, each after those that it reads.

@@ -166,24 +166,7 @@ impl Service {
     }
 
     async fn try_to_take_seat(self: &Arc<Self>) -> Result<(), Obstacle> {
-        if self.mirroring.is_displaced() {
-            self.find_set().await?;
-        }
-        let had_database = self.record.lock().place.database.is_some();
-        let mut survey = self.survey().await;
-        if self.is_undecided() {
-            self.recognize_own_set(&survey)?;
-        }
-        self.adopt_database(&mut survey)?;
-        if !had_database {
-            self.show_first_decree();
-        }
-        if self.record.lock().lineage.is_forked {
-            return Err(Obstacle::Forked);
-        } else if !had_database && survey.iter().any(|(_, report)| !report.epochs.is_empty()) {
-            // The next survey enters them.
-            return Err(Obstacle::NotNext);
-        }
+        let survey = self.survey_own_set().await?;
         // An empty folder had no database when it asked.
         self.learn_restarts(survey.iter().map(|(_, report)| report));
         let own = self.report();
@@ -218,26 +201,7 @@ impl Service {
         if !may_copy {
             return Err(Obstacle::NeedsAll);
         }
-        let was_vacated: Vec<_> = others.iter().map(|&other| self.is_vacated(other)).collect();
-        let claim = async {
-            if seat == self.link.mirrors() {
-                while baton_host::timeout(SHORT_PASS, self.copy_from(&helpers)).await.is_err() {}
-            }
-            self.claim(seat, &helpers).await
-        };
-        // A helper that stops now would never answer, and this mirror serves nobody until it has.
-        let watch = async {
-            while self.survey_again(&others, &helpers).await.is_some_and(|it| self.has_sources(&it))
-            {
-            }
-        };
-        match select(pin!(claim), pin!(watch)).await {
-            Either::Left((claimed, _)) => claimed?,
-            Either::Right(_) => return Err(Obstacle::NotNext),
-        }
-        if others.iter().zip(was_vacated).any(|(&other, was)| was && !self.is_vacated(other)) {
-            return Err(Obstacle::NotNext);
-        }
+        self.claim_while_helped(seat, &others, &helpers).await?;
         // From now on, no restart is noted without this mirror.
         self.link.known().sources = None;
         self.begin_serving().await;
@@ -246,22 +210,7 @@ impl Service {
                 if !has_all {
                     std::future::pending::<()>().await;
                 }
-                // Until an epoch's cut, the logs that a mirror holds back may be all there is.
-                let due = (!self.awaits_cut()).then(|| self.due_to_be_copied());
-                self.copy_from(&helpers).await;
-                if helpers.len() > 1 && survey.iter().any(|(_, report)| !report.votes) {
-                    self.cover(&helpers, &survey).await;
-                }
-                if !survey.iter().any(|(_, report)| report.votes) {
-                    if due.is_some() {
-                        self.await_consistency(&helpers).await;
-                    }
-                    let folders = survey.iter().map(|(_, report)| report).chain([&own]);
-                    self.record.lock().restarts.note(&Vec::from_iter(folders));
-                }
-                if let Some(due) = due {
-                    self.blocks_copied(due).await;
-                }
+                self.catch_up(&helpers, &survey, &own).await;
             };
             let vouching = self.await_vouchers(&others, &survey, has_all);
             let (copying, vouching) = (pin!(copying), pin!(vouching));
@@ -282,6 +231,78 @@ impl Service {
         }
         self.save_apart().await;
         Ok(())
+    }
+
+    /// Surveys the set, once this folder is known to share its database and its history.
+    async fn survey_own_set(self: &Arc<Self>) -> Result<Survey, Obstacle> {
+        if self.mirroring.is_displaced() {
+            self.find_set().await?;
+        }
+        let had_database = self.record.lock().place.database.is_some();
+        let mut survey = self.survey().await;
+        if self.is_undecided() {
+            self.recognize_own_set(&survey)?;
+        }
+        self.adopt_database(&mut survey)?;
+        if !had_database {
+            self.show_first_decree();
+        }
+        if self.record.lock().lineage.is_forked {
+            return Err(Obstacle::Forked);
+        } else if !had_database && survey.iter().any(|(_, report)| !report.epochs.is_empty()) {
+            // The next survey enters them.
+            return Err(Obstacle::NotNext);
+        }
+        Ok(survey)
+    }
+
+    /// Claims the seat, and gives up if the `helpers` among the `others` change meanwhile.
+    async fn claim_while_helped(
+        self: &Arc<Self>,
+        seat: usize,
+        others: &[usize],
+        helpers: &[usize],
+    ) -> Result<(), Obstacle> {
+        let was_vacated: Vec<_> = others.iter().map(|&other| self.is_vacated(other)).collect();
+        let claim = async {
+            if seat == self.link.mirrors() {
+                while baton_host::timeout(SHORT_PASS, self.copy_from(helpers)).await.is_err() {}
+            }
+            self.claim(seat, helpers).await
+        };
+        // A helper that stops now would never answer, and this mirror serves nobody until it has.
+        let watch = async {
+            while self.survey_again(others, helpers).await.is_some_and(|it| self.has_sources(&it)) {
+            }
+        };
+        match select(pin!(claim), pin!(watch)).await {
+            Either::Left((claimed, _)) => claimed?,
+            Either::Right(_) => return Err(Obstacle::NotNext),
+        }
+        if others.iter().zip(was_vacated).any(|(&other, was)| was && !self.is_vacated(other)) {
+            return Err(Obstacle::NotNext);
+        }
+        Ok(())
+    }
+
+    /// Copies from all the other mirrors. `own` is this one's report at the time of the `survey`.
+    async fn catch_up(self: &Arc<Self>, helpers: &[usize], survey: &Survey, own: &Report) {
+        // Until an epoch's cut, the logs that a mirror holds back may be all there is.
+        let due = (!self.awaits_cut()).then(|| self.due_to_be_copied());
+        self.copy_from(helpers).await;
+        if helpers.len() > 1 && survey.iter().any(|(_, report)| !report.votes) {
+            self.cover(helpers, survey).await;
+        }
+        if !survey.iter().any(|(_, report)| report.votes) {
+            if due.is_some() {
+                self.await_consistency(helpers).await;
+            }
+            let folders = survey.iter().map(|(_, report)| report).chain([own]);
+            self.record.lock().restarts.note(&Vec::from_iter(folders));
+        }
+        if let Some(due) = due {
+            self.blocks_copied(due).await;
+        }
     }
 
     /// A rebuilt mirror would prove the others' folders with nothing but their own contents. So if
