@@ -5,18 +5,15 @@ use std::cell::{Cell, RefCell};
 use anyhow::ensure;
 use futures::future::{join, try_join, try_join_all};
 
-use crate::client::{Answer, Connection, Servers};
+use crate::client::{Answer, Connection, Trial};
 use crate::differences::Differences;
 use crate::generate::{episode, schema_of};
 
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    servers: Servers,
-    /// The first episode's seed. Each episode has its own schema and a few hundred statements.
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
-    /// Start no more episodes after this many statements.
+    trial: Trial,
+    /// Start no more episodes after this many statements. Each has its own seed and schema, and a few hundred.
     #[arg(long, default_value_t = 100_000)]
     statements: u64,
     /// How many episodes run at once.
@@ -42,7 +39,7 @@ async fn run_episode(options: &Options, seed: u64, tally: &RefCell<Tally>) -> an
     let schema = schema_of(seed);
     let open = |server| Connection::open(server, &schema);
     let (baton, postgres) =
-        try_join(open(&options.servers.baton), open(&options.servers.postgres)).await?;
+        try_join(open(&options.trial.servers.baton), open(&options.trial.servers.postgres)).await?;
     for statement in episode(seed) {
         let (actual, expected) = join(baton.ask(&statement), postgres.ask(&statement)).await;
         let (actual, expected) =
@@ -67,7 +64,7 @@ async fn run_episode(options: &Options, seed: u64, tally: &RefCell<Tally>) -> an
 }
 
 pub async fn run(options: &Options) -> anyhow::Result<()> {
-    let (tally, next_seed) = (RefCell::new(Tally::default()), Cell::new(options.seed));
+    let (tally, next_seed) = (RefCell::new(Tally::default()), Cell::new(options.trial.seed));
     let job = async |_| {
         while tally.borrow().statements < options.statements {
             run_episode(options, next_seed.replace(next_seed.get() + 1), &tally).await?;
@@ -81,7 +78,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     println!(
         "seeds {} to {}: {statements} statements, {:.1}% returned or changed rows, {:.1}% failed \
          in PostgreSQL, {differed} differed",
-        options.seed,
+        options.trial.seed,
         next_seed.get() - 1,
         share(with_rows),
         share(errors),

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use fastrand::Rng;
 use futures::future::{join, join_all, try_join};
 
-use crate::client::{Connection, Servers};
+use crate::client::{Connection, Trial};
 use crate::differences::Differences;
 use crate::generate::{Statement, quote};
 
@@ -35,9 +35,7 @@ const SIGNATURES: &str = "
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    servers: Servers,
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
+    trial: Trial,
     /// How many calls to make of each signature.
     #[arg(long, default_value_t = 50)]
     each: usize,
@@ -101,11 +99,11 @@ impl Arguments {
 pub async fn run(options: &Options) -> anyhow::Result<()> {
     let open = |server| Connection::open(server, SCHEMA);
     let (baton, postgres) =
-        try_join(open(&options.servers.baton), open(&options.servers.postgres)).await?;
+        try_join(open(&options.trial.servers.baton), open(&options.trial.servers.postgres)).await?;
     for server in [&baton, &postgres] {
         server.must("SET TIME ZONE 'America/New_York'").await?;
     }
-    let (arguments, mut random) = (Arguments::read(), Rng::with_seed(options.seed));
+    let (arguments, mut random) = (Arguments::read(), Rng::with_seed(options.trial.seed));
     let (mut differences, mut calls, mut refused) = (Differences::default(), 0, 0);
     // Older releases of PostgreSQL overflow as they negate this count, and so are no reference for it.
     let overflows = postgres.must("SELECT right('a', -2147483648)").await?[0][0] == "a";

@@ -24,6 +24,22 @@ pub struct Servers {
     pub postgres: Config,
 }
 
+/// The options of every comparison that is drawn at random.
+#[derive(clap::Args)]
+pub struct Trial {
+    #[command(flatten)]
+    pub servers: Servers,
+    /// The seed, or the first of them.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+impl Trial {
+    pub fn seeds(&self, count: u64) -> std::ops::Range<u64> {
+        self.seed..self.seed + count
+    }
+}
+
 /// One configuration for each host of `cluster`.
 pub fn nodes(cluster: &Config) -> Vec<Config> {
     let node = |(host, port): (&Host, &u16)| {

@@ -7,15 +7,13 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use tokio_postgres::config::Host;
 
-use crate::client::{Answer, Connection, Servers};
+use crate::client::{Answer, Connection, Trial};
 use crate::generate::{Statement, episode, schema_of};
 
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    servers: Servers,
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
+    trial: Trial,
     #[arg(long, default_value_t = 20)]
     count: u64,
     #[arg(long, default_value = "pg_dump")]
@@ -82,7 +80,7 @@ async fn build(baton: &Connection, seed: u64) -> anyhow::Result<usize> {
 
 /// The dump as plain SQL, without the lines that only psql understands.
 fn dump(options: &Options, schema: &str) -> anyhow::Result<String> {
-    let server = &options.servers.baton;
+    let server = &options.trial.servers.baton;
     let ([Host::Tcp(host), ..], [port, ..]) = (server.get_hosts(), server.get_ports()) else {
         anyhow::bail!("the URL must name a host and a port");
     };
@@ -111,7 +109,7 @@ fn dump(options: &Options, schema: &str) -> anyhow::Result<String> {
 
 async fn run_episode(options: &Options, seed: u64, differed: &mut usize) -> anyhow::Result<usize> {
     let schema = schema_of(seed);
-    let baton = Connection::open(&options.servers.baton, &schema).await?;
+    let baton = Connection::open(&options.trial.servers.baton, &schema).await?;
     let views = build(&baton, seed).await?;
     let zone = baton.must("SHOW TIME ZONE").await?.concat().concat();
     let mut expected = Vec::new();
@@ -128,7 +126,7 @@ async fn run_episode(options: &Options, seed: u64, differed: &mut usize) -> anyh
     let dump = dump(options, &schema)?;
     baton.close(&schema).await?;
     for (name, server) in
-        [("Baton", &options.servers.baton), ("PostgreSQL", &options.servers.postgres)]
+        [("Baton", &options.trial.servers.baton), ("PostgreSQL", &options.trial.servers.postgres)]
     {
         let loaded = Connection::join(server, &schema).await?;
         loaded.must(&format!("DROP SCHEMA IF EXISTS {schema} CASCADE")).await?;
@@ -150,7 +148,7 @@ async fn run_episode(options: &Options, seed: u64, differed: &mut usize) -> anyh
 
 pub async fn run(options: &Options) -> anyhow::Result<()> {
     let (mut differed, mut views) = (0, 0);
-    for seed in options.seed..options.seed + options.count {
+    for seed in options.trial.seeds(options.count) {
         views += run_episode(options, seed, &mut differed).await?;
     }
     println!("{} dumps with {views} views: {differed} answers differed", options.count);

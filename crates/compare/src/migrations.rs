@@ -7,7 +7,7 @@
 use anyhow::ensure;
 use fastrand::Rng;
 
-use crate::client::{Connection, Servers};
+use crate::client::{Connection, Trial};
 use crate::differences::Differences;
 use crate::generate::Statement;
 
@@ -82,9 +82,7 @@ const STATE: &[&str] = &[
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    servers: Servers,
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
+    trial: Trial,
     #[arg(long, default_value_t = 200)]
     count: u64,
 }
@@ -162,10 +160,10 @@ async fn episode(
 }
 
 pub async fn run(options: &Options) -> anyhow::Result<()> {
-    let baton = Connection::join(&options.servers.baton, SCHEMA).await?;
-    let postgres = Connection::join(&options.servers.postgres, SCHEMA).await?;
+    let baton = Connection::join(&options.trial.servers.baton, SCHEMA).await?;
+    let postgres = Connection::join(&options.trial.servers.postgres, SCHEMA).await?;
     let (mut differences, mut succeeded) = (Differences::default(), 0);
-    for seed in options.seed..options.seed + options.count {
+    for seed in options.trial.seeds(options.count) {
         succeeded += episode(seed, [&baton, &postgres], &mut differences).await?;
     }
     for server in [baton, postgres] {

@@ -8,7 +8,7 @@ use anyhow::ensure;
 use fastrand::Rng;
 use itertools::{Itertools, iproduct};
 
-use crate::client::{Answer, Servers};
+use crate::client::{Answer, Trial};
 use crate::differences::Differences;
 use crate::terminal::Terminal;
 
@@ -27,9 +27,7 @@ const SCHEMA: &str = "compare_positions";
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    servers: Servers,
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
+    trial: Trial,
     /// How many statements to add, in which positions are nested at random.
     #[arg(long, default_value_t = 20_000)]
     nested: usize,
@@ -51,7 +49,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let selected = inner.iter().map(|position| format!("SELECT {position} FROM t"));
     let positions = outer.iter().map(|position| (*position).to_owned()).chain(selected);
     let all = iproduct!(positions, &adapted).map(|(position, it)| position.replace('@', it));
-    let mut random = Rng::with_seed(options.seed);
+    let mut random = Rng::with_seed(options.trial.seed);
     let nested = (0..options.nested).map(|_| {
         let lists = [&outer, &adapters, &inner, &adapters, &expressions];
         let parts = lists.into_iter().map(|list| list[random.usize(..list.len())]);
@@ -65,8 +63,8 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
             .await?;
         server.must(&tables.join("; ")).await.map(|()| server)
     };
-    let mut baton = open(&options.servers.baton).await?;
-    let mut postgres = open(&options.servers.postgres).await?;
+    let mut baton = open(&options.trial.servers.baton).await?;
+    let mut postgres = open(&options.trial.servers.postgres).await?;
     let (mut differences, mut sent, mut accepted) = (Differences::default(), 0, 0);
     // A star in a column's default crashes PostgreSQL 15.18.
     for sql in all.chain(nested).filter(|sql| !(sql.contains(" DEFAULT ") && sql.contains("t.*"))) {

@@ -8,11 +8,10 @@
 
 use std::cell::{Cell, RefCell};
 
-use anyhow::ensure;
 use fastrand::Rng;
 use futures::future::try_join_all;
 
-use crate::client::{Servers, nodes};
+use crate::client::{Trial, nodes};
 use crate::schedule::{Pace, Schedule, Score, Stage, Step, judge};
 
 /// `#` stands for a random key.
@@ -79,9 +78,7 @@ const KEYS_STAY_TAKEN: &str = r#"
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    servers: Servers,
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
+    trial: Trial,
     #[arg(long, default_value_t = 2000)]
     count: u64,
     /// How many races run at once. Every second job has both of its sessions on one node.
@@ -155,13 +152,13 @@ fn race(seed: u64) -> Schedule {
 }
 
 pub async fn run(options: &Options) -> anyhow::Result<()> {
-    let (score, next) = (RefCell::new(Score::default()), Cell::new(options.seed));
-    let cluster = nodes(&options.servers.baton);
+    let (score, next) = (RefCell::new(Score::default()), Cell::new(options.trial.seed));
+    let cluster = nodes(&options.trial.servers.baton);
     let job = async |job: usize| {
         let schema = format!("compare_races_{job}");
         let baton = Stage::new(&cluster[..cluster.len().min(1 + job % 2)], &schema, 2).await?;
-        let postgres = Stage::new(&nodes(&options.servers.postgres), &schema, 2).await?;
-        while next.get() < options.seed + options.count {
+        let postgres = Stage::new(&nodes(&options.trial.servers.postgres), &schema, 2).await?;
+        while next.get() < options.trial.seeds(options.count).end {
             let verdict = judge(&race(next.replace(next.get() + 1)), &baton, &postgres).await?;
             score.borrow_mut().add(verdict);
         }
@@ -169,7 +166,5 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         postgres.close().await
     };
     try_join_all((0..options.jobs).map(job)).await?;
-    println!("{} races: {}", options.count, score.borrow());
-    ensure!(score.borrow().different == 0, "the races differ");
-    Ok(())
+    score.into_inner().conclude(options.count, "races")
 }

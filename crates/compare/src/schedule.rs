@@ -306,6 +306,13 @@ impl Score {
             }
         }
     }
+
+    /// Prints the score of so many `things`, and fails if any differed.
+    pub fn conclude(&self, count: u64, things: &str) -> anyhow::Result<()> {
+        println!("{count} {things}: {self}");
+        anyhow::ensure!(self.different == 0, "the {things} differ");
+        Ok(())
+    }
 }
 
 impl std::fmt::Display for Score {

@@ -8,11 +8,10 @@ mod nest;
 
 use std::cell::{Cell, RefCell};
 
-use anyhow::ensure;
 use fastrand::Rng;
 use futures::future::try_join_all;
 
-use crate::client::{Servers, nodes};
+use crate::client::{Trial, nodes};
 use crate::schedule::{Pace, Schedule, Score, Stage, Step, Verdict, judge};
 use nest::{Core, Nest, Scope};
 
@@ -36,10 +35,7 @@ const PLANNER_OPTIONS: &str =
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    servers: Servers,
-    /// The first statement's seed.
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
+    trial: Trial,
     #[arg(long, default_value_t = 10_000)]
     count: u64,
     /// How many statements run at once.
@@ -139,12 +135,13 @@ fn schedule(seeds: std::ops::Range<u64>) -> Schedule {
 }
 
 pub async fn run(options: &Options) -> anyhow::Result<()> {
-    let (score, next) = (RefCell::new(Score::default()), Cell::new(options.seed));
-    let (end, mut server) = (options.seed + options.count, options.servers.postgres.clone());
+    let (score, next) = (RefCell::new(Score::default()), Cell::new(options.trial.seed));
+    let (end, mut server) =
+        (options.trial.seeds(options.count).end, options.trial.servers.postgres.clone());
     server.options(PLANNER_OPTIONS);
     let job = async |job: usize| {
         let schema = format!("compare_subqueries_{job}");
-        let baton = Stage::new(&nodes(&options.servers.baton), &schema, 2).await?;
+        let baton = Stage::new(&nodes(&options.trial.servers.baton), &schema, 2).await?;
         let postgres = Stage::new(std::slice::from_ref(&server), &schema, 2).await?;
         while next.get() < end {
             let seeds = next.replace(end.min(next.get() + BATCH))..next.get();
@@ -168,7 +165,5 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         postgres.close().await
     };
     try_join_all((0..options.jobs).map(job)).await?;
-    println!("{} statements: {}", options.count, score.borrow());
-    ensure!(score.borrow().different == 0, "the answers differ");
-    Ok(())
+    score.into_inner().conclude(options.count, "statements")
 }
