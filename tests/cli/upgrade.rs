@@ -273,15 +273,21 @@ fn a_damaged_table_does_not_keep_the_check_of_its_index_from_ending() {
     assert_eq!(number(&mut client, "SELECT count(*) FROM pg_index WHERE NOT indisvalid"), 1);
 }
 
-#[test]
-fn a_wrong_unique_index_that_was_set_aside_lets_no_duplicate_in() {
+/// The upgrade has to set the stale index aside. The row is sound again afterwards.
+fn upgrade_while_a_row_is_damaged() -> (Cluster, Client) {
     let mut cluster = restore("stale-index", "upgraded");
     let fiftieth = &(4585 * 86_400_000_000i64).to_le_bytes()[..7];
     overwrite(&cluster, fiftieth, b"damaged");
     cluster.start_all();
     await_upgrade(&cluster);
-    let mut client = cluster.connect(0);
+    let client = cluster.connect(0);
     overwrite(&cluster, b"damaged", fiftieth);
+    (cluster, client)
+}
+
+#[test]
+fn a_wrong_unique_index_that_was_set_aside_lets_no_duplicate_in() {
+    let (_cluster, mut client) = upgrade_while_a_row_is_damaged();
     for write in [
         REPEAT_TRIP,
         "INSERT INTO trip SELECT id + 1000, at FROM trip",
@@ -308,13 +314,7 @@ fn a_key_stays_taken_when_the_older_of_its_two_rows_is_deleted() {
 
 #[test]
 fn an_index_that_was_set_aside_skips_no_row_that_conflicts_with_none() {
-    let mut cluster = restore("stale-index", "upgraded");
-    let fiftieth = &(4585 * 86_400_000_000i64).to_le_bytes()[..7];
-    overwrite(&cluster, fiftieth, b"damaged");
-    cluster.start_all();
-    await_upgrade(&cluster);
-    let mut client = cluster.connect(0);
-    overwrite(&cluster, b"damaged", fiftieth);
+    let (_cluster, mut client) = upgrade_while_a_row_is_damaged();
     for shift in ["+", "-"] {
         let row = format!("SELECT 1000, at {shift} interval '1 hour' FROM trip WHERE id = 1");
         let inserted =

@@ -196,6 +196,18 @@ def test_a_payment_through_haproxy_is_made_once(
         check_paid_once(bank, trap, lambda: pay(programs["python"], [front]))
 
 
+@contextmanager
+def none_ready(nodes: list[Node]) -> Iterator[None]:
+    """Freezes storage, so that the nodes answer but cannot commit."""
+    storage = nodes[0].storage_pid(0)
+    freeze(storage)
+    try:
+        eventually(lambda: all(node.http_status("/ready") == 404 for node in nodes))
+        yield
+    finally:
+        os.kill(storage, signal.SIGCONT)
+
+
 def test_haproxy_keeps_the_clients_of_a_node_that_answers_but_cannot_commit(
     tmp_path: Path,
 ) -> None:
@@ -205,15 +217,10 @@ def test_haproxy_keeps_the_clients_of_a_node_that_answers_but_cannot_commit(
         haproxy(nodes, nodes, tmp_path) as front,
         psycopg.connect(front.url(), autocommit=True) as db,
     ):
-        storage = nodes[0].storage_pid(0)
-        freeze(storage)
-        try:
-            eventually(lambda: all(node.http_status("/ready") == 404 for node in nodes))
+        with none_ready(nodes):
             time.sleep(3)
             with pytest.raises(psycopg.OperationalError, match="not serving"):
                 psycopg.connect(front.url(), sslmode="disable")
-        finally:
-            os.kill(storage, signal.SIGCONT)
         eventually(lambda: all(node.http_status("/ready") == 200 for node in nodes))
         assert db.execute("SELECT 1").fetchall() == [(1,)]
 
@@ -223,16 +230,11 @@ def test_haproxy_passes_a_cancel_on_while_no_node_is_ready(tmp_path: Path) -> No
         baton_up() as nodes,
         haproxy(nodes, nodes, tmp_path) as front,
         psycopg.connect(front.url(), autocommit=True) as db,
+        none_ready(nodes),
     ):
-        storage = nodes[0].storage_pid(0)
-        freeze(storage)
-        try:
-            eventually(lambda: all(node.http_status("/ready") == 404 for node in nodes))
-            threading.Timer(3, db.cancel).start()
-            with pytest.raises(psycopg.errors.QueryCanceled, match="user request"):
-                db.execute("SET statement_timeout = '15s'; SELECT pg_sleep(20)")
-        finally:
-            os.kill(storage, signal.SIGCONT)
+        threading.Timer(3, db.cancel).start()
+        with pytest.raises(psycopg.errors.QueryCanceled, match="user request"):
+            db.execute("SET statement_timeout = '15s'; SELECT pg_sleep(20)")
 
 
 def test_haproxy_has_room_for_a_cancel_beside_9000_clients(

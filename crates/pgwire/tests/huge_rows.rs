@@ -5,16 +5,16 @@
 #[allow(dead_code, reason = "these tests need only a part of it")]
 #[path = "protocol/raw.rs"]
 mod raw;
+#[path = "protocol/server.rs"]
+mod server;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::net::SocketAddr;
 
-use baton_sql::Engine;
-use baton_transactions::Database;
 use raw::{Raw, query};
+use server::PASSWORD;
 
-const PASSWORD: &str = "correct horse";
 const VALUE_BYTES: usize = 3_000_000;
 const COLUMNS: usize = 7;
 const ROW_BYTES: usize = COLUMNS * VALUE_BYTES;
@@ -60,24 +60,7 @@ async fn run(address: SocketAddr, sql: &str) -> (Vec<Vec<u8>>, usize) {
 
 fn with_node<T>(test: impl AsyncFnOnce(SocketAddr) -> T) -> T {
     let dir = tempfile::tempdir().unwrap();
-    baton_host::run(1, async {
-        let listener = baton_host::listen(([127, 0, 0, 1], 0).into()).unwrap();
-        let address = listener.local_addr();
-        let (life, cache) = baton_testbed::solo(dir.path(), 8192).await;
-        let database = Database::start(&life, &cache, Default::default());
-        let first_password = Some(PASSWORD.into());
-        let engine = Engine::new(baton_sql::Config {
-            node: life.node(),
-            first_password,
-            spill: Default::default(),
-        });
-        let attached = engine.attach(&life, &cache, &database);
-        life.start();
-        database.open().await.unwrap();
-        attached.serve().await.unwrap();
-        baton_host::spawn(baton_pgwire::serve(listener, engine, Default::default()));
-        test(address).await
-    })
+    baton_host::run(1, async { test(server::start(dir.path(), Default::default()).await).await })
 }
 
 #[test]

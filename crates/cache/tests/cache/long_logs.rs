@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_cache::Config;
 use baton_model::BlockId;
 use baton_simhost::{run, times_reached};
+use baton_testbed::Cluster;
 
 use crate::{BLOCK_SIZE, Node, add, increment, lazy_cluster, on, read, recovered, start};
 
@@ -79,6 +80,20 @@ fn requests_for_a_long_dead_logs_blocks_do_not_each_read_all_of_it() {
     });
 }
 
+/// Kills so many nodes from the second on, whose logs have `parts` in all. The last node then reads the
+/// blocks that they had rewritten, none of which can be stored.
+async fn read_hot_blocks_of_the_dead(cluster: &Cluster, nodes: &[Node], dead: usize, parts: u64) {
+    cluster.storage.disk().set_write_rate("/data/blocks".as_ref(), Some(1));
+    nodes[1..=dead].iter().for_each(|node| node.machine.kill());
+    baton_host::sleep(Duration::from_secs(1)).await;
+    let before = times_reached("a part of a dead log is read");
+    for id in (0..100).map(BlockId) {
+        assert_eq!(read(nodes.last().unwrap(), id).await, 100);
+    }
+    let readings = (times_reached("a part of a dead log is read") - before) / parts;
+    assert!(readings < 10, "the log was read again for each hot block");
+}
+
 /// Every block's changes lie all over the dead log.
 #[test]
 fn hot_blocks_of_a_log_that_does_not_fit_do_not_each_cost_a_reading_of_it() {
@@ -87,15 +102,7 @@ fn hot_blocks_of_a_log_that_does_not_fit_do_not_each_cost_a_reading_of_it() {
         let (cluster, nodes) =
             start(Config { horizon, replay_bytes, ..Config::default() }, 3).await;
         let parts = churn(&nodes[1], 100, 100).await / Config::default().read_bytes;
-        cluster.storage.disk().set_write_rate("/data/blocks".as_ref(), Some(1));
-        nodes[1].machine.kill();
-        baton_host::sleep(Duration::from_secs(1)).await;
-        let before = times_reached("a part of a dead log is read");
-        for id in (0..100).map(BlockId) {
-            assert_eq!(read(&nodes[2], id).await, 100);
-        }
-        let readings = (times_reached("a part of a dead log is read") - before) / parts;
-        assert!(readings < 10, "the log was read again for each hot block");
+        read_hot_blocks_of_the_dead(&cluster, &nodes, 1, parts).await;
     });
 }
 
@@ -110,15 +117,7 @@ fn hot_blocks_that_two_such_logs_share_do_not_each_cost_a_reading_of_them() {
             churn(writer, 100, 10).await;
         }
         let parts = 2 * nodes[1].cache.log_length() / Config::default().read_bytes;
-        cluster.storage.disk().set_write_rate("/data/blocks".as_ref(), Some(1));
-        nodes[1..3].iter().for_each(|node| node.machine.kill());
-        baton_host::sleep(Duration::from_secs(1)).await;
-        let before = times_reached("a part of a dead log is read");
-        for id in (0..100).map(BlockId) {
-            assert_eq!(read(&nodes[4], id).await, 100);
-        }
-        let readings = (times_reached("a part of a dead log is read") - before) / parts;
-        assert!(readings < 10, "the logs were read again for each hot block");
+        read_hot_blocks_of_the_dead(&cluster, &nodes, 2, parts).await;
     });
 }
 
@@ -134,15 +133,7 @@ fn hot_blocks_that_such_a_log_shares_with_a_survivor_do_not_each_cost_a_reading_
             churn(&nodes[1], 100, 9).await;
         }
         let parts = nodes[1].cache.log_length() / Config::default().read_bytes;
-        cluster.storage.disk().set_write_rate("/data/blocks".as_ref(), Some(1));
-        nodes[1].machine.kill();
-        baton_host::sleep(Duration::from_secs(1)).await;
-        let before = times_reached("a part of a dead log is read");
-        for id in (0..100).map(BlockId) {
-            assert_eq!(read(&nodes[3], id).await, 100);
-        }
-        let readings = (times_reached("a part of a dead log is read") - before) / parts;
-        assert!(readings < 10, "the log was read again for each hot block");
+        read_hot_blocks_of_the_dead(&cluster, &nodes, 1, parts).await;
     });
 }
 
@@ -155,15 +146,7 @@ fn hot_blocks_that_the_reader_has_no_room_for_do_not_each_cost_a_reading_of_the_
         let (cluster, nodes) =
             start(Config { horizon, replay_bytes, ..Config::default() }, 3).await;
         let parts = churn(&nodes[1], 100, 100).await / Config::default().read_bytes;
-        cluster.storage.disk().set_write_rate("/data/blocks".as_ref(), Some(1));
-        nodes[1].machine.kill();
-        baton_host::sleep(Duration::from_secs(1)).await;
-        let before = times_reached("a part of a dead log is read");
-        for id in (0..100).map(BlockId) {
-            assert_eq!(read(&nodes[2], id).await, 100);
-        }
-        let readings = (times_reached("a part of a dead log is read") - before) / parts;
-        assert!(readings < 10, "the log was read again for each hot block");
+        read_hot_blocks_of_the_dead(&cluster, &nodes, 1, parts).await;
     });
 }
 

@@ -98,7 +98,7 @@ fn a_folder_that_was_vouched_for_makes_no_majority_that_lacks_a_write() {
         for cut in [None, Some(0), Some(300)] {
             let story = || lose_the_only_copy(restarted, cut);
             assert!(passes(1, None, story()), "{restarted:?}, {cut:?}");
-            // Without a cut, the old rule goes wrong only if the restarts fall in a certain order.
+            // Without a cut, the planted bug goes wrong only if the restarts fall in a certain order.
             assert!(cut.is_none() || !passes(1, Some("mirrors-lean-on-one-helper"), story()));
         }
     }
