@@ -168,7 +168,8 @@ fn a_limit_on_address_space_is_counted_or_refused() {
                 let sort = "SELECT count(*) FROM
                     (SELECT repeat(n::text, 400) FROM generate_series(1, 3000000) n ORDER BY 1) s";
                 let error = client.batch_execute(sort).unwrap_err();
-                assert!(error.code().unwrap().code().starts_with("53"), "{error:?}");
+                let limits = [SqlState::CONFIGURATION_LIMIT_EXCEEDED, SqlState::OUT_OF_MEMORY];
+                assert!(limits.contains(error.code().unwrap()), "{error:?}");
                 let set =
                     "SELECT '' IN (SELECT repeat(n::text, 400) FROM generate_series(1, 3000000) n)";
                 let error = client.batch_execute(set).unwrap_err();

@@ -14,9 +14,10 @@ pub fn planted_bugs() -> BTreeSet<String> {
 /// The planted bugs that no test names.
 pub fn unclaimed_bugs() -> BTreeSet<String> {
     let (mut bugs, mut tests) = (planted_bugs(), sources("tests"));
-    // A file of unit tests may switch bugs on too.
-    let is_test = |it: &String| it.contains("#[test]") && !it.contains(concat!("planted", "!("));
-    tests.extend(sources("src").into_iter().filter(is_test));
+    // Unit tests may switch bugs on too. What stands above the first of them is not a test.
+    let sources = sources("src");
+    let unit_tests = sources.iter().filter_map(|it| Some(it.split_once("#[test]")?.1.to_owned()));
+    tests.extend(unit_tests.filter(|it| !it.contains(concat!("planted", "!("))));
     bugs.retain(|bug| !tests.iter().any(|test| test.contains(&format!("\"{bug}\""))));
     bugs
 }

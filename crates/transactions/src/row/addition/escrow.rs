@@ -194,6 +194,6 @@ mod tests {
         let mut counts = [0; 3];
         // A row may break a check that was added as `NOT VALID`.
         (-1..=5).for_each(|balance| explore(balance, &mut Vec::new(), &mut counts));
-        assert!(counts.iter().all(|&count| count > 20_000), "{counts:?}");
+        assert_eq!(counts, [88_894, 62_576, 129_954], "admitted, hopeless and in doubt");
     }
 }

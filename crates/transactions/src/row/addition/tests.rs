@@ -101,7 +101,7 @@ proptest! {
             }
             let mut cell = Cell::parse(&old).unwrap();
             let count = fates.len();
-            let standing = |xid: Xid| fates.get(xid.0 as usize).map_or(Standing::Open, |it| it.1);
+            let standing = |xid: Xid| if xid.0 as usize == count { Standing::Open } else { fates[xid.0 as usize].1 };
             let mut litter = cell.tidy(standing, Timestamp(0));
             match event {
                 0 | 1 => {
