@@ -355,3 +355,31 @@ For [the archive](archive.md), and not yet checked by anyone else:
 
 - `compare regress` counts a plan that a function returns as a plan, and `excused.txt` has lost the entries that no longer differ and gained 60. Each is an error on both servers, a tie, a catalog's number, a stated difference or a mistake that only PostgreSQL refuses ([the attack](attack-on-partitions-and-policies.md)).
 - `a_concurrent_detach_holds_nobody_up_and_can_be_finished_later` expected two pending detaches at once, and no check afterwards. PostgreSQL does otherwise on both, and now so do Baton and the test.
+
+## From 234857e to 96530c5c: all that had no second reader
+
+By a model that wrote none of them. It read the lines that tests, the simulator and CI have lost since 0.6.0, and each commit that changed an assertion or a seed of a test that is newer than that.
+`tests/audit` is unchanged, `.ci/run` only gained 60 seeds, and all 138 planted bugs of 0.6.0 remain.
+
+| Weaker | What it let pass | Restored |
+|-|-|-|
+| `marks::unclaimed_bugs` | A bug's name in shipped code would have excused it from random runs, if that file also had a unit test. None did. | Only the text from a file's first test on counts. |
+| The model of additions (3456fd5c) | Any unknown transaction counted as open, where it used to fail the test. | Only the one that is being admitted does. |
+| Escrow's exhaustive check (fa977248) | Its floor fell from 100,000 cases of each kind to 20,000, which was not listed. Without reservations it admits only 88,894, so the old floor can't hold. | It requires the exact count of each kind. |
+| `cli/memory.rs` | Any code of class 53 | `53400` or `53200` |
+
+| Other change | Verdict |
+|-|-|
+| The four bugs of a line's order leave the random runs | As strict. They are the only bugs that moved, and the exhaustive check requires the exact error of each, where a random run took any violation. No run of a whole cluster is known to notice them. |
+| The other planted bugs | No bug of 0.6.0 has left the random runs. A name in a test still counts as a claim, and nothing but review shows that the test switches it on. |
+| `no_aggregate_panics` (3456fd5c) | As strict. The executor too drops a percentile's NULLs and counts the rest. Ran: as a plain aggregate or over a window it is refused, so neither form reaches the assertion. |
+| The shortcuts' test (3456fd5c) | As strict about answers, since no shortcut may pass a slip. It gave up a claim of speed that the code never met, and the internals now state that cost. |
+| `query_limits.rs` | As strict for the new promise. Ran on a node: the old `LIMIT 300`, the sort and the window give the right rows. The CTE's join with itself was stopped after three minutes, since it reads 700 MB for each of 700 rows. |
+| `an_update_keeps_the_later_conditions_…` | As strict. It must catch its planted bug, and allows no error. |
+| `build_beside_writers`, `a_long_history_that_is_cached_…`, `leaves_while_waiting` | As strict. Each needed another way to reach its premise, and keeps its bound. |
+| `concurrent_ddl.rs`, `questions.sql`, `isolation.rs` | As strict. They leave out only kinds of constraint, a role and a field that are new. |
+| `shown_definitions.rs`, `stored_queries.rs`, `a_recheck_without_policies_is_noticed`, and refusals of what now works | Rightly changed. Each still requires one exact answer. |
+| `reads_share_a_snapshot_until_the_body_waits`, and the tests of posted key-share locks | They went with their mechanisms. |
+| `many_loading_nodes_leave_storage_…` | It has more nodes so that it keeps showing its known fault, and the same limit. |
+| The archive's tests, the bucket's mock, `logs-paused`, the simulator's copies | As strict. The stalled archive is tried at both lengths, with the same bound. |
+| The twelve new lines of `excused.txt` | Each was read in PostgreSQL's source, fits its heading, and could not run before. Only `polymorphism` 566 is an answer that PostgreSQL gives and Baton doesn't, which the internals state. |
