@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use crate::load::{Entry, Sample, Shared};
 use crate::options::Payment;
 use crate::postgres::{Connection, Failure, Row};
+use crate::schedule::Schedule;
 use crate::workload::{Generator, Outcome, Transaction, overdraws};
 
 /// A client that no server has served for this long ends the run.
@@ -239,16 +240,15 @@ impl Client {
     }
 
     /// Sends transactions at random times, `interval` apart on average, or else back to back.
-    pub async fn run(mut self, start: Instant, interval: Option<Duration>) -> Result<()> {
+    pub async fn run(mut self, start: Instant, schedule: Option<Schedule>) -> Result<()> {
         let shared = self.shared.clone();
         let mut due = start;
         let mut stopping = pin!(shared.stopping.notified().map(Ok));
         while !shared.is_stopping.load(Relaxed) {
-            match interval {
-                Some(interval) => due += interval.mul_f64(-(1.0 - self.generator.rng.f64()).ln()),
-                None => due = Instant::now(),
-            }
-            if interval.is_some() && due > Instant::now() {
+            due = schedule.map_or_else(Instant::now, |schedule| {
+                start + schedule.after(due - start, -(1.0 - self.generator.rng.f64()).ln())
+            });
+            if schedule.is_some() && due > Instant::now() {
                 select(pin!(self.rest_until(due)), &mut stopping).await.factor_first().0?;
                 if shared.is_stopping.load(Relaxed) {
                     break;

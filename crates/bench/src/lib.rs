@@ -15,6 +15,7 @@ mod load;
 mod options;
 pub mod postgres;
 pub mod rows;
+mod schedule;
 mod schema;
 mod team;
 mod workload;

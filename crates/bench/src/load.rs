@@ -18,6 +18,7 @@ use crate::books::Books;
 use crate::client::{Client, Session};
 use crate::options::{DEFAULT_TIMEOUT_MS, Payment, Workload};
 use crate::postgres::{Failure, Servers};
+use crate::schedule::Schedule;
 use crate::team::Team;
 use crate::workload::{Generator, Outcome, Transaction, statements};
 use crate::{millis, schema};
@@ -224,8 +225,7 @@ async fn start_clients(
     let took = connecting.elapsed().as_secs_f64();
     println!("{} connections to {hosts} hosts in {took:.1} s, seed {seed}", workload.connections);
 
-    let seconds_apart = |rate| f64::from(workload.connections) / f64::from(rate);
-    let interval = workload.rate.map(seconds_apart).map(Duration::from_secs_f64);
+    let schedule = Schedule::of(workload);
     let (start, mut rng) = (Instant::now(), fastrand::Rng::with_seed(seed));
     let own_rngs = std::iter::repeat_with(|| rng.fork()).skip(own.start as usize);
     let mut clients = JoinSet::new();
@@ -233,7 +233,7 @@ async fn start_clients(
         let generator = Generator::new(workload, rng, index as usize % hosts, hosts);
         shared.spawn(
             &mut clients,
-            Client::new(shared.clone(), generator, session).run(start, interval),
+            Client::new(shared.clone(), generator, session).run(start, schedule),
         );
     }
     Ok((shared, clients, start, seed))

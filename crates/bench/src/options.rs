@@ -75,6 +75,15 @@ pub struct Workload {
     /// Transactions a second, each timed from when it was due [default: flat out]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: Option<u32>,
+    /// Offer this many a second for a while, to see what overload does
+    #[arg(long, value_name = "RATE", requires = "rate", value_parser = clap::value_parser!(u32).range(1..))]
+    pub surge: Option<u32>,
+    /// When the surge begins
+    #[arg(long, value_name = "SECONDS", requires = "surge", default_value_t = 10.0, value_parser = not_negative)]
+    pub surge_at: f64,
+    /// How long it lasts
+    #[arg(long, value_name = "SECONDS", requires = "surge", default_value_t = 5.0, value_parser = not_negative)]
+    pub surge_for: f64,
     /// The Zipf exponent of the keys. 0 is uniform
     #[arg(long, default_value_t = 0.9, value_parser = not_negative)]
     pub skew: f64,
