@@ -3,7 +3,7 @@
 use futures::future::join_all;
 
 use crate::raw::{Raw, extended, query};
-use crate::stage::{MEMORY, Stage, millis, tell, tell_against_on, within};
+use crate::stage::{MEMORY, Stage, millis, tell, tell_against, tell_against_on, within};
 use crate::standing::{call, parse, synced};
 
 const ADD: &str = "UPDATE account SET balance = balance + 1 WHERE id = 1 RETURNING balance";
@@ -138,5 +138,23 @@ fn sessions_that_queue_for_a_row_meet_on_one_node_and_part_when_it_cools() {
             millis(1000).await;
         }
         assert_eq!(nodes_of(&mut clients).await, [[0; 4], [1; 4], [2; 4]].concat());
+    });
+}
+
+#[test]
+fn they_meet_even_if_each_turn_takes_longer_to_come_than_a_session_remembers() {
+    tell_against(&["session-takes-a-long-wait-for-peace"], async |stage| {
+        let mut clients = open_accounts(stage, 6).await;
+        let pay = async |client: &mut Raw| {
+            for _ in 0..5 {
+                client.say("BEGIN").await;
+                client.value(ADD).await;
+                millis(1000).await;
+                assert_eq!(client.say("COMMIT").await, "C Z(I)");
+            }
+            client.node().await
+        };
+        let met = join_all(clients.iter_mut().map(pay)).await;
+        assert_eq!(met, [met[0]; 6]);
     });
 }

@@ -103,22 +103,28 @@ impl Survey {
         let &(best, crowd) =
             candidates().filter(|(_, crowd)| draw(crowd) >= CLOSE * most).min_by_key(|it| it.0)?;
         let has_gathered = crowd.contests >= SMALLEST_CROWD.max(GATHERED * all);
-        (best != own && (suffers || has_gathered)).then_some(())?;
-        self.moves_left = self.moves_left.checked_sub(1)?;
+        (suffers || has_gathered).then_some(())?;
+        self.moves_left = self.moves_left.checked_sub(usize::from(best != own))?;
         Some(best)
     }
 }
 
 impl Peers {
-    /// The other member, if any, that a contending session should move to now. One that hardly `suffers`
+    /// The member, if any, that a contending session should be on now. One that hardly `suffers`
     /// itself goes only to a crowd that has gathered already, since each of its turns from afar holds all of that up.
     pub fn meeting_place(self: &Arc<Self>, suffers: bool) -> Option<LifeId> {
-        let (own, mut survey) = (self.life.id(), self.crowds.survey.lock());
+        self.look_for_crowds();
+        let mut survey = self.crowds.survey.lock();
+        (survey.answered.elapsed() < STALE).then(|| survey.choose(self.life.id(), suffers))?
+    }
+
+    /// Asks the members about their crowds, unless that has just been done.
+    pub fn look_for_crowds(self: &Arc<Self>) {
+        let mut survey = self.crowds.survey.lock();
         if survey.asked.elapsed() >= PERIOD {
             survey.asked = baton_host::now();
             self.life.spawn(self.clone().survey_crowds());
         }
-        (survey.answered.elapsed() < STALE).then(|| survey.choose(own, suffers))?
     }
 
     async fn survey_crowds(self: Arc<Self>) {
@@ -146,8 +152,9 @@ mod tests {
         });
         let crowds = (1..).map(LifeId).zip(crowds).collect();
         let mut survey = Survey { crowds, moves_left: 1, ..Survey::default() };
-        let chosen = survey.choose(LifeId(1), true);
-        assert_eq!(survey.choose(LifeId(1), true), None);
+        let mut choose = || survey.choose(LifeId(1), true).filter(|life| life.0 != 1);
+        let chosen = choose();
+        assert_eq!(choose(), None);
         chosen.map(|life| life.0)
     }
 

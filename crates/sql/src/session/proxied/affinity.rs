@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use baton_host::Instant;
+use baton_host::{Instant, planted};
 use baton_model::LifeId;
 use baton_model::waits::Cause::{Admission, Block, Descent, Lock, Processor, Question};
 
@@ -37,6 +37,10 @@ impl Affinity {
     /// Call this at the end of each exchange, before the session's stopwatch is reset.
     pub fn observe(&mut self, env: &Environment, is_between_transactions: bool) {
         let was_stepwise = std::mem::replace(&mut self.is_stepwise, !is_between_transactions);
+        // The answers then come during its commit, even if no other session here has wanted them lately.
+        if self.is_stepwise && env.connection.has_met_rival() {
+            env.service.peers.look_for_crowds();
+        }
         if !(was_stepwise && is_between_transactions) {
             return;
         }
@@ -45,23 +49,28 @@ impl Affinity {
         if !env.connection.has_met_rival() {
             return;
         }
-        let since_last =
-            self.last_contest.replace(baton_host::now()).map_or(STAY, |it| it.elapsed());
-        let left = (-since_last.div_duration_f32(MEMORY)).exp();
+        let since_last = self.last_contest.replace(baton_host::now()).map(|it| it.elapsed());
+        let left = (-since_last.unwrap_or(STAY).div_duration_f32(MEMORY)).exp();
         let from_afar = stopwatch.sum(&[Question, Block, Descent]);
-        self.lost = self.lost.mul_f32(left) + from_afar + stopwatch.sum(&[Lock]);
+        let waited = from_afar + stopwatch.sum(&[Lock]);
+        self.lost = self.lost.mul_f32(left) + waited;
         self.queued = self.queued.mul_f32(left);
-        // One long wait, as behind a migration, says nothing of the next. And even a hot row is better
-        // met from afar than on a node that has no time for the session.
-        if since_last >= STAY || self.lost < self.queued {
+        // Even a hot row is better met from afar than on a node that has no time for the session.
+        if self.lost < self.queued {
             return;
         }
+        // One long wait, as behind a migration, says nothing of the next. But the wait itself is no
+        // time of peace, or a crowd would part just when its queue is longest.
+        let is_habit = since_last.is_some_and(|it| {
+            it < STAY || it < STAY + waited && !planted!("session-takes-a-long-wait-for-peace")
+        });
         let own = env.service.life.id();
-        let suffers = self.lost >= WORTH_A_MOVE;
-        let better =
-            (!from_afar.is_zero()).then(|| env.service.peers.meeting_place(suffers)).flatten();
-        if better.is_some() || suffers || self.home().is_some() {
-            self.settle_on(better.unwrap_or(own));
+        let has_lost_much = self.lost >= WORTH_A_MOVE;
+        let suffers = is_habit && has_lost_much;
+        let place = (is_habit || has_lost_much).then(|| env.service.peers.meeting_place(suffers));
+        let place = place.flatten().filter(|&place| place == own || !from_afar.is_zero());
+        if place.is_some() || suffers || self.home().is_some() {
+            self.settle_on(place.unwrap_or(own));
         }
     }
 
