@@ -383,3 +383,6 @@ By a model that wrote none of them. It read the lines that tests, the simulator 
 | `many_loading_nodes_leave_storage_…` | It has more nodes so that it keeps showing its known fault, and the same limit. |
 | The archive's tests, the bucket's mock, `logs-paused`, the simulator's copies | As strict. The stalled archive is tried at both lengths, with the same bound. |
 | The twelve new lines of `excused.txt` | Each was read in PostgreSQL's source, fits its heading, and could not run before. Only `polymorphism` 566 is an answer that PostgreSQL gives and Baton doesn't, which the internals state. |
+
+`a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint` is no longer expected to fail, and also checks the sum. `it_keeps_its_place_at_the_home_while_the_queue_moves` has 20 holders in place of four, so that it outlasts the old limit of 10 s.
+In `crowds.rs`, a survey may now name the session's own node, which its tests read as staying.

@@ -64,3 +64,25 @@ A design that could pass, and has not been tried: let a pipeline run until it re
 
 Not tried: a cancel, `statement_timeout` (its story stopped at the `lock_timeout` before it), an eviction, and errands in `baton_lock_waits`. From reading alone, a waiter outside has no place that could leak.
 The revert also takes back `exclusive_holder`, so a claim hides a row's writer from gathering again. By itself that change did not help in the trials.
+
+## Function calls on sixteen machines
+
+2,000 clients of the function payment fell to 740 transactions a second there, and stayed so. The simulator repeats that with 16 nodes and round trips of 2.5 ms, even after `d4acb498`.
+
+**The roofline.** The hottest account is in 5% of payments. A call that has gathered its leaves holds it for microseconds, so the limit is the hub's cores, of which it needs about a third of all payments' worth. A call that has not holds it for 15 to 25 ms, which allows 2,000 a second.
+
+A count of all waits that were made with a row locked showed that most holders had not gathered at all. They had no footprint.
+
+| Change | Why | By itself |
+| --- | --- | --- |
+| Every run is sampled until eight have *ended* | Each worker learnt from its first eight runs, and then from one in 256. If three of those were stuck in the queue, all its calls ran unrouted and ungathered, and joined that queue. | Not enough: 2,900 a second after 6 s |
+| Sessions that plan at once share one plan | Each had a footprint of its own to learn. | Measured only with the next |
+| An errand stays as long as its line moves | After 10 s it went back to its origin and took the row there, which kept the wait over 10 s. | With 1,000 clients, both gave 35,000 from the ninth second on |
+| A pipeline that holds one row steps aside at the next, to fetch its leaves | A function locks both rows and then updates them, so it needs the first leaf again. | 29,300 against 17,100 in the eighth second of one run |
+| A line moves to the node that has its crowd after 16 turns | It took twice as many turns as it had waiters, each with a round trip to the keeper. | No gain in one run |
+| Set aside: gathering sees a `FOR UPDATE` holder, and one behind a sign | | The convoy ended 2 s sooner in one run. It makes bystanders wait, and was not tried on machines. |
+| Set aside: runs even in a slow line, if it is long | | No change |
+
+The simulator has no processor time and no bandwidth, so the question for sixteen machines was whether the convoy ends there too, and what a real hub then allows. It ended after 10 s, and the rate was then 49,900 a second with a p99 of 102 ms. PostgreSQL made 10,500.
+
+**What is left.** Thousands of clients that start at once make their first calls before any footprint or home exists. Those take 6 to 10 s to drain, at a fifth of the rate, and do so again after the function is replaced.

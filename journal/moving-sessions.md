@@ -59,3 +59,22 @@ These changes were measured only together, and along with [lines](lines.md). Eac
 PostgreSQL's first three rates without the delay were cut from the output. A turn at one row takes 1.3 round trips of 2.5 ms, against PostgreSQL's 1.4. With `FOR UPDATE` it takes 5.2 against 2.5, since the reply waits for the last holder's tick and flush.
 
 **What is left.** Without the delay all sessions share one node's two threads, where PostgreSQL has the eight cores. The job queue pays for two commits and a snapshot, and its short run still had the gathering in it.
+
+## Long queues
+
+Two rules kept sessions apart just when the queue was longest. Both were found by reading, after sixteen machines still showed the hottest leaf going to every node.
+
+- A session moved only after two contests that *ended* within 5 s, which a wait of 5 s rules out. The wait itself no longer counts, and one long wait is enough to follow a crowd that has gathered.
+- A node asked about crowds when a contest ended, and the answer served the next 500 ms. A node with one or two contenders left never had one in time. It now asks during the transaction.
+
+They were measured only together, in one run each on sixteen machines with 256 clients. All waiters were then on one node.
+
+| | Before | After | PostgreSQL, from the same clients |
+| --- | --- | --- | --- |
+| Statement by statement | 2,830 | 3,880 | 3,550 before, and 4,480 after |
+| Locking | 700 | 1,620 | 1,640 before |
+
+The later runs were longer and had faster links, so only the ratios compare. A turn at the hottest row took 4.6 ms. Of that, 0.9 went on cold leaves that the node had yet to fetch, and the proxy added 0.5 to each round trip.
+
+**A larger crowd costs nothing once it has met.** In the simulator, with foreign keys and 2.5 ms round trips, 500 clients on one node made 8,000 to 8,400 a second, and 2,000 made 7,800 to 8,300. Spread over eight nodes, they made 2,500 and 2,200 to 2,500.
+There, the holder of one hot row waits longer for the holder of another. But 2,000 clients that all start at once queue up before any can move. On sixteen machines that first queue took 20 s to drain, at 1,100 to 2,500 a second, and the rate then reached 4,000.

@@ -1,6 +1,6 @@
 # A crowd that adds twice to one row waits for room that only it can make
 
-**Found by:** the tester of reservable columns. It is still open.
+**Found by:** the tester of reservable columns.
 
 **How it shows:** 800 sessions on three nodes each added to one reservable balance, paused for 1 s, set a savepoint and added again. With a `lock_timeout` of 5 s,
 121 committed, 677 got `55P03` and two got `40P01`. Without the savepoint, all 800 committed in 2.4 s. Under the row's lock they would run one after another.
@@ -10,6 +10,11 @@ In one run with a timeout of 15 s, a session had no answer for 40 s. By reading,
 **Cause:** A transaction's second addition joins its first only if they have the same columns, and no savepoint or cursor lies between them. Otherwise it needs room of its own.
 Once first additions have filled the cell, each of their transactions waits for another. The search for deadlocks then ends only one at a time. An update that also sets a column fills it with fewer than 300.
 
-**A possible fix:** Keep part of the room for transactions that have an addition in the cell already. That part is lost to other payments, so measure it.
+**Fix:** Newcomers leave a sixteenth of the cell to transactions that have an addition there, and those leave half of it to the oldest. All who find no room wait for that oldest one, so they form no cycle while it can go on.
+A post carries its sender's `lock_timeout`, which now ends a wait for room at the home or in the sender's own leaf.
 
-**Test:** sessions `additions::reservable::a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint`, which is expected to fail.
+The reserve takes 6% of the places from first additions. Joining additions across a savepoint would take none, but escrow would then have to count every sum that a rollback could leave.
+
+**What is left:** The oldest has room for about ten further additions, or fewer if they set columns. If it needs more while all others wait, one of them gets `40P01`.
+
+**Tests:** sessions `additions::reservable::a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint` and `a_lock_timeout_ends_a_wait_for_room_in_a_cell_that_keeps_moving`.

@@ -14,7 +14,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use baton_cache::Seniority;
-use baton_host::rare;
+use baton_host::{planted, rare};
 use baton_model::BlockId;
 use baton_model::waits::Cause;
 use baton_tree::{LeafMut, Tree};
@@ -24,6 +24,7 @@ use smallvec::SmallVec;
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::status::{Inquiry, Report};
+use crate::leaves::Touch;
 use crate::locks::line::order::Tempo;
 use crate::row::cell::{self, Cell, Settled};
 use crate::spans::Key;
@@ -50,6 +51,8 @@ pub struct Gathering {
     obstacles: u8,
     /// It has given way in vain. To do so again might cost it its turn at every row, over and over.
     has_given_up: bool,
+    /// The holders that it has done so for. One may be waiting for it, which no search for deadlocks can see.
+    outwaited_by: SmallVec<[Xid; 1]>,
     /// It has leaves to gather, and has met no holder that may be waiting for its client.
     pub is_among_pipelines: bool,
 }
@@ -75,6 +78,14 @@ impl Wanted {
 }
 
 impl Gathering {
+    /// The end of a block may come as a pipeline, when its earlier statements have locked rows.
+    pub fn new(has_locked: bool) -> Self {
+        Self {
+            has_locked: has_locked && !planted!("pipeline-gives-way-with-a-row-locked"),
+            ..Self::default()
+        }
+    }
+
     fn goes_on(&self) -> bool {
         !self.has_locked && !self.has_given_up && self.obstacles < MAX_OBSTACLES
     }
@@ -93,9 +104,11 @@ impl Gathering {
         self.wanted.iter().find(|wanted| wanted.is(tree, key)).map(|wanted| wanted.leaf)
     }
 
-    pub fn note_write(&mut self, tree: Tree, key: &[u8], is_insert: bool) {
-        self.has_locked |= !is_insert;
-        self.wanted.retain(|wanted| !wanted.is(tree, key));
+    pub fn note_write(&mut self, tree: Tree, key: &[u8], touch: Touch) {
+        self.has_locked |= touch != Touch::Adds;
+        if touch != Touch::Locks {
+            self.wanted.retain(|wanted| !wanted.is(tree, key));
+        }
     }
 }
 
@@ -171,13 +184,26 @@ impl Connection {
     }
 
     /// With the leaf of a row that is about to be locked: whether to gather first.
-    pub(crate) fn must_gather(&self, pinned: &LeafMut<'_>) -> bool {
-        self.find_obstacle(Some(pinned)).is_some()
+    /// One that holds a row already gathers only its leaves, and only if it `may_step_aside` in a line.
+    pub(crate) fn must_gather(&self, pinned: &LeafMut<'_>, may_step_aside: bool) -> bool {
+        match self.0.leaves.borrow().gathering.as_ref() {
+            Some(gathering) if gathering.has_locked => {
+                may_step_aside
+                    && matches!(
+                        self.obstacle_to(gathering, Some(pinned)),
+                        Some(Obstacle::MissingLeaf)
+                    )
+            }
+            _ => self.find_obstacle(Some(pinned)).is_some(),
+        }
     }
 
     fn find_obstacle(&self, pinned: Option<&LeafMut<'_>>) -> Option<Obstacle> {
         let leaves = self.0.leaves.borrow();
-        let gathering = leaves.gathering.as_ref().filter(|gathering| gathering.goes_on())?;
+        self.obstacle_to(leaves.gathering.as_ref().filter(|it| it.goes_on())?, pinned)
+    }
+
+    fn obstacle_to(&self, gathering: &Gathering, pinned: Option<&LeafMut<'_>>) -> Option<Obstacle> {
         let mut rival = None;
         for Wanted { leaf, tree, key } in &gathering.wanted {
             let writer = |leaf: &LeafMut<'_>| leaf.get(key).and_then(cell::newest_writer);
@@ -237,8 +263,9 @@ impl Connection {
     }
 
     async fn fetch_again(&self) -> Result<()> {
-        let wanted = self.gathering(|gathering| gathering.wanted.clone());
-        let fetches = wanted.iter().map(|it| self.fetch(it.tree, &it.key, Some(it.leaf), false));
+        let (wanted, has_locked) = self.gathering(|it| (it.wanted.clone(), it.has_locked));
+        let fetches =
+            wanted.iter().map(|it| self.fetch(it.tree, &it.key, Some(it.leaf), has_locked));
         let found = try_join_all(fetches).await?;
         self.gathering(|gathering| {
             gathering.wanted.iter_mut().zip(found).for_each(|(wanted, leaf)| wanted.leaf = leaf);
@@ -252,6 +279,14 @@ impl Connection {
         xid: Xid,
         before_long_wait: impl AsyncFnOnce() -> Result<()>,
     ) -> Result<()> {
+        let is_in_vain = |gathering: &mut Gathering| {
+            gathering.has_given_up = gathering.outwaited_by.contains(&xid)
+                && !planted!("pipeline-gives-way-again-in-vain");
+            gathering.has_given_up
+        };
+        if self.gathering(is_in_vain) {
+            return Ok(());
+        }
         let node = self.node();
         let report = match node.writers.get(xid) {
             Some(rival) if rival.outspin() => return Ok(()),
@@ -277,6 +312,7 @@ impl Connection {
         if self.interruptible(waiting).await?.is_err() {
             self.gathering(|gathering| {
                 gathering.has_given_up = true;
+                gathering.outwaited_by.push(xid);
                 gathering.is_among_pipelines &=
                     !matches!(report, Report::Open { is_dashing: false, .. });
             });

@@ -23,6 +23,16 @@ const PATIENCE_FOR_CLIENT: u8 = 3;
 const FOR_QUEUE: Terms =
     Terms { seniority: Seniority::BLOCKER, patience: PATIENCE, ..Linger::BRIEF };
 
+/// What a write does to its row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Touch {
+    /// An insert or an addition, which nobody is likely to wait for.
+    Adds,
+    /// It takes only the lock, and so may need the leaf again to change the row.
+    Locks,
+    Changes,
+}
+
 #[derive(Default)]
 pub struct Leaves {
     kept: Vec<(Tree, Linger)>,
@@ -34,6 +44,8 @@ pub struct Leaves {
     pub gathering: Option<Gathering>,
     /// From when it began to gather.
     seniority: Seniority,
+    /// It has locked a row that others may want.
+    pub has_locked: bool,
     /// It holds a row that a slow queue waits for.
     pub leads_queue: bool,
     /// How closely others follow it at its rows, if it knows of any.
@@ -43,12 +55,14 @@ pub struct Leaves {
     pub queued_since: Option<Instant>,
     /// When it last found that the queue which it waits in had moved.
     pub queue_moved: Instant,
+    /// How long that queue was, if it has asked.
+    pub queue_length: usize,
 }
 
 impl Leaves {
     pub fn begin_gathering(&mut self, seniority: Seniority) {
         self.kept.clear();
-        (self.gathering, self.seniority) = (Some(Gathering::default()), seniority);
+        (self.gathering, self.seniority) = (Some(Gathering::new(self.has_locked)), seniority);
     }
 
     /// Keeps a leaf, to be written or stamped.
@@ -110,6 +124,7 @@ impl Leaves {
 
     pub fn forget_queues(&mut self) {
         self.contested.clear();
+        (self.has_locked, self.queue_length) = (false, 0);
         (self.leads_queue, self.tempo, self.queued_since) = (false, Tempo::Unknown, None);
     }
 
@@ -150,10 +165,11 @@ impl Leaves {
             .is_none_or(|it| it.leaf_of(tree, key).is_none() && !(it.has_locked() && has_hot_row()))
     }
 
-    pub fn note_write(&mut self, tree: Tree, key: &[u8], leaf: &LeafMut<'_>, is_insert: bool) {
+    pub fn note_write(&mut self, tree: Tree, key: &[u8], leaf: &LeafMut<'_>, touch: Touch) {
         self.keep(tree, leaf);
+        self.has_locked |= touch != Touch::Adds;
         if let Some(gathering) = &mut self.gathering {
-            gathering.note_write(tree, key, is_insert);
+            gathering.note_write(tree, key, touch);
         }
     }
 

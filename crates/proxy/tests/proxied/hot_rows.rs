@@ -144,17 +144,17 @@ fn sessions_that_queue_for_a_row_meet_on_one_node_and_part_when_it_cools() {
 #[test]
 fn they_meet_even_if_each_turn_takes_longer_to_come_than_a_session_remembers() {
     tell_against(&["session-takes-a-long-wait-for-peace"], async |stage| {
-        let mut clients = open_accounts(stage, 6).await;
+        let mut clients = open_accounts(stage, 24).await;
         let pay = async |client: &mut Raw| {
-            for _ in 0..5 {
+            for _ in 0..4 {
                 client.say("BEGIN").await;
                 client.value(ADD).await;
-                millis(1000).await;
+                millis(250).await;
                 assert_eq!(client.say("COMMIT").await, "C Z(I)");
             }
             client.node().await
         };
         let met = join_all(clients.iter_mut().map(pay)).await;
-        assert_eq!(met, [met[0]; 6]);
+        assert_eq!(met, [met[0]; 24]);
     });
 }

@@ -19,7 +19,8 @@ use crate::runner::Plan;
 
 /// A guess is used once it has been right so many times in a row.
 const CONVINCING: u32 = 4;
-/// After the first runs, one in so many is sampled.
+/// Every run is sampled until so many have ended, and then one in so many. To count those that have begun
+/// would leave a crowd without a footprint just when the first of them are stuck in its queues.
 const FIRST_SAMPLES: u32 = 8;
 const SAMPLE_EVERY: u32 = 256;
 const MAX_STEPS: usize = 16;
@@ -36,6 +37,7 @@ type Path = SmallVec<[u8; 8]>;
 #[derive(Default)]
 pub(crate) struct Footprint {
     runs: AtomicU32,
+    learnt: AtomicU32,
     steps: Mutex<Vec<Step>>,
 }
 
@@ -72,13 +74,14 @@ impl Footprint {
     /// Call it once for each run.
     pub fn wants_sample(&self) -> bool {
         let run = self.runs.fetch_add(1, Ordering::Relaxed);
-        run < FIRST_SAMPLES || run.is_multiple_of(SAMPLE_EVERY)
+        self.learnt.load(Ordering::Relaxed) < FIRST_SAMPLES || run.is_multiple_of(SAMPLE_EVERY)
     }
 
     pub fn learn(&self, outer: &[Value], Sample(sample): Sample) {
         let mut parts = Vec::new();
         list_parts(outer, &Path::new(), &mut parts);
         let mut steps = self.steps.lock();
+        self.learnt.fetch_add(1, Ordering::Relaxed);
         let mut earlier = std::mem::take(&mut *steps);
         earlier.iter_mut().for_each(|step| step.sightings <<= 1);
         for (plan, values) in sample {
@@ -179,4 +182,17 @@ fn follow<'v>(values: &'v [Value], path: &[u8]) -> Option<&'v Value> {
     let (&position, rest) = path.split_first()?;
     let value = values.get(usize::from(position))?;
     if rest.is_empty() { Some(value) } else { follow(parts_of(value), rest) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_are_sampled_until_enough_of_them_have_ended() {
+        let footprint = Footprint::default();
+        assert!((0..100).all(|_| footprint.wants_sample()));
+        (0..FIRST_SAMPLES).for_each(|_| footprint.learn(&[], Sample::default()));
+        assert_eq!((0..SAMPLE_EVERY).filter(|_| footprint.wants_sample()).count(), 1);
+    }
 }

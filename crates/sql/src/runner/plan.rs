@@ -301,14 +301,22 @@ impl Source {
 
     /// A plan that holds now, with its locks taken.
     pub async fn plan(&self, env: &Environment) -> Result<Arc<Plan>> {
-        if let Some(plan) = self.unchecked_plan()
+        let before = self.unchecked_plan();
+        if let Some(plan) = &before
             && plan.holds(env).await?
         {
-            return Ok(plan);
+            return Ok(plan.clone());
         }
         let query = self.query().expect("only a query is planned");
         let mut plan = Box::pin(Plan::make(env, query, &self.declared)).await?;
         plan.is_portable = self.query_text.is_none() && plan.consulted == Consulted::Nothing;
+        // Sessions that plan at the same time end with one plan, and so learn one footprint.
+        let is_newer = |it: &Arc<Plan>| before.as_ref().is_none_or(|old| !Arc::ptr_eq(old, it));
+        if let Some(other) = self.unchecked_plan().filter(|it| plan.is_portable && is_newer(it))
+            && other.holds(env).await?
+        {
+            return Ok(other);
+        }
         let plan = Arc::new(plan);
         *self.shared.lock() = plan.is_portable.then(|| plan.clone());
         Ok(plan)

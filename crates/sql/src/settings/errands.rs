@@ -12,7 +12,7 @@ use baton_catalog::{Directory, Viewpoint};
 
 use super::{Portable, Settings, Values};
 
-const TIMEOUT: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// A guest may use up this part of the session's own timeouts. Those of statements then start again.
 const SHARE_OF_TIMEOUTS: u32 = 8;
 /// A session with a shorter timeout would have most of its errands declined.

@@ -153,6 +153,24 @@ fn a_long_wait_ends_on_its_own_node() {
 }
 
 #[test]
+fn a_crowd_stays_at_the_home_until_its_queue_has_long_stood_still() {
+    story(async |mut stage| {
+        stage.home.run("BEGIN; UPDATE account SET balance = 50 WHERE id = 1").await;
+        let mut payers = Vec::new();
+        for _ in 0..12 {
+            let payer = payers.push_mut(stage.origin_node.connect().await);
+            payer.exchange([parse("pay", PAY), Request::Sync]).await;
+            payer.send(call("pay", &["1"]).into_iter().chain([Request::Sync]));
+        }
+        let are_back = "SELECT count(*) > 6 FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        for expected in ["f, SELECT 1", "t, SELECT 1"] {
+            baton_host::sleep(Duration::from_secs(8)).await;
+            assert_eq!(stage.home.ask(are_back).await, expected);
+        }
+    });
+}
+
+#[test]
 fn time_spent_at_the_home_counts_in_the_queue_on_its_own_node() {
     story(async |mut stage| {
         stage.home.run("BEGIN; UPDATE account SET balance = 50 WHERE id = 1").await;
@@ -173,7 +191,7 @@ fn it_keeps_its_place_at_the_home_while_the_queue_moves() {
         const HOLD: &str = "BEGIN; UPDATE account SET balance = balance + 1 WHERE id = 1";
         stage.home.run(HOLD).await;
         let mut holders = vec![stage.home];
-        for _ in 0..4 {
+        for _ in 0..20 {
             holders.push_mut(stage.home_node.connect().await).start_waiting(HOLD).await;
         }
         let before = errands_committed();
@@ -185,7 +203,7 @@ fn it_keeps_its_place_at_the_home_while_the_queue_moves() {
             baton_host::sleep(Duration::from_millis(700)).await;
             holder.run("COMMIT").await;
         }
-        assert_eq!(stage.origin.answer().await, "1|104, UPDATE 1");
+        assert_eq!(stage.origin.answer().await, "1|120, UPDATE 1");
         assert_eq!(errands_committed(), before + 1, "it was sent back");
     });
 }

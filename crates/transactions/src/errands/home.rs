@@ -20,6 +20,10 @@ use crate::{Connection, Database, Error, Result, Transaction};
 
 /// An operator can't see what an errand waits for, so its origin takes over such a wait this soon.
 const BEHIND_A_CLIENT: Duration = Duration::from_millis(1500);
+/// In a crowd, or behind other pipelines, it waits this long. Back on their own nodes, errands would take the
+/// row round all of those once it is free, and more would queue up meanwhile (journal/convoys.md).
+const IN_A_CROWD: Duration = Duration::from_secs(10);
+const CROWD: usize = 8;
 
 pub struct Home {
     /// One for each worker, from when the worker first asks for an errand. An origin has one
@@ -95,13 +99,20 @@ impl Connection {
         self.0.session.errand.load(Ordering::Relaxed) != 0
     }
 
-    /// When a wait for a lock that has been wanted `since` times out. An errand gives up soon on a
-    /// queue that stands still, unless it waits only for other pipelines.
+    /// Takes a keeper's word on the line that it waits in.
+    pub(crate) fn note_line(&self, still_for: Duration, length: usize) {
+        let mut leaves = self.0.leaves.borrow_mut();
+        (leaves.queue_moved, leaves.queue_length) = (baton_host::now() - still_for, length);
+    }
+
+    /// When a wait for a lock that has been wanted `since` times out. An errand also gives up on a
+    /// queue that stands still, but never on one that moves.
     pub(crate) fn lock_deadline(&self, since: Instant) -> Option<Instant> {
         let leaves = self.0.leaves.borrow();
-        let is_among_pipelines = leaves.gathering.as_ref().is_some_and(|it| it.is_among_pipelines);
-        let stalled = (self.is_errand() && !is_among_pipelines)
-            .then(|| since.max(leaves.queue_moved) + BEHIND_A_CLIENT);
+        let is_patient = leaves.queue_length >= CROWD
+            || leaves.gathering.as_ref().is_some_and(|it| it.is_among_pipelines);
+        let patience = if is_patient { IN_A_CROWD } else { BEHIND_A_CLIENT };
+        let stalled = self.is_errand().then(|| since.max(leaves.queue_moved) + patience);
         self.0.timeouts.get().lock.map(|limit| since + limit).into_iter().chain(stalled).min()
     }
 }

@@ -213,12 +213,21 @@ impl Connection {
     ) -> Result<T> {
         self.node().counters.lock_waits.add_one();
         self.note_rival();
-        let watched = Cause::Lock.during(self.unless_deadlocked(on, wait));
+        self.within_lock_timeout(since, self.unless_deadlocked(on, wait)).await?
+    }
+
+    /// The same without the search, for a wait that is for nobody in particular.
+    pub(crate) async fn within_lock_timeout<T>(
+        &self,
+        since: Instant,
+        wait: impl Future<Output = T>,
+    ) -> Result<T> {
+        let wait = Cause::Lock.during(wait);
         match self.lock_deadline(since) {
-            None => self.interruptible(watched).await?,
+            None => self.interruptible(wait).await,
             Some(deadline) => {
-                let limited = baton_host::timeout_at(deadline, watched);
-                self.interruptible(limited).await?.map_err(|_| Error::LockTimeout)?
+                let limited = baton_host::timeout_at(deadline, wait);
+                self.interruptible(limited).await?.map_err(|_| Error::LockTimeout)
             }
         }
     }

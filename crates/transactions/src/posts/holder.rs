@@ -60,7 +60,7 @@ impl NodeState {
         self.cache.pace(logged, key.len() + change.size()).await?;
         let seniority =
             if post.blocks_others { Seniority::BLOCKER } else { self.cache.seniority_now() };
-        let mut in_line = None;
+        let (mut in_line, mut deadline) = (None, None);
         loop {
             // A sender that has aborted or died holds no lock on the table any more. If the tree has been
             // dropped since, this fails or finds a leaf that is yet to be freed, and either does no harm.
@@ -102,9 +102,20 @@ impl NodeState {
                     drop(leaf);
                     rare!("addition: its post waits for room");
                     let folder = self.fold_soon(tree, key);
-                    if in_line.is_none() {
+                    let has_hope = async {
+                        if in_line.is_some() {
+                            return folder.await_round().await;
+                        }
                         in_line = Some((folder.join_line().await, folder));
-                    } else if !folder.await_round().await {
+                        true
+                    };
+                    deadline = deadline.or_else(|| Some(baton_host::now() + post.patience?));
+                    let has_hope = match deadline {
+                        Some(deadline) => baton_host::timeout_at(deadline, has_hope).await.ok(),
+                        None => Some(has_hope.await),
+                    };
+                    if has_hope != Some(true) {
+                        applied.has_timed_out = has_hope.is_none();
                         return Ok(None);
                     }
                 }

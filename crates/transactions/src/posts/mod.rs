@@ -25,6 +25,8 @@ pub mod offer;
 pub mod outlook;
 pub mod sender;
 
+use std::time::Duration;
+
 use baton_model::BlockId;
 use baton_tree::Tree;
 use bytes::Bytes;
@@ -43,6 +45,8 @@ pub struct Post {
     step: u64,
     /// The sender holds a row that others may be waiting for.
     blocks_others: bool,
+    /// The sender's lock timeout, which bounds a wait for room in a cell.
+    patience: Option<Duration>,
     changes: Vec<(Bytes, Posted)>,
 }
 
@@ -73,6 +77,8 @@ pub struct Applied {
     spot: Option<BlockId>,
     /// Why it has refused an addition, unless it could not get as far as to judge that.
     refusal: Option<Refusal>,
+    /// An addition has found no room within its post's patience.
+    has_timed_out: bool,
 }
 
 /// Tells a holder how a sender's transaction has ended, so that the holder cleans up after its posts.

@@ -66,6 +66,9 @@ impl Offer<'_> {
                 return Ok(self.count());
             }
             transaction.0.posts.borrow_mut().0.pop_if(|last| Rc::ptr_eq(last, &sent));
+            if applied.has_timed_out {
+                return Err(Error::LockTimeout);
+            }
             // A holder that has met an error can't say whether an earlier one has made the addition.
             let Some(refusal) = applied.refusal else { break };
             return Ok(Err(refusal));

@@ -230,8 +230,9 @@ impl Transaction {
         let (xid, step) = (self.xid()?, self.0.boundaries.borrow().current().0);
         self.0.has_changed_rows.set(true);
         self.connection().note_data();
-        let post =
-            Rc::new(Post { tree, xid, step, blocks_others: self.0.has_locked.get(), changes });
+        let (blocks_others, patience) =
+            (self.0.has_locked.get(), self.connection().0.timeouts.get().lock);
+        let post = Rc::new(Post { tree, xid, step, blocks_others, patience, changes });
         let answer = deliver(post.clone()).shared();
         let sent = Rc::new(Sent { holder, post, answer, is_deferred: false.into() });
         self.0.posts.borrow_mut().0.push(sent.clone());

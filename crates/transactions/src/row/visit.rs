@@ -5,6 +5,7 @@ use std::sync::Arc;
 use baton_tree::LeafMut;
 
 use crate::commit::knowledge::Standing;
+use crate::leaves::Touch;
 use crate::row::addition::store::{Admission, Lack};
 use crate::row::addition::{Addition, Refusal};
 use crate::row::cell::{Cell, Kind, Locker, Version};
@@ -228,7 +229,7 @@ impl Attempt<'_> {
             ) {
                 Admission::Made => {
                     waiter.finish(requester, leaf, xid);
-                    requester.leaves().note_write(tree, key, leaf, true);
+                    requester.leaves().note_write(tree, key, leaf, Touch::Adds);
                     requester.transaction.note_addition(tree, key, leaf.block().id())?;
                     Next::Done(Found::Row(()))
                 }
@@ -303,7 +304,12 @@ impl Attempt<'_> {
         // A member of a group leaves nothing in the leaf for its commit to clear away.
         if !is_grouped {
             transaction.note_write(tree, key, leaf, ends_row || has_overflow);
-            self.requester.leaves().note_write(tree, key, leaf, is_insert);
+            let touch = match is_lock {
+                _ if is_insert => Touch::Adds,
+                true => Touch::Locks,
+                false => Touch::Changes,
+            };
+            self.requester.leaves().note_write(tree, key, leaf, touch);
         }
         Ok(Next::Done(Found::Row(())))
     }

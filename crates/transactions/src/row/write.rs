@@ -10,7 +10,6 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use baton_model::BlockId;
-use baton_model::waits::Cause;
 use baton_tree::LeafMut;
 
 use crate::commit::writers::Phase;
@@ -161,7 +160,10 @@ impl<'a> Attempt<'a> {
             }
             Next::AwaitFold(adder) => {
                 let folder = self.folder.insert(node.fold_soon(tree, key));
-                if !connection.interruptible(Cause::Lock.during(folder.await_round())).await? {
+                if !connection
+                    .within_lock_timeout(self.waiter.since(), folder.await_round())
+                    .await?
+                {
                     self.waiter.wait(&mut self.requester, Obstacle::Room(adder)).await?;
                 }
             }

@@ -350,3 +350,53 @@ fn leaders_that_pass_queues_make_no_deadlock() {
         });
     }
 }
+
+/// One client writes a row, and then wants row 2 in a pipeline. Another pipeline has that, and wants the
+/// first one's row. A third is in the line for row 2. Returns how long it takes until all have ended.
+async fn deadlock_of_pipelines(cluster: Cluster, is_insert: bool) -> Duration {
+    let (tree, began) = (cluster.tree, now());
+    let write_first = async move |transaction: &Transaction| match is_insert {
+        true => transaction.statement().insert(tree, &key(9), b"").await.map(drop),
+        false => add(&transaction.statement(), tree, 1, Sight::ByKey, 1).await.map(drop),
+    };
+    let write_second = async move |transaction: &Transaction| {
+        add(&transaction.statement(), tree, 2, Sight::ByKey, 1).await.map(drop)
+    };
+    let [late, holder, follower] = cluster.clients(ReadCommitted).await;
+    let late = late.call(async move |connection| {
+        let transaction = connection.begin(ReadCommitted);
+        write_first(&transaction).await?;
+        sleep(millis(50)).await;
+        let fetch = async |at| transaction.statement().prefetch(tree, &key(at), true).await;
+        connection.gather(join_all([2, 8].map(fetch))).await;
+        write_second(&transaction).await
+    });
+    let holder = holder.call(async move |connection| {
+        let transaction = gather(&connection, &[]).await;
+        write_second(&transaction).await?;
+        transaction.statement().insert(tree, &key(8), b"").await.map(drop)?;
+        sleep(millis(10)).await;
+        write_first(&transaction).await
+    });
+    let follower = follower.call(async move |connection| {
+        sleep(millis(200)).await;
+        write_second(&gather(&connection, &[]).await).await
+    });
+    let errors = join_all([late, holder, follower]).await.into_iter().filter_map(Result::err);
+    assert_eq!(Vec::from_iter(errors), [Error::Deadlock]);
+    began.elapsed()
+}
+
+#[test]
+fn a_block_that_holds_a_row_and_ends_in_a_pipeline_gives_way_to_nobody() {
+    catches(&["pipeline-gives-way-with-a-row-locked"], async |cluster| {
+        assert!(deadlock_of_pipelines(cluster, false).await < millis(1500));
+    });
+}
+
+#[test]
+fn a_pipeline_gives_way_only_once_to_a_holder_that_waits_for_it() {
+    catches(&["pipeline-gives-way-again-in-vain"], async |cluster| {
+        assert!(deadlock_of_pipelines(cluster, true).await < millis(2500));
+    });
+}

@@ -1,5 +1,7 @@
 //! Additions to a reservable column, by transactions that are sent statement by statement.
 
+use std::collections::BTreeSet;
+
 use super::*;
 
 const DECLARE: &str = "ALTER TABLE account ALTER balance SET (reservable = true),
@@ -179,32 +181,52 @@ fn a_key_sharer_sees_its_own_addition_after_its_snapshots_version_has_left_the_c
     });
 }
 
-/// More transactions than a cell has room for each add to its row twice.
-fn crowd_adds_twice(between: &'static str) {
-    story(async move |mut stage| {
-        let (sessions, credit) =
-            (stage.blocks::<300>().await, &update("wide = wide + 1, rough = 1"));
-        let payments = Vec::from(sessions).into_iter().map(async |mut session| {
-            assert_eq!(session.ask(credit).await, "UPDATE 1");
-            sleep(Duration::from_millis(500)).await;
+/// More transactions than a cell has room for each add to its row, and then so many times more.
+async fn crowd_adds_again(mut stage: Stage, between: &str, times: usize) {
+    let (sessions, credit) = (stage.blocks::<300>().await, &update("wide = wide + 1, rough = 1"));
+    let payments = Vec::from(sessions).into_iter().map(async |mut session| {
+        assert_eq!(session.ask(credit).await, "UPDATE 1");
+        sleep(Duration::from_millis(500)).await;
+        for _ in 0..times {
             session.run(between).await;
             assert_eq!(session.ask(credit).await, "UPDATE 1");
-            session.run("COMMIT").await;
-        });
-        futures::future::join_all(payments).await;
+        }
+        session.run("COMMIT").await;
     });
+    futures::future::join_all(payments).await;
+    let sum = stage.keeper.ask("SELECT wide FROM account").await;
+    assert_eq!(sum, format!("{}, SELECT 1", 300 * (1 + times)));
 }
 
 #[test]
 fn a_crowd_that_fills_a_cell_can_add_to_it_again() {
-    crowd_adds_twice("SELECT");
+    story(async |stage| crowd_adds_again(stage, "SELECT", 1).await);
 }
 
-/// See journal/bugs/second-additions-wait-for-room.md.
 #[test]
-#[should_panic = "40P01"]
 fn a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint() {
-    crowd_adds_twice("SAVEPOINT s");
+    catches("first-additions-fill-their-cell", async |stage| {
+        crowd_adds_again(stage, "SAVEPOINT s", 1).await;
+    });
+    story(async |stage| crowd_adds_again(stage, "SAVEPOINT s", 4).await);
+}
+
+#[test]
+fn a_lock_timeout_ends_a_wait_for_room_in_a_cell_that_keeps_moving() {
+    story(async |mut stage| {
+        let (sessions, credit) =
+            (stage.blocks::<600>().await, &update("wide = wide + 1, rough = 1"));
+        let payments = Vec::from(sessions).into_iter().zip(0..).map(async |(mut session, turn)| {
+            session.run("SET lock_timeout = '300ms'").await;
+            let (began, answer) = (baton_host::now(), session.ask(credit).await);
+            assert!(began.elapsed() < Duration::from_millis(700), "{:?}", began.elapsed());
+            sleep(Duration::from_millis(10 * turn)).await;
+            session.run("COMMIT").await;
+            answer
+        });
+        let answers = BTreeSet::from_iter(futures::future::join_all(payments).await);
+        assert_eq!(Vec::from_iter(answers), ["ERROR:  55P03", "UPDATE 1"]);
+    });
 }
 
 #[test]

@@ -54,7 +54,7 @@ impl NodeState {
             let line = kept.remove(&id.0).expect("it was there");
             return self.end_line(id, line, place, matches!(act, Act::Take { .. }));
         }
-        order.review(now, |told, turn| {
+        order.review(|told, turn| {
             is_unanswered &= told != place;
             if turn.is_none() {
                 rare!("line: a waiter loses its turn");

@@ -69,8 +69,6 @@ pub struct Taker {
 pub struct Turn {
     /// The last to have taken the lock. The waiter can wait for it without a look at the leaf.
     pub after: Option<Taker>,
-    /// How long the oldest in the line had waited when the turn was given.
-    pub longest_wait: Duration,
     pub is_followed: bool,
     /// The line has other pipelines, which could use the lock while this waiter fetches its leaves.
     pub may_step_aside: bool,
@@ -258,9 +256,11 @@ impl Order {
         }
     }
 
-    /// A move makes every waiter look at the leaf again, so it must have been earned by more locks than that.
+    /// A move makes the waiters of other nodes fetch the leaf again, so it must have been earned by more
+    /// locks than that.
     fn enough_lead(&self) -> usize {
-        MIN_LEAD.max(2 * self.places.len())
+        let others = self.classes.iter().filter(|class| class.life != self.leader.0);
+        MIN_LEAD.max(2 * others.map(|class| class.waiters.len()).sum::<usize>())
     }
 
     /// The node that should keep the line, if one takes most of its locks.
@@ -277,19 +277,17 @@ impl Order {
     }
 
     /// Call it after any change. It tells those who have gained a turn or lost one.
-    pub fn review(&mut self, now: Instant, mut tell: impl FnMut(PlaceId, Option<Turn>)) {
+    pub fn review(&mut self, mut tell: impl FnMut(PlaceId, Option<Turn>)) {
         let due = self.judge().turns;
         for (place, _) in self.turns.extract_if(.., |(place, _)| !due.contains(place)) {
             tell(place, None);
         }
-        let firsts = self.classes.iter().flat_map(|class| class.waiters.keys().next());
         let pipelines = self.classes.iter().filter(|class| class.want.is_dashing);
         let pipelines = pipelines.map(|class| class.waiters.len()).sum::<usize>();
         // A crowd of pipelines may be slow only because each fetches its leaves with the row locked.
         let is_crowd = pipelines > MAX_TURNS;
         let fresh = Turn {
             after: self.last_taker,
-            longest_wait: firsts.min().map_or(Duration::ZERO, |&(since, _)| now - since),
             is_followed: self.places.len() > 1,
             tempo: self.tempo(),
             may_step_aside: is_crowd || pipelines > 1 && self.tempo() != Tempo::Slow,

@@ -10,10 +10,14 @@ use crate::row::fit::{ROOM_TO_FOLD, max_len};
 use crate::row::tidy::Litter;
 use crate::{Result, Xid};
 
+/// Newcomers leave this fraction of a cell to the transactions that have an addition there already. Otherwise
+/// each of those could be waiting for room that only another's end would make (journal/reservable.md).
+const RESERVE: usize = 16;
+
 pub enum Admission {
     Made,
     Refused(Refusal),
-    /// The cell has no room until this transaction's addition or some other is folded.
+    /// The cell has no room until this transaction's addition, which is the oldest, or some other is folded.
     Full(Xid),
     /// The leaf has no room for a cell of this length.
     Split(usize),
@@ -24,6 +28,20 @@ pub enum Lack {
     /// Room in the leaf for a cell of this length.
     Room(usize),
     VersionBlock,
+}
+
+impl Cell<'_> {
+    /// How much of the reserve the newest addition may not take. The last half is for the oldest
+    /// transaction alone, so that one of them can always go on.
+    fn room_to_leave(&self, reserve: usize) -> usize {
+        let [new, earlier @ ..] = &self.additions[..] else { return 0 };
+        match earlier.iter().rev().position(|old| old.xid == new.xid) {
+            _ if baton_host::planted!("first-additions-fill-their-cell") => 0,
+            Some(0) => 0,
+            Some(_) => reserve / 2,
+            None => reserve,
+        }
+    }
 }
 
 impl NodeState {
@@ -47,11 +65,14 @@ impl NodeState {
         let has_grown = cell.additions.len() > before;
         let joins_since = addition.joins_since.filter(|_| has_grown).map(Step);
         cell.encode_joining(joins_since, &mut encoded);
-        if has_grown && encoded.len() > max {
+        let oldest_other = cell.additions.iter().rfind(|it| it.xid != by.0);
+        if let Some(other) = oldest_other.filter(|_| has_grown) {
+            if encoded.len() + cell.room_to_leave(max / RESERVE) > max {
+                return Admission::Full(other.xid);
+            }
+        } else if has_grown && encoded.len() > max {
             // A spill is logged even if the cell is not stored, so only a lone adder makes one.
-            if let Some(other) = cell.adders().find(|&xid| xid != by.0) {
-                return Admission::Full(other);
-            } else if cell.versions.len() > 1 && self.spill((tree, key), cell, 0) {
+            if cell.versions.len() > 1 && self.spill((tree, key), cell, 0) {
                 cell.encode_joining(joins_since, &mut encoded);
             }
             if encoded.len() > max {

@@ -97,7 +97,7 @@ impl<'a> Waiter<'a> {
         self.turn().is_some()
     }
 
-    fn since(&mut self) -> Instant {
+    pub fn since(&mut self) -> Instant {
         *self.since.get_or_insert_with(baton_host::now)
     }
 
@@ -145,7 +145,7 @@ impl<'a> Waiter<'a> {
             && who.request.tree != system::TABLE_LOCKS
             && who.request.mode != Mode::ADDITION
             && (self.place.is_none() || may_step_aside)
-            && who.connection().must_gather(leaf);
+            && who.connection().must_gather(leaf, may_step_aside);
         if self.place.take_if(|_| gathers).is_some() {
             baton_host::rare!("line: a pipeline steps aside");
             self.steps_aside += 1;

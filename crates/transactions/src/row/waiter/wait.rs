@@ -21,9 +21,6 @@ use crate::{Error, Result, RowLock, Wait, Xid};
 const FIRST_LOOK_FOR_ROOM: Duration = Duration::from_millis(125);
 /// Its later waits outlast the deadlock timeout by this much, which is enough for a search.
 const TIME_TO_SEARCH: Duration = Duration::from_secs(1);
-/// Errands stay in a line of this length even if it stands still. Back on their own nodes, they would take
-/// the row round all of those once it is free, and more would queue up meanwhile (journal/convoys.md).
-const CROWD: usize = 8;
 
 impl Waiter<'_> {
     pub async fn wait(&mut self, who: &mut Requester<'_>, obstacle: Obstacle) -> Result<()> {
@@ -144,8 +141,7 @@ impl Waiter<'_> {
             else {
                 break;
             };
-            who.leaves().queue_moved =
-                baton_host::now() - if length < CROWD { still_for } else { Duration::ZERO };
+            connection.note_line(still_for, length);
             if connection.lock_deadline(since) <= Some(baton_host::now()) {
                 return Err(Error::LockTimeout);
             }

@@ -75,7 +75,7 @@ impl World {
         self.now += Duration::from_nanos(matches!(act, Act::Join(..)).into());
         self.order.apply(self.waiters[at].place, act, self.now);
         let mut words = Vec::new();
-        self.order.review(self.now, |place, turn| words.push((place, turn.is_some())));
+        self.order.review(|place, turn| words.push((place, turn.is_some())));
         for word in words {
             if word.0.life() == KEEPER { self.hear(word) } else { self.words.push_back(word) }
         }
@@ -301,4 +301,18 @@ fn the_bugs_that_are_planted_in_the_order_are_caught() {
         let found = baton_simhost::run_with(config, async { explore_all() }).output;
         assert!(found.as_ref().is_err_and(|it| it.starts_with(error)), "{bug}: {found:?}");
     }
+}
+
+#[test]
+fn a_line_soon_moves_to_the_node_that_has_its_crowd() {
+    let (now, mode) = (Instant::default(), Mode::from(crate::RowLock::Update));
+    let place = |serial| PlaceId(Xid::from_parts(2, serial).unwrap().0);
+    let want = Want { mode, passes: Modes::default(), is_dashing: true };
+    let mut order = Order::new(true, now);
+    (1..=1000).for_each(|serial| order.join(place(serial), want, now));
+    for serial in 1..=MIN_LEAD as u64 {
+        assert_eq!(order.best_keeper(), None);
+        order.take(place(serial), Taker { xid: Xid(serial), mode, is_dashing: true }, true, now);
+    }
+    assert_eq!(order.best_keeper(), Some(LifeId(2)));
 }
