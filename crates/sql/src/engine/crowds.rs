@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use baton_host::Instant;
 use baton_model::LifeId;
-use baton_transactions::Load;
+use baton_transactions::{Database, Load};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,8 @@ const MOVES_A_PERIOD: usize = 8;
 pub(crate) struct Crowd {
     /// Transactions a second that have met a rival.
     contests: f32,
+    /// Those that have waited so long that `contests` has forgotten them.
+    waiting: usize,
     cached_blocks: u64,
     is_full: bool,
 }
@@ -69,19 +71,27 @@ struct Survey {
     moves_left: usize,
 }
 
+impl Crowd {
+    fn size(&self) -> f32 {
+        self.contests + self.waiting as f32
+    }
+}
+
 impl Crowds {
-    pub(super) fn own(&self, contests: u64, cached_blocks: u64, load: Load) -> Crowd {
+    pub(super) fn own(&self, database: &Database, cached_blocks: u64, load: Load) -> Crowd {
         let mut meter = self.meter.lock();
         let elapsed = meter.at.elapsed();
         if elapsed >= PERIOD {
             let workers = baton_host::workers_for_clients();
             let times = workers.clone().map(|worker| baton_host::worker_times(worker).working);
             let worked = times.sum::<Duration>() / workers.len() as u32;
+            let contests = database.contests();
             let rate = contests.saturating_sub(meter.contests) as f32 / elapsed.as_secs_f32();
             let (busy, waits) = (worked.saturating_sub(meter.worked), load.since(meter.load));
             let crowd = Crowd {
                 contests: rate
                     + (meter.crowd.contests - rate) * (-elapsed.div_duration_f32(MEMORY)).exp(),
+                waiting: database.waiting_for(MEMORY),
                 cached_blocks,
                 is_full: busy > elapsed.mul_f32(MOST_BUSY)
                     && waits.admission > waits.locks + waits.blocks,
@@ -94,15 +104,15 @@ impl Crowds {
 
 impl Survey {
     fn choose(&mut self, own: LifeId, suffers: bool) -> Option<LifeId> {
-        let all = self.crowds.iter().map(|it| it.1.contests).sum::<f32>();
+        let all = self.crowds.iter().map(|it| it.1.size()).sum::<f32>();
         let usual = all / self.crowds.len() as f32;
-        let draw = |crowd: &Crowd| (crowd.contests + usual) * crowd.cached_blocks as f32;
+        let draw = |crowd: &Crowd| (crowd.size() + usual) * crowd.cached_blocks as f32;
         let candidates =
             || self.crowds.iter().filter(|(life, crowd)| *life == own || !crowd.is_full);
         let most = candidates().map(|(_, crowd)| draw(crowd)).reduce(f32::max)?;
         let &(best, crowd) =
             candidates().filter(|(_, crowd)| draw(crowd) >= CLOSE * most).min_by_key(|it| it.0)?;
-        let has_gathered = crowd.contests >= SMALLEST_CROWD.max(GATHERED * all);
+        let has_gathered = crowd.size() >= SMALLEST_CROWD.max(GATHERED * all);
         (suffers || has_gathered).then_some(())?;
         self.moves_left = self.moves_left.checked_sub(usize::from(best != own))?;
         Some(best)
@@ -147,6 +157,7 @@ mod tests {
     fn choice(crowds: &[(f32, bool)]) -> Option<u32> {
         let crowds = crowds.iter().map(|&(contests, is_full)| Crowd {
             contests,
+            waiting: 0,
             cached_blocks: 100,
             is_full,
         });

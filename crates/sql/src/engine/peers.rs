@@ -218,8 +218,8 @@ impl Peers {
                 Answer::OpenTransactions(self.database.open_transactions())
             }
             Question::Crowd => {
-                let (contests, load) = (self.database.contests(), self.waits.total().load());
-                Answer::Crowd(self.crowds.own(contests, self.cache.cached_blocks(), load))
+                let load = self.waits.total().load();
+                Answer::Crowd(self.crowds.own(&self.database, self.cache.cached_blocks(), load))
             }
             Question::HotBlocks => Answer::HotBlocks(self.cache.hot_blocks()),
             Question::HotRows => Answer::HotRows(self.database.hot_rows()),
