@@ -162,8 +162,9 @@ impl Detector {
         self.peers.retain(|_, peer| now - peer.pulse.last < limit(peer));
     }
 
-    pub fn knows(&self, address: &str) -> bool {
-        self.peers.values().any(|peer| peer.heartbeat.opinion.peer == address)
+    /// The last opinion of each process that has not been forgotten.
+    pub fn opinions(&self) -> impl Iterator<Item = &Opinion> {
+        self.peers.values().map(|peer| &peer.heartbeat.opinion)
     }
 
     /// The latest heartbeat of each process that is not silent.
@@ -182,8 +183,10 @@ impl Detector {
     pub fn judge(&self, now: Duration, view: &View, own: &mut Opinion) {
         let me = view.members.iter().find(|member| member.token == own.token);
         let others = view.members.iter().filter(|member| member.token != own.token);
+        let mut by_node = Vec::from_iter(self.opinions().chain([&*own]));
+        by_node.sort_unstable_by_key(|opinion| opinion.node);
         let lost = others.filter(|member| {
-            self.is_succeeded(member, own)
+            Self::is_succeeded(member, &by_node)
                 || match me {
                     Some(_) => self.is_silent(now, member) || self.is_unlinked(now, member),
                     None => self.is_silent(now, member) && self.is_confirmed(now, view, member),
@@ -198,11 +201,10 @@ impl Detector {
 
     /// Whether the member's address now speaks for another life of its node, which proves that it
     /// has ended. A heartbeat from before its admission proves nothing: that is an earlier life.
-    fn is_succeeded(&self, member: &Member, own: &Opinion) -> bool {
-        let opinions = self.peers.values().map(|peer| &peer.heartbeat.opinion);
-        opinions.chain([own]).any(|other| {
-            other.node == member.node
-                && other.token != member.token
+    fn is_succeeded(member: &Member, by_node: &[&Opinion]) -> bool {
+        let first = by_node.partition_point(|other| other.node < member.node);
+        by_node[first..].iter().take_while(|other| other.node == member.node).any(|other| {
+            other.token != member.token
                 && other.view >= member.admitted
                 && other.peer == member.peer
         })

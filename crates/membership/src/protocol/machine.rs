@@ -346,7 +346,8 @@ impl Machine {
 
     fn look_after_health(&mut self, out: &mut Vec<Effect>) {
         let (now, node, view) = (self.now, self.me.node, &self.roster.view);
-        self.health.loss().retain(|address| self.detector.knows(address));
+        let known = BTreeSet::from_iter(self.detector.opinions().map(|it| it.peer.as_str()));
+        self.health.loss().retain(|address| known.contains(address));
         let heard: Vec<_> = self.detector.heard(now).collect();
         self.health.examine(now, node, view, &heard);
         if self.life().is_some() {
