@@ -27,8 +27,9 @@ pub use os::{cores, run, sleep_when_idle};
 pub use prefetch::prefetch;
 pub use random::{fill_random, random_u64};
 pub use task::{
-    Task, WorkerTimes, blocking, is_worker_runnable, resident_bytes, spawn, spawn_on, spawn_task,
-    spawn_thread, worker, worker_times, worker_turns, workers, workers_for_clients, yield_now,
+    Task, WorkerTimes, blocking, is_worker_runnable, lull, resident_bytes, spawn, spawn_on,
+    spawn_task, spawn_thread, worker, worker_times, worker_turns, workers, workers_for_clients,
+    yield_now,
 };
 pub use time::{
     Instant, Sleep, TimedOut, now, processor_time, sleep, sleep_until, timeout, timeout_at,

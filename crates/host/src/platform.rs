@@ -38,6 +38,10 @@ pub trait Platform {
     fn yield_now(&self, cx: &mut Context<'_>) {
         cx.waker().wake_by_ref();
     }
+    /// A simulated worker's work takes no time, so it is never busy.
+    fn poll_lull(&self, _since: Instant, _deadline: Instant, _cx: &mut Context<'_>) -> Poll<()> {
+        Poll::Ready(())
+    }
 
     fn resolve(&self, address: &str) -> BoxFuture<'static, io::Result<Vec<SocketAddr>>>;
     fn listen(&self, address: SocketAddr) -> io::Result<Box<dyn Listener>>;

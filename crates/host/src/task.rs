@@ -8,6 +8,7 @@ use futures::future::{AbortHandle, abortable};
 use tokio::sync::oneshot;
 
 use crate::platform::{Job, with};
+use crate::{Instant, now};
 
 /// Runs `future` on this thread, behind the tasks that are ready now, until it ends or the
 /// process does. Not for use inside [`blocking`].
@@ -136,6 +137,13 @@ pub async fn yield_now() {
         Poll::Pending
     })
     .await;
+}
+
+/// Waits until this thread has nothing else to do, or has ended a pass over its tasks after `deadline`.
+/// So work that is cheaper in bulk can gather while the thread is busy, and never while it is idle.
+pub async fn lull(deadline: Instant) {
+    let since = now();
+    poll_fn(|cx| with(|platform| platform.poll_lull(since, deadline, cx))).await;
 }
 
 /// The memory that this process takes, for an operator to see. A simulated one has none.

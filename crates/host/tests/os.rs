@@ -142,6 +142,38 @@ fn a_task_that_yields_after_a_long_turn_lets_timers_in() {
 }
 
 #[test]
+fn a_lull_comes_once_the_other_tasks_have_nothing_to_do() {
+    host::run(1, async {
+        let turns = std::rc::Rc::new(std::cell::Cell::new(0));
+        let counted = turns.clone();
+        host::spawn(async move {
+            while counted.replace(counted.get() + 1) < 999 {
+                host::yield_now().await;
+            }
+        });
+        let lull = host::lull(host::now() + Duration::MAX);
+        let began = host::now();
+        let _ = host::timeout(Duration::from_secs(60), lull).await;
+        assert!(began.elapsed() < Duration::from_secs(60), "the loop slept through its lull");
+        assert_eq!(turns.get(), 1000);
+    });
+}
+
+#[test]
+fn a_wait_for_a_lull_ends_at_its_deadline_on_a_worker_that_stays_busy() {
+    host::run(1, async {
+        let began = host::now();
+        let _greedy = host::spawn_task(async move {
+            while began.elapsed() < Duration::from_secs(60) {
+                host::yield_now().await;
+            }
+        });
+        host::lull(began + Duration::from_millis(20)).await;
+        assert!((Duration::from_millis(20)..Duration::from_secs(60)).contains(&began.elapsed()));
+    });
+}
+
+#[test]
 fn workers_share_the_threads_for_blocking_work() {
     const WORKERS: usize = 32;
     let mut threads = host::run(WORKERS, async {

@@ -2,13 +2,14 @@
 //!
 //! Sending only appends to a buffer. The sending worker writes the buffer out behind its other
 //! ready tasks, so one system call carries all of a turn's messages, and no other thread is woken.
+//! A worker that has more to do lets several turns share the call, and so the packet.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_host::TcpStream;
+use baton_host::{Instant, TcpStream};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Notify;
@@ -17,6 +18,9 @@ use crate::frame::{Guard, encode};
 
 /// A buffer that has grown past this is freed once it is written.
 const KEPT_CAPACITY: usize = 4 << 20;
+/// A busy worker leaves this long between its writes to one connection. More would slow the transactions
+/// that queue for a hot row (journal/processor-time.md).
+const BUSY_SPACING: Duration = Duration::from_micros(600);
 
 /// Messages go out in the order of the calls. They are dropped once the connection has closed, which
 /// the [`crate::Receiver`] reports. Callers that can outrun the network wait on [`Self::drained`].
@@ -43,6 +47,7 @@ struct Outbox {
     closed: bool,
     /// The least time from one write to the next.
     pace: Duration,
+    last_write: Instant,
 }
 
 impl Sender {
@@ -56,6 +61,7 @@ impl Sender {
             flushes: 0,
             closed: false,
             pace: Duration::ZERO,
+            last_write: Instant::default(),
         };
         Self(Arc::new(Shared {
             stream,
@@ -153,6 +159,8 @@ impl Sender {
     }
 
     async fn flush(self, worker: u64) {
+        let last_write = self.0.outbox.lock().last_write;
+        baton_host::lull(last_write + BUSY_SPACING).await;
         let spare = {
             let mut outbox = self.0.outbox.lock();
             outbox.flushes &= !worker;
@@ -182,6 +190,7 @@ impl Sender {
         let has_more = !outbox.waiting.is_empty();
         if has_more {
             std::mem::swap(batch, &mut outbox.waiting);
+            outbox.last_write = baton_host::now();
         } else {
             outbox.spare = Some(std::mem::take(batch));
         }

@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod disk;
+mod lulls;
 mod names;
 mod net;
 mod progress;
@@ -12,7 +13,7 @@ mod vigil;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
-use std::task::Context;
+use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
 use futures::future::{BoxFuture, LocalBoxFuture};
@@ -101,6 +102,10 @@ impl Platform for Os {
 
     fn yield_now(&self, cx: &mut Context<'_>) {
         vigil::yield_now(cx);
+    }
+
+    fn poll_lull(&self, since: Instant, deadline: Instant, cx: &mut Context<'_>) -> Poll<()> {
+        lulls::poll(since, deadline, cx.waker())
     }
 
     fn resolve(&self, address: &str) -> BoxFuture<'static, io::Result<Vec<SocketAddr>>> {

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::LocalBoxFuture;
 
+use super::lulls;
 use crate::WorkerTimes;
 
 /// A little more than a round trip to another process.
@@ -74,8 +75,12 @@ pub async fn keep<T>(tasks: impl Future<Output = T>) -> T {
     let (awake_since, times) = Default::default();
     let mut vigil = Vigil { last_work: now, hope: 0, crowded_until: now, awake_since, times };
     poll_fn(|cx| {
-        let ended = tasks.as_mut().poll(cx);
-        if vigil.goes_on() {
+        let mut ended = tasks.as_mut().poll(cx);
+        // They run before the vigil offers the core to other threads.
+        if ended.is_pending() && lulls::wake_due(WORK_BEGAN.get().is_none()) {
+            ended = tasks.as_mut().poll(cx);
+        }
+        if vigil.goes_on() || lulls::are_awaited() {
             wake_after_a_look(cx);
         }
         ended
