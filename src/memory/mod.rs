@@ -297,6 +297,7 @@ fn set_purge_delay(milliseconds: c_long) {
 fn fault_in_ahead(cache_bytes: usize) {
     let ahead = (cache_bytes / 8).min(MOST_AHEAD);
     std::thread::spawn(move || {
+        let mut resident = 0..0;
         loop {
             // The allocator fills its arenas from the front, so a large block lands where the heap
             // is about to grow.
@@ -304,7 +305,9 @@ fn fault_in_ahead(cache_bytes: usize) {
             if block.try_reserve_exact(2 * HUGE_PAGE).is_ok() {
                 let first = std::hint::black_box(block.as_ptr()).addr() / HUGE_PAGE * HUGE_PAGE;
                 drop(block);
-                (first..first + ahead).step_by(HUGE_PAGE).for_each(fault_in);
+                let done = std::mem::replace(&mut resident, first..first + ahead);
+                let pages = resident.clone().step_by(HUGE_PAGE);
+                pages.filter(|page| !done.contains(page)).for_each(fault_in);
             }
             std::thread::sleep(PERIOD);
         }
