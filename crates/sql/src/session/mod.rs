@@ -53,6 +53,10 @@ use crate::environment::{Environment, wall_clock};
 use crate::runner::{Call, Caller, Outcome, Purpose, Ran, Runner, Source, Stop, terminated};
 use crate::{CancelKey, Client, Reply, Request, TransactionStatus};
 
+/// A busy worker sends the replies of a pass over its sessions one after another, while the kernel's code
+/// for that is in the processor's cache (journal/processor-time.md).
+const REPLY_SLACK: std::time::Duration = std::time::Duration::from_micros(20);
+
 /// A client that has logged in. Give it its connection with [`Session::serve`].
 pub struct Session {
     env: Rc<Environment>,
@@ -337,6 +341,9 @@ impl Conversation<'_> {
             if activity.phase != Phase::IdleInTransaction {
                 activity.transaction_started = None;
             }
+        }
+        if self.link.requests.is_empty() {
+            baton_host::lull(baton_host::now() + REPLY_SLACK).await;
         }
         self.link.flush().await
     }
