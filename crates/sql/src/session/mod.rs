@@ -86,7 +86,11 @@ impl Session {
         let mut conversation =
             Conversation { runner, link, answered_at: baton_host::now(), tail: Tail::default() };
         let stop = {
-            let conversing = pin!(conversation.converse(self.forerunner));
+            let mut conversing = pin!(conversation.converse(self.forerunner));
+            let conversing = pin!(poll_fn(|cx| {
+                runner.prefetch_state();
+                conversing.as_mut().poll(cx)
+            }));
             match runner.env.local.run(pin!(baton_host::contain(conversing))).await {
                 Ok(Err(stop)) => stop,
                 Err(bug) => Stop::Fatal(sql_error!(INTERNAL_ERROR, "internal error: {bug}")),
