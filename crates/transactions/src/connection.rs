@@ -69,6 +69,7 @@ pub struct State {
     deadline: Cell<Option<Instant>>,
     /// The work that is being polled is stopped by nothing but an eviction.
     is_shielded: Cell<bool>,
+    pub is_spared: Cell<bool>,
     pub debts: Debts,
     /// How many operations it has run since its worker's other tasks had a turn.
     pub operations: Cell<u32>,
@@ -112,6 +113,7 @@ impl Connection {
             setting: RefCell::default(),
             deadline: Cell::new(None),
             is_shielded: Cell::new(false),
+            is_spared: Cell::new(false),
             operations: Cell::new(0),
         }))
     }

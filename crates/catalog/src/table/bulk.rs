@@ -48,7 +48,8 @@ impl Rows<'_> {
         let mut table = Entries::default();
         for (at, row) in rows.iter().enumerate() {
             assert_eq!(row.len(), self.table.columns.len(), "a row is as wide as its table");
-            let key = self.new_key(row).map_err(|error| Refused { row: at, error })?;
+            let key = self.table.require_current_keys().and_then(|()| self.new_key(row));
+            let key = key.map_err(|error| Refused { row: at, error })?;
             table.push(at, &key, |value| encode_row(row, value));
         }
         self.insert_entries(None, &table, rows, expressions).await?;

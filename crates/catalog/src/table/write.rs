@@ -65,6 +65,7 @@ impl Rows<'_> {
         row: &[Value],
         expressions: &dyn IndexExpressions,
     ) -> Result<Vec<u8>> {
+        self.table.require_current_keys()?;
         let key = self.new_key(row)?;
         if self.statement.leads_queue() {
             Box::pin(self.fetch_leaves(&key, row, expressions)).await;
@@ -108,6 +109,7 @@ impl Rows<'_> {
         expressions: &dyn IndexExpressions,
     ) -> Result<Result<Vec<u8>, Conflict>> {
         let (table, key) = (self.table, self.new_key(row)?);
+        table.require_current_keys()?;
         let mut contested = Vec::new();
         for &at in arbiters {
             let tree = table.indexes[at].tree;
@@ -238,6 +240,9 @@ impl Rows<'_> {
                 Found::AlreadyWritten(_) => return Ok(Modified::AlreadyWritten),
                 Found::Absent | Found::Skipped => return Ok(Modified::Absent),
             }
+        }
+        if let Modified::Updated { old, new, .. } = &outcome {
+            table.require_current_keys_for(old, new)?;
         }
         if new_key.is_some() || table.secondary_indexes().next().is_some() {
             Box::pin(self.follow(&key, new_key.as_deref(), &outcome, expressions)).await?;

@@ -135,6 +135,9 @@ impl Draft<'_> {
     }
 
     pub(super) async fn add_key(&mut self, index: Index, contents: Contents) -> Result<()> {
+        if contents != Contents::New {
+            self.require_current_values(&index).await?;
+        }
         if index.kind == IndexKind::PrimaryKey {
             self.prepare_primary_key(&index)?;
             self.table.indexes.push(index);

@@ -36,6 +36,7 @@ pub(super) async fn create(env: &Env, create: &CreateIndex) -> Result<()> {
     {
         return skip_or_fail(env, create.if_not_exists, name_taken(name));
     }
+    draft.require_current_values(&index).await?;
     if !create.concurrently {
         let old = draft.snapshot();
         draft.add_index(index).await?;
@@ -253,9 +254,13 @@ async fn to_reindex(
         Named::Relation(relation) => (env.access.table(relation.oid, lock).await?, None),
     };
     require_unpartitioned(&table, "REINDEX")?;
-    let all = table.secondary_indexes().map(|(at, _)| at);
-    let chosen = all.filter(|at| only.is_none_or(|only| only == *at)).collect();
-    Ok((table, chosen))
+    let is_chosen = |at: &usize| only.is_none_or(|only| only == *at);
+    let mut draft = Draft::of(env, &table);
+    for at in (0..table.indexes.len()).filter(is_chosen) {
+        draft.require_current_values(&table.indexes[at]).await?;
+    }
+    let chosen = table.secondary_indexes().map(|(at, _)| at).filter(is_chosen).collect();
+    Ok((draft.snapshot(), chosen))
 }
 
 pub(super) async fn reindex(env: &Env, kind: Kind, name: &Name) -> Result<()> {

@@ -81,7 +81,7 @@ async fn list_due_tables(env: &Env, relations: &[Relation], unchecked: Unchecked
         }
         let indexes = Suspects::of(&table, unchecked).indexes;
         let step = match indexes.iter().map(|&at| table.indexes[at].is_unique()).max() {
-            _ if has_generated_key(&table) => UpgradeStep::UniqueValues,
+            _ if table.stale_keys().next().is_some() => UpgradeStep::UniqueValues,
             Some(true) => UpgradeStep::UniqueIndexes,
             Some(false) => UpgradeStep::Indexes,
             None => UpgradeStep::Values,
@@ -90,12 +90,6 @@ async fn list_due_tables(env: &Env, relations: &[Relation], unchecked: Unchecked
         env.access.set_due(table.oid, Some(due)).await?;
     }
     Ok(())
-}
-
-/// Whether a unique index reads a generated column that may be stale.
-fn has_generated_key(table: &Table) -> bool {
-    let unique = table.indexes.iter().filter(|index| index.is_unique());
-    unique.flat_map(|index| &index.columns_used).any(|&at| table.columns[at].may_be_stale())
 }
 
 /// Takes a listed step, and leaves its transaction for the caller to commit. It fails with `55P03` if
@@ -107,8 +101,11 @@ pub(crate) async fn take_step(
     pauses: &mut Pauses,
 ) -> Result<()> {
     begin(env);
-    // This keeps the definition as it is, and keeps out neither readers nor writers.
-    let found = env.access.by_oid(due.table, TableLock::ShareUpdateExclusive, Wait::NoWait).await;
+    if due.step.holds_up_writers() {
+        // The writer would go on waiting for the next try, and keep what that needs.
+        env.connection.spare_in_deadlocks();
+    }
+    let found = env.access.by_oid(due.table, UpgradeStep::LOCK, Wait::NoWait).await;
     let found = match found {
         // Nobody can use a table whose trees can't be opened.
         Err(error) if error.state == SqlState::DATA_CORRUPTED && due.step < UpgradeStep::Retry => {

@@ -6,6 +6,7 @@ use crate::harness::{Cluster, Node};
 
 const ROWS: usize = 20_000;
 const WIDEN: &str = "ALTER TABLE form ADD signed date";
+const CODE: &str = "ALTER TABLE form ADD code int GENERATED ALWAYS AS (n) STORED";
 const UNSIGNED: &str = "SELECT count(*) FROM form WHERE (form IS NOT NULL) = false AND n = 7";
 
 /// Gives `story` a node that has just begun to serve a table whose index is yet to be checked. The planted
@@ -33,7 +34,8 @@ fn during_upgrade_of(steps: &[&str], story: impl AsyncFnOnce(&Cluster, Node) + '
         }
         old.machine.kill();
         let node = cluster.start_node(1).await;
-        assert_eq!(node.engine.tables_to_upgrade(), 1);
+        let has_second = steps.iter().any(|step| step.contains("INDEX ON later"));
+        assert_eq!(node.engine.tables_to_upgrade(), 1 + usize::from(has_second));
         story(&cluster, node).await;
     });
 }
@@ -94,13 +96,12 @@ fn a_writer_that_waits_can_time_out_and_the_check_outlasts_its_node() {
 /// The planted bug leaves the column's old rows without their values.
 #[test]
 fn a_unique_generated_column_lets_no_duplicate_in_while_it_is_computed_anew() {
-    let column = "ALTER TABLE form ADD code int GENERATED ALWAYS AS (n) STORED";
     for indexes in [
         "CREATE UNIQUE INDEX ON form (code)",
         "CREATE UNIQUE INDEX ON form (abs(code))",
         "CREATE UNIQUE INDEX ON form (code); CREATE INDEX ON form (abs(n))",
     ] {
-        during_upgrade_of(&[column, indexes], async |_, node| {
+        during_upgrade_of(&[CODE, indexes], async |_, node| {
             let (mut writer, mut locker) = futures::join!(node.connect(), node.connect());
             let repeat = format!("INSERT INTO form VALUES ({ROWS})");
             let lock_first = async {
@@ -161,6 +162,70 @@ fn a_unique_index_keeps_its_meaning_through_ddl_and_the_death_of_its_checker() {
             };
             futures::join!(write(&others[0]), write(&others[1]), alter, crash);
             assert_mended(&others[1]).await;
+        });
+    }
+}
+
+/// The check refuses the seventh row its value, so all the old rows stay without theirs.
+#[test]
+fn a_unique_generated_column_that_stays_stale_takes_no_new_key_until_its_owner_has_mended_it() {
+    let refusal = "ALTER TABLE form ADD CONSTRAINT unlucky CHECK (code <> 7) NOT VALID";
+    let steps = [CODE, "CREATE UNIQUE INDEX ON form (code)", refusal];
+    during_upgrade_of(&steps, async |_, node| {
+        node.await_upgrade().await;
+        let mut session = node.connect().await;
+        for write in [
+            "INSERT INTO form VALUES (1)",
+            "INSERT INTO form VALUES (1) ON CONFLICT (code) DO NOTHING",
+            "INSERT INTO form SELECT generate_series(100, 2000)",
+            "UPDATE form SET n = 1 WHERE n = 2",
+            "REINDEX TABLE form",
+            "CREATE UNIQUE INDEX ON form (abs(code))",
+            "ALTER TABLE form ADD UNIQUE (code)",
+        ] {
+            assert_eq!(session.ask(write).await, "ERROR:  55000", "{write}");
+        }
+        session.run("UPDATE form SET repeat = '' WHERE n = 3").await;
+        session.run("DELETE FROM form WHERE n = 7; UPDATE form SET code = DEFAULT").await;
+        session.run("REINDEX TABLE form").await;
+        assert_eq!(session.ask("INSERT INTO form VALUES (1)").await, "ERROR:  23505");
+        session.run("INSERT INTO form VALUES (0)").await;
+        assert_eq!(node.check_indexes().await, [""; 0]);
+    });
+}
+
+#[test]
+fn a_stale_column_that_is_no_key_refuses_no_write() {
+    let key =
+        "ALTER TABLE form ADD late int GENERATED ALWAYS AS (CASE WHEN n < 0 THEN n END) STORED";
+    let refusal = "ALTER TABLE form ADD CHECK (code <> 7) NOT VALID";
+    let steps = [CODE, key, "CREATE UNIQUE INDEX ON form (late)", refusal];
+    during_upgrade_of(&steps, async |_, node| {
+        let mut session = node.connect().await;
+        session.run("INSERT INTO form VALUES (-1)").await;
+        assert_eq!(session.ask("INSERT INTO form VALUES (-1)").await, "ERROR:  23505");
+    });
+}
+
+/// The check of the last row of `form` needs that of `kind`. It has yet to begin on `later`.
+#[test]
+fn a_writer_that_has_locked_what_the_check_needs_is_the_victim_of_that_deadlock() {
+    let others = "CREATE TABLE kind AS SELECT 1 id; ALTER TABLE kind ADD PRIMARY KEY (id);
+        ALTER TABLE form ADD kind int GENERATED ALWAYS AS (nullif(n / 20000, 0)) STORED;
+        ALTER TABLE form ADD FOREIGN KEY (kind) REFERENCES kind;
+        CREATE UNIQUE INDEX ON form (code); CREATE TABLE later AS SELECT 1 n";
+    let later = CODE.replace("form", "later") + "; CREATE UNIQUE INDEX ON later (code)";
+    for (table, delay) in [("form", 0), ("form", 5), ("later", 0), ("later", 5)] {
+        during_upgrade_of(&[CODE, others, &later], async move |_, node| {
+            let mut session = node.connect().await;
+            session.run("SET statement_timeout = '30s'").await;
+            session.run("BEGIN; SELECT FROM kind FOR UPDATE").await;
+            baton_host::sleep(Duration::from_secs(delay)).await;
+            let repeat = format!("INSERT INTO {table} VALUES (1)");
+            assert_eq!(session.ask(&repeat).await, "ERROR:  40P01", "{table}");
+            session.run("ROLLBACK").await;
+            assert_eq!(session.ask(&repeat).await, "ERROR:  23505");
+            assert_eq!(node.check_indexes().await, [""; 0]);
         });
     }
 }

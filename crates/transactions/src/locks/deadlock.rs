@@ -71,6 +71,8 @@ pub struct Edge {
     /// It has found a cycle, and offers to be its victim.
     bids: bool,
     has_looked: bool,
+    /// See [`Connection::spare_in_deadlocks`].
+    is_spared: bool,
 }
 
 /// The transaction that a waiter last waited for, and its count of releases then. A release after
@@ -81,12 +83,16 @@ pub struct Awaited(Option<(Xid, u64)>);
 
 /// `chain` has the other waits of the cycle that `start` is in.
 fn may_be_victim(start: &Edge, chain: &[Edge]) -> bool {
+    if start.is_spared && !chain.iter().all(|edge| edge.is_spared) {
+        return false;
+    }
     let before = || std::iter::once(start).chain(chain);
     let links = || before().zip(chain.iter().chain([start]));
     // A change can be spared, as in PostgreSQL, by giving it a longer timeout than the others have.
     let is_change = |&(waiter, change): &(&Edge, &Edge)| {
         matches!((waiter.on, change.on), (Party::Transaction(..), Party::TableUser(_)))
             && waiter.table == change.table
+            && !change.is_spared
             && before().all(|other| other.patience >= change.patience)
     };
     if links().any(|link| is_change(&link)) {
@@ -203,6 +209,11 @@ impl NodeState {
 }
 
 impl Connection {
+    /// From now on, another is the victim of any deadlock that it is in, unless all of them are spared.
+    pub fn spare_in_deadlocks(&self) {
+        self.0.is_spared.set(true);
+    }
+
     /// Runs a wait for a lock that has been wanted since `since`, under the lock timeout and the
     /// search for deadlocks.
     pub(crate) async fn wait_for<T>(
@@ -242,7 +253,9 @@ impl Connection {
         let serial = self.next_serial();
         let table = session.wanted.lock().table().filter(|_| !matches!(on, Party::End(_)));
         let (patience, bids, has_looked) = (self.0.timeouts.get().deadlock, false, false);
-        let edge = Edge { session: session.id, serial, on, table, patience, bids, has_looked };
+        let is_spared = self.0.is_spared.get();
+        let edge =
+            Edge { session: session.id, serial, on, table, patience, bids, has_looked, is_spared };
         *session.waiting.lock() = Some(edge);
         let _waiting = Waiting(session);
         match select(pin!(wait), pin!(self.watch_for_deadlock(edge))).await {

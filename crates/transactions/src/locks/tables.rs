@@ -330,6 +330,27 @@ impl Transaction {
         Ok(self.read_table_cell(table, |_| false).await?.expect("it has no rivals").version)
     }
 
+    /// Another transaction that holds `table` in a strong mode that conflicts with `lock`.
+    pub async fn rival_for(&self, table: u64, lock: TableLock) -> Result<Option<Xid>> {
+        Ok(self.read_table_cell(table, |held| held.conflicts_with(lock.into())).await?.err())
+    }
+
+    /// Waits until that rival has let go, as one that has wanted the lock `since` then, but takes none.
+    pub async fn outwait(
+        &self,
+        table: u64,
+        lock: TableLock,
+        rival: Xid,
+        since: Instant,
+    ) -> Result<()> {
+        let (connection, mut awaited) = (self.connection(), Awaited::default());
+        while self.rival_for(table, lock).await? == Some(rival) {
+            connection.announce_wait(TABLE_LOCKS, &table.to_be_bytes(), lock.into(), since);
+            connection.await_release(rival, &mut awaited, since).await?;
+        }
+        Ok(())
+    }
+
     /// Waits for the transactions that now hold `table` in a weak mode that conflicts with `lock`,
     /// and keeps nobody out: for `CREATE INDEX CONCURRENTLY`.
     pub async fn wait_for_users(&self, table: u64, lock: TableLock) -> Result<()> {

@@ -4,8 +4,9 @@
 //! The upgrade does this beside the clients, who see the stored values until it commits. If it fails for a
 //! cause that may pass, the oldest member goes on trying. If a constraint refuses a new value,
 //! or a row refers to an old one, only the owner can decide, and `baton check` names the rows.
+//! Meanwhile a unique index that reads such a column takes no new key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use baton_catalog::{Index, Semantics, Table};
@@ -33,7 +34,12 @@ impl Draft<'_> {
         pauses: &mut Pauses,
     ) -> Result<bool> {
         self.env.access.by_oid(self.table.oid, TableLock::RowExclusive, Wait::Block).await?;
-        match self.persist(pauses, async |draft| draft.regenerate(has_room).await).await? {
+        let outcome = self.persist(pauses, async |draft| draft.regenerate(has_room).await).await?;
+        if outcome.is_err() && self.table.stale_keys().next().is_some() {
+            // The fault may lie with a column that is no key.
+            let _or_all_stay = self.attempt(async |it| it.note_current_columns().await).await?;
+        }
+        match outcome {
             Err(error) if error.state == SqlState::DISK_FULL && has_room => Err(error),
             Err(error) if is_worth_retrying(&error) => {
                 tracing::warn!(
@@ -67,6 +73,29 @@ impl Draft<'_> {
         let rows = baton_query::regenerate(&**env, &table, env.statement(), may_update).await?;
         self.table.columns.iter_mut().for_each(|column| column.computed_by = Semantics::CURRENT);
         self.save().await.map(|()| rows)
+    }
+
+    /// Reads the table, and changes no row.
+    async fn note_current_columns(&mut self) -> Result<()> {
+        let (env, mut stale) = (self.env, BTreeSet::new());
+        let note = |column, _: &[Value]| _ = stale.insert(column);
+        baton_query::find_stale(&**env, &self.snapshot(), env.statement(), note).await?;
+        let columns = self.table.columns.iter_mut().enumerate();
+        for (_, column) in columns.filter(|(at, _)| !stale.contains(at)) {
+            column.computed_by = Semantics::CURRENT;
+        }
+        self.save().await
+    }
+
+    /// For an index that is about to be built. If it is unique, it must be given the right values.
+    pub(in crate::ddl) async fn require_current_values(&mut self, index: &Index) -> Result<()> {
+        if !self.table.is_stale_key(index)
+            || baton_host::planted!("stale-indexes") && self.env.access.needs_upgrade().await?
+        {
+            return Ok(());
+        }
+        Box::pin(self.note_current_columns()).await?;
+        if self.table.is_stale_key(index) { Err(index.stale_key_error()) } else { Ok(()) }
     }
 
     fn report_regenerated(&self, outcome: Result<u64>) {
