@@ -4,23 +4,44 @@
 //! The source is boiled down to *facts*: one for each struct and each variant that serde encodes, and one
 //! for each numbered field or code. A release records them in `tests/levels/`, by running this test with
 //! `RECORD_LEVEL=1`. From then on none may change, and new ones need a new level.
+//!
+//! What is encoded by hand has no declaration, so the release also records a digest of each function that
+//! lays out bytes. One may be rewritten if its bytes stay the same, which only its author can tell.
 
 #![allow(clippy::disallowed_methods, reason = "it reads the repository")]
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use baton_model::{Level, Levels};
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::ToTokens;
-use syn::{Attribute, Fields, Item};
+use syn::{Attribute, Fields, ImplItem, Item};
 
 const ROOT: &str = env!("CARGO_MANIFEST_DIR");
 /// What these encode never reaches a cluster's processes or its folders.
 const TOOLS: [&str; 5] = ["bench", "compare", "sim", "simhost", "testbed"];
 
 const ALIAS: &str = " stands for ";
+
+/// A function that names one of these lays out bytes, or takes them apart.
+const BY_HAND: [&str; 14] = [
+    "to_le_bytes",
+    "to_be_bytes",
+    "from_le_bytes",
+    "from_be_bytes",
+    "put_number",
+    "put_bytes",
+    "put_term",
+    "take_term",
+    "write_tag",
+    "write_field",
+    "write_integer",
+    "take_field",
+    "put_record",
+    "get_record",
+];
 
 type Facts = BTreeSet<String>;
 
@@ -110,12 +131,75 @@ fn facts_of(place: &str, sources: &[impl AsRef<str>]) -> Facts {
     &facts | &aliases
 }
 
+/// Each item's name and source, with the functions apart from the constants.
+#[derive(Default)]
+struct Code {
+    functions: Vec<(String, TokenStream)>,
+    constants: BTreeMap<String, TokenStream>,
+}
+
+impl Code {
+    fn add(&mut self, items: &[Item]) {
+        for item in items {
+            match item {
+                Item::Fn(it) if attributes(&it.attrs, "test").is_empty() => {
+                    self.functions.push((text(&it.sig.ident), it.block.to_token_stream()))
+                }
+                Item::Const(it) => {
+                    _ = self.constants.insert(text(&it.ident), it.expr.to_token_stream())
+                }
+                Item::Impl(owner) => owner.items.iter().for_each(|item| match item {
+                    ImplItem::Fn(it) => {
+                        let name = format!("{}::{}", text(&owner.self_ty), it.sig.ident);
+                        self.functions.push((name, it.block.to_token_stream()));
+                    }
+                    ImplItem::Const(it) => {
+                        _ = self.constants.insert(text(&it.ident), it.expr.to_token_stream())
+                    }
+                    _ => {}
+                }),
+                Item::Mod(it) if it.ident != "tests" => {
+                    it.content.iter().for_each(|it| self.add(&it.1))
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// One fact for each such function, which covers the constants of its file that it names, and one for
+/// each constant that is a key or a key's first byte.
+fn encoders_of(place: &str, sources: &[impl AsRef<str>]) -> Facts {
+    let mut facts = Facts::new();
+    for source in sources {
+        let mut code = Code::default();
+        code.add(&syn::parse_file(source.as_ref()).unwrap().items);
+        for (name, body) in &code.functions {
+            let mut body = body.to_string();
+            let words = BTreeSet::from_iter(body.split(|c: char| !c.is_alphanumeric() && c != '_'));
+            // A backup's objects are found by their names.
+            let names_object = place == "backup" && body.contains("}/");
+            if names_object || BY_HAND.iter().any(|word| words.contains(word)) {
+                body += &String::from_iter(words.iter().map(|it| text(code.constants.get(*it))));
+                facts.insert(format!(
+                    "{place} {name} {:08x}",
+                    baton_model::checksum(body.as_bytes())
+                ));
+            }
+        }
+        let constants = code.constants.iter().map(|(name, value)| (name, text(value)));
+        let keys = constants.filter(|(_, it)| it.starts_with("b'") || it.starts_with("b\""));
+        facts.extend(keys.map(|(name, value)| format!("{place} {name} {value}")));
+    }
+    facts
+}
+
 fn entries(folder: &Path) -> Vec<PathBuf> {
     fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path()).collect()
 }
 
 /// A type is named with its crate alone, so that it can move to another file.
-fn facts_of_the_program() -> Facts {
+fn facts_of_the_program(facts_of: fn(&str, &[String]) -> Facts) -> Facts {
     let mut facts = Facts::new();
     for folder in entries(&Path::new(ROOT).join("crates")) {
         let name = folder.file_name().unwrap().to_str().unwrap();
@@ -139,28 +223,78 @@ fn faults(released: &Facts, now: &Facts, has_new_level: bool) -> Vec<String> {
     changed.chain(added.map(|it| format!("it needs a new level: {it}"))).collect()
 }
 
+/// The facts in a file of `tests/levels`, which it first writes if it is told to. `None` until the release.
+fn recorded(name: &str, newest: Option<&Facts>, variables: &[&str]) -> Option<Facts> {
+    let path = Path::new(ROOT).join(format!("tests/levels/{name}.txt"));
+    if let Some(now) = newest.filter(|_| variables.iter().any(|it| std::env::var_os(it).is_some()))
+    {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, String::from_iter(now.iter().map(|fact| format!("{fact}\n")))).unwrap();
+    }
+    let record = fs::read_to_string(&path).ok();
+    let changelog = fs::read_to_string(Path::new(ROOT).join("CHANGELOG.md")).unwrap();
+    let is_unreleased = newest.is_some() && changelog.contains("\n## Unreleased\n");
+    assert!(
+        record.is_some() || is_unreleased,
+        "record {path:?} for its release, with RECORD_LEVEL=1"
+    );
+    Some(record?.lines().map(str::to_owned).collect())
+}
+
+#[test]
+fn no_released_encoder_changes_unnoticed() {
+    let now = facts_of_the_program(encoders_of);
+    for sample in [
+        "transactions Slip<'a>::encode ",
+        "transactions Pending<'a>::encode ",
+        "transactions Addition::require ",
+        "transactions Shortcut::encode ",
+        "transactions Piece::of ",
+        "catalog name_key ",
+        "catalog STAMP_PREFIX ",
+        "backup piece_name ",
+        "backup Writer<'a>::end_frame ",
+    ] {
+        assert!(now.iter().any(|fact| fact.starts_with(sample)), "{sample} was not found");
+    }
+    let released = recorded("by-hand", Some(&now), &["RECORD_LEVEL", "RECORD_ENCODERS"]);
+    let changed = Vec::from_iter(released.iter().flat_map(|it| it.symmetric_difference(&now)));
+    assert!(
+        changed.is_empty(),
+        "other bytes need a new level. If these keep theirs, run with RECORD_ENCODERS=1: {changed:#?}"
+    );
+}
+
+#[test]
+fn an_encoder_is_known_by_its_body_and_its_constants() {
+    const RELEASED: &str = "
+        const TAG: u8 = 0xC4; const PREFIX: u8 = b'g'; const PATIENCE: u8 = 3;
+        impl Slip { fn encode(&self) { out.push(TAG); put_number(out, self.until - self.at); } }
+        fn wait() { sleep(PATIENCE) }";
+    for (from, to, is_noticed) in [
+        ("0xC4", "0xC8", true),
+        ("b'g'", "b'h'", true),
+        ("self.until - self.at", "self.at", true),
+        ("= 3", "= 4", false),
+        ("out.push", "/* It comes first. */ out.push", false),
+    ] {
+        let now = encoders_of("", &[RELEASED.replacen(from, to, 1)]);
+        assert_eq!(now != encoders_of("", &[RELEASED]), is_noticed, "{to}");
+    }
+}
+
 #[test]
 fn released_types_change_only_by_growing_at_a_new_level() {
-    let path = |level: Level| Path::new(ROOT).join(format!("tests/levels/{level}.txt"));
-    let (Levels { oldest, newest }, now) = (Levels::SUPPORTED, facts_of_the_program());
+    let (Levels { oldest, newest }, now) = (Levels::SUPPORTED, facts_of_the_program(facts_of));
     for sample in
         ["model View (", "model LifeId(u32)", "storage StoredRecord #", "catalog IndexKind"]
     {
         assert!(now.iter().any(|fact| fact.starts_with(sample)), "{sample} was not found");
     }
-    if std::env::var_os("RECORD_LEVEL").is_some() {
-        fs::create_dir_all(path(newest).parent().unwrap()).unwrap();
-        fs::write(path(newest), String::from_iter(now.iter().map(|fact| format!("{fact}\n"))))
-            .unwrap();
-    }
-    let changelog = fs::read_to_string(Path::new(ROOT).join("CHANGELOG.md")).unwrap();
     for level in (oldest.0..=newest.0).map(Level) {
-        let Ok(record) = fs::read_to_string(path(level)) else {
-            let is_unreleased = level == newest && changelog.contains("\n## Unreleased\n");
-            assert!(is_unreleased, "record level {level} for its release, with RECORD_LEVEL=1");
-            continue;
-        };
-        let faults = faults(&record.lines().map(str::to_owned).collect(), &now, level < newest);
+        let record =
+            recorded(&level.to_string(), (level == newest).then_some(&now), &["RECORD_LEVEL"]);
+        let faults = record.map_or(Vec::new(), |record| faults(&record, &now, level < newest));
         assert!(faults.is_empty(), "level {level}: {faults:#?}");
     }
 }

@@ -14,6 +14,8 @@ pub mod moves;
 pub mod own;
 pub mod read;
 pub mod recipe;
+#[cfg(test)]
+mod released;
 pub mod request;
 mod requester;
 pub mod scan;
