@@ -51,6 +51,18 @@ impl Cluster {
         self.proxies.get(entrance.checked_sub(self.nodes.len())?)
     }
 
+    pub fn proxy_machines(&self) -> Vec<Machine> {
+        self.proxies.iter().map(|proxy| proxy.machine).collect()
+    }
+
+    pub fn ask_proxy_to_stop(&self, proxy: usize) {
+        self.proxies[proxy].ask_to_stop();
+    }
+
+    pub fn has_proxy_served_since(&self, proxy: usize, time: Instant) -> bool {
+        self.proxies[proxy].sound_since.get().is_some_and(|since| since <= time)
+    }
+
     /// Starts those that are not running.
     pub(crate) fn start_proxies(&self) {
         for proxy in self.proxies.iter().filter(|proxy| !proxy.machine.is_running()) {

@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, POLL};
 impl Cluster {
     /// The machines of storage, the nodes and the proxies.
     pub(crate) fn programs(&self) -> Vec<Machine> {
-        self.servers().into_iter().chain(self.proxies.iter().map(|it| it.machine)).collect()
+        self.servers().into_iter().chain(self.proxy_machines()).collect()
     }
 
     /// Kills the machine's process, and starts the next release there, or this one.

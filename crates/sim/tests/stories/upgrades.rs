@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_host::now;
 use baton_model::Levels;
 use baton_sim::history::Ending;
-use baton_sim::sql::{self, Program, Statement};
+use baton_sim::sql::{self, Program, Query, Session, Statement};
 use baton_sim::{Scenario, Spreading, Stack};
 use baton_simhost::Machine;
 use futures::future::{join, join_all};
@@ -16,20 +16,32 @@ use crate::stage::*;
 const NODES: usize = 3;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
-/// Pays through the proxy, on one connection and with no retry. Returns the longest wait.
-async fn pay(stage: &Stage, key: u64, is_over: &Cell<bool>) -> Duration {
-    let (mut session, mut longest) = (sql::connect(stage, Some(NODES)).await, Duration::ZERO);
+async fn try_to_pay(session: &mut Session, key: u64) -> bool {
     session.patience = LONGEST_WAIT;
+    let id = session.begin_attempt();
+    let statements = vec![Statement::write(id, key, ""), Statement::sign_ledger(id, "")];
+    let program = Program { asks_next_xid: false, ..Program::autocommit(statements) };
+    matches!(session.run(id, program).await, Ending::Acknowledged(_))
+}
+
+/// Pays through one of two proxies, and returns each wait. A payment is sent again only if its own proxy
+/// has been told to stop, as a driver does when it finds its connection closed in good order.
+async fn pay(stage: &Stage, payer: usize, is_over: &Cell<bool>) -> Vec<Duration> {
+    let (key, mut proxy, mut waits) = (payer as u64 % 3, payer % 2, Vec::new());
+    let (mut session, mut connected) = (sql::connect(stage, Some(NODES + proxy)).await, now());
     while !is_over.get() {
-        let (id, began) = (session.begin_attempt(), now());
-        let statements = vec![Statement::write(id, key, ""), Statement::sign_ledger(id, "")];
-        let program = Program { asks_next_xid: false, ..Program::autocommit(statements) };
-        let (ending, wait) = (session.run(id, program).await, began.elapsed());
-        assert!(matches!(ending, Ending::Acknowledged(_)), "{id}: {ending:?} after {wait:?}");
-        longest = longest.max(wait);
+        let began = now();
+        if !try_to_pay(&mut session, key).await {
+            assert!(!stage.has_proxy_served_since(proxy, connected), "a payment has failed");
+            proxy = 1 - proxy;
+            (session, connected) = (sql::connect(stage, Some(NODES + proxy)).await, now());
+            assert!(try_to_pay(&mut session, key).await, "it has failed on the other proxy too");
+        }
+        assert!(began.elapsed() < LONGEST_WAIT, "a payment took {:?}", began.elapsed());
+        waits.push(began.elapsed());
         millis(20).await;
     }
-    longest
+    waits
 }
 
 async fn settle(stage: &Stage) {
@@ -41,11 +53,11 @@ async fn settle(stage: &Stage) {
 
 async fn roll(stage: &Stage, machines: &[Machine], is_next: bool) {
     for &machine in machines {
-        if let Some(node) = stage.machines().iter().position(|it| *it == machine) {
-            stage.ask_to_leave(node);
-            while machine.is_running() {
-                millis(5).await;
-            }
+        let among = |kind: Vec<Machine>| kind.iter().position(|it| *it == machine);
+        let node = among(stage.machines()).map(|node| stage.ask_to_leave(node));
+        let proxy = among(stage.proxy_machines()).map(|proxy| stage.ask_proxy_to_stop(proxy));
+        while node.or(proxy).is_some() && machine.is_running() {
+            millis(5).await;
         }
         stage.replace_program(machine, is_next);
         settle(stage).await;
@@ -61,18 +73,21 @@ async fn kill(stage: &Stage, machines: &[Machine]) {
 }
 
 async fn upgrade(stage: &Stage) {
-    let kinds = [stage.mirrors(), stage.block_servers(), stage.machines()];
-    let [first, second, third] = [0, 1, 2].map(|at| kinds.each_ref().map(|kind| kind[at]));
-    let (half, level) = ([first, second].concat(), Levels::SUPPORTED.newest);
+    let kinds = [stage.mirrors(), stage.block_servers(), stage.machines(), stage.proxy_machines()];
+    let numbered =
+        |at: usize| Vec::from_iter(kinds.iter().filter_map(|kind| kind.get(at).copied()));
+    let [first, second, third] = [0, 1, 2].map(numbered);
+    let (half, level) = ([&first[..], &second].concat(), Levels::SUPPORTED.newest);
     roll(stage, &half, true).await;
-    kill(stage, &[first, third].concat()).await;
+    // A proxy that is killed leaves its payments in doubt, so that is left to `tests/cli/rolling`.
+    kill(stage, &[&first[..3], &third].concat()).await;
     roll(stage, &half, false).await;
     roll(stage, &kinds.concat(), true).await;
     assert_eq!(stage.view().await.level, level);
     stage.finalize().await;
     assert_eq!(stage.view().await.level, level.next());
     millis(200).await;
-    kill(stage, &second).await;
+    kill(stage, &second[..3]).await;
 }
 
 #[test]
@@ -80,7 +95,7 @@ fn no_payment_fails_or_waits_half_a_second_from_one_level_to_the_next() {
     for seed in 0..3 {
         let scenario = Scenario {
             upgrades: true,
-            proxies: 1,
+            proxies: 2,
             storage_servers: 3,
             spreading: Some(Spreading {
                 servers: 3,
@@ -93,12 +108,17 @@ fn no_payment_fails_or_waits_half_a_second_from_one_level_to_the_next() {
         };
         tell_once(scenario, async |stage| {
             let is_over = Cell::new(false);
-            let payers = join_all((0..6).map(|payer| pay(stage, payer % 3, &is_over)));
+            let payers = join_all((0..6).map(|payer| pay(stage, payer, &is_over)));
             let operator = async {
                 upgrade(stage).await;
                 is_over.set(true);
             };
-            println!("the longest waits: {:?}", join(payers, operator).await.0);
+            let waits = join(payers, operator).await.0.concat();
+            println!("the longest wait: {:?}", waits.iter().max());
+            let count =
+                Query::new(format!("SELECT 1 FROM ledger HAVING count(*) = {}", waits.len()));
+            let agrees = sql::connect(stage, Some(0)).await.query(&count, &[]).await.unwrap();
+            assert_eq!(agrees.len(), 1, "a payment is doubled");
         });
     }
 }
