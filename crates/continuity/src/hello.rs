@@ -33,8 +33,9 @@ pub enum Hello {
     /// log-in. The proxy sends a claim, a resume and the requests that it has kept, without waiting.
     Resume,
     /// It needs no other parameter. The node sends its view at once and at each change, and
-    /// otherwise a probe every 100 ms, for as long as it would wait for a log-in.
-    Watch,
+    /// otherwise a probe every 100 ms. It goes on for as long as it would wait for a log-in, and then
+    /// while it has sessions with this key.
+    Watch(PublicKey),
 }
 
 impl Hello {

@@ -10,7 +10,9 @@
 //!    proxy passes replies on only when that has come. So the last note says exactly what the
 //!    client has seen. Past [`HELD_BYTES`], or if it is short of memory, the proxy may pass them on
 //!    sooner, but must then reset the client if the note never comes.
-//! 2. **The proxy keeps every request that no note has answered,** or a [`Gap`] in its place.
+//! 2. **The proxy keeps every request that no note has answered,** or a [`Gap`] in its place. It
+//!    [tells the node](FromProxy::Unkept) of that beforehand. Such requests never go as an errand, whose
+//!    receipt is too short to answer them by itself.
 //! 3. **Nothing commits under an ID that was not echoed.** Each note promises the ID of the session's
 //!    next commit. So the last echo names the only commit whose reply can have been lost.
 //! 4. **Only [`FromNode::End`] ends a session.** After any other end of a connection, even a refusal,

@@ -52,6 +52,8 @@ pub enum FromProxy<'a> {
     Claim(#[serde(borrow)] Claim<'a>),
     Resume(#[serde(borrow)] Resume<'a>),
     Gap(Gap),
+    /// The next node may get gaps for the requests before this position. It comes before them.
+    Unkept(u64),
 }
 
 /// Where the session stands, once its client has the replies before this.

@@ -20,6 +20,7 @@ pub mod scram_client;
 mod tls;
 mod tls_client;
 mod watch;
+mod watchers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,7 +32,7 @@ pub use baton_sql::SESSION_CRATES;
 use crate::admission::Door;
 pub use crate::admission::Pass;
 pub use crate::connection::{Connection, Stream};
-use crate::login::Login;
+use crate::login::{Caller, Login};
 pub use crate::opening::{Arrival, NoSession, Reception, Startup};
 pub use crate::tls::{Certificate, ProxyCertificates, Tls, TlsError, end_point_of};
 pub use crate::tls_client::tls_client;
@@ -110,18 +111,27 @@ async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
     // Boxed, so that an idle session doesn't keep the memory of its log-in.
     let logged_in =
         baton_host::contain(Box::pin(login.run(socket.clone(), &mut pass)).as_mut()).await;
-    if let Ok(Some((connection, session))) = logged_in {
-        // It is asked for now, so that it also holds if the process is killed during a commit.
-        socket.reset_on_close(true);
-        let connection = watch::serve(session, connection, &socket, &login.engine).await;
-        if connection.proxied.is_some() {
-            socket.reset_on_close(false);
-            Box::pin(connection.part_from_proxy()).await;
-        } else if connection.is_broken_off {
-            Box::pin(connection.await_path(&socket)).await;
-        } else {
-            socket.reset_on_close(false);
-            Box::pin(connection.close()).await;
+    let Ok(Some((connection, caller))) = logged_in else { return };
+    let Login { engine, watchers, .. } = &*login;
+    let session = match caller {
+        Caller::Client(session) => session,
+        Caller::Watcher(key) => {
+            return Box::pin(watchers.serve(engine, key, &socket, connection.into_stream().0))
+                .await;
         }
+    };
+    // It is asked for now, so that it also holds if the process is killed during a commit.
+    socket.reset_on_close(true);
+    let proxy = connection.proxied.as_ref().map(|proxied| proxied.key);
+    let _listed = proxy.map(|key| watchers.enlist(key, session.number(), socket.clone()));
+    let connection = watch::serve(session, connection, &socket, engine).await;
+    if connection.proxied.is_some() {
+        socket.reset_on_close(false);
+        Box::pin(connection.part_from_proxy()).await;
+    } else if connection.is_broken_off {
+        Box::pin(connection.await_path(&socket)).await;
+    } else {
+        socket.reset_on_close(false);
+        Box::pin(connection.close()).await;
     }
 }

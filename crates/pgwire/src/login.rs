@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use baton_continuity::{Hello, OPTION};
+use baton_continuity::{Hello, OPTION, PublicKey};
 use baton_host::TcpStream;
 use baton_sql::{Engine, ScramVerifier, Session};
 use baton_values::{SqlError, SqlState, sql_error};
@@ -15,13 +15,15 @@ use crate::connection::{Connection, Proxied};
 use crate::decode::{Body, violation};
 use crate::encode::{self, Authentication};
 use crate::opening::{Arrival, NoSession, Reception, Startup};
-use crate::proxies::{Tickets, push_views};
+use crate::proxies::Tickets;
+use crate::watchers::Watchers;
 use crate::{Config, ProxyCertificates, scram};
 
 const LONGEST_NAME: usize = 63;
 
 pub struct Login {
     pub engine: Arc<Engine>,
+    pub watchers: Watchers,
     reception: Reception,
     /// Makes up verifiers for users who don't exist.
     decoy_key: hmac::Key,
@@ -29,16 +31,23 @@ pub struct Login {
     proxies: ProxyCertificates,
 }
 
+/// What a connection has been let in as.
+pub enum Caller {
+    Client(Session),
+    /// A proxy that follows the cluster's views.
+    Watcher(PublicKey),
+}
+
 impl Login {
     pub fn new(engine: Arc<Engine>, config: Config) -> Self {
         let decoy_key = hmac::Key::new(hmac::HMAC_SHA256, config.decoy_key.as_bytes());
         let random = || Secret::new(&format!("{:?}", random::<32>()));
         let tickets = Tickets(config.ticket_key.clone().unwrap_or_else(random));
-        let proxies = config.proxies.clone();
-        Self { engine, reception: Reception::new(config), decoy_key, tickets, proxies }
+        let (proxies, watchers) = (config.proxies.clone(), Watchers::new(config.login_timeout));
+        Self { engine, watchers, reception: Reception::new(config), decoy_key, tickets, proxies }
     }
 
-    pub async fn run(&self, socket: TcpStream, pass: &mut Pass) -> Option<(Connection, Session)> {
+    pub async fn run(&self, socket: TcpStream, pass: &mut Pass) -> Option<(Connection, Caller)> {
         let serve = async |connection: &mut Connection, arrival, pass: &mut Pass| match arrival {
             Arrival::Startup(startup) => {
                 self.log_in(connection, startup, socket.peer_addr(), pass).await
@@ -57,7 +66,7 @@ impl Login {
         mut startup: Startup,
         client: SocketAddr,
         pass: &mut Pass,
-    ) -> Result<Session, NoSession> {
+    ) -> Result<Caller, NoSession> {
         let hello = startup.parameters.extract_if(.., |(name, _)| name == OPTION).last();
         let hello = hello.map(|(_, value)| read_hello(&value));
         let own = startup.end_point().map(<[u8]>::to_vec);
@@ -77,9 +86,10 @@ impl Login {
             }
             Some(Hello::Resume) => {
                 let own = own.unwrap_or_default();
-                return self.tickets.resume(&self.engine, connection, &own, pass).await;
+                let resumed = self.tickets.resume(&self.engine, connection, &own, pass).await;
+                return resumed.map(Caller::Client);
             }
-            Some(Hello::Watch) => return push_views(&self.engine, connection).await,
+            Some(Hello::Watch(key)) => return Ok(Caller::Watcher(key)),
         };
         startup.negotiate(connection);
         // The session is for this very user, whom no other parameter can replace.
@@ -93,11 +103,11 @@ impl Login {
         let mut session =
             self.engine.connect(&user, Some(&proved), client, &startup.parameters).await?;
         if let Some(key) = proxy {
-            connection.proxied = Some(Proxied::starting_at(0));
+            connection.proxied = Some(Proxied::new(key, 0));
             session = session.behind_proxy(&proved, |it| self.tickets.seal(key, it));
         }
         encode::authentication(&mut connection.output, Authentication::Ok, &[]);
-        Ok(session)
+        Ok(Caller::Client(session))
     }
 
     /// An unknown user goes through the same steps as a wrong password, and gets the same error.

@@ -1,11 +1,8 @@
-//! What a proxy comes to a node for, besides its clients' log-ins: to resume a session, and to follow
-//! the cluster's views.
+//! The tickets by which a proxy resumes a session, or takes a log-in to another node.
 
 use std::sync::Arc;
 
-use baton_continuity::{
-    BEAT, Blob, Challenge, FromNode, FromProxy, KIND, MAX_MESSAGE_BYTES, Node, PublicKey, View,
-};
+use baton_continuity::{Blob, Challenge, FromNode, FromProxy, KIND, MAX_MESSAGE_BYTES, PublicKey};
 use baton_sql::{Client, Engine, Identity, Reply, Resumption, Session};
 use baton_values::{SqlState, sql_error};
 use baton_wire::Secret;
@@ -87,7 +84,7 @@ impl Tickets {
             return Err(violation("expected the state of a session to resume").into());
         };
         pass.take_seat()?;
-        connection.proxied = Some(Proxied::starting_at(resume.answered));
+        connection.proxied = Some(Proxied::new(key, resume.answered));
         let kept = Resumption::new(resume)?;
         let is_in_doubt = kept.is_in_doubt();
         match engine.resume(identity, kept, |it| self.seal(key, it)).await {
@@ -105,54 +102,6 @@ impl Tickets {
             }
             resumed => Ok(resumed?),
         }
-    }
-}
-
-/// Sends views until the connection fails, or its time is up.
-pub async fn push_views(
-    engine: &Engine,
-    connection: &mut Connection,
-) -> Result<Session, NoSession> {
-    let mut told: Option<View> = None;
-    loop {
-        let life = engine.life();
-        let now = match &life {
-            Some(life) => {
-                let view = life.view();
-                let nodes = view.members.iter().map(|member| Node {
-                    life: member.life,
-                    id: member.node,
-                    sql: reachable(&member.sql, &member.peer),
-                });
-                Some(View {
-                    database: life.database(),
-                    number: view.number,
-                    last_life: view.last_life,
-                    nodes: nodes.collect(),
-                    serving: engine.is_serving().then(|| life.id()),
-                    silence: life.silence(),
-                })
-            }
-            None => told.clone().map(|last| View { serving: None, ..last }),
-        };
-        let news = now.clone().filter(|_| now != told);
-        send(connection, &news.map_or(FromNode::Probe, FromNode::View)).await?;
-        match life.zip(now.as_ref()) {
-            Some((life, now)) => {
-                let next = life.wait_for_view(|view| view.number != now.number);
-                let _or_a_beat = baton_host::timeout(BEAT, next).await;
-            }
-            None => baton_host::sleep(BEAT).await,
-        }
-        told = now;
-    }
-}
-
-/// A node that listens on all its addresses is sure to be found at the one that its peers use.
-fn reachable(sql: &str, peer: &str) -> String {
-    match (sql.parse::<std::net::SocketAddr>(), peer.rsplit_once(':')) {
-        (Ok(any), Some((host, _))) if any.ip().is_unspecified() => format!("{host}:{}", any.port()),
-        _ => sql.to_owned(),
     }
 }
 

@@ -139,6 +139,10 @@ impl Proxy for Shared<'_> {
         self.0.borrow_mut().output.extend_from_slice(replies);
     }
 
+    fn unkept(&self) -> u64 {
+        self.0.borrow().proxied.as_ref().map_or(0, |it| it.unkept)
+    }
+
     fn is_recalled(&self) -> bool {
         self.0.borrow().proxied.as_ref().is_some_and(|it| it.is_recalled)
     }

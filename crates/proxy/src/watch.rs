@@ -66,7 +66,7 @@ async fn listen(
     has_answered: &mut bool,
 ) -> io::Result<std::convert::Infallible> {
     let mut link = timeout(SILENCE, Link::dial(address, &shared.trust)).await??;
-    link.greet(&Hello::Watch, &[]).await?;
+    link.greet(&Hello::Watch(shared.key.public()), &[]).await?;
     let (mut view, mut witness, mut _tending) = (None, None::<Witness>, None);
     loop {
         let next = link.expect(|message| match message {

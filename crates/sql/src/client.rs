@@ -214,6 +214,9 @@ pub trait Proxy {
     /// Buffers what [`Proxy::copy_replies`] gave on another connection.
     fn replay(&mut self, replies: &[u8]);
 
+    /// The next node may get gaps for the requests before this position.
+    fn unkept(&self) -> u64;
+
     /// Whether the proxy has asked for the session back.
     fn is_recalled(&self) -> bool;
 

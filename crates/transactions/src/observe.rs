@@ -140,7 +140,27 @@ impl ConnectionHandle {
     }
 }
 
+impl crate::database::NodeState {
+    /// The parties of one life that this node's sessions are waiting for. A line's head stands for the rest.
+    pub fn awaited_at(&self, life: baton_model::LifeId) -> Vec<Party> {
+        let waits = self.sessions.all().into_iter().filter_map(|it| Some((*it.waiting.lock())?.on));
+        waits.filter(|party| party.life() == life && !matches!(party, Party::Line(..))).collect()
+    }
+}
+
 impl crate::Database {
+    /// Each [`ConnectionHandle::connection`] of this node that one on any node is waiting for.
+    pub async fn blockers(&self) -> Result<Vec<u64>> {
+        let (node, view) = (&self.0, self.0.life.view());
+        let asking = view.lives().map(|life| node.ask(life, Question::Awaited(node.id)));
+        let answers = futures::future::try_join_all(asking).await?.into_iter();
+        let parties = answers.flat_map(|answer| match answer {
+            Some(Answer::Awaited(parties)) => parties,
+            _ => Vec::new(),
+        });
+        Ok(parties.filter_map(|party| Some(node.session_behind(party)?.0)).collect())
+    }
+
     /// How many of this node's transactions have now waited this long for a lock.
     pub fn waiting_for(&self, time: Duration) -> usize {
         let waits =

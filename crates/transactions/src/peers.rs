@@ -34,6 +34,8 @@ pub enum Question {
     /// What is this party waiting for?
     WaitsFor(Party),
     Behind(Party),
+    /// Which parties of this life are your sessions waiting for?
+    Awaited(LifeId),
     /// Who holds back this waiter in this line of yours?
     Ahead(Xid, PlaceId),
     /// How long ago did a waiter in this line last get the lock, and how many are left?
@@ -59,6 +61,7 @@ pub enum Answer {
     Status(Reports),
     WaitsFor(Option<Edge>),
     Behind(Option<SessionId>),
+    Awaited(Vec<Party>),
     Ahead(Option<Party>),
     Line((Duration, usize)),
     Users(Vec<User>),
@@ -169,6 +172,7 @@ impl NodeState {
         Ok(match question {
             Question::Status(xids, inquiry) => Answer::Status(self.reports(&xids, inquiry).await?),
             Question::Behind(party) => Answer::Behind(self.session_behind(party)),
+            Question::Awaited(life) => Answer::Awaited(self.awaited_at(life)),
             Question::Ahead(line, place) => Answer::Ahead(self.ahead_in_line(line, place)),
             Question::Line(line) => Answer::Line(self.progress_of_line(line)),
             Question::WaitsFor(party) => Answer::WaitsFor(self.edge_from(party)),

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::task::{Context, Poll, ready};
 
-use baton_continuity::{FromNode, FromProxy, Gap, KIND, WINDOW_BYTES};
+use baton_continuity::{FromNode, FromProxy, Gap, KIND, PublicKey, WINDOW_BYTES};
 use baton_sql::{Client, Disconnected, Reply, Request};
 use baton_values::{Result, sql_error};
 
@@ -16,6 +16,7 @@ use crate::decode::{self, HEADER, violation};
 const MAX_OWN_MESSAGE: usize = 32;
 
 pub struct Proxied {
+    pub key: PublicKey,
     /// The position behind each request that the session has yet to take, and before them all.
     ends: VecDeque<u64>,
     /// The last position that the proxy was told had been read.
@@ -23,18 +24,22 @@ pub struct Proxied {
     echoed: Option<u64>,
     /// How much of the input has been searched for an echo.
     searched: usize,
+    /// The proxy may not have the requests before this position.
+    pub unkept: u64,
     pub is_recalled: bool,
     is_handed_over: bool,
 }
 
 impl Proxied {
-    pub fn starting_at(position: u64) -> Box<Self> {
+    pub fn new(key: PublicKey, position: u64) -> Box<Self> {
         let (ends, reported) = ([position].into(), position);
         Box::new(Self {
+            key,
             ends,
             reported,
             echoed: None,
             searched: 0,
+            unkept: 0,
             is_recalled: false,
             is_handed_over: false,
         })
@@ -78,6 +83,7 @@ impl Proxied {
                 });
                 self.ends.push_back(self.decoded().saturating_add(bytes));
             }
+            Some(FromProxy::Unkept(end)) => self.unkept = end,
             _ => return Err(violation("invalid message from a proxy")),
         }
         Ok(())

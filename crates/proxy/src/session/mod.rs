@@ -212,7 +212,7 @@ impl Session {
             self.waiting_since = now;
         }
         if !note.is_busy && (has_advanced || self.is_busy) {
-            (self.is_cancelled, self.losses) = (false, 0);
+            (self.is_cancelled, self.losses, self.requests.is_last_try) = (false, 0, false);
         }
         (self.node, self.is_busy, self.mobility) =
             (Attachment::Seated, note.is_busy, note.mobility);
@@ -337,7 +337,11 @@ impl Session {
         };
         encode(&FromProxy::Claim(claim), output.tail());
         encode(&FromProxy::Resume(resume), output.tail());
-        unanswered.repeat(output.tail());
+        self.requests.is_last_try = self.losses + 1 >= MOST_LOSSES;
+        if self.requests.is_last_try {
+            self.requests.warn_of_gaps();
+        }
+        self.requests.unanswered.repeat(self.requests.output.tail());
         self.node = Attachment::Asked;
         self.advance();
     }

@@ -32,6 +32,8 @@ pub struct Requests {
     pub echoed: Option<u64>,
     /// Its echoes ask the node to give the session back.
     pub recalls: bool,
+    /// No request runs again if this node is lost too.
+    pub is_last_try: bool,
     /// An ID that is yet to be echoed, and whether the node may be waiting for that.
     owed: Option<(u64, bool)>,
 }
@@ -55,6 +57,7 @@ impl Requests {
             complaint: None,
             echoed: None,
             recalls: false,
+            is_last_try: false,
             owed: None,
         }
     }
@@ -113,6 +116,15 @@ impl Requests {
             self.echo();
             let is_kept = self.unanswered.add(kind, size, &self.input[HEADER..needed]);
             self.rest = (size, if is_kept { Fate::Kept } else { Fate::Forwarded });
+            if kind != b'd' && (!is_kept || self.is_last_try) {
+                self.warn_of_gaps();
+            }
+        }
+    }
+
+    pub fn warn_of_gaps(&mut self) {
+        if !planted!("proxy-hides-what-it-does-not-keep") {
+            encode(&FromProxy::Unkept(self.unanswered.end), self.output.tail());
         }
     }
 

@@ -26,6 +26,7 @@ struct World {
     ends: Vec<usize>,
     sent: usize,
     node: Node,
+    lost: Node,
     promises: u64,
     seen_echo: Option<u64>,
     client_has: Vec<u8>,
@@ -37,6 +38,9 @@ struct Node {
     output: Vec<u8>,
     read: usize,
     answered: usize,
+    unkept: usize,
+    /// Where the requests begin that it may take to be kept.
+    kept: Vec<usize>,
 }
 
 fn message(kind: u8, body: &[u8]) -> Vec<u8> {
@@ -82,7 +86,7 @@ impl World {
             Step::NodeIsLost => {
                 self.session.lose_node().unwrap();
                 self.session.resume(b"proof", NOW);
-                self.node = Node::default();
+                self.lost = std::mem::take(&mut self.node);
                 self.take(&Step::NodeReads(100));
             }
         }
@@ -92,17 +96,21 @@ impl World {
         let at = self.node.read;
         if message[0] != KIND {
             self.node.read += message.len();
+            self.node.kept.extend((message[0] != b'd' && at >= self.node.unkept).then_some(at));
             return assert!(self.requests[at..].starts_with(message));
         }
         match baton_continuity::decode(&message[HEADER..]).unwrap() {
             FromProxy::Echo(id) | FromProxy::Recall(id) => self.seen_echo = Some(id),
             FromProxy::Claim(_) => {}
+            FromProxy::Unkept(end) => self.node.unkept = end as usize,
             FromProxy::Resume(Resume { answered, echoed, .. }) => {
                 assert!(echoed >= self.seen_echo);
                 (self.node.read, self.node.answered) = (answered as usize, answered as usize);
             }
             FromProxy::Gap(Gap { kind, bytes, .. }) => {
                 self.node.read += bytes as usize;
+                let is_gone = |start| (at..self.node.read).contains(start);
+                assert!(!self.lost.kept.iter().any(is_gone), "the last node was not warned");
                 assert!(
                     self.requests[at] == kind
                         && kind != b'S'
@@ -170,6 +178,7 @@ proptest! {
             requests: requests.concat(),
             sent: 0,
             node: Node::default(),
+            lost: Node::default(),
             promises: 0,
             seen_echo: None,
             client_has: Vec::new(),

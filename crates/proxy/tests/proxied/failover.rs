@@ -137,6 +137,49 @@ fn a_proxy_that_was_frozen_or_cut_off_aborts_no_transaction() {
     });
 }
 
+/// The second power cut comes just before a node would end the watch of a proxy with no sessions.
+#[test]
+fn a_proxy_that_loses_power_keeps_nobody_waiting_for_long() {
+    for uptime in [0, 56_500] {
+        tell_against(&["proxy-vanishes-unnoticed"], async move |stage| {
+            let mut rival = stage.direct().await;
+            rival.say("INSERT INTO paid VALUES (1); CREATE TABLE other ()").await;
+            let locks = ["UPDATE paid SET invoice = 2", "LOCK other", "SELECT pg_advisory_lock(1)"];
+            let mut clients = Vec::new();
+            // Each lock has a holder, and a queue behind it on all nodes.
+            for lock in locks.iter().flat_map(|lock| [lock; 4]) {
+                let mut client = stage.client().await;
+                client.send(&query(&format!("BEGIN; {lock}"))).await;
+                clients.push(client);
+            }
+            millis(100 + uptime).await;
+            stage.proxy.machine.cut_power();
+            let all = format!("BEGIN; {}; ROLLBACK", locks.join("; "));
+            assert_eq!(within(4000, rival.say(&all)).await, "C C C T D() C C Z(I)");
+            assert_eq!(stage.invoices().await, "1");
+        });
+    }
+}
+
+#[test]
+fn a_proxy_that_is_frozen_or_has_come_back_keeps_the_locks_that_others_wait_for() {
+    tell(async |stage| {
+        let (mut client, proxy) = (stage.client().await, stage.proxy.machine);
+        client.say(&format!("BEGIN; LOCK paid; {PAY}")).await;
+        stage.nodes.iter().for_each(|node| proxy.link_to(node.machine).cut_both_ways());
+        millis(5000).await;
+        baton_simhost::heal_network();
+        millis(3000).await;
+        let commit = async {
+            proxy.pause();
+            millis(70_000).await;
+            proxy.resume();
+            client.say("COMMIT").await
+        };
+        assert_eq!(futures::join!(commit, stage.invoices()), ("C Z(I)".into(), "1".into()));
+    });
+}
+
 #[test]
 fn a_long_pipeline_of_payments_is_stored_once_through_two_deaths() {
     tell(async |stage| {

@@ -60,11 +60,9 @@ fn an_errand_whose_origin_is_lost_is_answered_from_its_homes_receipt() {
     });
 }
 
-/// See `journal/bugs/unkept-errand-is-reset.md`.
 #[test]
-#[should_panic = "it has committed, and got no reply"]
 fn an_errand_that_could_not_be_kept_gets_its_reply() {
-    tell(async |stage| {
+    tell_against(&["proxy-hides-what-it-does-not-keep"], async |stage| {
         let (mut client, before) = sender_of_errands(stage).await;
         let pad = "x".repeat(17_000);
         let mut hogs = join_all((0..MEMORY / 16_000).map(|_| stage.client())).await;

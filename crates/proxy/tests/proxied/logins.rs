@@ -59,7 +59,8 @@ fn a_log_in_waits_for_a_node_and_is_then_told_to_try_elsewhere() {
 #[test]
 fn a_client_cannot_speak_as_a_proxy_through_one() {
     tell(async |stage| {
-        let (mut client, hello) = (stage.call().await, baton_continuity::Hello::Watch);
+        let hello = baton_continuity::Hello::Watch(baton_continuity::PublicKey([0; 32]));
+        let mut client = stage.call().await;
         let parameters = format!("user\0baton\0{}\0{hello}\0\0", baton_continuity::OPTION);
         client.send(&opening(3 << 16, parameters.as_bytes())).await;
         assert_eq!(client.receive().await.unwrap().0, b'v');

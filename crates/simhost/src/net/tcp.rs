@@ -9,6 +9,7 @@ use std::io::{self, ErrorKind};
 use std::net::{Shutdown, SocketAddr};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use baton_host::Instant;
 use baton_host::platform::{Listener, Stream};
@@ -63,6 +64,8 @@ pub struct End {
     read_ended: bool,
     write_ended: bool,
     resets_on_close: bool,
+    /// A write fails if an earlier one has been kept from arriving for this long.
+    user_timeout: Option<Duration>,
     reader: Option<Waker>,
     writer: Option<Waker>,
 }
@@ -81,6 +84,7 @@ impl End {
             read_ended: false,
             write_ended: false,
             resets_on_close: false,
+            user_timeout: None,
             reader: None,
             writer: None,
         }
@@ -230,6 +234,11 @@ impl World {
         if end.state != State::Open || end.write_ended {
             return Err(ErrorKind::BrokenPipe.into());
         }
+        let (limit, oldest) = (end.user_timeout, self.end(id.other()).incoming.front().copied());
+        if limit.zip(oldest).is_some_and(|(limit, (due, _))| due + limit < self.now) {
+            self.end(id).reset();
+            return Err(ErrorKind::TimedOut.into());
+        }
         let waiting = self.end(id.other()).bytes.len();
         Ok(self.config.socket_buffer.saturating_sub(waiting))
     }
@@ -324,6 +333,10 @@ impl Stream for Socket {
             world.end(self.0).writer = Some(cx.waker().clone());
             Poll::Pending
         })
+    }
+
+    fn set_keepalive(&self, keepalive: baton_host::Keepalive) {
+        world::if_running(|world| world.end(self.0).user_timeout = keepalive.user_timeout);
     }
 
     fn reset_on_close(&self, resets: bool) {

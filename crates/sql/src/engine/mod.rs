@@ -237,6 +237,12 @@ impl Engine {
         }
     }
 
+    /// The [numbers](Session::number) of this node's sessions whose locks somebody is waiting for.
+    pub async fn blockers(&self) -> Vec<u64> {
+        let Some(service) = self.service() else { return Vec::new() };
+        service.database.blockers().await.unwrap_or_default()
+    }
+
     pub(crate) fn worker(&self) -> &Worker {
         &self.workers[baton_host::worker()]
     }

@@ -174,7 +174,7 @@ impl Conversation<'_> {
 
     fn may_send_errand(&mut self) -> bool {
         self.runner.block.is_idle()
-            && (self.link.notes.is_none() || self.link.is_at_note())
+            && (self.link.notes.is_none() || self.link.is_at_note() && self.link.is_rest_kept())
             && self.link.replies.withheld.is_confirmed()
             && self.runner.env.connection.may_send_errands()
 // On another node, the name of a temporary table could find a permanent one.

@@ -78,6 +78,11 @@ impl Session {
         self.env.local.handle.key
     }
 
+    /// The number under which it holds locks.
+    pub fn number(&self) -> u64 {
+        self.env.connection.handle().connection()
+    }
+
     /// Converses until the client leaves or must be sent away. The caller then closes the
     /// connection.
     pub async fn serve(self, client: &mut dyn Client) {

@@ -164,6 +164,11 @@ impl Link<'_> {
         self.taken() == self.notes().answered
     }
 
+    /// Whether the proxy will give the next node all the requests that have yet to be taken.
+    pub(in crate::session) fn is_rest_kept(&mut self) -> bool {
+        self.taken() >= self.proxy().unkept()
+    }
+
     /// Whether the next request may have run on a lost node.
     pub(in crate::session) fn is_rerun_next(&mut self) -> bool {
         self.notes.is_some() && self.taken() < self.notes().carried.tried

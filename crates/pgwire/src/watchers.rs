@@ -1,0 +1,156 @@
+//! Keeps proxies told of the cluster's views, and so finds out when a proxy's machine is gone.
+//!
+//! A machine that loses power closes nothing, and each session's own keepalive takes half a minute. But a
+//! proxy's watch gets a beat every 100 ms, which its kernel acknowledges however busy or frozen the proxy is.
+//! If that stops, its sessions end as soon as one of them keeps somebody waiting. Until then they do no
+//! harm, and the proxy may only be cut off for a while. A mistake costs `40001`, since it resumes them.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use baton_continuity::{BEAT, FromNode, Node, PublicKey, View};
+use baton_host::{Keepalive, TcpStream, planted, rare};
+use baton_sql::Engine;
+use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
+
+use crate::Stream;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// TCP sends a lost beat three more times before this gives up.
+const PATIENCE: Keepalive = Keepalive {
+    idle: SECOND,
+    interval: SECOND,
+    count: 1,
+    user_timeout: Some(Duration::from_secs(2)),
+};
+/// What a write fails with after that. A reset, by contrast, comes from a living machine.
+const SILENCE: [ErrorKind; 3] =
+    [ErrorKind::TimedOut, ErrorKind::HostUnreachable, ErrorKind::NetworkUnreachable];
+
+pub struct Watchers {
+    proxies: Mutex<BTreeMap<PublicKey, Proxy>>,
+    /// Anybody may watch, so a watch with no sessions ends after this.
+    limit: Duration,
+}
+
+#[derive(Default)]
+struct Proxy {
+    watches: usize,
+    /// By the numbers under which they hold locks.
+    sessions: BTreeMap<u64, TcpStream>,
+}
+
+impl Watchers {
+    pub fn new(limit: Duration) -> Self {
+        Self { proxies: Mutex::default(), limit }
+    }
+
+    fn with<T>(&self, key: PublicKey, visit: impl FnOnce(&mut Proxy) -> T) -> T {
+        let mut all = self.proxies.lock();
+        let proxy = all.entry(key).or_default();
+        let output = visit(proxy);
+        if proxy.watches == 0 && proxy.sessions.is_empty() {
+            all.remove(&key);
+        }
+        output
+    }
+
+    /// Counts a session among its proxy's, until the result is dropped.
+    pub fn enlist(&self, key: PublicKey, session: u64, socket: TcpStream) -> impl Drop {
+        self.with(key, |proxy| proxy.sessions.insert(session, socket));
+        scopeguard::guard((), move |()| drop(self.with(key, |it| it.sessions.remove(&session))))
+    }
+
+    pub async fn serve(
+        &self,
+        engine: &Engine,
+        key: PublicKey,
+        socket: &TcpStream,
+        stream: Box<dyn Stream>,
+    ) {
+        socket.set_keepalive(PATIENCE);
+        self.with(key, |proxy| proxy.watches += 1);
+        let (began, has_sessions) = (baton_host::now(), |it: &mut Proxy| !it.sessions.is_empty());
+        let goes_on = || began.elapsed() < self.limit || self.with(key, has_sessions);
+        let end = push_views(engine, stream, goes_on).await;
+        self.with(key, |proxy| proxy.watches -= 1);
+        if end.is_err_and(|it| SILENCE.contains(&it.kind()))
+            && !planted!("proxy-vanishes-unnoticed")
+        {
+            while self.with(key, |proxy| proxy.watches == 0 && has_sessions(proxy)) {
+                let blockers = engine.blockers().await;
+                if self.with(key, |proxy| proxy.end_sessions_if_among(&blockers)) {
+                    rare!("proxy: it is silent, and its locks are wanted");
+                    let proxy = socket.peer_addr().ip();
+                    return tracing::warn!(%proxy, "a proxy is silent, so its sessions are ended");
+                }
+                baton_host::sleep(BEAT).await;
+            }
+        }
+    }
+}
+
+impl Proxy {
+    /// All of them end, or the next in the same queue would take the lock over.
+    fn end_sessions_if_among(&self, blockers: &[u64]) -> bool {
+        let is_due = self.watches == 0 && blockers.iter().any(|it| self.sessions.contains_key(it));
+        if is_due {
+            self.sessions.values().for_each(TcpStream::close);
+        }
+        is_due
+    }
+}
+
+async fn push_views(
+    engine: &Engine,
+    mut stream: Box<dyn Stream>,
+    goes_on: impl Fn() -> bool,
+) -> io::Result<()> {
+    let mut told: Option<View> = None;
+    while goes_on() {
+        let life = engine.life();
+        let now = match &life {
+            Some(life) => {
+                let view = life.view();
+                let nodes = view.members.iter().map(|member| Node {
+                    life: member.life,
+                    id: member.node,
+                    sql: reachable(&member.sql, &member.peer),
+                });
+                Some(View {
+                    database: life.database(),
+                    number: view.number,
+                    last_life: view.last_life,
+                    nodes: nodes.collect(),
+                    serving: engine.is_serving().then(|| life.id()),
+                    silence: life.silence(),
+                })
+            }
+            None => told.clone().map(|last| View { serving: None, ..last }),
+        };
+        let news = now.clone().filter(|_| now != told);
+        let mut message = Vec::new();
+        baton_continuity::encode(&news.map_or(FromNode::Probe, FromNode::View), &mut message);
+        stream.write_all(&message).await?;
+        stream.flush().await?;
+        match life.zip(now.as_ref()) {
+            Some((life, now)) => {
+                let next = life.wait_for_view(|view| view.number != now.number);
+                let _or_a_beat = baton_host::timeout(BEAT, next).await;
+            }
+            None => baton_host::sleep(BEAT).await,
+        }
+        told = now;
+    }
+    Ok(())
+}
+
+/// A node that listens on all its addresses is sure to be found at the one that its peers use.
+fn reachable(sql: &str, peer: &str) -> String {
+    match (sql.parse::<std::net::SocketAddr>(), peer.rsplit_once(':')) {
+        (Ok(any), Some((host, _))) if any.ip().is_unspecified() => format!("{host}:{}", any.port()),
+        _ => sql.to_owned(),
+    }
+}
