@@ -99,6 +99,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Splitting the session](session-split.md)
 - [Resuming a session on another node](resuming.md)
 - [The proxy](proxy.md)
+- [The locks of a proxy whose machine is gone](vanished-proxies.md)
 - [Connections that have not proved themselves](strangers.md)
 - [Signing TLS handshakes on other threads](tls-handshakes.md)
 - [Encrypting the cluster's own traffic](wire-encryption.md)

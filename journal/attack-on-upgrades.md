@@ -8,7 +8,7 @@ By a tester who wrote none of their code.
 | --- | --- | --- |
 | A unique index of a generated column took a duplicate during an upgrade. | Writers waited only for indexes with expressions. A stale value does not collide with a right one. | Fixed: they wait for the column too. |
 | A wrong plain index refused a write with `23505`. | The row's new entry was the one that the earlier release had left. | Fixed: such an entry stays until the rebuild. |
-| [An errand that was not kept is reset](bugs/unkept-errand-is-reset.md), though it has committed. | Its reply is made from its requests. | Open |
+| [An errand that was not kept is reset](bugs/unkept-errand-is-reset.md), though it has committed. | Its reply is made from its requests. | Fixed |
 | `tests/levels.rs` missed a change inside an alias, such as a listener's `Channels`. | It read only the alias's name. | Fixed |
 | `Continuity` blamed a reset behind a transaction that had only locked rows. | Its commit leaves no row. | The checker was [mended](changed-tests.md). |
 
@@ -27,8 +27,6 @@ So those who lock rows wait too, and the check never gives up on a lock. Both fi
 
 ## Leads
 
-- No release has recorded level 1 yet, so until then `tests/levels.rs` freezes nothing. It can't see slips, additions, shortcuts, the keys of notifications or the catalog's prefixes,
-  which are encoded by hand. A folder made by this release, with all of those in it, would.
-- No test bounds the wait while a proxy itself is replaced.
 - No migration of a real earlier release's large table has been run under load.
-- A node could end a dead proxy's sessions as soon as that proxy's watch falls silent, in place of each socket's keepalive of 30 s.
+
+Three others have been followed: [encodings by hand](levels.md), [a proxy that is replaced](rehearsing-upgrades.md) and [one that vanishes](vanished-proxies.md).

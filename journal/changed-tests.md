@@ -386,3 +386,5 @@ By a model that wrote none of them. It read the lines that tests, the simulator 
 
 `a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint` is no longer expected to fail, and also checks the sum. `it_keeps_its_place_at_the_home_while_the_queue_moves` has 20 holders in place of four, so that it outlasts the old limit of 10 s.
 In `crowds.rs`, a survey may now name the session's own node, which its tests read as staying.
+The story `upgrades.rs` now has two proxies, and replaces them too. A payment is sent again only if its own proxy was told to stop. Its whole wait must stay under 500 ms, and the ledger must have no more rows than were acknowledged.
+`an_errand_that_could_not_be_kept_gets_its_reply` lost its `should_panic`. The helper of `sessions/upgrade.rs` expects two listed tables where a test makes two.

@@ -32,6 +32,10 @@ tells it not to. A forwarded transaction that can't be read is declined. A reply
 **Frozen types.** The types that are sent are private, spread over the crates, and many borrow from their buffer, so tracing them at run time would have needed a hook in each crate. `tests/levels.rs` reads
 their declarations with `syn` instead. Level 1 is recorded when it is released, and until then the test of the real tree only checks that it finds the types.
 
+**Encodings by hand** have no declaration. A folder made by this release would show only that it is still read, and not that an old node can read what a new one writes. Exact bytes in a test show both, but
+only for the formats that somebody thought of, so just cells, additions and shortcuts have them. For all the rest, the release records a digest of some 230 functions and keys. That also fails on a harmless rewrite,
+and misses a function that only pushes single bytes.
+
 [A rehearsal](rehearsing-upgrades.md) tests all this, and [rows are checked in the background](upgrading-beside-clients.md).
 
 **Tests that had passed by luck.** The handshake draws more random bytes, which changes every simulated run. Three tests then failed, and each failed as well without the change once only its seed was varied.

@@ -12,7 +12,7 @@
 The made-up level changes the header of every message between nodes and of every append, since those are the two things that an old process meets at once:
 a peer's message, and a dead node's log. These were weighed on paper.
 
-**Figures.** In the story, the longest of six clients' waits through 30 restarts was 175, 173 and 271 ms on three seeds, in simulated time.
+**Figures.** In the story, the longest of six clients' waits through 30 restarts was 175, 173 and 271 ms on three seeds, in simulated time. With two proxies that are replaced as well, it is 191, 352 and 335 ms.
 On real processes, `tests/cli/rolling` ran three times on an idle 32-core AMD EPYC machine, in the tests' build. The longest wait of about 20,000 payments was 27, 23 and 22 ms
 for the levels, and 18, 22 and 16 ms of about 15,000 for the secret.
 

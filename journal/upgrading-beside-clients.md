@@ -14,8 +14,11 @@ The limit is a start that reads only definitions, whatever the size of the data.
 These were weighed on paper. Writers keep an index up by today's rules, so one snapshot at which it agrees with its table is proof for all later ones.
 
 - **Who checks.** Every node tries each table's lock without waiting, so they share the tables, and a death needs no handover.
-- **How a writer waits.** It polls before it takes its lock. Waiting on the check's lock would leave a gap between a node's death and the next try. Since the deadlock
-  detector can't see that wait, a rebuild takes a lock that lets readers stay, and no node starts a later step while a unique index is left.
+- **How a writer waits.** It polls the list, since the check's lock alone would leave a gap between a node's death and the next try. At first it did nothing else, and a writer that had locked a
+  parent row waited for good. It now also waits for the checker's transaction, or for any checker's if no node has begun on its table. It takes no lock, which would make the next try's `NOWAIT` fail.
+  The checker is spared in a deadlock: as the victim it would meet the same lock again, and in the end set a sound index aside.
+- **If a generated column stays stale,** a unique index that reads it takes no new key. At first it went on comparing the stored values, and so took a duplicate. Setting it aside would not do,
+  since it may be the table's own tree, and the owner's repair needs new entries. So an update may change a stored key if it changes nothing that the key is computed from.
 - **What it costs.** One load of a counter for each lock that a plan takes, and one comparison for each new index entry.
 
 **Left.** Writers of a large table with such a unique index still wait for one read of it. A query that needs a hidden index reads the whole table meanwhile.
