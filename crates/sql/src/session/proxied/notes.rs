@@ -82,13 +82,15 @@ pub(crate) struct Sequel {
 }
 
 /// The replies and the note that would follow a commit. A [`heading`] comes before it.
+///
+/// It is written over the last one, and their common end is not logged. So what seldom changes comes last.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Receipt<'a> {
+    pub answered: u64,
+    pub changes: Vec<Change>,
+    pub standing: Standing,
     #[serde(borrow)]
     pub replies: Blob<'a>,
-    pub standing: Standing,
-    pub changes: Vec<Change>,
-    pub answered: u64,
 }
 
 /// Says whose a receipt is, and which note it follows. That of an errand has a digest of the `shapes`
