@@ -8,7 +8,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use baton_continuity::Mobility;
-use baton_host::{Instant, Sleep, TcpStream, now, planted, rare, sleep, timeout, timeout_at};
+use baton_host::{
+    AwaitedMessage, Instant, Sleep, TcpStream, now, planted, rare, sleep, timeout, timeout_at,
+};
 use baton_model::LifeId;
 use baton_pgwire::{Arrival, Connection, NoSession, Pass};
 use futures::FutureExt;
@@ -43,6 +45,7 @@ struct Relay<'s> {
     client: Pipe,
     socket: TcpStream,
     listing: Listing<'s>,
+    reply: Option<AwaitedMessage>,
     probe: Option<Sleep>,
     grace: Option<Fuse<Sleep>>,
     /// Since when the client has been waiting for some node to take its session.
@@ -89,6 +92,7 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         client,
         socket,
         listing,
+        reply: None,
         probe: None,
         grace: None,
         held_since: None,
@@ -166,6 +170,7 @@ impl Relay<'_> {
                 node.finish(cx);
             }
             if !(has_heard || has_replied || has_asked || sent > 0) {
+                self.reply = self.session.is_owed_replies().then(AwaitedMessage::default);
                 return Poll::Pending;
             }
         }

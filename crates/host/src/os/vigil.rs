@@ -6,9 +6,13 @@
 //!
 //! Between looks it offers its core to other threads. One that takes the offer may keep the core for
 //! milliseconds, whereas a sleeper would be woken ahead of it. So on a crowded machine it sleeps.
+//!
+//! A proxy's loops never look in vain. But one that awaits hundreds of messages *naps* between its looks,
+//! and so takes them in batches. Their senders then needn't wake it either (journal/proxy.md).
 
 use std::cell::Cell;
 use std::future::poll_fn;
+use std::marker::PhantomData;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Context;
@@ -33,7 +37,40 @@ const LONG_PASS: Duration = Duration::from_micros(500);
 /// Hundreds of sessions take turns, so a task's state has left the processor's cache by its next.
 const PREFETCHED_STATE: usize = 6 << 10;
 
-thread_local!(static WORK_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) });
+/// A nap lasts this long for each message that the loop awaits. Serving one takes it some 30 times as
+/// long, so naps add only a few hundredths to the mean wait.
+const NAP_PER_MESSAGE: Duration = Duration::from_micros(1);
+const SHORTEST_NAP: Duration = Duration::from_micros(100);
+const LONGEST_NAP: Duration = Duration::from_millis(1);
+/// If a nap gathers fewer turns than this, the awaited messages are far off, and the loop takes no
+/// other for some times as long.
+const TURNS_WORTH_A_NAP: u32 = 3;
+const AWAKE_FOR: u32 = 10;
+/// The most that Tokio runs.
+const TURNS_A_PASS: u32 = 61;
+
+thread_local! {
+    static WORK_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
+    /// Since the last nap.
+    static TURNS: Cell<u32> = const { Cell::new(0) };
+    static AWAITED: Cell<u32> = const { Cell::new(0) };
+}
+
+/// While it lasts, its loop knows that one more message is on its way.
+pub struct AwaitedMessage(PhantomData<*const ()>);
+
+impl Default for AwaitedMessage {
+    fn default() -> Self {
+        AWAITED.set(AWAITED.get() + 1);
+        Self(PhantomData)
+    }
+}
+
+impl Drop for AwaitedMessage {
+    fn drop(&mut self) {
+        AWAITED.set(AWAITED.get() - 1);
+    }
+}
 
 static SLEEPS_AT_ONCE: AtomicBool = AtomicBool::new(false);
 
@@ -49,6 +86,7 @@ pub async fn noticed(mut task: LocalBoxFuture<'static, ()>) {
         crate::prefetch(&*task, PREFETCHED_STATE);
         WORK_BEGAN.set(WORK_BEGAN.get().or_else(|| Some(Instant::now())));
         super::progress::count_turn();
+        TURNS.set(TURNS.get().saturating_add(1));
         task.as_mut().poll(cx)
     })
     .await;
@@ -72,8 +110,9 @@ fn wake_after_a_look(cx: &mut Context<'_>) {
 /// Runs `tasks`, which is the whole of a loop.
 pub async fn keep<T>(tasks: impl Future<Output = T>) -> T {
     let (mut tasks, now) = (pin!(tasks), Instant::now());
-    let (awake_since, times) = Default::default();
-    let mut vigil = Vigil { last_work: now, hope: 0, crowded_until: now, awake_since, times };
+    let (awake_since, last_nap, times) = Default::default();
+    let mut vigil =
+        Vigil { last_work: now, hope: 0, crowded_until: now, awake_since, last_nap, times };
     poll_fn(|cx| {
         let mut ended = tasks.as_mut().poll(cx);
         // They run before the vigil offers the core to other threads.
@@ -95,6 +134,7 @@ struct Vigil {
     crowded_until: Instant,
     /// The end of its last pass, unless it may have slept since.
     awake_since: Option<Instant>,
+    last_nap: Option<Instant>,
     times: WorkerTimes,
 }
 
@@ -121,7 +161,22 @@ impl Vigil {
                 self.crowded_until = now + (lost * CROWDED_FOR).min(LONGEST_CROWDED);
             }
         }
-        goes_on
+        goes_on || work_began.is_some() && self.take_nap(now)
+    }
+
+    /// Says whether it did.
+    fn take_nap(&mut self, now: Instant) -> bool {
+        let nap = LONGEST_NAP.min(NAP_PER_MESSAGE * AWAITED.get());
+        let was_in_vain = |last| TURNS.get() < TURNS_WORTH_A_NAP && now - last < nap * AWAKE_FOR;
+        if nap < SHORTEST_NAP || self.last_nap.is_some_and(was_in_vain) {
+            return false;
+        }
+        // A loop that has fallen behind has more waiting, and only looks.
+        if TURNS.replace(0) < TURNS_A_PASS {
+            std::thread::sleep(nap);
+        }
+        self.last_nap = Some(now);
+        true
     }
 
     /// A pass that finds work is work from its start, since it had to look at the sockets anyway.
