@@ -69,4 +69,52 @@ Those runs flattered it, since a new database gets faster as it warms up. Later 
 | `apart`: the nodes have 16 cores to themselves | 13, 17 and 18% | 9, 13 and 11% |
 
 The guess that the proxy merely takes the nodes' cores was wrong. What is left is the nodes' own work for a proxied session, which [a profile](resuming.md#cost) with 256 clients put at 4%,
-or the crowding of clients, proxy and storage on the other 16 cores. No profile with 9,000 has been taken, and the goal is still missed.
+or the crowding of clients, proxy and storage on the other 16 cores.
+
+### The cause was waking
+
+A profile of the nodes with 9,000 connections showed no function that had grown by even half a percent, but the kernel's switch of tasks. That and waking were also a quarter of the proxy's own profile.
+Its eight loops slept after every message, so each reply made its node wake a sleeping core, which is dear on a virtual machine.
+
+The same machine then ran five ways in three rounds, with the nodes apart, a rotating order and two spells of 6 s for each. The books were correct every time.
+HAProxy without TLS is the floor for any relay. The last row is unsafe, and only bounds what a design without receipts could gain.
+
+| | Uniform keys, thousands a second | Cost | Zipf 0.9 | Cost | The proxy's µs a payment |
+| --- | --- | --- | --- | --- | --- |
+| Direct | 37.5; 43.9; 38.3 | | 31.2; 36.2; 29.2 | | |
+| HAProxy | 36.8; 37.7; 38.1 | 2; 14; 0% | | | 55 to 61 |
+| Sleeping after each message | 32.6; 35.0; 33.7 | 13; 20; 12% | 28.8; 32.0; 27.5 | 8; 12; 6% | 61 to 70 |
+| **Napping** | 37.9; 37.7; 35.6 | -1; 14; 7% | 27.4; 33.5; 28.1 | 12; 8; 4% | 44 to 53 |
+| Napping, and no receipts | 37.0; 40.9; 37.8 | 1; 7; 1% | | | 45 to 48 |
+
+A loop that awaits over 100 replies now *naps* for 1 µs for each, and then takes all that has come. On average the proxy so costs 7% with uniform keys, where it cost 15 and HAProxy costs 6.
+With hot keys it costs 8%, and the gain is within the noise. One round of three still passes a tenth in each, as does HAProxy's.
+While ending TLS it takes 61, 56 and 56 µs a payment, against HAProxy's 82, 78 and 79.
+
+A nap would lengthen the holds of a transaction that is sent statement by statement, so a loop that has carried one in the last 100 ms takes none. That guard came after these runs, whose pipelines don't reach it.
+
+All those rows have one smaller change, whose effect on the rate was not timed. A receipt's first and last fields both changed with each payment, so all of it was logged: 225 bytes more than through HAProxy,
+in one run of 200 connections. With the changing fields side by side, it is about 70.
+
+## On separate machines
+
+`tests/clients/proxy_waits.py` ran at `dbbcbfab` on five virtual machines with round trips of 2 ms, whose tunnels take their own cores: three nodes and storage with four cores each, and the clients and the proxy with eight.
+These are the longest waits of the lost node's witnesses, less those of the others, in ms. The goal is 100. No payment failed, and each was stored once.
+
+| Load | Six kills | Three freezes | Three cuts |
+| --- | --- | --- | --- |
+| The five pools and 30 witnesses, about 950 payments a second | -18; 75; 13; -116; -129; 36 | 40; 31; 79 | 37; 11; 68 |
+| The same, and 600 connections at 2,000 a second | **201**; 41; 91; 34; -79; 88 | **218**; **132**; **203** | **248**; 93; **323** |
+
+In the first row, the slowest pool was at most 97 ms behind the survivors' witnesses, but for lib/pq's 122 ms in one cut. In the second, a calm payment took 30 ms and its p99 over 100. A lost node's session has its ID
+settled only after the recovery, and then runs its whole payment again, so it is several such turns behind a survivor's. That was not profiled.
+
+On one quiet 32-core machine, at about 3,300 payments a second, the longest waits of any of the five pools or the witnesses were:
+
+| Fault | ms |
+| --- | --- |
+| `kill -9` | 35; 26; 32 |
+| Freeze | 257; 282; 263 |
+| Cut | 277; 247; 262 |
+| Rolling restart | 26; 26; 29 |
+| `kill -9` of storage and all nodes | 395; 382; 378 |

@@ -23,7 +23,7 @@ pub use net::{
     Keepalive, TcpListener, TcpStream, UdpSocket, bind_udp, connect, connect_any, listen,
     listen_any, resolve,
 };
-pub use os::{AwaitedMessage, cores, run, sleep_when_idle};
+pub use os::{AwaitedMessage, cores, hurry, run, sleep_when_idle};
 pub use prefetch::prefetch;
 pub use random::{fill_random, random_u64};
 pub use task::{

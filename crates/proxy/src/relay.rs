@@ -171,6 +171,9 @@ impl Relay<'_> {
             }
             if !(has_heard || has_replied || has_asked || sent > 0) {
                 self.reply = self.session.is_owed_replies().then(AwaitedMessage::default);
+                if self.session.may_have_locks() {
+                    baton_host::hurry();
+                }
                 return Poll::Pending;
             }
         }

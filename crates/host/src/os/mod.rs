@@ -23,7 +23,7 @@ use crate::platform::{Datagrams, Job, Listener, Platform, Stream};
 use crate::{Instant, Sleep};
 
 pub use threads::{cores, run};
-pub use vigil::{AwaitedMessage, sleep_when_idle};
+pub use vigil::{AwaitedMessage, hurry, sleep_when_idle};
 
 static STARTED: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
 

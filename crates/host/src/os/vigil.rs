@@ -46,6 +46,7 @@ const LONGEST_NAP: Duration = Duration::from_millis(1);
 /// other for some times as long.
 const TURNS_WORTH_A_NAP: u32 = 3;
 const AWAKE_FOR: u32 = 10;
+const HASTE: Duration = Duration::from_millis(100);
 /// The most that Tokio runs.
 const TURNS_A_PASS: u32 = 61;
 
@@ -54,6 +55,12 @@ thread_local! {
     /// Since the last nap.
     static TURNS: Cell<u32> = const { Cell::new(0) };
     static AWAITED: Cell<u32> = const { Cell::new(0) };
+    static IS_HURRIED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Keeps this loop from napping for a while, since others may be waiting for each message that it carries.
+pub fn hurry() {
+    IS_HURRIED.set(true);
 }
 
 /// While it lasts, its loop knows that one more message is on its way.
@@ -111,8 +118,15 @@ fn wake_after_a_look(cx: &mut Context<'_>) {
 pub async fn keep<T>(tasks: impl Future<Output = T>) -> T {
     let (mut tasks, now) = (pin!(tasks), Instant::now());
     let (awake_since, last_nap, times) = Default::default();
-    let mut vigil =
-        Vigil { last_work: now, hope: 0, crowded_until: now, awake_since, last_nap, times };
+    let mut vigil = Vigil {
+        last_work: now,
+        hope: 0,
+        crowded_until: now,
+        hurried_until: now,
+        awake_since,
+        last_nap,
+        times,
+    };
     poll_fn(|cx| {
         let mut ended = tasks.as_mut().poll(cx);
         // They run before the vigil offers the core to other threads.
@@ -134,6 +148,7 @@ struct Vigil {
     crowded_until: Instant,
     /// The end of its last pass, unless it may have slept since.
     awake_since: Option<Instant>,
+    hurried_until: Instant,
     last_nap: Option<Instant>,
     times: WorkerTimes,
 }
@@ -166,9 +181,13 @@ impl Vigil {
 
     /// Says whether it did.
     fn take_nap(&mut self, now: Instant) -> bool {
+        if IS_HURRIED.take() {
+            self.hurried_until = now + HASTE;
+        }
         let nap = LONGEST_NAP.min(NAP_PER_MESSAGE * AWAITED.get());
         let was_in_vain = |last| TURNS.get() < TURNS_WORTH_A_NAP && now - last < nap * AWAKE_FOR;
-        if nap < SHORTEST_NAP || self.last_nap.is_some_and(was_in_vain) {
+        if nap < SHORTEST_NAP || now < self.hurried_until || self.last_nap.is_some_and(was_in_vain)
+        {
             return false;
         }
         // A loop that has fallen behind has more waiting, and only looks.
