@@ -76,7 +76,8 @@ They were measured only together, in one run each on sixteen machines with 256 c
 
 The later runs were longer and had faster links, so only the ratios compare. A turn at the hottest row took 4.6 ms. Of that, 0.9 went on cold leaves that the node had yet to fetch, and the proxy added 0.5 to each round trip.
 
-A test with turns of 250 ms then showed sessions wandering between nodes, since a second has only four contests to choose by. So those who have waited longer than that now count for their node too.
+With turns of 250 ms, only 14 of 24 sessions had met after four rounds. The first guess was that a second has too few contests to choose by, so longer waiters now count for their node too. That changed nothing there.
+The cause was that sessions on the line's keeper never waited for another node, and so stayed. A turn now says whether its line has waiters elsewhere.
 
 **A larger crowd costs nothing once it has met.** In the simulator, with foreign keys and 2.5 ms round trips, 500 clients on one node made 8,000 to 8,400 a second, and 2,000 made 7,800 to 8,300. Spread over eight nodes, they made 2,500 and 2,200 to 2,500.
 There, the holder of one hot row waits longer for the holder of another. But 2,000 clients that all start at once queue up before any can move. On sixteen machines that first queue took 20 s to drain, at 1,100 to 2,500 a second, and the rate then reached 4,000.

@@ -20,6 +20,7 @@ use crate::leaves::Leaves;
 use crate::locks::advisory::Held;
 use crate::locks::table_cells::TableCells;
 use crate::replies::Debts;
+use crate::rivals::Rivals;
 use crate::sequences::cached::ComingRange;
 use crate::session::{ConnectionHandle, Session, SessionId};
 use crate::{AdvisoryKey, AdvisoryMode, Database, Error, Isolation, Result, Transaction, Xid};
@@ -54,7 +55,7 @@ pub struct State {
     pub reserved: RefCell<Option<Arc<Writer>>>,
     /// The last ID that `next_xid` has returned.
     shown: Cell<Option<Xid>>,
-    pub has_met_rival: Cell<bool>,
+    pub rivals: Cell<Rivals>,
     pub leaves: RefCell<Leaves>,
     pub table_cells: RefCell<TableCells>,
     /// For encoding cells.
@@ -103,7 +104,7 @@ impl Connection {
             advisory: RefCell::default(),
             reserved: RefCell::default(),
             shown: Cell::new(None),
-            has_met_rival: Cell::new(false),
+            rivals: Cell::new(Rivals::None),
             leaves: RefCell::default(),
             table_cells: RefCell::default(),
             buffer: RefCell::default(),
@@ -135,7 +136,7 @@ impl Connection {
     pub fn begin(&self, isolation: Isolation) -> Transaction {
         self.require_new_proof();
         self.open_block();
-        self.0.has_met_rival.set(false);
+        self.0.rivals.set(Rivals::None);
         Transaction::new(self.clone(), isolation)
     }
 

@@ -69,6 +69,7 @@ pub use posts::offer::{Added, Ground, Offer};
 pub use promises::{Promises, Settlement};
 pub use purge::Purge;
 pub use replies::Seen;
+pub use rivals::Rivals;
 pub use row::addition::{Addition, Moment, Refusal, Side};
 pub use row::bulk::LEAVES_AT_ONCE;
 pub use row::fit::HUGE_VALUE;

@@ -5,16 +5,25 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use crate::{Connection, Database};
 
+/// Where a transaction's rivals were.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rivals {
+    None,
+    Somewhere,
+    /// It has stood in a line with another node's.
+    OnSeveralNodes,
+}
+
 impl Connection {
-    pub(crate) fn note_rival(&self) {
-        if !self.0.has_met_rival.replace(true) {
+    pub(crate) fn note_rivals(&self, met: Rivals) {
+        if self.0.rivals.replace(self.rivals().max(met)) == Rivals::None {
             self.node().contests.fetch_add(1, Relaxed);
         }
     }
 
-    /// Whether its last transaction has.
-    pub fn has_met_rival(&self) -> bool {
-        self.0.has_met_rival.get()
+    /// Those of its last transaction.
+    pub fn rivals(&self) -> Rivals {
+        self.0.rivals.get()
     }
 }
 

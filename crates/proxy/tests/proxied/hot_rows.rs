@@ -153,6 +153,6 @@ fn they_meet_even_if_each_turn_takes_longer_to_come_than_a_session_remembers() {
             client.node().await
         };
         let met = join_all(clients.iter_mut().map(pay)).await;
-        assert!((0..3).any(|node| met.iter().filter(|&&it| it == node).count() > 12), "{met:?}");
+        assert_eq!(met, [met[0]; 24]);
     });
 }

@@ -25,7 +25,7 @@ use crate::locks::mode::Mode;
 use crate::locks::tables::{LOOK_FOR_HOLDER, User};
 use crate::peers::{Answer, Question};
 use crate::session::{Session, SessionId};
-use crate::{Connection, Error, Result, Xid};
+use crate::{Connection, Error, Result, Rivals, Xid};
 
 /// When two sessions find one cycle at once, one of them gives the other this long to break it.
 const DEFERENCE: Duration = Duration::from_millis(20);
@@ -223,7 +223,7 @@ impl Connection {
         wait: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         self.node().counters.lock_waits.add_one();
-        self.note_rival();
+        self.note_rivals(Rivals::Somewhere);
         self.within_lock_timeout(since, self.unless_deadlocked(on, wait)).await?
     }
 

@@ -22,7 +22,7 @@ use crate::locks::mode::Modes;
 use crate::row::cell::{Cell, Settled, Step};
 use crate::row::request::Expects;
 use crate::row::requester::Requester;
-use crate::{Result, Wait, Xid};
+use crate::{Result, Rivals, Wait, Xid};
 
 /// A statement that has run on for this long since its first question asks anew.
 const FRESH_FOR: Duration = Duration::from_millis(500);
@@ -79,7 +79,7 @@ impl Requester<'_> {
         if !is_passed {
             *kept = None;
         } else if kept.as_ref().is_none_or(|(_, linger)| linger.id() != leaf.block().id()) {
-            self.connection().note_rival();
+            self.connection().note_rivals(Rivals::Somewhere);
             *kept = Some((self.request.tree, leaf.block().linger_on(FOR_A_QUESTION)));
         }
     }
@@ -132,7 +132,7 @@ impl Requester<'_> {
         let mut skipping = self.transaction.0.skipping.borrow_mut();
         skipping.first_answer.get_or_insert_with(baton_host::now);
         for (xids, answer) in by_life().zip(answers) {
-            self.connection().note_rival();
+            self.connection().note_rivals(Rivals::Somewhere);
             skipping.issued.entry(xids[0].life()).or_insert(answer.issued);
             for (&xid, report) in xids.iter().zip(answer.reports) {
                 match report {

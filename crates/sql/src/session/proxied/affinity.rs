@@ -9,6 +9,7 @@ use std::time::Duration;
 use baton_host::{Instant, planted};
 use baton_model::LifeId;
 use baton_model::waits::Cause::{Admission, Block, Descent, Lock, Processor, Question};
+use baton_transactions::Rivals;
 
 use crate::environment::Environment;
 
@@ -37,8 +38,9 @@ impl Affinity {
     /// Call this at the end of each exchange, before the session's stopwatch is reset.
     pub fn observe(&mut self, env: &Environment, is_between_transactions: bool) {
         let was_stepwise = std::mem::replace(&mut self.is_stepwise, !is_between_transactions);
+        let rivals = env.connection.rivals();
         // The answers then come during its commit, even if no other session here has wanted them lately.
-        if self.is_stepwise && env.connection.has_met_rival() {
+        if self.is_stepwise && rivals != Rivals::None {
             env.service.peers.look_for_crowds();
         }
         if !(was_stepwise && is_between_transactions) {
@@ -46,7 +48,7 @@ impl Affinity {
         }
         let stopwatch = &env.local.stopwatch;
         self.queued += stopwatch.sum(&[Admission, Processor]);
-        if !env.connection.has_met_rival() {
+        if rivals == Rivals::None {
             return;
         }
         let since_last = self.last_contest.replace(baton_host::now()).map(|it| it.elapsed());
@@ -68,7 +70,9 @@ impl Affinity {
         let has_lost_much = self.lost >= WORTH_A_MOVE;
         let suffers = is_habit && has_lost_much;
         let place = (is_habit || has_lost_much).then(|| env.service.peers.meeting_place(suffers));
-        let place = place.flatten().filter(|&place| place == own || !from_afar.is_zero());
+        // The waiters of a line's own keeper take their turns in runs, and so seldom wait for another node.
+        let is_spread = !from_afar.is_zero() || rivals == Rivals::OnSeveralNodes;
+        let place = place.flatten().filter(|&place| place == own || is_spread);
         if place.is_some() || suffers || self.home().is_some() {
             self.settle_on(place.unwrap_or(own));
         }

@@ -70,6 +70,8 @@ pub struct Turn {
     /// The last to have taken the lock. The waiter can wait for it without a look at the leaf.
     pub after: Option<Taker>,
     pub is_followed: bool,
+    /// The line has waiters on several nodes.
+    pub is_spread: bool,
     /// The line has other pipelines, which could use the lock while this waiter fetches its leaves.
     pub may_step_aside: bool,
     /// Holds are short, so a pipeline that finds the row free may have it without joining the line.
@@ -289,6 +291,7 @@ impl Order {
         let fresh = Turn {
             after: self.last_taker,
             is_followed: self.places.len() > 1,
+            is_spread: self.classes.windows(2).any(|pair| pair[0].life != pair[1].life),
             tempo: self.tempo(),
             may_step_aside: is_crowd || pipelines > 1 && self.tempo() != Tempo::Slow,
             may_be_passed: self.is_for_row && (is_crowd || self.tempo() == Tempo::Brisk),

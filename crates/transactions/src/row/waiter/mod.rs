@@ -23,7 +23,7 @@ use crate::row::cell::{Cell, Version};
 use crate::row::request::{Expects, Request};
 use crate::row::requester::Requester;
 use crate::row::write::Next;
-use crate::{Isolation, Wait, Xid};
+use crate::{Isolation, Rivals, Wait, Xid};
 
 const MAX_SPINS: u8 = 8;
 /// How often a pipeline gives up its turn to fetch the leaves that have left during its wait.
@@ -192,6 +192,9 @@ impl<'a> Waiter<'a> {
         if let Some(turn) = self.turn().filter(|turn| turn.is_followed) {
             leaves.leads_queue |= self.since().elapsed() > SLOW;
             leaves.tempo = leaves.tempo.max(turn.tempo);
+            if turn.is_spread {
+                who.connection().note_rivals(Rivals::OnSeveralNodes);
+            }
             far_line.inspect(|&line| hints.note(tree, key, line));
         }
         let goes_round =
