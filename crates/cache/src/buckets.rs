@@ -68,10 +68,7 @@ impl Cache {
     }
 
     pub(crate) fn latch<T>(&self, id: BucketId, act: impl FnOnce(&mut Shard) -> T) -> T {
-        let latch = &self.0.buckets.shards[usize::from(id.0)];
-        // Taking the latch would wait for its line before any other is asked for.
-        baton_host::prefetch(latch, usize::MAX);
-        let mut shard = latch.lock();
+        let mut shard = self.0.buckets.shards[usize::from(id.0)].lock();
         let mut wakers = SmallVec::<[Waker; 4]>::new();
         let mut carry_out_all = |shard: &mut Shard| {
             while let Some(effect) = shard.bucket.next_effect() {

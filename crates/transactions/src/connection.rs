@@ -206,12 +206,6 @@ impl Connection {
         }
     }
 
-    /// Starts to load its state into the processor's cache.
-    pub fn prefetch_state(&self) {
-        baton_host::prefetch(&*self.0, usize::MAX);
-        baton_host::prefetch(&*self.0.session, usize::MAX);
-    }
-
     /// [`Self::check`], and now and then a turn for the worker's other tasks.
     pub async fn pace(&self) -> Result<()> {
         self.0.operations.update(|operations| (operations + 1) % OPERATIONS_PER_TURN);

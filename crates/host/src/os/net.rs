@@ -1,6 +1,6 @@
 //! Real sockets. Each is watched by the event loop of the thread that last waited on it.
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::{self, IpAddr, Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
@@ -165,21 +165,14 @@ fn stream(socket: net::TcpStream, peer: SocketAddr) -> io::Result<Arc<dyn Stream
 }
 
 impl Stream for OsStream {
-    #[allow(
-        unsafe_code,
-        reason = "a safe read would first zero the buffer, which is seldom cached"
-    )]
     fn poll_read(&self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        self.readable.poll(cx, |socket| {
-            let most = buffer.remaining().min(LARGEST_READ);
-            // SAFETY: `recv` only writes to the room, and has written the bytes that it counts.
-            let count = unsafe {
-                let count = SockRef::from(socket).recv(&mut buffer.unfilled_mut()[..most])?;
-                buffer.assume_init(count);
-                count
-            };
+        self.readable.poll(cx, |mut socket| {
+            // The room must be zeroed first, so a huge buffer is filled a part at a time.
+            let room = buffer.initialize_unfilled_to(buffer.remaining().min(LARGEST_READ));
+            let count = socket.read(room)?;
+            let emptied = 0 < count && count < room.len();
             buffer.advance(count);
-            Ok(((), 0 < count && count < most))
+            Ok(((), emptied))
         })
     }
 

@@ -152,15 +152,6 @@ impl Runner {
         runner
     }
 
-    /// Hundreds of sessions take turns, so each finds its state gone from the processor's cache. This asks
-    /// for all of it at once, and the misses overlap.
-    pub fn prefetch_state(&self) {
-        baton_host::prefetch(self, usize::MAX);
-        baton_host::prefetch(&*self.env, usize::MAX);
-        baton_host::prefetch(&*self.env.local.handle, usize::MAX);
-        self.env.connection.prefetch_state();
-    }
-
     /// Waits until storage has vouched for all that the session has read (rules 17 and 18).
     pub async fn confirm(&self) -> Result<()> {
         if baton_host::planted!("rule-17-reply-unconfirmed") {

@@ -91,11 +91,7 @@ impl Session {
         let mut conversation =
             Conversation { runner, link, answered_at: baton_host::now(), tail: Tail::default() };
         let stop = {
-            let mut conversing = pin!(conversation.converse(self.forerunner));
-            let conversing = pin!(poll_fn(|cx| {
-                runner.prefetch_state();
-                conversing.as_mut().poll(cx)
-            }));
+            let conversing = pin!(conversation.converse(self.forerunner));
             match runner.env.local.run(pin!(baton_host::contain(conversing))).await {
                 Ok(Err(stop)) => stop,
                 Err(bug) => Stop::Fatal(sql_error!(INTERNAL_ERROR, "internal error: {bug}")),
