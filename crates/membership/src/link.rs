@@ -25,7 +25,7 @@ use serde::Serialize;
 use tokio::sync::Notify;
 
 use crate::life::MessageHandlers;
-use crate::pace::Pace;
+use crate::pace::{BUSY_PACE, Pace};
 use crate::port::{Purpose, call, probe};
 use crate::protocol::{Event, LinkState};
 use crate::unacked::Unacked;
@@ -220,6 +220,7 @@ impl Keeper {
 
     /// Runs until the connection fails.
     async fn converse(&self, Connection { sender, mut receiver, received }: Connection) {
+        sender.set_busy_pace(BUSY_PACE);
         if self.link.resume(&sender, received) {
             if received > 0 {
                 rare!("membership-link-resumed");

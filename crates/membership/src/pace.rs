@@ -2,10 +2,13 @@
 //!
 //! The more members there are, the fewer messages share a packet, and a network that is short of
 //! packets a second shows it by long round trips. Then a wait of a part of one costs little, and
-//! shortens the queues by more. On a quick link nothing waits.
+//! shortens the queues by more. On a quick link, messages wait only while their worker is busy.
 
 use std::time::Duration;
 
+/// A busy worker leaves this long between its writes to one link. More would slow the transactions
+/// that queue for a hot row (journal/processor-time.md).
+pub(crate) const BUSY_PACE: Duration = Duration::from_micros(600);
 /// Timers can do no less.
 const SHORTEST: Duration = Duration::from_millis(1);
 const LONGEST: Duration = Duration::from_millis(2);

@@ -2,7 +2,7 @@
 //!
 //! Sending only appends to a buffer. The sending worker writes the buffer out behind its other
 //! ready tasks, so one system call carries all of a turn's messages, and no other thread is woken.
-//! A worker that has more to do lets several turns share the call, and so the packet.
+//! A worker that has more to do may let several turns share the call, and so the packet.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -18,9 +18,6 @@ use crate::frame::{Guard, encode};
 
 /// A buffer that has grown past this is freed once it is written.
 const KEPT_CAPACITY: usize = 4 << 20;
-/// A busy worker leaves this long between its writes to one connection. More would slow the transactions
-/// that queue for a hot row (journal/processor-time.md).
-const BUSY_SPACING: Duration = Duration::from_micros(600);
 
 /// Messages go out in the order of the calls. They are dropped once the connection has closed, which
 /// the [`crate::Receiver`] reports. Callers that can outrun the network wait on [`Self::drained`].
@@ -47,6 +44,8 @@ struct Outbox {
     closed: bool,
     /// The least time from one write to the next.
     pace: Duration,
+    /// The same, for a worker that has other things to do.
+    busy_pace: Duration,
     last_write: Instant,
 }
 
@@ -61,6 +60,7 @@ impl Sender {
             flushes: 0,
             closed: false,
             pace: Duration::ZERO,
+            busy_pace: Duration::ZERO,
             last_write: Instant::default(),
         };
         Self(Arc::new(Shared {
@@ -97,6 +97,12 @@ impl Sender {
         if self.crosses_a_network() {
             self.0.outbox.lock().pace = pace;
         }
+    }
+
+    /// Like [`Self::set_pace`], but messages wait only while their worker is busy. That spares it system
+    /// calls, so it acts within one machine too.
+    pub fn set_busy_pace(&self, pace: Duration) {
+        self.0.outbox.lock().busy_pace = pace;
     }
 
     /// Has short messages wait until the earlier ones have arrived, and go together. That is up to one round
@@ -159,8 +165,11 @@ impl Sender {
     }
 
     async fn flush(self, worker: u64) {
-        let last_write = self.0.outbox.lock().last_write;
-        baton_host::lull(last_write + BUSY_SPACING).await;
+        let due = {
+            let outbox = self.0.outbox.lock();
+            outbox.last_write + outbox.busy_pace
+        };
+        baton_host::lull(due).await;
         let spare = {
             let mut outbox = self.0.outbox.lock();
             outbox.flushes &= !worker;
