@@ -54,10 +54,20 @@ Failures are noticed as before. These are the milliseconds from a signal until a
 | Frozen | 267, 228, 232, 251 | 231, 275, 241, 228 |
 | Killed | 44, 54, 22 | 22, 24, 34 |
 
+On a machine of 32 cores with no other work of its own, but short of them on its host, three more runs at `ce802660` gave these. By then `f172899f` had taken two searches of all pairs of members out of each beat. Its own gain was not measured.
+
+| Idle nodes | Packets a second for each node | Percent of a core for each node |
+| --- | --- | --- |
+| 8 | 420, 423, 420 | 4.1, 4.3, 4.6 |
+| 64 | 389, 389, 669 | 4.4, 4.7, 5.7 |
+
+The third run's excess is about that of one alert. A machine so busy that beats are often 40 ms late keeps its cluster alert, as it must.
+
 ## What remains
 
 - An idle node still takes 2 to 5% of a core, mostly in wake-ups: seven heartbeats and a question to storage for each beat, and several tasks that look for work every 50 ms.
   A heartbeat also lists every member, so a little of that still grows with the cluster.
+- One idle node woke 280 times a second: 148 on its worker, 91 on the heartbeat thread, and 40 to fault in its heap, which took half a percent of a core. Since `90292ac4` those 40 ask for no page twice. That was not timed again.
 - One query wakes the whole cluster, because each node tells every other of its horizon.
 
 ## An attack

@@ -155,6 +155,77 @@ Finding and latching blocks takes under 4%, so the workers' shared latches were 
 
 In a profile of the function payment on a crowded machine, the interpreter and its frames took about an eighth. The rest is the statements' own, so that shape gains only as all transactions do.
 
+## Fourteen more switches
+
+The profile at `dbbcbfab` was as flat as ever. Valgrind counted these for a pipeline, with 30 clients and without LTO. It slows a node so much that timers and `ANALYZE` swamp the count of instructions, so that was of no use.
+
+| For each transaction | One node | Three |
+| --- | --- | --- |
+| Searches within a block | 23 | 39 |
+| Latches taken for a block | 50 | 78 |
+| Allocations, with the background's | 60 | 130 |
+
+The same code ran at rates a factor of two apart from hour to hour, far more than any remedy was expected to gain. So every process drew the same random setting of all switches ten times a second, and a regression over the slices gave each
+switch's own effect. One switch did nothing, to show the noise. `ce802660` has the first trial, and `5c5c7eaf` the second, which ran the best seven again. Neither had LTO. Each had eleven set-ups of 20 to 40 s, from one node of one thread to sixteen, and the books were correct in all.
+
+Cells have the mean change in the rate over the set-ups, in percent. The first trial's machine often lost its cores to its host, and its means have a standard error of 0.6. The second's have 0.25, and leave out the locking payment, whose own error was 3.8.
+
+| Switch | First | Second | Kept |
+| --- | --- | --- | --- |
+| The one that does nothing | -0.1 | -0.2 | |
+| A worker sends the replies of one pass together | +1.6 | **+3.8** | Yes |
+| A busy worker writes to a server at most every 600 µs | 0.0 | +1.1 in clusters, -1.8 on a lone node | Between nodes |
+| The same for 250 µs, and for 1.5 ms | +0.6, -0.6 | | No. With 1.5 ms, locking payments lost 10%. |
+| All of a turn's pipelines fetch their leaves, and then all execute | -1.9 | | No |
+| Every commit is stamped before its flush, by the first worker | +1.8 | +1.1 | No. It moves work to the one thread that all wait for, and a node of 12 threads lost 1%. |
+| A read does not zero its buffer first | +1.3 | +0.2 | No |
+| A bucket is prefetched before its latch is taken | +1.3 | +0.3 | No |
+| The rest of a session's state is prefetched before its turn | +0.7 | +0.1 | No |
+| No descent to look for a home while no leaf has one | +0.5 | +0.4 | No |
+| A thread keeps 512 freed blocks of a size, not 32 | +0.8 | | No |
+| No prefetch of keys in a tree's upper levels | +0.4 | | No |
+| 20 KiB of a task are prefetched, not 6 | 0.0 | | No |
+| Twice as many transactions start in a turn | -0.4 | | No |
+| A batch of commits prefetches its buckets | -0.5 | | No |
+| A latch that skips the bookkeeping, for calls that have no effects | -0.6 | | No |
+
+The three switches after the stamps looked like gains in the first trial, were committed, and were taken out after the second. The best few of many noisy figures are mostly luck.
+
+### Running a batch through each stage together
+
+We expected the gain in the stage that fetches leaves, where cache misses could overlap. That lost. Each further stop means another poll through a dozen nested futures, and by then the other pipelines have probably evicted the leaves again.
+
+The stage that paid was the last. A worker used to alternate between a transaction's end and the kernel's TCP code. Now its replies wait for the end of the loop's pass, and the system calls follow each other. We take the cause to be warmer caches and fewer wake-ups of the client, but had no counters to show it.
+
+The same wait, `lull`, gathers writes between nodes. It is the rule that the paced links above had lacked: a message waits only while its worker has other work, so a node with room delays nothing.
+
+| Second trial | Replies together: rate | Longest wait of a slice | Gathered writes: rate | Longest wait | Writes between servers for a transaction |
+| --- | --- | --- | --- | --- | --- |
+| One node of one thread | +3.2% | -7% | -0.2% | +1% | 0.25, now 0.21 |
+| The same, statement by statement | +17.4 | -13 | -3.3 | +2 | 0.54, now 0.50 |
+| One node of 12 threads | +1.3 | -12 | -1.8 | +5 | 0.09, now 0.21 |
+| Three nodes of one thread | +3.5 | -4 | +1.2 | +6 | 1.36, now 0.86 |
+| The same, statement by statement | +1.6 | -5 | 0.0 | +1 | 3.83, now 2.75 |
+| The same as pipelines, with uniform keys | +3.5 | -4 | -0.3 | +13 | 1.12, now 0.74 |
+| Three of three, statement by statement | +1.3 | +2 | -1.9 | -3 | 3.22, now 1.97 |
+| The same with uniform keys | +2.1 | -7 | +1.3 | +1 | 1.58, now 0.95 |
+| Three of three, locking payments | -1.4 | +3 | +0.2 | +3 | 8.93, now 7.36 |
+| Three of six, with uniform keys | +1.7 | -12 | +4.4 | -5 | 3.04, now 1.91 |
+| Sixteen of one | +2.7 | +2 | +2.7 | +4 | 4.75, now 3.77 |
+
+The waits are the node's own, which end before the reply's wait begins, so they flatter the first switch. The trial also gathered writes to storage. Lone nodes lost by that, so `ad1355d4` keeps it for links between nodes, and that form was not timed by itself.
+
+### Packets
+
+A fifth to two fifths fewer writes are as many fewer packets, on loopback. **That has not been tried on separate machines, and may gain little there.** Their workers were half idle, and their links were already paced at 2 ms.
+
+On sixteen nodes, 82% of the packets with data between servers went from node to node, and bare acknowledgements added 8% to those. On separate machines a node sent 26,000 to 33,000 packets a second. Its 15 paced links can account for at most 7,500, and its replies for 9,300.
+Much of the rest may be acknowledgements: a client's request gets one of its own once the reply takes over 40 ms, and so does a write of several blocks. That is arithmetic, and a count by socket there should come before any further change to the lock protocol.
+
+### Profile-guided optimization
+
+One attempt to build and train it ran out of time, so there is no figure. A flat profile is where it should help most. But `cargo build --release` would get it only from a binary profile in the repository, which goes stale with each compiler and each version number.
+
 ## What remains
 
 No single function is worth a twentieth, so twice the floor needs fewer steps, and not faster ones. None of these has been built:
