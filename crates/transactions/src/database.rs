@@ -68,6 +68,8 @@ pub struct Config {
     pub cached_verdicts: usize,
     /// Key ranges that a transaction or the sweeper tracks before it merges neighbours.
     pub max_spans: usize,
+    /// Leaves that a transaction fills before it starts to seal them.
+    pub leaves_before_seals: usize,
     /// Lock groups that a node has at one time. Further sharers each take a place in their cell.
     pub max_lock_groups: usize,
     /// Values in overflow that the sweeper keeps track of. The vacuum finds any more.
@@ -106,6 +108,7 @@ impl Default for Config {
             spare_blocks: 64,
             cached_verdicts: 1 << 16,
             max_spans: 1 << 17,
+            leaves_before_seals: 2048,
             max_lock_groups: 1 << 14,
             max_values_to_free: 1 << 18,
             max_sequence_range: 1 << 16,
@@ -130,6 +133,7 @@ impl Config {
             spare_blocks: 4,
             cached_verdicts: 64,
             max_spans: 8,
+            leaves_before_seals: 0,
             max_lock_groups: 8,
             max_values_to_free: 32,
             max_sequence_range: 8,

@@ -11,6 +11,7 @@ use baton_tree::{Node, Tree};
 use smallvec::SmallVec;
 
 use crate::row::cell::Step;
+use crate::row::sealing::Loading;
 
 pub type Key = SmallVec<[u8; 24]>;
 
@@ -155,6 +156,7 @@ pub struct Writes {
     pub spans: Spans,
     pub count: u64,
     pub lingers: Vec<Linger>,
+    pub loading: Loading,
 }
 
 impl Writes {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use baton_cache::{BlockMut, Cache, Mode, Seniority};
+use baton_cache::{BlockMut, Cache, CacheError, Mode, Seniority};
 use baton_model::waits::Cause;
 use baton_model::{BLOCK_HEADER, BlockId, HashMap, LifeId, Slot};
 use parking_lot::Mutex;
@@ -96,7 +96,7 @@ impl Forest {
 
     /// Pins the leaf that covers `key`.
     pub async fn write(&self, tree: Tree, key: &[u8]) -> Result<LeafMut<'_>> {
-        Ok(LeafMut { forest: self, tree, node: self.pin(tree, 0, key).await? })
+        self.write_by(tree, key, async |id| self.cache().write(id).await).await
     }
 
     /// See [`Cache::write_as`].
@@ -106,8 +106,20 @@ impl Forest {
         key: &[u8],
         seniority: Seniority,
     ) -> Result<LeafMut<'_>> {
-        let pin = async |id| self.cache().write_as(id, seniority).await;
-        Ok(LeafMut { forest: self, tree, node: self.find(tree, 0, Target::At(key), pin).await? })
+        self.write_by(tree, key, async |id| self.cache().write_as(id, seniority).await).await
+    }
+
+    async fn write_by(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        pin: impl AsyncFn(BlockId) -> Result<BlockMut, CacheError>,
+    ) -> Result<LeafMut<'_>> {
+        let mut node = self.find(tree, 0, Target::At(key), pin).await?;
+        if node.is_sealed() {
+            node = Box::pin(self.unseal(tree, key, node)).await?;
+        }
+        Ok(LeafMut { forest: self, tree, node })
     }
 
     /// Pins a remembered leaf, if that takes no wait and it still covers `key`.
@@ -116,11 +128,12 @@ impl Forest {
     }
 
     /// Takes a block that was pinned some other way, such as through a `Linger`, as the leaf that
-    /// covers `key`, if it is that.
+    /// covers `key`, if it is that and can be changed with no wait.
     pub fn as_leaf(&self, tree: Tree, block: BlockMut, key: &[u8]) -> Option<LeafMut<'_>> {
-        let node = Node(block);
-        let covers = node.place(tree.id, 0, Target::At(key)) == Place::Here;
-        covers.then_some(LeafMut { forest: self, tree, node })
+        let mut node = Node(block);
+        let is_ready = node.place(tree.id, 0, Target::At(key)) == Place::Here
+            && (!node.is_sealed() || self.try_unseal(tree, &mut node));
+        is_ready.then_some(LeafMut { forest: self, tree, node })
     }
 
     /// The leaf that covers `key`, if the inner blocks that are at hand are to be believed.

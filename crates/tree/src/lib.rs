@@ -34,6 +34,7 @@ mod salvage;
 mod sample;
 mod scan;
 mod scrub;
+mod seal;
 mod space;
 mod split;
 

@@ -11,6 +11,7 @@ use baton_model::{BlockId, Timestamp, Version};
 
 use crate::TreeId;
 use crate::layout::{Kind, Limits, get_link, get_u16, get_u64};
+use crate::seal::SEAL_BITS;
 
 pub const LEVEL: usize = 1;
 /// The number of slots, the start of the heap and the garbage in it are adjacent, because most
@@ -139,12 +140,12 @@ impl<B: Deref<Target = [u8]>> Node<B> {
     /// An inner node's version when it was made, or last took part in a merge. Since then it has
     /// lost no child, other than to a new sibling.
     pub(crate) fn reshaped(&self) -> Version {
-        Version(get_u64(&self.0, RESHAPED))
+        Version(get_u64(&self.0, RESHAPED) & !SEAL_BITS)
     }
 
     /// The highest timestamp pruned from any key between the fences (rule 21).
     pub fn pruned(&self) -> Timestamp {
-        Timestamp(get_u64(&self.0, PRUNED))
+        Timestamp(get_u64(&self.0, PRUNED) & !SEAL_BITS)
     }
 
     pub(crate) fn level(&self) -> u8 {

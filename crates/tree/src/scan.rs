@@ -5,7 +5,7 @@
 
 use std::ops::{Bound, Range, RangeBounds};
 
-use baton_cache::{Mode, ScanRing};
+use baton_cache::{Block, Mode, ScanRing};
 use baton_model::BlockId;
 
 use crate::descent::Guess;
@@ -13,6 +13,7 @@ use crate::node::{Node, Place, Target};
 use crate::{Forest, Leaf, Result, Tree};
 
 const MAX_READ_AHEAD: usize = 64;
+const PARENTS_AHEAD: usize = 32;
 const CACHE_LINE: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,20 +102,45 @@ impl Scan {
         self.leaves_read += 1;
         let end = self.end.as_deref();
         let entries = leaf.position(&self.start)..end.map_or(leaf.len(), |end| leaf.position(end));
-        match (self.direction, leaf.high()) {
-            (Direction::Forward, Some(high)) if end.is_none_or(|end| high < end) => {
-                high.clone_into(&mut self.start);
-                self.sibling = leaf.right();
-            }
-            (Direction::Backward, _) if *self.start < *leaf.low() => {
-                leaf.low().clone_into(self.end.get_or_insert_default());
-            }
-            _ => self.finished = true,
-        }
+        self.pass(&leaf);
         if leaf.is_empty() {
             self.forest.merge_later(self.tree, leaf.block().id(), &leaf);
         }
         Ok(Some((leaf, entries)))
+    }
+
+    /// Call it with the leaf that was given last. If its parent is [sealed](crate::seal), the scan goes on
+    /// beyond that parent, which it returns.
+    pub async fn pass_sealed(&mut self, leaf: &Leaf) -> Result<Option<Node<Block>>> {
+        if self.finished || !leaf.is_sealed() {
+            return Ok(None);
+        }
+        let read = async |id| self.forest.cache().read_shared(id).await;
+        let parent = self.forest.find(self.tree, 1, Target::At(leaf.low()), read).await?;
+        if !parent.is_sealed() || self.forest.has_changed(leaf.block()).await? {
+            return Ok(None);
+        }
+        baton_host::rare!("tree-scan-passes-a-sealed-parent");
+        self.pass(&parent);
+        (self.leaves_read, self.ahead) = (0, 0);
+        if !self.finished {
+            self.read_ahead_of_seals();
+        }
+        Ok(Some(parent))
+    }
+
+    /// Takes a node's keys off what is left.
+    fn pass(&mut self, node: &Node<Block>) {
+        match (self.direction, node.high()) {
+            (Direction::Forward, Some(high)) if self.end.as_deref().is_none_or(|it| high < it) => {
+                high.clone_into(&mut self.start);
+                self.sibling = node.right().filter(|_| node.level() == 0);
+            }
+            (Direction::Backward, _) if *self.start < *node.low() => {
+                node.low().clone_into(self.end.get_or_insert_default());
+            }
+            _ => self.finished = true,
+        }
     }
 
     fn target(&self) -> Target<'_> {
@@ -143,38 +169,49 @@ impl Scan {
         if window < 2 || self.ahead > window / 2 {
             return;
         }
-        let cache = self.forest.cache();
-        let target = self.target();
-        let (Guess::Try(id) | Guess::Missing(id)) = self.forest.guess(self.tree, 1, target) else {
-            return;
-        };
-        let Some(parent) = cache.try_read_hint(id).map(Node) else {
-            return cache.prefetch(id, Mode::Shared);
-        };
-        match parent.place(self.tree.id, 1, target) {
-            Place::Here => {}
-            Place::Right(right) => return cache.prefetch(right, Mode::Shared),
-            Place::Elsewhere => return cache.prefetch(id, Mode::Shared),
-        }
-        let next = parent.entry_for(target);
-        let wanted = match self.direction {
-            Direction::Forward => {
-                let end = self.end.as_deref().map_or(parent.len(), |end| parent.position(end));
-                next..end.min(next + window)
-            }
-            Direction::Backward => {
-                let first = parent.entry_for(Target::At(&self.start));
-                first.max((next + 1).saturating_sub(window))..next + 1
-            }
-        };
-        let new = match self.direction {
-            Direction::Forward => wanted.start + self.ahead..wanted.end,
-            Direction::Backward => wanted.start..wanted.end.saturating_sub(self.ahead),
-        };
-        for leaf in new.map(|index| parent.child(index)) {
+        let (cache, wanted) = (self.forest.cache(), self.coming(0, window));
+        for &leaf in wanted.iter().skip(self.ahead) {
             self.ring.admit(cache, leaf, wanted.len());
             cache.prefetch(leaf, Mode::Shared);
         }
-        self.ahead = wanted.len();
+        self.ahead = self.ahead.max(wanted.len());
+    }
+
+    /// Asks for the coming parents, and for the one leaf that will be read of each that is sealed.
+    fn read_ahead_of_seals(&self) {
+        let cache = self.forest.cache();
+        for id in self.coming(1, PARENTS_AHEAD) {
+            cache.prefetch(id, Mode::Shared);
+            let is_sealed = |it: &Leaf| it.is_in(self.tree.id) && it.level() == 1 && it.is_sealed();
+            if let Some(parent) = cache.try_read_hint(id).map(Node).filter(is_sealed)
+                && let Some(first) = self.direction.take(&mut (0..parent.len()))
+            {
+                cache.prefetch(parent.child(first), Mode::Shared);
+            }
+        }
+    }
+
+    /// Up to `count` of the next nodes on a level, as far as one parent at hand names them. If that is
+    /// not at hand, it is asked for.
+    fn coming(&self, level: u8, count: usize) -> Vec<BlockId> {
+        let (cache, target, above) = (self.forest.cache(), self.target(), level + 1);
+        let (Guess::Try(id) | Guess::Missing(id)) = self.forest.guess(self.tree, above, target)
+        else {
+            return Vec::new();
+        };
+        let parent = cache.try_read_hint(id).map(Node);
+        let parent = match parent.map(|it| (it.place(self.tree.id, above, target), it)) {
+            Some((Place::Here, parent)) => parent,
+            astray => {
+                let id = if let Some((Place::Right(right), _)) = astray { right } else { id };
+                cache.prefetch(id, Mode::Shared);
+                return Vec::new();
+            }
+        };
+        let first = parent.entry_for(Target::At(&self.start));
+        let end = self.end.as_deref().map_or(parent.len(), |end| parent.position(end));
+        let mut left = first..end;
+        let entries = std::iter::from_fn(|| self.direction.take(&mut left));
+        entries.take(count).map(|index| parent.child(index)).collect()
     }
 }

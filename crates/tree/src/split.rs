@@ -209,6 +209,7 @@ fn push_down(root: &mut Node<BlockMut>, child: &mut BlockMut) {
 /// Moves the upper entries of `old` to `new`.
 fn divide(old: &mut Node<BlockMut>, new: &mut BlockMut, first_moved: usize, fence: &[u8]) {
     frame_after(old, fence).build(new, (first_moved..old.len()).map(|index| old.entry(index)));
+    old.share_seal_with(new);
     old.cut(first_moved..old.len());
     old.set_right(Some((new.id(), fence)));
 }

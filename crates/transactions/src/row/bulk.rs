@@ -117,7 +117,7 @@ impl Statement {
                     });
                 }
             }
-            let mut count = 0;
+            let (mut count, mut has_filled) = (0, false);
             let visit = transaction.node().begin_visit(tree, key);
             if let Some(target) = transaction.post_target(tree, key) {
                 count = Box::pin(transaction.post_inserts(target, tree, rows)).await?;
@@ -135,6 +135,8 @@ impl Statement {
                     let keys = Span::new(tree, key, Some(successor(last)));
                     transaction.note_writes(keys, count as u64, &leaf);
                     connection.0.leaves.borrow_mut().keep(tree, &leaf);
+                    // The row that split the last leaf came first.
+                    has_filled = count + 1 >= leaf.len() && count < rows.len();
                 }
             }
             for (key, _) in &rows[..count] {
@@ -147,6 +149,9 @@ impl Statement {
                     return Ok(duplicate);
                 }
                 count = 1;
+            }
+            if has_filled {
+                transaction.note_filled_leaf(tree, key).await?;
             }
             if run.first().is_some() {
                 run.advance(count);

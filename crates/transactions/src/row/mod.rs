@@ -19,6 +19,7 @@ mod released;
 pub mod request;
 mod requester;
 pub mod scan;
+pub mod sealing;
 mod sharing;
 mod shortcuts;
 pub mod skipping;

@@ -160,9 +160,25 @@ impl Scan {
             Some(reader) => reader,
             none => none.insert(self.statement.reader(self.sight).await?),
         };
-        self.leaf = None;
         let covered = self.covered.take();
         let is_first = covered.is_none();
+        let note_passed = |rest: &mut Span, node: &Leaf| {
+            let covered = rest.within(node);
+            match self.direction {
+                Direction::Forward => rest.start = covered.end.clone().unwrap_or_default(),
+                Direction::Backward => rest.end = Some(covered.start.clone()),
+            }
+            self.statement.note_read(self.sight, || covered.clone());
+            covered
+        };
+        if let Some(leaf) = self.leaf.take().filter(|leaf| reader.is_blind_to_load(leaf))
+            && let Some(parent) =
+                connection.interruptible(Box::pin(self.leaves.pass_sealed(&leaf))).await??
+        {
+            note_passed(&mut self.rest, &parent);
+            // To tidy this one leaf would only break the seal. Its loader's sweeper or the vacuum has all.
+            reader.saw_litter = false;
+        }
         if std::mem::take(&mut reader.saw_litter) {
             node.sweeper.sweep_soon(covered);
         }
@@ -182,12 +198,7 @@ impl Scan {
                 let bounds = Bounds { leaf: leaf.block().id(), low: leaf.low(), high: leaf.high() };
                 node.note_scan(self.rest.tree, leaf.key(index), bounds);
             }
-            let covered = self.rest.within(&leaf);
-            match self.direction {
-                Direction::Forward => self.rest.start = covered.end.clone().unwrap_or_default(),
-                Direction::Backward => self.rest.end = Some(covered.start.clone()),
-            }
-            self.statement.note_read(self.sight, || covered.clone());
+            let covered = note_passed(&mut self.rest, &leaf);
             (self.leaf, self.entries, self.covered) = (Some(leaf), entries, Some(covered));
             return Ok(true);
         }

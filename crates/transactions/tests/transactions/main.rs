@@ -11,6 +11,7 @@ mod lock_groups;
 mod model;
 mod posts;
 mod row_locks;
+mod seals;
 mod sequences;
 mod skipping;
 mod space;

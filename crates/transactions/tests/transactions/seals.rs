@@ -1,0 +1,177 @@
+//! A large load costs little to those who can't see it, and hides nothing from them.
+
+use std::collections::BTreeSet;
+use std::ops::Bound::{Included, Unbounded};
+
+use baton_host::sleep;
+use baton_simhost::times_reached;
+use baton_transactions::Isolation::{ReadCommitted, RepeatableRead, Serializable};
+use baton_transactions::*;
+
+use crate::harness::*;
+use crate::space::census;
+
+const PASSED: &str = "tree-scan-passes-a-sealed-parent";
+const END: u32 = 30_000;
+
+/// The keys from 10 up that end in 0.
+fn load(client: &Client) -> Step<Result<()>> {
+    client.run(async |statement, tree| {
+        let (keys, value) = (Vec::from_iter((10..END).step_by(10).map(key)), row(0));
+        let rows = Vec::from_iter(keys.iter().map(|key| (&key[..], &value[..])));
+        statement.insert_all(tree, &mut &rows[..]).await.map(drop)
+    })
+}
+
+/// The keys up to `last` that a client sees, which must be the same in both directions.
+async fn keys(client: &Client, last: u32) -> Vec<u32> {
+    let reading = client.run(async move |statement, tree| {
+        let scan = |direction| {
+            let to = Included(key(last).to_vec());
+            drain(statement.scan(tree, Unbounded, to, direction, Sight::Snapshot))
+        };
+        let (rows, mut back) = (scan(Direction::Forward).await?, scan(Direction::Backward).await?);
+        back.reverse();
+        assert_eq!(rows, back);
+        Ok(rows.into_iter().map(|(key, _)| u32::from_be_bytes(key.try_into().unwrap())).collect())
+    });
+    reading.await.unwrap()
+}
+
+#[test]
+fn a_reader_passes_over_a_load_that_is_open_or_dead() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start(3).await;
+        let [loader, near, far] = cluster.clients(ReadCommitted).await;
+        load(&loader).await.unwrap();
+        let held = |client: &Client| {
+            client.call(async |connection| {
+                let cache = connection.database().forest().cache();
+                (0..2000).filter(|&id| cache.mode(baton_model::BlockId(id)).is_some()).count()
+            })
+        };
+        assert!(held(&loader).await > 300);
+        for reader in [near, far] {
+            let before = held(&reader).await;
+            assert_eq!(keys(&reader, END).await, [1, 2]);
+            let fetched = held(&reader).await - before;
+            assert!(fetched < 120, "{fetched} blocks");
+            loader.machine.kill();
+        }
+    });
+}
+
+#[test]
+fn a_sealed_load_is_seen_by_itself_and_by_later_snapshots() {
+    near_and_far(async |cluster| {
+        let ([loader, late], [_, _, early]) =
+            (cluster.clients(ReadCommitted).await, cluster.clients(RepeatableRead).await);
+        early.get(1).await.unwrap();
+        load(&loader).await.unwrap();
+        let all = Vec::from_iter([1, 2].into_iter().chain((10..END).step_by(10)));
+        assert_eq!(keys(&loader, END).await, all);
+        loader.commit().await.unwrap();
+        assert_eq!((keys(&late, END).await, times_reached(PASSED)), (all, 0));
+        assert_eq!(keys(&early, END / 2).await, [1, 2]);
+        assert!(times_reached(PASSED) > 4);
+    });
+}
+
+#[test]
+fn rows_that_others_put_among_a_load_are_seen() {
+    let bugs = ["seal-covers-anothers-row", "seal-outlasts-a-write", "seal-is-lost-in-a-split"];
+    catches(&bugs, async |cluster| {
+        let [loader, writer, reader] = cluster.clients(ReadCommitted).await;
+        let mut expected = vec![1, 2];
+        let mut put = async |at| {
+            assert_eq!(writer.insert(at, 1).await, Ok(Inserted::Done));
+            writer.commit().await.unwrap();
+            expected.push(at);
+            assert_eq!(keys(&reader, END).await, expected);
+        };
+        put(9_005).await;
+        load(&loader).await.unwrap();
+        put(15_005).await;
+        let cutting = writer.run(async |statement, tree| {
+            let forest = statement.transaction().connection().database().forest();
+            Ok(forest.cut_at(tree, &key(21_003), 1).await?)
+        });
+        cutting.await.unwrap();
+        put(21_005).await;
+        loader.machine.kill();
+        put(25_000).await;
+    });
+}
+
+#[test]
+fn a_write_while_the_leaves_are_being_sealed_keeps_their_parent_open() {
+    catches(&["seal-overlooks-a-writer"], async |cluster| {
+        let (loader, writer) = (cluster.client(0).await, cluster.client(0).await);
+        let loading = load(&loader);
+        let writing = writer.run(async |statement, tree| {
+            let forest = statement.transaction().connection().database().forest();
+            for at in [9_005, 15_005, 21_005] {
+                while !forest.read(tree, &key(at)).await?.is_sealed() {
+                    baton_host::yield_now().await;
+                }
+                statement.put(tree, &key(at), &row(1)).await?;
+            }
+            Ok(())
+        });
+        futures::try_join!(loading, writing).unwrap();
+        writer.commit().await.unwrap();
+        assert_eq!(keys(&writer, END).await, [1, 2, 9_005, 15_005, 21_005]);
+    });
+}
+
+#[test]
+fn a_serializable_reader_has_read_what_it_passed_over() {
+    near_and_far(async |cluster| {
+        let [loader, reader, writer] = cluster.clients(Serializable).await;
+        load(&loader).await.unwrap();
+        assert_eq!(keys(&reader, END).await, [1, 2]);
+        writer.get(1).await.unwrap();
+        assert_eq!(writer.insert(15_005, 1).await, Ok(Inserted::Done));
+        writer.commit().await.unwrap();
+        reader.set(1, 11).await.unwrap();
+        assert!(reader.commit().await.is_err());
+    });
+}
+
+#[test]
+fn random_writes_among_loads_that_roll_back_or_die_are_all_seen() {
+    for seed in seeds(6) {
+        baton_simhost::run(seed, async {
+            let below = |bound: u32| (baton_host::random_u64() % u64::from(bound)) as u32;
+            let (mut cluster, mut expected) = (Cluster::start(3).await, BTreeSet::from([1, 2]));
+            for _ in 0..3 {
+                let [writer, reader, loader] = cluster.clients(ReadCommitted).await;
+                let loading = async {
+                    load(&loader).await.unwrap();
+                    sleep(millis(below(50).into())).await;
+                    if below(2) == 0 {
+                        loader.rollback();
+                    }
+                    sleep(millis(below(200).into())).await;
+                    loader.machine.kill();
+                };
+                let writing = async {
+                    for _ in 0..12 {
+                        let at = below(END / 10) * 10 + 5;
+                        match expected.insert(at) {
+                            true => assert_eq!(writer.insert(at, 1).await, Ok(Inserted::Done)),
+                            false => assert_eq!(writer.set(at, 2).await, WRITTEN),
+                        }
+                        writer.commit().await.unwrap();
+                        assert_eq!(BTreeSet::from_iter(keys(&reader, END).await), expected);
+                        sleep(millis(below(100).into())).await;
+                    }
+                };
+                futures::join!(loading, writing);
+                cluster.nodes[2] = cluster.start_node(3).await.expect("it opens");
+                census(&cluster, 0).await;
+            }
+            assert!(times_reached(PASSED) > 0 && times_reached("tree-seal-is-broken") > 0);
+        });
+    }
+}
