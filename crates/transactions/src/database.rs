@@ -65,6 +65,8 @@ pub struct Config {
     pub max_snapshot_age: Duration,
     /// Scratch blocks that are locked ahead of need.
     pub spare_blocks: usize,
+    /// With this many scratch blocks waiting for the horizon, further row versions go to the annex.
+    pub ring_blocks: usize,
     pub cached_verdicts: usize,
     /// Key ranges that a transaction or the sweeper tracks before it merges neighbours.
     pub max_spans: usize,
@@ -106,6 +108,7 @@ impl Default for Config {
             gossip_period: Duration::from_millis(50),
             max_snapshot_age: Duration::from_secs(24 * 3600),
             spare_blocks: 64,
+            ring_blocks: 1024,
             cached_verdicts: 1 << 16,
             max_spans: 1 << 17,
             leaves_before_seals: 2048,
@@ -131,6 +134,7 @@ impl Config {
     pub fn tiny() -> Self {
         Self {
             spare_blocks: 4,
+            ring_blocks: 4,
             cached_verdicts: 64,
             max_spans: 8,
             leaves_before_seals: 0,
@@ -303,6 +307,7 @@ impl Database {
         node.life.until_ended(node.check_format()).await??;
         node.is_open.update(|is_open| *is_open = true);
         node.keep_running(async |node| node.stock_scratch().await);
+        node.keep_running(async |node| node.stock_annex().await);
         node.keep_running(async |node| node.run_pipeline().await);
         node.keep_running(async |node| node.finish_commits().await);
         node.keep_running(async |node| node.place_leaves().await);

@@ -66,6 +66,10 @@ impl Purpose {
     }
 }
 
+pub fn generation(block: &[u8]) -> u64 {
+    get_u64(block, GENERATION)
+}
+
 pub fn expiry(block: &[u8]) -> Timestamp {
     Timestamp(get_u64(block, EXPIRY))
 }
@@ -133,6 +137,12 @@ impl Scratch {
 
     pub fn retire(&self, block: BlockId, expiry: Timestamp) {
         self.retired.lock().push(Reverse((expiry, block)));
+    }
+
+    /// Whether it has this many full blocks, and none of them can be used again yet.
+    pub fn has_unexpired(&self, count: usize, horizon: Timestamp) -> bool {
+        let retired = self.retired.lock();
+        retired.len() >= count && retired.peek().is_some_and(|first| first.0.0 > horizon)
     }
 
     fn pop_expired(&self, horizon: Timestamp) -> Option<BlockId> {

@@ -5,7 +5,7 @@
 //! writer tidies the cell that it visits, and the vacuum finds the rest.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use baton_cache::Tally;
@@ -39,6 +39,8 @@ pub struct Sweeper {
     rounds: Mutex<VecDeque<(Timestamp, Spans)>>,
     values: Mutex<Values>,
     objects: Mutex<Objects>,
+    /// Trees that are to be dropped once the horizon has reached a timestamp.
+    expiring: Mutex<BTreeMap<Tree, Timestamp>>,
 }
 
 /// Values in overflow.
@@ -62,8 +64,8 @@ struct Objects {
 
 impl Sweeper {
     pub fn new(&Config { max_spans, max_values_to_free: max_values, .. }: &Config) -> Self {
-        let (spans, rounds, values, objects) = Default::default();
-        Self { max_spans, max_values, spans, rounds, values, objects }
+        let (spans, rounds, values, objects, expiring) = Default::default();
+        Self { max_spans, max_values, spans, rounds, values, objects, expiring }
     }
 
     pub fn sweep_soon(&self, spans: impl IntoIterator<Item = Span>) {
@@ -122,6 +124,10 @@ impl Sweeper {
 
     pub fn check_tree(&self, tree: Tree) {
         self.objects.lock().trees.push(tree);
+    }
+
+    pub fn drop_after(&self, at: Timestamp, tree: Tree) {
+        self.expiring.lock().entry(tree).or_insert(at);
     }
 
     /// Has every tree checked, since a life may have died between making one and owning it.
@@ -212,9 +218,21 @@ impl NodeState {
             }
             result => self.carry_on(result)?,
         }
+        self.carry_on(self.drop_expired().await)?;
         if objects.audit {
+            self.carry_on(self.close_annexes_of_the_dead().await)?;
             self.carry_on(self.drop_old_receipts().await)?;
             self.carry_on(self.audit_trees().await)?;
+        }
+        Ok(())
+    }
+
+    async fn drop_expired(&self) -> Result<()> {
+        let (expiring, horizon) = (&self.sweeper.expiring, self.horizon.get());
+        let next = || expiring.lock().iter().find(|(_, at)| **at <= horizon).map(|(tree, _)| *tree);
+        while let Some(tree) = next() {
+            self.forest().drop_tree(tree).await?;
+            expiring.lock().remove(&tree);
         }
         Ok(())
     }

@@ -11,9 +11,9 @@
 use std::collections::VecDeque;
 
 use baton_cache::{BlockMut, Cache, CacheError, Mode};
-use baton_model::BlockId;
+use baton_model::{BlockId, LifeId};
 
-use crate::forest::plant;
+use crate::forest::{SERIAL_BITS, plant};
 use crate::layout::{Kind, get_link, get_u64, link_bytes, retire};
 use crate::node::{Node, PRUNED, RIGHT};
 use crate::{Direction, Forest, Progress, Result, Tree, TreeError, TreeId};
@@ -49,6 +49,10 @@ impl TreeId {
         Self(self.0 | 1)
     }
 
+    pub(crate) fn creator(self) -> LifeId {
+        LifeId((self.0 >> SERIAL_BITS) as u32)
+    }
+
     fn key(self) -> [u8; 8] {
         self.0.to_be_bytes()
     }
@@ -61,9 +65,9 @@ impl Forest {
         self.register(TreeId(self.unique_number()), note, Tree::DIRECTORY).await
     }
 
-    /// The trees that have been created and not dropped, with their notes.
+    /// The trees that have been created and not dropped, with their notes. Those of slabs are left out.
     pub async fn trees(&self) -> Result<Vec<(Tree, Vec<u8>)>> {
-        let entries = self.entries().await?.into_iter();
+        let entries = self.entries().await?.into_iter().filter(|entry| !entry.has_slabs());
         let listed =
             entries.filter(|entry| !entry.dropped && entry.tree.id != entry.tree.id.side());
         Ok(listed.map(|entry| (entry.tree, entry.note)).collect())

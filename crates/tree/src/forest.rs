@@ -16,6 +16,9 @@ use crate::node::{Node, Place, Target};
 use crate::space::{Pool, Space};
 use crate::{Bounds, Leaf, LeafMut, Result, Tree, TreeError, TreeId};
 
+/// A unique number is a life's, and then a serial number of this many bits.
+pub const SERIAL_BITS: u32 = 40;
+
 /// The trees of one database, as one life uses them. Clones share it.
 #[derive(Clone)]
 pub struct Forest(pub(crate) Arc<Shared>);
@@ -235,8 +238,12 @@ impl Forest {
     /// A number that no life has had or will have, even and above those of the fixed trees.
     pub(crate) fn unique_number(&self) -> u64 {
         let serial = self.0.serial.fetch_add(2, Ordering::Relaxed);
-        assert!(serial < 1 << 40 && self.0.life.0 > 0, "life {} is out of numbers", self.0.life);
-        u64::from(self.0.life.0) << 40 | serial
+        assert!(
+            serial < 1 << SERIAL_BITS && self.0.life.0 > 0,
+            "life {} is out of numbers",
+            self.0.life
+        );
+        u64::from(self.0.life.0) << SERIAL_BITS | serial
     }
 }
 

@@ -35,6 +35,7 @@ mod sample;
 mod scan;
 mod scrub;
 mod seal;
+mod slab;
 mod space;
 mod split;
 
@@ -56,6 +57,7 @@ pub use reclaim::Lost;
 pub use run::Run;
 pub use sample::LeafSample;
 pub use scan::{Direction, Scan};
+pub use slab::slab_room;
 
 /// Names a tree for good: no ID is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

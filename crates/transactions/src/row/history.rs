@@ -1,6 +1,7 @@
 //! Version blocks: where a row's older versions go when its cell has no room for them.
 //!
-//! A version block is a scratch block filled from the front with *chunks*. A chunk is its tree,
+//! A version block is a scratch block or a slab of the [annex](super::annex), whose generation is its tree's ID.
+//! It is filled from the front with *chunks*. A chunk is its tree,
 //! perhaps a [`Shortcut`], and then a cell of stamped versions and slips that may point at an older chunk. It is logged before the
 //! leaf that points at it, in the same log, so the two need no atomic record. A *wiped* chunk keeps
 //! only its length.
@@ -9,15 +10,16 @@ use std::ops::Range;
 
 use baton_cache::{Block, BlockMut};
 use baton_model::{BlockId, HashMap, MAX_MEMBERS, Slot, Timestamp, Version};
-use baton_tree::{Tree, TreeId};
+use baton_tree::{Tree, TreeError, TreeId, slab_room};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use crate::database::NodeState;
+use crate::row::annex::Annex;
 use crate::row::cell::{Cell, Kind, Spill};
 use crate::row::fields::{Input, put_bytes};
 use crate::row::shortcuts::{ChunkAddress, Shortcut, Trails};
-use crate::scratch::{self, Purpose};
+use crate::scratch::{self, Purpose, is_scratch};
 use crate::{Error, Result};
 
 /// The tree of a wiped chunk. No tree of cells has this ID.
@@ -29,6 +31,15 @@ pub struct History {
     /// The version block that this node is filling.
     current: Mutex<Option<Filling>>,
     trails: Mutex<Trails>,
+    pub(super) annex: Annex,
+}
+
+impl History {
+    pub(super) fn stop_filling(&self, generation: u64) {
+        self.current
+            .lock()
+            .take_if(|filling| filling.generation == generation && filling.is_slab());
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -38,6 +49,21 @@ struct Filling {
     /// Zero until the block has been started.
     used: usize,
     expiry: Timestamp,
+}
+
+impl Filling {
+    fn is_slab(&self) -> bool {
+        !is_scratch(self.block)
+    }
+}
+
+/// What the offsets of a version block's chunks count from, and where the last must end. The first has the
+/// offset [`scratch::HEADER`]. `None` if the block has been put to another use.
+fn area(id: BlockId, block: &[u8], generation: u64) -> Option<Range<usize>> {
+    match is_scratch(id) {
+        true => Purpose::Versions.holds(block, generation).then_some(0..block.len()),
+        false => slab_room(block, TreeId(generation)).map(|it| it.start - scratch::HEADER..it.end),
+    }
 }
 
 impl NodeState {
@@ -104,14 +130,27 @@ impl NodeState {
         let size = self.cache.body_size();
         assert!(scratch::HEADER + chunk.len() <= size, "a chunk of {} bytes", chunk.len());
         let mut current = self.history.current.lock();
-        if let Some(full) = current.take_if(|filling| filling.used + chunk.len() > size) {
+        let slab_end = scratch::HEADER + self.forest().slab_len();
+        let end = |filling: &Filling| if filling.is_slab() { slab_end } else { size };
+        let full = current.take_if(|filling| filling.used + chunk.len() > end(filling));
+        if let Some(full) = full.filter(|full| !full.is_slab()) {
             self.scratch.retire(full.block, full.expiry);
         }
-        if current.is_none() {
+        if current.is_none() && scratch::HEADER + chunk.len() <= slab_end && self.uses_annex() {
+            let (block, TreeId(generation)) = self.history.annex.try_take()?;
+            let (used, expiry) = (scratch::HEADER, Timestamp(0));
+            *current = Some(Filling { block, generation, used, expiry });
+        } else if current.is_none() {
             *current = Some(self.filling(self.scratch.try_take()?));
         }
         let filling = current.as_mut()?;
         let mut block = self.cache.try_write(filling.block)?;
+        if filling.is_slab() {
+            let place = current.take()?;
+            block.put(area(place.block, &block, place.generation)?.start + place.used, chunk);
+            *current = Some(Filling { used: place.used + chunk.len(), ..place });
+            return Some(place);
+        }
         if filling.used > 0 && !Purpose::Versions.holds(&block, filling.generation) {
             // It was lost and made blank. Neither a reader nor a wipe would find a further chunk.
             *filling = self.filling(filling.block);
@@ -138,8 +177,19 @@ impl NodeState {
         let current = *self.history.current.lock();
         if let Some(filling) = current {
             // It may have left the cache, and been lost since.
-            self.read_scratch(filling.block).await?;
-            return Ok(self.cache.write(filling.block).await.map(drop::<BlockMut>)?);
+            match self.read_scratch(filling.block).await.map(drop) {
+                Err(Error::Damaged(_)) if filling.is_slab() => {
+                    self.history.stop_filling(filling.generation);
+                }
+                Err(error) => return Err(error),
+                Ok(()) => drop::<BlockMut>(self.cache.write(filling.block).await?),
+            }
+            return Ok(());
+        } else if self.uses_annex() {
+            self.history.annex.until_ready().await;
+            // A chunk that is too long for a slab is waiting for the scratch blocks to be topped up.
+            baton_host::yield_now().await;
+            return Ok(());
         }
         let block = self.scratch.take_unless_starved().await?;
         match &mut *self.history.current.lock() {
@@ -165,8 +215,12 @@ impl NodeState {
             if count.is_multiple_of(CHUNKS_PER_TURN) {
                 baton_host::yield_now().await;
             }
-            let block = self.read_spill(at).await?;
-            let mut stored = chunk_at(&block, at.offset)?;
+            let block = self.read_scratch(at.block).await?;
+            let Some(area) = area(at.block, &block, at.generation) else {
+                baton_host::rare!("version-block-reused");
+                return Err(Error::SnapshotTooOld);
+            };
+            let mut stored = chunk_at(&block[area], at.offset)?;
             let is_open = |it: &Shortcut| {
                 it.earliest > latest || baton_host::planted!("shortcut-passes-its-snapshot")
             };
@@ -185,16 +239,6 @@ impl NodeState {
         Ok(())
     }
 
-    /// The block that holds a spill, for [`chunk_at`].
-    async fn read_spill(&self, spill: ChunkAddress) -> Result<Block> {
-        let block = self.read_scratch(spill.block).await?;
-        if Purpose::Versions.holds(&block, spill.generation) {
-            return Ok(block);
-        }
-        baton_host::rare!("version-block-reused");
-        Err(Error::SnapshotTooOld)
-    }
-
     /// Wipes the chunks of these trees, and of all that have been dropped.
     pub async fn wipe_versions(&self, trees: &[Tree]) -> Result<()> {
         let mut is_doomed: HashMap<_, _> = trees.iter().map(|tree| (tree.id, true)).collect();
@@ -209,15 +253,32 @@ impl NodeState {
                     break;
                 }
                 for block in blocks {
-                    self.wipe_block(block, &mut is_doomed).await?;
+                    self.wipe_block(scratch::generation(&block), block, &mut is_doomed).await?;
                 }
             }
         }
+        for (tree, _) in self.forest().slab_trees().await? {
+            let slabs = match self.forest().slabs(tree).await {
+                Err(TreeError::Dropped(_)) => continue,
+                slabs => slabs?,
+            };
+            for id in slabs {
+                self.wipe_block(tree.id.0, self.cache.read(id).await?, &mut is_doomed).await?;
+            }
+        }
+        // Slabs that have been dropped meanwhile were not listed.
+        self.forest().finish_drops().await?;
         Ok(())
     }
 
-    async fn wipe_block(&self, copy: Block, is_doomed: &mut HashMap<TreeId, bool>) -> Result<()> {
+    async fn wipe_block(
+        &self,
+        generation: u64,
+        copy: Block,
+        is_doomed: &mut HashMap<TreeId, bool>,
+    ) -> Result<()> {
         let mut has_any = false;
+        let chunks = |block: &[u8]| chunks(block, area(copy.id(), block, generation));
         for Chunk { tree, .. } in chunks(&copy) {
             if !is_doomed.contains_key(&tree.id) {
                 is_doomed.insert(tree.id, !self.forest().is_live(tree.id).await?);
@@ -227,7 +288,7 @@ impl NodeState {
         if has_any {
             let mut block = self.cache.write(copy.id()).await?;
             let is_doomed = |chunk: &Chunk| is_doomed.get(&chunk.tree.id) == Some(&true);
-            for chunk in chunks(&block).filter(is_doomed).collect::<Vec<_>>() {
+            for chunk in chunks(&block).into_iter().filter(is_doomed) {
                 block.zero(chunk.offset..chunk.offset + TREE_LEN);
                 block.zero(chunk.cell);
             }
@@ -252,11 +313,13 @@ impl Chunk {
     }
 }
 
-/// The chunks of a scratch block that have not been wiped.
-fn chunks(block: &[u8]) -> impl Iterator<Item = Chunk> {
-    let first = Chunk::at(block, scratch::HEADER).filter(|_| Purpose::Versions.is(block));
+/// The chunks in a block's [`area`] that have not been wiped.
+fn chunks(block: &[u8], area: Option<Range<usize>>) -> Vec<Chunk> {
+    let Some(Range { start, end }) = area else { return Vec::new() };
+    let block = &block[..end];
+    let first = Chunk::at(block, start + scratch::HEADER);
     let all = std::iter::successors(first, |chunk| Chunk::at(block, chunk.cell.end));
-    all.filter(|chunk| chunk.tree.id != WIPED)
+    all.filter(|chunk| chunk.tree.id != WIPED).collect()
 }
 
 fn chunk_at(block: &[u8], offset: usize) -> Result<&[u8]> {

@@ -1,6 +1,7 @@
 //! A row's versions in its cell, and how they are read, written and pruned.
 
 pub mod addition;
+mod annex;
 pub mod bulk;
 pub mod cell;
 pub mod decision;

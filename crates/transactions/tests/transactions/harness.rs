@@ -82,8 +82,8 @@ impl Cluster {
     }
 
     fn usual_config() -> Config {
-        // The vacuum is not to cover for a sweeper that loses track.
-        Config { max_values_to_free: usize::MAX, ..Config::tiny() }
+        // The vacuum is not to cover for a sweeper that loses track, and a census is not to count history.
+        Config { max_values_to_free: usize::MAX, ring_blocks: usize::MAX, ..Config::tiny() }
     }
 
     pub async fn start_with(count: u16, cache: baton_cache::Config, config: Config) -> Self {

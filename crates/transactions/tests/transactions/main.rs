@@ -1,6 +1,7 @@
 //! Transactions on simulated clusters with tiny blocks, as stories and as random runs.
 
 mod additions;
+mod annex;
 mod crowds;
 mod faults;
 mod full_cells;
