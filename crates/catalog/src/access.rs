@@ -439,7 +439,7 @@ impl Access {
         }
     }
 
-    pub async fn all_relations(&self, sight: Sight) -> Result<Arc<[Relation]>> {
+    pub async fn all_relations(&self, sight: Sight) -> Result<Arc<crate::Relations>> {
         Ok(self.list(sight).await?.relations)
     }
 
@@ -459,10 +459,8 @@ impl Access {
             store =
                 Store::new(self.transaction().fresh_statement().await.or_sql()?, self.database());
         }
-        let (relations, dates) = store.relations(known.as_ref()).await?;
         let listed = Listed {
-            relations: relations.into(),
-            dates: dates.into(),
+            relations: store.relations(known.as_ref().map(|it| &*it.relations)).await?.into(),
             routines: store.list(store::ROUTINE_PREFIX, Sight::Snapshot).await?.into(),
             stamps: stamps(&store, Sight::Snapshot).await?,
         };

@@ -12,7 +12,7 @@ use baton_transactions::SchemaVersion;
 use baton_values::Oid;
 use parking_lot::RwLock;
 
-use crate::{Directory, Relation, Routine, VirtualTable};
+use crate::{Directory, Relation, Relations, Routine, VirtualTable};
 
 /// Entries of dropped relations are never asked for again, so a full cache starts afresh.
 const MAX_ENTRIES: usize = 100_000;
@@ -36,10 +36,7 @@ pub struct Catalog {
 #[derive(Clone)]
 pub struct Listed {
     pub(crate) stamps: Vec<u64>,
-    /// In the order of their OIDs.
-    pub relations: Arc<[Relation]>,
-    /// The OID of each of those, and the time of its commit.
-    pub(crate) dates: Arc<[(Oid, Option<Timestamp>)]>,
+    pub relations: Arc<Relations>,
     pub routines: Arc<[Routine]>,
 }
 

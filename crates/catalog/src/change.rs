@@ -91,7 +91,7 @@ impl Access {
     pub async fn save(&self, relation: impl Into<Relation>) -> Result<()> {
         let relation = relation.into();
         let store = self.begin_change(relation.oid).await?;
-        store.stamp().await?;
+        store.stamp_relation(relation.oid).await?;
         let key = store::relation_key(relation.oid);
         let old = store.get::<Relation>(&key).await?;
         let what = format_args!("{} \"{}\"", relation.kind(), relation.name);
@@ -122,7 +122,7 @@ impl Access {
     /// caller's business.
     pub async fn remove(&self, relation: &Relation) -> Result<()> {
         let store = self.begin_change(relation.oid).await?;
-        store.stamp().await?;
+        store.stamp_relation(relation.oid).await?;
         for (schema, name) in names(relation) {
             store.delete(&store::name_key(schema, name)).await?;
         }

@@ -17,6 +17,7 @@ mod plans;
 mod postponed;
 mod routines;
 mod schema;
+mod shelves;
 mod snapshot;
 mod statistics;
 mod store;
@@ -34,6 +35,7 @@ pub use pace::Pace;
 pub use plans::Dependencies;
 pub use postponed::RoleChange;
 pub use schema::*;
+pub use shelves::{Relations, stored_sql};
 pub use statistics::{ColumnStatistics, Survey, TableStatistics};
 pub use table::{
     Backlog, Candidate, Conflict, Edit, EntryEncoder, IndexExpressions, KeyRange, LockedRow,

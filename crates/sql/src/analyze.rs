@@ -17,7 +17,7 @@ const PATIENCE: (Duration, Duration) = (Duration::from_millis(100), Duration::fr
 /// Analyzes these relations, or else all, as far as they are the user's own tables.
 pub(crate) async fn run(env: &Environment, named: Vec<Relation>) -> Result<()> {
     let (access, warns) = (&env.access, !named.is_empty());
-    let relations = if warns { named.into() } else { access.all_relations(Sight::Latest).await? };
+    let relations = if warns { named } else { access.all_relations(Sight::Latest).await?.to_vec() };
     let tables = relations.iter().filter(|it| matches!(it, Relation::Table(_)));
     for relation in tables.filter(|it| !access.is_anothers_temporary(it)) {
         if !access.directory().acts_as(access.role(), relation.owner) {

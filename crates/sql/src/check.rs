@@ -52,11 +52,11 @@ impl TablePiece {
 }
 
 /// The first database's tables, views and sequences, as last committed.
-pub async fn relations(engine: &Arc<Engine>) -> Result<Arc<[Relation]>> {
+pub async fn relations(engine: &Arc<Engine>) -> Result<Arc<baton_catalog::Relations>> {
     relations_in(&*Session::internal(engine, FIRST_DATABASE).await?).await
 }
 
-async fn relations_in(env: &Environment) -> Result<Arc<[Relation]>> {
+async fn relations_in(env: &Environment) -> Result<Arc<baton_catalog::Relations>> {
     env.begin();
     env.start_statement().await?;
     let relations = env.access.all_relations(Sight::Latest).await;

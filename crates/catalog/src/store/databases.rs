@@ -92,7 +92,7 @@ impl Store {
             self.delete(&key).await?;
         }
         for stamp in self.list(STAMP_PREFIX, Sight::Latest).await? {
-            self.delete(&super::stamp_key(stamp)).await?;
+            self.delete(&super::stamp_key(&[STAMP_PREFIX], stamp)).await?;
         }
         if self.database != FIRST_DATABASE {
             return self.delete(DIRECTORY_KEY).await;

@@ -3,6 +3,7 @@
 //! | Key | Value |
 //! | --- | --- |
 //! | `a`, OID | a table's [`crate::Survey`] |
+//! | `b`, first OID of a [shelf](crate::shelves), transaction ID | that ID, as a stamp of that shelf |
 //! | `c`, transaction ID | that ID, as a *stamp*: see [`Store::stamp`] |
 //! | `d` | the [`Directory`] |
 //! | `f`, OID | a [`Routine`] |
@@ -28,6 +29,7 @@
 mod databases;
 mod directory;
 mod legacy;
+mod listing;
 mod relations;
 mod routines;
 mod statistics;
@@ -37,9 +39,7 @@ use std::ops::Bound;
 use baton_format::Stores;
 use baton_format::legacy::{Positional, Reader};
 use baton_model::Timestamp;
-use baton_transactions::{
-    Approach, Change, Current, Direction, Error, Inserted, RowLock, Sight, Statement, Tree, Wait,
-};
+use baton_transactions::{Direction, Inserted, Scan, Sight, Statement, Tree};
 use baton_values::{Oid, Result, SqlState, sql_error};
 
 use prost::Message;
@@ -47,8 +47,7 @@ use prost::Message;
 use crate::checked::Checked;
 use crate::postponed::Postponed;
 use crate::{
-    DefaultPrivileges, Directory, Listed, OrSqlError, Relation, RoleChange, Routine, Semantics,
-    Temporary,
+    DefaultPrivileges, Directory, OrSqlError, Relation, RoleChange, Routine, Semantics, Temporary,
 };
 
 pub(crate) use legacy::CHECKED_BY_0_5_KEY;
@@ -106,8 +105,8 @@ pub(crate) fn survey_key(table: Oid) -> Vec<u8> {
     [&[SURVEY_PREFIX], &table.to_be_bytes()[..]].concat()
 }
 
-fn stamp_key(xid: u64) -> Vec<u8> {
-    [&[STAMP_PREFIX], &xid.to_be_bytes()[..]].concat()
+fn stamp_key(prefix: &[u8], xid: u64) -> Vec<u8> {
+    [prefix, &xid.to_be_bytes()].concat()
 }
 
 pub(crate) fn temporary_key(session: u64) -> Vec<u8> {
@@ -218,37 +217,17 @@ impl Store {
         Ok(records)
     }
 
-    /// The snapshot's relations, and the times of their commits. Those that an `earlier` list has with the
-    /// same time are shared with it, and not decoded again.
-    pub async fn relations(
-        &self,
-        earlier: Option<&Listed>,
-    ) -> Result<(Vec<Relation>, Vec<(Oid, Option<Timestamp>)>)> {
-        let (known, dates) =
-            earlier.map_or_else(Default::default, |it| (&*it.relations, &*it.dates));
-        let mut known = dates.iter().zip(known).peekable();
-        let mut listed = (Vec::with_capacity(dates.len()), Vec::with_capacity(dates.len()));
-        let mut scan = self.scan(RELATION_PREFIX, Direction::Forward, Sight::Snapshot);
-        while let Some(entry) = scan.next().await.or_sql()? {
-            let oid = entry.key.last_chunk().copied().map_or(0, Oid::from_be_bytes);
-            while known.next_if(|(date, _)| date.0 < oid).is_some() {}
-            let date = (oid, entry.committed);
-            let relation = match known.next_if(|it| *it.0 == date && date.1.is_some()) {
-                Some((_, same)) => same.clone(),
-                None => {
-                    baton_host::rare!("catalog: a listed relation is decoded");
-                    decode(entry.value)?
-                }
-            };
-            listed.extend([(relation, date)]);
-        }
-        Ok(listed)
+    /// Reads the keys that start with `prefix`.
+    fn scan(&self, prefix: &[u8], direction: Direction, sight: Sight) -> Scan {
+        self.scan_between(prefix, prefix, direction, sight)
     }
 
-    fn scan(&self, prefix: u8, direction: Direction, sight: Sight) -> baton_transactions::Scan {
-        let first = self.placed(&[prefix]).into_owned();
-        let beyond = [&first[..first.len() - 1], &[prefix + 1]].concat();
-        let (from, to) = (Bound::Included(first), Bound::Excluded(beyond));
+    /// Reads from `first` to the last key that starts with `last`.
+    fn scan_between(&self, first: &[u8], last: &[u8], direction: Direction, sight: Sight) -> Scan {
+        let mut beyond = self.placed(last).into_owned();
+        while beyond.pop_if(|byte| *byte == u8::MAX).is_some() {}
+        *beyond.last_mut().expect("a key starts with a letter") += 1;
+        let (from, to) = (Bound::Included(self.placed(first).into()), Bound::Excluded(beyond));
         self.statement.scan(self.tree, from, to, direction, sight)
     }
 
@@ -259,31 +238,9 @@ impl Store {
         direction: Direction,
         sight: Sight,
     ) -> Result<()> {
-        let mut scan = self.scan(prefix, direction, sight);
+        let mut scan = self.scan(&[prefix], direction, sight);
         while let Some(entry) = scan.next().await.or_sql()? {
             records.push(decode(entry.value)?);
-        }
-        Ok(())
-    }
-
-    /// Notes that this transaction changes some relation or routine. It adds a stamp that no other has had,
-    /// and removes the earlier ones, so two states of the relations never have the same stamps.
-    /// One counter would do as well, but would make all DDL run in turn.
-    pub async fn stamp(&self) -> Result<()> {
-        let own = self.statement.transaction().xid().or_sql()?.0;
-        if !self.insert(&stamp_key(own), &own).await? {
-            return Ok(());
-        }
-        let unless_taken =
-            Approach { sight: Sight::Latest, lock: RowLock::Update, wait: Wait::SkipLocked };
-        for earlier in self.list::<u64>(STAMP_PREFIX, Sight::Latest).await? {
-            if earlier != own {
-                let delete = |_: Current<'_>| Ok::<_, Error>(Change::Delete);
-                self.statement
-                    .change(self.tree, &self.placed(&stamp_key(earlier)), unless_taken, delete)
-                    .await
-                    .or_sql()?;
-            }
         }
         Ok(())
     }

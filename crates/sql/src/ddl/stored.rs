@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_catalog::{
-    Column, Declared, Index, Mark, Meaning, Named, Relation, Source, StoredSql, Table,
-};
+pub(crate) use baton_catalog::stored_sql;
+use baton_catalog::{Declared, Mark, Meaning, Named, Relation, Source, StoredSql, Table};
 use baton_query::{Expression, Purpose};
 use baton_syntax::read_name;
 use baton_transactions::{TableLock, Wait};
@@ -143,22 +142,6 @@ async fn pin_objects(env: &Env, sql: &StoredSql) -> Result<()> {
 /// Whether a definition's SQL has this among its [`StoredSql::objects`].
 pub(super) fn refers_to(relation: &Relation, object: Oid) -> bool {
     stored_sql(relation).iter().any(|sql| sql.objects().contains(&object))
-}
-
-/// All the SQL that a definition holds.
-pub(crate) fn stored_sql(relation: &Relation) -> Vec<&StoredSql> {
-    let conditions = relation.triggers().iter().flat_map(|trigger| &trigger.condition);
-    match relation {
-        Relation::Table(table) => {
-            let defaults = table.columns.iter().filter_map(Column::expression);
-            let keys = table.indexes.iter().flat_map(Index::expressions);
-            let checks = table.checks.iter().map(|check| &check.expression);
-            let policies = table.security.policies.iter().flat_map(|it| it.expressions());
-            defaults.chain(keys).chain(checks).chain(conditions).chain(policies).collect()
-        }
-        Relation::View(view) => conditions.chain([&view.query]).collect(),
-        Relation::Sequence(_) | Relation::Virtual(_) | Relation::Composite(_) => Vec::new(),
-    }
 }
 
 /// Whether an expression names a column of its table, and doesn't only read the whole row.

@@ -138,11 +138,18 @@ pub(super) fn unless_broken<T>(bound: Result<T>) -> Result<Option<T>> {
     }
 }
 
+/// [`relations_where`], for a test that only relations which name `source` can pass.
+async fn users_where(env: &Env, source: Oid, test: impl Fn(&Relation) -> bool) -> Result<Vec<Oid>> {
+    let relations = env.access.all_relations(baton_transactions::Sight::Latest).await?;
+    let users = relations.possible_users(&[source].into_iter().collect());
+    Ok(users.into_iter().filter(|it| test(it)).map(|it| it.oid).collect())
+}
+
 /// The views of a relation, and those that may get its whole rows from one of these in turn.
 async fn readers(env: &Env, relation: Oid) -> Result<Vec<Arc<View>>> {
     let (mut pending, mut readers) = (vec![relation], Vec::<Arc<View>>::new());
     while let Some(source) = pending.pop() {
-        for oid in relations_where(env, |it| is_view_of(it, source)).await? {
+        for oid in users_where(env, source, |it| is_view_of(it, source)).await? {
             let found = env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await?;
             if let Some(Relation::View(view)) = found
                 && view.query.binding.is_some()
@@ -207,7 +214,7 @@ pub(super) async fn require_room_for_column(env: &Env, table: Oid) -> Result<()>
     .await?;
     let forbids =
         |it: &Relation| matches!(it, Relation::View(it) if it.query.forbids_new_columns(table));
-    for oid in relations_where(env, forbids).await? {
+    for oid in users_where(env, table, forbids).await? {
         if let Some(view) = env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await? {
             let what = format!("adding a column under view \"{}\"", view.name);
             return Err(SqlError::unsupported(what).with_hint(

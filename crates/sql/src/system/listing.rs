@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use baton_catalog::{
-    Access, Check, Column, Directory, ForeignKey, Index, Listed, Relation, Routine, Schema,
-    Sequence, StoredSql, Table, Trigger, View,
+    Access, Check, Column, Directory, ForeignKey, Index, Listed, Relation, Relations, Routine,
+    Schema, Sequence, StoredSql, Table, Trigger, View,
 };
 use baton_model::HashMap;
 use baton_syntax::{Name, read_name};
@@ -24,9 +24,11 @@ const MAX_ATTEMPTS: u32 = 20;
 /// Every routine and every relation, the system tables included.
 pub(crate) struct Listing {
     /// The catalog's own list, by which a later statement can tell that nothing has changed.
-    stored: Arc<[Relation]>,
+    stored: Arc<Relations>,
     /// These and the routines are in the order of their OIDs.
-    relations: Vec<Relation>,
+    system: Vec<Relation>,
+    /// The system tables and then the stored ones, for a statement that needs them all.
+    relations: OnceLock<Vec<Relation>>,
     pub(super) routines: Arc<[Routine]>,
     /// Their places, by name.
     overloads: HashMap<String, Vec<usize>>,
@@ -139,33 +141,34 @@ impl Listing {
         earlier: Option<&Self>,
     ) -> Self {
         let system = access.catalog().virtual_tables().iter().cloned().map(Relation::Virtual);
-        let mut relations = Vec::from_iter(system);
-        relations.sort_by_key(|relation| relation.oid);
-        let last_system = relations.last().map(|it| it.oid);
+        let mut system = Vec::from_iter(system);
+        system.sort_by_key(|relation| relation.oid);
+        let last_system = system.last().map(|it| it.oid);
         assert!(
-            stored.first().is_none_or(|first| Some(first.oid) > last_system),
+            stored.iter().next().is_none_or(|first| Some(first.oid) > last_system),
             "users' OIDs are higher"
         );
-        relations.extend_from_slice(&stored);
         let mut overloads = HashMap::<_, Vec<_>>::default();
         for (place, routine) in routines.iter().enumerate() {
             overloads.entry(routine.name.clone()).or_default().push(place);
         }
-        let schemas = stored.iter().map(|it| it.schema).chain(routines.iter().map(|it| it.schema));
+        let schemas =
+            stored.temporary().map(|it| it.schema).chain(routines.iter().map(|it| it.schema));
         let temporary = schemas.filter(|oid| Schema::is_temporary(*oid));
         Self {
             temporary_schemas: temporary.map(|oid| (oid, Schema::temporary(oid))).collect(),
+            lookup: Lookup::new(&system, &stored, earlier.map(|it| &it.lookup)),
             stored,
             routines,
             overloads,
             columns_before: OnceLock::new(),
-            lookup: Lookup::new(&relations, earlier.map(|it| &it.lookup)),
-            relations,
+            system,
+            relations: OnceLock::new(),
             directory: access.directory(),
         }
     }
 
-    fn is_of(&self, stored: &Arc<[Relation]>) -> bool {
+    fn is_of(&self, stored: &Arc<Relations>) -> bool {
         Arc::ptr_eq(&self.stored, stored)
     }
 
@@ -173,7 +176,7 @@ impl Listing {
     pub(super) fn with_key(&self, key: &Value) -> Vec<Relation> {
         let oids = match key {
             // An array of a relation's rows has this as its `typrelid`.
-            Value::Int(0) => return self.relations.clone(),
+            Value::Int(0) => return self.relations().to_vec(),
             Value::Int(oid) => vec![*oid as Oid],
             Value::Text(name) => self.lookup.find_in_any_schema(name),
             _ => Vec::new(),
@@ -186,27 +189,27 @@ impl Listing {
     /// A number for a column that no other in the listing has.
     pub(super) fn column_number(&self, relation: Oid, position: usize) -> usize {
         let before = self.columns_before.get_or_init(|| {
-            let widths = self.relations.iter().map(|relation| columns_of(relation).len());
+            let widths = self.relations().iter().map(|relation| columns_of(relation).len());
             widths.scan(0, |sum, width| Some(std::mem::replace(sum, *sum + width))).collect()
         });
-        before[self.place(relation).expect("it is listed")] + position
-    }
-
-    fn place(&self, oid: Oid) -> Option<usize> {
-        self.relations.binary_search_by_key(&self.lookup.owner(oid)?, |it| it.oid).ok()
+        let place = self.relations().binary_search_by_key(&relation, |it| it.oid);
+        before[place.expect("it is listed")] + position
     }
 
     pub(super) fn relations(&self) -> &[Relation] {
-        &self.relations
+        self.relations
+            .get_or_init(|| self.system.iter().chain(self.stored.iter()).cloned().collect())
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.relations.iter().filter_map(as_table)
+        self.stored.iter().filter_map(as_table)
     }
 
     /// The relation that is or has this object.
     pub(super) fn owner(&self, oid: Oid) -> Option<&Relation> {
-        self.place(oid).map(|place| &self.relations[place])
+        let owner = self.lookup.owner(oid)?;
+        let system = self.system.binary_search_by_key(&owner, |it| it.oid);
+        system.map_or_else(|_| self.stored.get(owner), |place| Some(&self.system[place]))
     }
 
     pub(super) fn relation(&self, oid: Oid) -> Option<&Relation> {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Relation, StoredSql};
+use baton_catalog::{Relation, Relations, StoredSql};
 use baton_model::{HashMap, HashSet};
 use baton_values::{Oid, Type};
 
@@ -18,6 +18,8 @@ const MOST_CHANGED: usize = 32;
 
 pub(super) struct Lookup {
     shared: Arc<Maps>,
+    /// The list that those were made of, with the system tables.
+    base: Arc<Relations>,
     /// Those of its relations that have been changed or dropped since.
     stale: HashSet<Oid>,
     own: Maps,
@@ -25,8 +27,6 @@ pub(super) struct Lookup {
 
 #[derive(Default)]
 struct Maps {
-    /// In the order of their OIDs.
-    relations: Vec<Relation>,
     /// For each relation, index, constraint, trigger, policy and row type, its relation.
     owners: HashMap<Oid, Oid>,
     /// Each relation and index, by schema and name.
@@ -36,9 +36,9 @@ struct Maps {
 }
 
 impl Maps {
-    fn of(relations: Vec<Relation>) -> Self {
-        let Self { mut owners, mut by_name, mut enums, .. } = Self::default();
-        for relation in &relations {
+    fn of<'a>(relations: impl IntoIterator<Item = &'a Relation>) -> Self {
+        let Self { mut owners, mut by_name, mut enums } = Self::default();
+        for relation in relations {
             let owner = relation.oid;
             let indexes = relation.indexes().iter().map(|index| (index.oid, &index.name));
             for (oid, name) in indexes.chain([(owner, &relation.name)]) {
@@ -57,32 +57,22 @@ impl Maps {
             let used = stored_sql(relation).into_iter().flat_map(StoredSql::enums);
             enums.extend(used.map(|oid| (oid, owner)));
         }
-        Self { relations, owners, by_name, enums }
+        Self { owners, by_name, enums }
     }
 }
 
 impl Lookup {
-    /// The relations must be in the order of their OIDs.
-    pub fn new(relations: &[Relation], earlier: Option<&Self>) -> Self {
-        let shared = earlier.map(|it| it.shared.clone()).unwrap_or_default();
-        let (mut old, mut stale, mut changed) =
-            (shared.relations.iter().peekable(), HashSet::default(), Vec::new());
-        for new in relations {
-            // Addresses are compared first, which reads neither definition.
-            let is_same = |it: &&Relation| std::ptr::eq(&***it, &**new);
-            while let Some(gone) = old.next_if(|it| !is_same(it) && it.oid <= new.oid) {
-                stale.insert(gone.oid);
-            }
-            if old.next_if(is_same).is_none() {
-                changed.push(new.clone());
+    pub fn new(system: &[Relation], stored: &Arc<Relations>, earlier: Option<&Self>) -> Self {
+        if let Some(Self { shared, base, .. }) = earlier {
+            let stale = HashSet::from_iter(base.not_in(stored).map(|gone| gone.oid));
+            let changed = Vec::from_iter(stored.not_in(base));
+            if (changed.len() + stale.len()) * MOST_CHANGED <= system.len() + stored.count() {
+                let (shared, base) = (shared.clone(), base.clone());
+                return Self { shared, base, stale, own: Maps::of(changed) };
             }
         }
-        stale.extend(old.map(|gone| gone.oid));
-        if (changed.len() + stale.len()) * MOST_CHANGED > relations.len() {
-            let (stale, own) = Default::default();
-            return Self { shared: Arc::new(Maps::of(relations.to_vec())), stale, own };
-        }
-        Self { shared, stale, own: Maps::of(changed) }
+        let (shared, base) = (Maps::of(system.iter().chain(stored.iter())).into(), stored.clone());
+        Self { shared, base, stale: HashSet::default(), own: Maps::default() }
     }
 
     fn shared_owner(&self, oid: Oid) -> Option<Oid> {

@@ -78,6 +78,30 @@ fn one_survey_of_locks_finds_the_blockers_of_many_sessions() {
 }
 
 #[test]
+fn a_migrations_step_reads_only_the_neighbours_of_the_relation_that_has_changed() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+        let (mut migration, mut other) = (nodes[0].connect().await, nodes[1].connect().await);
+        for n in 0..1500 {
+            migration.run(&format!("CREATE TYPE t{n} AS (a int)")).await;
+        }
+        let widths = "SELECT relnatts FROM pg_class WHERE relname IN ('t1', 't1400') ORDER BY oid";
+        let mut report = nodes[1].connect().await;
+        report.run(&format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {widths}")).await;
+        migration.run(widths).await;
+        for (changed, found) in [("t1", "2, 1"), ("t1400", "2, 2")] {
+            let before = times_reached("catalog: a listed relation is read");
+            migration.run(&format!("ALTER TYPE {changed} ADD ATTRIBUTE b int")).await;
+            assert_eq!(other.ask(widths).await, format!("{found}, SELECT 2"));
+            assert_eq!(report.ask(widths).await, "1, 1, SELECT 2");
+            let read = times_reached("catalog: a listed relation is read") - before;
+            assert!(read < 2 * 1500, "{read} were read for several lists");
+        }
+    });
+}
+
+#[test]
 fn a_migrations_step_decodes_only_the_relations_that_have_changed() {
     with_session(async |session| {
         for n in 0..400 {

@@ -59,7 +59,7 @@ pub async fn follow(env: &Env, old: &Relation, columns: &[Column]) -> Result<()>
         Some(before) => !columns[at].dropped && before.declared() != columns[at].declared(),
         None => columns[at].default.is_some(),
     };
-    for user in listed.relations.iter() {
+    for user in listed.relations.possible_users(&bearers) {
         let is_holder = user.row_columns().unwrap_or_default().iter().any(holds);
         if !is_holder && !stored_sql(user).iter().any(|sql| change.concerns(sql)) {
             continue;
@@ -83,7 +83,7 @@ async fn bearers(env: &Env, relation: Oid, lock: TableLock) -> Result<(Listed, H
     let mut found = HashSet::from_iter([relation]);
     loop {
         let (listed, known) = (env.access.list(Sight::Latest).await?, found.len());
-        for other in listed.relations.iter() {
+        for other in listed.relations.possible_users(&found) {
             let mut types =
                 other.row_columns().into_iter().flatten().filter_map(|it| it.ty.relation());
             if types.any(|held| found.contains(&held)) && found.insert(other.oid) {
