@@ -12,7 +12,8 @@ use crate::descent::Guess;
 use crate::node::{Node, Place, Target};
 use crate::{Forest, Leaf, Result, Tree};
 
-const MAX_READ_AHEAD: usize = 64;
+/// How many coming leaves are asked for together.
+const LEAVES_AT_ONCE: usize = 32;
 const PARENTS_AHEAD: usize = 32;
 const CACHE_LINE: usize = 64;
 
@@ -36,17 +37,49 @@ impl Direction {
 pub struct Scan {
     forest: Forest,
     tree: Tree,
-    direction: Direction,
-    /// What is left runs from `start` up to but not including `end`.
-    start: Vec<u8>,
-    end: Option<Vec<u8>>,
-    finished: bool,
+    unread: Remainder,
     /// The right sibling of the last leaf of a forward scan.
     sibling: Option<BlockId>,
     leaves_read: usize,
-    /// How many of the coming leaves have been asked for.
-    ahead: usize,
+    /// How many of the coming leaves have been asked for, and what lies beyond those.
+    ahead: Option<(usize, Remainder)>,
     ring: ScanRing,
+}
+
+/// What is left of a range: from `start` up to but not including `end`.
+#[derive(Clone)]
+struct Remainder {
+    direction: Direction,
+    start: Vec<u8>,
+    end: Option<Vec<u8>>,
+    is_empty: bool,
+}
+
+impl Remainder {
+    fn target(&self) -> Target<'_> {
+        match self.direction {
+            Direction::Forward => Target::At(&self.start),
+            Direction::Backward => self.end.as_deref().map_or(Target::End, Target::Before),
+        }
+    }
+
+    /// How many of a node's entries lie before the end.
+    fn end_in(&self, node: &Node<Block>) -> usize {
+        self.end.as_deref().map_or(node.len(), |end| node.position(end))
+    }
+
+    /// Goes on beyond these fences.
+    fn pass(&mut self, low: &[u8], high: Option<&[u8]>) {
+        match (self.direction, high) {
+            (Direction::Forward, Some(high)) if self.end.as_deref().is_none_or(|it| high < it) => {
+                high.clone_into(&mut self.start);
+            }
+            (Direction::Backward, _) if *self.start < *low => {
+                low.clone_into(self.end.get_or_insert_default());
+            }
+            _ => self.is_empty = true,
+        }
+    }
 }
 
 impl Forest {
@@ -67,16 +100,14 @@ impl Forest {
             Bound::Excluded(key) => Some(key.to_vec()),
             Bound::Unbounded => None,
         };
+        let is_empty = end.as_ref().is_some_and(|end| *end <= start);
         Scan {
             forest: self.clone(),
             tree,
-            direction,
-            finished: end.as_ref().is_some_and(|end| *end <= start),
-            start,
-            end,
+            unread: Remainder { direction, start, end, is_empty },
             sibling: None,
             leaves_read: 0,
-            ahead: 0,
+            ahead: None,
             ring: ScanRing::default(),
         }
     }
@@ -86,12 +117,12 @@ impl Scan {
     /// The next leaf, and which of its entries belong to the scan. A leaf with none is returned
     /// too, since its [`Node::pruned`] mark still counts. A backward scan reverses the range.
     pub async fn next(&mut self) -> Result<Option<(Leaf, Range<usize>)>> {
-        if self.finished {
+        if self.unread.is_empty {
             return Ok(None);
         }
         self.read_ahead();
-        if let Some(sibling) = self.sibling.filter(|_| self.ahead == 0) {
-            self.ring.admit(self.forest.cache(), sibling, 0);
+        if let Some(sibling) = self.sibling.filter(|_| self.ahead.is_none()) {
+            self.ring.admit(self.forest.cache(), sibling);
         }
         let leaf = self.read().await?;
         if self.leaves_read > 0 {
@@ -100,19 +131,19 @@ impl Scan {
             std::hint::black_box(lines.fold(0, |all, byte| all | byte));
         }
         self.leaves_read += 1;
-        let end = self.end.as_deref();
-        let entries = leaf.position(&self.start)..end.map_or(leaf.len(), |end| leaf.position(end));
-        self.pass(&leaf);
+        let entries = leaf.position(&self.unread.start)..self.unread.end_in(&leaf);
+        self.unread.pass(leaf.low(), leaf.high());
+        self.sibling = leaf.right().filter(|_| self.unread.direction == Direction::Forward);
         if leaf.is_empty() {
             self.forest.merge_later(self.tree, leaf.block().id(), &leaf);
         }
         Ok(Some((leaf, entries)))
     }
 
-    /// Call it with the leaf that was given last. If its parent is [sealed](crate::seal), the scan goes on
+    /// Call it with the leaf that was given last. If its parent is [sealed](Forest::seal), the scan goes on
     /// beyond that parent, which it returns.
     pub async fn pass_sealed(&mut self, leaf: &Leaf) -> Result<Option<Node<Block>>> {
-        if self.finished || !leaf.is_sealed() {
+        if self.unread.is_empty || !leaf.is_sealed() {
             return Ok(None);
         }
         let read = async |id| self.forest.cache().read_shared(id).await;
@@ -121,97 +152,89 @@ impl Scan {
             return Ok(None);
         }
         baton_host::rare!("tree-scan-passes-a-sealed-parent");
-        self.pass(&parent);
-        (self.leaves_read, self.ahead) = (0, 0);
-        if !self.finished {
-            self.read_ahead_of_seals();
-        }
+        self.unread.pass(parent.low(), parent.high());
+        (self.sibling, self.leaves_read, self.ahead) = (None, 0, None);
+        self.read_ahead_of_seals();
         Ok(Some(parent))
     }
 
-    /// Takes a node's keys off what is left.
-    fn pass(&mut self, node: &Node<Block>) {
-        match (self.direction, node.high()) {
-            (Direction::Forward, Some(high)) if self.end.as_deref().is_none_or(|it| high < it) => {
-                high.clone_into(&mut self.start);
-                self.sibling = node.right().filter(|_| node.level() == 0);
-            }
-            (Direction::Backward, _) if *self.start < *node.low() => {
-                node.low().clone_into(self.end.get_or_insert_default());
-            }
-            _ => self.finished = true,
-        }
-    }
-
-    fn target(&self) -> Target<'_> {
-        match self.direction {
-            Direction::Forward => Target::At(&self.start),
-            Direction::Backward => self.end.as_deref().map_or(Target::End, Target::Before),
-        }
-    }
-
     async fn read(&self) -> Result<Leaf> {
-        let cache = self.forest.cache();
+        let (cache, target) = (self.forest.cache(), self.unread.target());
         if let Some(sibling) = self.sibling {
             let leaf = Node(cache.read(sibling).await?);
-            if leaf.place(self.tree.id, 0, self.target()) == Place::Here {
+            if leaf.place(self.tree.id, 0, target) == Place::Here {
                 return Ok(leaf);
             }
             baton_host::rare!("tree-scan-sibling-merged");
         }
-        self.forest.find(self.tree, 0, self.target(), async |id| cache.read(id).await).await
+        self.forest.find(self.tree, 0, target, async |id| cache.read(id).await).await
     }
 
     /// Asks for as many coming leaves as have been read, so a short scan wastes little.
     fn read_ahead(&mut self) {
-        self.ahead = self.ahead.saturating_sub(1);
-        let window = self.leaves_read.min(MAX_READ_AHEAD);
-        if window < 2 || self.ahead > window / 2 {
+        self.ahead.take_if(|(count, _)| {
+            *count -= 1;
+            *count == 0
+        });
+        let cache = self.forest.cache();
+        let window = self.leaves_read.min(self.ring.longest_read_ahead(cache));
+        let asked = self.ahead.as_ref().map_or(0, |(count, _)| *count);
+        if window < 2 || asked + window.div_ceil(2).min(LEAVES_AT_ONCE) > window {
             return;
         }
-        let (cache, wanted) = (self.forest.cache(), self.coming(0, window));
-        for &leaf in wanted.iter().skip(self.ahead) {
-            self.ring.admit(cache, leaf, wanted.len());
-            cache.prefetch(leaf, Mode::Shared);
+        let mut beyond = self.ahead.take().map_or_else(|| self.unread.clone(), |(_, it)| it);
+        if window > LEAVES_AT_ONCE {
+            let parents = self.take_nodes(&mut beyond.clone(), 1, 2).into_iter();
+            let missing = parents.filter(|&id| cache.try_read_hint(id).is_none());
+            missing.for_each(|id| cache.prefetch(id, Mode::Shared));
         }
-        self.ahead = self.ahead.max(wanted.len());
+        let leaves = self.take_nodes(&mut beyond, 0, (window - asked).min(LEAVES_AT_ONCE));
+        let asked = asked + leaves.len();
+        self.ring.fetch(cache, leaves, asked);
+        self.ahead = (asked > 0).then_some((asked, beyond));
     }
 
     /// Asks for the coming parents, and for the one leaf that will be read of each that is sealed.
     fn read_ahead_of_seals(&self) {
         let cache = self.forest.cache();
-        for id in self.coming(1, PARENTS_AHEAD) {
+        for id in self.take_nodes(&mut self.unread.clone(), 1, PARENTS_AHEAD) {
             cache.prefetch(id, Mode::Shared);
             let is_sealed = |it: &Leaf| it.is_in(self.tree.id) && it.level() == 1 && it.is_sealed();
             if let Some(parent) = cache.try_read_hint(id).map(Node).filter(is_sealed)
-                && let Some(first) = self.direction.take(&mut (0..parent.len()))
+                && let Some(first) = self.unread.direction.take(&mut (0..parent.len()))
             {
                 cache.prefetch(parent.child(first), Mode::Shared);
             }
         }
     }
 
-    /// Up to `count` of the next nodes on a level, as far as one parent at hand names them. If that is
+    /// Takes up to `count` nodes of a level off `left`, as far as one parent at hand names them. If that is
     /// not at hand, it is asked for.
-    fn coming(&self, level: u8, count: usize) -> Vec<BlockId> {
-        let (cache, target, above) = (self.forest.cache(), self.target(), level + 1);
-        let (Guess::Try(id) | Guess::Missing(id)) = self.forest.guess(self.tree, above, target)
+    fn take_nodes(&self, left: &mut Remainder, level: u8, count: usize) -> Vec<BlockId> {
+        let parent = (!left.is_empty).then(|| self.parent_at_hand(level + 1, left.target()));
+        let Some(Some(parent)) = parent else { return Vec::new() };
+        let mut entries = parent.entry_for(Target::At(&left.start))..left.end_in(&parent);
+        let taken = std::iter::from_fn(|| left.direction.take(&mut entries));
+        let taken = Vec::from_iter(taken.take(count));
+        if let Some(&last) = taken.last() {
+            let next = (last + 1 < parent.len()).then(|| parent.key(last + 1));
+            left.pass(parent.full_key(last), next.or(parent.high()));
+        }
+        taken.into_iter().map(|index| parent.child(index)).collect()
+    }
+
+    fn parent_at_hand(&self, level: u8, target: Target<'_>) -> Option<Node<Block>> {
+        let cache = self.forest.cache();
+        let (Guess::Try(id) | Guess::Missing(id)) = self.forest.guess(self.tree, level, target)
         else {
-            return Vec::new();
+            return None;
         };
         let parent = cache.try_read_hint(id).map(Node);
-        let parent = match parent.map(|it| (it.place(self.tree.id, above, target), it)) {
-            Some((Place::Here, parent)) => parent,
-            astray => {
-                let id = if let Some((Place::Right(right), _)) = astray { right } else { id };
-                cache.prefetch(id, Mode::Shared);
-                return Vec::new();
-            }
-        };
-        let first = parent.entry_for(Target::At(&self.start));
-        let end = self.end.as_deref().map_or(parent.len(), |end| parent.position(end));
-        let mut left = first..end;
-        let entries = std::iter::from_fn(|| self.direction.take(&mut left));
-        entries.take(count).map(|index| parent.child(index)).collect()
+        match parent.map(|it| (it.place(self.tree.id, level, target), it)) {
+            Some((Place::Here, parent)) => return Some(parent),
+            Some((Place::Right(right), _)) => cache.prefetch(right, Mode::Shared),
+            Some((Place::Elsewhere, _)) | None => cache.prefetch(id, Mode::Shared),
+        }
+        None
     }
 }
