@@ -45,7 +45,25 @@ fn integer_length(number: i64) -> usize {
 
 #[inline]
 pub fn write_integer(kind: u8, number: i64, out: &mut Vec<u8>) {
-    write_field(kind, &number.to_le_bytes()[..integer_length(number)], out);
+    let length = integer_length(number);
+    write_tag(kind, length, out);
+    append_first(length, number.to_le_bytes(), out);
+}
+
+/// To copy all the bytes and drop the rest is far quicker than a copy of unknown length.
+#[inline]
+pub fn append_first<const N: usize>(count: usize, bytes: [u8; N], out: &mut Vec<u8>) {
+    out.extend_from_slice(&bytes);
+    out.truncate(out.len() - N + count);
+}
+
+/// [`read_integer`] for the last `length` of `bytes`. Whatever comes before those spares it a loop.
+#[inline(always)]
+pub fn read_last_integer(bytes: &[u8], length: usize) -> Option<i64> {
+    match (bytes.last_chunk(), length) {
+        (Some(word), 1..=8) => Some(i64::from_le_bytes(*word) >> (64 - 8 * length)),
+        _ => read_integer(&bytes[bytes.len() - length..]),
+    }
 }
 
 #[inline]
@@ -116,6 +134,6 @@ impl Exact {
         let length = integer_length(self.coefficient);
         write_tag(SMALL_NUMERIC, 1 + length, out);
         out.push(scale);
-        out.extend_from_slice(&self.coefficient.to_le_bytes()[..length]);
+        append_first(length, self.coefficient.to_le_bytes(), out);
     }
 }

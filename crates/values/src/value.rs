@@ -240,6 +240,10 @@ impl Ord for Value {
                 spend_bytes(0);
                 a.cmp(b)
             }
+            (Value::Numeric(a), Value::Numeric(b)) => {
+                spend_bytes(0);
+                a.cmp(b)
+            }
             _ => self.cmp_any(other),
         }
     }

@@ -98,12 +98,18 @@ fn write_integer(number: i128, out: &mut Vec<u8>) {
     let magnitude = if number < 0 { !number } else { number };
     let length = 16 - magnitude.leading_zeros() as u8 / 8;
     out.push(if number < 0 { PRESENT - 1 - length } else { PRESENT + length });
-    out.extend_from_slice(&number.to_be_bytes()[usize::from(16 - length)..]);
+    let leading = number.unbounded_shl(8 * u32::from(16 - length));
+    baton_fields::append_first(length.into(), leading.to_be_bytes(), out);
 }
 
 /// Ends with 0x00, so the bytes 0x00 and 0x01 are written as 0x01 0x01 and 0x01 0x02.
 fn write_bytes(bytes: &[u8], out: &mut Vec<u8>) {
     out.push(PRESENT);
+    // A search that never stops early looks at many bytes at once.
+    if bytes.iter().fold(true, |all, byte| all & (*byte > 1)) {
+        out.extend_from_slice(bytes);
+        return out.push(END);
+    }
     for run in bytes.split_inclusive(|byte| *byte <= 1) {
         out.extend_from_slice(run);
         if let Some(last) = out.pop_if(|last| *last <= 1) {

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use baton_fields::{
-    Exact, INT, SMALL_NUMERIC, VERSION, read_integer, take_field, write_field, write_integer,
-    write_tag,
+    Exact, INT, SMALL_NUMERIC, VERSION, read_integer, read_last_integer, take_field, write_field,
+    write_integer, write_tag,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -263,17 +263,23 @@ pub fn decode_row(
             return Ok(column);
         }
         let (kind, payload) = fields.next().ok_or_else(damaged)?;
+        let integer = |length| {
+            read_last_integer(&bytes[..bytes.len() - fields.0.len()], length).ok_or_else(damaged)
+        };
         match slot {
             _ if !wanted(column) => {}
             // A scan meets the same kinds row after row, and this spares building a whole value.
             Value::Int(number) if kind == INT => {
-                *number = read_integer(payload).ok_or_else(damaged)?;
+                *number = integer(payload.len())?;
             }
-            Value::Numeric(number) if kind == SMALL_NUMERIC => {
-                *number = read_small_numeric(payload).ok_or_else(damaged)?;
+            Value::Numeric(number)
+                if kind == SMALL_NUMERIC
+                    && let [scale, digits @ ..] = payload =>
+            {
+                *number = Numeric::new(integer(digits.len())?.into(), (*scale).into());
             }
             Value::Timestamp(micros) if kind == TIMESTAMP => {
-                *micros = read_integer(payload).ok_or_else(damaged)?;
+                *micros = integer(payload.len())?;
             }
             Value::Text(text) if kind == TEXT => {
                 if text.as_bytes() != payload {

@@ -30,7 +30,13 @@ impl Numeric {
 
     /// The least `n` for which the absolute value is below `10^n`; 0 for zero.
     pub(crate) fn magnitude(&self) -> i32 {
-        match self.with_digits(str::len) {
+        let count = match self.0 {
+            Repr::Small(small, _) => {
+                small.unsigned_abs().checked_ilog10().map_or(0, |log| log as usize + 1)
+            }
+            _ => self.with_digits(str::len),
+        };
+        match count {
             0 => 0,
             count => count as i32 - self.scale(),
         }

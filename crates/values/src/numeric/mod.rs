@@ -369,7 +369,17 @@ impl From<i64> for Numeric {
 }
 
 impl Ord for Numeric {
+    #[inline]
     fn cmp(&self, other: &Numeric) -> Ordering {
+        match (&self.0, &other.0) {
+            (Repr::Small(a, scale), Repr::Small(b, same)) if scale == same || *b == 0 => a.cmp(b),
+            _ => self.cmp_any(other),
+        }
+    }
+}
+
+impl Numeric {
+    fn cmp_any(&self, other: &Numeric) -> Ordering {
         let scale = self.scale().max(other.scale());
         match (self.small_at(scale), other.small_at(scale)) {
             (Some(a), Some(b)) => a.cmp(&b),
