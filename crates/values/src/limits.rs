@@ -73,7 +73,7 @@ pub(crate) fn check_depth(depth: usize) -> Result<()> {
 impl Value {
     /// Whether a function of it may take long. This is quick to tell, and errs towards yes.
     #[inline]
-    pub(crate) fn is_bulky(&self) -> bool {
+    pub fn is_bulky(&self) -> bool {
         const BYTES: usize = 4096;
         match self {
             Value::Text(text) | Value::Bpchar(text) => text.len() > BYTES,

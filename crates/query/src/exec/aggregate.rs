@@ -54,6 +54,10 @@ impl<'o> State<'o> {
         Self { accumulator: call.function.start(), held: call.keeps_rows().then(held) }
     }
 
+    pub fn prefetch(&self) {
+        baton_host::prefetch(&*self.accumulator, STATE_SIZE);
+    }
+
     /// [`Self::update`] for a call that keeps no rows and never waits.
     #[inline]
     pub fn update_now(&mut self, cx: Cx, call: &AggregateCall, row: &mut Vec<Value>) -> Result<()> {

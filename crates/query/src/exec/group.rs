@@ -6,12 +6,14 @@
 //! since no number of open groups would be sure to fit.
 
 use std::cell::Cell;
+use std::slice::ChunksExact;
 
 use baton_spill::{LastKey, Sorter};
 use baton_values::{Result, SortOrder, Value};
 
 use super::Cx;
 use super::aggregate::{STATE_SIZE, State};
+use super::lookahead::{Lookahead, MANY_KEYS};
 use super::table::{Seen, Sighting};
 use crate::plan::{AggregateCall, Expr, Node, Slot};
 
@@ -67,9 +69,9 @@ impl<'a> Cx<'a> {
         // While the scan runs, its sieve has the groups, and uses up the rows of the open ones.
         let lent = Cell::new(None::<Box<Groups>>);
         let sieve = || {
-            let mut groups = lent.take().expect("the groups are lent");
+            let Some(mut groups) = lent.take() else { return Ok(true) };
             self.eval_all_now(key_exprs(), &mut groups.key)?;
-            let group = groups.find()?;
+            let group = if groups.are_many() { None } else { groups.find()? };
             group.map_or(Ok(()), |group| groups.update_now(group))?;
             lent.set(Some(groups));
             Ok(group.is_none())
@@ -77,17 +79,28 @@ impl<'a> Cx<'a> {
         let may_sift = groups.are_plain && !key_exprs().any(Expr::may_wait);
         let scan = self.as_sifted_scan(input).filter(|_| may_sift);
         let mut rows = scan.map_or_else(|| self.open(input), |scan| self.open_sifted(scan, sieve));
-        let mut others = None;
+        let (mut others, mut batches) = (None, None::<(Lookahead, Vec<Slot>)>);
         loop {
-            lent.set(Some(groups));
-            let has_row = rows.next().await?;
-            groups = lent.take().expect("the groups are back");
-            if !has_row {
-                break;
-            }
-            if scan.is_none() {
-                groups.key.clear();
-                self.eval_all(key_exprs(), &mut groups.key).await?;
+            if let Some((ahead, slots)) = &mut batches {
+                if !ahead.take(self, &mut groups.key, slots) {
+                    match Box::pin(ahead.fill(self, &mut rows, (key_exprs(), slots))).await? {
+                        batch if batch.len() == 0 => break,
+                        batch => groups.prefetch(batch),
+                    }
+                    continue;
+                }
+            } else {
+                lent.set(Some(groups));
+                let has_row = rows.next().await?;
+                groups = lent.take().expect("the groups are back");
+                if !has_row {
+                    break;
+                }
+                if scan.is_none() {
+                    groups.key.clear();
+                    self.eval_all(key_exprs(), &mut groups.key).await?;
+                }
+                batches = groups.are_many().then(|| (Lookahead::default(), input.row_slots()));
             }
             let group = match groups.find()? {
                 Some(group) => group,
@@ -130,6 +143,19 @@ impl Groups<'_, '_> {
     fn start_states(&mut self) {
         let calls = self.calls.iter().zip(self.orders);
         self.states.extend(calls.map(|((_, call), orders)| State::new(call, orders)));
+    }
+
+    #[inline]
+    fn are_many(&self) -> bool {
+        matches!(&self.open, Open::Hashed(keys) if keys.rows.len() >= MANY_KEYS)
+    }
+
+    fn prefetch(&self, batch: ChunksExact<Value>) {
+        let (Open::Hashed(keys), count) = (&self.open, self.calls.len()) else { return };
+        let groups = keys.prefetch(batch, self.key.len());
+        let states = groups.iter().map(|&group| &self.states[group as usize * count..][..count]);
+        states.clone().for_each(|states| baton_host::prefetch(states, usize::MAX));
+        states.flatten().for_each(State::prefetch);
     }
 
     /// Opens the group of the row in the frame. `room` is any vector.

@@ -11,6 +11,7 @@
 use baton_spill::{RowList, row_size};
 use baton_values::{Result, Value};
 
+use super::lookahead::{Lookahead, MANY_KEYS};
 use super::relay::Stream;
 use super::table::KeyIndex;
 use super::{Cx, Reservation};
@@ -37,6 +38,7 @@ pub(super) struct Side<'a> {
     /// What to emit for a row of this side once it is known whether it has a match.
     emits_matched: bool,
     pub emits_unmatched: bool,
+    input: &'a Node,
 }
 
 impl Side<'_> {
@@ -99,7 +101,7 @@ impl<'a> Cx<'a> {
     ) -> Result<()> {
         let [mut outer, whole] = self.sides(join, keys, inputs);
         let (inner_slots, mut whole) = (whole.slots.clone(), Some((whole, Reservation::default())));
-        let (mut key, mut lookups) = (Vec::new(), 0);
+        let mut lookups = 0;
         let (built, _memory) = 'looping: loop {
             if !outer.rows.next().await? {
                 return Ok(());
@@ -117,13 +119,45 @@ impl<'a> Cx<'a> {
             }
         };
         let mut hashed = self.hash(&built).await?;
-        while outer.rows.next().await? {
-            key.clear();
-            self.eval_all(outer.keys, &mut key).await?;
-            let is_matched = self.probe(join, &mut hashed, &built, &key).await?;
-            self.settle(&outer, is_matched, &built.slots).await?;
+        self.stream_past(join, &mut hashed, &built, &mut outer).await
+    }
+
+    /// Joins each row of `streamed` to the hashed side.
+    async fn stream_past(
+        self,
+        join: &'a Join,
+        hashed: &mut Hashed<'_>,
+        built: &Side<'_>,
+        streamed: &mut Side<'a>,
+    ) -> Result<()> {
+        // The kept rows come first. The last of them leaves the slots as the stream expects them.
+        let (mut kept, mut ahead) = (0..streamed.kept.len(), Lookahead::default());
+        let mut key = vec![Value::Null; streamed.keys.len()];
+        // An input that has only been read as needed must not lock rows or draw numbers beyond a `LIMIT`.
+        let reads_ahead = built.kept.len() >= MANY_KEYS
+            && !key.is_empty()
+            && (!kept.is_empty() || self.as_sifted_scan(streamed.input).is_some());
+        loop {
+            if let Some((own_key, rest)) = kept.next().map(|at| streamed.row(at)) {
+                self.restore(&streamed.slots, rest);
+                key.clone_from_slice(own_key);
+            } else if !reads_ahead {
+                if !streamed.rows.next().await? {
+                    return Ok(());
+                }
+                key.clear();
+                self.eval_all(streamed.keys, &mut key).await?;
+            } else if !ahead.take(self, &mut key, &streamed.slots) {
+                let parts = (streamed.keys.iter(), &streamed.slots[..]);
+                match Box::pin(ahead.fill(self, &mut streamed.rows, parts)).await? {
+                    batch if batch.len() == 0 => return Ok(()),
+                    batch => hashed.index.prefetch(batch, key.len()),
+                }
+                continue;
+            }
+            let is_matched = self.probe(join, hashed, built, &key).await?;
+            self.settle(streamed, is_matched, &built.slots).await?;
         }
-        Ok(())
     }
 
     fn sides(self, join: &Join, keys: &'a [Vec<Expr>; 2], inputs: &'a [Node]) -> [Side<'a>; 2] {
@@ -136,6 +170,7 @@ impl<'a> Cx<'a> {
             size: 0,
             emits_matched: join.kind.emits_alone(at, true),
             emits_unmatched: join.kind.emits_alone(at, false),
+            input: &inputs[at],
         })
     }
 
@@ -159,7 +194,7 @@ impl<'a> Cx<'a> {
         inputs: &'a [Node],
     ) -> Result<()> {
         let mut sides = self.sides(join, keys, inputs);
-        let (mut memory, mut row) = (Reservation::default(), Vec::new());
+        let mut memory = Reservation::default();
         let smaller = loop {
             // The right side has a head start, so that small joins keep the left side's order.
             let at = usize::from(sides[1].size <= sides[0].size + HEAD_START && sides[0].size > 0);
@@ -175,21 +210,7 @@ impl<'a> Cx<'a> {
             return Ok(());
         }
         let mut hashed = self.hash(&built).await?;
-        // The kept rows come first. The last of them leaves the slots as the stream expects them.
-        let mut kept = 0..streamed.kept.len();
-        loop {
-            row.clear();
-            if let Some((key, rest)) = kept.next().map(|at| streamed.row(at)) {
-                self.restore(&streamed.slots, rest);
-                row.extend_from_slice(key);
-            } else if streamed.rows.next().await? {
-                self.eval_all(streamed.keys, &mut row).await?;
-            } else {
-                break;
-            }
-            let is_matched = self.probe(join, &mut hashed, &built, &row).await?;
-            self.settle(&streamed, is_matched, &built.slots).await?;
-        }
+        self.stream_past(join, &mut hashed, &built, &mut streamed).await?;
         if built.emits_matched || built.emits_unmatched {
             for (at, is_matched) in hashed.is_matched.into_iter().enumerate() {
                 self.restore(&built.slots, built.row(at).1);

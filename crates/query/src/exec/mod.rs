@@ -27,6 +27,7 @@ mod join;
 mod labels;
 mod link;
 mod loader;
+mod lookahead;
 mod materialize;
 mod merge_join;
 mod moving;

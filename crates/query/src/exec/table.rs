@@ -4,15 +4,21 @@
 //! would stall the worker.
 
 use std::hash::BuildHasher;
+use std::slice::ChunksExact;
 
+use baton_host::prefetch;
 use baton_spill::{RowList, row_size};
 use baton_values::{LikeRecords, Result, Value};
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
+use smallvec::SmallVec;
 
+use super::lookahead::BATCH_ROWS;
 use super::{Cx, Reservation};
 
 const NONE: u32 = u32::MAX;
+/// How many of a row's bytes are prefetched.
+const ROW_START: usize = 192;
 
 /// For each key, the number of a row that starts with it.
 #[derive(Default)]
@@ -27,7 +33,19 @@ fn widen(code: u32) -> u64 {
     u64::from(code) << 32 | u64::from(code)
 }
 
+/// The numbers that a batch's keys probably have.
+pub(super) type Guesses = SmallVec<[u32; BATCH_ROWS]>;
+
 impl Numbers {
+    /// Starts to load what the look-ups of a batch will need. Its rows start with keys of this `width`.
+    fn prefetch(&self, rows: &RowList, batch: ChunksExact<Value>, width: usize) -> Guesses {
+        let codes = Guesses::from_iter(batch.map(|row| code(&row[..width])));
+        let find = |&code: &u32| Some(self.0.find(widen(code), |entry| entry.0 == code)?.1);
+        let guesses = Guesses::from_iter(codes.iter().filter_map(find));
+        guesses.iter().for_each(|&at| prefetch(rows.get(at as usize), ROW_START));
+        guesses
+    }
+
     fn find(&self, rows: &RowList, key: &[Value]) -> Option<u32> {
         let code = code(key);
         let found = self.0.find(widen(code), |entry| {
@@ -70,6 +88,10 @@ pub(super) enum Sighting {
 }
 
 impl Seen {
+    pub fn prefetch(&self, batch: ChunksExact<Value>, key_width: usize) -> Guesses {
+        self.numbers.prefetch(&self.rows, batch, key_width)
+    }
+
     pub fn find(&self, row: &[Value]) -> Option<usize> {
         self.numbers.find(&self.rows, row).map(|number| number as usize)
     }
@@ -133,6 +155,12 @@ impl<'r> KeyIndex<'r> {
         let key = &self.rows.get(at)[..key_width];
         if !key.iter().any(Value::is_null) {
             self.next[at] = std::mem::replace(self.first.entry(self.rows, key), at as u32);
+        }
+    }
+
+    pub fn prefetch(&self, batch: ChunksExact<Value>, key_width: usize) {
+        for at in self.first.prefetch(self.rows, batch, key_width) {
+            prefetch(&self.next[at as usize], 1);
         }
     }
 

@@ -242,3 +242,33 @@ fn a_queue_sheds_its_old_leaves_soon_after_a_report_while_every_node_scans_them(
         assert!(left < 50, "{left} of 1,500 leaves are left");
     });
 }
+
+#[test]
+fn a_large_hash_takes_its_rows_in_batches_and_misses_none() {
+    with_session(async |session| {
+        let schema = "CREATE TABLE t (id int PRIMARY KEY, k int, tags int[]);
+            INSERT INTO t SELECT g, nullif(g % 5003, 0), CASE WHEN g % 50 = 0 THEN ARRAY[g] END
+            FROM generate_series(1, 15009) g;
+            CREATE TABLE u (id int PRIMARY KEY); INSERT INTO u SELECT generate_series(4, 5010)";
+        session.run(schema).await;
+        for (sql, expected) in [
+            (
+                "SELECT count(*), sum(n) FROM (SELECT count(tags) AS n FROM t
+                GROUP BY k HAVING sum(id) = 3 * k + 15009) g",
+                "5002|300",
+            ),
+            ("SELECT count(*), sum(k - u.id) FROM t JOIN u ON u.id = k", "14997|0"),
+            ("SELECT count(t.id), count(u.id) FROM t FULL JOIN u ON u.id = k", "15009|15005"),
+            (
+                "SELECT count(*), min(n) FROM (SELECT count(*) AS n FROM t a JOIN t b USING (k)
+                GROUP BY a.id HAVING sum(b.id) = 3 * (a.id % 5003) + 15009) g",
+                "15006|3",
+            ),
+        ] {
+            let batches = || times_reached("query: a batch is read ahead of a large hash");
+            let before = batches();
+            assert_eq!(session.ask(sql).await, format!("{expected}, SELECT 1"), "{sql}");
+            assert!(batches() > before + 100, "{sql}");
+        }
+    });
+}
