@@ -87,7 +87,11 @@ impl Backup {
         let last_life =
             last_life.skip_for_restore(baton_host::random_u64()).ok_or(Error::OutOfLives)?;
         let mut seeds = Seeds::create(seeding.clone(), block_size, WRITES_IN_FLIGHT).await?;
-        let write = async |pages| Ok(seeds.write(pages).await?);
+        let write = async |mut pages: Vec<Page>| {
+            // A block that was never written reads as zeros too, and no log here needs its version.
+            pages.retain(|page| page.body().iter().any(|&byte| byte != 0));
+            Ok(seeds.write(pages).await?)
+        };
         let rebuilt = self.rebuild_some(|blocks| seeding.wants(blocks), progress, write).await;
         match rebuilt {
             Ok(_) => drop(seeds.finish(last_life, clock, self.manifest.level()).await?),

@@ -21,6 +21,11 @@ pub enum Purge {
 }
 
 impl Connection {
+    /// Returns once the blocks of the tables and the history that have been dropped so far are free.
+    pub async fn free_dropped_trees(&self) -> Result<()> {
+        Ok(self.interruptible(Box::pin(self.node().forest().finish_drops())).await??)
+    }
+
     /// The wiped bytes leave storage's blocks and logs with each member's next checkpoint.
     pub async fn purge(&self, purge: Purge) -> Result<()> {
         self.interruptible(Box::pin(self.node().purge(purge))).await?

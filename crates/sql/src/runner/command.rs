@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Deferral, Named, Privileges, Relation};
+use baton_catalog::{Deferral, Named, OrSqlError, Privileges, Relation};
 use baton_query::{Column, Expression, Purpose, resolve_type};
 use baton_syntax::ast::Expr;
 use baton_syntax::{Command, Explain, Name, SettingScope};
@@ -187,6 +187,9 @@ impl Runner {
                 }
                 if *tag == "VACUUM" {
                     block.commit(caller).await?;
+                    if tables.is_empty() {
+                        env.connection.free_dropped_trees().await.or_sql()?;
+                    }
                 }
                 tag
             }
