@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use baton_model::{HashMap, Timestamp};
-use baton_tree::{KeySpan, Run, Tree};
+use baton_tree::{KeySpan, Run, Tree, shortest_fence};
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
@@ -132,7 +132,14 @@ impl Transaction {
         self.deny_past(tree).await?;
         let now = self.connection().take_snapshot().await?.0;
         self.0.loaded.borrow_mut().push(tree);
-        Ok(Loader { transaction: self.clone(), tree, now, run: Run::default(), greatest: None })
+        Ok(Loader {
+            transaction: self.clone(),
+            tree,
+            now,
+            run: Run::default(),
+            greatest: None,
+            spare: 0,
+        })
     }
 }
 
@@ -157,9 +164,16 @@ pub struct Loader {
     run: Run,
     /// The greatest key so far. One above it can't be a duplicate, and so can wait in the run.
     greatest: Option<Vec<u8>>,
+    /// The bytes that it leaves for later inserts in each leaf that it appends.
+    spare: usize,
 }
 
 impl Loader {
+    /// For a tree whose later keys will fall among these. Each of the first would otherwise split a leaf.
+    pub fn leave_room(&mut self) {
+        self.spare = self.transaction.node().cache.body_size() / 16;
+    }
+
     /// False, with no change, if the key is there already.
     pub async fn push(&mut self, key: &[u8], value: &[u8]) -> Result<bool> {
         let (tree, transaction) = (self.tree, self.transaction.clone());
@@ -201,13 +215,23 @@ impl Loader {
         let (connection, forest) =
             (self.transaction.connection(), self.transaction.node().forest());
         while let Some((key, cell)) = self.run.first() {
-            let inserted = {
+            let (inserted, fence) = {
                 let mut leaf = connection.interruptible(forest.write(self.tree, key)).await??;
                 leaf.raise_pruned(self.now);
                 let index = leaf.search(key).expect_err("a loaded key is new");
-                leaf.insert_run(index, &self.run)
+                let is_appending = index == leaf.len() && leaf.high().is_none();
+                let inserted = leaf.insert_run_leaving(
+                    if is_appending { self.spare } else { 0 },
+                    index,
+                    &self.run,
+                );
+                let is_cut =
+                    inserted == 0 && index > 0 && is_appending && leaf.has_room(key, cell.len());
+                (inserted, is_cut.then(|| shortest_fence(leaf.key(index - 1), key)))
             };
-            if inserted == 0 {
+            if let Some(fence) = fence {
+                connection.interruptible(forest.cut_at(self.tree, fence, 1)).await??;
+            } else if inserted == 0 {
                 connection.interruptible(forest.make_room(self.tree, key, cell.len())).await??;
             }
             self.run.advance(inserted);

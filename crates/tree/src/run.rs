@@ -59,9 +59,14 @@ impl LeafMut<'_> {
     /// Inserts the first entries of `run` at `index`, as [`Self::insert`] would: as many as belong
     /// there and fit. Returns how many, so none if the leaf is full.
     pub fn insert_run(&mut self, index: usize, run: &Run) -> usize {
+        self.insert_run_leaving(0, index, run)
+    }
+
+    /// The same, but it leaves this many more bytes free for later inserts.
+    pub fn insert_run_leaving(&mut self, spare: usize, index: usize, run: &Run) -> usize {
         let (limits, next) = (self.forest.limits(), self.key_after(index));
         assert!(run.first().is_none_or(|(key, _)| self.is_place_for(index, key)), "run misplaced");
-        let mut room = self.free().saturating_sub(limits.slack);
+        let mut room = self.free().saturating_sub(limits.slack + spare);
         let fits = |&(key, value): &(&[u8], &[u8])| {
             let left = room.checked_sub(key.len() + value.len() + CELL_OVERHEAD);
             room = left.unwrap_or(0);

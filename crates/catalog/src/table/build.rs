@@ -98,7 +98,10 @@ impl<'a> TreeBuilder<'a> {
         expressions: &'a dyn IndexExpressions,
     ) -> Result<Self> {
         let tree = index.map_or(rows.table.tree, |at| rows.table.indexes[at].tree);
-        let loader = rows.statement.transaction().load(tree).await.or_sql()?;
+        let mut loader = rows.statement.transaction().load(tree).await.or_sql()?;
+        if index.is_some() {
+            loader.leave_room();
+        }
         let (entry, buffer, records, sorting, loaded_up_to, scratch, runs) = Default::default();
         Ok(Self {
             rows,

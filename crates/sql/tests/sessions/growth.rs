@@ -272,3 +272,15 @@ fn a_large_hash_takes_its_rows_in_batches_and_misses_none() {
         }
     });
 }
+
+#[test]
+fn the_first_inserts_into_a_new_index_split_no_leaves() {
+    with_session(async |session| {
+        let schema = "CREATE TABLE t (n int); INSERT INTO t SELECT generate_series(1, 20000);
+            CREATE INDEX i ON t (n)";
+        session.run(schema).await;
+        let built = session.ask("SELECT pg_relation_size('i')").await;
+        session.run("INSERT INTO t SELECT generate_series(1, 20000, 50)").await;
+        assert_eq!(session.ask("SELECT pg_relation_size('i')").await, built);
+    });
+}
