@@ -162,6 +162,7 @@ impl Scan {
         };
         let covered = self.covered.take();
         let is_first = covered.is_none();
+        let was_empty = self.leaf.as_ref().is_some_and(Leaf::is_empty);
         let note_passed = |rest: &mut Span, node: &Leaf| {
             let covered = rest.within(node);
             match self.direction {
@@ -179,8 +180,13 @@ impl Scan {
             // To tidy this one leaf would only break the seal. Its loader's sweeper or the vacuum has all.
             reader.saw_litter = false;
         }
-        if std::mem::take(&mut reader.saw_litter) {
+        if reader.saw_litter {
             node.sweeper.sweep_soon(covered);
+        }
+        // The chores that remove such a leaf take a turn for each. If scans passed many in theirs, a
+        // queue's consumers would keep the worker from ever clearing their way.
+        if std::mem::take(&mut reader.saw_litter) || was_empty {
+            baton_host::yield_now().await;
         }
         reader.trim();
         loop {
