@@ -28,7 +28,8 @@ const WORTH_STAMPING: u64 = 100_000;
 /// How many rounds of sweeps may wait for the horizon before new ones join the last.
 const MAX_ROUNDS: usize = 8;
 const CONCURRENT_SWEEPS: usize = 16;
-const LEAVES_AT_ONCE: usize = 32;
+/// The leaves that a long sweep takes at once, with a small cache and with a large one.
+const LEAVES_AT_ONCE: (usize, usize) = (32, 128);
 
 pub struct Sweeper {
     max_spans: usize,
@@ -260,7 +261,8 @@ impl NodeState {
         let (mut knowledge, logged) = (RefCell::new(Knowledge::new(LATEST)), Tally::default());
         let mut scan = self.forest().scan(span.tree, span.bounds(), Direction::Forward);
         // Other nodes may share each leaf, so its lock takes round trips. A long span has them overlap.
-        for count in (0..).map(|batch: u32| 1 << batch.min(LEAVES_AT_ONCE.ilog2())) {
+        let most = (self.cache.capacity() / 128).clamp(LEAVES_AT_ONCE.0, LEAVES_AT_ONCE.1);
+        for count in (0..).map(|batch: u32| 1 << batch.min(most.ilog2())) {
             let (known, mut leaves) = (knowledge.get_mut(), Vec::new());
             known.trim();
             known.refresh(self);
