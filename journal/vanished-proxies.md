@@ -15,3 +15,6 @@ These were weighed on paper. While a proxy is silent, each node asks all members
 A watch used to end after a minute, which would have hidden a death in its last 2 s, so it now lasts while its proxy has sessions.
 
 **Left.** `NOWAIT`, `SKIP LOCKED` and `pg_try_advisory_lock` never wait, so for them the keepalive still decides.
+
+**Measured.** On real processes with TLS, and all of the proxy's packets to the nodes dropped, a waiter got a row after 2.4 s, where it took 30.4 s at `dbbcbfab`. That was one run of each.
+A proxy that was frozen for 8 s kept its lock.
