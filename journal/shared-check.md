@@ -39,4 +39,3 @@ so its format is unchanged. A drop is still one task on one node: sharing it nee
 
 - The check does not drop its blocks behind it, so it displaces a node's cache.
 - Storage reads its blocks back one range after another, and stale generated values are looked for by one task.
-- A check goes on after its command has been killed. A `DROP TABLE` waited 26 s for one.

@@ -2,6 +2,7 @@
 //! cluster page. A connection carries one question and its answer.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use baton_membership::connect_operator;
@@ -9,6 +10,7 @@ use baton_model::BlockId;
 use baton_sql::TablePiece;
 use baton_storage::Storage;
 use baton_wire::{HANDSHAKE_TIME, Receiver, Secret, Sender, WireError};
+use futures::future::{Either, select};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -146,7 +148,10 @@ async fn answer(state: Arc<State>, sender: Sender, mut receiver: Receiver) {
     match baton_host::timeout(HANDSHAKE_TIME, receiver.recv()).await {
         Ok(Ok(Question::Check)) => {
             let tell = |progress| sender.send(&CheckNews::Progress(progress));
-            sender.send(&CheckNews::Ended(lead(&state, &tell).await));
+            match select(pin!(lead(&state, &tell)), pin!(receiver.recv::<()>())).await {
+                Either::Left((findings, _)) => sender.send(&CheckNews::Ended(findings)),
+                Either::Right(_) => tracing::info!("the check stops, since its command has ended"),
+            }
         }
         Ok(Ok(Question::CheckBlocks(piece))) => sender.send(&run_here(&state, piece).await.ok()),
         Ok(Ok(Question::TallyRows(piece))) => sender.send(&run_here(&state, piece).await.ok()),
