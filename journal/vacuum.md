@@ -31,3 +31,8 @@ On eight machines under load, each did about 100 leaves a second, far below its 
 
 It still reads everything, where the job is far smaller. The dead log names every leaf that a short transaction can have littered, some 100,000 of 250 million. But older litter needs a durable mark before the log is trimmed past it,
 and the masters' lists would have to outlive a second death. That was not built.
+
+## Reading only what was littered
+
+In the run at 2 TB, a pass was under way throughout, over tables from which nothing is ever deleted. Now a life stores one mark for each large tree in which it deletes, uses overflow or makes a large transaction, and the pass skips the rest.
+A mark for each range of keys would spare more, but random deletes would soon mark them all. What is left unvisited is at most the open small transactions of each death.

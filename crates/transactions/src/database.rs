@@ -234,6 +234,9 @@ impl NodeState {
     async fn check_format(&self) -> Result<()> {
         let forest = self.forest();
         let stored = forest.read(system::SEQUENCES, &[]).await?.get(&[]).map(<[u8]>::to_vec);
+        if let Some([1 | 2]) = stored.as_deref() {
+            self.carry_on(self.mark_all_trees().await)?;
+        }
         match stored.as_deref() {
             Some([FORMAT]) => Ok(()),
             None | Some([1 | 2]) => Ok(forest.put(system::SEQUENCES, &[], &[FORMAT]).await?),

@@ -160,6 +160,14 @@ pub struct Writes {
 }
 
 impl Writes {
+    /// Counts writes. Now and then, if the transaction is large, it returns the trees of the latest.
+    pub fn count_more(&mut self, count: u64) -> Option<impl Iterator<Item = Tree>> {
+        let before = self.count;
+        self.count += count;
+        let latest = self.spans.0.iter().rev().take(SMALL as usize).map(|span| span.tree);
+        (before / SMALL < self.count / SMALL).then_some(latest)
+    }
+
     pub fn is_small(&self) -> bool {
         self.count <= SMALL
     }

@@ -20,6 +20,7 @@ use crate::database::{Config, NodeState, system};
 use crate::row::cell::Cell;
 use crate::row::tidy::{Litter, revision};
 use crate::spans::{Span, Spans, Writes};
+use crate::vacuum::marks::Marks;
 use crate::{Direction, Error, Result};
 
 /// The leaves of a bigger transaction have probably left the cache, and stay unstamped until they
@@ -42,6 +43,7 @@ pub struct Sweeper {
     objects: Mutex<Objects>,
     /// Trees that are to be dropped once the horizon has reached a timestamp.
     expiring: Mutex<BTreeMap<Tree, Timestamp>>,
+    pub marks: Marks,
 }
 
 /// Values in overflow.
@@ -65,8 +67,8 @@ struct Objects {
 
 impl Sweeper {
     pub fn new(&Config { max_spans, max_values_to_free: max_values, .. }: &Config) -> Self {
-        let (spans, rounds, values, objects, expiring) = Default::default();
-        Self { max_spans, max_values, spans, rounds, values, objects, expiring }
+        let (spans, rounds, values, objects, expiring, marks) = Default::default();
+        Self { max_spans, max_values, spans, rounds, values, objects, expiring, marks }
     }
 
     pub fn sweep_soon(&self, spans: impl IntoIterator<Item = Span>) {
@@ -81,7 +83,10 @@ impl Sweeper {
         }
         let (due, round) = rounds.back_mut().expect("a round");
         *due = at.max(*due);
-        spans.into_iter().for_each(|span| round.add(span, self.max_spans));
+        for span in spans {
+            self.marks.note([span.tree]);
+            round.add(span, self.max_spans);
+        }
     }
 
     pub fn after_commit(&self, writes: Writes, at: Timestamp) {
@@ -101,6 +106,7 @@ impl Sweeper {
     #[inline]
     pub fn free_after(&self, at: Timestamp, tree: Tree, ids: &[OverflowId]) {
         for &id in ids {
+            self.marks.note([tree]);
             self.note_value(|values| values.unneeded.extend([(at, tree, id)]));
         }
     }
@@ -174,6 +180,7 @@ impl NodeState {
         let sweeper = &self.sweeper;
         futures::try_join!(
             self.repeat(async || self.free_values().await),
+            self.repeat(async || self.mark_littered_trees().await),
             self.repeat(async || self.remove_objects().await),
             self.repeat(async || self.tidy_all(sweeper.take_due_rounds(self.horizon.get())).await),
             self.repeat(async || {

@@ -341,7 +341,9 @@ impl Transaction {
         let step = self.0.boundaries.borrow().current();
         let span = Span { leaf: leaf.block().id(), steps: (step, step), ..keys };
         let mut writes = self.0.writes.borrow_mut();
-        writes.count += count;
+        if let Some(trees) = writes.count_more(count) {
+            self.node().sweeper.marks.note(trees);
+        }
         writes.spans.add(span, self.node().config.max_spans);
     }
 

@@ -18,6 +18,12 @@ pub struct KeySpan {
 }
 
 impl Forest {
+    /// How many levels of inner blocks the tree has lately had. A dropped one has none.
+    pub async fn height(&self, tree: Tree) -> Result<u8> {
+        let root = Node(self.cache().read_hint(tree.root).await?);
+        Ok(if root.is_in(tree.id) { root.level() } else { 0 })
+    }
+
     /// Where the leaves end that have the same parent as the leaf of `key`. None if they are the last.
     pub async fn end_of_parent(&self, tree: Tree, key: &[u8]) -> Result<Option<Vec<u8>>> {
         let parent =

@@ -1,4 +1,4 @@
-//! The vacuum: a slow pass over every tree, for the litter that a sweeper has lost track of.
+//! The vacuum: a slow pass over the small trees and the marked ones, for the litter that a sweeper has lost track of.
 //!
 //! The oldest member asks for one after a life has ended, since that life's lists have gone with it.
 //! So does any node whose own sweeper has met a full disk or a full list.
@@ -6,6 +6,7 @@
 //! The pass is stored, and each member takes the next piece by moving it on. Nothing records who has which
 //! piece. One is lost only with its node or to a full disk or an outage, and each of those asks for a new lap.
 
+pub mod marks;
 mod pass;
 mod values;
 
@@ -85,6 +86,7 @@ impl NodeState {
 
     async fn prolong_pass(&self) -> Result<()> {
         let now = self.pipeline.snapshot().await?.0;
+        self.order_marked_trees(now).await?;
         loop {
             let old = self.stored_pass().await?;
             if self.swap_pass(old.clone(), Some(Pass::prolong(old, now))).await? {
@@ -105,12 +107,14 @@ impl NodeState {
             }
             let mut new = old.clone();
             let Some(tree) = new.settle_on(&trees) else {
-                self.swap_pass(Some(old), None).await?;
+                if self.swap_pass(Some(old), None).await? {
+                    self.end_orders(new.due).await?;
+                }
                 continue;
             };
-            let after = self.end_of_piece(tree, &new.next.part).await?;
+            let (after, is_skipped) = self.end_of_piece(tree, &new.next.part).await?;
             let from = std::mem::replace(&mut new.next, after.clone()).part;
-            if self.swap_pass(Some(old), Some(new)).await? {
+            if self.swap_pass(Some(old), Some(new)).await? && !is_skipped {
                 progress.advance(self.vacuum_piece(tree, from, after.part).await?);
             }
         }
@@ -140,13 +144,24 @@ impl NodeState {
         Ok(())
     }
 
-    /// A piece is the leaves of one parent, or all of a tree's values.
-    async fn end_of_piece(&self, tree: Tree, from: &Part) -> Result<Place> {
-        let Part::RowsFrom(key) = from else { return Ok(Place::start_of(TreeId(tree.id.0 + 1))) };
+    /// A piece is the leaves of one parent, or all of a tree's values. It also says whether to skip the piece.
+    async fn end_of_piece(&self, tree: Tree, from: &Part) -> Result<(Place, bool)> {
+        let Part::RowsFrom(key) = from else {
+            return Ok((Place::start_of(TreeId(tree.id.0 + 1)), false));
+        };
         let mut end = None;
-        let found = self.forest().end_of_parent(tree, key).await;
-        self.carry_on(found.map(|key| end = key).map_err(Error::from))?;
-        Ok(Place { tree: tree.id, part: end.map_or(Part::Values, Part::RowsFrom) })
+        let find = async {
+            if self.must_vacuum(tree).await? {
+                end = Some(self.forest().end_of_parent(tree, key).await?);
+            }
+            Ok(())
+        };
+        self.carry_on(find.await)?;
+        let is_skipped = end.is_none();
+        Ok((
+            Place { tree: tree.id, part: end.flatten().map_or(Part::Values, Part::RowsFrom) },
+            is_skipped,
+        ))
     }
 
     /// Returns how many leaves or values it has visited.

@@ -127,6 +127,51 @@ fn the_vacuum_reaches_every_tree_though_the_oldest_member_keeps_dying() {
 }
 
 #[test]
+fn the_vacuum_reads_a_large_tree_only_if_the_dead_node_has_littered_it() {
+    catches(&["vacuum-marks-no-tree"], async |mut cluster| {
+        let writer = cluster.client(2).await;
+        let filling = writer.call(async move |connection| {
+            for start in (100..30_000).step_by(20) {
+                let transaction = connection.begin(ReadCommitted);
+                for at in start..start + 20 {
+                    transaction.statement().put(writer.tree, &key(at), &[1; 40]).await.unwrap();
+                }
+                transaction.commit().await.unwrap();
+            }
+        });
+        filling.await;
+        // By then the replay has nothing to read.
+        sleep(millis(20_000)).await;
+        let reads = |cluster: &Cluster| -> u64 {
+            cluster.nodes[..2].iter().map(|node| node.cache.statistics().blocks_read).sum()
+        };
+        let before = reads(&cluster);
+        cluster.nodes[2].machine.kill();
+        sleep(millis(5000)).await;
+        assert!(
+            reads(&cluster) - before < 500,
+            "{} of over 4,000 leaves",
+            reads(&cluster) - before
+        );
+
+        let (_, entries) = census(&cluster, 0).await;
+        cluster.nodes[2] = cluster.start_node(3).await.expect("it opens");
+        let [old, _, deleter] = cluster.clients(RepeatableRead).await;
+        assert_eq!(old.get(1).await, Ok(Some(10)));
+        assert_eq!(deleter.delete(1).await, WRITTEN);
+        deleter.commit().await.unwrap();
+        sleep(millis(1000)).await;
+        // A commit makes the mark durable.
+        assert_eq!(deleter.delete(2).await, WRITTEN);
+        deleter.commit().await.unwrap();
+        deleter.machine.kill();
+        old.rollback();
+        sleep(millis(30_000)).await;
+        assert_eq!(census(&cluster, 0).await.1, entries - 2);
+    });
+}
+
+#[test]
 fn the_vacuum_spares_a_value_that_only_a_savepoint_needs() {
     catches(&["vacuum-ignores-writers"], async |cluster| {
         let [writer, _, bystander] = cluster.clients(ReadCommitted).await;
