@@ -27,6 +27,8 @@ const MAX_WAITING: usize = 16_384;
 const LONG_QUEUE: usize = 512;
 /// Several repairs run at once, so that a parent held by a dead node delays few others.
 const REPAIRERS: usize = 16;
+/// A felling mostly waits for its reads, so a table and its indexes go side by side.
+const FELLERS: usize = 8;
 /// How long a missing link is left to the node that made it. Every node that passes would otherwise
 /// join the queue for the parent.
 const SPLITTERS_TURN: Duration = Duration::from_millis(500);
@@ -45,6 +47,7 @@ pub struct Chores {
     repairs: Queue<(Link, Instant)>,
     merges: Queue<(Tree, Vec<u8>)>,
     fellings: Queue<Tree>,
+    being_felled: Mutex<HashSet<Tree>>,
     /// Those that met a block that could not be read, and when to try again.
     unreadable: Queue<(Tree, Instant)>,
     /// The newest view whose leftovers have yet to be looked for.
@@ -144,6 +147,7 @@ impl Forest {
         let poster = |_| chores.posts.serve(async |link| self.post(&link).await);
         let refresher = |_| chores.refreshes.serve(async |link| self.refresh(link).await);
         let repairer = |_| chores.repairs.serve(async |(link, due)| self.repair(&link, due).await);
+        let feller = |_| chores.fellings.serve(async |tree| self.fell_once(tree).await);
         let _evicted = futures::try_join!(
             self.keep_stocked(),
             self.sweep_after_views(),
@@ -151,7 +155,7 @@ impl Forest {
             try_join_all((0..REPAIRERS).map(refresher)),
             try_join_all((0..REPAIRERS).map(repairer)),
             chores.merges.serve(async |(tree, key)| self.merge(tree, 0, &key).await.map(drop)),
-            chores.fellings.serve(async |tree| self.fell_patiently(tree).await),
+            try_join_all((0..FELLERS).map(feller)),
             chores.unreadable.serve(async |(tree, due)| {
                 baton_host::sleep_until(due).await;
                 self.fell_later(tree);
@@ -233,6 +237,16 @@ impl Forest {
     /// Only the next view would ask again, so none is dropped.
     pub(crate) fn fell_later(&self, tree: Tree) {
         self.0.chores.fellings.push_within(usize::MAX, tree.root, tree);
+    }
+
+    /// Each view asks for a felling again, and two at one tree would only overtake each other.
+    async fn fell_once(&self, tree: Tree) -> Result<()> {
+        if !self.0.chores.being_felled.lock().insert(tree) {
+            return Ok(());
+        }
+        let result = self.fell_patiently(tree).await;
+        self.0.chores.being_felled.lock().remove(&tree);
+        result
     }
 
     /// Nobody would ask again, and a full disk may be waiting for these blocks.
