@@ -199,6 +199,19 @@ impl Detector {
         own.evict.sort();
     }
 
+    /// Logs why this process has come to consent to an eviction.
+    pub fn explain(&self, now: Duration, view: &View, own: &Opinion, last: &Opinion) {
+        let accused = own.evict.iter().filter(|life| !last.evict.contains(life));
+        for member in accused.filter_map(|&life| view.member(life)) {
+            let reason = match own.lost.contains(&member.life) {
+                false => "it and another member have lost each other",
+                true if self.is_silent(now, member) => "its heartbeats have stopped",
+                true => "its connection is closed or mute, or it has started again",
+            };
+            tracing::info!(node = %member.node, reason, "suspecting a member");
+        }
+    }
+
     /// Whether the member's address now speaks for another life of its node, which proves that it
     /// has ended. A heartbeat from before its admission proves nothing: that is an earlier life.
     fn is_succeeded(member: &Member, by_node: &[&Opinion]) -> bool {

@@ -299,6 +299,7 @@ impl Machine {
         }
         if gap > self.timing.own_pause() {
             rare!("membership-own-pause");
+            tracing::info!(ms = gap.as_millis(), "this process was not run for a while");
             self.detector.forget_opinions();
         }
     }
@@ -516,6 +517,7 @@ impl Machine {
             ..Opinion::default()
         };
         self.detector.judge(self.now, view, &mut opinion);
+        self.detector.explain(self.now, view, &opinion, &self.own.opinion);
         let storage_for = (self.now - self.storage.last <= self.timing.hiccup())
             .then(|| self.storage.last - self.storage.steady_since);
         self.has_news |=
