@@ -14,8 +14,10 @@ use tokio::sync::SetOnce;
 
 use crate::{Cache, CacheError};
 
-/// Nobody repeats a question that was lost with a node or an epoch. A lock is taken instead.
-const PATIENCE: Duration = Duration::from_millis(100);
+/// Nobody repeats a question that was lost with a node or an epoch. A lock is taken instead, once a look
+/// has found a new view. Without one the answer is probably just late, and locks would make that worse.
+const LOOK: Duration = Duration::from_millis(100);
+const MOST_LOOKS: usize = 10;
 
 /// The blocks that have been asked about, each with whether a copy came.
 #[derive(Default)]
@@ -42,10 +44,10 @@ impl Cache {
             if is_new {
                 self.latch_block(id, |shard| shard.bucket.ask_for_hint(id));
             }
-            match baton_host::timeout(PATIENCE, renewal.wait()).await {
-                Ok(true) => return Ok(()),
-                Ok(false) => {}
-                Err(_) => {
+            match self.answer_to(&renewal).await {
+                Some(true) => return Ok(()),
+                Some(false) => {}
+                None => {
                     rare!("a request for a hint is lost");
                     self.0.renewals.end(id, false);
                 }
@@ -53,5 +55,16 @@ impl Cache {
         }
         self.read_shared(id).await?;
         self.read_hint(id).await.map(drop)
+    }
+
+    async fn answer_to(&self, renewal: &SetOnce<bool>) -> Option<bool> {
+        let view = self.0.life.view().number;
+        for _ in 0..MOST_LOOKS {
+            let answer = baton_host::timeout(LOOK, renewal.wait()).await.ok();
+            if answer.is_some() || self.0.life.view().number != view {
+                return answer.copied();
+            }
+        }
+        None
     }
 }

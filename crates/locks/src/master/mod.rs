@@ -16,7 +16,7 @@ use self::orphans::DeadLogs;
 use crate::effect::{Context, Effect, Event};
 use crate::message::{Grant, Mode, Need, Order, Report, ToHolder, ToMaster};
 use crate::roster::Members;
-use crate::{Seniority, Ticket};
+use crate::{Roster, Seniority, Ticket};
 
 const BLOCKERS_IN_A_ROW: u8 = 3;
 
@@ -274,7 +274,7 @@ impl Master {
 
     fn other_holder(&mut self, cx: &Context, asker: LifeId, block: BlockId) -> Option<LifeId> {
         let holders = self.directory.holders(&cx.roster, block)?;
-        cx.roster.lives(holders & !cx.roster.bit(asker)).next()
+        source_among(&cx.roster, holders & !cx.roster.bit(asker), block)
     }
 
     fn pass_on_peek(&mut self, cx: &mut Context, asker: LifeId, block: BlockId, reader: Ticket) {
@@ -397,8 +397,7 @@ impl Master {
     fn serve_from_holders(&mut self, cx: &mut Context, block: BlockId, job: Job, holders: Members) {
         let roster = cx.roster.clone();
         let holds = |life| holders & roster.bit(life) != 0;
-        let any = roster.lives(holders).next().expect("a living holder");
-        let source = if holds(roster.me) { roster.me } else { any };
+        let source = source_among(&roster, holders, block).expect("a living holder");
         let (to, need) = match job {
             Job::Serve(to, need, _) => (to, need),
             Job::Store(version) => {
@@ -449,4 +448,14 @@ impl Master {
         let logged = self.dead.history(block).map(|history| history.last_version());
         self.stored(cx, block, image.max(logged).unwrap_or_default(), None);
     }
+}
+
+/// The holder that is to send a block. The master's own copy saves a message. Otherwise the block picks one,
+/// or the oldest member would send all the blocks that are widely shared.
+fn source_among(roster: &Roster, holders: Members, block: BlockId) -> Option<LifeId> {
+    if holders & roster.bit(roster.me) != 0 {
+        return Some(roster.me);
+    }
+    let count = roster.lives(holders).count();
+    roster.lives(holders).nth((block.0 as usize).checked_rem(count)?)
 }
