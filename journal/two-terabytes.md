@@ -115,3 +115,12 @@ A large `DROP` has been timed only in simulation, and no vacuum of this size has
 
 With three copies the same steps need 484 cores for about 55 minutes, or 450 core-hours. The block servers should start first, and the other machines once they are generating.
 `scripts/two-terabytes` has been run only on one machine, with three copies on twelve servers.
+
+## Questions for a rehearsal with three copies
+
+Loopback has no limit on packets, so one machine can't tell:
+
+- With [lone reads and relayed writes](lone-reads.md), do three copies cost a node more packets than one did? Do machines that stall for a moment keep being passed over?
+- What does the loss of a zone cost at 40,000 a second, which takes all sixteen nodes?
+- Does the convoy from cold caches come again, now that a pipeline which is routed again keeps its additions (`0cdb0e4f`)?
+- How long do check, backup and restore take at 20 and 200 GB, when each server has its own disk and link?
