@@ -53,6 +53,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [A way out of a full disk](full-disk.md)
 - [Block servers](block-servers.md)
 - [A block server on one core](block-server-pace.md)
+- [Three copies for the packets of one](lone-reads.md)
 - [The root and the nodes of a spread database](spread-clients.md)
 - [A root that is older than its block servers](older-root.md)
 - [Backup](backup.md)

@@ -388,3 +388,6 @@ By a model that wrote none of them. It read the lines that tests, the simulator 
 In `crowds.rs`, a survey may now name the session's own node, which its tests read as staying.
 The story `upgrades.rs` now has two proxies, and replaces them too. A payment is sent again only if its own proxy was told to stop. Its whole wait must stay under 500 ms, and the ledger must have no more rows than were acknowledged.
 `an_errand_that_could_not_be_kept_gets_its_reply` lost its `should_panic`. The helper of `sessions/upgrade.rs` expects two listed tables where a test makes two.
+
+`stories::block_servers::a_slice_without_a_majority_is_refused_and_the_others_serve` expected a refusal from a slice with one server of three, which now answers rightly while it is complete. The story restarts that server's zone too, which ends that, and requires all that it did.
+`slices::storms` and `Stage::assert_reads` also check reads that ask one server.

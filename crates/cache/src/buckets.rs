@@ -13,6 +13,7 @@ use baton_model::{BlockId, BucketId, Damage, HashMap, Outage};
 use baton_storage::{Error, Found};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tokio::sync::oneshot;
 
 use crate::{Cache, Linger};
 
@@ -22,6 +23,14 @@ pub(crate) struct Buckets {
     /// the workers share the work of adopting it.
     roster: Mutex<Arc<Roster>>,
     view: AtomicU32,
+    /// Gets the shards when they are dropped.
+    heir: Option<oneshot::Sender<Box<[Mutex<Shard>]>>>,
+}
+
+impl Drop for Buckets {
+    fn drop(&mut self) {
+        let _freed_here = self.heir.take().map(|heir| heir.send(std::mem::take(&mut self.shards)));
+    }
 }
 
 pub(crate) struct Shard {
@@ -48,7 +57,16 @@ impl Buckets {
             counted: Counted::default(),
         };
         let shards = (0..roster.view.buckets.len()).map(shard).map(Mutex::new).collect();
-        Self { shards, roster: Mutex::new(roster.clone()), view: roster.view.number.0.into() }
+        // A large cache takes a second to free, by when the process has joined again and its workers are needed.
+        let (heir, left) = oneshot::channel::<Box<[_]>>();
+        baton_host::spawn(async move {
+            for shard in left.await.unwrap_or_default() {
+                drop(shard);
+                baton_host::yield_now().await;
+            }
+        });
+        let view = roster.view.number.0.into();
+        Self { shards, roster: Mutex::new(roster.clone()), view, heir: Some(heir) }
     }
 
     pub(crate) fn publish(&self, roster: Roster) {
@@ -106,9 +124,11 @@ impl Cache {
                 self.0.life.send(to, Channel::Locks, &envelope);
             }
             Effect::Load(block) => self.spawn(async move |cache| {
-                if let Some(result) = cache.read_stored(block).await {
-                    // A load comes only once the block's newest version has been confirmed.
-                    let result = cache.or_filler(block, result.map(|found| found.page)).await;
+                // A load comes only once word has come that the block's newest version is stored.
+                if let Some(result) =
+                    cache.counted(cache.0.life.storage().read_current(block)).await
+                {
+                    let result = cache.or_filler(block, result).await;
                     cache.latch_block(block, |shard| shard.bucket.loaded(block, result));
                 }
             }),
@@ -148,8 +168,15 @@ impl Cache {
 
     /// `None` if this life is fenced, which will wake every waiter anyway.
     pub(crate) async fn read_stored(&self, block: BlockId) -> Option<Result<Found, Damage>> {
+        self.counted(self.0.life.storage().read_newest(block)).await
+    }
+
+    async fn counted<T>(
+        &self,
+        read: impl Future<Output = Result<T, Error>>,
+    ) -> Option<Result<T, Damage>> {
         self.0.counters.blocks_read.add(1);
-        match self.0.life.storage().read_newest(block).await {
+        match read.await {
             Err(Error::Fenced) => None,
             Err(Error::Outage) => Some(Err(Outage.into())),
             result => Some(result.map_err(Damage::of)),

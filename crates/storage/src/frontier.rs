@@ -112,6 +112,13 @@ impl VectorClock {
         self.raise(&mut self.state.lock(), life, end);
     }
 
+    pub(crate) fn hear_of_map(&self, map: u64) {
+        if self.newest().map < map {
+            let _state = self.state.lock();
+            self.raise_numbers(Stamp { map, ..Stamp::default() });
+        }
+    }
+
     pub(crate) fn enter(&self, view: &Arc<View>, map: u64) {
         let mut state = self.state.lock();
         self.raise_numbers(Stamp { view: view.number, map });

@@ -270,6 +270,18 @@ pub enum Request {
     LastCheckIns,
     /// Like [`Self::FetchBlocks`], but past the cache, and at a pace that spares the nodes.
     FetchInBulk(Vec<BlockId>),
+    Relay(Box<Relay>),
+}
+
+/// A life's write, which a block server stores and also sends on, so that it crosses the node's link once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relay {
+    pub life: LifeId,
+    pub pages: Vec<Page>,
+    pub frontier: Frontier,
+    pub onward: Vec<ServerId>,
+    /// Those that are worth waiting for once a majority has confirmed it.
+    pub awaited: Vec<ServerId>,
 }
 
 /// A backup names its hold by a random number, and each of its pauses by another.
@@ -347,6 +359,8 @@ pub enum Answer {
     Map(Arc<Map>),
     LastCheckIns(Vec<LastCheckIn>),
     Held(bool),
+    /// The servers that have confirmed the write.
+    Relayed(Vec<ServerId>),
 }
 
 impl Answer {

@@ -56,11 +56,16 @@ fn neither_a_read_nor_a_recovery_waits_for_a_dead_zone() {
 async fn lose_a_majority(stage: &Stage, die: fn(Machine)) {
     stage.mirrors_whole().await;
     let (mut dead, before) = (stage.team_of(block_of(2)), stage.view().await);
-    dead.truncate(dead.len() / 2 + 1);
+    let last = dead.split_off(dead.len() / 2 + 1).pop();
     let lost = keys_on(stage, &dead, |copies| copies == dead.len());
     let left = keys_on(stage, &dead, |copies| copies < dead.len());
     put(stage, 0, lost[0]).await;
     dead.into_iter().for_each(die);
+    // The last of three would answer alone while it was complete, which a restart ends.
+    for survivor in last.into_iter().flat_map(|it| stage.zone_of(it)) {
+        survivor.kill();
+        stage.start_mirror(survivor);
+    }
     for (key, limit) in [(lost[1], 4500), (lost[1], 100), (lost[2], 400)] {
         let read = outcome(stage, async move |cache| cache.read(block_of(key)).await.map(drop));
         assert_eq!(within(limit, read).await, Err(CacheError::Outage));
@@ -156,4 +161,33 @@ fn a_block_server_that_takes_a_late_write_is_noticed() {
     (0..3).for_each(|seed| tell_once(one_copy(seed), story));
     let violation = expose_in("slices-write-without-a-permit", one_copy, story);
     assert_eq!(violation.checker, Checker::Fencing);
+}
+
+#[test]
+fn a_check_ends_with_its_command() {
+    let scenario = Scenario { cache_blocks: 16, ..Scenario::story(Stack::Sql, 3, 0) };
+    tell_once(scenario, async |stage| {
+        let mut session = sql::connect(stage, Some(0)).await;
+        session.patience = std::time::Duration::from_secs(100);
+        let fill =
+            "CREATE TABLE big AS SELECT n, repeat('x', 80) AS s FROM generate_series(1, 9000) n";
+        session.query(&Query::new(fill), &[]).await.unwrap();
+        let reads = || -> u64 {
+            (0..3).map(|node| stage.current(node).unwrap().1.statistics().blocks_read).sum()
+        };
+        let reads_of_a_check = async |killed_after| {
+            millis(5000).await;
+            let before = reads();
+            let kill = async {
+                while reads() - before < killed_after {
+                    millis(1).await;
+                }
+            };
+            futures::future::select(Box::pin(stage.problems()), Box::pin(kill)).await;
+            millis(5000).await;
+            reads() - before
+        };
+        let (whole, killed) = (reads_of_a_check(u64::MAX).await, reads_of_a_check(100).await);
+        assert!(killed < whole / 2, "{killed} of {whole}");
+    });
 }

@@ -53,8 +53,12 @@ impl Heard {
 impl Fan {
     /// Has the root apply an amendment, and learns of the resulting map. An error is for the operator.
     pub async fn amend(&self, amendment: Amendment) -> Result<(), String> {
+        self.try_to_amend(amendment).await.map_err(refusal)
+    }
+
+    pub(super) async fn try_to_amend(&self, amendment: Amendment) -> Result<(), Error> {
         let request = |_| Request::AmendMap(Box::new(amendment.clone()));
-        self.learn_map(&self.on_any(AMEND_PATIENCE, request).await.map_err(refusal)?);
+        self.learn_map(&self.on_any(AMEND_PATIENCE, request).await?);
         Ok(())
     }
 

@@ -7,13 +7,14 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use baton_host::{Instant, now, until_true};
-use baton_model::BlockId;
+use baton_host::{Instant, now, planted, until_true};
+use baton_model::{BlockId, Slot};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::hedging::Hedging;
-use crate::map::{ExtentSize, Map, MapServer, ServerId, Team};
+use super::laggards::Laggards;
+use crate::map::{Awaited, ExtentSize, Map, MapServer, ServerId, Team};
 use crate::seats::{Incarnation, MAX_MIRRORS};
 
 /// For how long requests wait for a team that has no majority. That outlasts a server's restart, and ends
@@ -21,6 +22,12 @@ use crate::seats::{Incarnation, MAX_MIRRORS};
 const GRACE: Duration = Duration::from_millis(1500);
 /// A trouble that nobody has seen for this long is over.
 const MEMORY: Duration = Duration::from_millis(600);
+/// With more servers than this for each copy, a node's requests would each have a packet of their own.
+const FEW_SERVERS: usize = 8;
+/// A paced connection rests this long after each write, for each of the further ones. So a node's pages leave
+/// in about a thousand packets a second.
+const PACE_PER_SERVER: Duration = Duration::from_millis(1);
+const LONGEST_PACE: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Chart {
@@ -28,9 +35,14 @@ pub struct Chart {
     number: AtomicU64,
     /// How many servers the map has, for the same reason.
     servers: AtomicUsize,
+    /// How many it has for each copy, past the first few.
+    crowd: AtomicUsize,
+    /// The slot of this process's life plus one, or zero.
+    slot: AtomicUsize,
     layout: Mutex<Option<Arc<Layout>>>,
     changed: Notify,
     pub hedging: Hedging,
+    pub laggards: Laggards,
 }
 
 /// One map, with the state of each of its servers and teams.
@@ -52,7 +64,11 @@ pub struct KnownServer {
 /// One team of one map.
 pub struct KnownTeam {
     pub map: u64,
+    /// In the order of their zones.
     pub voters: Vec<Arc<KnownServer>>,
+    /// For each of the voters.
+    pub awaited: Vec<Option<Awaited>>,
+    pub are_complete: Vec<bool>,
     pub seats: usize,
     pub destination: Destination,
     /// From when until when it has been seen without a majority.
@@ -70,6 +86,32 @@ impl Chart {
 
     pub fn servers(&self) -> usize {
         self.servers.load(Relaxed)
+    }
+
+    /// Whether packets, and not bytes, bound the rate of requests (journal/two-terabytes.md).
+    pub fn is_crowded(&self) -> bool {
+        self.crowd.load(Relaxed) > 0
+    }
+
+    /// For how long the messages that no client waits for should gather.
+    pub fn pace(&self) -> Duration {
+        LONGEST_PACE.min(PACE_PER_SERVER * self.crowd.load(Relaxed) as u32)
+    }
+
+    pub fn set_slot(&self, slot: Slot) {
+        self.slot.store(usize::from(slot.0) + 1, Relaxed);
+    }
+
+    /// Picks the voter that is asked first. A few servers each take a share of the blocks, which keeps their
+    /// caches from holding the same pages. Among many, each node keeps to one zone, so that three times as
+    /// many of its requests can share a packet.
+    pub fn first_choice(&self, block: BlockId) -> usize {
+        let slot = self.slot.load(Relaxed);
+        if slot > 0 && self.is_crowded() { slot } else { block.0 as usize }
+    }
+
+    pub fn still_has(&self, awaited: Awaited) -> bool {
+        self.layout().is_some_and(|layout| layout.map.awaited(awaited.server) == Some(awaited))
     }
 
     pub fn layout(&self) -> Option<Arc<Layout>> {
@@ -100,6 +142,7 @@ impl Chart {
         if map.number > self.number() {
             *layout = Some(Arc::new(Layout::new(map, layout.as_deref())));
             self.servers.store(map.present().count(), Relaxed);
+            self.crowd.store((self.servers() / map.copies).saturating_sub(FEW_SERVERS), Relaxed);
             self.number.store(map.number, SeqCst);
             self.changed.notify_waiters();
         }
@@ -120,12 +163,18 @@ impl Layout {
         let earlier = last.iter().flat_map(|last| &last.teams);
         let troubles: BTreeMap<_, _> =
             earlier.filter_map(|it| Some((it.destination, it.trouble.lock().clone()?))).collect();
+        let is_complete =
+            |&id: &ServerId| map.server(id).is_complete || planted!("any-server-is-read-alone");
         let team = |team: &Team| {
             let destination =
                 Destination(std::array::from_fn(|seat| team.seats.get(seat).copied()));
+            let mut voters = Vec::from_iter(team.voters());
+            voters.sort_by_key(|&id| &map.server(id).zone);
             Arc::new(KnownTeam {
                 map: map.number,
-                voters: team.voters().map(|id| servers[usize::from(id.0)].clone()).collect(),
+                voters: voters.iter().map(|id| servers[usize::from(id.0)].clone()).collect(),
+                awaited: voters.iter().map(|&id| map.awaited(id)).collect(),
+                are_complete: voters.iter().map(is_complete).collect(),
                 seats: team.seats.len(),
                 destination,
                 trouble: Mutex::new(troubles.get(&destination).cloned()),

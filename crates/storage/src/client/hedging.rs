@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use crate::seats::MAX_MIRRORS;
 
-/// In microseconds. The longest is what a mirror's death can cost a read that is under way.
+/// In microseconds. The longest is what a server's death can cost a read that is under way.
 const SHORTEST: u32 = 2_000;
 const LONGEST: u32 = 50_000;
+/// Among many servers a request also waits for its packet, and a second read needs one of its own.
+const LONGEST_IN_A_CROWD: u32 = 120_000;
 /// A late page lengthens the wait by as much as 19 timely ones shorten it.
 const RISE: f32 = 1.1;
 const FALL: f32 = 0.995;
@@ -34,11 +36,12 @@ impl Hedging {
     }
 
     /// Two workers may overwrite each other's step, which only slows the estimate.
-    pub fn note_read(&self, seat: usize, was_late: bool) {
+    pub fn note_read(&self, seat: usize, was_late: bool, is_crowded: bool) {
         let wait = self.0[seat].load(Relaxed);
         let next = (wait as f32 * if was_late { RISE } else { FALL }) as u32;
-        if next.clamp(SHORTEST, LONGEST) != wait {
-            self.0[seat].store(next.clamp(SHORTEST, LONGEST), Relaxed);
+        let next = next.clamp(SHORTEST, if is_crowded { LONGEST_IN_A_CROWD } else { LONGEST });
+        if next != wait {
+            self.0[seat].store(next, Relaxed);
         }
     }
 }
@@ -53,7 +56,7 @@ mod tests {
             let seat = *read as usize % longest.len();
             let took = Duration::from_micros((read * 7919 % 1000 * longest[seat]).into());
             let was_late = took > hedging.patience();
-            hedging.note_read(seat, was_late);
+            hedging.note_read(seat, was_late, false);
             was_late
         };
         (0..30_000).filter(is_late).count() as f64 / 30_000.0

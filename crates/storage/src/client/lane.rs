@@ -33,11 +33,6 @@ const LONGEST_RETRY: Duration = Duration::from_millis(100);
 /// While no request waits, a block server is dialled only at every so manyth retry. A node may have
 /// thousands of lanes to a zone that is down.
 const IDLE_RETRIES: usize = 5;
-/// A paced lane rests this long after each write, for each block server past the first few. So a node's
-/// pages leave in about a thousand packets a second, where each would otherwise have its own.
-const PACE_PER_SERVER: Duration = Duration::from_millis(1);
-const FEW_SERVERS: usize = 8;
-const LONGEST_PACE: Duration = Duration::from_millis(200);
 /// Requests are held back while this many bytes wait to be sent.
 const MAX_BACKLOG: usize = 4 << 20;
 
@@ -238,15 +233,12 @@ impl Driver {
         }
     }
 
-    /// A node's requests to many block servers would each have a packet, and packets bound its rate
-    /// (journal/two-terabytes.md).
     fn spare_packets(&self, sender: &Sender, is_paced: bool) {
-        let many = self.link.chart.servers().saturating_sub(FEW_SERVERS) as u32;
-        if many > 0 && self.purpose.life().is_some() {
+        if self.link.chart.is_crowded() && self.purpose.life().is_some() {
             sender.gather_small_writes();
         }
         if is_paced {
-            sender.set_pace(LONGEST_PACE.min(PACE_PER_SERVER * many));
+            sender.set_pace(self.link.chart.pace());
         }
     }
 

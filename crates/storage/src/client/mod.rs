@@ -8,6 +8,7 @@ mod discovery;
 mod follower;
 mod hedging;
 mod inspect;
+mod laggards;
 mod lane;
 mod link;
 mod reading;

@@ -3,6 +3,9 @@
 //! A read takes at least the lowest version that a majority has not passed, so it misses no confirmed
 //! write. It calls a version durable only once a majority has reached it (rule 3). It can make it so by
 //! writing the page to a second mirror, but then waits behind all the writes that are queued there.
+//!
+//! In a team, a version is durable only once the awaited servers have it too. In return, a complete server
+//! may be read alone.
 
 use std::time::Duration;
 
@@ -33,18 +36,53 @@ pub async fn newest(fan: &Fan, id: BlockId, block_size: usize) -> Result<Found, 
     let mut round = if fan.team().is_some() { begin_sparingly(fan, id) } else { begin(fan, id) };
     round.patience = PATIENCE;
     let found = round.until_read(|round| find(round, id, block_size)).await?.0;
+    note_delays(&round, id);
+    Ok(found)
+}
+
+/// A page that is at least as new as any whose write this process has heard of.
+pub async fn current(fan: &Fan, id: BlockId, block_size: usize) -> Result<Page, Error> {
+    let seats = fan.in_turn_for(id);
+    let is_enough = |seat: usize| fan.team().is_some_and(|it| it.are_complete[seat]);
+    if !seats.first().is_some_and(|&first| is_enough(first)) {
+        return Ok(newest(fan, id, block_size).await?.page);
+    }
+    let mut round = fan.round();
+    round.patience = PATIENCE;
+    for (turn, seat) in (0..).zip(seats) {
+        round.ask_after(fan.hedging().patience() * turn, seat, Request::ReadBlock(id));
+    }
+    let decide = |round: &mut Round| {
+        let alone = round.answers().find(|&(seat, _)| is_enough(seat));
+        let page = alone.map(|(_, answer)| match answer {
+            Answer::Block(page) if page.id == id => page.clone(),
+            Answer::Blank => Page::blank(id, block_size),
+            other => other.mismatched(),
+        });
+        page.inspect(|_| rare!("storage-reads-one-server"))
+            .or_else(|| Some(find(round, id, block_size)?.0.page))
+    };
+    let page = round.until_read(decide).await?;
+    note_delays(&round, id);
+    Ok(page)
+}
+
+fn note_delays(round: &Round, id: BlockId) {
+    let fan = round.fan();
+    let is_crowded = fan.team().is_some() && fan.link().chart.is_crowded();
     let mut reads = round.sent().filter(|(_, request)| is_read(request));
     if let Some((seat, _)) = reads.next() {
-        fan.hedging().note_read(seat, reads.next().is_some());
+        // A node that keeps to one zone would otherwise feed only one of the estimates.
+        let estimate = if is_crowded { id.0 as usize % MAX_MIRRORS } else { seat };
+        fan.hedging().note_read(estimate, reads.next().is_some(), is_crowded);
     }
     if let Some(team) = fan.team() {
         let late = round.sent().filter(|(seat, _)| round.answers().all(|(by, _)| by != *seat));
         late.for_each(|(seat, _)| team.voters[seat].set_late(true));
     }
-    Ok(found)
 }
 
-/// Returns a page only once it is durable, so that no later read goes back.
+/// Returns a page of the root only once it is durable, so that no later read goes back.
 pub async fn durable(fan: &Fan, id: BlockId, block_size: usize) -> Result<Page, Error> {
     loop {
         match begin(fan, id).until_read(|round| settle(round, id, block_size)).await {
@@ -122,8 +160,11 @@ fn find(round: &mut Round, id: BlockId, block_size: usize) -> Option<(Found, Hel
     let mut ranked = held;
     ranked.sort_unstable();
     let majority = ranked[MAX_MIRRORS - round.quorum()].unwrap_or_default();
-    let is_durable = majority >= page.version || planted!("mirrors-read-from-a-minority");
-    let durable = if is_durable { page.version } else { majority };
+    let awaited = round.fan().team().into_iter().flat_map(|team| team.awaited.iter().zip(held));
+    let awaited = awaited.filter(|(it, _)| it.is_some() && !planted!("a-majority-is-durable"));
+    let reached = awaited.map(|(_, has)| has.unwrap_or_default()).fold(majority, Version::min);
+    let is_durable = reached >= page.version || planted!("mirrors-read-from-a-minority");
+    let durable = if is_durable { page.version } else { reached };
     Some((Found { page, durable }, held))
 }
 

@@ -96,11 +96,10 @@ impl Fan {
         self.in_turn_from(self.link().fastest())
     }
 
-    /// The same for a block. A team's servers each take a share of the blocks, which evens their load and
-    /// keeps their caches from holding the same pages.
+    /// The same for a block.
     pub fn in_turn_for(&self, block: BlockId) -> SmallVec<[usize; MAX_MIRRORS]> {
         match self.team() {
-            Some(_) => self.in_turn_from(block.0 as usize),
+            Some(_) => self.in_turn_from(self.link().chart.first_choice(block)),
             None => self.by_speed(),
         }
     }
@@ -109,8 +108,9 @@ impl Fan {
         let voters = self.voters();
         let mut seats: SmallVec<[usize; MAX_MIRRORS]> =
             (0..voters).map(|step| (first + step) % voters).collect();
-        let is_late = |seat: usize| self.team().is_some_and(|team| team.voters[seat].is_late());
-        seats.sort_by_key(|&seat| (!self.lanes()[seat].is_connected(), is_late(seat)));
+        let flaws =
+            |seat: usize| self.team().map(|it| (it.voters[seat].is_late(), !it.are_complete[seat]));
+        seats.sort_by_cached_key(|&seat| (!self.lanes()[seat].is_connected(), flaws(seat)));
         seats
     }
 

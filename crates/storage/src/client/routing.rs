@@ -59,6 +59,16 @@ impl Servers {
     /// Asks one server of the map, once.
     pub async fn ask(&self, server: ServerId, request: Request) -> Result<Answer, Error> {
         let stamp = Stamp { map: self.link.chart.number(), ..self.link.vector_clock.newest() };
+        self.ask_under(stamp, server, request).await
+    }
+
+    /// The same, with another sender's stamp.
+    pub async fn ask_under(
+        &self,
+        stamp: Stamp,
+        server: ServerId,
+        request: Request,
+    ) -> Result<Answer, Error> {
         let lane = self.lane(&mut self.current(), server);
         lane.call(Arc::new(request), Some(stamp)).await.1
     }

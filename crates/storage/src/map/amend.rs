@@ -10,7 +10,7 @@
 use baton_host::planted;
 use serde::{Deserialize, Serialize};
 
-use super::{Map, MapServer, Move, ServerId, SliceId, Standing, Team};
+use super::{Awaited, Map, MapServer, Move, ServerId, SliceId, Standing, Team};
 use crate::seats::Incarnation;
 
 /// Each may be repeated, or arrive late.
@@ -23,6 +23,10 @@ pub enum Amendment {
     Record(Vec<MoveName>),
     /// Gives the seats back to the leavers, because the newcomers have stalled.
     Undo(Vec<MoveName>),
+    /// Has writes wait for a server.
+    Await(ServerId),
+    Complete(Awaited),
+    PassOver(Vec<Awaited>),
 }
 
 /// Adds a folder to the map, or says where it runs now.
@@ -56,8 +60,12 @@ impl Map {
             Amendment::Seat(moves) => next.step(moves, false, |team| team.swap_seat(number)),
             Amendment::Record(moves) => next.step(moves, true, |team| team.moving = None),
             Amendment::Undo(moves) => next.step(moves, true, |team| team.swap_seat(number)),
+            Amendment::Await(server) => next.begin_to_await(*server),
+            Amendment::Complete(awaited) => next.call_complete(*awaited),
+            Amendment::PassOver(all) => all.iter().for_each(|&it| next.pass_over(it)),
         }
         next.plan();
+        next.pass_over_new_voters(self);
         let is_same = (&next.servers, &next.teams, &next.slices)
             == (&self.servers, &self.teams, &self.slices);
         Ok((!is_same).then_some(next))
@@ -65,14 +73,22 @@ impl Map {
 
     fn enrol(&mut self, enrolment: &Enrolment) -> Result<(), String> {
         let Enrolment { folder, address, zone, replaces, incarnation } = enrolment.clone();
-        let (standing, enrolled_in) = (Standing::Active, self.number);
-        let mut server = MapServer { folder, address, zone, standing, incarnation, enrolled_in };
+        let mut server = MapServer {
+            folder,
+            address,
+            zone,
+            standing: Standing::Active,
+            incarnation,
+            enrolled_in: self.number,
+            awaited_since: 0,
+            is_complete: false,
+        };
         let id = match self.with_folder(folder) {
             Some(id) if incarnation <= self.server(id).incarnation => return Ok(()),
             Some(id) => {
                 if !planted!("slices-restart-in-the-same-generation") {
-                    let teams = self.teams.iter_mut().filter(|team| team.involves(id));
-                    teams.for_each(|team| team.note_a_start(enrolled_in));
+                    // Whoever writes to the new run must know of it, and so keeps others from reading the last.
+                    self.begin_generation_of(id);
                 }
                 // A folder that returns in place of its heir takes its seats back.
                 match self.server(id).standing {
@@ -95,6 +111,16 @@ impl Map {
         match replaces.filter(|&other| other != id && is_active) {
             Some(other) => self.dismiss(other, Some(id)),
             None => Ok(()),
+        }
+    }
+
+    /// A last pass is void in the new generation, so a leaver votes until its newcomer is ready again.
+    pub(super) fn begin_generation_of(&mut self, id: ServerId) {
+        for team in self.teams.iter_mut().filter(|team| team.involves(id)) {
+            team.generation = self.number;
+            if team.moving.is_some_and(|it| it.is_seated) {
+                team.swap_seat(self.number);
+            }
         }
     }
 
@@ -146,15 +172,6 @@ impl Map {
 }
 
 impl Team {
-    /// Whoever writes to a server's new run must know of it, and so keeps others from reading the last.
-    /// A last pass is void in the new generation, so the leaver votes until the newcomer is ready again.
-    fn note_a_start(&mut self, generation: u64) {
-        self.generation = generation;
-        if self.moving.is_some_and(|it| it.is_seated) {
-            self.swap_seat(generation);
-        }
-    }
-
     /// Hands the moving seat to whichever of the two servers lacks it.
     pub(super) fn swap_seat(&mut self, generation: u64) {
         let Move { leaver, newcomer, is_seated } = self.moving.as_mut().expect("a seat is moving");

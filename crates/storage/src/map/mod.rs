@@ -8,6 +8,7 @@
 //! There is no I/O here.
 
 mod amend;
+mod completeness;
 mod plan;
 mod slices;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::seats::Incarnation;
 pub use amend::{Amendment, Enrolment, MoveName};
+pub use completeness::Awaited;
 pub use slices::{ExtentSize, SLICES, SliceId, SliceSet};
 
 /// Names one folder of blocks, for good. It is an index into [`Map::servers`].
@@ -63,6 +65,10 @@ pub struct MapServer {
     pub incarnation: Incarnation,
     /// The number of the map in which that run enrolled.
     pub enrolled_in: u64,
+    /// The number of the map since which every write has waited for it, or zero.
+    pub awaited_since: u64,
+    /// It also has all the writes from before that map, so its word is enough for a read.
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -142,6 +148,8 @@ impl Map {
             standing: Standing::Active,
             incarnation: Incarnation::default(),
             enrolled_in: 0,
+            awaited_since: 0,
+            is_complete: false,
         };
         let servers = (0..count).map(server).collect();
         let mut map = Self { servers, ..Self::new(copies, count, extent_size) };
@@ -198,6 +206,12 @@ impl Map {
         let chosen = Vec::from_iter(self.teams.iter().map(chosen));
         let slices = (0..).map(SliceId).zip(&self.slices);
         slices.filter(|&(_, &team)| chosen[usize::from(team)]).map(|(slice, _)| slice).collect()
+    }
+
+    /// The newest of the teams whose blocks `id` must keep.
+    pub fn generation_of(&self, id: ServerId) -> u64 {
+        let teams = self.teams.iter().filter(|team| team.involves(id));
+        teams.map(|team| team.generation).max().unwrap_or_default()
     }
 
     /// The other servers that hold any slice which `id` must keep.

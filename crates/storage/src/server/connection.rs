@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use baton_model::{LifeId, Version};
+use baton_model::{LifeId, Page, Version};
 use baton_wire::Receiver;
 use futures::future::join_all;
 
@@ -17,6 +17,7 @@ use crate::protocol::{
     Answer, MAX_APPEND, MAX_LOG_READ, MAX_RESERVED, MAX_TICKS, MAX_VERSIONS, MAX_WRITE, Request,
     ToServer,
 };
+use crate::seats::MAX_MIRRORS;
 
 /// How many blocks one step of a scan reads.
 pub const SCAN_STEP: u64 = 512;
@@ -67,6 +68,7 @@ impl Connection {
     }
 
     pub fn is_within_limits(request: &Request, blocks: &Blocks) -> bool {
+        let fit = |all: &[Page]| all.len() <= MAX_WRITE && all.iter().all(|page| blocks.fits(page));
         match request {
             Request::Tick(count) => (1..=MAX_TICKS).contains(count),
             Request::Append(_, bytes) => (1..=MAX_APPEND).contains(&bytes.len()),
@@ -77,9 +79,8 @@ impl Connection {
             }
             Request::FetchBlocks(ids) | Request::FetchInBulk(ids) => ids.len() <= MAX_WRITE,
             Request::Backup(request) => request.is_within_limits(),
-            Request::WriteBlocks(pages, _) => {
-                pages.len() <= MAX_WRITE && pages.iter().all(|page| blocks.fits(page))
-            }
+            Request::WriteBlocks(pages, _) => fit(pages),
+            Request::Relay(relay) => fit(&relay.pages) && relay.onward.len() < MAX_MIRRORS,
             _ => true,
         }
     }
@@ -150,7 +151,6 @@ impl Connection {
             Request::CheckIn(check_in) => self.later(replier, async move |service| {
                 service.check_in(&check_in).await.map(Box::new).map(Answer::CheckedIn)
             }),
-            Request::AmendMap(amendment) => service.amendments.push(*amendment, replier),
             Request::Summarize(decree) => replier.reply(Ok(service.summarize(decree))),
             Request::Changes(cursor) => self.later(replier, async move |service| {
                 Ok(Answer::Changes(Box::new(service.changes(cursor).await)))
@@ -220,6 +220,7 @@ impl Connection {
     /// The requests that both lives and mirrors make.
     fn for_anyone(&self, request: Request, replier: Replier) {
         match request {
+            Request::AmendMap(amendment) => self.service.amendments.push(*amendment, replier),
             Request::LastCheckIns => {
                 self.answer(replier, Ok(Answer::LastCheckIns(self.service.check_ins.last())));
             }

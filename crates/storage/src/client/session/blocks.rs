@@ -13,13 +13,13 @@ use crate::client::chart::Destination;
 use crate::client::reading::{self, Found};
 use crate::client::round::{Fan, Round};
 use crate::client::routing::Router;
-use crate::protocol::{Answer, MAX_VERSIONS, MAX_WRITE, Request};
+use crate::protocol::{Answer, MAX_VERSIONS, Request};
 
 /// A server that takes longer than this to look at a block, or to come back and reserve room, is absent.
 const ABSENCE: Duration = Duration::from_secs(1);
 
 impl Session {
-    fn reads(&self) -> &Router {
+    pub(super) fn reads(&self) -> &Router {
         self.0.reads_of(baton_host::worker())
     }
 
@@ -33,10 +33,23 @@ impl Session {
         self.reads().on(id, async |fan| reading::newest(fan, id, self.0.block_size).await).await
     }
 
+    /// The same for a block whose last write this process has heard of, itself or through other members.
+    /// That usually takes only one server.
+    pub async fn read_current(&self, id: BlockId) -> Result<Page, Error> {
+        self.reads().on(id, async |fan| reading::current(fan, id, self.0.block_size).await).await
+    }
+
     /// Like [`Self::read_newest`], but the page is durable. That may take a write, so it keeps off the
     /// connections for reads, which a server's full queue would otherwise hold up.
     pub async fn read_block(&self, id: BlockId) -> Result<Page, Error> {
-        self.0.writes.on(id, async |fan| reading::durable(fan, id, self.0.block_size).await).await
+        if self.0.writes.fan(id).team().is_none() {
+            return reading::durable(&self.0.writes.root, id, self.0.block_size).await;
+        }
+        let Found { page, durable } = self.read_newest(id).await?;
+        if durable < page.version {
+            self.write_blocks(vec![page.clone()]).await?;
+        }
+        Ok(page)
     }
 
     /// The lowest version that a server has recorded of a block, if none of them has a sound copy that
@@ -65,16 +78,6 @@ impl Session {
         fan.team().is_some() && fan.is_out_of_reach()
     }
 
-    /// Succeeds once storage durably holds each page's version or a later one.
-    pub async fn write_blocks(&self, pages: Vec<Page>) -> Result<(), Error> {
-        let frontier = self.vector_clock().frontier();
-        let write = async |fan: &Fan, part: &[Page]| {
-            let _turn = self.0.write_window.acquire_many(part.len() as u32).await;
-            fan.on_majority(Request::WriteBlocks(part.to_vec(), frontier.clone())).await.map(drop)
-        };
-        self.0.writes.on_each(&pages, |page| page.id, MAX_WRITE, write).await.map(drop)
-    }
-
     /// Makes sure of room for blocks that have never been stored. Urgent ones may get it on a full disk.
     pub async fn reserve(&self, blocks: Range<BlockId>, is_urgent: bool) -> Result<(), Error> {
         let parts = self.0.link.chart.by_extent(blocks);
@@ -88,7 +91,8 @@ impl Session {
     /// The version that storage durably holds of each block.
     pub async fn stored_versions(&self, ids: Vec<BlockId>) -> Result<Vec<Version>, Error> {
         let ask = async |fan: &Fan, part: &[BlockId]| {
-            let round = fan.on_majority(Request::StoredVersions(part.to_vec())).await?;
+            let question = Request::StoredVersions(part.to_vec());
+            let round = self.on_all_awaited(fan, question).await?;
             let lists = round.answers().map(|(_, answer)| match answer {
                 Answer::Versions(versions) => versions.as_slice(),
                 other => other.mismatched(),

@@ -8,6 +8,7 @@
 
 mod blocks;
 mod watch;
+mod writing;
 
 use std::ops::Range;
 use std::pin::pin;
@@ -66,6 +67,7 @@ impl Session {
         let on = |worker, purpose| Fan::open(Some(worker), link, purpose);
         let on_each = |purpose| (0..=last_worker).map(move |worker| on(worker, purpose));
         let block_size = link.known().block_size;
+        link.known().decree.view.member(life).inspect(|member| link.chart.set_slot(member.slot));
         let router = |worker| Router::open(Some(worker), link, Purpose::Bulk(life));
         let ticks = on_each(Purpose::Commits(life)).map(Clock::new).collect();
         let reads = Vec::from_iter((0..=last_worker).map(router));

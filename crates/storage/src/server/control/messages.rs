@@ -289,6 +289,8 @@ message! {
         #[prost(message, required, tag = 4)] standing: StoredStanding,
         #[prost(uint64, tag = 5)] incarnation: u64,
         #[prost(uint64, tag = 6)] enrolled_in: u64,
+        #[prost(uint64, tag = 7)] awaited_since: u64,
+        #[prost(bool, tag = 8)] is_complete: bool,
     }
     StoredTeam for Team {
         #[prost(uint64, tag = 1)] generation: u64,

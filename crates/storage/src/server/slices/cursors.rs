@@ -114,11 +114,16 @@ impl Cursors {
 
     /// The slices in which `id` may lack a write that was confirmed a moment ago. Any majority has them all.
     pub fn behind(&self, map: &Map, id: ServerId) -> SliceSet {
+        self.short_of(map, id, Pass::is_fresh)
+    }
+
+    /// The slices in which `id` and the sources of the passes that `count` are no majority.
+    pub fn short_of(&self, map: &Map, id: ServerId, count: impl Fn(&Pass) -> bool) -> SliceSet {
         let mut behind = SliceSet::default();
         for (index, team) in map.teams.iter().enumerate().filter(|(_, team)| team.involves(id)) {
             let (slices, own) =
                 (map.slices_of(index).collect(), team.holders().filter(|&it| it == id));
-            if own.count() + self.passes(team.holders(), slices, Pass::is_fresh) < team.quorum() {
+            if own.count() + self.passes(team.holders(), slices, &count) < team.quorum() {
                 behind = behind | slices;
             }
         }

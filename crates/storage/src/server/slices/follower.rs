@@ -17,7 +17,7 @@ use crate::map::{Map, ServerId, SliceSet};
 use crate::protocol::{Answer, Changes, Request};
 use crate::{Error, Frontier};
 
-/// How often the other server is asked for its writes.
+/// How often the other server is asked for its writes. It is less often if writes are paced.
 const PERIOD: Duration = Duration::from_millis(250);
 /// How often it is asked again for the blocks that it could not read.
 const RETRY_OWED: Duration = Duration::from_secs(1);
@@ -114,14 +114,22 @@ impl Follower {
             });
             return Ok(false);
         };
+        let generation = map.generation_of(self.service.id);
         let is_news = self.with_state(|it| {
-            it.pass.map < map.number
+            it.pass.map < generation
                 || it.pass.slices != it.cursor.covered - it.owed
                 || !it.pass.is_fresh()
         });
         if !has_more && !is_comparing && !is_news {
             // Most of these writes are on their way here from their nodes.
-            let _ = timeout(PERIOD, self.service.root.liaison.map_from(map.number + 1)).await;
+            let liaison = &self.service.root.liaison;
+            let next_generation = async {
+                let mut map = liaison.map();
+                while map.generation_of(self.service.id) == generation {
+                    map = liaison.map_from(map.number + 1).await;
+                }
+            };
+            let _ = timeout(PERIOD + 4 * liaison.link.chart.pace(), next_generation).await;
         }
         // A newcomer gets no writes from the nodes, so it must keep up with the list at any pace.
         let is_newcomer = map.teams.iter().any(|team| team.newcomer() == Some(self.service.id));

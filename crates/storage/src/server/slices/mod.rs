@@ -22,6 +22,7 @@
 //!    than before. So a root that was rolled back admits no node.
 
 mod admission;
+mod completeness;
 mod connection;
 mod copying;
 mod cursors;

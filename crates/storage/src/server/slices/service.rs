@@ -27,8 +27,8 @@ use crate::server::{ServerError, next_beat};
 use crate::{Condition, Frontier};
 
 /// Each server waits this long between its check-ins for every server that there is, which keeps all of
-/// them together to 5,000 a second.
-const CHECK_IN_SHARE: Duration = Duration::from_micros(200);
+/// them together to 2,500 a second.
+const CHECK_IN_SHARE: Duration = Duration::from_micros(400);
 /// After this long without an answer from the root, the server calls itself unhealthy.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(3);
 /// The cursors are saved this often. A restart follows the others' lists again from there.
@@ -42,6 +42,8 @@ pub struct Service {
     pub store: Store,
     pub root: Root,
     pub others: Servers,
+    /// The same, for the nodes' writes, which must not hold up copying.
+    pub relays: Servers,
     pub clients: Mutex<Clients>,
     /// A permit for each block of the nodes' writes. It serves those who wait in turn.
     pub room_to_write: Arc<Semaphore>,
@@ -107,6 +109,7 @@ impl Service {
             pace: Pace::new(config.copy_rate, folder.blocks.block_size()),
             store: Store::new(folder, liaison.clone(), map.slices_where(|team| team.involves(id))),
             others: Servers::new(Some(0), &liaison.link, Purpose::Copying),
+            relays: Servers::new(Some(0), &liaison.link, Purpose::Copying).paced(),
             root,
             clients: Mutex::new(Clients::of_block_server(incarnation)),
             room_to_write: Arc::new(Semaphore::new(config.writes_in_flight)),
@@ -132,6 +135,9 @@ impl Service {
         spawn(moves::free_departed_slices(service.clone()));
         spawn(moves::follow_sources(service.clone()));
         spawn(moves::advance_moves(service.clone()));
+        if map.copies > 1 {
+            spawn(service.clone().keep_complete());
+        }
         Ok(service)
     }
 

@@ -4,6 +4,7 @@ mod copies;
 mod disks;
 mod fences;
 mod folders;
+mod lone_reads;
 mod moves;
 mod rollbacks;
 mod root;

@@ -177,6 +177,8 @@ impl Stage {
     pub async fn assert_reads(&self, version: u64) {
         for id in blocks() {
             assert_eq!(read(&self.session, id).await, Ok(version), "block {id}");
+            let current = patiently(async || self.session.read_current(BlockId(id)).await).await;
+            assert_eq!(current, Ok(page(id, version)));
         }
     }
 }

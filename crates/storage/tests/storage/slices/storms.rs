@@ -18,6 +18,8 @@ use crate::rig::{Rig, page, pause};
 #[derive(Default)]
 struct Ledger {
     durable: RefCell<BTreeMap<u64, u64>>,
+    /// What a message from the member that reported each of those would have carried.
+    news: RefCell<BTreeMap<u64, Vec<u8>>>,
     last_sent: Cell<u64>,
     writes: Cell<u64>,
 }
@@ -27,9 +29,13 @@ impl Ledger {
         self.durable.borrow().get(&id).copied().unwrap_or(0)
     }
 
-    fn raise(&self, id: u64, version: u64) {
-        let least = self.least(id).max(version);
-        self.durable.borrow_mut().insert(id, least);
+    fn raise(&self, by: &Session, id: u64, version: u64) {
+        if version > self.least(id) {
+            let mut news = Vec::new();
+            by.vector_clock().write_news(&mut 0, &mut news);
+            self.durable.borrow_mut().insert(id, version);
+            self.news.borrow_mut().insert(id, news);
+        }
     }
 
     async fn work(self: Rc<Self>, session: Session) {
@@ -45,11 +51,15 @@ impl Ledger {
     async fn operate(&self, session: &Session) -> Result<(), Error> {
         let id = *any(&Vec::from_iter(blocks()));
         let least = self.least(id);
-        if below(2) == 0 {
+        if below(3) == 0 {
+            session.vector_clock().read_news(&self.news.borrow()[&id]).unwrap();
+            let found = session.read_current(BlockId(id)).await?;
+            assert_eq!(found, page(id, found.version.0.max(least)));
+        } else if below(2) == 0 {
             let found = session.read_newest(BlockId(id)).await?;
             assert!(found.page.version.0 >= least, "{:?} after version {least}", found.page);
             assert_eq!(found.page, page(id, found.page.version.0));
-            self.raise(id, found.durable.0);
+            self.raise(session, id, found.durable.0);
         } else {
             let version = self.last_sent.get() + 1;
             self.last_sent.set(version);
@@ -58,7 +68,7 @@ impl Ledger {
                 blocks().filter(|it| below(if it % 2 == 0 { 20 } else { 2000 }) == 0),
             );
             session.write_blocks(ids.iter().map(|&id| page(id, version)).collect()).await?;
-            ids.into_iter().for_each(|id| self.raise(id, version));
+            ids.into_iter().for_each(|id| self.raise(session, id, version));
             self.writes.update(|count| count + 1);
         }
         Ok(())
@@ -150,7 +160,7 @@ async fn scenario(copies: usize) {
     };
     let (ledger, (machine, session)) = (Rc::new(Ledger::default()), member(&stage.roots[0]).await);
     stage.write(1..2).await;
-    blocks().for_each(|id| ledger.raise(id, 1));
+    blocks().for_each(|id| ledger.raise(&stage.session, id, 1));
     let work = |session: &Session| {
         futures::future::join_all([(); 2].map(|()| ledger.clone().work(session.clone())))
     };

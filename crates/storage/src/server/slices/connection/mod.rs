@@ -1,5 +1,7 @@
 //! Serves one connection to a block server. A request that needs no disk is answered as it is read.
 
+mod relaying;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,6 +12,7 @@ use baton_wire::{Lobby, Receiver, Stranger};
 use futures::FutureExt;
 use futures::future::join_all;
 use smallvec::{SmallVec, smallvec};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::service::Service;
 use crate::map::Stamp;
@@ -90,6 +93,7 @@ impl Scope {
             Request::WriteBlocks(pages, _) => {
                 Self::Blocks(pages.iter().map(|page| page.id).collect())
             }
+            Request::Relay(relay) => Self::Blocks(relay.pages.iter().map(|page| page.id).collect()),
             Request::Reserve { blocks, .. }
             | Request::Backup(ForBackup::ReadRange(blocks) | ForBackup::RangeVersions(blocks)) => {
                 Self::Range(blocks.clone())
@@ -119,7 +123,7 @@ impl Connection {
 
     /// Waits only for a seal, or while a queue is full, which in turn holds up the client.
     async fn take(self: &Arc<Self>, call: u64, stamp: Stamp, request: Request) {
-        let Service { store, root, counts, room_to_read, room_to_write, .. } = &*self.service;
+        let Service { store, root, counts, room_to_read, .. } = &*self.service;
         if !connection::Connection::is_within_limits(&request, &store.blocks) {
             return self.reply(call, Err(invalid("it is past a limit")));
         } else if stamp.map > root.liaison.link.chart.number() {
@@ -130,6 +134,10 @@ impl Connection {
         if let Err(refusal) = self.check_generations(stamp, &scope) {
             return self.reply(call, Err(refusal));
         }
+        let request = match request {
+            Request::Relay(relay) => return self.take_relay(call, stamp, *relay, scope).await,
+            request => request,
+        };
         let mut room = None;
         match &request {
             Request::ReadBlock(_) => {
@@ -138,11 +146,7 @@ impl Connection {
                     room = room_to_read.clone().acquire_owned().await.ok();
                 }
             }
-            Request::WriteBlocks(pages, _) => {
-                counts.written.fetch_add(pages.len() as u64, Relaxed);
-                room =
-                    room_to_write.clone().acquire_many_owned(pages.len().max(1) as u32).await.ok();
-            }
+            Request::WriteBlocks(pages, _) => room = self.room_for(pages).await,
             _ => {}
         }
         match at_hand {
@@ -165,6 +169,11 @@ impl Connection {
                 });
             }
         }
+    }
+
+    async fn room_for(&self, pages: &[Page]) -> Option<OwnedSemaphorePermit> {
+        self.service.counts.written.fetch_add(pages.len() as u64, Relaxed);
+        self.service.room_to_write.clone().acquire_many_owned(pages.len().max(1) as u32).await.ok()
     }
 
     fn reply(&self, call: u64, result: Result<Answer, Error>) {
