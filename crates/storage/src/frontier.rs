@@ -127,9 +127,11 @@ impl VectorClock {
     }
 
     fn raise_numbers(&self, Stamp { view, map }: Stamp) {
-        let is_new_view = self.view_number.fetch_max(view.0, SeqCst) < view.0;
-        if self.map_number.fetch_max(map, SeqCst) < map || is_new_view {
+        if view > self.newest().view || map > self.newest().map {
+            // The count goes first, so that whoever sees a number without the lock also passes it on.
             self.changes.fetch_add(1, SeqCst);
+            self.view_number.fetch_max(view.0, SeqCst);
+            self.map_number.fetch_max(map, SeqCst);
         }
     }
 

@@ -54,6 +54,8 @@ impl Fan {
     }
 
     pub fn of_team(link: &Arc<Link>, team: Arc<KnownTeam>, lanes: Lanes) -> Self {
+        // Whoever hears that a version is stored must know which servers that did not wait for.
+        link.vector_clock.hear_of_map(team.map);
         Self(Arc::new(Seated { link: link.clone(), lanes, team: Some(team) }))
     }
 

@@ -61,7 +61,6 @@ impl Session {
             }
         };
         rare!("storage-write-is-relayed");
-        self.vector_clock().hear_of_map(team.map);
         for &missing in awaited.filter(|it| !confirmed.contains(&it.server)) {
             self.0.recovery.pass_over(missing).await?;
         }
@@ -72,8 +71,6 @@ impl Session {
     pub(super) async fn on_all_awaited(&self, fan: &Fan, request: Request) -> Result<Round, Error> {
         let mut round = fan.on_majority(request).await?;
         let Some(team) = fan.team() else { return Ok(round) };
-        // Whoever hears of this write must know which servers it did not wait for.
-        self.vector_clock().hear_of_map(team.map);
         for (seat, awaited) in team.awaited.iter().enumerate() {
             let answer = |round: &mut Round| round.answers().find(|&(by, _)| by == seat).map(drop);
             if let Some(awaited) = awaited.filter(|_| answer(&mut round).is_none()) {
