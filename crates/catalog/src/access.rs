@@ -12,7 +12,7 @@ use baton_model::{HashMap, Timestamp};
 use baton_transactions::{SchemaVersion, Sight, TableLock, Transaction, Wait};
 use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, RowType, SqlError, SqlState, sql_error};
 
-use crate::cache::{Cached, Definitions, Listed};
+use crate::cache::{Definitions, Listed};
 use crate::plans::Recording;
 use crate::store::{self, Store};
 use crate::temporary::is_temporary;
@@ -388,32 +388,6 @@ impl Access {
             Some(cached) if cached.version == version => Ok(Some(cached.relation)),
             _ => Box::pin(self.load(oid, version)).await,
         }
-    }
-
-    async fn load(&self, oid: Oid, version: SchemaVersion) -> Result<Option<Relation>> {
-        let transaction = self.transaction();
-        let stored = self.store().get_dated(&store::relation_key(oid)).await?;
-        let Some((mut relation, committed)) = stored else {
-            self.remember(|cache| cache.relations.remove(&oid));
-            return Ok(None);
-        };
-        self.require_checked(&relation).await?;
-        if let Relation::Table(table) = &mut relation {
-            let table = Arc::make_mut(table);
-            transaction.learn_birth(table.tree).await.or_sql()?;
-            for index in table.indexes.iter_mut().filter(|index| index.tree != table.tree) {
-                let birth = transaction.learn_birth(index.tree).await.or_sql()?;
-                index.complete_since = index.complete_since.max(birth);
-            }
-        }
-        let since = match committed {
-            Some(at) => at,
-            None if self.has_changes() => NEVER,
-            None => transaction.fresh_statement().await.or_sql()?.snapshot().await.or_sql()?,
-        };
-        let cached = Cached { version, relation: relation.clone(), since };
-        self.remember(|cache| cache.relations.insert(oid, cached));
-        Ok(Some(relation))
     }
 
     /// The stored relation that has this name or an index of this name, without a lock. It lets

@@ -12,6 +12,7 @@ mod checked;
 mod databases;
 mod due;
 mod error;
+mod load;
 mod pace;
 mod plans;
 mod postponed;

@@ -81,20 +81,20 @@ impl Access {
         readable
     }
 
-    /// The table with the partitions that this transaction may have read already. A concurrent `DETACH`
-    /// takes one off the list under the table's users, and an older snapshot must still find its rows.
-    pub async fn partitioned_as_first_seen(&self, mut table: Arc<Table>) -> Result<Arc<Table>> {
-        if let Some(leaving) = table.partitioning.as_ref().and_then(|by| by.leaving.clone())
-            && !self.may_rely_on(self.defined_since(&table))
+    /// The table without a partition that is being detached, unless the transaction's snapshot is older
+    /// than that, and so must go on finding its rows.
+    pub async fn with_visible_partitions(&self, mut table: Arc<Table>) -> Result<Arc<Table>> {
+        let Some(leaving) = table.partitioning.as_ref().and_then(|by| by.leaving) else {
+            return Ok(table);
+        };
+        let is_visible = !self.may_rely_on(leaving.since.unwrap_or(NEVER))
             && !baton_host::planted!("detach-changes-a-snapshot")
-            && let Some(Relation::Table(partition)) =
-                self.by_oid(leaving.table, TableLock::AccessShare, Wait::Block).await?
-            && partition.is_partition_of(table.oid)
-            // Columns change only when nobody is using the table.
-            && partition.has_shape_of(&table)
-            && let Some(by) = &mut Arc::make_mut(&mut table).partitioning
-        {
-            by.add(leaving);
+            // Its lock keeps the detach from ending, unless that has just happened.
+            && matches!(self.by_oid(leaving.table, TableLock::AccessShare, Wait::Block).await?,
+                Some(Relation::Table(partition)) if partition.is_partition_of(table.oid)
+                    && partition.has_shape_of(&table));
+        if !is_visible && let Some(by) = &mut Arc::make_mut(&mut table).partitioning {
+            by.remove(leaving.table);
         }
         Ok(table)
     }

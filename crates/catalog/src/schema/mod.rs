@@ -30,7 +30,9 @@ pub use directory::{
 pub use event_trigger::{DdlEvent, EventTrigger};
 pub use extension::{Extension, PLPGSQL_EXTENSION};
 pub use part::{IndexPart, Key, OperatorClass};
-pub use partition::{Inherited, Partition, PartitionBound, PartitionOf, Partitioning, Strategy};
+pub use partition::{
+    Inherited, Leaving, Partition, PartitionBound, PartitionOf, Partitioning, Strategy,
+};
 pub use policy::{Policy, PolicyCommand, RowSecurity};
 pub use privileges::{Acl, DefaultPrivileges, ObjectClass, PUBLIC_ROLE, Privileges};
 pub use routine::{Hints, Language, Parallel, Parameter, ParameterMode, Routine, StandardBody};

@@ -6,6 +6,7 @@
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
 
+use baton_model::Timestamp;
 use baton_values::{Context, Oid, Type, Value, quote_ident};
 
 use super::{Table, spell_constant};
@@ -23,8 +24,16 @@ pub struct Partitioning {
     pub column: usize,
     /// In the order of their bounds, with the default one last.
     pub partitions: Vec<Partition>,
-    /// Set if the last change of that list was a concurrent `DETACH`. See [`crate::Access::partitioned_as_first_seen`].
-    pub leaving: Option<Partition>,
+    pub leaving: Option<Leaving>,
+}
+
+/// The partition whose concurrent `DETACH` has begun. Until that ends it stays on the list, so its bound
+/// stays taken, but [newer queries](crate::Access::with_visible_partitions) pass it over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leaving {
+    pub table: Oid,
+    /// When that was committed. It is filled in as the definition is loaded, and later ones keep it.
+    pub since: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -44,8 +53,7 @@ pub struct PartitionBound {
     pub to: Option<Value>,
 }
 
-/// The partition's side, which lets it be written without a lock on its parent. After an
-/// unfinished concurrent `DETACH`, the parent doesn't list it, and may even be gone.
+/// The partition's side, which lets it be written without a lock on its parent.
 #[derive(Clone, Debug, PartialEq)]
 pub struct PartitionOf {
     pub parent: Oid,
@@ -107,6 +115,15 @@ impl Partitioning {
         self.partitions.sort_by_cached_key(|it| (it.bound.is_none(), it.bound.as_ref().map(least)));
     }
 
+    pub fn is_leaving(&self, partition: Oid) -> bool {
+        self.leaving.is_some_and(|it| it.table == partition)
+    }
+
+    pub fn remove(&mut self, partition: Oid) {
+        self.partitions.retain(|it| it.table != partition);
+        self.leaving.take_if(|it| it.table == partition);
+    }
+
     pub fn default_partition(&self) -> Option<Oid> {
         self.partitions.last().filter(|it| it.bound.is_none()).map(|it| it.table)
     }
@@ -119,6 +136,11 @@ impl Partitioning {
 impl Table {
     pub fn partitions(&self) -> impl Iterator<Item = Oid> {
         self.partitioning.iter().flat_map(|it| &it.partitions).map(|it| it.table)
+    }
+
+    /// Those that changes of its definition reach. One that is being detached keeps its columns.
+    pub fn staying_partitions(&self) -> impl Iterator<Item = Oid> {
+        self.partitions().filter(|oid| self.partitioning.iter().all(|by| !by.is_leaving(*oid)))
     }
 
     pub fn with_partitions(&self) -> impl Iterator<Item = Oid> {

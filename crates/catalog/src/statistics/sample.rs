@@ -56,7 +56,7 @@ pub(super) async fn examine(access: &Access, table: &Arc<Table>) -> Result<Findi
     let transaction = access.transaction();
     let (statement, connection) = (transaction.statement(), transaction.connection());
     let mut holders = Vec::from_iter(table.partitioning.is_none().then(|| table.clone()));
-    for partition in table.partitions() {
+    for partition in table.staying_partitions() {
         holders.push(access.table(partition, TableLock::AccessShare).await?);
     }
     let (picked, leaves) = pick_leaves(access, &holders).await?;

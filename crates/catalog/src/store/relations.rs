@@ -10,8 +10,8 @@ use super::directory::StoredAcl;
 use super::routines::StoredTrigger;
 use crate::{
     Binding, Check, Collation, Column, ColumnDefault, Composite, Declared, Deferral, ForeignKey,
-    Header, Identity, Implied, Index, IndexKind, IndexPart, IndexState, Inherited, Key, Mark,
-    Meaning, OperatorClass, Partition, PartitionBound, PartitionOf, Partitioning, Policy,
+    Header, Identity, Implied, Index, IndexKind, IndexPart, IndexState, Inherited, Key, Leaving,
+    Mark, Meaning, OperatorClass, Partition, PartitionBound, PartitionOf, Partitioning, Policy,
     PolicyCommand, ReferentialAction, Relation, RowSecurity, Semantics, Sequence, Source,
     SourceColumn, StoredSql, Strategy, Table, View, VirtualTable,
 };
@@ -103,7 +103,11 @@ message! {
         #[prost(uint32, tag = 1)] strategy: u32,
         #[prost(uint64, tag = 2)] column: u64,
         #[prost(message, repeated, tag = 3)] partitions: Vec<StoredPartition>,
-        #[prost(message, optional, tag = 4)] leaving: Option<StoredPartition>,
+        #[prost(message, optional, tag = 4)] leaving: Option<StoredLeaving>,
+    }
+    StoredLeaving for Leaving {
+        #[prost(uint32, tag = 1)] table: u32,
+        #[prost(uint64, optional, tag = 2)] since: Option<u64>,
     }
     StoredPartition for Partition {
         #[prost(uint32, tag = 1)] table: u32,

@@ -67,7 +67,7 @@ impl Question {
                 };
                 Box::new(match found {
                     Relation::Table(table) if table.partitioning.is_some() => {
-                        Relation::Table(Box::pin(access.partitioned_as_first_seen(table)).await?)
+                        Relation::Table(Box::pin(access.with_visible_partitions(table)).await?)
                     }
                     other => other,
                 })

@@ -37,6 +37,7 @@ impl<'a> Loader<'a> {
         columns: &[usize],
         statement: Statement,
     ) -> Result<Self> {
+        let table = &Box::pin(env.access().with_visible_partitions(table.clone())).await?;
         let bind = |binder: &mut Binder| {
             let mut computed = Vec::new();
             for (at, column) in table.live_columns() {

@@ -256,7 +256,8 @@ impl<'a> Settler<'a> {
                 let types = link.columns(Side::Parent).map(|column| Some(column.ty)).cycle();
                 let types: Vec<_> = types.take(parameters.len()).collect();
                 // An inherited key acts in the name of the partitioned table, whose triggers fire instead.
-                let mut target = child.clone();
+                let mut target =
+                    Box::pin(self.env.access().with_visible_partitions(child.clone())).await?;
                 if child.origin_of(link.key.oid).is_some() {
                     Arc::make_mut(&mut target).triggers.retain(|trigger| trigger.for_each_row);
                 }

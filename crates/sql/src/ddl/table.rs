@@ -174,7 +174,7 @@ pub(super) async fn truncate(
         if name.only && table.partitioning.is_some() {
             return Err(sql_error!(WRONG_OBJECT_TYPE, "cannot truncate only a partitioned table"));
         }
-        for oid in table.with_partitions() {
+        for oid in env.access.with_visible_partitions(table).await?.with_partitions() {
             if tables.iter().all(|listed| listed.oid != oid) {
                 tables.push(env.access.table(oid, TableLock::AccessExclusive).await?);
             }

@@ -45,7 +45,11 @@ impl Source<'_> {
             let parent = table.partition_of.as_ref().and_then(|of| self.listing.table(of.parent));
             let Some(parent) = parent else { continue };
             row!(out, inhrelid = table.oid, inhparent = parent.oid, inhseqno = 1);
-            set!(out, inhdetachpending = parent.partitions().all(|oid| oid != table.oid));
+            set!(
+                out,
+                inhdetachpending =
+                    parent.partitioning.as_ref().is_some_and(|by| by.is_leaving(table.oid))
+            );
             for index in &table.indexes {
                 if let Some(origin) = table.origin_of(index.oid) {
                     row!(out, inhrelid = index.oid, inhparent = origin, inhseqno = 1);

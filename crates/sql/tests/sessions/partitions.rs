@@ -318,3 +318,40 @@ fn a_parents_statistics_weigh_its_partitions_by_their_sizes() {
         );
     });
 }
+
+#[test]
+fn a_partition_that_is_being_detached_is_hidden_from_just_the_newer_snapshots() {
+    with_bug(None, async {
+        let cluster = Cluster::new();
+        let nodes = three_nodes(&cluster, false).await;
+        let (mut report, mut admin) = (nodes[0].connect().await, nodes[1].connect().await);
+        let (begin, read) = ("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT id FROM entry");
+        admin.run("INSERT INTO entry VALUES (1, 0), (2, 1); SET statement_timeout = 500").await;
+        report.run(&format!("{begin}; {read}")).await;
+        assert!(
+            admin
+                .ask("ALTER TABLE entry DETACH PARTITION first CONCURRENTLY")
+                .await
+                .contains("57014")
+        );
+        report.run("TRUNCATE entry").await;
+        assert_eq!(report.ask(read).await, "SELECT 0");
+        report.run(&format!("ROLLBACK; {begin}")).await;
+        for change in ["SELECT", "GRANT SELECT ON entry TO public", "CREATE INDEX ON entry (id)"] {
+            admin.run(change).await;
+            assert_eq!(ids(&report.ask(read).await), [2], "{change}");
+        }
+        report.run("COMMIT").await;
+        let twin = "CREATE TABLE twin PARTITION OF entry FOR VALUES FROM (0) TO (1)";
+        assert!(admin.ask(twin).await.contains("42P17"));
+        let copy =
+            [query("COPY entry FROM STDIN"), Request::CopyData(bytes("3\t0\n")), Request::CopyDone];
+        assert!(admin.exchange(copy).await.join(" ").contains("23514"));
+        admin.run(SPARE).await;
+        assert_eq!(ids(&admin.ask(read).await), [2]);
+        admin.run("ALTER TABLE entry DROP id, ADD note int; ANALYZE entry; TRUNCATE entry").await;
+        assert_eq!(ids(&admin.ask("SELECT id FROM first").await), [1]);
+        admin.run("DROP TABLE entry").await;
+        assert!(admin.ask("TABLE first").await.contains("42P01"));
+    });
+}

@@ -37,7 +37,7 @@ pub(in crate::ddl) async fn pass_on(
     if only || heritage(&parent) == earlier {
         return Ok(());
     }
-    for oid in parent.partitions() {
+    for oid in parent.staying_partitions() {
         let partition = env.access.table(oid, lock).await?;
         require_not_in_use(env, "ALTER TABLE", &partition)?;
         env.frames.note_relation(oid);
@@ -54,7 +54,7 @@ pub(super) async fn pass_on_switches(
     lock: TableLock,
 ) -> Result<()> {
     let is_meant = |it: &&Trigger| !matches!(which, Triggers::Named(name) if *name != it.name);
-    for oid in parent.partitions() {
+    for oid in parent.staying_partitions() {
         let old = env.access.table(oid, lock).await?;
         let mut new = Table::clone(&old);
         for trigger in &mut new.triggers {

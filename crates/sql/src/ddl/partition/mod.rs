@@ -7,8 +7,8 @@ mod inherit;
 mod rules;
 
 use baton_catalog::{
-    Column, Named, OrSqlError, Partition, PartitionOf, Partitioning, Relation, Semantics, Strategy,
-    Table,
+    Column, Leaving, Named, OrSqlError, Partition, PartitionOf, Partitioning, Relation, Semantics,
+    Strategy, Table,
 };
 use baton_syntax::{BoundSpec, Constraint, ConstraintKind, Detaching, Kind, Name, PartitionChange};
 use baton_transactions::{TableLock, Wait};
@@ -151,7 +151,7 @@ async fn change_partitions(
     let mut parent = Draft::of(env, &*env.access.table(parent, lock).await?);
     require_not_in_use(env, "change the partitions of", &parent.table)?;
     let by = parent.table.partitioning.as_mut().expect("a parent is partitioned");
-    by.leaving = None;
+
     change(by);
     if let Some(default) = by.default_partition() {
         let mut default = Draft::of(env, &*env.access.table(default, LOCK).await?);
@@ -169,18 +169,14 @@ pub(super) async fn delist(env: &Env, table: &Table, lock: TableLock) -> Result<
     if let Some(of) = &table.partition_of
         && env.access.by_oid(of.parent, lock, Wait::Block).await?.is_some()
     {
-        change_partitions(env, of.parent, lock, |by| {
-            let delisted = by.partitions.extract_if(.., |it| it.table == table.oid).next();
-            by.leaving = delisted.filter(|_| lock != LOCK);
-        })
-        .await?;
+        change_partitions(env, of.parent, lock, |by| by.remove(table.oid)).await?;
     }
     Ok(())
 }
 
 async fn detach(env: &Env, parent: &Table, name: &Name, how: Detaching) -> Result<()> {
-    let has_default = partitioning(parent)?.default_partition().is_some();
-    let is_its = |it: &Table| it.is_partition_of(parent.oid);
+    let by = partitioning(parent)?;
+
     let stranger = || {
         sql_error!(
             UNDEFINED_TABLE,
@@ -191,38 +187,42 @@ async fn detach(env: &Env, parent: &Table, name: &Name, how: Detaching) -> Resul
     };
     let table =
         match env.access.relation(name.qualifier(), &name.name, TableLock::AccessShare).await? {
-            Relation::Table(table) if is_its(&table) => table,
+            Relation::Table(table) if table.is_partition_of(parent.oid) => table,
             _ => return Err(stranger()),
         };
     let not_ready = |fault| {
         Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot detach \"{name}\": {fault}"))
     };
-    match (how, parent.partitions().any(|oid| oid == table.oid)) {
-        (Detaching::Finalize, true) => return not_ready("no concurrent detach is pending"),
-        (Detaching::Finalize, false) => {}
-        (_, false) => return not_ready("a concurrent detach is pending, which FINALIZE completes"),
-        (Detaching::AtOnce, _) => delist(env, &table, LOCK).await?,
-        _ if has_default => return not_ready("CONCURRENTLY rules out a default partition"),
-        (Detaching::Concurrently, _) => {
-            if let Some(earlier) = &partitioning(parent)?.leaving
-                && matches!(env.access.peek_at(earlier.table).await?, Some(Relation::Table(it)) if is_its(&it))
-            {
-                return not_ready("that of another partition is pending, which FINALIZE completes");
-            }
-            delist(env, &table, TableLock::ShareUpdateExclusive).await?;
+    let weak = TableLock::ShareUpdateExclusive;
+    match (how, by.is_leaving(table.oid)) {
+        (Detaching::Finalize, false) => return not_ready("no concurrent detach is pending"),
+        (Detaching::Finalize, true) | (Detaching::AtOnce, false) => {}
+        _ if by.leaving.is_some() => {
+            return not_ready("a concurrent detach is pending, which FINALIZE completes");
+        }
+        _ if by.default_partition().is_some() => {
+            return not_ready("CONCURRENTLY rules out a default partition");
+        }
+        _ => {
+            let leaving = Some(Leaving { table: table.oid, since: None });
+            change_partitions(env, parent.oid, weak, |by| by.leaving = leaving).await?;
             super::commit_and_begin(env).await?;
         }
     }
     // It stays a partition for as long as anyone may know the old list.
     if how != Detaching::AtOnce {
+        let waited_from =
+            env.transaction().fresh_statement().await.or_sql()?.snapshot().await.or_sql()?;
         env.transaction().wait_for_users(env.access.lock_of(parent.oid), LOCK).await.or_sql()?;
+        // Meanwhile another may have finished this, attached the table again, and even begun anew.
+        let now = env.access.by_oid(parent.oid, weak, Wait::Block).await?;
+        if !matches!(&now, Some(Relation::Table(it)) if partitioning(it)?.leaving.is_some_and(|it| it.table == table.oid && it.since <= Some(waited_from)))
+        {
+            return Err(stranger());
+        }
     }
     let mut draft = Draft::of(env, &*env.access.table(table.oid, LOCK).await?);
-    // Between the transactions, another may have finished this, and attached the table again.
-    let listed_in = |it: Relation| matches!(it, Relation::Table(it) if it.partitions().any(|oid| oid == table.oid));
-    if !is_its(&draft.table) || env.access.peek_at(parent.oid).await?.is_some_and(listed_in) {
-        return Err(stranger());
-    }
+    delist(env, &table, weak).await?;
     require_not_in_use(env, "ALTER TABLE", &draft.table)?;
     // As in PostgreSQL, a concurrent one leaves the bound behind as a check.
     if how != Detaching::AtOnce

@@ -118,7 +118,7 @@ pub(in crate::ddl) async fn alter_table(
     Box::pin(alter::run(env, table, changes)).await?;
     let lock = alter::lock_for(changes);
     let parent = env.access.table(table.oid, lock).await?;
-    for oid in table.partitions().filter(|_| repeated.contains(&true)) {
+    for oid in table.staying_partitions().filter(|_| repeated.contains(&true)) {
         // Each partition would get a sequence of its own.
         let added = &parent.columns[table.columns.len()..];
         if added.iter().any(|it| matches!(it.default, Some(ColumnDefault::Sequence { .. }))) {
