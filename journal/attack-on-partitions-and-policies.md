@@ -18,7 +18,8 @@ All are fixed. The tests are `scripts/partitions_together.sql`, `scripts/code_an
 
 For the detach I first thought of `40001` for older snapshots, as after `TRUNCATE`. But that ends the very report for whose sake one detaches concurrently.
 My first fix (`385c54ee`) took the partition off the list, and gave it back to a snapshot that was older than the parent's definition. A second tester showed two wrong results:
-any later change of the parent brought it back to newer snapshots, and `TRUNCATE` missed it. Now it stays on the list for DDL, with the time of the detach's own commit, and newer queries hide it.
+any later change of the parent brought it back to newer snapshots, and `TRUNCATE` missed it. Now it stays on the list, with the time of the detach's own commit, and newer snapshots hide it.
+I first let all DDL reach it, but a later `TRUNCATE` or `DROP COLUMN` then destroyed what PostgreSQL keeps.
 
 My first guard against the panic also refused `ADD COLUMN` with `ADD PRIMARY KEY`, because a rewrite bound the partitions' rules without needing them.
 

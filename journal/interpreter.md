@@ -75,6 +75,9 @@ The commit was `129f4fcc`, which precedes the repairs of [the attack on routines
 The last column is `baton_worker_seconds_total{state="working"}` over `baton_commits_total`. With 512 clients, calls raise it by 13 to 20%. That doesn't settle the goal of a quarter: only 60% of
 the mix are payments, and the plain pipeline has three statements to the function's five. PostgreSQL did best with the fewest clients tried, so its peak may be higher still.
 
+A later run settles that goal. At `385c54ee`, without LTO and on a crowded machine, 18 `pgbench` clients on three nodes made only payments, between uniform accounts: the call, or its five statements as a pipeline.
+In alternate runs of 5 s, the nodes' processor time for one was 408, 380, 407, 447 and 536 µs as a pipeline, and 440, 428, 437, 547 and 576 as a call. That is 8% more in the median, and 22% at worst.
+
 ## Against PostgreSQL's regression SQL
 
 Its files for PL/pgSQL, SQL functions and procedures went to both servers once, with ordinary tables for temporary ones: 1,947 statements. 1,714 gave the same rows, notices and SQLSTATE, and 113 got `0A000`.

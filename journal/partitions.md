@@ -30,9 +30,20 @@ dropped, with 20,000 rows (`payments_keep_their_pace_while_a_partition_is_droppe
 
 That test first had only additions, which make no errands even on a plain table, so its comparison of errands said nothing.
 
-**Ferrowing's two targets are not shown on real processes.** A debug build at idle priority, under a load average of 85, had three nodes,
-18 clients, 20,000 accounts and 13 partitions. Alternate runs of 7 s gave 608, 622, 759 and 740 a second plain, and 415, 616, 760 and 692
-partitioned. Beside three drops the longest payments took 162, 133 and 132 ms, and at other times 148 ms. It needs a quiet machine.
+On real processes: a release build of `385c54ee` without LTO, three nodes of two workers, 48 clients and 100,000 accounts, on a machine with a load average of about 70.
+The ledger had 14 monthly partitions, with 20,000 rows in each of the twelve past ones, or the same rows in one table. Runs of 7 s alternated. Processor time is the nodes'.
+
+| Load | Plain, µs a transaction | Partitioned | Partitioned rate over plain |
+| --- | --- | --- | --- |
+| Ferrowing's mix | 401, 352, 358, 351, 319 | 528, 423, 488, 458, 401 | 0.82, 0.79, 0.67, 0.74, 0.79 |
+| Payments alone | 356, 317, 307, 387 | 360, 338, 481, 472 | 1.14, 0.94, 0.60, 0.44 |
+| The last ten entries alone | 123, 99, 98 | 158, 166, 162 | 0.83, 0.51, 0.39 |
+
+**The aim of nine tenths is missed,** at 0.79 in the median. PostgreSQL 18 without syncs kept 0.73, 1.00 and 0.92 of its own. The rates of the last two rows are mostly the machine's noise.
+Most accounts have fewer than ten entries, so that query descends 14 indexes in place of one, and no pruning can spare those. The profile of the mix is flat: no function gains a point.
+Table locks take 0.6% in their own code, and the first samples of the new tables about 1%. I tried no change. The design to try is to lock a partition on first use, with DDL on one locking its parent.
+
+**A drop meets its aim.** At 1,200 payments a second, five partitions were dropped in 6 to 11 ms each. The longest payment within a second of each took 8, 27, 17, 10 and 14 ms, and 26 ms at other times.
 
 ## Tested
 
@@ -42,20 +53,17 @@ partitioned. Beside three drops the longest payments took 162, 133 and 132 ms, a
 - Once, by hand: 16,070 concurrent updates from three nodes, half of them of the key, lost none. `pg_dump` restores in both directions, and
   psql's `\d+` and `\dP` agree, apart from the spelling of expressions.
 
+[The attack](attack-on-partitions-and-policies.md) has the rest, and what it changed.
+
 ## Untested
 
-Anything by someone who didn't write it. `tests/compare.sh`, whose recorded counts may move, and the tests of real processes. Serializable
-and repeatable read across partitions and beside `ATTACH`. Backups and restarts. Hundreds of partitions: routing is linear, binding is
-quadratic, and each statement locks all. Event triggers. A prefetch's effect. `baton-sim` has no workload for it.
+Backups. Hundreds of partitions: routing is linear, binding is quadratic, and each statement locks all. Event triggers. A prefetch's effect.
 
 ## Missing
 
-- All that [the manual](../docs/partitions.md) lists as refused. First should come foreign keys to a parent, and attaching a table with its
-  columns in other places, which `LIKE` gives once the parent has dropped a column.
+- All that [the manual](../docs/partitions.md) lists as refused. First should come foreign keys to a parent.
 - `ATTACH` takes the parent's strongest lock, and always reads the table, even if a check implies its bound.
-- Through the parent: statistics, GIN indexes, changes by key, and so additions. A reservable column locks its row there.
-- `EXPLAIN` doesn't show pruning, and reads count for the parent. `pg_partition_tree`, `pg_partition_root`, and rows in `pg_depend`.
-- Known differences: `tableoid` is accepted beside `GROUP BY` of the key. A partition's own `BEFORE INSERT` trigger that takes a routed row
-  out of bounds gets `0A000`, not `23514`. Attaching a table to itself doesn't get `42P07`.
-- Row security will have to check a routed or moved row by the **parent's** policies, though it is written under its partition's `Rules`.
-- Once level 1 is released, the stored fields need a level of their own, since an older node would take a parent for an empty table.
+- Through the parent: GIN indexes, changes by key, and so additions.
+- `EXPLAIN` doesn't show pruning, and reads count for the parent. `pg_depend` has no rows for partitions.
+- Known differences: `tableoid` is accepted beside `GROUP BY` of the key. A row that is out of bounds after a `BEFORE INSERT` trigger
+  may get `0A000` for `23514`, or the reverse. Attaching a table to itself doesn't get `42P07`.

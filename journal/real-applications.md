@@ -14,7 +14,19 @@ compared, after PostgreSQL had restored and dumped each again, which evens out s
 | Kill Bill | Invoices and payments, in statements of ours | None |
 | Fineract | 2,225 changesets through Liquibase, and journal entries in statements of ours | It skips its trigram indexes without `pg_trgm`. |
 
-The Go and Java programs themselves were not run.
+The Go and Java programs themselves were not run, since their libraries were not to be had. A second round came as near as it could:
+
+| Application | What ran | Differences |
+| --- | --- | --- |
+| River | Its TypeScript implementation: the migrator, and 208 of its integration tests with their workers, through the proxy | At first all its maintenance failed, for want of `pg_stat_get_activity`. Now 201 pass. Seven need `xmin`, `pg_relation_filenode`, `pg_stat_xact_user_tables`, another `DateStyle`, or the names of a rebuild's leftovers. |
+| Blnk | 132 statements from its source, of which 106 succeed | None |
+| Kill Bill | 907 from its templates, of which 642 succeed | `DEFAULT NULL` is spelled otherwise. A parameter for a domain's column is described by the base type. |
+| Fineract | 555 strings from its source, of which 71 succeed | None |
+
+Those statements got made-up values by their parameters' types, so the rest fail alike on both servers. Fineract's withdrawal goes through JPA, and did not run.
+
+These tools gave PostgreSQL's output on small projects, apart from a view's text: Django 5.2 (`migrate`, `test` also in parallel, `flush`, `inspectdb`), Rails 6.1 (`db:create`, `migrate`, `schema:dump`, `purge`, `schema:load`),
+Prisma 8, Sequelize 6, TypeORM 1.1, Drizzle, and `pg_dump -j` and `pg_restore -j` of 15 and 18.
 
 ## What they needed
 
@@ -35,10 +47,5 @@ by the version of Unicode. A class such as `\w` makes a huge automaton over byte
 
 ## Leads
 
-From PostgreSQL's regression suite, of which 20,358 statements now succeed alike (17,034 before routines). 453 differ that `excused.txt` doesn't list yet, most of them plans that a function returns.
-
-- `name(f())`, for a field of a function's result, gets `42883` and not `0A000`. `LIKE` of a composite type gets `42809`.
-- An event trigger for `CREATE TABLESPACE` gets `42601` and not `0A000`.
-- One connection was lost, in a statement that terminates every session of the first superuser, which there includes its own.
 - In `scale`, with a debug build on a crowded machine, `has_schema_privilege` and `has_column_privilege` with arguments of 60 MB closed a bystander's connection.
-- procrastinate's tests call `pg_stat_force_next_flush`, which Baton lacks.
+- Arrays of two dimensions get `0A000`, which fails two of SQLAlchemy's dialect tests.
