@@ -32,7 +32,8 @@ My first guard against the panic also refused `ADD COLUMN` with `ADD PRIMARY KEY
 | 133 steps of races on three nodes: waits for moved and hidden rows, skew, `ATTACH`, `DETACH` and `DROP` against each other and prepared statements, policies against dropped roles and tables | One difference: an insert beside an `ATTACH` waits and succeeds, where PostgreSQL gives `23514`. |
 | Nine clients of two roles and four tenants through the proxy for 40 s, with pipelines, calls, reservable columns, 120 changes of partitions and two `kill -9` | 1,971 payments, each there once. No foreign row was read or changed, and all 112 forgeries were refused. Whether any pipeline was forwarded was not counted. |
 | `pg_dump` 15 and 18 of that script's database | It loads into both servers, dumps the same again, and PostgreSQL's dump of it loads into Baton. |
-| The simulator's `partitions` | 8 seeds pass. Each of its three planted bugs fails both of the first two seeds. |
+| PostgreSQL 15.18's regression SQL | Of 41,526 statements, 22,635 succeed alike, 8,418 fail alike, 8,607 get `0A000` and 1,306 show a plan. 324 tell of the server itself, and 236 differ in the ways that `excused.txt` lists. |
+| The simulator's `partitions` | 24 seeds pass. Each of its three planted bugs fails both of the first two seeds. |
 
 ## Leads
 

@@ -353,7 +353,7 @@ For [the archive](archive.md), and not yet checked by anyone else:
 `syntax/tests/errors.rs` and `sessions/protocol.rs` expected `0A000` for `ENABLE ROW LEVEL SECURITY`, which now works. They ask the same of `ENABLE ALWAYS RULE`.
 `what_is_not_implemented_is_refused_as_such` now tries `PARTITION BY HASH`, since ranges work.
 
-- `compare regress` counts a plan that a function returns as a plan, and `excused.txt` has lost the entries that no longer differ and gained 57. Each is an error on both servers, a tie, a catalog's number, a stated difference or a mistake that only PostgreSQL refuses ([the attack](attack-on-partitions-and-policies.md)).
+- `compare regress` counts a plan that a function returns as a plan, and `excused.txt` has lost the entries that no longer differ and gained 59. Each is an error on both servers, a tie, a catalog's number, a stated difference or a mistake that only PostgreSQL refuses ([the attack](attack-on-partitions-and-policies.md)).
 - `a_concurrent_detach_holds_nobody_up_and_can_be_finished_later` expected two pending detaches at once, and no check afterwards. PostgreSQL does otherwise on both, and now so do Baton and the test.
 
 ## From 234857e to 96530c5c: all that had no second reader
