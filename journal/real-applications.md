@@ -28,6 +28,8 @@ Those statements got made-up values by their parameters' types, so the rest fail
 These tools gave PostgreSQL's output on small projects, apart from a view's text: Django 5.2 (`migrate`, `test` also in parallel, `flush`, `inspectdb`), Rails 6.1 (`db:create`, `migrate`, `schema:dump`, `purge`, `schema:load`),
 Prisma 8, Sequelize 6, TypeORM 1.1, Drizzle, and `pg_dump -j` and `pg_restore -j` of 15 and 18.
 
+`pg_dumpall` of what the regression SQL leaves, 1,036 objects, restored and dumped the same again, but for a membership, whose `GRANTED BY` was refused. That is accepted now.
+
 ## What they needed
 
 **Extensions** are catalog routines whose body names a built-in function. Making them always visible would have been less code, but schemas test for them, put them in a schema, and define

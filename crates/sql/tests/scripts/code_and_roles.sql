@@ -24,6 +24,13 @@ ALTER TABLE any_door OWNER TO locksmith;
 CREATE INDEX ON door (guarded(n));
 REINDEX TABLE any_door;
 DROP TABLE door;
+
+-- A membership, as pg_dumpall writes it.
+CREATE ROLE apprentice;
+GRANT locksmith TO apprentice GRANTED BY baton;
+SELECT pg_has_role('apprentice', 'locksmith', 'member');
+-- => t
+DROP ROLE apprentice;
 DROP ROLE locksmith;
 
 -- A field may be written as a call, even if a function has its name.
