@@ -180,10 +180,10 @@ impl Parser<'_> {
         self.expect(if revoke { "FROM" } else { "TO" })?;
         let grantees = self.list(Self::grantee)?;
         // `pg_dumpall` names a membership's grantor. Only superusers grant roles, so none is kept.
-if matches!(target, GrantTarget::Roles(_)) {
-    self.after("GRANTED BY", Self::role)?;
-}
-self.refuse(&["WITH GRANT OPTION", "WITH ADMIN OPTION", "GRANTED BY"])?;
+        if matches!(target, GrantTarget::Roles(_)) {
+            self.after("GRANTED BY", Self::role)?;
+        }
+        self.refuse(&["WITH GRANT OPTION", "WITH ADMIN OPTION", "GRANTED BY"])?;
         // Nobody can pass a privilege on, so there is nothing for CASCADE to follow.
         if revoke {
             self.cascade();
