@@ -30,10 +30,11 @@ My first guard against the panic also refused `ADD COLUMN` with `ADD PRIMARY KEY
 | `compare tenants`, 200 seeds of 40 statements, against 18 | No difference in any answer, or in 19,515 firings of triggers. At first 7 of 40 seeds differed: six in which of two errors came, and one in whether a deferred check was pending at a `DETACH`. The generator now avoids those. |
 | 176 statements as two ordinary roles and a superuser, with a function that raises on any hidden row | No leak. Baton refuses a new partition under the session's own open cursor, and accepts `xmax` in an upsert through a parent. |
 | 133 steps of races on three nodes: waits for moved and hidden rows, skew, `ATTACH`, `DETACH` and `DROP` against each other and prepared statements, policies against dropped roles and tables | One difference: an insert beside an `ATTACH` waits and succeeds, where PostgreSQL gives `23514`. |
-| Nine clients of two roles and four tenants through the proxy for 40 s, with pipelines, calls, reservable columns, 120 changes of partitions and two `kill -9` | 1,971 payments, each there once. No foreign row was read or changed, and all 112 forgeries were refused. Whether any pipeline was forwarded was not counted. |
+| Nine clients of two roles and four tenants through the proxy for 40 s, with pipelines, calls, reservable columns, 182 changes of partitions and two `kill -9` | 13,547 payments, each there once. No foreign row was read or changed, and all 793 forgeries were refused. The nodes counted 2,485 errands and 5,920 posts since their last starts. |
 | `pg_dump` 15 and 18 of that script's database | It loads into both servers, dumps the same again, and PostgreSQL's dump of it loads into Baton. |
 | PostgreSQL 15.18's regression SQL | Of 41,526 statements, 22,635 succeed alike, 8,418 fail alike, 8,607 get `0A000` and 1,306 show a plan. 324 tell of the server itself, and 236 differ in the ways that `excused.txt` lists. |
-| The simulator's `partitions` | 24 seeds pass. Each of its three planted bugs fails both of the first two seeds. |
+| `compare fuzz` on the scripts of both features | All 10,407 statements were answered. |
+| The simulator's `partitions` | 59 of 60 seeds pass, and the other shows [a fault of the proxy](bugs/quick-restart-counts-as-two-losses.md). Each of its three planted bugs fails both of the first two seeds. |
 
 ## Leads
 
