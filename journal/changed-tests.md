@@ -391,3 +391,4 @@ The story `upgrades.rs` now has two proxies, and replaces them too. A payment is
 
 `stories::block_servers::a_slice_without_a_majority_is_refused_and_the_others_serve` expected a refusal from a slice with one server of three, which now answers rightly while it is complete. The story restarts that server's zone too, which ends that, and requires all that it did.
 `slices::storms` and `Stage::assert_reads` also check reads that ask one server.
+`the_log_that_a_stalled_archive_holds_…` requires the hold to last through its shorter stall, but a seed's load came to write more than the hold's limit in that time. That case now has twice the limit. Its stall, seeds and bound are the same.

@@ -16,7 +16,7 @@ use baton_storage::map::{ExtentSize, Map};
 
 use crate::faults::{self, seeds, until_in_sync};
 use crate::spread;
-use crate::stage::{FOLDER, SIZES, Stage, read_counters, start_mirror};
+use crate::stage::{FOLDER, HOLD_BYTES, SIZES, Stage, read_counters, start_mirror};
 
 const SECOND: Duration = Duration::from_secs(1);
 const RARELY: Duration = Duration::from_secs(1000);
@@ -178,7 +178,8 @@ fn every_second_can_be_restored_though_the_store_is_slow() {
 #[test]
 fn the_log_that_a_stalled_archive_holds_does_not_lengthen_the_pause_after_a_kill() {
     let pause = async |is_archived: bool, stall: Duration, may_lapse: bool| {
-        let stage = Stage::start(1).await;
+        let stage =
+            Stage::holding(if may_lapse { HOLD_BYTES } else { 2 * HOLD_BYTES }, 1, None).await;
         if is_archived {
             until_healthy(&start(&stage, RARELY).await.1).await;
             stage.bucket.is_stalled.store(true, Relaxed);

@@ -72,6 +72,10 @@ impl Stage {
     }
 
     pub async fn with_map(mirrors: usize, map: Option<Arc<Map>>) -> Self {
+        Self::holding(HOLD_BYTES, mirrors, map).await
+    }
+
+    pub async fn holding(hold_bytes: u64, mirrors: usize, map: Option<Arc<Map>>) -> Self {
         let bucket = Arc::new(Bucket::default());
         let stage = Self {
             block_servers: machines("blocks", map.as_ref().map_or(0, |map| map.wanted)),
@@ -85,7 +89,7 @@ impl Stage {
         };
         for &mirror in &stage.mirrors {
             let config = server_config(mirror, &stage.mirrors);
-            start_server(mirror, ServerConfig { first_map: map.clone(), ..config });
+            start_server(mirror, ServerConfig { first_map: map.clone(), hold_bytes, ..config });
         }
         stage.block_servers.iter().for_each(|&it| start_block_server(it, stage.mirrors[0]));
         stage.operator.start(1, pending());
