@@ -19,6 +19,8 @@ const WIDEST_MERGE: usize = 4096;
 /// A merge needs two pages of each run, so pages of this part of the memory allow for 128 runs.
 const PAGES_IN_MEMORY: usize = 256;
 const PAGE_BYTES: (usize, usize) = (8 << 10, 256 << 10);
+/// With less than this, runs would be merged in pairs, and each row would go to disk many times.
+const LEAST_MERGE_ROOM: usize = 2 * PAGE_BYTES.0;
 /// How many records are merged to disk in one turn.
 const RECORDS_PER_TURN: usize = 2048;
 
@@ -166,7 +168,7 @@ impl<'k> Sorter<'k> {
     /// Merges neighbouring runs until there is memory to read all of them at once.
     async fn reduce_runs(&mut self, owner: &dyn Owner) -> Result<Vec<Run>> {
         self.spill(owner).await?;
-        let room = self.room.max(16 * owner.memory().step);
+        let room = self.room.max(16 * owner.memory().step).max(LEAST_MERGE_ROOM);
         loop {
             let (mut groups, mut bytes) = (Vec::<Vec<Run>>::new(), 0);
             for run in std::mem::take(&mut self.runs) {
