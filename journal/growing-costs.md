@@ -16,7 +16,7 @@ The times are single runs of optimized test builds on a machine with two to four
 | The newest row behind a dead load of 25 million | It read every leaf of the load. | Seals. | 0.26 s on a quiet machine. An earlier run of release 0.6 had 30.8. |
 | The 590 MiB of history that a long snapshot left | Version blocks were never freed, and a restore wrote free blocks too. | The annex, and a restore that leaves zeros out. | The restored empty database has 9 MiB in place of 587. |
 | The batch of the first row, after `CREATE INDEX` | A built leaf was full, so most inserts split one: 4,000 rows took 7,700 new locks. | A built index's leaves keep a sixteenth free. | 1.0 to 1.5 times as long as sixteen clients on the busy machine. Before, 3.4 there, and 3.6 on a quiet one. |
-| The job queue again | A consumer passed 128 dead leaves in a turn, and a chore one, so 500 went each second. | A scan ends its turn at each such leaf. | All were gone in 15 s in place of 30, but another run was still slow at 30 s. So the sweeper also takes up to 128 leaves at once, in place of 32. |
+| The job queue again | A consumer passed 128 dead leaves in a turn, and a chore one, so 500 went each second. | A scan ends its turn at each such leaf. | All were gone in 15 s in place of 30, but another run was still slow at 30 s. So the sweeper also takes up to 128 leaves at once, in place of 32. With both, they went in 9 to 15 s, and eight runs had over a sixth of their speed back. Three that ran side by side on an overloaded machine had 9 to 16%, and one more ended with an error that was not kept. |
 
 ## Decisions
 

@@ -1,7 +1,9 @@
 # Ten month-end reports
 
 The aim was that each of the reports in `scripts/month-end` takes at most 1.5 times as long as in PostgreSQL with one worker, on 60 million rows and a node of 1 GiB,
-and that payments beside them keep their p99 within twice. With [spilling](spilling.md) and [statistics](statistics.md) the reports run, and give PostgreSQL's rows on 6 million. **Both aims of speed are missed.**
+and that payments beside them keep their p99 within twice. With [spilling](spilling.md) and [statistics](statistics.md) the reports run, and give PostgreSQL's rows on 6 million. At first both aims of speed were missed. [The second round](#the-second-round) has the later figures.
+
+## The first round
 
 The node had `ulimit -d` of 1 GiB and a cache of 256 MiB. PostgreSQL 18 had the same cache, and 64 MB of `work_mem`. Times are in seconds, and each is one run.
 
@@ -40,6 +42,42 @@ Old and new ran in turn three times, on the busy machine. These are the node's p
 | An index's runs are sorted on other threads, and the builder's rare branches are boxed (3 million rows) | 3.9 to 4.4 | 3.8 to 4.4 |
 
 The second stays because a worker no longer stops for the sort of a run. Sorting is under a tenth of a build, so using every worker would mean dividing the scan, the merge and the loading. That is not built.
+
+## The second round
+
+These are seconds for 6 million rows, on a machine of their own, with `scripts/month-end/servers` and no link-time optimization. Each is one run, of the code of `9b64339c`. All digests agreed.
+
+| Report | Baton | PostgreSQL 18 | Ratio |
+| --- | --: | --: | --: |
+| Trial balance | 2.0 | 4.9 | 0.40 |
+| Duplicates | 6.7 | 5.9 | 1.14 |
+| Active accounts | 3.8 | 4.7 | 0.81 |
+| Sorted export | 6.3 | 6.9 | 0.91 |
+| Running balance | 7.1 | 22.7 | 0.31 |
+| Reconciliation | 7.4 | 6.7 | 1.10 |
+| Median | 8.8 | 8.6 | 1.02 |
+| Settled total | 1.03 | 1.20 | 0.86 |
+| Account range | 1.10 | 1.34 | 0.82 |
+| Unmatched | 2.6 | 2.8 | 0.94 |
+
+Over nine seconds each, the payments' p99 was 1.9 ms alone, 2.9 beside the settled total, and 3.1 beside the duplicates. The sessions on the report's worker waited half a millisecond longer than the others, which is one turn.
+
+The earlier code was not run on that machine, so some of the difference from the first round is the machine's. What each change did shows in profiles on the busy one:
+
+| Change | Evidence |
+| --- | --- |
+| A large hash takes 32 rows at a time, and prefetches their buckets, keys and states | Before, four functions that each wait for one cache miss had 63% of the trial balance. The change was not timed by itself. The report's ratio fell from 1.2 and 1.5 to 0.4, much more than any other's. |
+| Other workers fetch a long scan's blocks, up to 256 ahead and across parents; and short numbers are decoded with no loop | The settled total's worker took 1.0 and 1.1 s of processor time, in place of 1.1, which is within the noise. Two others took 0.2 s each. So the first round's three quarters for fetching did not repeat. |
+
+One worker computes the rows in both servers, and others read blocks for it in both: PostgreSQL 18 has I/O workers.
+
+A row of the settled total takes 170 ns, where the memory's bandwidth would allow under 10. A fifth of that is decoding, and the rest is spread over the calls that each row makes. Only operators that take many rows at once would come near, and they were not needed for the aim.
+
+**An index build still uses one worker** for its scan, its merge and its loading, which take about equal halves with no function above 12%. The two indexes took 5.3 and 4.5 s, beside 3.7 and 3.2 in PostgreSQL with its default parallel workers.
+A transaction belongs to one thread, so to divide them needs readers and loaders that work without one. That is not built.
+
+**The first report after a node's start may have no statistics.** The settled total then took 21 s in place of 1.5, probably through the index on `state`, and the first round's 31 s after a restart fits that.
+To sample while planning would make a node's first statements wait for hundreds of leaves, so it is listed as a limit.
 
 ## Checks against PostgreSQL 15
 

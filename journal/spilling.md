@@ -32,3 +32,8 @@ The queue of deferred checks had a mark in each event, which a rollback reset. E
 A moving window frame kept a state for each of its rows. It now keeps one in 1,024, and computes those between again, which adds one pass over the frame.
 
 Writing this found a wrong answer: `percentile_cont(...) WITHIN GROUP (...) OVER (...)` was accepted, and took its rows unsorted. It gets `0A000`, as in PostgreSQL.
+
+## A merge always has some room
+
+With no query memory, each row is a run, and runs were merged in pairs. A sort of 160 rows then made eight passes over the disk, which took 3 s in the simulator. Its transaction held rows, and two in a row stopped all commits for 6 s.
+A merge now has at least 16 KiB. In that seed, sixteen such sorts took about 3 s before, and none takes a second now.
