@@ -76,7 +76,16 @@ So the rates are within the old range, and only the function's p99 is better tha
 
 The pipelines are still warming up before the hold, so the row with no hold is their true ceiling. With passing unlimited, they were back at 5,000 a second one second after the hold.
 
-The crowd still costs something. Over the eight seconds after those, 500 clients with foreign keys made 480 payments a second, and 2,000 made 360. That was not traced. A guess is that more of the cooler rows are held by waiters for the hottest.
+The crowd still costs something. Over the eight seconds after those, 500 clients with foreign keys made 480 payments a second, and 2,000 made 360. [A later count](moving-sessions.md#long-queues) found no such cost once they are on one node.
+
+## What the lines did not replace
+
+| Meant to go | Without it | |
+| --- | --- | --- |
+| A gathering pipeline gives way to a row's holder | 2,000 pipelines that lock made 1,986 and 2,522 payments a second around the long hold, against 3,994 and 5,721 | Kept |
+| A leader fetches a new row's leaves side by side | Its test in `hot_rows.rs` fails | Kept |
+| A holder keeps its leaf until the commit | See above | Kept |
+| An errand goes back to its origin | Not tried, since an operator can't see its wait at the home | [Only if its line stands still](convoys.md#function-calls-on-sixteen-machines) |
 
 ## Wrong guesses
 

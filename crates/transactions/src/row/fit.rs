@@ -147,8 +147,7 @@ impl Attempt<'_> {
             .iter()
             .rposition(|any| !any.is_big() && any.inline_len() > OverflowId::ENCODED_LEN)
             .filter(|_| cell.additions.is_empty());
-        let holders = cell.lockers.iter().filter(|locker| !locker.waiting).map(|locker| locker.xid);
-        let other = holders.into_iter().find(|&xid| self.requester.look(xid) != Standing::Own);
+        let other = self.requester.holder_to_outwait(cell);
         match (worth_moving, other) {
             (Some(index), _) if !joins_crowd || other.is_none() => {
                 Ok(self.values.move_to_overflow(cell, index, false).map(Next::Transfer))

@@ -110,6 +110,18 @@ impl Requester<'_> {
         holders
     }
 
+    /// A holder whose end could make room in a full cell. A group of its own will not do, since it
+    /// might then wait for itself, which no search for deadlocks would notice.
+    pub fn holder_to_outwait(&mut self, cell: &Cell<'_>) -> Option<Xid> {
+        let mut holders = cell.lockers.iter().filter(|it| !it.waiting);
+        let is_own = |it: &Locker| match baton_host::planted!("writer-outwaits-its-own-group") {
+            true => Some(it.xid) == self.transaction.xid_if_assigned(),
+            false => self.is_own((it.xid, it.mode)),
+        };
+        let stranger = holders.find(|it| !is_own(it)).map(|it| it.xid);
+        stranger.or_else(|| self.others_locks(cell).first().map(|&(fellow, _)| fellow))
+    }
+
     /// Joins one of the cell's groups for the request's mode, unless it has that lock already.
     fn join_group(&self, cell: &Cell<'_>) -> Result<bool> {
         let (mode, writer) = (self.request.mode, self.transaction.writer()?);

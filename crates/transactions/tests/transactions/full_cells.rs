@@ -132,3 +132,53 @@ fn change_parts_of_a_shared_big_row(max_lock_groups: usize) {
         assert_eq!(read.await.unwrap().unwrap().value, value);
     });
 }
+
+/// Each node has a group in the cell, and their members wait for the one that needs room to write again.
+async fn writer_lacks_room_among_groups(nodes: u16) {
+    let cluster = Cluster::start(nodes).await;
+    // The part of a big row that changes stays in the cell.
+    let noise = || {
+        let head = (0..13).map(|_| baton_simhost::random::within(0..=255) as u8);
+        Vec::from_iter(head.chain((0..600).map(|at| at as u8)))
+    };
+    let write = |client: &Client| client.change(1, by_key(NoKeyUpdate), Change::Put(noise()));
+    // A pointer to the row's history takes some of the room.
+    let [reader, writer] = cluster.clients(Isolation::RepeatableRead).await;
+    reader.get(1).await.unwrap();
+    for _ in 0..3 {
+        assert_eq!(write(&writer).await, WRITTEN);
+        writer.commit().await.unwrap();
+    }
+    let mut sharers = Vec::new();
+    for node in 0..usize::from(nodes) {
+        let sharer = cluster.client(node).await;
+        if sharer.lock(1, KeyShare, Wait::NoWait).await.is_ok() {
+            sharers.push(sharer);
+        }
+        // The first needs no group, and is there only so that the second founds one.
+        if node == 1 {
+            sharers.remove(0).commit().await.unwrap();
+        }
+    }
+    assert_eq!(write(&sharers[0]).await, WRITTEN);
+    let _savepoint = sharers[0].transaction().savepoint();
+    let writes = sharers.iter().map(async |sharer| {
+        assert!(matches!(write(sharer).await, Ok(Found::Row(())) | Err(Error::Deadlock)));
+        sharer.rollback();
+    });
+    let ended = baton_host::timeout(millis(20_000), futures::future::join_all(writes)).await;
+    assert!(ended.is_ok(), "it waits for itself");
+}
+
+#[test]
+fn a_writer_that_lacks_room_does_not_wait_for_its_own_group() {
+    let tell = |bug: Option<&str>| {
+        for nodes in [10, 12, 14] {
+            let planted = bug.map(String::from);
+            let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };
+            baton_simhost::run_with(config, writer_lacks_room_among_groups(nodes));
+        }
+    };
+    tell(None);
+    assert!(std::panic::catch_unwind(|| tell(Some("writer-outwaits-its-own-group"))).is_err());
+}
