@@ -78,7 +78,10 @@ impl Forest {
     /// merge would otherwise wait for several round trips of its own.
     async fn fetch_empty_leaves(&self, parent: &Node<Block>, index: usize) {
         let cache = self.cache();
-        let is_empty = |id: &BlockId| cache.try_read(*id).is_some_and(|it| Node(it).is_bare());
+        // The parent is a copy, so a child may have been freed since.
+        let is_empty = |id: &BlockId| {
+            cache.try_read(*id).map(Node).is_some_and(|it| it.is_in(parent.tree()) && it.is_bare())
+        };
         let later = (index + 1..parent.len()).map(|at| parent.child(at));
         let mut ids = Vec::from_iter(later.take(LEAVES_AT_ONCE).take_while(is_empty));
         if ids.len() > 1 && cache.mode(ids[0]) != Some(Mode::Exclusive) {
