@@ -109,6 +109,21 @@ impl Index {
         self.logs.extract_if(.., |life, _| !starts.contains_key(life)).collect()
     }
 
+    /// Like [`Self::add`], for a group that an earlier run wrote. Lives up to `skipped` ended in an epoch.
+    pub fn add_stored(
+        &mut self,
+        position: u64,
+        mut appends: Vec<Append>,
+        skipped: LifeId,
+    ) -> Result<(), Append> {
+        // An epoch may have brought back a log that was dropped here, so that it was copied afresh.
+        // Pieces of the earlier copy can lie before that, and are passed over unless they fit.
+        for append in appends.extract_if(.., |append| append.life <= skipped) {
+            let _stale = self.add(position, vec![append]);
+        }
+        self.add(position, appends)
+    }
+
     /// Adds the appends of the group at `position`, except those that are retired or trimmed.
     /// Fails with the first one that would leave a gap.
     pub fn add(&mut self, position: u64, appends: Vec<Append>) -> Result<(), Append> {

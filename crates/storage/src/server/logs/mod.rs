@@ -83,18 +83,13 @@ impl Logs {
         index.keep(&record.log_starts.lives);
         let mut last_group = start;
         let skipped = record.lineage.last_skipped_life();
-        let end = journal.scan(start..u64::MAX, |position, Group { mut appends, follows }| {
+        let end = journal.scan(start..u64::MAX, |position, Group { appends, follows }| {
             // An older record would pass over the logs of the lives that it has not heard of.
             if !baton_host::planted!("control-ignores-the-journal") {
                 record.require_save(follows, "the journal", &config.dir)?;
             }
             last_group = position;
-            // An epoch may have brought back a log that was dropped here, so that it was copied afresh.
-            // Pieces of the earlier copy can lie before that, and are passed over unless they fit.
-            for append in appends.extract_if(.., |append| append.life <= skipped) {
-                let _stale = index.add(position, vec![append]);
-            }
-            index.add(position, appends).map_err(|append| {
+            index.add_stored(position, appends, skipped).map_err(|append| {
                 journal.damaged(position, &format!("leaves a gap in life {}'s log", append.life))
             })
         })?;

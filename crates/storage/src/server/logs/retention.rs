@@ -37,13 +37,15 @@ pub(super) struct Backlog {
     /// Where this run's index took over. It has none of the retired logs.
     ends: Positions,
     journal_end: u64,
+    skipped: LifeId,
     index: OnceCell<Index>,
 }
 
 impl Backlog {
     pub fn of(record: &Record, journal_end: u64) -> Option<Arc<Self>> {
         let (starts, ends) = (record.backlog.clone()?, record.log_starts.lives.clone());
-        Some(Arc::new(Self { starts, ends, journal_end, index: OnceCell::new() }))
+        let skipped = record.lineage.last_skipped_life();
+        Some(Arc::new(Self { starts, ends, journal_end, skipped, index: OnceCell::new() }))
     }
 
     fn is_wanted(&self, holds: &Holds) -> bool {
@@ -58,7 +60,8 @@ impl Backlog {
         let mut index = Index::new(0);
         index.keep(&self.starts.lives);
         let add = |position, Group { appends, .. }| {
-            index.add(position, appends).map_err(|_| journal.damaged(position, "leaves a gap"))
+            let added = index.add_stored(position, appends, self.skipped);
+            added.map_err(|_| journal.damaged(position, "leaves a gap"))
         };
         if let Err(error) = journal.scan(self.starts.journal..self.journal_end, add) {
             tracing::warn!(%error, "cannot read all the logs that were kept for a backup");
