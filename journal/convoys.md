@@ -84,5 +84,8 @@ A count of all waits that were made with a row locked showed that most holders h
 | Set aside: runs even in a slow line, if it is long | | No change |
 
 The simulator has no processor time and no bandwidth, so the question for sixteen machines was whether the convoy ends there too, and what a real hub then allows. It ended after 10 s, and the rate was then 49,900 a second with a p99 of 102 ms. PostgreSQL made 10,500.
+That build still counted its waits, and the books of its function and locking runs were saved but never checked.
+
+A second run offered 25,000 a second from 4,000 clients, and 110,000 for 4 s. The surge began just as its own first queue ended. The backlog drained at 47,000 to 61,000 a second after a first second of 38,000. The run ended 4 s after most of it had, with a p99 of 2.8 s that was still falling.
 
 **What is left.** Thousands of clients that start at once make their first calls before any footprint or home exists. Those take 6 to 10 s to drain, at a fifth of the rate, and do so again after the function is replaced.
