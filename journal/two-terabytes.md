@@ -124,3 +124,48 @@ Loopback has no limit on packets, so one machine can't tell:
 - What does the loss of a zone cost at 40,000 a second, which takes all sixteen nodes?
 - Does the convoy from cold caches come again, now that a pipeline which is routed again keeps its additions (`0cdb0e4f`)?
 - How long do check, backup and restore take at 20 and 200 GB, when each server has its own disk and link?
+
+## The rehearsal with three copies
+
+It had 200 GB on 96 block servers, and sixteen nodes with caches of 2 GiB. Their machines lost up to 3.8 of 8 cores to neighbours, so it made only 47,300 a second flat out, and then 32,800 of an offered 40,000. Its books were not checked.
+
+- `baton check` took 210 s, and found all sound. A backup in 96 parts took 98 s, for 30.6 GiB. The store was MinIO on the nodes' machines.
+- Of the restore's 96 parts, 75 ended within 150 s, most of them after 133. A time limit that was set too short ended the rest. Each object is read three times, so the store sent about 650 MB a second. With that store, 2 TB would take at least 25 minutes.
+- The zone's loss and the timings at 20 GB were not reached.
+- **Evictions with no fault.** Nodes now log why they suspect another. One that had not been paused lost the heartbeats of seven others at once, for over 250 ms, and so was nearly evicted. That points to its machine's tunnel.
+
+These were changed beforehand or as a result, and **none was timed by itself:**
+
+| Seen | Change |
+| --- | --- |
+| The oldest members sent up to twice as many blocks as the others. | A master picked the first of a block's sharers to send it. It now picks itself, or one by the block's number. |
+| Look-ups that went as errands spent 170 ms in descents. | A hint that took over 100 ms was replaced by a shared lock, which holds up the parent's writers. It is now waited for until the view changes, or for 1 s. |
+| A frozen node's return took 824 and 938 ms to remaster, and a killed one's under 80. | We took the cause to be that it freed its old cache in one go, on a worker. It now frees a bucket at a time. |
+
+## Three copies at the full size
+
+[The manual](../docs/performance.md#two-terabytes) has the results. The binary was an earlier form of `30ea61a5`, without LTO, from before that commit was rebased. So it had all the changes on this page, and lacked the others that came in between, such as the later cuts in processor time.
+The four clients had 4 cores each. Generating took 68 s on the median server, and 106 s on the slowest. The books took 6 minutes.
+
+**Three copies cost little.** Flat out, the cluster made 65,700 a second after 150 s from cold, against the 40,000 to 50,000 that we expected without [lone reads](lone-reads.md). One copy had made 68,600 to 76,400, on other machines and with warmer caches.
+A block server's core was 27 to 41% busy, and nodes' workers about 60%. A node sent 25,000 to 31,000 packets a second: in one, 13,300 to block servers, 8,900 to clients, 5,800 to peers and 2,700 to the root. Half of those to clients are bare acknowledgements, because a reply takes over 40 ms.
+
+**The convoy did not come again.** In the 180 s from cold, the transactions that took over 512 ms waited 1 ms each for locks. The earlier run lacked `0cdb0e4f`, which fits the guess above and doesn't prove it.
+
+**Why survivors wait.** At 60,000 a second each connection has 150 ms for a transaction, and one takes about 130 while the links are full. The connections of a node that is a sixth slower thus never catch up, and a restarted node is slower for minutes.
+Some were 16 s behind before the first fault. So these waits say nothing about the pause, and a run at a rate that all nodes can hold is still owed.
+
+| Fault | The dead log was scanned, and the locks remastered, after | A bystander waited |
+| --- | --- | --- |
+| Two single kills | 203 and 207 ms | 270 and 234 ms |
+| A freeze | 327 ms | 284 ms |
+| Two kills, 39 ms apart | 247 ms | 168 ms |
+| Two kills, 2 s apart | 2,207 ms from the first | 460 ms |
+
+Over all faults, a bystander waited at most 702 ms, and up to 479 ms just before one. In the minute after a block server lost its disk, no ten seconds fell below 61,000. It was in sync at the end, but its rebuild was not timed.
+The worst came after the power loss. Another node was evicted 17 s later with no fault injected, and the rate was about 35,000 for half a minute. Clients made 133,000 reconnections in the run, far more than the faults explain, since they give up on a reply after 1 s.
+
+The zone was six nodes, 100 block servers and a root mirror. The second of its loss had 31,100 transactions and the next 40,700. Any block could be had after 357 ms, and the lost nodes' clients waited up to 3.6 s. The replay took 59 s.
+
+Three block servers' machines were lost during the reading of the books, which went on. We don't know whether they were taken back or ran out of memory.
+Only the skeleton's first round counts, since the other two overlapped the start of the servers.
