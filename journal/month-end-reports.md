@@ -62,6 +62,8 @@ These are seconds for 6 million rows, on a machine of their own, with `scripts/m
 
 Over nine seconds each, the payments' p99 was 1.9 ms alone, 2.9 beside the settled total, and 3.1 beside the duplicates. The sessions on the report's worker waited half a millisecond longer than the others, which is one turn.
 
+**Neither answers nor times have been compared on 60 million rows.** The p99 of 77 ms was seen at that size, and its cause is still unknown.
+
 The earlier code was not run on that machine, so some of the difference from the first round is the machine's. What each change did shows in profiles on the busy one:
 
 | Change | Evidence |
