@@ -392,3 +392,24 @@ The story `upgrades.rs` now has two proxies, and replaces them too. A payment is
 `stories::block_servers::a_slice_without_a_majority_is_refused_and_the_others_serve` expected a refusal from a slice with one server of three, which now answers rightly while it is complete. The story restarts that server's zone too, which ends that, and requires all that it did.
 `slices::storms` and `Stage::assert_reads` also check reads that ask one server.
 `the_log_that_a_stalled_archive_holds_…` requires the hold to last through its shorter stall, but a seed's load came to write more than the hold's limit in that time. That case now has twice the limit. Its stall, seeds and bound are the same.
+
+## From 96530c5c to bf031dfe
+
+Read, and not run, by the same reader, which leaves out its own changes. No planted bug went, and none left the random runs. It did not read the changes to `tests/levels.rs` or to the unit tests of `crowds.rs`.
+
+| Change | Verdict |
+|-|-|
+| `a_slice_without_a_majority_is_refused_…` | Rightly changed, since a complete server may now answer alone. Its limits are the same, but its fault is not: the story in which the last server keeps running is no longer told there. |
+| The story `upgrades.rs` | Stricter. A retry is allowed only after the payer's own proxy has stopped, within the same 500 ms, and the ledger is counted. |
+| `slices/storms.rs` | It checks a new kind of read, on a third of its turns, so the same seeds make fewer writes. No check is looser. |
+| The transactions' harness sets `ring_blocks` to no limit, which was not listed | As strict as before, but its usual stories never reach the new annex. |
+| Two expected failures that must now pass, 20 holders in place of four, `compare code` with notifications | Stricter |
+| `sessions/upgrade.rs`, `PARTITION BY HASH`, the simulator's set-up for partitions | As strict |
+| `compare regress` | Slightly weaker. Any two successful answers of a function that shows a plan now agree, and one statement that ends its own session may lose its connection. |
+| `excused.txt`, which gained 60 and lost 48 | Of the 54 whose two answers were read, none is a wrong row. `database` 4 and 13 are a real difference: `RESET TABLESPACE` gets `42704`. So is `privileges` 1108, where `REINDEX` fails on an invalid index that PostgreSQL never made. |
+| The final audit's checker: a backup need not be a prefix of the order of notifications | The checker was wrong. A restore must still match one moment, as a power loss would leave it. |
+| The same: a proxied session may end after `ROLLBACK TO` gets `40001` | Rightly changed, by a rule of 0.6.0. But as read, it did not require a fault at that time. |
+| The same: `57P01` is no answer to a look-up | The checker was wrong. |
+
+`storage/src/server/logs/retention.rs` was read for the loss of a log. None was found: recovery's logs are kept as before, and a backup that lacks one fails.
+Its scan lacked the rule for stale pieces after an epoch, which a65f239d added, with no test that shows the fault. One of 30 seeds of its test [never ends](bugs/backlog-story-stalls.md).
