@@ -24,6 +24,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [What the repairs cost](cost-of-the-repairs.md)
 - [Two deaths, and a long dead log, at 16 nodes](pauses-after-the-repairs.md)
 - [What the splits and the first hot-row changes cost](cost-of-the-splits.md)
+- [0.7.0 against earlier releases](against-earlier-releases.md)
 - [Scaling out over a slow network](scale-out.md)
 - [What skew cost on sixteen machines](skew.md)
 - [Two terabytes](two-terabytes.md)

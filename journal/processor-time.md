@@ -228,6 +228,8 @@ One attempt to build and train it ran out of time, so there is no figure. A flat
 
 ## What remains
 
+[At the release](against-earlier-releases.md#processor-time), a pipeline takes 6.1 times the floor on one node and 11 to 12 times on three, which is more than in 0.6.0.
+
 No single function is worth a twentieth, so twice the floor needs fewer steps, and not faster ones. None of these has been built:
 
 - A path for prepared statements by key, which finds each row once. Today a payment's leaf is visited to prefetch it, to gather, to write and to stamp, and its parameters are decoded up to three times.
