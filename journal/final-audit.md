@@ -70,3 +70,7 @@ These ran on earlier builds, mostly while the machine had two or three times as 
 
 A second model reviewed those three corrections of the checkers. Partitions also gave two wrong answers beside a concurrent `DETACH`, which 9146df49 fixed, and [one that is open](bugs/execute-plans-before-its-snapshot.md).
 Under this load on the full machine, `baton check` of 40 MB passed 40 s three times. With a third of that other work and no faults, it took 8 to 18 s.
+
+## The simulator and the old bugs
+
+At 76a857ce, all 261 cases of fixed bugs pass. Of 10,000 fresh seeds from 420000, four fail and are untraced: 424438, 424686 and 429910 (`Continuity`), and 424789 (`Progress`). At bf031dfe, seed 17 of `partitions` fails `Progress`.
