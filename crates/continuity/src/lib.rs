@@ -44,8 +44,14 @@ pub const BEAT: std::time::Duration = std::time::Duration::from_millis(100);
 /// How many bytes of replies a proxy holds back for their note. Only a huge row makes a longer flush.
 pub const HELD_BYTES: usize = 256 << 10;
 /// A proxy begins to send no request that lies further than this beyond the last position that the
-/// node has answered or [taken](FromNode::Taken). That bounds what a node must read to find an echo.
+/// node has answered or [taken](FromNode::Taken).
 pub const WINDOW_BYTES: u64 = 2 << 20;
+/// The most that a proxy keeps of a session's requests. A resumption repeats them all, whatever the window.
+pub const MAX_KEPT_BYTES: usize = 4 * WINDOW_BYTES as usize;
+/// By those two limits, no request begins further than this ahead of what a node has decoded. The rest
+/// is room for the proxy's own messages, which can be several times as long as short requests. This and
+/// one request bound what a node must read to find an echo.
+pub const MAX_LEAD_BYTES: usize = 2 * MAX_KEPT_BYTES;
 /// The most that the keys and values of a session's state add up to. A session with more can't move.
 pub const MAX_STATE_BYTES: usize = 4 << 20;
 /// The longest body of a [`Note`] or a [`Resume`]. All other messages are far shorter.

@@ -4,7 +4,7 @@
 //! creates the empty tables by SQL, and a backup gives their blocks. So the generator knows nothing
 //! of how roles, definitions and sequences are stored.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use baton_bench::Size;
 use baton_catalog::{Relation, Table};
 use baton_model::{BlockId, Level, LifeId, NodeId, Page, Timestamp};
 use baton_node::Node;
-use baton_sql::{Client, Disconnected, Reply, Request, SqlError};
+use baton_sql::{Client, Disconnected, Reply, Request, Requests, SqlError};
 use baton_storage::{Server, ServerConfig, Storage};
 use baton_wire::Secret;
 use serde::{Deserialize, Serialize};
@@ -107,7 +107,7 @@ impl Client for Script {
     fn poll_receive(
         &mut self,
         _: &mut Context<'_>,
-        into: &mut VecDeque<Request>,
+        into: &mut Requests,
     ) -> Poll<Result<(), Disconnected>> {
         match self.query.take() {
             Some(query) => into.push_back(query),

@@ -3,9 +3,7 @@
 //! A message with a sound frame and a bad body is an ordinary error, which the session reports in
 //! its turn. A bad frame ends the connection, since the next message can't be found.
 
-use std::collections::VecDeque;
-
-use baton_sql::{Bind, CancelKey, Format, Formats, Request};
+use baton_sql::{Bind, CancelKey, Format, Formats, Request, Requests};
 use baton_values::{Result, SqlError, sql_error};
 use bytes::{Buf, Bytes, BytesMut};
 
@@ -127,7 +125,7 @@ pub fn copy_data(input: &mut BytesMut) -> Option<Bytes> {
 }
 
 /// Appends what one message asks for.
-pub fn request(kind: u8, mut body: Body, into: &mut VecDeque<Request>) {
+pub fn request(kind: u8, mut body: Body, into: &mut Requests) {
     match body.request(kind).and_then(|request| body.end().map(|()| request)) {
         Ok(request) => into.push_back(request),
         Err(error) if matches!(kind, b'Q' | b'F') => into.push_back(Request::InvalidQuery(error)),

@@ -2,7 +2,6 @@
 //! a lock for ever, and keep those that it has.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::{Context, Poll};
@@ -10,7 +9,7 @@ use std::time::Duration;
 
 use baton_continuity::FromNode;
 use baton_host::{Keepalive, TcpStream};
-use baton_sql::{Client, Disconnected, Engine, Proxy, Reply, Request, Session};
+use baton_sql::{Client, Disconnected, Engine, Proxy, Reply, Requests, Session};
 use bytes::Bytes;
 
 use crate::connection::{Ahead, Connection};
@@ -68,7 +67,7 @@ impl Client for Shared<'_> {
     fn poll_receive(
         &mut self,
         cx: &mut Context<'_>,
-        into: &mut VecDeque<Request>,
+        into: &mut Requests,
     ) -> Poll<Result<(), Disconnected>> {
         self.0.borrow_mut().poll_receive(cx, into)
     }
@@ -115,10 +114,6 @@ impl Client for Shared<'_> {
 }
 
 impl Proxy for Shared<'_> {
-    fn position(&mut self, untaken: usize) -> u64 {
-        self.0.borrow_mut().position(untaken)
-    }
-
     fn append(&mut self, message: &FromNode<'_>) {
         baton_continuity::encode(message, &mut self.0.borrow_mut().output);
     }

@@ -3,7 +3,6 @@
 //! The session owns the conversation: it skips to `Sync` after an error, runs `COPY`, and decides
 //! when replies may leave the node (rules 17 and 18). A [`Client`] only decodes and encodes.
 
-use std::collections::VecDeque;
 use std::task::{Context, Poll};
 
 use baton_continuity::FromNode;
@@ -11,6 +10,8 @@ use baton_values::SqlError;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use crate::Requests;
 
 /// The most that the body of a message can hold, since its length has 31 bits and counts itself.
 pub(crate) const MAX_REPLY_BYTES: usize = i32::MAX as usize - 4;
@@ -153,7 +154,7 @@ pub trait Client {
     fn poll_receive(
         &mut self,
         cx: &mut Context<'_>,
-        into: &mut VecDeque<Request>,
+        into: &mut Requests,
     ) -> Poll<Result<(), Disconnected>>;
 
     /// Buffers a reply. Nothing may be sent before [`Client::poll_flush`].
@@ -195,10 +196,6 @@ pub trait Client {
 
 /// What a connection to a proxy can do besides. `baton-continuity` has the rules.
 pub trait Proxy {
-    /// The position that the session has got to, if it has yet to take so many of the requests that
-    /// it has received.
-    fn position(&mut self, untaken: usize) -> u64;
-
     /// Buffers a message behind the replies.
     fn append(&mut self, message: &FromNode<'_>);
 

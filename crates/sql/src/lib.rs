@@ -15,6 +15,7 @@ mod engine;
 mod environment;
 mod huge;
 mod password;
+mod requests;
 mod runner;
 mod session;
 mod settings;
@@ -29,6 +30,7 @@ pub use client::{
     TransactionStatus,
 };
 pub use engine::{Attached, Config, Engine, SLOW_STATEMENT_MS, Statistics, Waits};
+pub use requests::Requests;
 pub use session::{Identity, Resumption, Session};
 pub use system::{Recovery, leading_rows};
 

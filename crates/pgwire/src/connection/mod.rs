@@ -5,7 +5,6 @@
 
 mod proxied;
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
@@ -13,7 +12,7 @@ use std::time::Duration;
 
 use baton_continuity::FromNode;
 use baton_host::TcpStream;
-use baton_sql::{Client, Disconnected, Reply, Request};
+use baton_sql::{Client, Disconnected, Reply, Request, Requests};
 use baton_values::SqlError;
 use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -52,6 +51,8 @@ pub enum Ahead {
 pub struct Connection {
     stream: Box<dyn Stream>,
     input: BytesMut,
+    /// How many bytes the stream has given. `input` has the last of them.
+    received: u64,
     read_size: usize,
     /// Whether `input` may lie in a large allocation.
     input_grew: bool,
@@ -86,6 +87,7 @@ impl Connection {
         Self {
             stream: Box::new(stream),
             input: BytesMut::new(),
+            received: 0,
             read_size: SMALLEST_READ,
             input_grew: false,
             earlier: Vec::new(),
@@ -244,10 +246,11 @@ impl Connection {
         }
         let room = self.input.capacity() - self.input.len();
         self.input_grew |= self.input.capacity() > 4 * SMALLEST_READ;
-        match ready!(pin!(self.stream.read_buf(&mut self.input)).poll(cx)) {
-            Ok(0) | Err(_) => return Poll::Ready(Err(Disconnected)),
-            Ok(count) if count == room => self.read_size = (2 * self.read_size).min(LARGEST_READ),
-            Ok(_) => {}
+        let read = ready!(pin!(self.stream.read_buf(&mut self.input)).poll(cx));
+        let count = read.ok().filter(|&count| count > 0).ok_or(Disconnected)?;
+        self.received += count as u64;
+        if count == room {
+            self.read_size = (2 * self.read_size).min(LARGEST_READ);
         }
         Poll::Ready(Ok(()))
     }
@@ -267,13 +270,14 @@ impl Connection {
         }
     }
 
-    fn decode_into(&mut self, into: &mut VecDeque<Request>) {
+    fn decode_into(&mut self, into: &mut Requests) {
         let most = into.len() + MAX_BATCH;
         while into.len() < most {
             let unread = self.input.len();
             if let Some(data) = decode::copy_data(&mut self.input) {
                 into.push_back(Request::CopyData(data));
-                self.proxied.iter_mut().for_each(|it| it.count(unread - self.input.len(), 1));
+                let bytes = (unread - self.input.len()) as u64;
+                self.proxied.iter_mut().for_each(|it| it.count(bytes, into));
             }
             let limit = |kind| match self.proxied {
                 Some(_) => Proxied::limit(kind),
@@ -298,15 +302,15 @@ impl Connection {
         }
     }
 
-    fn take(&mut self, kind: u8, body: Body, into: &mut VecDeque<Request>) -> Result<(), SqlError> {
-        let (bytes, before) = (decode::HEADER + body.0.len(), into.len());
+    fn take(&mut self, kind: u8, body: Body, into: &mut Requests) -> Result<(), SqlError> {
+        let bytes = (decode::HEADER + body.0.len()) as u64;
         match &mut self.proxied {
             Some(proxied) if kind == baton_continuity::KIND => {
-                return proxied.receive(&body.0, into);
+                return proxied.receive(&body.0, self.received - self.input.len() as u64, into);
             }
             _ => decode::request(kind, body, into),
         }
-        self.proxied.iter_mut().for_each(|it| it.count(bytes, into.len() - before));
+        self.proxied.iter_mut().for_each(|it| it.count(bytes, into));
         Ok(())
     }
 }
@@ -325,13 +329,9 @@ impl Client for Connection {
     fn poll_receive(
         &mut self,
         cx: &mut Context<'_>,
-        into: &mut VecDeque<Request>,
+        into: &mut Requests,
     ) -> Poll<Result<(), Disconnected>> {
         let before = into.len();
-        if self.proxied.is_some() {
-            // A `COPY` sends no note, which would have the positions behind it forgotten.
-            self.position(before);
-        }
         while !self.ended {
             self.decode_into(into);
             if self.proxied.is_some() {

@@ -1,12 +1,11 @@
 //! What a connection does besides when a proxy is at its other end. It counts the client's bytes, and
 //! picks the proxy's own messages out from among them.
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::task::{Context, Poll, ready};
 
-use baton_continuity::{FromNode, FromProxy, Gap, KIND, PublicKey, WINDOW_BYTES};
-use baton_sql::{Client, Disconnected, Reply, Request};
+use baton_continuity::{FromNode, FromProxy, Gap, KIND, MAX_LEAD_BYTES, PublicKey, WINDOW_BYTES};
+use baton_sql::{Client, Disconnected, Reply, Request, Requests};
 use baton_values::{Result, sql_error};
 
 use super::{Connection, PARTING_TIME};
@@ -17,13 +16,15 @@ const MAX_OWN_MESSAGE: usize = 32;
 
 pub struct Proxied {
     pub key: PublicKey,
-    /// The position behind each request that the session has yet to take, and before them all.
-    ends: VecDeque<u64>,
+    /// The position behind the last request that has been decoded.
+    decoded: u64,
     /// The last position that the proxy was told had been read.
     reported: u64,
     echoed: Option<u64>,
-    /// How much of the input has been searched for an echo.
-    searched: usize,
+    /// The echoes in so many bytes of the stream have been heeded. It counts the proxy's own bytes too.
+    searched: u64,
+    /// The size of the last request that the search has passed.
+    last_searched: usize,
     /// The proxy may not have the requests before this position.
     pub unkept: u64,
     pub is_recalled: bool,
@@ -32,42 +33,34 @@ pub struct Proxied {
 
 impl Proxied {
     pub fn new(key: PublicKey, position: u64) -> Box<Self> {
-        let (ends, reported) = ([position].into(), position);
         Box::new(Self {
             key,
-            ends,
-            reported,
+            decoded: position,
+            reported: position,
             echoed: None,
             searched: 0,
+            last_searched: 0,
             unkept: 0,
             is_recalled: false,
             is_handed_over: false,
         })
     }
 
-    fn decoded(&self) -> u64 {
-        *self.ends.back().expect("there is always one")
-    }
-
     pub(super) fn limit(kind: u8) -> Result<usize> {
         if kind == KIND { Ok(MAX_OWN_MESSAGE) } else { decode::session_limit(kind) }
     }
 
-    /// So many `bytes` of the client's have been decoded into so many `requests`.
-    pub(super) fn count(&mut self, bytes: usize, requests: usize) {
-        self.searched = self.searched.saturating_sub(bytes);
-        let start = self.decoded();
-        self.ends.extend(std::iter::repeat_n(start, requests - 1));
-        self.ends.push_back(start.saturating_add(bytes as u64));
+    /// The request that has just been added stands for so many `bytes` of the client's.
+    pub(super) fn count(&mut self, bytes: u64, requests: &mut Requests) {
+        self.decoded = self.decoded.saturating_add(bytes);
+        requests.end_at(self.decoded);
     }
 
-    /// Takes the body of a message of the proxy's own.
-    pub(super) fn receive(&mut self, body: &[u8], into: &mut VecDeque<Request>) -> Result<()> {
-        let is_new = self.searched == 0;
-        self.searched = self.searched.saturating_sub(HEADER + body.len());
+    /// Takes the body of a message of the proxy's own, which ends after `end` bytes of the stream.
+    pub(super) fn receive(&mut self, body: &[u8], end: u64, into: &mut Requests) -> Result<()> {
         match baton_continuity::decode(body) {
             Some(echo @ (FromProxy::Echo(_) | FromProxy::Recall(_))) => {
-                if is_new {
+                if end > self.searched {
                     self.heed_echo(&echo);
                 }
             }
@@ -81,7 +74,7 @@ impl Proxied {
                     }
                     _ => Request::Invalid(sql_error!(SERIALIZATION_FAILURE, "{why}")),
                 });
-                self.ends.push_back(self.decoded().saturating_add(bytes));
+                self.count(bytes, into);
             }
             Some(FromProxy::Unkept(end)) => self.unkept = end,
             _ => return Err(violation("invalid message from a proxy")),
@@ -96,24 +89,29 @@ impl Proxied {
         }
     }
 
-    /// Searches on, and says whether the last echo is now this one.
-    fn find_echo(&mut self, input: &[u8], promise: u64) -> Result<bool> {
+    /// Searches on, and says whether the last echo is now this one. `input` is the end of the
+    /// `received` bytes.
+    fn find_echo(&mut self, input: &[u8], received: u64, promise: u64) -> Result<bool> {
+        let start = received - input.len() as u64;
+        self.searched = self.searched.max(start);
         while self.echoed != Some(promise) {
-            // The proxy's own messages lie within its window too.
-            if self.searched as u64 > 2 * WINDOW_BYTES {
+            let lead = (self.searched - start) as usize;
+            let rest = &input[lead..];
+            let Some((kind, length)) = decode::header(rest, Self::limit)? else { return Ok(false) };
+            // Once begun, a request may have any length, and the echo can only come behind it.
+            let excused = if kind == KIND { self.last_searched } else { 0 };
+            if lead.saturating_sub(excused) > MAX_LEAD_BYTES {
                 return Err(violation("a proxy has sent requests beyond its window"));
             }
-            let rest = &input[self.searched..];
-            let header = decode::header(rest, Self::limit)?;
-            let Some((kind, length)) = header.filter(|it| HEADER + it.1 <= rest.len()) else {
+            let Some(body) = rest.get(HEADER..HEADER + length) else {
                 return baton_values::check_room(input.len()).map(|()| false);
             };
-            if kind == KIND
-                && let Some(message) = baton_continuity::decode(&rest[HEADER..][..length])
-            {
+            if kind != KIND {
+                self.last_searched = HEADER + length;
+            } else if let Some(message) = baton_continuity::decode(body) {
                 self.heed_echo(&message);
             }
-            self.searched += HEADER + length;
+            self.searched += (HEADER + length) as u64;
         }
         Ok(true)
     }
@@ -123,12 +121,6 @@ impl Proxied {
 impl Connection {
     fn proxied(&mut self) -> &mut Proxied {
         self.proxied.as_mut().expect("a proxy is at the other end")
-    }
-
-    pub(crate) fn position(&mut self, untaken: usize) -> u64 {
-        let ends = &mut self.proxied().ends;
-        ends.drain(..ends.len() - 1 - untaken);
-        ends[0]
     }
 
     pub(crate) fn interject(&mut self, message: &FromNode<'_>) {
@@ -141,8 +133,8 @@ impl Connection {
     /// Moves the proxy's window on, if it has gone far since the last time.
     pub(super) fn report_progress(&mut self, cx: &mut Context<'_>) -> Result<(), Disconnected> {
         let proxied = self.proxied();
-        if proxied.decoded() - proxied.reported >= WINDOW_BYTES / 4 {
-            proxied.reported = proxied.decoded();
+        if proxied.decoded - proxied.reported >= WINDOW_BYTES / 4 {
+            proxied.reported = proxied.decoded;
             let taken = FromNode::Taken(proxied.reported);
             self.interject(&taken);
         }
@@ -156,7 +148,7 @@ impl Connection {
     ) -> Poll<Result<(), Disconnected>> {
         loop {
             let proxied = self.proxied.as_mut().expect("a proxy is at the other end");
-            match proxied.find_echo(&self.input, promise) {
+            match proxied.find_echo(&self.input, self.received, promise) {
                 Ok(true) => return Poll::Ready(Ok(())),
                 Ok(false) => self.push_interjection(cx)?,
                 Err(error) => {

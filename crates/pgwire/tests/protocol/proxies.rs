@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use baton_continuity::{
-    Blob, Claim, Entry, FromNode, FromProxy, Gap, Hello, KIND, MAX_MESSAGE_BYTES, OPTION, ProxyKey,
-    Resume, WINDOW_BYTES, decode,
+    Blob, Claim, Entry, FromNode, FromProxy, Gap, Hello, KIND, MAX_LEAD_BYTES, MAX_MESSAGE_BYTES,
+    OPTION, ProxyKey, Resume, WINDOW_BYTES, decode,
 };
 use baton_pgwire::Config;
 use postgres_protocol::authentication::sasl::{ChannelBinding, ScramSha256};
@@ -279,7 +279,8 @@ fn bad_messages_get_an_error_before_they_take_memory() {
         }
 
         let mut silent = Session::log_in(address, key, "baton").await;
-        let flood = query(&" ".repeat(1 << 16)).repeat((3 * WINDOW_BYTES as usize) >> 16);
+        let flood =
+            query(&" ".repeat(1 << 16)).repeat((MAX_LEAD_BYTES + WINDOW_BYTES as usize) >> 16);
         silent.node.send(&[query("INSERT INTO secret VALUES ('')"), flood].concat()).await;
         assert_eq!(silent.replies().await, "E(08P01) end");
         assert_eq!(operator.ask(&query("TABLE secret")).await, "T C Z(I)");

@@ -2,14 +2,12 @@
 
 use std::collections::VecDeque;
 
-use baton_continuity::{FromProxy, Gap, encode};
+use baton_continuity::{FromProxy, Gap, MAX_KEPT_BYTES, encode};
 
 use super::buffer::{Buffer, HEADER, header};
 use super::gaps::may_fail;
 use crate::budget::Share;
 
-/// The most that one session keeps.
-const MOST_BYTES: usize = 8 << 20;
 /// Gaps and the requests between them take memory too.
 const MOST_PIECES: usize = 1 << 14;
 const SYNC: &[u8] = b"S\0\0\0\x04";
@@ -69,7 +67,7 @@ impl Unanswered {
     pub fn add(&mut self, kind: u8, size: usize, head: &[u8]) -> bool {
         // A client sends the data of a `COPY` when it has seen that begin, so no node would use it.
         let total = self.kept_size + size;
-        let fits = kind != b'd' && total <= MOST_BYTES && self.share.cover(total);
+        let fits = kind != b'd' && total <= MAX_KEPT_BYTES && self.share.cover(total);
         self.end += size as u64;
         self.append(if fits { Piece::Kept } else { stand_in(kind, size, head) }, size)
             == Piece::Kept

@@ -2,7 +2,7 @@
 
 use tokio::io::AsyncWriteExt;
 
-use crate::raw::{Raw, extended, query, sync};
+use crate::raw::{Raw, extended, message, query, sync};
 use crate::stage::{MEMORY, millis, tell, tell_against, within};
 
 fn payment(bytes: usize) -> Vec<u8> {
@@ -175,5 +175,53 @@ fn replies_for_clients_that_do_not_read_take_at_most_half_of_its_memory() {
             assert!(client.replies().await == format!("T {rows}C Z(I)"));
         }
         assert_eq!(stage.metric("kept_bytes").await, 0);
+    });
+}
+
+#[test]
+fn an_echo_is_found_behind_a_request_of_any_size() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        let large = query(&format!("INSERT INTO paid VALUES (3) -- {}", "x".repeat(20 << 20)));
+        let slow = query("INSERT INTO paid SELECT 1 FROM pg_sleep(0.1)");
+        client.send(&[slow, payment(2), large].concat()).await;
+        for _ in 0..3 {
+            assert_eq!(client.replies().await.replace("S ", ""), "C Z(I)");
+        }
+        assert_eq!(stage.invoices().await, "1,2,3");
+    });
+}
+
+#[test]
+fn an_echo_is_found_behind_all_that_a_session_may_keep() {
+    tell(async |stage| {
+        stage.proxy.stop().await;
+        stage.start_proxy_with(64 << 20);
+        millis(1000).await;
+        let mut client = stage.client().await;
+        let node = stage.node_of(&mut client).await;
+        let step = extended(&format!("INSERT INTO paid VALUES (1) -- {}", "x".repeat(1 << 20)));
+        client
+            .send(&[step.repeat(7), extended("SELECT 1 FROM pg_sleep(5)"), sync()].concat())
+            .await;
+        millis(2000).await;
+        node.kill();
+        assert_eq!(client.replies().await, format!("{}1 2 D(1) C Z(I)", "1 2 C ".repeat(7)));
+        assert_eq!(client.value("SELECT count(*) FROM paid").await, "7");
+    });
+}
+
+#[test]
+fn the_requests_before_a_goodbye_are_served() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        let slow = query("INSERT INTO paid SELECT 1 FROM pg_sleep(0.4)");
+        client.send(&[slow, payment(2)].concat()).await;
+        millis(100).await;
+        client.send(&[payment(3), message(b'X', b"")].concat()).await;
+        for expected in ["C Z(I)", "C Z(I)", "C Z(I)", "closed"] {
+            assert_eq!(client.replies().await, expected);
+        }
+        assert_eq!(stage.invoices().await, "1,2,3");
     });
 }

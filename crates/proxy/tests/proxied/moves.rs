@@ -4,8 +4,9 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 
-use crate::raw::{Raw, query};
+use crate::raw::{Raw, query, sync};
 use crate::stage::{millis, tell, within};
+use crate::standing::{call, parse};
 
 async fn shares(clients: &mut [Raw]) -> [usize; 3] {
     let nodes = join_all(clients.iter_mut().map(Raw::node)).await;
@@ -104,5 +105,33 @@ fn a_request_that_a_leaving_node_has_not_begun_is_no_rerun() {
         stage.nodes[node].stop().await;
         client.replies().await;
         assert_eq!(client.replies().await, "T D(9) C Z(I)");
+    });
+}
+
+#[test]
+fn a_tail_that_is_run_again_does_no_harm_to_a_leaving_node() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say("CREATE TABLE account (id int PRIMARY KEY, balance bigint)").await;
+        client.say("INSERT INTO account VALUES (1, 100), (2, 100)").await;
+        let credit = "UPDATE account SET balance = balance + 60 WHERE id = 1";
+        let debit = "UPDATE account SET balance = balance - 60 WHERE id = 2 AND balance >= 60";
+        client.ask(&[parse("credit", credit), parse("debit", debit), sync()].concat()).await;
+        let transfer = [call("credit"), call("debit"), sync()].concat();
+        assert_eq!(client.ask(&transfer).await, "2 n C 2 n C Z(I)");
+
+        // The credit waits for a lock, and the debit then finds too little.
+        let node = client.node().await;
+        let mut holder = stage.direct_to((node + 1) % 3).await;
+        holder.say("BEGIN; SELECT 1 FROM account WHERE id = 1 FOR UPDATE").await;
+        client.send(&transfer).await;
+        millis(300).await;
+        let exit = stage.nodes[node].stop();
+        millis(300).await;
+        holder.say("COMMIT").await;
+        assert_eq!(client.replies().await, "2 n C 2 n C Z(I)");
+        exit.await;
+        let balances = "SELECT string_agg(balance::text, ' ' ORDER BY id) FROM account";
+        assert_eq!(client.value(balances).await, "220 40");
     });
 }

@@ -118,15 +118,19 @@ impl Stage {
         });
     }
 
-    /// It is told of only the first node.
     pub fn start_proxy(&self) {
+        self.start_proxy_with(MEMORY);
+    }
+
+    /// It is told of only the first node.
+    pub fn start_proxy_with(&self, memory_bytes: usize) {
         let (machine, stop) = (self.proxy.machine, self.proxy.stop.clone());
         let config = Config {
             nodes: vec![format!("node1:{SQL}")],
             trust: Trust::in_the_network(),
             clients: Default::default(),
             hold_time: Duration::from_millis(HOLD_MS),
-            memory_bytes: MEMORY,
+            memory_bytes,
             files: 65_536,
         };
         machine.start(2, async move {
@@ -151,6 +155,10 @@ impl Stage {
         let mut machines = self.nodes.iter().map(|node| node.machine);
         let machine = machines.find(|it| it.is_running() && !it.is_paused()).unwrap();
         Raw::session(machine.address(SQL)).await
+    }
+
+    pub async fn direct_to(&self, node: usize) -> Raw {
+        Raw::session(self.nodes[node].machine.address(SQL)).await
     }
 
     pub async fn node_of(&self, client: &mut Raw) -> Machine {

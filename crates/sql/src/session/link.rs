@@ -1,7 +1,6 @@
 //! A session's end of its client's connection: the requests that have arrived, and the replies that
 //! wait to be sent. It does the I/O for [`Replies`], and takes the results of the client's statements.
 
-use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
@@ -23,14 +22,16 @@ use super::rerun::Rerun;
 use crate::engine::Signal;
 use crate::runner::{Caller, Commit, Outcome, Progress, Ran, Runner, Undo};
 use crate::settings::{KNOWN, Values};
-use crate::{Client, Disconnected, Format, Reply, Request, TransactionStatus, copy, huge};
+use crate::{
+    Client, Disconnected, Format, Reply, Request, Requests, TransactionStatus, copy, huge,
+};
 
 type NamedUndo = (Box<[u8]>, Undo);
 
 pub(crate) struct Link<'c> {
     pub(super) runner: &'c Runner,
     pub(super) client: &'c mut dyn Client,
-    pub(super) requests: VecDeque<Request>,
+    pub(super) requests: Requests,
     /// How many of `requests` have had their blocks fetched.
     pub(super) prefetched: usize,
     /// It lasts while the replies of a tail are in the buffer.
@@ -74,7 +75,7 @@ impl<'c> Link<'c> {
         Self {
             runner,
             client,
-            requests: VecDeque::new(),
+            requests: Requests::default(),
             prefetched: 0,
             rerun: None,
             replies: Replies::new(),

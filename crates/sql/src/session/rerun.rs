@@ -13,14 +13,14 @@ use baton_values::{SqlError, SqlState};
 
 use super::Link;
 use super::output::FLUSH_BYTES;
-use crate::Request;
+use crate::Requests;
 use crate::runner::Kept;
 
 /// Where a tail began.
 pub(super) struct Rerun {
     savepoint: Savepoint,
     /// From there to its `Sync`.
-    requests: Vec<Request>,
+    requests: Requests,
     /// The statement with no name, which the first of those may bind and a later one replace.
     unnamed: Option<Kept>,
     buffered: usize,
@@ -36,7 +36,7 @@ impl Link<'_> {
         let env = &self.runner.env;
         self.rerun = Some(Rerun {
             savepoint: env.transaction().savepoint(),
-            requests: self.requests.iter().take(self.prefetched).cloned().collect(),
+            requests: self.requests.copy_next(self.prefetched),
             unnamed: env.session.statements.find(b"").map(Kept::Awake),
             buffered: self.buffered(),
         });
@@ -48,7 +48,7 @@ impl Link<'_> {
         let is_due = [SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK_DETECTED]
             .contains(&error.state)
             && !baton_host::planted!("rule-25-tail-not-run-again");
-        let Some(mut rerun) = self
+        let Some(rerun) = self
             .rerun
             .take()
             .filter(|_| is_due && block.is_open() && env.transaction().abandon_tail())
@@ -66,8 +66,8 @@ impl Link<'_> {
         self.client.retract(rerun.buffered);
         env.session.statements.put(b"", rerun.unnamed);
         let count = rerun.requests.len();
-        rerun.requests.truncate(count - std::mem::replace(&mut self.prefetched, count));
-        rerun.requests.into_iter().rev().for_each(|request| self.requests.push_front(request));
+        let taken = count - std::mem::replace(&mut self.prefetched, count);
+        self.requests.put_back(rerun.requests, taken);
         self.serving = None;
         Ok(())
     }

@@ -1,6 +1,5 @@
 //! Simulated nodes with SQL engines, and a client that shows each reply as a line of text.
 
-use std::collections::VecDeque;
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -229,7 +228,7 @@ impl Client for Pipe {
     fn poll_receive(
         &mut self,
         cx: &mut Context<'_>,
-        into: &mut VecDeque<Request>,
+        into: &mut baton_sql::Requests,
     ) -> Poll<Result<(), Disconnected>> {
         self.incoming
             .poll_recv(cx)

@@ -156,24 +156,19 @@ impl Link<'_> {
         self.client.proxy().expect("the session is behind a proxy")
     }
 
-    pub(super) fn taken(&mut self) -> u64 {
-        let untaken = self.requests.len();
-        self.proxy().position(untaken)
-    }
-
     /// Whether no request has been taken since the last note.
     pub(in crate::session) fn is_at_note(&mut self) -> bool {
-        self.taken() == self.notes().answered
+        self.requests.taken() == self.notes().answered
     }
 
     /// Whether the proxy will give the next node all the requests that have yet to be taken.
     pub(in crate::session) fn is_rest_kept(&mut self) -> bool {
-        self.taken() >= self.proxy().unkept()
+        self.requests.taken() >= self.proxy().unkept()
     }
 
     /// Whether the next request may have run on a lost node.
     pub(in crate::session) fn is_rerun_next(&mut self) -> bool {
-        self.notes.is_some() && self.taken() < self.notes().carried.tried
+        self.notes.is_some() && self.requests.taken() < self.notes().carried.tried
     }
 
     fn work(&mut self, stage: Stage) -> Work {
@@ -238,7 +233,7 @@ impl Link<'_> {
             None => Stage::Open,
         };
         let work = self.work(stage);
-        let (standing, answered) = (self.standing(stage, work, &settings), self.taken());
+        let (standing, answered) = (self.standing(stage, work, &settings), self.requests.taken());
         let notes = self.notes.as_mut().expect("the session is behind a proxy");
         let xid = notes.promises.promise(block.is_open().then(|| env.transaction()).as_ref());
         // The pieces of a long result would each be answered with an echo.
@@ -352,7 +347,7 @@ impl Link<'_> {
         standing.is_tied |=
             block.portals.has_lasting_cursors(true) || changes.iter().any(Change::is_missing);
         let receipt =
-            Receipt { replies: Blob(&replies), standing, changes, answered: self.taken() };
+            Receipt { replies: Blob(&replies), standing, changes, answered: self.requests.taken() };
         let mut encoded = heading(env.connection.handle().connection(), &self.notes().mark, None);
         baton_wire::encode(&receipt, &mut encoded);
         Some(encoded).filter(|encoded| encoded.len() <= MAX_RECEIPT_BYTES)

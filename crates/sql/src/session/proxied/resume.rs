@@ -22,7 +22,7 @@ use crate::engine::Signal;
 use crate::runner::{Caller, Commit, Outcome, Runner, Stop, terminated};
 use crate::session::{Conversation, Session};
 use crate::settings::Settings;
-use crate::{Engine, Request, TransactionStatus};
+use crate::{Engine, Request, Requests, TransactionStatus};
 
 /// No pipeline that was sent as an errand has more requests.
 const MAX_ERRAND_REQUESTS: usize = 1024;
@@ -48,6 +48,7 @@ pub struct Identity {
 
 /// What a proxy has kept of a session.
 pub struct Resumption {
+    answered: u64,
     mark: Mark,
     state: Vec<Change>,
     lacks_state: bool,
@@ -76,7 +77,15 @@ pub(in crate::session) fn lost() -> SqlError {
 impl Resumption {
     pub fn new(resume: Resume<'_>) -> Result<Self> {
         let Resume {
-            mark, state, lacks_state, echoed, has_sent, tried, is_cancelled, waited, ..
+            answered,
+            mark,
+            state,
+            lacks_state,
+            echoed,
+            has_sent,
+            tried,
+            is_cancelled,
+            waited,
         } = resume;
         let fits = |_: &Mark| state.len() <= MAX_STATE_BYTES / ENTRY_BYTES;
         let mark = (baton_wire::decode(mark.0).ok().filter(fits))
@@ -85,7 +94,17 @@ impl Resumption {
         let may_have_run = has_sent || mark.standing.stage.is_within_request();
         let doubt = mark.doubt(echoed.filter(|_| may_have_run));
         let state = state.into_iter().map(Change::from).collect();
-        Ok(Self { mark, state, lacks_state, doubt, has_sent, tried, is_cancelled, waited })
+        Ok(Self {
+            answered,
+            mark,
+            state,
+            lacks_state,
+            doubt,
+            has_sent,
+            tried,
+            is_cancelled,
+            waited,
+        })
     }
 
     /// Whether its client could take an error for the failure of something that has committed.
@@ -172,6 +191,7 @@ impl Conversation<'_> {
         let Forerunner { identity, mut kept, directory } = *forerunner;
         let env = &self.runner.env;
         self.link.notes().mark = kept.mark;
+        self.link.requests = Requests::starting_at(kept.answered);
         let releasing = env.service.peers.release(identity.life, identity.pid, identity.connection);
         let may_resume = releasing.await.map_err(|_| Stop::Evicted)?;
 
@@ -241,12 +261,12 @@ impl Conversation<'_> {
 
     /// Drops the requests that a receipt answers.
     async fn skip_to(&mut self, position: u64) -> Outcome {
-        while self.link.taken() < position {
+        while self.link.requests.taken() < position {
             if self.link.requests.pop_front().is_none() {
                 poll_fn(|cx| self.link.poll_receive(cx)).await?;
             }
         }
-        if self.link.taken() == position { Ok(()) } else { Err(Stop::Close) }
+        if self.link.requests.taken() == position { Ok(()) } else { Err(Stop::Close) }
     }
 
     async fn receive_to_sync(&mut self) -> Outcome {
@@ -313,8 +333,8 @@ impl Conversation<'_> {
 
     /// Tells a client that has sent its next request that its implicit transaction is lost.
     pub(super) async fn fail_lost_exchange(&mut self) -> Outcome {
-        if let Some(next @ Request::Query(_)) = self.link.requests.front_mut() {
-            *next = Request::InvalidQuery(lost());
+        if let Some(Request::Query(_)) = self.link.requests.front() {
+            self.link.requests[0] = Request::InvalidQuery(lost());
             return Ok(());
         }
         self.fail(lost()).await?;

@@ -1,0 +1,97 @@
+//! The requests that have arrived, and that their session has yet to take.
+
+use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
+
+use crate::Request;
+
+/// Each request carries the position of its end in the client's stream, so the session's own position is
+/// right however they are taken or put back. Only a connection to a proxy counts positions.
+#[derive(Default)]
+pub struct Requests {
+    queue: VecDeque<(Request, u64)>,
+    taken: u64,
+}
+
+impl Requests {
+    pub(crate) fn starting_at(position: u64) -> Self {
+        Self { queue: VecDeque::new(), taken: position }
+    }
+
+    /// The request has no length, unless [`Self::end_at`] gives it one.
+    pub fn push_back(&mut self, request: Request) {
+        let start = self.queue.back().map_or(self.taken, |&(_, end)| end);
+        self.queue.push_back((request, start));
+    }
+
+    /// Says where the request ends that has just been added.
+    pub fn end_at(&mut self, position: u64) {
+        self.queue.back_mut().expect("a request has been added").1 = position;
+    }
+
+    pub fn len(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    /// The end of the last request that was taken.
+    pub(crate) fn taken(&self) -> u64 {
+        self.taken
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Request> {
+        self.queue.iter().map(|(request, _)| request)
+    }
+
+    pub(crate) fn get(&self, at: usize) -> Option<&Request> {
+        self.queue.get(at).map(|(request, _)| request)
+    }
+
+    pub(crate) fn front(&self) -> Option<&Request> {
+        self.get(0)
+    }
+
+    pub(crate) fn pop_front(&mut self) -> Option<Request> {
+        self.pop_front_if(|_| true)
+    }
+
+    pub(crate) fn pop_front_if(&mut self, is_it: impl FnOnce(&Request) -> bool) -> Option<Request> {
+        let (request, end) = self.queue.pop_front_if(|(request, _)| is_it(request))?;
+        self.taken = end;
+        Some(request)
+    }
+
+    /// A copy of the next `count`, for [`Self::put_back`].
+    pub(crate) fn copy_next(&self, count: usize) -> Self {
+        Self { queue: self.queue.iter().take(count).cloned().collect(), taken: self.taken }
+    }
+
+    /// Returns to where `copy` was made. So many requests have been taken since.
+    pub(crate) fn put_back(&mut self, copy: Self, count: usize) {
+        copy.queue.into_iter().take(count).rev().for_each(|it| self.queue.push_front(it));
+        self.taken = copy.taken;
+    }
+}
+
+impl Extend<Request> for Requests {
+    fn extend<I: IntoIterator<Item = Request>>(&mut self, requests: I) {
+        requests.into_iter().for_each(|request| self.push_back(request));
+    }
+}
+
+impl Index<usize> for Requests {
+    type Output = Request;
+
+    fn index(&self, at: usize) -> &Request {
+        &self.queue[at].0
+    }
+}
+
+impl IndexMut<usize> for Requests {
+    fn index_mut(&mut self, at: usize) -> &mut Request {
+        &mut self.queue[at].0
+    }
+}
