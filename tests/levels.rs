@@ -49,6 +49,10 @@ fn text(tokens: impl ToTokens) -> String {
     tokens.to_token_stream().to_string().replace(' ', "")
 }
 
+fn words(code: &str) -> impl Iterator<Item = &str> {
+    code.split(|c: char| !c.is_alphanumeric() && c != '_')
+}
+
 fn attributes(all: &[Attribute], name: &str) -> String {
     all.iter().filter(|it| it.path().is_ident(name)).map(text).collect()
 }
@@ -84,6 +88,9 @@ fn add_items(place: &str, items: &[Item], facts: &mut Facts) {
             Item::Type(it) => {
                 facts.insert(format!("{place} {}{ALIAS}{}", it.ident, text(&it.ty)));
             }
+            Item::Const(it) if text(&it.ty) == "usize" => {
+                facts.insert(format!("{place} {}{ALIAS}{}", it.ident, text(&it.expr)));
+            }
             Item::Macro(it) if it.ident.is_none() => {
                 let name = text(it.mac.path.segments.last());
                 if ["message", "oneof", "codes", "number"].contains(&&*name) {
@@ -118,15 +125,14 @@ fn add_declarations(place: &str, tokens: TokenStream, facts: &mut Facts) {
     }
 }
 
-/// An alias counts only if a fact of its crate names it.
+/// An alias, or a constant such as an array's length, counts only if a fact of its crate names it.
 fn facts_of(place: &str, sources: &[impl AsRef<str>]) -> Facts {
     let mut all = Facts::new();
     for source in sources {
         add_items(place, &syn::parse_file(source.as_ref()).unwrap().items, &mut all);
     }
     let (mut aliases, facts): (Facts, Facts) = all.into_iter().partition(|it| it.contains(ALIAS));
-    let names =
-        BTreeSet::from_iter(facts.iter().flat_map(|it| it.split(|c: char| !c.is_alphanumeric())));
+    let names = BTreeSet::from_iter(facts.iter().flat_map(|it| words(it)));
     aliases.retain(|alias| alias.split(' ').nth(1).is_some_and(|name| names.contains(name)));
     &facts | &aliases
 }
@@ -176,7 +182,7 @@ fn encoders_of(place: &str, sources: &[impl AsRef<str>]) -> Facts {
         code.add(&syn::parse_file(source.as_ref()).unwrap().items);
         for (name, body) in &code.functions {
             let mut body = body.to_string();
-            let words = BTreeSet::from_iter(body.split(|c: char| !c.is_alphanumeric() && c != '_'));
+            let words = BTreeSet::from_iter(words(&body));
             // A backup's objects are found by their names.
             let names_object = place == "backup" && body.contains("}/");
             if names_object || BY_HAND.iter().any(|word| words.contains(word)) {
@@ -299,12 +305,30 @@ fn released_types_change_only_by_growing_at_a_new_level() {
     }
 }
 
+/// A stored view reads a system table's column by its name, as the type that it has today.
+#[test]
+fn released_columns_of_system_tables_keep_their_types() {
+    let tables = include_str!("../crates/sql/src/system/tables.txt");
+    let mut now = Facts::new();
+    for table in tables.split("\n\n").filter(|it| !it.starts_with('#')) {
+        let (name, columns) = table.split_once('\n').unwrap();
+        for column in columns.split_whitespace() {
+            let column = column.trim_start_matches('*').split(['!', '=']).next().unwrap();
+            now.insert(format!("{name} {column}"));
+        }
+    }
+    assert!(now.contains("pg_catalog pg_class 1259 relname:name"));
+    let released = recorded("system-columns", Some(&now), &["RECORD_LEVEL"]).unwrap();
+    assert_eq!(faults(&released, &now, true), [""; 0]);
+}
+
 #[test]
 fn each_kind_of_change_is_told_apart() {
     const RELEASED: &str = "
         #[derive(Serialize)] struct Edge { from: u32, to: u64 }
         #[derive(Serialize)] enum Question { Ping, Cancel(u8) }
         #[derive(Serialize)] struct Graph(Edges); type Edges = Vec<Edge>; type Unsent = i8;
+        #[derive(Serialize)] struct Waits([u64; WAIT_CLASSES]); const WAIT_CLASSES: usize = 14;
         message! { StoredEdge for Edge { #[prost(uint32, tag = 1)] from: u32, } }
         oneof! { StoredQuestion in question for Question { 1 => Ping [Question::Ping] {} } }
         codes! { Kind { Plain = 0, Unique = 1 } }";
@@ -321,6 +345,7 @@ fn each_kind_of_change_is_told_apart() {
         ("from: u32, to: u64", "to: u64, from: u32", breakage),
         ("Ping, Cancel", "Ping, Release, Cancel", breakage),
         ("Vec<Edge>", "Option<Edge>", breakage),
+        ("usize = 14", "usize = 15", breakage),
         ("tag = 1", "tag = 2", breakage),
         ("1 => Ping", "2 => Ping", breakage),
         ("Unique = 1", "Unique = 2", breakage),

@@ -32,9 +32,10 @@ macro_rules! observe {
 
 pub const SIMULATION: bool = cfg!(feature = "simulation");
 
-/// How many releases after this one the process plays. Constant zero in the shipped program.
+/// How many releases after this one the process plays. At -1 it has only the level of the release before,
+/// and so holds a new cluster there. Constant zero in the shipped program.
 #[inline(always)]
-pub fn releases_ahead() -> u32 {
+pub fn releases_ahead() -> i32 {
     if SIMULATION { with(|platform| platform.releases_ahead()) } else { 0 }
 }
 

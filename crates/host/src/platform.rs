@@ -58,7 +58,7 @@ pub trait Platform {
     fn is_planted(&self, _bug: &'static str) -> bool {
         false
     }
-    fn releases_ahead(&self) -> u32 {
+    fn releases_ahead(&self) -> i32 {
         0
     }
 }

@@ -17,6 +17,8 @@ impl Level {
     pub const UNSET: Self = Self(0);
     /// Also that of all that releases up to 0.6 stored.
     pub const FIRST: Self = Self(1);
+    /// That of release 0.8.
+    pub const SECOND: Self = Self(2);
 }
 
 /// The levels that a program supports. Both ends are included.
@@ -28,14 +30,16 @@ pub struct Levels {
 
 impl Levels {
     /// This release's. A release supports its own level and the one before it.
-    pub const SUPPORTED: Self = Self::only(Level::FIRST);
+    pub const SUPPORTED: Self = Self { oldest: Level::FIRST, newest: Level::SECOND };
 
     /// This process's. They are [`Self::SUPPORTED`], except in a [rehearsal](crate::rehearsal).
     pub fn ours() -> Self {
-        let newest_of = |ahead| Level(Self::SUPPORTED.newest.0 + ahead);
+        let newest_of = |ahead| Level(Self::SUPPORTED.newest.0.strict_add_signed(ahead));
         match baton_host::releases_ahead() {
             0 => Self::SUPPORTED,
-            ahead => Self { oldest: newest_of(ahead - 1), newest: newest_of(ahead) },
+            ahead => {
+                Self { oldest: newest_of(ahead - 1).max(Level::FIRST), newest: newest_of(ahead) }
+            }
         }
     }
 

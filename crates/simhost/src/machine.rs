@@ -30,7 +30,7 @@ pub struct MachineState {
     pub process: Option<ProcessId>,
     pub disk: DiskState,
     pub clock_lead: Duration,
-    pub releases_ahead: u32,
+    pub releases_ahead: i32,
 }
 
 impl Machine {
@@ -178,12 +178,12 @@ impl Machine {
         DiskControl(self)
     }
 
-    /// Has its processes play a later release. A new machine plays the same one as the test's own.
-    pub fn set_releases_ahead(self, count: u32) {
+    /// Has its processes play another release. A new machine plays the same one as the test's own.
+    pub fn set_releases_ahead(self, count: i32) {
         world::with(|world| world.machines[self.0].releases_ahead = count);
     }
 
-    pub fn releases_ahead(self) -> u32 {
+    pub fn releases_ahead(self) -> i32 {
         world::with(|world| world.machines[self.0].releases_ahead)
     }
 

@@ -145,7 +145,7 @@ impl Platform for Simulated {
         marks::is_planted(bug)
     }
 
-    fn releases_ahead(&self) -> u32 {
+    fn releases_ahead(&self) -> i32 {
         crate::Machine::current().releases_ahead()
     }
 }

@@ -25,13 +25,13 @@ pub type Name = (Kind, usize);
 #[derive(Clone, Copy)]
 pub struct Program {
     /// Only the tests' build can play a later release: see `baton_model::rehearsal`.
-    pub releases_ahead: u32,
+    pub releases_ahead: i32,
     /// The one that it uses, and another that it accepts.
     pub secrets: [&'static str; 2],
 }
 
 impl Program {
-    pub const fn ahead(releases_ahead: u32) -> Self {
+    pub const fn ahead(releases_ahead: i32) -> Self {
         Self { releases_ahead, secrets: [SECRET, ""] }
     }
 

@@ -130,8 +130,8 @@ impl Platform for Os {
 
     /// Only the tests' build of the program has this, so that one build can play both sides of an upgrade.
     #[cfg(feature = "simulation")]
-    fn releases_ahead(&self) -> u32 {
-        static AHEAD: LazyLock<u32> = LazyLock::new(|| {
+    fn releases_ahead(&self) -> i32 {
+        static AHEAD: LazyLock<i32> = LazyLock::new(|| {
             std::env::var("BATON_TEST_RELEASES_AHEAD").map_or(0, |it| it.parse().expect("a number"))
         });
         *AHEAD

@@ -14,9 +14,9 @@ use futures::future::{Either, select};
 use crate::harness::{for_seeds, ms, secret};
 
 /// Releases, counted from this one. They have level 1, levels 1 to 2, and levels 2 to 3.
-const OLD: u32 = 0;
-const NEW: u32 = 1;
-const NEWER: u32 = 2;
+const OLD: i32 = -1;
+const NEW: i32 = 0;
+const NEWER: i32 = 1;
 
 /// Three mirrors and two nodes.
 struct Mixture {
@@ -27,7 +27,7 @@ struct Mixture {
 }
 
 impl Mixture {
-    async fn start(release: u32) -> Self {
+    async fn start(release: i32) -> Self {
         let (mirrors, nodes) = (["a", "b", "c"].map(Machine::new), ["x", "y"].map(Machine::new));
         let cluster = Self { mirrors, nodes, last_words: Rc::default() };
         cluster.all().for_each(|machine| cluster.run(machine, release));
@@ -44,7 +44,7 @@ impl Mixture {
     }
 
     /// Kills what runs on the machine, and starts this release.
-    fn run(&self, machine: Machine, release: u32) {
+    fn run(&self, machine: Machine, release: i32) {
         if machine.is_running() {
             machine.kill();
         }
@@ -72,14 +72,14 @@ impl Mixture {
         });
     }
 
-    async fn roll(&self, machines: impl IntoIterator<Item = Machine>, release: u32) {
+    async fn roll(&self, machines: impl IntoIterator<Item = Machine>, release: i32) {
         for machine in machines {
             self.run(machine, release);
             self.settle().await;
         }
     }
 
-    async fn operator(&self, release: u32) -> Result<Storage, ConnectError> {
+    async fn operator(&self, release: i32) -> Result<Storage, ConnectError> {
         Machine::current().set_releases_ahead(release);
         Storage::connect(&self.addresses().join(","), &secret()).await
     }

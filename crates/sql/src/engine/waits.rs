@@ -10,7 +10,9 @@ use baton_transactions::Load;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-const CAUSES: usize = Cause::ALL.len();
+/// Nodes send each other arrays of this length, so another cause needs a new level.
+const CAUSES: usize = 12;
+const _: () = assert!(CAUSES == Cause::ALL.len());
 /// Class 0 is under 1 ms. Class `n` begins at 2^(n - 1) ms, and the last has no end.
 const CLASSES: usize = 14;
 

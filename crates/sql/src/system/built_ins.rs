@@ -1,16 +1,14 @@
 //! The catalogs of functions, operators and casts. They list what Baton has, under OIDs of its own.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use baton_catalog::{PG_CATALOG, SUPERUSER};
 use baton_values::{BuiltIn, Cast, CastContext, Category, FunctionKind, Oid, Type, Volatility};
 
+use super::pinned;
 use super::table::{Output, row, set, vector};
 
-/// These lie below the first OID of a user's object, by which `pg_dump` knows to leave them out.
-const FIRST_PROCEDURE: Oid = 8000;
-const FIRST_OPERATOR: Oid = 12000;
-const FIRST_CAST: Oid = 14000;
 /// The language that they are written in.
 pub const INTERNAL: Oid = 12;
 
@@ -105,13 +103,8 @@ fn window_functions() -> impl Iterator<Item = Procedure> {
     })
 }
 
-/// The codecs come first, under the OIDs that stored `regproc` values know. The others follow in
-/// order of name and arguments, so that every node gives them the same OIDs.
-static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
-    use Type::{Bit, Cidr, Enum, EventTrigger, Inet, RefCursor, Trigger, Varbit};
-    let last =
-        [Type::TEXT_ARRAY, Enum(0), RefCursor, Trigger, EventTrigger, Bit, Varbit, Inet, Cidr];
-    let types = Type::BUILT_IN.iter().copied().filter(|ty| !last.contains(ty)).chain(last);
+static PROCEDURES: LazyLock<BTreeMap<Oid, Procedure>> = LazyLock::new(|| {
+    let types = Type::BUILT_IN.iter().copied().chain([Type::TEXT_ARRAY, Type::Enum(0)]);
     let codecs: Vec<_> = types.flat_map(codecs).collect();
     let mut all: Vec<_> = window_functions().collect();
     for kind in [FunctionKind::Scalar, FunctionKind::Set, FunctionKind::Aggregate] {
@@ -134,17 +127,16 @@ static PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
     all.dedup_by(|a, b| (&a.name, &a.params) == (&b.name, &b.params));
     // Some of the codecs are functions that can be called too.
     all.retain(|it| codecs.iter().all(|codec| codec.name != it.name));
-    all.splice(..0, codecs);
-    assert!(all.len() <= (FIRST_OPERATOR - FIRST_PROCEDURE) as usize, "the OIDs run out");
-    all
+    let oid = |it: &Procedure| pinned::function(&it.name, it.params.iter().map(|(ty, _)| *ty));
+    all.into_iter().chain(codecs).map(|it| (oid(&it), it)).collect()
 });
 
 pub fn procedure(oid: Oid) -> Option<&'static Procedure> {
-    PROCEDURES.get(oid.checked_sub(FIRST_PROCEDURE)? as usize)
+    PROCEDURES.get(&oid)
 }
 
 fn overloads(name: &str) -> impl Iterator<Item = (Oid, &'static Procedure)> {
-    (FIRST_PROCEDURE..).zip(&*PROCEDURES).filter(move |(_, it)| it.name == name)
+    PROCEDURES.iter().filter(move |(_, it)| it.name == name).map(|(oid, it)| (*oid, it))
 }
 
 /// The first function of this name, which for a codec is the only one.
@@ -170,9 +162,7 @@ pub fn volatility_code(volatility: Volatility) -> &'static str {
 }
 
 pub fn procedures(is_wanted: impl Fn(Oid, &str) -> bool, out: &mut Output) {
-    for (oid, it) in
-        (FIRST_PROCEDURE..).zip(&*PROCEDURES).filter(|(oid, it)| is_wanted(*oid, &it.name))
-    {
+    for (&oid, it) in PROCEDURES.iter().filter(|(oid, it)| is_wanted(**oid, &it.name)) {
         let volatility = volatility_code(it.volatility);
         row!(out, oid = oid, proname = &it.name, pronamespace = PG_CATALOG, proowner = SUPERUSER);
         set!(out, prolang = INTERNAL, prosrc = &it.name, prokind = it.kind);
@@ -186,11 +176,12 @@ pub fn procedures(is_wanted: impl Fn(Oid, &str) -> bool, out: &mut Output) {
 pub fn operators(out: &mut Output) {
     let mut all = BuiltIn::operators();
     all.sort_by_cached_key(|it| (it.name, it.params.iter().map(|ty| ty.oid()).collect::<Vec<_>>()));
-    for (oid, BuiltIn { name, params, result, .. }) in (FIRST_OPERATOR..).zip(all) {
+    for BuiltIn { name, params, result, .. } in all {
         let (kind, left, right) = match params[..] {
             [left, right] => ("b", left.oid(), right.oid()),
             _ => ("l", 0, params[0].oid()),
         };
+        let oid = pinned::operator(left, name, right);
         row!(out, oid = oid, oprname = name, oprnamespace = PG_CATALOG, oprowner = SUPERUSER);
         set!(out, oprkind = kind, oprleft = left, oprright = right, oprresult = result.oid());
     }
@@ -201,7 +192,7 @@ pub fn casts(out: &mut Output) {
     use CastContext::*;
     let is_real = |ty: &&Type| !matches!(ty.category(), Category::Pseudo | Category::Unknown);
     let types = Type::BUILT_IN.iter().filter(is_real).copied();
-    let (mut oids, is_string) = (FIRST_CAST.., |ty: Type| ty.category() == Category::String);
+    let is_string = |ty: Type| ty.category() == Category::String;
     let pairs = types.clone().flat_map(|from| types.clone().map(move |to| (from, to)));
     for (from, to) in pairs.filter(|(from, to)| from != to) {
         let allows = |&(context, _): &(_, &str)| Cast::find(from, to, context).is_some();
@@ -209,7 +200,8 @@ pub fn casts(out: &mut Output) {
             Some((Assignment, _)) if is_string(to) => {}
             Some((Explicit, _)) if is_string(from) => {}
             Some((_, context)) => {
-                row!(out, oid = oids.next(), castsource = from.oid(), casttarget = to.oid());
+                let oid = pinned::cast(from.oid(), to.oid());
+                row!(out, oid = oid, castsource = from.oid(), casttarget = to.oid());
                 set!(out, castcontext = context, castmethod = "f");
             }
             None => {}

@@ -18,6 +18,7 @@ mod lookup;
 mod names;
 mod page;
 mod partitions;
+mod pinned;
 mod policies;
 mod privileges;
 mod recoveries;

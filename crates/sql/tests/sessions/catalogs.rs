@@ -96,3 +96,31 @@ fn half_a_million_columns_can_be_listed() {
         assert_eq!(session.ask(each).await, "512000, SELECT 1");
     });
 }
+
+/// Stored values can name them. The counts and digests are what release 0.7.0 answers.
+#[test]
+fn built_in_functions_operators_and_casts_keep_their_oids() {
+    with_session(async |session| {
+        for (identity, released, answer) in [
+            (
+                "concat(oid, proname, proargtypes)",
+                "pg_proc WHERE oid <= 9122",
+                "1123|08350f96c0e6aaaec9a0ab17017d1475",
+            ),
+            (
+                "concat(oid, ' ', oprleft, oprname, oprright)",
+                "pg_operator WHERE oid <= 12435",
+                "436|ece024dda3b44a98210ea2330a88237e",
+            ),
+            (
+                "concat_ws(' ', oid, castsource, casttarget)",
+                "pg_cast WHERE oid <= 14127",
+                "128|122d98a68f1d7969a419e0cf88c7452b",
+            ),
+        ] {
+            let digest = format!("md5(string_agg({identity}, ' ' ORDER BY oid))");
+            let question = format!("SELECT count(*), {digest} FROM {released}");
+            assert_eq!(session.ask(&question).await, format!("{answer}, SELECT 1"), "{released}");
+        }
+    });
+}
