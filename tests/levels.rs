@@ -57,9 +57,10 @@ fn attributes(all: &[Attribute], name: &str) -> String {
     all.iter().filter(|it| it.path().is_ident(name)).map(text).collect()
 }
 
-/// Postcard sends no names, so only the fields' types count, in their order.
+/// Postcard sends no names, so only the types of the fields that it sends count, in their order.
 fn layout(fields: &Fields) -> String {
-    let types = fields.iter().map(|field| attributes(&field.attrs, "serde") + &text(&field.ty));
+    let sent = fields.iter().filter(|field| attributes(&field.attrs, "serde") != "#[serde(skip)]");
+    let types = sent.map(|field| attributes(&field.attrs, "serde") + &text(&field.ty));
     types.collect::<Vec<_>>().join(", ")
 }
 

@@ -6,12 +6,12 @@ use baton_values::{Result, SqlError, SqlState};
 #[cold]
 pub fn to_sql_error(error: Error) -> SqlError {
     let state = match error {
-        Error::ConcurrentUpdate
-        | Error::ReadsChanged
-        | Error::SnapshotTooOld
-        | Error::AbortedByQuestion
-        | Error::Outage
-        | Error::TreeDropped => SqlState::SERIALIZATION_FAILURE,
+        Error::ConcurrentUpdate | Error::ReadsChanged | Error::TreeDropped => {
+            return SqlError::conflict(error.to_string());
+        }
+        Error::SnapshotTooOld | Error::AbortedByQuestion | Error::Outage => {
+            SqlState::SERIALIZATION_FAILURE
+        }
         Error::Evicted => SqlState::ADMIN_SHUTDOWN,
         Error::Ended => SqlState::NO_ACTIVE_SQL_TRANSACTION,
         Error::Deadlock => SqlState::DEADLOCK_DETECTED,

@@ -61,8 +61,9 @@ pub trait Host {
     /// Its block has ended with no error.
     fn release(&self, savepoint: Self::Savepoint);
 
-    /// Whether a handler may see this error. Some end the statement whatever its code says.
-    fn may_catch(&self, error: &SqlError) -> bool;
+    /// Whether a handler may see this error. Some end the statement whatever its code says. Fails if the
+    /// statement has been interrupted, which its client must hear of in place of the error.
+    fn may_catch(&self, error: &SqlError) -> Result<bool>;
 
     async fn roll_back_to(&self, savepoint: Self::Savepoint) -> Result<()>;
 

@@ -55,6 +55,8 @@ pub struct State {
     pub reserved: RefCell<Option<Arc<Writer>>>,
     /// The last ID that `next_xid` has returned.
     shown: Cell<Option<Xid>>,
+    /// The last such ID that a failed attempt has left unused.
+    void: Cell<Option<Xid>>,
     pub rivals: Cell<Rivals>,
     pub leaves: RefCell<Leaves>,
     pub table_cells: RefCell<TableCells>,
@@ -104,6 +106,7 @@ impl Connection {
             advisory: RefCell::default(),
             reserved: RefCell::default(),
             shown: Cell::new(None),
+            void: Cell::new(None),
             rivals: Cell::new(Rivals::None),
             leaves: RefCell::default(),
             table_cells: RefCell::default(),
@@ -135,7 +138,6 @@ impl Connection {
     /// A connection has one transaction at a time. Beginning one costs no I/O.
     pub fn begin(&self, isolation: Isolation) -> Transaction {
         self.require_new_proof();
-        self.open_block();
         self.0.rivals.set(Rivals::None);
         Transaction::new(self.clone(), isolation)
     }
@@ -240,6 +242,7 @@ impl Connection {
 
     /// `baton_next_xact_id()`.
     pub fn next_xid(&self) -> Xid {
+        self.0.reserved.borrow_mut().take_if(|it| Some(it.xid) == self.0.void.get());
         let xid = self.reserve().xid;
         self.0.shown.set(Some(xid));
         xid
@@ -260,6 +263,16 @@ impl Connection {
     pub fn fail_next_write(&self) {
         self.next_xid();
         self.node().writers.abort(&self.reserve());
+    }
+
+    /// Call this when a transaction has failed. Its client may take an ID that is still unused for that
+    /// transaction's, or for the next one's. One answer is true of both only if the next one fails too, so
+    /// it does, unless the client first asks for a new ID.
+    pub fn void_shown_xid(&self) {
+        if self.has_shown_next_xid() {
+            self.node().writers.abort(&self.reserve());
+            self.0.void.set(self.0.shown.get());
+        }
     }
 
     /// Keeps the ID that [`Self::next_xid`] has promised from naming any later transaction.

@@ -19,7 +19,7 @@ pub enum Error {
     #[error("could not serialize access: row versions that this snapshot needs are gone")]
     SnapshotTooOld,
     #[error(
-        "the transaction was aborted by a call of baton_outcome, or its ID was lost with its node"
+        "the transaction was aborted by a call of baton_outcome, or its ID was lost with its node or with an attempt that failed"
     )]
     AbortedByQuestion,
     #[error("the transaction was aborted because this node left the cluster")]

@@ -1,12 +1,12 @@
 //! What a connection's replies must wait for (rules 17 and 18).
 //!
 //! A reply that shows data waits for two things: storage's answer to a call made after its
-//! statement arrived, and the durability of every commit that it shows.
+//! statement arrived and after its last wait for a lock, and the durability of every commit that it shows.
 //!
 //! A client that sends one statement at a time holds its row locks through those waits, and so does
 //! everyone in those rows' queues. A *bare tag*, such as `UPDATE 1` in a transaction block, tells
-//! only of the block's own write, which can't commit on an evicted node or without the commits
-//! under it. So a bare tag *postpones* the waits until the block's next reply with data, or its end.
+//! only of the block's own write, which can't commit without the commits under it. So a bare tag
+//! *postpones* the second wait until the block's next reply with data, or its end.
 
 use std::cell::Cell;
 
@@ -16,26 +16,24 @@ use crate::{Connection, Result};
 
 #[derive(Default)]
 pub struct Debts {
-    /// The first round to start after the present statement arrived.
+    /// The first round to start after the present statement arrived, or last waited for a lock.
     arrival: Cell<Round>,
     /// This exchange has stored a commit, since which no request has arrived.
     has_committed: Cell<bool>,
     /// The last exchange had, and that was this one's call to storage.
     is_vouched: Cell<bool>,
-    /// The same for the present block's `BEGIN`.
-    opening: Cell<Round>,
     /// The round that vouches for all the data that has been read.
     owed: Cell<Round>,
     dependency: Cell<Dependency>,
     /// Commits that the transaction has built on, and that its bare tags don't show.
     postponed: Cell<Dependency>,
     /// What the last bare tags to be sent went without.
-    skipped: Cell<(Round, Dependency)>,
+    skipped: Cell<Dependency>,
 }
 
 impl Debts {
     pub fn new(next: Round) -> Self {
-        Self { arrival: next.into(), opening: next.into(), ..Self::default() }
+        Self { arrival: next.into(), ..Self::default() }
     }
 }
 
@@ -51,25 +49,26 @@ impl Connection {
         if !baton_host::planted!("rule-18-postponed-commit-forgotten") {
             self.depend_on_postponed();
         }
-        self.confirm_with(self.0.debts.owed.get()).await
+        self.pay_debts().await
     }
 
     /// Call this in place of [`Self::confirm`] before replies that are all bare tags.
     pub async fn confirm_bare_tags(&self) -> Result<()> {
-        let Debts { owed, opening, postponed, skipped, .. } = &self.0.debts;
+        let Debts { owed, postponed, skipped, .. } = &self.0.debts;
         if baton_host::planted!("rule-17-bare-tag-without-round-trip") {
-            return self.confirm_with(Round::default()).await;
+            owed.take();
         }
-        self.confirm_with(owed.get().min(opening.get())).await?;
-        skipped.set((owed.get(), postponed.get()));
+        self.pay_debts().await?;
+        skipped.set(postponed.get());
         Ok(())
     }
 
-    async fn confirm_with(&self, round: Round) -> Result<()> {
+    async fn pay_debts(&self) -> Result<()> {
         // The client may now think for a long time, and others should not wait for it.
         self.0.leaves.borrow_mut().finish();
         self.0.operations.set(0);
         let (node, debts) = (self.node(), &self.0.debts);
+        let round = debts.owed.get();
         if !node.pipeline.rounds.is_answered(round)
             && !baton_host::planted!("rule-17-reply-without-round-trip")
         {
@@ -87,21 +86,13 @@ impl Connection {
 
     /// Whether bare tags that were sent have left something for [`Self::confirm`] to wait for.
     pub fn has_postponed(&self) -> bool {
-        let (pipeline, (round, commits)) = (&self.node().pipeline, self.0.debts.skipped.get());
-        !pipeline.rounds.is_answered(round) || !pipeline.is_settled(commits)
-    }
-
-    /// Call this at `BEGIN`. Any later call to storage vouches for the block's bare tags.
-    pub fn open_block(&self) {
-        self.0.debts.opening.set(self.node().pipeline.rounds.next());
+        !self.node().pipeline.is_settled(self.0.debts.skipped.get())
     }
 
     /// Starts the call that the present statement's reply will wait for, so that it overlaps the
-    /// statement's own waits for leaves and locks.
-    pub fn start_confirming(&self, may_be_bare: bool) {
-        let Debts { arrival, opening, .. } = &self.0.debts;
-        let round = if may_be_bare { opening } else { arrival };
-        self.node().pipeline.request_round(round.get());
+    /// statement's own waits for leaves.
+    pub fn start_confirming(&self) {
+        self.node().pipeline.request_round(self.0.debts.arrival.get());
     }
 
     /// Whether it is running a pipeline whose commit has arrived, and so comes before any reply.
@@ -156,6 +147,14 @@ impl Connection {
             true => Round::default(),
             false => self.node().pipeline.rounds.next(),
         });
+    }
+
+    /// The node may have been evicted during the wait, and another have granted the same lock and
+    /// changed what it guards. So no earlier call vouches for the reply.
+    pub(crate) fn note_end_of_wait(&self) {
+        self.0.debts.is_vouched.set(false);
+        self.require_new_proof();
+        self.note_data();
     }
 
     pub(crate) fn note_data(&self) {

@@ -38,6 +38,9 @@ pub struct ErrorFields {
     pub routine: Option<String>,
     /// A user has chosen it, so its state says nothing about this node.
     is_raised: bool,
+    /// Another transaction has caused it. Only errors that users raise are sent to other nodes.
+    #[serde(skip)]
+    is_conflict: bool,
 }
 
 /// What lies behind an error. A session goes by this and never by the SQLSTATE, which a user may choose.
@@ -48,11 +51,13 @@ pub enum ErrorCause {
     Unsupported,
     /// A stated limit, or a lack of memory.
     Refusal,
-    /// The transaction could not be serialized, and may be tried again.
+    /// The transaction could not be serialized with another, and may be tried again.
     Conflict,
+    /// Any other `40001`: an outage, a lost node or a question has aborted the transaction.
+    Fault,
     /// The node's life has ended.
     Eviction,
-    /// Any other timeout, intervention, shortage or failed I/O.
+    /// Any other timeout, intervention, shortage or failed I/O, or a lock that was not granted.
     Trouble,
 }
 
@@ -83,6 +88,7 @@ impl SqlError {
             datatype: None,
             routine: None,
             is_raised: false,
+            is_conflict: false,
         }))
     }
 
@@ -90,6 +96,13 @@ impl SqlError {
     pub fn raised(state: SqlState, message: impl Into<String>) -> Self {
         let mut error = Self::new(state, message);
         error.is_raised = true;
+        error
+    }
+
+    /// A `40001` that another transaction has caused.
+    pub fn conflict(message: impl Into<String>) -> Self {
+        let mut error = Self::new(SqlState::SERIALIZATION_FAILURE, message);
+        error.is_conflict = true;
         error
     }
 
@@ -102,7 +115,9 @@ impl SqlError {
             _ if self.is_raised => ErrorCause::Statement,
             SqlState::FEATURE_NOT_SUPPORTED => ErrorCause::Unsupported,
             SqlState::PROGRAM_LIMIT_EXCEEDED | SqlState::OUT_OF_MEMORY => ErrorCause::Refusal,
-            SqlState::SERIALIZATION_FAILURE => ErrorCause::Conflict,
+            SqlState::SERIALIZATION_FAILURE if self.is_conflict => ErrorCause::Conflict,
+            SqlState::SERIALIZATION_FAILURE => ErrorCause::Fault,
+            SqlState::LOCK_NOT_AVAILABLE => ErrorCause::Trouble,
             SqlState::ADMIN_SHUTDOWN => ErrorCause::Eviction,
             state if state.is_trouble_of_cluster() => ErrorCause::Trouble,
             _ => ErrorCause::Statement,
@@ -187,7 +202,7 @@ mod tests {
 
     #[test]
     fn no_error_that_a_user_raises_passes_for_one_of_the_node() {
-        for code in ["57P01", "40001", "0A000", "54000", "53200", "57014"] {
+        for code in ["57P01", "40001", "0A000", "54000", "53200", "55P03", "57014"] {
             let state = SqlState::from_code(code).unwrap();
             assert_ne!(SqlError::new(state, "").cause(), ErrorCause::Statement, "{code}");
             let raised = SqlError::raised(state, "");

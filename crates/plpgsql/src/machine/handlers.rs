@@ -7,14 +7,14 @@ use crate::program::{Handler, Op};
 use crate::{Host, Program};
 
 impl Handler {
-    /// `OTHERS` lets pass what Baton lacks. PostgreSQL would have run that statement, so the block
-    /// would quietly come to another result here.
+    /// `OTHERS` lets pass what Baton lacks, and its limits. PostgreSQL might have run that statement, so
+    /// the block would quietly come to another result here.
     fn catches(&self, error: &SqlError) -> bool {
         self.conditions.iter().any(|condition| match *condition {
             Some(state) => state == error.state || state == error.state.class(),
             None => {
                 !matches!(error.state, SqlState::QUERY_CANCELED | SqlState::ASSERT_FAILURE)
-                    && error.cause() != ErrorCause::Unsupported
+                    && !matches!(error.cause(), ErrorCause::Unsupported | ErrorCause::Refusal)
             }
         })
     }
@@ -47,7 +47,7 @@ impl<H: Host> Machine<H> {
                 unreachable!("a block starts at its address")
             };
             let Some(handler) = handlers.iter().find(|it| it.catches(&error)) else { continue };
-            if !host.may_catch(&error) {
+            if !host.may_catch(&error).map_err(|interruption| self.placed(interruption))? {
                 break;
             }
             if host.env().access().has_changes() {

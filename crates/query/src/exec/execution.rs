@@ -70,7 +70,7 @@ impl Execution {
             let may_be_bare = replies_first && prepared.bare_count.is_some();
             // A statement that starts with a snapshot makes its call anyway.
             if replies_first && (!prepared.reads_rows || is_for_one_row) {
-                connection.start_confirming(may_be_bare);
+                connection.start_confirming();
             }
             let variant =
                 prepared.variants.as_ref().map(|all| all.choose(&*env, &parameters)).transpose()?;
@@ -160,7 +160,7 @@ impl Outlet {
                 cx.statement().transaction().connection().depend_on_postponed();
             }
             let is_whole = prepared.bare_count == Some(self.count.get()) && !run.has_run_code.get();
-            self.is_bare.set(is_whole || baton_host::planted!("rule-17-count-of-zero-is-bare"));
+            self.is_bare.set(is_whole);
         }
         let mut mark = Bookmark::default();
         for at in 0..held.len() {

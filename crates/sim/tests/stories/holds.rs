@@ -64,10 +64,7 @@ fn check<S: AsyncFn(&Stage) + Clone + 'static>(stories: &[S], bugs: &[(&str, usi
 }
 
 /// The node can't tell this from an eviction that it has yet to hear of.
-fn while_storage_is_silent(
-    statements: &'static [&str],
-    is_answered: bool,
-) -> impl AsyncFn(&Stage) + Clone {
+fn while_storage_is_silent(statements: &'static [&str]) -> impl AsyncFn(&Stage) + Clone {
     async move |stage| {
         let mut session = session_after(stage, SET_UP).await;
         let warm_up = ["BEGIN", ENTER, "UPDATE accounts SET note = ''", "ROLLBACK"];
@@ -77,39 +74,29 @@ fn while_storage_is_silent(
         }
         millis(20).await;
         stage.machine(0).link_to(stage.storage).hold();
-        expect(&mut session, statements, is_answered).await;
+        expect(&mut session, statements, false).await;
     }
 }
 
 #[test]
-fn only_a_blocks_own_writes_are_answered_while_storage_is_silent() {
+fn no_write_is_answered_while_storage_is_silent() {
     let stories = [
-        while_storage_is_silent(&["BEGIN", ADD], false),
-        while_storage_is_silent(&["UPDATE accounts SET balance = 0 WHERE id = 9"], false),
-        while_storage_is_silent(&[ADD, "ROLLBACK"], false),
-        while_storage_is_silent(&[ADD, ENTER, "DELETE FROM accounts WHERE id = 2"], true),
-        while_storage_is_silent(&[ADD, "COMMIT"], false),
-        while_storage_is_silent(&[ADD, READ], false),
-        while_storage_is_silent(&[LOCK], false),
-        while_storage_is_silent(
-            &["UPDATE accounts SET note = 'a' WHERE id = 1 RETURNING 1"],
-            false,
-        ),
-        while_storage_is_silent(&["UPDATE accounts SET note = 'a' WHERE id < 2"], false),
-        while_storage_is_silent(&["UPDATE accounts SET balance = -1 WHERE id = 1"], false),
-        while_storage_is_silent(&["INSERT INTO accounts VALUES (1)"], false),
-        while_storage_is_silent(
-            &["INSERT INTO accounts VALUES (1), (9) ON CONFLICT DO NOTHING"],
-            false,
-        ),
-        while_storage_is_silent(&["INSERT INTO entries SELECT oid::int FROM pg_namespace"], false),
+        while_storage_is_silent(&["BEGIN", ADD]),
+        while_storage_is_silent(&[ADD]),
+        while_storage_is_silent(&[ENTER]),
+        while_storage_is_silent(&["DELETE FROM accounts WHERE id = 2"]),
+        while_storage_is_silent(&["UPDATE accounts SET balance = 0 WHERE id = 9"]),
+        while_storage_is_silent(&["COMMIT"]),
+        while_storage_is_silent(&[READ]),
+        while_storage_is_silent(&[LOCK]),
+        while_storage_is_silent(&["UPDATE accounts SET note = 'a' WHERE id = 1 RETURNING 1"]),
+        while_storage_is_silent(&["UPDATE accounts SET note = 'a' WHERE id < 2"]),
+        while_storage_is_silent(&["UPDATE accounts SET balance = -1 WHERE id = 1"]),
+        while_storage_is_silent(&["INSERT INTO accounts VALUES (1)"]),
+        while_storage_is_silent(&["INSERT INTO accounts VALUES (1), (9) ON CONFLICT DO NOTHING"]),
+        while_storage_is_silent(&["INSERT INTO entries SELECT oid::int FROM pg_namespace"]),
     ];
-    let bugs = [
-        ("rule-17-bare-tag-without-round-trip", 0),
-        ("rule-17-count-of-zero-is-bare", 1),
-        ("rule-17-rollback-unconfirmed", 2),
-    ];
-    check(&stories, &bugs);
+    check(&stories, &[0, 1].map(|story| ("rule-17-bare-tag-without-round-trip", story)));
 }
 
 /// Another transaction has made this change, and its commit is stuck on the way to storage.
@@ -137,6 +124,7 @@ fn a_tag_goes_ahead_of_the_commit_under_it_only_if_it_is_the_same_without_that()
     let stories = [
         behind(ADD, &["UPDATE accounts SET balance = balance - 150 WHERE id = 1"], false),
         behind(ADD, &[ADD, READ], false),
+        behind(ADD, &[ADD, "ROLLBACK"], false),
         behind(ADD, &[ADD, ADD_ELSEWHERE, ENTER], true),
         behind(ADD, &["UPDATE accounts SET balance = balance - 50 WHERE id = 1"], true),
         behind(ADD, &["UPDATE accounts SET note = '' WHERE id = 1 AND balance > 50"], true),
@@ -166,8 +154,11 @@ fn a_tag_goes_ahead_of_the_commit_under_it_only_if_it_is_the_same_without_that()
             false,
         ),
     ];
-    let bugs =
-        [("rule-18-durable-version-not-tried", 0), ("rule-18-postponed-commit-forgotten", 1)];
+    let bugs = [
+        ("rule-18-durable-version-not-tried", 0),
+        ("rule-18-postponed-commit-forgotten", 1),
+        ("rule-18-rollback-unconfirmed", 2),
+    ];
     check(&stories, &bugs);
 }
 
@@ -208,11 +199,12 @@ fn turns(
 }
 
 #[test]
-fn a_hot_row_is_not_held_through_storages_round_trips() {
+fn a_hot_row_is_held_only_through_the_round_trips_that_replies_need() {
     let stories = [
-        turns(&["BEGIN", ADD, ADD_ELSEWHERE, "COMMIT"], false, 0.9),
+        // Each tag waits for a tick of its own, but not for the last commit.
+        turns(&["BEGIN", ADD, ADD_ELSEWHERE, "COMMIT"], false, 3.5),
         // A reply that shows the row waits for the last commit's tick and its flush.
-        turns(&["BEGIN", LOCK, ADD, "COMMIT"], false, 2.9),
+        turns(&["BEGIN", LOCK, ADD, "COMMIT"], false, 4.5),
         turns(&["BEGIN", LOCK, READ, LOCK_ELSEWHERE, ADD, "COMMIT"], true, 0.9),
     ];
     check(&stories, &[]);

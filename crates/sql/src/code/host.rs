@@ -245,30 +245,31 @@ impl Host for Frame {
         savepoint.end_read_only(&self.runner.env);
     }
 
-    /// A cancel, a timeout, an eviction and an abort by `baton_outcome` end the statement. So does
-    /// all that a guest declines its errand for, since the session itself might not have met it.
-    fn may_catch(&self, error: &SqlError) -> bool {
-        let env = &self.runner.env;
-        let is_declining = !env.local.handle.is_listed()
-            && error.cause() != ErrorCause::Statement
-            && !baton_host::planted!("errand-catches-its-decline");
-        // A request that a proxy has sent again refuses so what may not run twice.
-        let may_be_refusing =
-            env.local.rerun.get().is_some() && error.cause() == ErrorCause::Conflict;
-        !(is_declining || may_be_refusing)
-            && error.cause() != ErrorCause::Eviction
-            && env.connection.check().is_ok()
-            && env.transaction().check_running().is_ok()
+    /// A cancel, a timeout, an eviction and a fault end the statement. So does all that a guest
+    /// declines its errand for, since the session itself might not have met it.
+    fn may_catch(&self, error: &SqlError) -> Result<bool> {
+        let Runner { env, block } = &*self.runner;
+        let is_own = match error.cause() {
+            ErrorCause::Statement => true,
+            ErrorCause::Fault | ErrorCause::Eviction => false,
+            ErrorCause::Unsupported
+            | ErrorCause::Refusal
+            | ErrorCause::Conflict
+            | ErrorCause::Trouble => {
+                env.local.handle.is_listed() || baton_host::planted!("errand-catches-its-decline")
+            }
+        };
+        if !is_own || block.has_failed_undo() {
+            return Ok(false);
+        }
+        env.connection.check().and_then(|()| env.transaction().check_running()).or_sql()?;
+        Ok(true)
     }
 
     async fn roll_back_to(&self, savepoint: Box<Savepoint>) -> Result<()> {
         baton_host::rare!("sql: a handler catches an error");
         let Runner { env, block } = &*self.runner;
-        let mut before = env.session.modes();
         block.undo_since(&savepoint).await?;
-        // The block may have set the level, which the transaction must then take back too.
-        before.read_only = env.session.modes().read_only;
-        env.adopt_modes(before)?;
         env.resume_statement().await
     }
 

@@ -1,6 +1,7 @@
 //! What a running statement sees of its session and of the node's current life.
 
 mod functions;
+mod modes;
 mod notices;
 mod notifications;
 mod sequences;
@@ -19,7 +20,7 @@ use baton_query::{DeferredChecks, Firing, Invocation, SessionFunction, Set};
 use baton_syntax::SettingScope;
 use baton_transactions::{Connection, Isolation, Sight, Statement, Transaction};
 use baton_values::{
-    Context, EnumType, Oid, Result, SqlError, SqlState, TimeZone, Type, Value, sql_error,
+    Context, EnumType, Oid, Result, SqlError, TimeZone, Type, Value, sql_error,
     timestamp_from_unix_micros,
 };
 use futures::future::{LocalBoxFuture, ready};
@@ -33,7 +34,7 @@ pub(crate) use state::{Drawn, Local, SessionState};
 use crate::code::Frames;
 use crate::engine::{OpenDatabase, Service};
 use crate::runner::Runner;
-use crate::settings::{Modes, Settings, Values};
+use crate::settings::{Settings, Values};
 use crate::system::{self, Listing, Names};
 
 /// Whether a call gives a guest the same answer as the session that sent it.
@@ -276,42 +277,6 @@ impl Environment {
         self.local.handle.activity.lock().application =
             self.session.settings.borrow().get("application_name")?.1.to_owned();
         self.adopt_modes(before)
-    }
-
-    /// Makes the transaction follow the session's modes, which were `before`.
-    pub fn adopt_modes(&self, before: Modes) -> Result<()> {
-        let modes = self.session.modes();
-        let too_late = |what| {
-            self.session.settings.borrow_mut().modes = before;
-            sql_error!(ACTIVE_SQL_TRANSACTION, "{what} before any query")
-        };
-        if modes.isolation != before.isolation
-            && (self.queried.get() || !self.transaction().set_isolation(modes.isolation))
-        {
-            return Err(too_late("SET TRANSACTION ISOLATION LEVEL must be called"));
-        }
-        if before.read_only && !modes.read_only && self.queried.get() {
-            return Err(too_late("transaction read-write mode must be set"));
-        }
-        Ok(())
-    }
-
-    /// Fails with `25006` in a read-only transaction.
-    pub fn require_writable(&self, action: impl std::fmt::Display) -> Result<()> {
-        if self.session.modes().read_only {
-            let message = format!("cannot execute {action} in a read-only transaction");
-            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
-        }
-        Ok(())
-    }
-
-    /// The same, unless the relation is temporary.
-    pub fn require_right_to_change(
-        &self,
-        relation: &baton_catalog::Header,
-        action: &str,
-    ) -> Result<()> {
-        if relation.is_temporary() { Ok(()) } else { self.require_writable(action) }
     }
 
     /// Call it before anything that the statement has computed is sent or kept.

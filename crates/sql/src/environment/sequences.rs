@@ -50,10 +50,7 @@ impl Environment {
             &Relation::Sequence(sequence.clone()),
         )?;
         Ok(Value::Int(match name {
-            "nextval" => {
-                self.require_right_to_change(&sequence, "nextval()")?;
-                self.draw(&sequence).await?
-            }
+            "nextval" => self.draw(&sequence).await?,
             "setval" => {
                 let is_called = args.get(2).is_none_or(Value::is_true);
                 self.set_value(&sequence, args[1].as_int(), is_called).await?
@@ -94,6 +91,7 @@ impl Environment {
     }
 
     async fn draw(&self, sequence: &Sequence) -> Result<i64> {
+        self.require_right_to_change(sequence, "nextval()")?;
         let value = self.connection.next_value(&sequence.counter()).await.map_err(|error| {
             let (end, limit) = match sequence.increment > 0 {
                 true => ("maximum", sequence.max),

@@ -119,7 +119,6 @@ impl Runner {
         call: Call<'_>,
     ) -> Outcome<Ran> {
         let env = &self.env;
-        let isolation = env.session.modes().isolation;
         let ran = match statement {
             Statement::Control(control) => {
                 self.forget_last_read();
@@ -138,6 +137,7 @@ impl Runner {
                         (self.plan_for(query, call.prepared).await?, statement)
                     }
                 };
+                caller.note_plan();
                 if !plan.prepared.may_write() {
                     env.last_read.replace(Some(statement.clone()));
                 } else if call.is_whole {
@@ -154,7 +154,6 @@ impl Runner {
             }
             Statement::Ddl(statement) => Box::pin(self.define(caller, statement, call)).await?,
         };
-        self.block.keep_modes_under_savepoint(isolation)?;
         self.block.note_statement();
         Ok(ran)
     }

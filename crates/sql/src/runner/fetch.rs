@@ -104,7 +104,9 @@ impl Runner {
         match (&moved, cursor.is_held()) {
             (Ok(_), true) => caller.note_undo(name, Undo::CursorPosition(start)),
             (Ok(_), false) => caller.note_undo(name, Undo::Read),
-            (Err(Stop::Error(error)), true) if error.cause() == ErrorCause::Conflict => {
+            (Err(Stop::Error(error)), true)
+                if matches!(error.cause(), ErrorCause::Conflict | ErrorCause::Fault) =>
+            {
                 cursor.return_to(start);
             }
             (Err(_), _) => cursor.fail(),

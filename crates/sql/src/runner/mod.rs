@@ -68,6 +68,9 @@ pub(crate) trait Caller {
     /// asks for this before a step that it could not undo.
     async fn confirm(&mut self) -> Result<()>;
 
+    /// The running query has a plan that holds, and has done nothing yet.
+    fn note_plan(&mut self) {}
+
     /// The running statement has changed something that no rollback restores. A caller that takes
     /// back the statement's replies must pass this to [`Runner::undo`].
     fn note_undo(&mut self, name: &[u8], undo: Undo);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use baton_catalog::{OrSqlError, to_sql_error};
 use baton_host::{Instant, Task};
 use baton_syntax::Control;
-use baton_transactions::{CommitError, Error, Isolation, Transaction};
+use baton_transactions::{CommitError, Error, Transaction};
 use baton_values::{Result, SqlError, sql_error};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -47,6 +47,8 @@ struct Open {
     settings: Settings,
     /// A rollback to the last savepoint, which goes on after the client has heard of its timeout.
     undo: Option<Task<Result<(), Error>>>,
+    /// A handler's rollback has failed, so the whole transaction goes once its statement has ended.
+    has_failed_undo: bool,
     savepoints: Savepoints,
     /// The `transaction_timeout` in force, and the task that ends the session once it has passed.
     watchdog: Option<(Duration, Task<()>)>,
@@ -96,7 +98,7 @@ impl Block {
         self.open.borrow().as_ref().is_some_and(|open| open.has_run_statement)
     }
 
-    pub(super) fn note_statement(&self) {
+    pub fn note_statement(&self) {
         if let Some(open) = &mut *self.open.borrow_mut() {
             open.has_run_statement = true;
         }
@@ -144,6 +146,7 @@ impl Block {
                 has_run_statement: false,
                 settings: self.env.session.settings.borrow().clone(),
                 undo: None,
+                has_failed_undo: false,
                 savepoints: Savepoints::default(),
                 watchdog: None,
             }
@@ -203,7 +206,6 @@ impl Block {
                     let message = "there is already a transaction in progress";
                     env.notice(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}"));
                 }
-                env.connection.open_block();
                 if !modes.is_empty() {
                     let before = env.session.modes();
                     let mut settings = env.session.settings.borrow_mut();
@@ -274,12 +276,15 @@ impl Block {
                 return Err(stop);
             }
         } else {
-            // An evicted node must not let a block end as if its bare tags had been true.
+            // A block must not end before the commits under its bare tags are durable.
             if self.env.connection.has_postponed()
-                && !baton_host::planted!("rule-17-rollback-unconfirmed")
+                && !baton_host::planted!("rule-18-rollback-unconfirmed")
             {
                 self.env.start_clock();
                 caller.expect_data();
+            }
+            if self.status() == Failed {
+                self.env.connection.void_shown_xid();
             }
             self.roll_back();
             caller.confirm().await?;
@@ -305,26 +310,6 @@ impl Block {
         if self.status() == Idle {
             let message = format!("{what} can only be used in transaction blocks");
             return Err(sql_error!(NO_ACTIVE_SQL_TRANSACTION, "{message}"));
-        }
-        Ok(())
-    }
-
-    /// A rollback to the savepoint would show the old level, and leave the new one in force. As in
-    /// PostgreSQL, what was read-only at the savepoint stays so too.
-    pub(super) fn keep_modes_under_savepoint(&self, before: Isolation) -> Result<()> {
-        let Some(saved) = self.last_savepoint().and_then(|at| self.open().savepoints.modes(at))
-        else {
-            return Ok(());
-        };
-        let modes = self.env.session.modes();
-        if saved.read_only && !modes.read_only {
-            let message = "cannot set transaction read-write mode inside a read-only transaction";
-            return Err(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}"));
-        }
-        if modes.isolation != before {
-            self.env.transaction().set_isolation(before);
-            let message = "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction";
-            return Err(sql_error!(ACTIVE_SQL_TRANSACTION, "{message}"));
         }
         Ok(())
     }
@@ -404,15 +389,29 @@ impl Block {
         }
     }
 
+    pub fn has_failed_undo(&self) -> bool {
+        self.open.borrow().as_ref().is_some_and(|open| open.has_failed_undo)
+    }
+
     fn lose_transaction(&self, error: Error) -> SqlError {
-        self.fail_whole_transaction();
-        self.loss.borrow_mut().error.insert(to_sql_error(error)).clone()
+        // Routines use the transaction and restore its settings on their way out.
+        if self.env.frames.are_any_open() {
+            self.open().has_failed_undo = true;
+        } else {
+            self.fail_whole_transaction();
+        }
+        let error = to_sql_error(error);
+        if self.status() != Idle {
+            self.loss.borrow_mut().error = Some(error.clone());
+        }
+        error
     }
 
     fn fail_whole_transaction(&self) {
         if self.status() != Idle && self.is_open() {
             self.failed_modes.set(Some(self.modes_after_rollback()));
         }
+        self.env.connection.void_shown_xid();
         self.roll_back();
     }
 
@@ -421,7 +420,7 @@ impl Block {
     pub async fn abort_statement(&self) -> Result<()> {
         let mut undone = Ok(());
         let is_undoing = self.open.borrow().as_ref().is_some_and(|open| open.undo.is_some());
-        match self.last_savepoint() {
+        match self.last_savepoint().filter(|_| !self.has_failed_undo()) {
             Some(_) if is_undoing => {}
             Some(last) => undone = self.roll_back_to(last).await,
             None => self.fail_whole_transaction(),

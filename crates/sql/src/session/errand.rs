@@ -80,7 +80,12 @@ pub(super) enum Output<'a> {
     Notice(&'a str, SqlError),
     /// It takes the place of a tag and of all that would follow. The home has rolled back.
     Raised(SqlError, Drawn),
+    /// It follows that if the transaction had an ID. A node of level 1 reads no further than the error.
+    HadWritten,
 }
+
+/// The reason for a decline that need not recur, if the transaction had an ID.
+pub(super) const HAD_WRITTEN: &[u8] = b"wrote";
 
 /// One statement of the pipeline, as the session has it.
 struct Bound {
@@ -327,7 +332,8 @@ impl Conversation<'_> {
                 // The first statement would get its time anew.
                 match env.connection.check() {
                     Err(error @ (Error::Canceled | Error::StatementTimeout)) => {
-                        self.fail_pipeline(&pipeline, baton_catalog::to_sql_error(error))
+                        let error = baton_catalog::to_sql_error(error);
+                        self.fail_pipeline(&pipeline, error, reason == HAD_WRITTEN)
                     }
                     _ => Ok(()),
                 }
@@ -341,8 +347,13 @@ impl Conversation<'_> {
         }
     }
 
-    /// The error leaves a block failed, if the pipeline began one.
-    fn fail_pipeline(&self, pipeline: &Pipeline, error: SqlError) -> Outcome {
+    /// The error leaves a block failed, if the pipeline began one. One that `had_written` has spent the ID
+    /// that its client was shown, as it would have on this node.
+    fn fail_pipeline(&self, pipeline: &Pipeline, error: SqlError, had_written: bool) -> Outcome {
+        let connection = &self.runner.env.connection;
+        if had_written && connection.has_shown_next_xid() {
+            connection.abort_next_xid();
+        }
         if pipeline[0].control().is_some() {
             self.runner.block.set_status(TransactionStatus::InTransaction);
         }
@@ -416,7 +427,8 @@ impl Conversation<'_> {
                             }
                             Some(Ok(Output::Raised(error, drawn))) => {
                                 self.runner.env.session.drawn.borrow_mut().absorb(drawn);
-                                return self.fail_pipeline(&pipeline, error);
+                                let wrote = matches!(outputs.next(), Some(Ok(Output::HadWritten)));
+                                return self.fail_pipeline(&pipeline, error, wrote);
                             }
                             _ => return unreadable(),
                         }

@@ -85,7 +85,12 @@ impl Conversation<'_> {
                 false => decode(env, types, formats, bind.params.iter().map(Option::as_deref))?,
             };
         }
-        let progress = match statement.is_query() && !self.is_executed_next(&bind.portal) {
+        let progress = match statement.is_query() {
+            true if self.is_executed_next(&bind.portal) => {
+                self.link.flush_if_full().await?;
+                self.link.unchecked_bind = Some(self.link.buffered());
+                Progress::Bound(params)
+            }
             true => Box::pin(runner.open_portal(&mut self.link, &statement, params)).await?,
             false => Progress::Bound(params),
         };
@@ -119,8 +124,9 @@ impl Conversation<'_> {
 
     /// If so, no client can tell whether the portal took its snapshot at `Bind` or at `Execute`.
     fn is_executed_next(&self, name: &[u8]) -> bool {
-        let next = self.link.requests.iter().find(|it| !matches!(it, Request::DescribePortal(_)));
-        matches!(next, Some(Request::Execute { portal, .. }) if portal == name)
+        let mut next = self.link.requests.iter().peekable();
+        next.next_if(|it| matches!(it, Request::DescribePortal(portal) if portal == name));
+        matches!(next.next(), Some(Request::Execute { portal, .. }) if portal == name)
     }
 
     /// Some parameters can only be read with the catalog's help.
@@ -139,11 +145,16 @@ impl Conversation<'_> {
         Ok(())
     }
 
-    pub(super) fn describe_statement(&mut self, name: &[u8]) -> Result<()> {
+    pub(super) async fn describe_statement(&mut self, name: &[u8]) -> Outcome {
         let statement = self.runner.env.session.statements.get(name)?;
         let oids: Vec<_> = statement.types.iter().map(|ty| ty.oid()).collect();
         self.link.reply(Reply::ParameterDescription(&oids));
-        self.describe(&statement, &[])
+        if statement.is_query() && self.result_columns(&statement)?.is_some() {
+            self.note_purpose(statement.source.statement.as_deref());
+            self.runner.start_statement(&mut self.link).await?;
+            statement.plan(&self.runner.env).await?;
+        }
+        Ok(self.describe(&statement, &[])?)
     }
 
     pub(super) fn describe_portal(&mut self, name: &[u8]) -> Result<()> {
@@ -221,6 +232,7 @@ impl Conversation<'_> {
                 let stint = Stint::later(&prepared.source.outline, &self.link);
                 let ran = self.runner.stream(&mut self.link, *execution, plan).await;
                 stint.end(&self.runner.env, &ran);
+                self.runner.block.note_statement();
                 ran?
             }
             Progress::Overflowed(rows, tag) => {

@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use tokio::sync::Semaphore;
 
 use super::Session;
-use super::errand::{Order, Output, Raw, Step};
+use super::errand::{HAD_WRITTEN, Order, Output, Raw, Step};
 use super::output::RowEncoder;
 use super::parameters::decode;
 use super::tail::Tail;
@@ -144,14 +144,18 @@ async fn run(
             env.service.life.end("it could not answer an errand that it may have committed");
         }
         Err(stop) => {
-            runner.block.roll_back();
+            let had_written = guest.roll_back();
             env.local.notices.take();
             let will_recur = match stop {
                 Stop::Error(error) => error.cause() == ErrorCause::Unsupported,
                 Stop::Fatal(_) | Stop::Close => true,
                 Stop::Evicted => false,
             };
-            errand.decline(if will_recur { vec![guest.step].into() } else { Bytes::new() });
+            errand.decline(match (will_recur, had_written) {
+                (true, _) => vec![guest.step].into(),
+                (false, true) => HAD_WRITTEN.into(),
+                (false, false) => Bytes::new(),
+            });
         }
     }
     is_sound
@@ -249,16 +253,27 @@ impl<'r> Guest<'r> {
         block.commit(self).await.map(|()| reply)
     }
 
+    /// Says whether the transaction had an ID.
+    fn roll_back(&self) -> bool {
+        let Runner { env, block } = self.runner;
+        let had_written = block.is_open() && env.transaction().xid_if_assigned().is_some();
+        block.roll_back();
+        had_written
+    }
+
     /// Rolls back, and returns a reply that ends with the error. That shows data too (rules 17 and 18).
     async fn end_with(&mut self, error: SqlError) -> Outcome<Bytes> {
         baton_host::rare!("errand: a routine raises an error");
-        self.runner.block.roll_back();
+        let had_written = self.roll_back();
         if !baton_host::planted!("errand-raises-unconfirmed") {
             self.confirm().await?;
         }
         self.pass_notices()?;
         let raised = Output::Raised(error, self.runner.env.session.drawn.take());
         baton_wire::encode(&raised, &mut self.reply);
+        if had_written {
+            baton_wire::encode(&Output::HadWritten, &mut self.reply);
+        }
         self.require_short(MAX_REPLY_BYTES).map(|()| std::mem::take(&mut self.reply).into())
     }
 

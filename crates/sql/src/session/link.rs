@@ -36,6 +36,8 @@ pub(crate) struct Link<'c> {
     pub(super) prefetched: usize,
     /// It lasts while the replies of a tail are in the buffer.
     pub(super) rerun: Option<Rerun>,
+    /// Where the replies begin to a `Bind` that has left the check of its plan to the `Execute` behind it.
+    pub(super) unchecked_bind: Option<usize>,
     pub(super) replies: Replies<NamedUndo>,
     /// Where the running statement's rows go.
     pub(super) sink: Sink,
@@ -78,6 +80,7 @@ impl<'c> Link<'c> {
             requests: Requests::default(),
             prefetched: 0,
             rerun: None,
+            unchecked_bind: None,
             replies: Replies::new(),
             sink: Sink::simple(),
             encoder: RowEncoder::default(),
@@ -205,6 +208,14 @@ impl<'c> Link<'c> {
         committed
     }
 
+    /// Drivers prepare an outdated statement anew only if its error comes in answer to its `Bind`.
+    pub(super) fn take_back_unchecked_bind(&mut self) {
+        if let Some(start) = self.unchecked_bind.take() {
+            self.replies.withheld.rewind(start);
+            self.client.retract(start);
+        }
+    }
+
     pub(super) fn take_back_unconfirmed(&mut self) {
         let now = self.position();
         if let Some(retraction) = self.replies.withheld.take_back_unconfirmed(now) {
@@ -227,7 +238,7 @@ impl<'c> Link<'c> {
 
     /// Sends the buffered replies.
     pub(super) async fn flush(&mut self) -> Outcome {
-        self.rerun = None;
+        self.leave_tail()?;
         self.confirm().await?;
         self.replies.withheld.note_flush();
         self.watch_client();
@@ -342,6 +353,10 @@ impl Caller for Link<'_> {
         self.keep_or_take_back(confirmed)
     }
 
+    fn note_plan(&mut self) {
+        self.unchecked_bind = None;
+    }
+
     fn note_undo(&mut self, name: &[u8], undo: Undo) {
         self.replies.withheld.note_undo(|| (name.into(), undo));
     }
@@ -383,7 +398,7 @@ impl Caller for Link<'_> {
     }
 
     async fn flush_if_full(&mut self) -> Outcome {
-        if self.buffered() >= FLUSH_BYTES {
+        if self.buffered() >= FLUSH_BYTES && self.unchecked_bind.is_none() {
             Box::pin(self.flush_midway()).await?;
         }
         Ok(())

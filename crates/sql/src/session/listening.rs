@@ -37,10 +37,15 @@ impl<'c> Conversation<'c> {
     }
 
     /// As in PostgreSQL, an exchange brings along what had committed before its end. Drivers that read
-    /// only during a query rely on that.
-    pub(super) async fn catch_up(&mut self, listener: &Listener) {
+    /// only during a query rely on that. An evicted node can't know those, so it ends only an exchange that
+    /// has committed.
+    pub(super) async fn catch_up(&mut self, listener: &Listener) -> Outcome {
         let _comes_later = baton_host::timeout(CATCH_UP_PATIENCE, listener.catch_up()).await;
+        if !self.link.replies.owes_answer() {
+            self.runner.env.require_life()?;
+        }
         self.pass_notifications(listener);
+        Ok(())
     }
 
     /// Buffers as many as make one flush.

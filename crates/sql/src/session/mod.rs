@@ -32,7 +32,7 @@ use baton_host::Instant;
 use baton_model::waits::Cause;
 use baton_syntax::{Control, Statement};
 use baton_values::meter::metered;
-use baton_values::{SqlError, SqlState, check_utf8, sql_error};
+use baton_values::{ErrorCause, SqlError, SqlState, check_utf8, sql_error};
 use futures::FutureExt;
 
 pub(crate) use guest::receive_errands;
@@ -151,6 +151,9 @@ impl Conversation<'_> {
                 ref other => matches!(other, Request::Query(_) | Request::InvalidQuery(_)),
             };
             let mut outcome = self.handle(request).await;
+            if outcome.is_err() {
+                self.link.take_back_unchecked_bind();
+            }
             if ends_exchange && outcome.is_ok() {
                 outcome = self.end_exchange().await;
             } else if let Err(Stop::Error(error)) = outcome {
@@ -190,7 +193,7 @@ impl Conversation<'_> {
             }
             Request::DescribeStatement(name) => {
                 self.wake(&name).await?;
-                self.describe_statement(&name)?;
+                Box::pin(self.describe_statement(&name)).await?;
             }
             Request::CloseStatement(name) => {
                 self.runner.env.session.statements.close(&mut self.link, &name);
@@ -311,7 +314,7 @@ impl Conversation<'_> {
     async fn ready(&mut self) -> Outcome {
         let Runner { env, block } = self.runner;
         if let Some(listener) = self.idle_listener() {
-            Box::pin(self.catch_up(listener)).await;
+            Box::pin(self.catch_up(listener)).await?;
         }
         if let Some(notes) = &mut self.link.notes {
             notes.affinity.observe(env, block.is_idle());
@@ -381,6 +384,10 @@ impl Conversation<'_> {
         }
         env.check_eviction(&error)?;
         check_signal(env)?;
+        // A fault's error asks for a retry, and a client would repeat the commit before it too.
+        if error.cause() == ErrorCause::Fault && self.link.replies.owes_answer() {
+            return Err(Stop::Close);
+        }
         match self.link.replies.fail(error.is_trouble_of_cluster(), block.status()) {
             Verdict::Report(purpose) => {
                 block.note_error(purpose, &error);

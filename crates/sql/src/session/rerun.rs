@@ -9,7 +9,7 @@
 //! An errand needs none of this, since any such error sends it back to its origin.
 
 use baton_transactions::Savepoint;
-use baton_values::{SqlError, SqlState};
+use baton_values::{ErrorCause, SqlError, SqlState};
 
 use super::Link;
 use super::output::FLUSH_BYTES;
@@ -24,6 +24,8 @@ pub(super) struct Rerun {
     /// The statement with no name, which the first of those may bind and a later one replace.
     unnamed: Option<Kept>,
     buffered: usize,
+    /// It has been abandoned with additions made, because its replies have outgrown the buffer.
+    has_overflowed: bool,
 }
 
 impl Link<'_> {
@@ -39,19 +41,34 @@ impl Link<'_> {
             requests: self.requests.copy_next(self.prefetched),
             unnamed: env.session.statements.find(b"").map(Kept::Awake),
             buffered: self.buffered(),
+            has_overflowed: false,
         });
+    }
+
+    /// Call this before a flush, after which no tail can be run again. If one has made additions, this
+    /// fails, so that it is run again now.
+    pub(super) fn leave_tail(&mut self) -> Result<(), SqlError> {
+        if let Some(rerun) = self.rerun.take()
+            && self.runner.block.is_open()
+            && self.runner.env.transaction().abandon_tail()
+        {
+            self.rerun = Some(Rerun { has_overflowed: true, ..rerun });
+            return Err(SqlError::conflict("a pipeline's replies could not be held back"));
+        }
+        Ok(())
     }
 
     /// Rewinds the session if the error may be due to the tail's additions, and otherwise returns it.
     pub(super) async fn rerun_after(&mut self, error: SqlError) -> Result<(), SqlError> {
         let (env, block) = (&self.runner.env, &self.runner.block);
-        let is_due = [SqlState::SERIALIZATION_FAILURE, SqlState::DEADLOCK_DETECTED]
-            .contains(&error.state)
+        let is_due = (error.cause() == ErrorCause::Conflict
+            || error.state == SqlState::DEADLOCK_DETECTED)
             && !baton_host::planted!("rule-25-tail-not-run-again");
         let Some(rerun) = self
             .rerun
             .take()
-            .filter(|_| is_due && block.is_open() && env.transaction().abandon_tail())
+            .filter(|_| is_due && block.is_open())
+            .filter(|it| it.has_overflowed || env.transaction().abandon_tail())
         else {
             return Err(error);
         };

@@ -152,13 +152,20 @@ async fn require_right_to_connect(env: &Environment, role: &Role) -> Result<()> 
     Ok(())
 }
 
-/// Reads `-c name=value` and `--name=value`, in which a backslash keeps a space.
+/// Reads `-c name=value` and `--name=value`, in which a backslash escapes any character.
 fn options(text: &str) -> Result<Vec<(String, String)>> {
-    let text = text.replace("\\\\", "\0\0").replace("\\ ", "\0");
-    let words = text.split_whitespace().filter(|word| *word != "-c");
-    let setting = |word: &str| {
-        let word = word.replace("\0\0", "\\").replace('\0', " ");
-        let assignment = word.strip_prefix("--").or(word.strip_prefix("-c")).unwrap_or(&word);
+    let (mut words, mut word, mut chars) = (Vec::new(), String::new(), text.chars());
+    while let Some(char) = chars.next() {
+        match char {
+            '\\' => word.extend(chars.next()),
+            ' ' | '\t'..='\r' if word.is_empty() => {}
+            ' ' | '\t'..='\r' => words.push(std::mem::take(&mut word)),
+            _ => word.push(char),
+        }
+    }
+    let words = words.iter().chain([&word]).filter(|word| !word.is_empty() && *word != "-c");
+    let setting = |word: &String| {
+        let assignment = word.strip_prefix("--").or(word.strip_prefix("-c")).unwrap_or(word);
         match assignment.split_once('=') {
             Some((name, value)) => Ok((name.replace('-', "_"), value.to_owned())),
             None => Err(sql_error!(SYNTAX_ERROR, "invalid startup option \"{word}\"")),

@@ -142,8 +142,16 @@ impl Values {
         // Roles go by their OIDs, since their names may pass to others.
         let texts = self.texts.iter().map(|(name, value)| (&**name, &**value));
         let texts = texts.filter(|(name, _)| !["role", "session_authorization"].contains(name));
-        let role = (self.get("role") != Some("none")).then_some(self.viewpoint.role);
-        Portable { session_role: self.session_role, role, texts: texts.collect() }
+        Portable {
+            session_role: self.session_role,
+            role: self.chosen_role(),
+            texts: texts.collect(),
+        }
+    }
+
+    /// The one that `SET ROLE` has chosen.
+    fn chosen_role(&self) -> Option<Oid> {
+        (self.get("role") != Some("none")).then_some(self.viewpoint.role)
     }
 
     /// Whether the client wants messages of this severity.
@@ -170,7 +178,18 @@ impl Values {
     }
 
     fn put(&mut self, name: &str, value: &str, directory: &Directory) -> Result<()> {
+        if self.texts.len() >= MAX_SETTINGS && !self.texts.contains_key(name) {
+            let message = format!("a session may have at most {MAX_SETTINGS} settings");
+            return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+        }
+        self.interpret(name, value, directory)?;
         self.encoded.take();
+        self.texts.insert(name.into(), value.into());
+        Ok(())
+    }
+
+    /// Sets the field that holds this setting, if one does.
+    fn interpret(&mut self, name: &str, value: &str, directory: &Directory) -> Result<()> {
         let limit = || duration(value).filter(|limit| !limit.is_zero());
         let number = || value.parse::<u32>().expect("the value is normalized");
         let role = || role_named(directory, value);
@@ -225,11 +244,6 @@ impl Values {
                 }
             }
         }
-        if self.texts.len() >= MAX_SETTINGS && !self.texts.contains_key(name) {
-            let message = format!("a session may have at most {MAX_SETTINGS} settings");
-            return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
-        }
-        self.texts.insert(name.into(), value.into());
         Ok(())
     }
 }
@@ -337,6 +351,9 @@ impl Settings {
             }
             (Some(value), Some(known)) => known.normalize(value)?,
             (Some(value), None) => value.to_owned(),
+            (None, _) if name == "role" => {
+                self.initial.chosen_role().map_or(Ok("none"), |it| name_of(directory, it))?.into()
+            }
             (None, _) => self.initial.get(&name).unwrap_or_default().to_owned(),
         };
         if let Some(mode) = name.strip_prefix("transaction_")
@@ -373,8 +390,8 @@ impl Settings {
     /// `RESET ALL`, which leaves the roles alone.
     pub fn reset_all(&mut self, directory: &Directory) -> Result<()> {
         let current = self.current.clone();
-        let kept = ["role", "session_authorization", "is_superuser"];
-        let mut names = current.texts.keys().filter(|name| !kept.contains(&&***name));
+        let is_fact = |name| Known::find(name).is_some_and(|known| known.form == Form::ReadOnly);
+        let mut names = current.texts.keys().filter(|&name| !is_role(name) && !is_fact(name));
         names.try_for_each(|name| self.set(name, None, SettingScope::Session, directory))
     }
 
@@ -408,6 +425,11 @@ impl Settings {
 fn role_named(directory: &Directory, name: &str) -> Result<Oid> {
     let missing = || sql_error!(INVALID_PARAMETER_VALUE, "role \"{name}\" does not exist");
     directory.role_named(name).map(|role| role.oid).ok_or_else(missing)
+}
+
+fn name_of(directory: &Directory, role: Oid) -> Result<&str> {
+    let dropped = || sql_error!(UNDEFINED_OBJECT, "the session's role has been dropped");
+    directory.role(role).map(|role| role.name.as_str()).ok_or_else(dropped)
 }
 
 fn unrecognized(name: &str) -> SqlError {

@@ -10,7 +10,7 @@ use baton_syntax::SettingScope::Session;
 use baton_values::{Oid, Result, sql_error};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_SETTINGS, Portable, Settings};
+use super::{MAX_SETTINGS, Portable, Settings, name_of};
 
 #[derive(Serialize, Deserialize)]
 struct Lasting<'a> {
@@ -49,12 +49,9 @@ impl Settings {
     }
 
     fn adopt(&mut self, values: Portable<'_>, user: Oid, directory: &Directory) -> Result<()> {
-        let name_of = |oid| match directory.role(oid) {
-            Some(role) => Ok(role.name.as_str()),
-            None => Err(sql_error!(UNDEFINED_OBJECT, "the session's role has been dropped")),
-        };
-        let role = values.role.map_or(Ok("none"), name_of)?;
-        self.set("session_authorization", Some(name_of(values.session_role)?), Session, directory)?;
+        let role = values.role.map_or(Ok("none"), |role| name_of(directory, role))?;
+        let session_role = name_of(directory, values.session_role)?;
+        self.set("session_authorization", Some(session_role), Session, directory)?;
         self.set("role", Some(role), Session, directory)?;
         for (name, mut value) in values.texts {
             if !directory.is_superuser(user)

@@ -4,6 +4,7 @@
 //! plain `SET` outlasts it, and so does any change of another setting.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use baton_catalog::Directory;
 use baton_syntax::SettingScope;
@@ -14,8 +15,8 @@ use super::{Settings, Values};
 
 pub(crate) struct Outside {
     before: Settings,
-    /// What the clauses made of the current values.
-    entered: Rc<Values>,
+    /// What the clauses made of those.
+    entered: Settings,
 }
 
 /// Whether the setting chooses a role.
@@ -44,6 +45,30 @@ impl Values {
     pub fn checks_asserts(&self) -> bool {
         self.texts.get("plpgsql.check_asserts").is_none_or(|text| &**text == "on")
     }
+
+    /// Each `SET` makes a new text, even if it spells the same. A rollback brings the old one back.
+    fn was_set_since(&self, earlier: &Self, name: &str) -> bool {
+        let text = |values: &Self| values.texts.get(name).map(|text| Rc::as_ptr(text).addr());
+        text(self) != text(earlier)
+    }
+
+    /// Gives a setting the value that it has in `earlier`. That is not always what its text says: a role's
+    /// name may have passed to another, and a guest has no names of roles and only a share of the timeouts.
+    fn restore(&mut self, name: &str, earlier: &Self, directory: &Directory) {
+        let text = earlier.get(name).unwrap_or_default();
+        match name {
+            "session_authorization" => self.session_role = earlier.session_role,
+            "role" => {
+                Arc::make_mut(&mut self.viewpoint).role = earlier.viewpoint.role;
+                self.restore("is_superuser", earlier, directory);
+            }
+            "statement_timeout" => self.statement_timeout = earlier.statement_timeout,
+            "transaction_timeout" => self.transaction_timeout = earlier.transaction_timeout,
+            _ => self.interpret(name, text, directory).expect("it has been in force"),
+        }
+        self.encoded.take();
+        self.texts.insert(name.into(), text.into());
+    }
 }
 
 impl Settings {
@@ -56,7 +81,7 @@ impl Settings {
         for (name, value) in clauses {
             inside.set(name, Some(value), SettingScope::Transaction, directory)?;
         }
-        let entered = inside.current.clone();
+        let entered = inside.clone();
         Ok(Outside { before: std::mem::replace(self, inside), entered })
     }
 
@@ -70,19 +95,18 @@ impl Settings {
         if clauses.iter().any(|(name, _)| name.starts_with("transaction_")) {
             self.modes = before.modes;
         }
-        if Rc::ptr_eq(&self.current, &entered) && Rc::ptr_eq(&self.lasting, &before.lasting) {
+        if Rc::ptr_eq(&self.current, &entered.current) && self.lasts_as(&before) {
             self.current = before.current;
             return;
         }
-        for (name, _) in clauses {
-            let Ok((name, _)) = self.get(name) else { continue };
-            let [then, now] =
-                [&before.lasting, &self.lasting].map(|it| it.get(&name).unwrap_or(""));
-            let value = if then == now { before.current.get(&name).unwrap_or("") } else { now };
-            // The role that it names may have been dropped, and then nothing of the call may stay.
-            if Rc::make_mut(&mut self.current).put(&name, value, directory).is_err() {
-                self.current = before.current;
-                return;
+        let mut names =
+            Vec::from_iter(clauses.iter().flat_map(|it| self.get(&it.0)).map(|it| it.0));
+        if names.iter().any(|name| name == "session_authorization") {
+            names.push("role".into());
+        }
+        for name in names {
+            if !self.lasting.was_set_since(&entered.lasting, &name) {
+                Rc::make_mut(&mut self.current).restore(&name, &before.current, directory);
             }
         }
     }

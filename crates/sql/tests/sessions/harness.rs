@@ -14,6 +14,7 @@ use baton_sql::{
     Bind, CancelKey, Client, Config, Disconnected, Engine, Formats, Reply, Request, SpillConfig,
     SqlError, TransactionStatus,
 };
+use baton_storage::map::{ExtentSize, Map};
 use baton_storage::{MAX_LOG_READ, ServerConfig, Storage};
 use baton_transactions::Database;
 use bytes::Bytes;
@@ -31,6 +32,7 @@ pub struct Node {
     pub engine: Arc<Engine>,
     life: Arc<Mutex<Option<Lived>>>,
     storage: String,
+    cache: baton_cache::Config,
 }
 
 impl Cluster {
@@ -42,6 +44,17 @@ impl Cluster {
     pub fn with_large_journal() -> Self {
         let adjust = |tiny| ServerConfig { segment_size: 4 << 20, ..tiny };
         Self(baton_testbed::Cluster::with_storage(8192, baton_cache::Config::default(), adjust))
+    }
+
+    /// With its only block server. Its nodes cache 4 MiB.
+    pub fn with_block_server() -> (Self, Machine) {
+        let first_map = Some(Arc::new(Map::new(1, 1, ExtentSize(4))));
+        let cache = baton_cache::Config::tiny(8192, 512);
+        let adjust = |tiny| ServerConfig { first_map, ..tiny };
+        let cluster = baton_testbed::Cluster::with_storage(8192, cache, adjust);
+        let server = Machine::new("blocks");
+        baton_testbed::start_block_server(server, cluster.storage);
+        (Self(cluster), server)
     }
 
     pub fn storage(&self) -> Machine {
@@ -64,9 +77,11 @@ impl Cluster {
     async fn start(&self, id: u16, config: baton_transactions::Config, spill: SpillConfig) -> Node {
         let (machine, storage) = (Machine::new(&format!("node {id}")), self.0.storage_address());
         machine.start(2, pending());
+        let cache = self.0.config.clone();
         let node = machine.call(async move {
             let engine = Engine::new(Config { node: NodeId(id), first_password: None, spill });
-            let node = Node { machine, engine, life: Arc::default(), storage: storage.clone() };
+            let node =
+                Node { machine, engine, life: Arc::default(), storage: storage.clone(), cache };
             let peer = machine.address(7000).to_string();
             let membership = baton_testbed::membership(id, &storage, &peer).await;
             let mut life = node.live(&membership, &config).await;
@@ -90,7 +105,7 @@ impl Node {
         config: &baton_transactions::Config,
     ) -> Arc<Life> {
         let life = membership.join().await;
-        let cache = Cache::start(&life, baton_cache::Config::default());
+        let cache = Cache::start(&life, self.cache.clone());
         let database = Database::start(&life, &cache, config.clone());
         let attached = self.engine.attach(&life, &cache, &database);
         life.start();

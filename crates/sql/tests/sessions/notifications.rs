@@ -157,3 +157,19 @@ fn sessions_that_neither_listen_nor_notify_cause_no_ticks() {
         assert_eq!(nodes[0].ticks(), ticks);
     });
 }
+
+#[test]
+fn an_exchange_does_not_end_as_if_an_evicted_listener_had_caught_up() {
+    simulate(None, async {
+        let cluster = Cluster::new();
+        let (nodes, mut listener, mut sender) = pair(&cluster).await;
+        nodes[0].machine.link_to(cluster.storage()).hold();
+        sender.send([query("NOTIFY jobs")]);
+        listener.send([query("")]);
+        sleep(Duration::from_millis(50)).await;
+        nodes[0].end_life().await;
+        baton_simhost::heal_network();
+        assert_eq!(listener.until_ready().await.last().unwrap(), "<closed>");
+        assert_eq!(sender.answer().await, "NOTIFY");
+    });
+}

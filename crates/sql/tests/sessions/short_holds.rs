@@ -220,7 +220,7 @@ fn a_reply_that_passes_stuck_commits_is_the_same_whichever_of_them_are_lost() {
 
 /// The node can't tell silence from an eviction that it has yet to hear of.
 #[test]
-fn without_storage_a_block_hears_only_that_it_wrote_what_it_named() {
+fn without_storage_a_block_hears_nothing_of_its_data() {
     try_cases(10, async |cluster, nodes| {
         let mut session = nodes[0].connect().await;
         session.run(SET_UP).await;
@@ -236,27 +236,19 @@ fn without_storage_a_block_hears_only_that_it_wrote_what_it_named() {
         link.hold();
         let heard = prompt_answers(&mut session, &script).await;
         link.heal();
-        let (mut has_written, mut is_chained) = (false, false);
+        let mut is_chained = false;
         for (Exchange(statements, _), answer) in script.iter().zip(&heard) {
             for (sql, reply) in statements.iter().zip(answer.split(", ")) {
-                let is_bare = match reply {
-                    "UPDATE 1" | "DELETE 1" => sql.contains("WHERE id = "),
-                    "INSERT 0 1" => !sql.contains("), ("),
-                    "INSERT 0 2" => true,
-                    _ => false,
-                };
-                has_written |= is_bare;
                 is_chained |= sql == "ROLLBACK AND CHAIN";
                 let shows_nothing = match reply {
-                    "SAVEPOINT" | "ERROR:  3B001" | "ERROR:  25P02" => true,
-                    "ROLLBACK" => sql == "ROLLBACK TO s" || !has_written,
-                    "COMMIT" => is_chained && !has_written,
+                    "SAVEPOINT" | "ROLLBACK" | "ERROR:  3B001" | "ERROR:  25P02" => true,
+                    "COMMIT" => is_chained,
                     _ => false,
                 };
-                assert!(is_bare || shows_nothing, "{sql} got {reply} in {script:#?}");
+                assert!(shows_nothing, "{sql} got {reply} in {script:#?}");
             }
         }
-        has_written
+        script.get(heard.len()).is_some_and(|unanswered| unanswered.0[0].starts_with("UPDATE"))
     });
 }
 
@@ -348,12 +340,15 @@ fn a_rollback_waits_for_no_statement_that_got_no_tag() {
 #[test]
 fn a_rollback_that_waits_has_the_whole_statement_timeout() {
     with_accounts(async |cluster, node, session| {
-        for sql in ["BEGIN", "TABLE accounts", ADD] {
-            session.run(sql).await;
-        }
-        sleep(Duration::from_secs(2)).await;
+        let earlier = node.connect().await;
+        session.run("SET statement_timeout = 100; BEGIN").await;
         let link = node.machine.link_to(cluster.storage());
-        link.hold();
+        link.hold_large_writes(150);
+        earlier.send([query("UPDATE accounts SET note = repeat('f', 200) WHERE id = 1")]);
+        sleep(A_WHILE).await;
+        assert_eq!(session.ask(ADD).await, "UPDATE 1");
+        // The wait is longer than the grace that would follow the update's own timeout.
+        sleep(Duration::from_millis(110)).await;
         session.start_waiting("ROLLBACK").await;
         link.heal();
         assert_eq!(session.answer().await, "ROLLBACK");
@@ -373,35 +368,6 @@ fn a_rollback_that_was_stopped_still_waits_for_the_commit_under_its_tags() {
             assert_eq!(session.ask("ROLLBACK").await, "ERROR:  57014");
         }
     });
-}
-
-/// This is the limit of guarantee 3: such a tag is as old as its block's `BEGIN`.
-#[test]
-fn a_block_whose_tags_have_missed_a_commit_cannot_end() {
-    const CLAIM: &str = "INSERT INTO owners VALUES (7) ON CONFLICT DO NOTHING";
-    const TAKE: &str = "UPDATE accounts SET note = 'taken' WHERE id = 1 AND note IS NULL";
-    for end in ["COMMIT", "ROLLBACK"] {
-        with_accounts(async move |cluster, node, session| {
-            let others = [cluster.start_node(2).await, cluster.start_node(3).await];
-            for sql in ["BEGIN", CLAIM, TAKE, "ROLLBACK", "BEGIN", ADD] {
-                session.run(sql).await;
-            }
-            for machine in [cluster.storage(), others[0].machine, others[1].machine] {
-                node.machine.link_to(machine).cut_both_ways();
-            }
-            node.machine.pause();
-            sleep(Duration::from_secs(3)).await;
-            let mut rival = others[0].connect().await;
-            assert_eq!(rival.ask(&format!("{CLAIM}; {TAKE}")).await, "INSERT 0 1, UPDATE 1");
-            node.machine.resume();
-            assert_eq!(session.ask(CLAIM).await, "INSERT 0 1");
-            assert_eq!(session.ask(TAKE).await, "UPDATE 1");
-            session.send([query(end)]);
-            sleep(A_WHILE).await;
-            baton_simhost::heal_network();
-            assert_eq!(session.answer().await, "FATAL:  57P01, <closed>", "{end}");
-        });
-    }
 }
 
 /// The calls to storage for a `SELECT 1` that arrives with a commit, and for one that arrives after it.

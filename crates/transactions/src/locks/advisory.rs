@@ -119,7 +119,10 @@ impl Transaction {
         let key = key.encode(self.connection().realm());
         let request =
             Request { wait, ..Request::new(ADVISORY_LOCKS, &key, Expects::Anything, lock) };
-        Ok(self.write(request, |_| Ok::<_, Error>(Edit::Lock)).await? == Found::Row(()))
+        let found = self.write(request, |_| Ok::<_, Error>(Edit::Lock)).await?;
+        // Its statement may have slept or worked for long before it asked, and the grant is its answer.
+        self.connection().note_end_of_wait();
+        Ok(found == Found::Row(()))
     }
 }
 

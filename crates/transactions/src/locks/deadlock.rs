@@ -234,13 +234,15 @@ impl Connection {
         wait: impl Future<Output = T>,
     ) -> Result<T> {
         let wait = Cause::Lock.during(wait);
-        match self.lock_deadline(since) {
-            None => self.interruptible(wait).await,
+        let ended = match self.lock_deadline(since) {
+            None => self.interruptible(wait).await?,
             Some(deadline) => {
                 let limited = baton_host::timeout_at(deadline, wait);
-                self.interruptible(limited).await?.map_err(|_| Error::LockTimeout)
+                self.interruptible(limited).await?.map_err(|_| Error::LockTimeout)?
             }
-        }
+        };
+        self.note_end_of_wait();
+        Ok(ended)
     }
 
     /// Runs a wait as a part of the search for deadlocks.

@@ -1,0 +1,15 @@
+# An evicted listener's exchange ends as if nothing had been notified
+
+**Found by:** the tester of the ledger.
+
+**Cases:** `ledger/evicted-listener-is-told-of-nothing`.
+
+**How it shows:** A listener's query was answered promptly, without a notification that had committed before it. Its node had just left the cluster.
+
+**Cause:** The wait for earlier notifications took the end of the node's life for success.
+
+**Fix:** The session then ends with no `ReadyForQuery`, unless that acknowledges a commit.
+
+**Tests:** sessions `notifications::an_exchange_does_not_end_as_if_an_evicted_listener_had_caught_up`.
+
+**Cost:** None.
