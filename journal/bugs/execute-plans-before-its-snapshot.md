@@ -1,15 +1,16 @@
-# A repeatable read can lose a partition that is being detached
+# A repeatable read that began with `EXECUTE` lost a partition
 
-A transaction goes on seeing a leaving partition if its snapshot is older than the `DETACH ... CONCURRENTLY`. That needs the snapshot to come before the first plan, as `Runner::start_query` has it.
-SQL's `EXECUTE` checks its plan first, in `crates/sql/src/runner/command.rs`. By reading, so do `DECLARE` and `CREATE TABLE AS`.
+**Found by.** The tester of `ledger`. It was a known issue with no test.
 
-1. A runs `PREPARE z AS SELECT p.* FROM p, r`, where `p` is partitioned, and executes it once.
-2. B runs `BEGIN; LOCK r`.
-3. A runs `BEGIN ISOLATION LEVEL REPEATABLE READ; EXECUTE z`, which waits.
-4. C begins `ALTER TABLE p DETACH PARTITION p1 CONCURRENTLY`.
-5. B commits. A's result has the rows of `p1`, and a second `EXECUTE z` lacks them. PostgreSQL shows them both times.
+**Cases.** `ledger/execute-loses-a-partition`
 
-The fix is to call `start_query` in those statements. It was found after the last change of code, and has no test.
+**How it showed.** Beside `DETACH ... CONCURRENTLY`, one transaction counted two rows and then one.
 
-A related failure is unexplained. Seed 2 of the simulator's workload `partitions` at 1a174d1d lost a partition between two ordinary queries. That code was then replaced by 9146df49, after which seeds 0 to 149 showed no such loss.
-But the cause was never found, so it may only have become rarer.
+**Cause.** `EXECUTE`, `DECLARE`, `CREATE TABLE AS` and `COPY (query)` checked their plan before they took the transaction's snapshot. A detach that began in between was missing from the plan.
+Seed 2 of the workload `partitions` at 1a174d1d lost a partition between two ordinary queries. That was never traced, but [a guessed time](detach-is-dated-by-a-guess.md) would explain it.
+
+**Fix.** They take the snapshot first, as other queries do. Scans also [go by their snapshot](stable-function-is-planned-for-a-later-snapshot.md).
+
+**Test.** sql `borrowed_snapshots::every_kind_of_first_query_takes_the_snapshot_before_it_waits`.
+
+**Cost.** None.

@@ -10,15 +10,15 @@ use std::sync::Arc;
 
 use baton_model::{HashMap, Timestamp};
 use baton_transactions::{SchemaVersion, Sight, TableLock, Transaction, Wait};
-use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, RowType, SqlError, SqlState, sql_error};
+use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, RowType, SqlError, sql_error};
 
-use crate::cache::{Definitions, Listed};
+use crate::cache::{Definitions, Edition, Listed};
 use crate::plans::Recording;
 use crate::store::{self, Store};
-use crate::temporary::is_temporary;
+use crate::temporary::{anothers_temporary, is_temporary};
 use crate::{
-    Catalog, Database, Directory, Header, OrSqlError, PG_CATALOG, Privileges, Relation, SUPERUSER,
-    Schema, Table,
+    Actor, Catalog, Database, Directory, Header, OrSqlError, PG_CATALOG, Privileges, Relation,
+    SUPERUSER, Schema, Table,
 };
 
 /// The table lock that stands for all directories. Readers hold it in the weakest mode, which no
@@ -61,9 +61,7 @@ pub struct Access {
     catalog: Arc<Catalog>,
     transaction: RefCell<Option<Transaction>>,
     pub(crate) viewpoint: RefCell<Arc<Viewpoint>>,
-    /// The role whose rights count for the moment, in place of the viewpoint's.
-    pub(crate) acting: Cell<Option<Oid>>,
-    is_maintaining: Cell<bool>,
+    pub(crate) actor: Cell<Actor>,
     pub(crate) directory: RefCell<(Option<SchemaVersion>, Arc<Directory>)>,
     /// Set once the transaction has changed a definition.
     pub(crate) generation: Cell<Option<u64>>,
@@ -86,8 +84,7 @@ impl Access {
             catalog,
             transaction: RefCell::default(),
             viewpoint: RefCell::default(),
-            acting: Cell::default(),
-            is_maintaining: Cell::default(),
+            actor: Cell::default(),
             directory: RefCell::default(),
             generation: Cell::default(),
             private: RefCell::default(),
@@ -123,32 +120,6 @@ impl Access {
 
     pub fn set_viewpoint(&self, viewpoint: Arc<Viewpoint>) {
         self.viewpoint.replace(viewpoint);
-    }
-
-    pub fn role(&self) -> Oid {
-        self.acting.get().unwrap_or(self.viewpoint.borrow().role)
-    }
-
-    /// Runs `work` with another role's rights, as a foreign key's action does.
-    pub async fn acting_as<T>(&self, role: Oid, work: impl Future<Output = T>) -> T {
-        let _restore = scopeguard::guard(self.acting.replace(Some(role)), |it| self.acting.set(it));
-        work.await
-    }
-
-    /// Runs a table's functions for whoever rebuilds or checks it. They get only their owner's rights,
-    /// and may leave nothing behind in the session, which could later run it with its own.
-    pub async fn maintaining<T>(&self, owner: Oid, work: impl Future<Output = T>) -> T {
-        let flag = &self.is_maintaining;
-        let _restore = scopeguard::guard(flag.replace(true), |it| flag.set(it));
-        self.acting_as(owner, work).await
-    }
-
-    pub fn is_maintaining(&self) -> bool {
-        self.is_maintaining.get()
-    }
-
-    pub fn is_acting(&self) -> bool {
-        self.acting.get().is_some()
     }
 
     /// As of the last [`Access::refresh`].
@@ -417,6 +388,11 @@ impl Access {
         Ok(self.list(sight).await?.relations)
     }
 
+    pub async fn edition(&self) -> Result<Edition> {
+        let stamps = self.store().list(store::STAMP_PREFIX, Sight::Latest).await?;
+        Ok(Edition { stamps, generation: self.generation() })
+    }
+
     /// It takes no lock. While nothing in them changes, all sessions get the same lists.
     pub async fn list(&self, sight: Sight) -> Result<Listed> {
         let stamps = async |store: &Store, sight| store.list(store::STAMP_PREFIX, sight).await;
@@ -452,18 +428,10 @@ impl Access {
             let (kind, Header { name, .. }) = (relation.kind(), &**relation);
             Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}"))
         } else if self.is_anothers_temporary(relation) {
-            let message = "cannot access temporary tables of other sessions";
-            Err(SqlError::raised(SqlState::FEATURE_NOT_SUPPORTED, message))
+            Err(anothers_temporary())
         } else {
             Ok(())
         }
-    }
-
-    /// Whether an error may show the session values from this relation, whoever it is acting as.
-    pub fn may_read(&self, relation: &Table) -> bool {
-        let role = self.viewpoint.borrow().role;
-        !self.is_anothers_temporary(relation)
-            && self.directory.borrow().1.shows_every_row(role, relation)
     }
 
     /// Puts a table and its schema in an error's fields.

@@ -40,6 +40,13 @@ pub struct Listed {
     pub routines: Arc<[Routine]>,
 }
 
+/// Differs whenever a transaction would list other relations or routines than before.
+#[derive(PartialEq, Eq)]
+pub struct Edition {
+    pub(crate) stamps: Vec<u64>,
+    pub(crate) generation: Option<u64>,
+}
+
 #[derive(Clone)]
 pub(crate) struct Cached {
     pub version: SchemaVersion,

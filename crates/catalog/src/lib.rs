@@ -6,10 +6,12 @@
 //! its indexes in step.
 
 mod access;
+mod actor;
 mod cache;
 mod change;
 mod checked;
 mod databases;
+mod decoy;
 mod due;
 mod error;
 mod load;
@@ -28,7 +30,8 @@ mod types;
 mod watch;
 
 pub use access::{Access, DIRECTORY_LOCK, Named, Viewpoint};
-pub use cache::{Catalog, Listed};
+pub use actor::Actor;
+pub use cache::{Catalog, Edition, Listed};
 pub use checked::Unchecked;
 pub use due::{Due, UpgradeStep};
 pub use error::{OrSqlError, to_sql_error};

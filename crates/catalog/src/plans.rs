@@ -7,19 +7,24 @@ use baton_transactions::{SchemaVersion, TableLock, Wait};
 use baton_values::{Oid, Result, RowType, sql_error};
 
 use crate::access::NEVER;
-use crate::{Access, Directory, IndexState, Relation, Table, Viewpoint};
+use crate::{Access, Actor, Directory, IndexState, Relation, Table, Viewpoint};
 
 /// All that a plan took from the catalog. See [`Access::still_hold`].
 #[derive(Debug)]
 pub struct Dependencies {
     recording: Recording,
     viewpoint: Arc<Viewpoint>,
-    /// The role whose rights were checked, if that was not the viewpoint's.
-    acting: Option<Oid>,
+    actor: Actor,
     generation: Option<u64>,
 }
 
 impl Dependencies {
+    /// Whether the plan may read at this snapshot. `None` is one that has yet to be taken.
+    pub fn suit(&self, snapshot: Option<Timestamp>) -> bool {
+        let Recording { since, only_for, .. } = self.recording;
+        (snapshot.is_none() || snapshot >= since) && (only_for.is_none() || snapshot == only_for)
+    }
+
     /// Those of the row types that the plan may read or print.
     pub fn field_types(&self) -> impl Iterator<Item = baton_values::Type> {
         self.recording.row_types.iter().flat_map(|row| row.shape.iter().map(|(_, ty)| *ty))
@@ -54,12 +59,14 @@ pub(crate) struct Recording {
     pub absent: Vec<Vec<u8>>,
     /// The oldest snapshot whose rows agree with all the indexes and rules that the plan may use.
     since: Option<Timestamp>,
-    /// The transaction's snapshot, if one of those was kept from the plan for being newer.
+    /// The one that the plan is made for, unless that has yet to be taken.
+    snapshot: Option<Timestamp>,
+    /// The same, if an index, a rule or a detach was kept from the plan for being newer.
     only_for: Option<Timestamp>,
 }
 
 impl Access {
-    /// The table as a query may read it. An index that was built after the transaction's snapshot
+    /// The table as a query may read it. An index that was built after the query's snapshot
     /// is not ready for that query, and a column may hold NULL if the definition is that new.
     pub fn readable(&self, table: &Arc<Table>) -> Arc<Table> {
         let mut readable = table.clone();
@@ -81,7 +88,7 @@ impl Access {
         readable
     }
 
-    /// The table without a partition that is being detached, unless the transaction's snapshot is older
+    /// The table without a partition that is being detached, unless the query's snapshot is older
     /// than that, and so must go on finding its rows.
     pub async fn with_visible_partitions(&self, mut table: Arc<Table>) -> Result<Arc<Table>> {
         let Some(leaving) = table.partitioning.as_ref().and_then(|by| by.leaving) else {
@@ -99,10 +106,20 @@ impl Access {
         Ok(table)
     }
 
+    /// The partition whose concurrent detach had begun by this snapshot. A plan that was checked before the
+    /// snapshot was taken may still list it, since no lock keeps a detach from beginning.
+    pub async fn partition_gone_by(&self, parent: Oid, snapshot: Timestamp) -> Result<Option<Oid>> {
+        self.transaction().forget_schema_version(self.lock_of(parent));
+        let found = self.only(parent, TableLock::AccessShare, Wait::Block).await?;
+        let Some(Relation::Table(table)) = found else { return Ok(None) };
+        let leaving = table.partitioning.as_ref().and_then(|by| by.leaving);
+        Ok(leaving.filter(|it| it.since.unwrap_or(NEVER) <= snapshot).map(|it| it.table))
+    }
+
     /// Whether the table's policies bind the role. It is an error if they do, and the session has
     /// asked for all rows or none, as a dump does.
     pub fn needs_policies(&self, role: Oid, table: &Table) -> Result<bool> {
-        match self.directory().restricts(role, table) {
+        match self.restricts(role, table) {
             true if !self.viewpoint.borrow().row_security => Err(sql_error!(
                 INSUFFICIENT_PRIVILEGE,
                 "query would be affected by row-level security policy for table \"{}\"",
@@ -122,9 +139,14 @@ impl Access {
     }
 
     /// Whether the plan may use what has been true since this time. It holds only for the
-    /// snapshots that would get the same answer.
+    /// snapshots that would get the same answer. Work that is not recorded, such as `COPY FROM` or a
+    /// foreign key's action, never reads at an older snapshot than its transaction's.
     fn may_rely_on(&self, time: Timestamp) -> bool {
-        let older = self.transaction().snapshot_if_taken().filter(|snapshot| *snapshot < time);
+        let snapshot = match &*self.recording.borrow() {
+            Some(recording) => recording.snapshot,
+            None => self.transaction().snapshot_if_taken(),
+        };
+        let older = snapshot.filter(|snapshot| *snapshot < time);
         match &mut *self.recording.borrow_mut() {
             Some(Recording { only_for, .. }) if older.is_some() => *only_for = older,
             Some(Recording { since, .. }) => *since = Some(time).max(*since),
@@ -133,8 +155,9 @@ impl Access {
         older.is_none()
     }
 
-    /// Notes each relation that is locked from now until [`Access::finish_recording`].
-    pub fn start_recording(&self) {
+    /// Notes each relation that is locked from now until [`Access::finish_recording`], for a plan
+    /// that will read at `snapshot`, or else at one that is taken later.
+    pub fn start_recording(&self, snapshot: Option<Timestamp>) {
         let (locks, row_types, absent, since, only_for) = Default::default();
         let directory = self.directory();
         self.recording.replace(Some(Recording {
@@ -143,6 +166,7 @@ impl Access {
             row_types,
             absent,
             since,
+            snapshot,
             only_for,
         }));
     }
@@ -167,29 +191,26 @@ impl Access {
         Dependencies {
             recording: self.recording.take().expect("a recording was started"),
             viewpoint: self.viewpoint(),
-            acting: self.acting.get(),
+            actor: self.actor(),
             generation: self.generation.get(),
         }
     }
 
-    /// Takes a plan's locks again, and says whether it may be run as it is.
-    pub async fn still_hold(&self, plan: &Dependencies) -> Result<bool> {
-        let Recording { directory, locks, row_types, absent, since, only_for } = &plan.recording;
+    /// Takes a plan's locks again, and says whether it may be run as it is, at this snapshot.
+    pub async fn still_hold(
+        &self,
+        plan: &Dependencies,
+        snapshot: Option<Timestamp>,
+    ) -> Result<bool> {
+        let Recording { directory, locks, row_types, absent, .. } = &plan.recording;
         let has_same_directory = || Arc::ptr_eq(directory, &self.directory.borrow().1);
         if plan.generation.is_some_and(|planned| self.generation.get() != Some(planned))
             || !has_same_directory()
+            || !plan.suit(snapshot)
             || plan.viewpoint != *self.viewpoint.borrow()
-            || plan.acting != self.acting.get()
+            || plan.actor != self.actor()
         {
             return Ok(false);
-        }
-        if since.or(*only_for).is_some() {
-            let snapshot = self.transaction().snapshot_if_taken();
-            if snapshot.is_some() && snapshot < *since
-                || only_for.is_some() && snapshot != *only_for
-            {
-                return Ok(false);
-            }
         }
         for &(object, mode, version) in locks {
             if self.lock(object, mode, Wait::Block).await? != version

@@ -15,7 +15,7 @@
 use std::collections::BTreeSet;
 
 use baton_transactions::{SchemaVersion, Sequence, Sight, TableLock};
-use baton_values::{Oid, ROW_TYPE_OFFSET, Result};
+use baton_values::{Oid, ROW_TYPE_OFFSET, Result, SqlError, SqlState};
 
 use crate::store::{TEMPORARY_PREFIX, name_key, overloads_key, run_key, temporary_key};
 use crate::{Access, Acl, Directory, Header, OrSqlError, SUPERUSER, Schema};
@@ -42,6 +42,11 @@ fn run_of(oid: Oid) -> Oid {
 
 pub(crate) fn is_temporary(object: u64) -> bool {
     (u64::from(FIRST_TEMPORARY_OID)..u64::from(ROW_TYPE_OFFSET)).contains(&object)
+}
+
+pub(crate) fn anothers_temporary() -> SqlError {
+    let message = "cannot access temporary tables of other sessions";
+    SqlError::raised(SqlState::FEATURE_NOT_SUPPORTED, message)
 }
 
 /// It exists for as long as there is something in the schema.
@@ -162,10 +167,22 @@ impl Access {
         self.transaction().connection().database().next_row_id()
     }
 
+    fn is_own_temporary(&self, object: Oid) -> bool {
+        self.directory().temporary.as_ref().is_some_and(|own| own.runs.contains(&run_of(object)))
+    }
+
+    /// Call it before locking what a client has named by its OID. No name leads to another session's
+    /// temporary object, and even to wait for its lock would hold that session up.
+    pub fn refuse_anothers_temporary(&self, object: Oid) -> Result<()> {
+        match is_temporary(object.into()) && !self.is_own_temporary(object) {
+            true => Err(anothers_temporary()),
+            false => Ok(()),
+        }
+    }
+
     /// The mode in which a temporary object is locked, whichever was asked for.
     pub(crate) fn lock_for_temporary(&self, object: Oid) -> TableLock {
-        if self.directory().temporary.as_ref().is_some_and(|own| own.runs.contains(&run_of(object)))
-            || baton_host::planted!("temporary-shared-with-a-stranger")
+        if self.is_own_temporary(object) || baton_host::planted!("temporary-shared-with-a-stranger")
         {
             return TableLock::RowExclusive;
         }

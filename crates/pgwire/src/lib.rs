@@ -50,8 +50,8 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// Whether a client may log in without TLS although it is on offer.
     pub allow_plain: bool,
-    /// Makes up salts for users who don't exist. Every node needs the same secret one, or comparing
-    /// two nodes' salts would show which users do.
+    /// Makes up salts for users who don't exist. The database keeps the first that it is given. Until then
+    /// every node needs the same secret one, or comparing two nodes' salts would show which users exist.
     pub decoy_key: String,
     /// Seals the tickets by which proxies resume sessions. Every node needs the same secret one, and
     /// with none a node takes only its own.

@@ -25,8 +25,8 @@ pub struct Login {
     pub engine: Arc<Engine>,
     pub watchers: Watchers,
     reception: Reception,
-    /// Makes up verifiers for users who don't exist.
-    decoy_key: hmac::Key,
+    /// See [`Config::decoy_key`].
+    decoy_key: String,
     tickets: Tickets,
     proxies: ProxyCertificates,
 }
@@ -40,7 +40,7 @@ pub enum Caller {
 
 impl Login {
     pub fn new(engine: Arc<Engine>, config: Config) -> Self {
-        let decoy_key = hmac::Key::new(hmac::HMAC_SHA256, config.decoy_key.as_bytes());
+        let decoy_key = config.decoy_key.clone();
         let random = || Secret::new(&format!("{:?}", random::<32>()));
         let tickets = Tickets(config.ticket_key.clone().unwrap_or_else(random));
         let (proxies, watchers) = (config.proxies.clone(), Watchers::new(config.login_timeout));
@@ -119,7 +119,7 @@ impl Login {
         end_point: Option<&[u8]>,
         nonce: [u8; 18],
     ) -> Result<ScramVerifier, NoSession> {
-        let verifier = self.engine.verifier(user).await?.unwrap_or_else(|| self.decoy(user));
+        let verifier = self.engine.verifier(user).await?.unwrap_or(self.decoy(user).await?);
         let mechanisms = scram::mechanisms(end_point.is_some());
         let mut first = ask(connection, Authentication::Sasl, mechanisms).await?;
         let (mechanism, message) = (first.string()?, first.value()?.unwrap_or_default());
@@ -137,9 +137,11 @@ impl Login {
     }
 
     /// A verifier that no password matches, and whose salt is the same each time.
-    fn decoy(&self, user: &str) -> ScramVerifier {
-        let salt = hmac::sign(&self.decoy_key, user.as_bytes()).as_ref()[..16].to_vec();
-        ScramVerifier { iterations: 4096, salt, stored_key: [0; 32], server_key: [0; 32] }
+    async fn decoy(&self, user: &str) -> Result<ScramVerifier, SqlError> {
+        let key = self.engine.decoy_key(&self.decoy_key).await?;
+        let key = hmac::Key::new(hmac::HMAC_SHA256, key.as_bytes());
+        let salt = hmac::sign(&key, user.as_bytes()).as_ref()[..16].to_vec();
+        Ok(ScramVerifier { iterations: 4096, salt, stored_key: [0; 32], server_key: [0; 32] })
     }
 }
 

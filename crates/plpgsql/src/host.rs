@@ -31,6 +31,9 @@ pub trait Host {
     /// Takes the plan's locks, and says whether it may be run.
     async fn holds(&self, plan: &Self::Plan) -> Result<bool>;
 
+    /// Whether a plan that holds in this epoch may read at this call's snapshot.
+    fn suits(&self, plan: &Self::Plan) -> bool;
+
     async fn start(&self, plan: &Arc<Self::Plan>, parameters: Vec<Value>) -> Result<Execution>;
 
     /// For a plan that [is an expression](Prepared::is_expression).

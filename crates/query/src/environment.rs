@@ -57,6 +57,7 @@ pub trait Environment: Context + baton_spill::Owner {
     /// With a `key`, rows that don't have that value in one of the table's keys may be left out.
     fn rows<'a>(
         &'a self,
+        statement: &'a baton_transactions::Statement,
         relation: &'a Relation,
         key: Option<&'a Value>,
     ) -> LocalBoxStream<'a, Result<Vec<Vec<Value>>>>;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use baton_catalog::{Column, Declared, StoredSql, Table, Trigger};
 use baton_syntax::ast;
+use baton_transactions::Statement;
 use baton_values::{Cast, Context, Oid, Result, Type, Value, Volatility, always_fits};
 
 pub use indexes::TableExpressions;
@@ -204,6 +205,19 @@ impl Expression {
     /// `row` is as wide as the table, or empty if there is none.
     pub async fn eval(&self, env: &dyn Environment, row: &[Value]) -> Result<Value> {
         Run::bare(env).context().eval_on(&self.0, row).await
+    }
+
+    /// Computes expressions that read no row as parts of one statement.
+    pub async fn eval_together(
+        env: &dyn Environment,
+        all: &[Self],
+        statement: Statement,
+    ) -> Result<Vec<Value>> {
+        let (run, mut values) = (Run::within(env, statement), Vec::new());
+        for Self(expr) in all {
+            values.push(run.context().eval_on(expr, &[]).await?);
+        }
+        Ok(values)
     }
 }
 

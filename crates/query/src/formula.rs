@@ -72,7 +72,8 @@ impl Prepared {
 
     pub fn formula(&self) -> Option<Formula> {
         let expr = self.plan.outputs.first().filter(|it| self.is_expression() && !it.may_wait())?;
-        Some(Formula::new(expr))
+        // The names must be brought up to date first, which may wait.
+        (!self.names_relations()).then(|| Formula::new(expr))
     }
 
     /// Computes [an expression](Self::is_expression) that calls something for which it may wait.
@@ -84,6 +85,8 @@ impl Prepared {
     ) -> Result<Value> {
         if self.reads_rows {
             statement.snapshot().await.or_sql()?;
+        } else if self.only_calls {
+            statement.forgo_rows();
         }
         let run = Run::new(env, &self.plan, self.parameters_from(variables), statement);
         run.context().eval_on(&self.plan.outputs[0], &[]).await

@@ -3,7 +3,7 @@
 use baton_catalog::Relation;
 use baton_syntax::{Explain, Query};
 use baton_values::meter::metered;
-use baton_values::{Oid, Result, SqlError, Text, Type, Typmod, Volatility};
+use baton_values::{Oid, Result, SqlError, SqlState, Text, Type, Typmod, Volatility};
 
 use crate::bind::{self, Binder, Lookups};
 use crate::exec::holds;
@@ -54,6 +54,8 @@ pub struct Prepared {
     /// Whether it reads rows at a snapshot, or a stable routine does in its name. A plain `INSERT`
     /// and a change by key don't.
     pub(crate) reads_rows: bool,
+    /// Whether it leaves all reading and writing to volatile routines, which have their own points of view.
+    pub(crate) only_calls: bool,
     /// See [`holds::is_for_one_row`].
     pub(crate) is_for_one_row: bool,
     /// See [`holds::bare_count`].
@@ -63,21 +65,36 @@ pub struct Prepared {
     /// An error in a constant, such as `1/0`. As in PostgreSQL, it is raised by running the
     /// statement, even if no row is read, and not by preparing it.
     pub(crate) failure: Option<SqlError>,
+    /// Whether the failure is for lack of a privilege on a relation.
+    is_refused: bool,
 }
 
-/// Binds and plans a statement, locking the relations that it names and checking privileges.
+/// Binds and plans a statement, and locks the relations that it names. If the role lacks a privilege
+/// on one, only running it fails, since another role may be the one to do that.
 /// A parameter that is `None` or beyond `parameters` gets its type from where it stands.
 pub async fn prepare(
     env: &dyn Environment,
     statement: &Query,
     parameters: &[Option<Type>],
 ) -> Result<Prepared> {
-    prepare_with(Lookups::new(env), statement, parameters).await
+    let refusal = std::cell::OnceCell::new();
+    let lookups = Lookups::keeping_refusal(env, &refusal);
+    let prepared = prepare_with(lookups, statement, parameters).await;
+    match (prepared, refusal.into_inner()) {
+        (Ok(prepared), failure @ Some(_)) => {
+            Ok(Prepared { failure, is_refused: true, is_blind: false, ..prepared })
+        }
+        // The role could not have run it in any case.
+        (Err(error), Some(refusal)) if error.state == SqlState::FEATURE_NOT_SUPPORTED => {
+            Err(refusal)
+        }
+        (other, _) => other,
+    }
 }
 
 /// For the query of a new view, which is not to be run: it has no policies.
 pub async fn prepare_for_view(env: &dyn Environment, query: &Query) -> Result<Prepared> {
-    prepare_with(Lookups::without_policies(env), query, &[]).await
+    prepare_with(Lookups::for_view(env), query, &[]).await
 }
 
 pub(crate) async fn prepare_with(
@@ -126,6 +143,9 @@ pub(crate) async fn prepare_with(
     let shares_snapshot = routines.iter().any(|it| it.volatility == Volatility::Stable);
     let reads_rows =
         shares_snapshot || !is_by_key && plan.has(|op| matches!(op, Operator::Scan(_)));
+    let only_calls = runs_code
+        && !(reads_rows || changes_rows || locks_rows)
+        && routines.iter().all(|it| it.volatility == Volatility::Volatile);
     let (command, columns) = match explain {
         Some(options) => (Command::Explain, Some(vec![Column::of_plan(options)])),
         None => (command, columns),
@@ -147,15 +167,21 @@ pub(crate) async fn prepare_with(
         notifies,
         output_arguments,
         reads_rows,
+        only_calls,
         is_for_one_row,
         bare_count,
         is_blind,
         names_relations,
         failure,
+        is_refused: false,
     })
 }
 
 impl Prepared {
+    pub fn require_privileges(&self) -> Result<()> {
+        self.failure.as_ref().filter(|_| self.is_refused).cloned().map_or(Ok(()), Err)
+    }
+
     pub fn command(&self) -> Command {
         self.command
     }

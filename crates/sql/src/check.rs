@@ -7,6 +7,7 @@ use baton_catalog::{FIRST_DATABASE, Index, IndexState, OrSqlError, Relation, Row
 use baton_model::Timestamp;
 use baton_query::TableExpressions;
 use baton_transactions::{KeySpan, Sight, TableLock, Timeouts, Wait};
+use baton_values::ErrorCause::{Refusal, Statement, Unsupported};
 use baton_values::{Oid, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,7 @@ impl TablePiece {
         env.begin();
         let tally = async {
             env.start_statement().await?;
+            env.adopt_defaults_of(table.owner)?;
             let timeouts = Timeouts { lock: Some(PIECE_LOCK_WAIT), ..Timeouts::default() };
             env.connection.set_timeouts(timeouts);
             let expressions = TableExpressions::bind(&*env, &table).await?;
@@ -115,6 +117,11 @@ async fn check_database(
                 Err(error) if error.state == SqlState::DATA_CORRUPTED => {
                     break vec![format!("table {}: {}", relation.name, error.message)];
                 }
+                // One role's failing function must not keep the other tables from being checked.
+                Err(error) if matches!(error.cause(), Statement | Unsupported | Refusal) => {
+                    let (table, cause) = (&relation.name, &error.message);
+                    break vec![format!("table {table} can't be checked: {cause}")];
+                }
                 other => break other?,
             }
         });
@@ -162,6 +169,7 @@ async fn check_table(
     }
     match env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await? {
         Some(Relation::Table(table)) => {
+            env.adopt_defaults_of(table.owner)?;
             let mut problems = compare_trees(env, &table, tally).await?;
             let set_aside = table.indexes.iter().filter(|index| index.state == IndexState::Doubted);
             problems.extend(set_aside.map(|Index { name, .. }| {

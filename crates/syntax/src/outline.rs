@@ -22,6 +22,31 @@ fn is_value(token: &Token) -> bool {
     matches!(token.kind, Kind::String | Kind::Bits | Kind::Number | Kind::Parameter)
 }
 
+/// The positions of the values in `SET name = a, b`, as a statement or as a clause of a definition.
+/// They are data even if they are written as names.
+fn values_of_settings(tokens: &[Token]) -> Vec<usize> {
+    let is =
+        |at: usize, words: &[&str]| tokens.get(at).is_some_and(|it| words.contains(&it.bare()));
+    let mut values = Vec::new();
+    if !is(0, &["set", "alter", "create"]) {
+        return values;
+    }
+    for set in (0..tokens.len()).filter(|at| is(*at, &["set"])) {
+        let has_scope = is(set + 1, &["session", "local"]) && !is(set + 2, &["."]);
+        let mut at = set + 2 + usize::from(has_scope);
+        while is(at, &["."]) {
+            at += 2;
+        }
+        if is(at, &["=", "to"]) {
+            let separators = (at..).step_by(2).take_while(|next| *next == at || is(*next, &[","]));
+            values
+                .extend(separators.map(|at| at + 1).filter(|at| !is(*at, &["default", "-", "+"])));
+        }
+    }
+    values.sort_unstable();
+    values
+}
+
 impl Outline {
     /// For the text of one statement.
     pub fn of(sql: &str) -> baton_values::Result<Self> {
@@ -34,18 +59,19 @@ impl Outline {
         let numbers = parameters.filter_map(|token| sql[token.span.bytes()][1..].parse().ok());
         let mut last_number = u64::from(numbers.max().unwrap_or(0u32));
         let (mut id, mut text) = (DefaultHasher::new(), String::with_capacity(128));
-        let (mut at, mut end) = (0, None);
+        let (mut at, mut end, settings) = (0, None, values_of_settings(tokens));
         while let Some(token) = tokens.get(at) {
+            let is_hidden = is_value(token) || settings.binary_search(&at).is_ok();
             let is_list = is_value(token)
                 && matches!(&tokens[..at], [.., word, open]
                     if matches!((word.bare(), open.bare()), ("in", "(") | ("array", "[")));
             let is_item =
                 |pair: &&[Token; 2]| is_list && pair[0].bare() == "," && is_value(&pair[1]);
             let more = tokens[at + 1..].as_chunks().0.iter().take_while(is_item).count();
-            (!is_value(token)).then_some(&*token.text).hash(&mut id);
+            (!is_hidden).then_some(&*token.text).hash(&mut id);
             if text.len() < MAX_BYTES {
                 text.extend(end.is_some_and(|end| end < token.span.start).then_some(' '));
-                if is_value(token) && token.kind != Kind::Parameter {
+                if is_hidden && token.kind != Kind::Parameter {
                     last_number += 1;
                     write!(text, "${last_number}").expect("a string takes any text");
                 } else {
@@ -58,5 +84,29 @@ impl Outline {
             end = Some(tokens[at - 1].span.end);
         }
         Self { id: id.finish(), text: text[..text.floor_char_boundary(MAX_BYTES)].into() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Outline;
+
+    #[test]
+    fn a_settings_value_is_hidden_however_it_is_written() {
+        for (sql, outline) in [
+            ("ALTER ROLE r SET app.key = secret", "ALTER ROLE r SET app.key = $1"),
+            (
+                "ALTER DATABASE d SET local.key TO \"Secret\"",
+                "ALTER DATABASE d SET local.key TO $1",
+            ),
+            ("SET LOCAL app.keys TO one, 'two', three", "SET LOCAL app.keys TO $1, $2, $3"),
+            (
+                "ALTER FUNCTION f SET app.key = secret STABLE",
+                "ALTER FUNCTION f SET app.key = $1 STABLE",
+            ),
+            ("UPDATE t SET a = b", "UPDATE t SET a = b"),
+        ] {
+            assert_eq!(&*Outline::of(sql).unwrap().text, outline);
+        }
     }
 }

@@ -77,7 +77,7 @@ pub use row::scan::{Entry, Scan};
 pub use sequences::cached::ComingRange;
 pub use sequences::{Sequence, SequenceState};
 pub use session::ConnectionHandle;
-pub use statement::Statement;
+pub use statement::{Statement, StatementId};
 pub use statistics::Statistics;
 pub use terms::*;
 pub use transaction::{Savepoint, Transaction};

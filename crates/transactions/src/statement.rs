@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::cell::{Cell, OnceCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use baton_model::Timestamp;
@@ -25,7 +25,27 @@ use crate::{
 /// A point of view within a transaction. Clones share it, and it may outlive later statements, as
 /// a cursor does.
 #[derive(Clone)]
-pub struct Statement(Rc<State>);
+pub struct Statement(Rc<State>, Tenure);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Tenure {
+    Own,
+    /// See [`Statement::lend`].
+    Borrowed,
+}
+
+/// Tells a statement and its borrowers from all others, without keeping it open.
+pub struct StatementId(Weak<State>);
+
+impl StatementId {
+    pub fn is_of(&self, statement: &Statement) -> bool {
+        self.0.as_ptr() == Rc::as_ptr(&statement.0)
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+}
 
 struct State {
     transaction: Transaction,
@@ -38,11 +58,21 @@ struct State {
     /// It has gone for a key at which there was a commit that its snapshot may not show.
     has_met_newer: Cell<bool>,
     nested: NestedSteps,
+    /// Whether the transaction keeps the versions of its own rows that this step shows.
+    is_boundary: Cell<bool>,
+}
+
+impl State {
+    fn close_boundary(&self) {
+        if self.is_boundary.take() {
+            self.transaction.0.boundaries.borrow_mut().close(self.step);
+        }
+    }
 }
 
 impl Drop for State {
     fn drop(&mut self) {
-        self.transaction.0.boundaries.borrow_mut().close(self.step);
+        self.close_boundary();
     }
 }
 
@@ -77,7 +107,7 @@ impl Transaction {
         let step = self.0.boundaries.borrow_mut().open();
         let (transaction, has_met_newer) = (self.clone(), Cell::new(false));
         let (horizon, nested) = (OnceCell::new(), NestedSteps::after(step));
-        Statement(Rc::new(State {
+        let state = State {
             transaction,
             step,
             snapshot,
@@ -85,7 +115,9 @@ impl Transaction {
             is_fresh,
             has_met_newer,
             nested,
-        }))
+            is_boundary: Cell::new(true),
+        };
+        Statement(Rc::new(state), Tenure::Own)
     }
 
     pub(crate) async fn put(&self, tree: Tree, key: &[u8], value: &[u8]) -> Result<()> {
@@ -141,17 +173,49 @@ impl Statement {
         self.0.snapshot.get().is_some()
     }
 
+    /// The same snapshot and step, for the queries of a routine that may only read. No lock of this
+    /// statement protects what they read, so they get none of its exemptions.
+    pub fn lend(&self) -> Statement {
+        Statement(self.0.clone(), Tenure::Borrowed)
+    }
+
+    /// Promises that it will read no table, so that the routines which it calls need keep no old
+    /// versions for it. A borrower can't promise that for its lender.
+    pub fn forgo_rows(&self) {
+        if !self.is_borrowed() {
+            self.0.close_boundary();
+        }
+    }
+
+    pub fn id(&self) -> StatementId {
+        StatementId(Rc::downgrade(&self.0))
+    }
+
+    pub fn is_borrowed(&self) -> bool {
+        self.1 == Tenure::Borrowed
+    }
+
+    /// The snapshot that it reads at, unless that has yet to be taken.
+    pub fn reads_at(&self) -> Option<Timestamp> {
+        let own = self.0.snapshot.get().map(|snapshot| snapshot.0);
+        if self.reads_afresh() { own } else { self.transaction().snapshot_if_taken().or(own) }
+    }
+
+    fn reads_afresh(&self) -> bool {
+        self.0.is_fresh && !self.is_borrowed()
+    }
+
     /// Takes the snapshot now, unless it has been taken. Reads do this by themselves.
     pub async fn snapshot(&self) -> Result<Timestamp> {
-        if let Some(snapshot) = self.0.snapshot.get() {
-            return Ok(snapshot.0);
+        if let Some(snapshot) = self.reads_at().filter(|_| self.has_snapshot()) {
+            return Ok(snapshot);
         }
         let snapshot = self.transaction().take_snapshot().await?;
         Ok(self.0.snapshot.get_or_init(|| snapshot).0)
     }
 
     pub(crate) fn note_read(&self, sight: Sight, span: impl FnOnce() -> Span) {
-        match self.0.is_fresh {
+        match self.reads_afresh() {
             true => self.transaction().note_fresh_read(span),
             false => self.transaction().note_read(sight, span),
         }
@@ -171,6 +235,7 @@ impl Statement {
     }
 
     pub(crate) async fn reader(&self, sight: Sight) -> Result<Reader> {
+        assert!(self.0.is_boundary.get(), "a statement reads after it has forgone its rows");
         let viewpoint = match sight {
             Sight::Latest => Viewpoint::LATEST,
             Sight::MovedAt(at) => Viewpoint::others_as_of(at),

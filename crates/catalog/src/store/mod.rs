@@ -13,6 +13,7 @@
 //! | `o`, schema's OID, name | the OIDs of the routines with that name |
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
+//! | `sd` | the key from which salts are made up for users who don't exist |
 //! | `t`, session | its [`Temporary`] schema |
 //! | `u` | nothing: it is there if those checks had to pass over definitions that couldn't be read |
 //! | `v` | the relations that they did check then |
@@ -61,6 +62,7 @@ pub(crate) const DUE_PREFIX: u8 = b'g';
 pub(crate) const SEMANTICS_KEY: &[u8] = b"m";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
 pub(crate) const SETTINGS_KEY: &[u8] = b"s";
+pub(crate) const DECOY_KEY: &[u8] = b"sd";
 pub(crate) const PASSED_OVER_KEY: &[u8] = b"u";
 pub(crate) const CHECKED_KEY: &[u8] = b"v";
 pub(crate) const NAME_PREFIX: u8 = b'n';
@@ -86,6 +88,7 @@ records! {
     () => (),
     Oid => u32,
     u64 => u64,
+    String => String,
     Semantics => u32,
     Checked => directory::StoredChecked,
     crate::Due => directory::StoredDue,
@@ -154,8 +157,12 @@ impl Store {
     }
 
     /// A record with the time of its commit, unless it has none yet.
-    pub async fn get_dated<T: Record>(&self, key: &[u8]) -> Result<Option<(T, Option<Timestamp>)>> {
-        let row = self.statement.get(self.tree, &self.placed(key), Sight::Latest).await.or_sql()?;
+    pub async fn get_dated<T: Record>(
+        &self,
+        key: &[u8],
+        sight: Sight,
+    ) -> Result<Option<(T, Option<Timestamp>)>> {
+        let row = self.statement.get(self.tree, &self.placed(key), sight).await.or_sql()?;
         row.map(|row| Ok((decode(&row.value)?, row.committed))).transpose()
     }
 

@@ -7,6 +7,7 @@ mod login;
 mod messages;
 mod proxies;
 mod raw;
+mod salts;
 mod server;
 
 use std::net::SocketAddr;

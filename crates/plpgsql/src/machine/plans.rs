@@ -93,7 +93,7 @@ impl<H: Host> Machine<H> {
         program: &Program,
         (piece, query): (PieceId, &Query),
     ) -> Result<Arc<Bound<H::Plan>>> {
-        if let Some(bound) = self.checked(piece) {
+        if let Some(bound) = self.checked(piece).filter(|it| host.suits(&it.plan)) {
             return Ok(bound.clone());
         }
         let shared = self.compiled.plans[piece.0].lock().clone();

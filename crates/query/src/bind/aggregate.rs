@@ -227,7 +227,11 @@ impl Binder<'_, '_> {
                 .iter()
                 .any(|item| item.presence == Some(slot) && item.slots.start == table.first.0)
         };
-        if grouping.determined.iter().any(|table| table.position(slot).is_some() || marks(table)) {
+        if grouping
+            .determined
+            .iter()
+            .any(|table| (table.first..=table.key()).contains(&slot) || marks(table))
+        {
             grouping.keys.push((slot, Expr::slot(slot, Type::Any)));
             return Ok(());
         }

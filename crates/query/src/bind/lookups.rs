@@ -1,6 +1,7 @@
 //! Lets the synchronous binder use the catalog, whose look-ups may wait for a lock or a block.
 
 use std::any::Any;
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use baton_catalog::{Access, Declared, Privileges, Relation, Routine, Table};
@@ -84,13 +85,26 @@ impl Question {
     }
 }
 
+/// What a missing privilege does to the binding.
+#[derive(Clone, Copy)]
+enum Rights<'e> {
+    /// It fails.
+    Required,
+    /// It goes on, and the first refusal is kept for whoever runs the statement.
+    Deferred(&'e OnceCell<SqlError>),
+    /// It fails only for what the text itself names. The owners of the views beneath a new one
+    /// may get their privileges later, as they do in a dump.
+    OfOwnText,
+    Ignored,
+}
+
 /// The answers that outlast one attempt to bind.
 pub(crate) struct Lookups<'e> {
     pub env: &'e dyn Environment,
     pub role: Oid,
     /// Those of the routine whose statement this is.
     pub(super) variables: Option<&'e dyn Variables>,
-    checks_privileges: bool,
+    rights: Rights<'e>,
     pub(super) applies_policies: bool,
     /// Where to look in place of the catalog.
     listed: Option<&'e dyn Definitions>,
@@ -105,7 +119,7 @@ impl<'e> Lookups<'e> {
             env,
             role,
             variables: None,
-            checks_privileges: true,
+            rights: Rights::Required,
             applies_policies: true,
             listed: None,
             answers: Vec::new(),
@@ -117,13 +131,21 @@ impl<'e> Lookups<'e> {
         Self { variables: Some(variables), ..self }
     }
 
-    pub fn without_policies(env: &'e dyn Environment) -> Self {
+    pub fn keeping_refusal(env: &'e dyn Environment, refusal: &'e OnceCell<SqlError>) -> Self {
+        Self { rights: Rights::Deferred(refusal), ..Self::new(env) }
+    }
+
+    pub fn for_view(env: &'e dyn Environment) -> Self {
+        Self { rights: Rights::OfOwnText, ..Self::without_policies(env) }
+    }
+
+    fn without_policies(env: &'e dyn Environment) -> Self {
         Self { applies_policies: false, ..Self::new(env) }
     }
 
     /// For binding what won't be run.
     pub fn without_privileges(env: &'e dyn Environment) -> Self {
-        Self { checks_privileges: false, ..Self::without_policies(env) }
+        Self { rights: Rights::Ignored, ..Self::without_policies(env) }
     }
 
     /// For replaying stored text without taking a lock or waiting.
@@ -209,7 +231,7 @@ impl Binder<'_, '_> {
         // They differ only in the midst of an `ALTER TABLE`, which binds views again and may run code.
         match partitions.iter().all(|it| it.has_shape_of(table)) {
             true => Ok(partitions),
-            false if !self.lookups.checks_privileges => Ok(Vec::new()),
+            false if matches!(self.lookups.rights, Rights::Ignored) => Ok(Vec::new()),
             false => Err(sql_error!(
                 OBJECT_IN_USE,
                 "cannot use \"{}\" while its partitions are being altered",
@@ -231,6 +253,10 @@ impl Binder<'_, '_> {
     }
 
     pub(super) fn find_row_type(&mut self, relation: Oid) -> Result<Option<Arc<RowType>>> {
+        // A parameter's type comes as an OID. DDL that cascades may bind anybody's stored text.
+        if !self.is_in_stored_text() && self.parameters.is_some() {
+            self.env.access().refuse_anothers_temporary(relation)?;
+        }
         self.lookups.ask(Question::RowType(relation))
     }
 
@@ -254,9 +280,13 @@ impl Binder<'_, '_> {
         privileges: Privileges,
         relation: &Relation,
     ) -> Result<()> {
-        if !self.lookups.checks_privileges {
-            return Ok(());
+        let require = || self.env.access().require(role, privileges, relation);
+        match self.lookups.rights {
+            Rights::Ignored => {}
+            Rights::OfOwnText if self.is_in_stored_text() => {}
+            Rights::Required | Rights::OfOwnText => require()?,
+            Rights::Deferred(first) => _ = require().map_err(|refusal| first.set(refusal)),
         }
-        self.env.access().require(role, privileges, relation)
+        Ok(())
     }
 }

@@ -80,6 +80,8 @@ pub(crate) struct Binder<'a, 'e> {
     views: Vec<lock::ViewUse>,
     /// The rows whose policies are being bound, outermost first.
     policy_rows: Vec<crate::plan::TableSlots>,
+    /// The rows that scans find in partitions.
+    partition_rows: Vec<crate::plan::TableSlots>,
     /// See [`merging::rerunning_values`].
     rerunning: Vec<crate::plan::Slot>,
     ctes: usize,
@@ -137,6 +139,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             relations: Vec::new(),
             views: Vec::new(),
             policy_rows: Vec::new(),
+            partition_rows: Vec::new(),
             rerunning: Vec::new(),
             ctes: 0,
             moved_ctes: Vec::new(),

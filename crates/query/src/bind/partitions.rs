@@ -8,7 +8,8 @@ use baton_values::{Comparison, Result, Type, Value};
 
 use super::Binder;
 use super::insert::no_arbiter;
-use crate::plan::{Expr, Op, Partitions, Scan};
+use crate::exec::joined_key;
+use crate::plan::{Expr, Op, Partitions, Scan, Slot, TableSlots};
 
 impl Binder<'_, '_> {
     /// Has a scan read the partitions, and rely only on what holds in all of them.
@@ -34,7 +35,16 @@ impl Binder<'_, '_> {
             column.not_null &= tables.iter().all(|table| table.columns[at].not_null);
         }
         scan.partitions = Some(Box::new(Partitions { tables, ..Partitions::default() }));
+        self.partition_rows.push(scan.row.clone());
         Ok(())
+    }
+
+    /// The `tableoid` of the row whose slots start at `first`, and whose partition key is `key`.
+    pub(super) fn partition_oid(&self, by: &Partitioning, first: Slot, key: &Expr) -> Expr {
+        match self.partition_rows.iter().find(|row| row.first == first) {
+            Some(row) => found_in(by, row),
+            None => routed_to(by, key),
+        }
     }
 }
 
@@ -55,8 +65,24 @@ pub(super) fn arbiters_in(
     Ok(unique.filter(|at| own.iter().any(|of| indexes[*at].is_twin_of(&indexes[*of]))).collect())
 }
 
-/// The `tableoid` of a row, which follows from its `key`.
-pub(super) fn partition_oid(partitioning: &Partitioning, key: &Expr) -> Expr {
+/// The partition in which a scan has found the row. The bounds can't tell, since they may be newer than
+/// the snapshot.
+fn found_in(partitioning: &Partitioning, row: &TableSlots) -> Expr {
+    let key = Expr::slot(row.key(), Type::Bytea);
+    // The planner goes by columns to tell what depends on a row, so the test for no row names one too.
+    let nulls = [key.clone(), row.expr(partitioning.column)].map(|it| Expr::test(Op::IsNull, [it]));
+    let mut cases = vec![Expr::test(Op::And, nulls), Expr::null(Type::Oid)];
+    for (at, partition) in partitioning.partitions.iter().enumerate() {
+        let next = Expr::constant(&joined_key(at + 1, &[])[..], Type::Bytea);
+        let is_within = Expr::test(Op::Compare(Comparison::Lt), [key.clone(), next]);
+        cases.extend([is_within, Expr::constant(partition.table, Type::Oid)]);
+    }
+    cases.push(Expr::null(Type::Oid));
+    Expr::apply(Op::Case, cases, Type::Oid)
+}
+
+/// The partition to which a row with this `key` is written.
+fn routed_to(partitioning: &Partitioning, key: &Expr) -> Expr {
     let compare = |how, value: &Value| match value {
         Value::Null => Expr::test(Op::IsNull, [key.clone()]),
         _ => Expr::test(Op::Compare(how), [key.clone(), Expr::constant(value.clone(), key.ty)]),

@@ -337,7 +337,11 @@ impl Binder<'_, '_> {
                             Slot(item.slots.start + by.column),
                             table.columns[by.column].ty,
                         );
-                        super::partitions::partition_oid(by, key.map_or(&unseen, |it| &it.expr))
+                        self.partition_oid(
+                            by,
+                            Slot(item.slots.start),
+                            key.map_or(&unseen, |it| &it.expr),
+                        )
                     }
                 });
                 let slots = item.slots.clone();

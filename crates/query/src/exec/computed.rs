@@ -72,7 +72,7 @@ impl<'a> Cx<'a> {
                 let is_too_large = too_large.borrow().contains(&relation.oid);
                 let key = key
                     .filter(|_| is_too_large || lookups.replace(lookups.get() + 1) < MAX_LOOKUPS);
-                let mut parts = self.run.env.rows(relation, key);
+                let mut parts = self.run.env.rows(self.statement(), relation, key);
                 let (mut rows, mut bytes, mut memory) = (Vec::new(), 0, Reservation::default());
                 while let Some(part) = parts.try_next().await? {
                     let size = part.iter().map(|row| row_size(row)).sum();

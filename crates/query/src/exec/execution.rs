@@ -61,9 +61,13 @@ impl Execution {
             if let Some(failure) = &prepared.failure {
                 return Err(failure.clone());
             }
+            if prepared.only_calls {
+                statement.forgo_rows();
+            }
             let transaction = statement.transaction();
             let is_for_one_row = prepared.is_for_one_row
                 && transaction.isolation() == Isolation::ReadCommitted
+                && !statement.is_borrowed()
                 && !statement.has_snapshot();
             let connection = transaction.connection();
             let replies_first = shared.is_in_block.get() && !connection.commits_before_replying();

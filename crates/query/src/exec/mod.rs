@@ -58,7 +58,7 @@ use std::time::Duration;
 use baton_catalog::{Backlog, OrSqlError};
 use baton_spill::{Bookmark, Reservation, Sorter, Spool, Wait};
 use baton_transactions::Statement;
-use baton_values::{Result, Value, meter};
+use baton_values::{Oid, Result, Value, meter};
 use futures::FutureExt;
 
 pub use addition::foresee;
@@ -68,6 +68,7 @@ pub use execution::{Execution, Watch};
 pub use foreign::validate_foreign_key;
 pub use link::can_refer;
 pub use loader::Loader;
+pub(crate) use partitions::joined_key;
 use pending::Pending;
 pub use prefetch::{add_to_route, prefetch};
 pub use regenerate::{find_stale, regenerate};
@@ -111,6 +112,8 @@ pub(crate) struct Run<'a> {
     auto_indexes: auto_index::AutoIndexes,
     materialized: materialize::Materialized,
     computed: computed::ComputedTables,
+    /// For each partitioned table that it has scanned, the partition that its snapshot no longer shows.
+    gone_partitions: RefCell<Vec<(Oid, Option<Oid>)>>,
     relay: Relay,
     steps: Cell<u32>,
     /// When the clock was first read in this turn.
@@ -157,6 +160,7 @@ impl<'a> Run<'a> {
             auto_indexes: auto_index::AutoIndexes::default(),
             materialized: materialize::Materialized::default(),
             computed: computed::ComputedTables::default(),
+            gone_partitions: RefCell::default(),
             relay: Relay::default(),
             steps: Cell::new(0),
             turn_start: Cell::new(None),
@@ -169,6 +173,11 @@ impl<'a> Run<'a> {
             is_independent: Cell::new(false),
             has_run_code: Cell::new(false),
         }
+    }
+
+    /// For work that has a point of view, but no plan.
+    pub fn within(env: &'a dyn Environment, statement: Statement) -> Self {
+        Self { statement: Some(statement), ..Self::bare(env) }
     }
 
     pub fn new(

@@ -1,8 +1,8 @@
 //! Reads those of a table's partitions that may have the rows which a scan wants.
 
-use baton_catalog::{self as catalog, KeyRange, Partition, Strategy, Wanted};
+use baton_catalog::{self as catalog, KeyRange, OrSqlError, Partition, Strategy, Wanted};
 use baton_transactions::Sight;
-use baton_values::{Result, Value};
+use baton_values::{Oid, Result, Value};
 
 use super::Cx;
 use super::scan::{Sieve, direction, wanted_columns};
@@ -15,6 +15,13 @@ pub(super) fn split_key(key: &[u8]) -> (usize, &[u8]) {
     (u32::from_be_bytes(*at) as usize, own)
 }
 
+/// The reverse of [`split_key`].
+pub(crate) fn joined_key(at: usize, own: &[u8]) -> catalog::RowKey {
+    let mut key = catalog::RowKey::from_slice(&(at as u32).to_be_bytes());
+    key.extend_from_slice(own);
+    key
+}
+
 /// A partition's scan, with its next row.
 struct Head {
     at: usize,
@@ -23,8 +30,26 @@ struct Head {
 }
 
 impl<'a> Cx<'a> {
-    /// The positions of the partitions to read, given the parameters and the outer rows of now.
+    /// The positions of the partitions to read, given the snapshot, the parameters and the outer rows.
     pub(super) async fn prune(self, scan: &Scan, partitions: &'a Partitions) -> Result<Vec<usize>> {
+        let mut chosen = self.prune_by_keys(scan, partitions).await?;
+        let gone = self.gone_partition(scan.row.table.oid).await?;
+        chosen.retain(|at| Some(partitions.tables[*at].oid) != gone);
+        Ok(chosen)
+    }
+
+    async fn gone_partition(self, parent: Oid) -> Result<Option<Oid>> {
+        let known = &self.run.gone_partitions;
+        if let Some((_, gone)) = known.borrow().iter().find(|(of, _)| *of == parent) {
+            return Ok(*gone);
+        }
+        let snapshot = self.statement().snapshot().await.or_sql()?;
+        let gone = self.run.env.access().partition_gone_by(parent, snapshot).await?;
+        known.borrow_mut().push((parent, gone));
+        Ok(gone)
+    }
+
+    async fn prune_by_keys(self, scan: &Scan, partitions: &'a Partitions) -> Result<Vec<usize>> {
         let by = scan.row.table.partitioning.as_ref().expect("it has partitions");
         let keys = &partitions.keys;
         if let Some(wanted) = keys.equal.first() {
@@ -108,8 +133,7 @@ impl<'a> Cx<'a> {
                     self.step().await?;
                 }
                 let Some(mut head) = ready.pop() else { break };
-                let mut key = catalog::RowKey::from_slice(&(head.at as u32).to_be_bytes());
-                key.extend_from_slice(head.rows.key());
+                let key = joined_key(head.at, head.rows.key());
                 self.take_row(scan, wanted_columns(scan), &mut head.row, &key);
                 spent.push(head);
                 reading.count_row();

@@ -285,7 +285,7 @@ impl<'a> Settler<'a> {
         let run = Run { pending: self.pending.clone(), ..run };
         let (mut rows, mut is_found) = (run.context().open(&prepared.plan.root), false);
         // The child's checks and defaults are its owner's code, and get no more than that one's rights.
-        while self.env.access().acting_as(child.owner, rows.next()).await? {
+        while self.env.access().acting_for_key(child.owner, rows.next()).await? {
             is_found = true;
         }
         if prepared.runs_code {

@@ -54,12 +54,12 @@ impl<'a> Cx<'a> {
             for LockTarget { row, partitions, lock, wait, frozen, precedes_writes } in targets {
                 let approach = Approach { sight: Sight::Snapshot, lock: *lock, wait: *wait };
                 let key = self.get(row.key());
-                let (table, key) = match partitions {
+                let (table, position, key) = match partitions {
                     Some(tables) => {
                         let (at, key) = split_key(key.as_bytes());
-                        (&tables[at], key)
+                        (&tables[at], Some(at), key)
                     }
-                    None => (&row.table, key.as_bytes()),
+                    None => (&row.table, None, key.as_bytes()),
                 };
                 let locked =
                     match Rows::new(table, self.statement()).try_lock(key, approach).await? {
@@ -74,7 +74,11 @@ impl<'a> Cx<'a> {
                     self.learn_labels(&row.table, &locked.row).await?;
                     displaced.get_or_insert_with(|| self.displace(&inputs[0]));
                     let before = Vec::from_iter(frozen.iter().map(|slot| self.get(*slot)));
-                    self.load_locked(row, locked);
+                    let joined = position.map(|at| super::joined_key(at, &locked.key));
+                    self.load_locked(
+                        row,
+                        LockedRow { key: joined.unwrap_or(locked.key), ..locked },
+                    );
                     let mut pairs = frozen.iter().zip(&before);
                     if !pairs.all(|(slot, old)| identical(old, &self.get(*slot))) {
                         return Err(SqlError::unsupported(

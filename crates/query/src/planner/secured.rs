@@ -2,7 +2,8 @@
 //!
 //! A function could keep its argument, and even a division tells by failing. So the scan is planned
 //! with its policies and only those of the statement's conditions that can do no such thing. The
-//! others are put above the finished plan, which nothing reorders.
+//! others are put above the finished plan, which nothing reorders. A value that an index is to look
+//! for is computed before the scan starts, whichever way that turns out to read its rows.
 
 use baton_values::Type;
 
@@ -56,8 +57,13 @@ impl Planner<'_> {
         let (mut early, mut late) = (std::mem::take(&mut scan.policies), Vec::new());
         let served =
             path::choose(self.known, scan, &[&narrowing[..], &early].concat(), goal).served;
-        for (at, condition) in narrowing.into_iter().enumerate() {
-            match is_inert(&condition) || served.contains(&at) {
+        let mut fixed = Vec::new();
+        for (at, mut condition) in narrowing.into_iter().enumerate() {
+            // Only speed rests on this guess at the plan.
+            if served.contains(&at) {
+                self.take_fixed_values(&mut condition, &mut fixed);
+            }
+            match is_inert(&condition) {
                 true => early.push(condition),
                 false => late.push(condition),
             }
@@ -69,6 +75,20 @@ impl Planner<'_> {
         let mut rows = estimate(self.known, &node, early.clone(), goal);
         let visible = self.plan_scan(node, early, goal);
         rows.is_ordered = visible.is_ordered;
-        self.filter_with_semi_joins(visible.node, late, rows, goal)
+        let node = match fixed.is_empty() {
+            true => visible.node,
+            false => Node::single().extend(fixed).join(JoinKind::Inner, visible.node, Vec::new()),
+        };
+        self.filter_with_semi_joins(node, late, rows, goal)
+    }
+
+    /// Gives a slot to each operand of a [plain comparison](is_plain_comparison) that is not inert.
+    fn take_fixed_values(&mut self, comparison: &mut Expr, fixed: &mut Vec<(Slot, Expr)>) {
+        for operand in comparison.args_mut().iter_mut().take(2).filter(|it| !is_inert(it)) {
+            let slot = Slot(*self.slots);
+            *self.slots += 1;
+            fixed.push((slot, operand.clone()));
+            operand.kind = Kind::Slot(slot);
+        }
     }
 }

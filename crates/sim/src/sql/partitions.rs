@@ -21,6 +21,8 @@ const PARCELS: &str = "
     CREATE TABLE month_2 PARTITION OF parcels FOR VALUES IN (2, 3);
     CREATE INDEX parcels_by_hops ON parcels (hops);
     INSERT INTO parcels VALUES (0, 0), (1, 0), (2, 0);
+    CREATE FUNCTION count_parcels() RETURNS bigint STABLE LANGUAGE sql
+        AS 'SELECT count(*) FROM parcels';
     CREATE ROLE carrier;
     GRANT ALL ON parcels TO carrier;
     ALTER TABLE parcels ENABLE ROW LEVEL SECURITY;
@@ -95,6 +97,20 @@ async fn carry(
                 Checker::Isolation
                     .violation(format!("after {hops:?} hops, parcel {id} made {moved:?}")),
             ),
+        }
+        if one_in(4) {
+            let counts = "SELECT (SELECT count(*) FROM parcels), count_parcels()";
+            ask(&format!("BEGIN ISOLATION LEVEL {}", pick(&["READ COMMITTED", "SERIALIZABLE"])))
+                .await?;
+            ask(&format!("DECLARE counts CURSOR FOR {counts}")).await?;
+            sleep(millis(0..20)).await;
+            for row in [ask(counts).await?, ask("FETCH counts").await?].concat() {
+                if row[0] != row[1] {
+                    let found = format!("a query and its stable function counted {row:?} parcels");
+                    cluster.report(Checker::Isolation.violation(found));
+                }
+            }
+            ask("COMMIT").await?;
         }
         if one_in(3) {
             let source = pick(&["parcels", "(SELECT * FROM parcels WHERE hops >= 0 OFFSET 0) p"]);

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Dependencies, Language, Routine, Viewpoint};
+use baton_catalog::{Actor, Dependencies, Language, Routine, Viewpoint};
 use baton_model::HashMap;
 use baton_plpgsql::{Compiled, Machine, Program, Signature};
 use baton_query::CallTypes;
@@ -40,7 +40,7 @@ struct Body {
 /// What a session has a say in, when it compiles a body.
 #[derive(PartialEq)]
 struct Setting {
-    role: Oid,
+    actor: Actor,
     viewpoint: Arc<Viewpoint>,
     conflicts: Conflicts,
 }
@@ -107,17 +107,17 @@ impl Frame {
         let env = &self.runner.env;
         let access = &env.access;
         let setting = Setting {
-            role: access.role(),
+            actor: access.actor(),
             viewpoint: access.viewpoint(),
             conflicts: env.conflicts(),
         };
         let known = env.plans().bodies.find(routine, types, &setting);
         if let Some(body) = known
-            && access.still_hold(&body.dependencies).await?
+            && access.still_hold(&body.dependencies, self.reads_at()).await?
         {
             return Ok(body);
         }
-        access.start_recording();
+        access.start_recording(self.reads_at());
         let program = Box::pin(self.compile(routine, types)).await;
         let dependencies = access.finish_recording();
         let (routine, types, compiled) =
@@ -151,7 +151,11 @@ impl Frame {
 /// Finds the faults that PostgreSQL finds when a routine is created, unless `check_function_bodies`
 /// is off. The routine must have been stored, since it may call itself.
 pub(crate) async fn check_body(env: &Environment, routine: &Routine) -> Result<()> {
-    if env.session.settings.borrow().current.get("check_function_bodies") == Some("off") {
+    let is_off =
+        || env.session.settings.borrow().current.get("check_function_bodies") == Some("off");
+    // A dump turns the check off, and may then have clauses that name what it has yet to create.
+    let _restore = (!is_off()).then(|| env.set_for_call(&routine.settings)).transpose()?;
+    if is_off() {
         return Ok(());
     }
     // Any type will do for a polymorphic one, as long as no statement is bound.

@@ -45,7 +45,7 @@ pub(crate) struct Frames {
     pub(super) unnamed_cursors: Cell<u64>,
     epoch: Cell<u64>,
     /// Whose rights counted when a frame was last opened, and the generation of definitions then.
-    pub(super) standpoint: Cell<(Oid, Option<u64>)>,
+    pub(super) standpoint: Cell<(baton_catalog::Actor, Option<u64>)>,
     /// Machines that have run in this transaction, the latest last.
     #[expect(clippy::vec_box, reason = "each call takes one out and puts it back")]
     pub(super) idle: RefCell<Vec<Box<Ready>>>,

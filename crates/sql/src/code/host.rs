@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_catalog::{Declared, OrSqlError};
+use baton_model::Timestamp;
 use baton_plpgsql::{Host, Machine, Moved, Planned, Returned, UtilityResult};
 use baton_query::{Execution, Prepared, Variables};
 use baton_syntax::{DeclaredType, Movement, Query, Statement};
@@ -36,7 +37,7 @@ impl Frame {
         check_room(frames.depth.get() * BYTES_PER_FRAME)?;
         // A foreign key's action fires triggers with other rights than its statement's, and DDL
         // such as TRUNCATE calls code both before and after it changes a definition.
-        let standpoint = (env.access.role(), env.access.generation());
+        let standpoint = (env.access.actor(), env.access.generation());
         if frames.standpoint.replace(standpoint) != standpoint {
             frames.start_epoch();
         }
@@ -55,6 +56,21 @@ impl Frame {
         positions.borrow_mut().push(machine.position().clone());
         scopeguard::defer!(drop(positions.borrow_mut().pop()));
         machine.call(self, arguments).await
+    }
+
+    /// The snapshot of its next query, unless that has yet to be taken.
+    pub fn reads_at(&self) -> Option<Timestamp> {
+        match &self.shared {
+            Some(shared) => shared.reads_at(),
+            None => self.runner.env.next_snapshot(),
+        }
+    }
+
+    /// Each query of a volatile routine sees what has been committed before it, in the catalog too.
+    fn begin_query(&self) {
+        if self.shared.is_none() {
+            self.runner.env.outdate_listing();
+        }
     }
 
     fn permit_change(&self, what: &str) -> Result<()> {
@@ -104,6 +120,7 @@ impl Frame {
             ));
         }
         env.connection.depend_on_postponed();
+        self.begin_query();
         Ok(self.shared.clone().unwrap_or_else(|| env.statement()))
     }
 }
@@ -157,13 +174,18 @@ impl Host for Frame {
     }
 
     async fn plan(&self, query: &Query, variables: &dyn Variables) -> Result<Arc<Plan>> {
-        let plan = Plan::in_body(&self.runner.env, query, variables).await?;
+        self.begin_query();
+        let plan = Plan::in_body(&self.runner.env, query, variables, self.reads_at()).await?;
         plan.load_names(&self.runner.env).await.map(|()| plan)
     }
 
     async fn holds(&self, plan: &Plan) -> Result<bool> {
         plan.load_names(&self.runner.env).await?;
-        plan.holds(&self.runner.env).await
+        plan.holds_at(&self.runner.env, self.reads_at()).await
+    }
+
+    fn suits(&self, plan: &Plan) -> bool {
+        plan.dependencies.suit(self.reads_at())
     }
 
     async fn start(&self, plan: &Arc<Plan>, parameters: Vec<Value>) -> Result<Execution> {
@@ -184,6 +206,7 @@ impl Host for Frame {
         }
         let statement = self.statement_for(plan)?;
         env.note_query(&statement).await?;
+        plan.load_names(env).await?;
         let value = plan.prepared.evaluate(&**env, variables, statement).await?;
         if is_constant {
             env.frames.keep_constant(plan, &value);

@@ -117,7 +117,7 @@ impl Environment {
     ) -> Option<Statement> {
         let is_volatile = routine.volatility == Volatility::Volatile
             || baton_host::planted!("stable-function-takes-its-own-snapshot");
-        (!is_volatile).then(|| callers.cloned().unwrap_or_else(|| self.statement()))
+        (!is_volatile).then(|| callers.map_or_else(|| self.statement().lend(), Statement::lend))
     }
 
     /// Runs a call under the routine's `SECURITY DEFINER` and its `SET` clauses.

@@ -137,6 +137,7 @@ async fn copy_out(
     copy: &Copy,
     query: &Query,
 ) -> Outcome<u64> {
+    env.expect_query().await?;
     let plan = Plan::without_parameters(env, query).await?;
     let columns = plan.prepared.columns();
     let columns = columns

@@ -7,7 +7,7 @@ use baton_values::{Result, SqlError};
 
 use super::{Env, database, resolve, role};
 
-use crate::settings::{Settings, join_values};
+use crate::settings::{Known, Settings, join_values};
 
 pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
     let mut database = None;
@@ -30,16 +30,22 @@ pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
     let setting = change.name.as_ref().map(|name| check(env, name, &change.values)).transpose()?;
     let directory = env.access.directory();
     let changed = match setting {
-        Some(setting) => vec![setting],
+        Some(setting) => require_right_to_default(env, &setting.0).map(|()| vec![setting])?,
         None => {
             let names = directory.settings.get(&scope).into_iter().flatten().map(|(name, _)| name);
-            let names = names.filter(|name| {
-                Settings::require_right(env.access.role(), name, &directory).is_ok()
-            });
+            let names = names.filter(|name| require_right_to_default(env, name).is_ok());
             names.map(|name| (name.clone(), None)).collect()
         }
     };
     env.access.change_role(RoleChange::Settings(scope, changed)).await
+}
+
+/// Nothing is known of what a custom setting guards, so its default takes a superuser.
+fn require_right_to_default(env: &Env, name: &str) -> Result<()> {
+    if Known::find(name).is_none() {
+        env.require_superuser(&format!("set parameter \"{name}\""))?;
+    }
+    Settings::require_right(env.access.role(), name, &env.access.directory())
 }
 
 /// Tries a setting on a copy of the session's, and returns its proper name and its value.

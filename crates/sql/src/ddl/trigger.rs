@@ -20,6 +20,10 @@ pub(super) async fn create(env: &Env, create: &CreateTrigger) -> Result<()> {
         Relation::View(view) => view.as_table().into(),
         _ => unreachable!("only tables and views bear triggers"),
     };
+    // Each partition gets a copy of a row trigger, which runs as whoever writes to that one.
+    for partition in table.partitions().filter(|_| create.is_for_each_row) {
+        env.access.peek_at(partition).await?.iter().try_for_each(may)?;
+    }
     let (events, columns) = events(create, &table)?;
     let [old_table, new_table] = transition_tables(create, &relation)?;
     let mut trigger = Trigger {

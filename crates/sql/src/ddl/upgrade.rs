@@ -122,6 +122,7 @@ pub(crate) async fn take_step(
     let Some(Relation::Table(table)) = found else {
         return env.access.set_due(due.table, None).await;
     };
+    env.adopt_defaults_of(table.owner)?;
     let (mut draft, unchecked) =
         (Draft::of(env, &table), Unchecked { predates_0_5: due.predates_0_5 });
     let Suspects { indexes, checks, has_generated } = Suspects::of(&table, unchecked);

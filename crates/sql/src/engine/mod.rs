@@ -22,7 +22,7 @@ use baton_catalog::{
     Access, Catalog, Directory, FIRST_DATABASE, SUPERUSER, ScramVerifier, to_sql_error,
 };
 use baton_membership::Life;
-use baton_model::NodeId;
+use baton_model::{Level, NodeId};
 use baton_spill::MemoryPool;
 use baton_transactions::{CommitError, Database, Timeouts};
 use baton_values::{Result, SqlError, SqlState, sql_error};
@@ -49,6 +49,7 @@ pub const SLOW_STATEMENT_MS: u64 = 1000;
 const RESET_WAIT: Duration = Duration::from_secs(10);
 /// How long a login waits for storage before it sends the client to another node.
 const LOGIN_PATIENCE: Duration = Duration::from_secs(3);
+const DECOY_RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// How long a leaving node waits for the sessions that it has told to end.
 const TERMINATION_TIME: Duration = Duration::from_secs(2);
 
@@ -90,6 +91,7 @@ pub(crate) struct Service {
     catalog: Arc<Catalog>,
     open_databases: Mutex<Vec<Arc<OpenDatabase>>>,
     pub peers: Arc<Peers>,
+    decoy_key: std::sync::OnceLock<String>,
 }
 
 /// A life that answers other nodes' questions, but has no sessions yet.
@@ -130,6 +132,7 @@ impl Engine {
             database: database.clone(),
             catalog: Catalog::new(FIRST_DATABASE, system::definitions()),
             open_databases: Mutex::default(),
+            decoy_key: Default::default(),
             peers: Peers::start(life, cache, database, self),
         };
         Attached { engine: self.clone(), service: Arc::new(service) }
@@ -179,6 +182,21 @@ impl Engine {
     pub async fn verifier(&self, user: &str) -> Result<Option<ScramVerifier>> {
         let (_, directory) = self.admit().await?;
         Ok(directory.role_named(user).and_then(|role| role.password.clone()))
+    }
+
+    /// The database's key for making up salts. If it has none yet, it gets `first`.
+    pub async fn decoy_key(&self, first: &str) -> Result<String> {
+        let service = self.service().ok_or_else(not_serving)?;
+        if let Some(key) = service.decoy_key.get() {
+            return Ok(key.clone());
+        }
+        let stored = self.for_login(service.begin().decoy_key()).await?;
+        let key = stored.clone().unwrap_or_else(|| first.to_owned());
+        // No log-in waits for the write, since it must work on a full disk too.
+        if service.decoy_key.set(key.clone()).is_ok() && stored.is_none() {
+            service.life.spawn(service.clone().keep_decoy_key(key.clone()));
+        }
+        Ok(key)
     }
 
     /// Lets the first superuser log in with this password. Returns its name, which may have changed.
@@ -295,6 +313,17 @@ impl Service {
     /// For what all databases share, or what earlier releases have left.
     fn begin(&self) -> Access {
         self.begin_in(&self.catalog)
+    }
+
+    async fn keep_decoy_key(self: Arc<Self>, key: String) {
+        let attempt = async || {
+            let access = self.begin();
+            access.keep_decoy_key(key.clone()).await?;
+            commit(&access).await
+        };
+        while self.life.view().level < Level::SECOND || attempt().await.is_err() {
+            baton_host::sleep(DECOY_RETRY_PAUSE).await;
+        }
     }
 
     /// Gives a new database its schemas and its superuser. Nodes may race to do it.

@@ -1,6 +1,7 @@
 //! What a running statement sees of its session and of the node's current life.
 
 mod functions;
+mod listings;
 mod modes;
 mod notices;
 mod notifications;
@@ -15,10 +16,12 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use baton_catalog::{Access, Database, Directory, Identity, OrSqlError, Relation, Viewpoint};
+use baton_catalog::{
+    Access, Database, Directory, Identity, OrSqlError, Relation, SUPERUSER, Viewpoint,
+};
 use baton_query::{DeferredChecks, Firing, Invocation, SessionFunction, Set};
 use baton_syntax::SettingScope;
-use baton_transactions::{Connection, Isolation, Sight, Statement, Transaction};
+use baton_transactions::{Connection, Isolation, Statement, Transaction};
 use baton_values::{
     Context, EnumType, Oid, Result, SqlError, TimeZone, Type, Value, sql_error,
     timestamp_from_unix_micros,
@@ -83,6 +86,7 @@ pub(crate) struct Environment {
     /// The settings that are in force, and the definer whose role has replaced theirs.
     applied: RefCell<Option<(Rc<Values>, Option<Oid>)>>,
     listing: RefCell<Option<Arc<Listing>>>,
+    listings: listings::Listings,
     /// Whether a routine has run a statement for which the outermost one's `listing` was dropped.
     owes_listing: Cell<bool>,
     /// The running statement's last survey.
@@ -126,6 +130,7 @@ impl Environment {
             exported: RefCell::default(),
             this: this.clone(),
             frames: Frames::default(),
+            listings: Default::default(),
             owes_listing: Cell::new(false),
             blockers: Cell::default(),
             session,
@@ -176,6 +181,7 @@ impl Environment {
         self.blockers.take();
         self.snapshots_listing.take();
         self.snapshots_directory.take();
+        self.listings.end_transaction();
         self.last_read.take();
     }
 
@@ -247,6 +253,16 @@ impl Environment {
         Ok(())
     }
 
+    /// Call it before a query is planned. The transaction's one snapshot comes before any wait for a lock.
+    pub async fn expect_query(&self) -> Result<()> {
+        self.note_query(&self.statement()).await
+    }
+
+    /// That of a statement which starts now, unless it will take one of its own.
+    pub fn next_snapshot(&self) -> Option<baton_model::Timestamp> {
+        self.transaction().snapshot_if_taken()
+    }
+
     pub fn apply_settings(&self) {
         let (current, mut applied) =
             (&self.session.settings.borrow().current, self.applied.borrow_mut());
@@ -263,6 +279,28 @@ impl Environment {
             self.connection.set_timeouts(current.timeouts);
             *applied = Some((current.clone(), definer));
         }
+    }
+
+    /// For the node's own work on a role's table, whose functions must compute what they do in that role's
+    /// sessions. Other defaults, such as timeouts and the role, would change the work itself.
+    pub fn adopt_defaults_of(&self, owner: Oid) -> Result<()> {
+        const OF_VALUES: [&str; 6] = [
+            "search_path",
+            "TimeZone",
+            "DateStyle",
+            "IntervalStyle",
+            "extra_float_digits",
+            "bytea_output",
+        ];
+        let directory = self.access.directory();
+        let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
+        let matters = |name: &str| name.contains('.') || OF_VALUES.contains(&name);
+        let defaults = Vec::from_iter(directory.settings_of(owner).filter(|it| matters(&it.0)));
+        let settings = Settings::new(superuser, &directory, &defaults, &[], &mut Vec::new())?;
+        self.session.settings.replace(settings);
+        self.frames.forget_constants();
+        self.apply_settings();
+        Ok(())
     }
 
     /// Changes a setting. `None` restores its default.
@@ -292,62 +330,6 @@ impl Environment {
             return Ok(());
         }
         Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied to {action}"))
-    }
-
-    /// Every relation as it is now, read once for the statement. `regclass` values can be read and
-    /// spelled only after this.
-    pub async fn listing(&self) -> Result<Arc<Listing>> {
-        self.list(&self.listing, Sight::Latest).await
-    }
-
-    /// Every relation as the system tables show it, which above read committed is as of the snapshot.
-    pub async fn snapshots_listing(&self) -> Result<Arc<Listing>> {
-        match self.transaction().snapshot_if_taken() {
-            Some(_) => self.list(&self.snapshots_listing, Sight::Snapshot).await,
-            None => self.listing().await,
-        }
-    }
-
-    /// The schemas, enums and roles that go with [`Self::snapshots_listing`]. The transaction's own
-    /// DDL may refer to newer ones, so after any it is shown the latest.
-    pub async fn snapshots_directory(&self) -> Result<Arc<Directory>> {
-        if self.transaction().snapshot_if_taken().is_none() || self.access.has_changes() {
-            return Ok(self.access.directory());
-        }
-        if let Some(directory) = self.snapshots_directory.borrow().clone() {
-            return Ok(directory);
-        }
-        let directory = Arc::new(self.access.directory_at_snapshot().await?);
-        self.snapshots_directory.replace(Some(directory.clone()));
-        Ok(directory)
-    }
-
-    async fn list(
-        &self,
-        kept: &RefCell<Option<Arc<Listing>>>,
-        sight: Sight,
-    ) -> Result<Arc<Listing>> {
-        if let Some(listing) = kept.borrow().clone() {
-            return Ok(listing);
-        }
-        let listing = Listing::read_now(&self.access, sight, &self.database.listing).await?;
-        if !self.access.has_changes() {
-            *self.database.listing.lock() = Some(listing.clone());
-        }
-        kept.replace(Some(listing.clone()));
-        Ok(listing)
-    }
-
-    /// Has the code that a statement runs next see that statement's own changes of definitions.
-    pub fn forget_listings(&self) {
-        self.frames.start_epoch();
-        self.snapshots_listing.take();
-        let had_listing = self.listing.take().is_some();
-        self.owes_listing.update(|owes| owes || had_listing);
-    }
-
-    pub fn has_listing(&self) -> bool {
-        self.listing.borrow().is_some()
     }
 
     fn consult(&self, what: Consulted) {
@@ -509,6 +491,7 @@ impl baton_query::Environment for Environment {
 
     fn rows<'a>(
         &'a self,
+        statement: &'a Statement,
         relation: &'a Relation,
         key: Option<&'a Value>,
     ) -> LocalBoxStream<'a, Result<Vec<Vec<Value>>>> {
@@ -517,7 +500,7 @@ impl baton_query::Environment for Environment {
             _ if !self.local.handle.is_listed() => {
                 once(ready(Err(SqlError::unsupported("a system table in an errand")))).boxed_local()
             }
-            _ => system::rows(self, relation.oid, key),
+            _ => system::rows(self, statement, relation.oid, key),
         }
     }
 

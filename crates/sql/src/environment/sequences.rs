@@ -34,6 +34,7 @@ impl Environment {
             Some(text) => self.sequence_named(text.as_str()).await?,
             None => {
                 let last = self.session.drawn.borrow().last_sequence();
+                let last = last.filter(|oid| self.access.refuse_anothers_temporary(*oid).is_ok());
                 let last = last.ok_or_else(|| not_yet_defined("lastval"))?;
                 let found = self.access.by_oid(last, TableLock::RowExclusive, Wait::Block).await?;
                 as_sequence(found.ok_or_else(|| not_yet_defined("lastval"))?)?
@@ -86,6 +87,7 @@ impl Environment {
     }
 
     async fn sequence(&self, oid: Oid) -> Result<Arc<Sequence>> {
+        self.access.refuse_anothers_temporary(oid)?;
         let found = self.access.by_oid(oid, TableLock::RowExclusive, Wait::Block).await?;
         as_sequence(found.ok_or_else(|| sql_error!(UNDEFINED_TABLE, "no relation has OID {oid}"))?)
     }

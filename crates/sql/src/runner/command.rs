@@ -126,6 +126,7 @@ impl Runner {
                 if !declare.hold {
                     require_block("DECLARE CURSOR")?;
                 }
+                env.expect_query().await?;
                 let (plan, params) = match call.prepared {
                     Some(prepared) => (prepared.plan(env).await?, call.params),
                     None => Box::pin(call.plan(env, &declare.query)).await?,
@@ -257,12 +258,14 @@ impl Runner {
         if prepared.types.iter().copied().any(needs_catalog) {
             env.access.refresh().await?;
         }
-        let mut params = Vec::new();
+        env.expect_query().await?;
+        let mut values = Vec::new();
         for (argument, &ty) in arguments.iter().zip(&prepared.types) {
             let bound =
                 Expression::bind(&**env, None, argument, Purpose::Argument, Some(ty.into()));
-            params.push(bound.await?.eval(&**env, &[]).await?);
+            values.push(bound.await?);
         }
+        let params = Expression::eval_together(&**env, &values, env.statement()).await?;
         let plan = match explain {
             Some(options) => prepared.explained(env, options).await?,
             None => prepared.plan(env).await?,

@@ -80,8 +80,9 @@ impl<'p> Call<'p> {
 
     /// Plans the query within a statement of another kind, and gives its parameters.
     pub async fn plan(self, env: &Environment, query: &Query) -> Result<(Arc<Plan>, Vec<Value>)> {
+        env.expect_query().await?;
         if let Some(variables) = self.variables {
-            let plan = Plan::in_body(env, query, variables).await?;
+            let plan = Plan::in_body(env, query, variables, env.next_snapshot()).await?;
             let params = plan.prepared.parameters_from(variables.values());
             return Ok((plan, params));
         }
@@ -228,7 +229,7 @@ impl Runner {
         if timed
             || env.connection.check().is_err()
             || plan.prepared.may_write()
-            || !plan.holds(env).now_or_never()?.ok()?
+            || !plan.holds_at(env, statement.reads_at()).now_or_never()?.ok()?
         {
             return None;
         }

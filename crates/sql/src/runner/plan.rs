@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use baton_catalog::{Dependencies, Relation};
 use baton_host::Instant;
-use baton_model::HashMap;
+use baton_model::{HashMap, Timestamp};
 use baton_query::{Execution, Variables};
 use baton_syntax::{Command, Ddl, Outline, Query, Statement};
 use baton_values::meter::metered;
@@ -50,32 +50,35 @@ impl Plan {
         Self::make(env, query, types).await.map(Arc::new)
     }
 
-    /// For a statement in a routine's body.
+    /// For a statement in a routine's body, which may have to read at its caller's `snapshot`.
     pub async fn in_body(
         env: &Environment,
         query: &Query,
         variables: &dyn Variables,
+        snapshot: Option<Timestamp>,
     ) -> Result<Arc<Self>> {
-        let plan = Self::record(env, query, || baton_query::prepare_in_body(env, query, variables))
-            .await?;
+        let prepare = || baton_query::prepare_in_body(env, query, variables);
+        let plan = Self::record(env, query, snapshot, prepare).await?;
         Ok(Arc::new(Self { is_portable: plan.consulted == Consulted::Nothing, ..plan }))
     }
 
     async fn make(env: &Environment, query: &Query, types: &[Option<Type>]) -> Result<Self> {
-        Self::record(env, query, || baton_query::prepare(env, query, types)).await
+        Self::record(env, query, env.next_snapshot(), || baton_query::prepare(env, query, types))
+            .await
     }
 
     /// Notes all that `prepare` takes from the catalog and the session.
     async fn record<F: Future<Output = Result<baton_query::Prepared>>>(
         env: &Environment,
         query: &Query,
+        snapshot: Option<Timestamp>,
         prepare: impl Fn() -> F,
     ) -> Result<Self> {
         env.access.refresh().await?;
         let (prepared, dependencies) = loop {
             let had_names = env.has_listing();
             env.consulted.take();
-            env.access.start_recording();
+            env.access.start_recording(snapshot);
             let prepared = prepare().await;
             let dependencies = env.access.finish_recording();
             if had_names || env.consulted.get() != Consulted::RelationNames {
@@ -124,7 +127,9 @@ impl Plan {
 
     /// It describes a new view's query, and must not be run.
     pub async fn for_view(env: &Environment, query: &Query) -> Result<Arc<Self>> {
-        Self::record(env, query, || baton_query::prepare_for_view(env, query)).await?.taking_only(0)
+        Self::record(env, query, None, || baton_query::prepare_for_view(env, query))
+            .await?
+            .taking_only(0)
     }
 
     fn taking_only(self, parameters: usize) -> Result<Arc<Self>> {
@@ -144,6 +149,7 @@ impl Plan {
         if self.prepared.writes() && env.session.modes().read_only {
             Box::pin(self.require_temporary_targets(env)).await?;
         }
+        self.prepared.require_privileges()?;
         // DDL may have come between the making of a parameter and this run.
         if env.access.has_changes() {
             let mut typed = params.iter().zip(self.prepared.parameters());
@@ -202,12 +208,24 @@ impl Plan {
         digest(&Vec::from_iter(columns.iter().map(|it| (&*it.name, it.ty, it.typmod))))
     }
 
-    /// Takes the plan's locks, and says whether it may be run. One that turned a relation's name
-    /// into a constant holds no lock on that relation, so it can't know.
-    pub async fn holds(&self, env: &Environment) -> Result<bool> {
-        Ok(self.consulted != Consulted::RelationNames
-            && env.access.still_hold(&self.dependencies).await?)
+    /// Takes the plan's locks, and says whether a statement that starts now may run it.
+    pub fn holds(&self, env: &Environment) -> impl Future<Output = Result<bool>> {
+        self.holds_at(env, env.next_snapshot())
     }
+
+    /// The same for one that reads at this snapshot. A plan that turned a relation's name into a
+    /// constant holds no lock on that relation, so it can't know.
+    pub async fn holds_at(&self, env: &Environment, snapshot: Option<Timestamp>) -> Result<bool> {
+        Ok(self.consulted != Consulted::RelationNames
+            && env.access.still_hold(&self.dependencies, snapshot).await?)
+    }
+}
+
+/// It goes by words, since the code may build its statement as a string.
+fn may_set_password(code: &str) -> bool {
+    let words = || code.split(|it: char| !it.is_alphanumeric() && it != '_');
+    let has = |word: &str| words().any(|it| it.eq_ignore_ascii_case(word));
+    has("password") && ["role", "user", "group"].into_iter().any(has)
 }
 
 fn shape(prepared: &baton_query::Prepared) -> u64 {
@@ -273,8 +291,13 @@ impl Source {
 
     /// What other sessions may see of a text.
     pub fn shown<'t>(text: &'t str, statements: &[Statement]) -> &'t str {
-        let is_secret =
-            |it: &Statement| matches!(it, Statement::Ddl(ddl) if ddl.may_hold_password());
+        let is_secret = |statement: &Statement| match statement {
+            Statement::Ddl(ddl) => ddl.may_hold_password(),
+            Statement::Command(command) => {
+                matches!(&**command, Command::Do { body, .. } if may_set_password(body))
+            }
+            _ => false,
+        };
         if statements.iter().any(is_secret) { WITHHELD } else { text }
     }
 
@@ -359,11 +382,11 @@ impl PlanCache {
         let declared = oids.iter().map(declare).collect::<Result<_>>()?;
         let text = Source::shown(text, &statements);
         let statement = statements.pop().map(Arc::new);
-        // DDL is seldom repeated, and its text may have been withheld.
-        let is_ddl = matches!(statement.as_deref(), Some(Statement::Ddl(_)));
+        // DDL is seldom repeated, and texts that are withheld all look alike.
+        let is_kept = text != WITHHELD && !matches!(statement.as_deref(), Some(Statement::Ddl(_)));
         let outline = outlines.pop().unwrap_or_default();
         let source = Arc::new(Source { outline, ..Source::new(text.into(), declared, statement) });
-        if text.len() <= LONGEST_CACHED && !is_ddl && !oids.contains(&Type::Unknown.oid()) {
+        if text.len() <= LONGEST_CACHED && is_kept && !oids.contains(&Type::Unknown.oid()) {
             let size = text.len() + oids.len() + 64;
             if self.bytes + size > CACHE_BYTES {
                 (self.sources, self.bytes) = Default::default();

@@ -140,6 +140,7 @@ impl Conversation<'_> {
         }
         // The lock keeps a row type as it is until the value that is read by it has been stored.
         for relation in types.iter().filter_map(|ty| ty.relation()) {
+            env.access.refuse_anothers_temporary(relation)?;
             env.access.row_type(relation).await?;
         }
         Ok(())

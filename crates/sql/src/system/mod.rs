@@ -36,6 +36,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use baton_catalog::Relation;
+use baton_transactions::Statement;
 use baton_values::meter::metered;
 use baton_values::{
     Context, EnumType, IntervalStyle, Oid, Result, SqlError, TimeZone, Type, Value,
@@ -127,24 +128,26 @@ const RELATIONS_PER_PART: usize = 16;
 
 pub(crate) fn rows<'a>(
     env: &'a Environment,
+    statement: &'a Statement,
     table: Oid,
     key: Option<&'a Value>,
 ) -> LocalBoxStream<'a, Result<Rows>> {
     match Output::new(env, table).name() {
         // There may be millions of columns, and each relation's rows depend on no other's.
         "pg_attribute" | "columns" => {
-            once(column_rows(env, table, key)).try_flatten().boxed_local()
+            once(column_rows(env, statement, table, key)).try_flatten().boxed_local()
         }
-        _ => once(all_rows(env, table, key)).boxed_local(),
+        _ => once(all_rows(env, statement, table, key)).boxed_local(),
     }
 }
 
 async fn column_rows(
     env: &Environment,
+    statement: &Statement,
     table: Oid,
     key: Option<&Value>,
 ) -> Result<impl Stream<Item = Result<Rows>>> {
-    let (listing, directory) = (env.snapshots_listing().await?, env.snapshots_directory().await?);
+    let (listing, directory) = env.shown_to(statement).await?;
     let narrowed = key.map(|key| listing.with_key(key));
     let count = narrowed.as_deref().unwrap_or(listing.relations()).len();
     Ok(iter((0..count).step_by(RELATIONS_PER_PART)).map(move |first| {
@@ -163,7 +166,12 @@ async fn column_rows(
     }))
 }
 
-async fn all_rows(env: &Environment, table: Oid, key: Option<&Value>) -> Result<Rows> {
+async fn all_rows(
+    env: &Environment,
+    statement: &Statement,
+    table: Oid,
+    key: Option<&Value>,
+) -> Result<Rows> {
     let mut output = Output::new(env, table);
     let out = &mut output;
     // These need no catalog, so they still answer while its blocks are being recovered.
@@ -175,11 +183,11 @@ async fn all_rows(env: &Environment, table: Oid, key: Option<&Value>) -> Result<
         "pg_stat_statements" => cluster::statements(env, out).await?,
         "pg_settings" => cluster::settings(env, out)?,
         _ => {
-            let listing = env.snapshots_listing().await?;
+            let (listing, directory) = env.shown_to(statement).await?;
             let narrowed = key.map(|key| listing.with_key(key));
             let scope = narrowed.as_deref().unwrap_or(listing.relations());
             let mut source = Source { scope, ..Source::new(env, &listing) };
-            source.names.directory = env.snapshots_directory().await?;
+            source.names.directory = directory;
             catalog_rows(&source, key, out).await?;
         }
     }

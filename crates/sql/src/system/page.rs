@@ -16,7 +16,7 @@ pub async fn leading_rows(engine: &Arc<Engine>, view: &str, by: &[&str]) -> Resu
     let env = Session::observer(engine).await?;
     env.begin();
     env.start_statement().await?;
-    let found = all_rows(&env, view.oid, None).await;
+    let found = all_rows(&env, &env.statement(), view.oid, None).await;
     env.end();
     let object = |row: Vec<Value>| {
         let values = row.into_iter().map(|value| match value {

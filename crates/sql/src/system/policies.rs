@@ -57,6 +57,6 @@ impl Source<'_> {
 
     pub(super) fn row_security_active(&self, table: &Value) -> Result<bool> {
         let (access, table) = (&self.env.access, self.listing.table(self.relation_given(table)?));
-        Ok(table.is_some_and(|table| access.directory().restricts(access.role(), table)))
+        Ok(table.is_some_and(|table| access.restricts(access.role(), table)))
     }
 }

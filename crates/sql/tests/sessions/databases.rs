@@ -136,19 +136,23 @@ fn roles_are_shared_and_a_database_has_its_own_rights_and_defaults() {
         let denied = [
             "CREATE DATABASE d",
             "DROP DATABASE own",
-            "ALTER DATABASE own SET a.b = 1",
+            "ALTER DATABASE own SET work_mem = '1MB'",
             "CREATE SCHEMA s",
             "TABLE pg_authid",
         ];
         refuses(&mut guest, &denied.map(|sql| (sql, "42501"))).await;
         let mut maker = log_in(&nodes[0], "maker", "own").await.unwrap();
         maker.run("CREATE TABLE t (); CREATE SCHEMA s; GRANT SELECT ON t TO guest").await;
-        maker.run("ALTER DATABASE own SET a.b = 1; REVOKE ALL ON DATABASE own FROM public").await;
+        admin.run("ALTER DATABASE own SET a.b = 1").await;
+        maker
+            .run("ALTER DATABASE own SET work_mem = '1MB'; REVOKE ALL ON DATABASE own FROM public")
+            .await;
         assert_eq!(log_in(&nodes[1], "guest", "own").await.err().unwrap(), "42501");
         assert_eq!(log_in(&nodes[1], "baton", "template0").await.err().unwrap(), "55000");
         refuses(&mut admin, &[("DROP ROLE guest", "2BP01"), ("SHOW a.b", "42704")]).await;
         maker.run("GRANT CONNECT ON DATABASE own TO guest").await;
         let mut guest = log_in(&nodes[1], "guest", "own").await.unwrap();
+        assert_eq!(guest.ask("SHOW work_mem").await, "1MB, SHOW");
         assert_eq!(guest.ask("SHOW a.b; CREATE TEMP TABLE t ()").await, "1, SHOW, ERROR:  42501");
         assert_eq!(log_in(&nodes[0], "guest", "own").await.err().unwrap(), "53300");
         admin.run("CREATE ROLE late").await;

@@ -178,6 +178,11 @@ impl Node {
         }
     }
 
+    pub async fn decoy_key(&self, first: &'static str) -> String {
+        let engine = self.engine.clone();
+        self.machine.call(async move { engine.decoy_key(first).await.unwrap() }).await.unwrap()
+    }
+
     pub async fn check_indexes(&self) -> Vec<String> {
         let engine = self.engine.clone();
         self.machine

@@ -95,9 +95,11 @@ fn a_role_that_is_dropped_under_its_own_changes_leaves_nothing_behind() {
 fn two_transactions_cannot_pass_the_limit_on_settings_together() {
     with_roles(async |node, _, mut app| {
         let (mut twin, long) = (as_app(node).await, "x".repeat(10_000));
-        app.run(&format!("BEGIN; ALTER ROLE app SET my.first = '{long}'")).await;
-        twin.run(&format!("SET lock_timeout = '1s'; ALTER ROLE app SET my.second = '{long}'"))
-            .await;
+        app.run(&format!("BEGIN; ALTER ROLE app SET work_mem = '{long}'")).await;
+        twin.run(&format!(
+            "SET lock_timeout = '1s'; ALTER ROLE app SET maintenance_work_mem = '{long}'"
+        ))
+        .await;
         assert_eq!(app.ask("COMMIT").await, "ERROR:  54000");
     });
 }

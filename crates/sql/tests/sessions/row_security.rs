@@ -167,3 +167,38 @@ fn the_key_of_a_wait_is_kept_from_a_role_that_policies_bind() {
         assert_eq!(watcher.ask(keys).await, "NULL, SELECT 1");
     });
 }
+
+#[test]
+fn no_plan_lets_an_error_tell_of_a_hidden_row() {
+    with_two(1, async |_, owner, clerk| {
+        owner.run(ACCOUNTS).await;
+        owner
+            .run(
+                "ALTER TABLE accounts ADD iban text UNIQUE, ADD branch int;
+                CREATE INDEX ON accounts (branch);
+                INSERT INTO accounts SELECT n, 'b', 0, n, n % 10 FROM generate_series(3, 3000) n;
+                CREATE TABLE mine AS SELECT 'a' AS name; GRANT ALL ON mine TO clerk",
+            )
+            .await;
+        owner.run("ANALYZE").await;
+        clerk.run(AS_A).await;
+        for policy in [
+            "tenant = current_setting('app.tenant')",
+            "tenant IN (TABLE mine)",
+            "EXISTS (SELECT FROM mine WHERE name = tenant)",
+        ] {
+            owner.run(&format!("ALTER POLICY own ON accounts USING ({policy})")).await;
+            for failing in ["= 1 / $1", "> 1 / $1", "= ANY (ARRAY[1 / $1])", "= (SELECT 1 / $1)"] {
+                let prepare = format!(
+                    "DEALLOCATE ALL; PREPARE guess (int) AS SELECT id FROM accounts
+                    WHERE (id = 77 AND balance > 5 OR iban = '') AND branch {failing}"
+                );
+                clerk.run(&prepare).await;
+                owner.run("UPDATE accounts SET balance = 0 WHERE id = 77").await;
+                let if_poor = clerk.ask("EXECUTE guess(0)").await;
+                owner.run("UPDATE accounts SET balance = 9 WHERE id = 77").await;
+                assert_eq!(clerk.ask("EXECUTE guess(0)").await, if_poor, "{failing}, {policy}");
+            }
+        }
+    });
+}

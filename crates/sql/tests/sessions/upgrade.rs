@@ -229,3 +229,18 @@ fn a_writer_that_has_locked_what_the_check_needs_is_the_victim_of_that_deadlock(
         });
     }
 }
+
+#[test]
+fn generated_values_are_computed_anew_under_the_databases_settings() {
+    let steps = [
+        "ALTER DATABASE baton SET timezone = 'Asia/Tokyo'",
+        "CREATE FUNCTION zone(n int) RETURNS text IMMUTABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN current_setting('timezone'); END $$",
+        "ALTER TABLE form ADD zone text GENERATED ALWAYS AS (zone(n)) STORED",
+    ];
+    during_upgrade_of(&steps, async |_, node| {
+        node.await_upgrade().await;
+        let zones = node.connect().await.ask("SELECT DISTINCT zone FROM form").await;
+        assert_eq!(zones, "Asia/Tokyo, SELECT 1");
+    });
+}

@@ -1,0 +1,15 @@
+# A `REVOKE` on all built-in objects succeeded and did nothing
+
+**Found by.** The tester of `roles`.
+
+**Cases.** `roles/revoke-on-built-ins-does-nothing`
+
+**How it showed.** After `REVOKE ... ON ALL FUNCTIONS IN SCHEMA pg_catalog`, everybody could still call them.
+
+**Cause.** It listed only stored objects.
+
+**Fix.** It gets `0A000` for a system schema.
+
+**Test.** sql `rights::privileges_on_all_built_ins_are_refused_as_those_on_one_are`.
+
+**Cost.** None.
