@@ -9,6 +9,7 @@ spec:
   template:
     metadata: { labels: { app: application } }
     spec:
+      volumes: [{ name: tls, configMap: { name: baton-authority } }]
       containers:
         - name: application
           image: application
@@ -22,8 +23,10 @@ spec:
             - --listen=127.0.0.1:5432
             - --http=$(POD_IP):8432
             - --nodes=baton-node-0.baton-node:5433,baton-node-1.baton-node:5433,baton-node-2.baton-node:5433
+            - --node-ca=/etc/baton/tls/ca.crt
           env:
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+          volumeMounts: [{ name: tls, mountPath: /etc/baton/tls }]
           startupProbe: { httpGet: { path: /health, port: 8432 }, periodSeconds: 1, failureThreshold: 60 }
           livenessProbe: { httpGet: { path: /live, port: 8432 }, timeoutSeconds: 5 }
           resources: { requests: { cpu: 250m }, limits: { memory: 512Mi } }

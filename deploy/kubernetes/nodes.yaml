@@ -33,6 +33,8 @@ spec:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector: { matchLabels: { app: baton-node } }
+      volumes:
+        - { name: tls, secret: { secretName: baton-node } }
       containers:
         - name: node
           image: baton
@@ -40,6 +42,9 @@ spec:
             - node
             - --id=$(POD_INDEX)
             - --sql=$(POD_IP):5433
+            - --advertise-sql=baton-node-$(POD_INDEX).baton-node:5433
+            - --tls-cert=/etc/baton/tls/tls.crt
+            - --tls-key=/etc/baton/tls/tls.key
             - --peer=$(POD_IP):7433
             - --http=$(POD_IP):8433
             - --storage=baton-storage-0.baton-storage:6433,baton-storage-1.baton-storage:6433,baton-storage-2.baton-storage:6433
@@ -49,6 +54,8 @@ spec:
               valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } }
           envFrom:
             - secretRef: { name: baton }
+          volumeMounts:
+            - { name: tls, mountPath: /etc/baton/tls }
           readinessProbe: { httpGet: { path: /health, port: 8433 }, periodSeconds: 1 }
           livenessProbe: { httpGet: { path: /live, port: 8433 }, timeoutSeconds: 5 }
           # A limit on the processor would stall the node, and so get it evicted.

@@ -5,11 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use baton_proxy::{Config, Proxy, Trust};
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 
 use super::listen;
 use crate::tls::{self, TlsOptions};
 use crate::{machine, memory, options};
+
+/// How long the start waits for the addresses of the named nodes.
+const LOOK_UP_TIME: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -38,9 +41,12 @@ pub struct Options {
     drain_seconds: u64,
     #[command(flatten)]
     tls: TlsOptions,
-    /// The authorities, in PEM, that sign the nodes' certificates [default: any certificate will do]
+    /// The authorities, in PEM, that sign the nodes' certificates [default: only nodes on loopback are used]
     #[arg(long, value_name = "FILE")]
     node_ca: Option<PathBuf>,
+    /// Without --node-ca, take any certificate for a node's. Whoever is on the path can then read and change sessions
+    #[arg(long, env = "BATON_ALLOW_UNVERIFIED_NODES", value_parser = clap::builder::BoolishValueParser::new())]
+    allow_unverified_nodes: bool,
 }
 
 pub fn run(options: Options) -> Result<()> {
@@ -50,6 +56,14 @@ pub fn run(options: Options) -> Result<()> {
     baton_host::sleep_when_idle();
     baton_host::run(threads, async {
         let stop = machine::stop_signal();
+        // A name that does not resolve yet is judged when it is dialled, as are the nodes that it learns of.
+        let named = config
+            .nodes
+            .iter()
+            .map(|it| baton_host::timeout(LOOK_UP_TIME, baton_host::resolve(it)));
+        for node in join_all(named).await.into_iter().flatten().flatten().flatten() {
+            config.trust.admit(node)?;
+        }
         options.tls.keep_current(config.clients.tls.clone());
         if let Some(file) = options.node_ca {
             let trust = config.trust.clone();
@@ -76,7 +90,8 @@ pub fn run(options: Options) -> Result<()> {
 fn configure(options: &Options) -> Result<Config> {
     let trust = match &options.node_ca {
         Some(path) => Trust::in_authorities(&tls::read(path)?).context("cannot use --node-ca")?,
-        None => Trust::in_any_certificate(),
+        None if options.allow_unverified_nodes => Trust::in_any_certificate(),
+        None => Trust::in_this_machine(),
     };
     Ok(Config {
         nodes: options.nodes.split(',').map(String::from).collect(),

@@ -33,6 +33,20 @@ fn wrong_flags() {
     );
 }
 
+/// Its port is taken, so that it calls nobody even if it gets past the nodes' addresses.
+#[test]
+fn a_proxy_that_cannot_verify_its_nodes() {
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let proxy =
+        |nodes| baton(&format!("proxy --listen {} --nodes {nodes}", taken.local_addr().unwrap()));
+    let remote = "127.0.0.1:1,192.0.2.1:5433";
+    assert_advises(&mut proxy(remote), "give --node-ca");
+    assert_advises(proxy(remote).env("BATON_ALLOW_UNVERIFIED_NODES", "0"), "give --node-ca");
+    assert_advises(proxy(remote).env("BATON_ALLOW_UNVERIFIED_NODES", "1"), "another --listen");
+    assert_advises(proxy(remote).arg("--allow-unverified-nodes"), "another --listen");
+    assert_advises(&mut proxy("127.0.0.1:1"), "another --listen");
+}
+
 #[test]
 fn taken_ports() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -2,7 +2,7 @@
 
 import os
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from http.client import HTTPConnection
@@ -38,12 +38,25 @@ def passes(address: str, probe: dict[str, Any]) -> bool:
     return False
 
 
+def certify(folder: Path, addresses: Iterable[str]) -> Path:
+    """Makes the files of the authority and of the nodes' certificate."""
+    folder.mkdir()
+    names = ",".join(f"IP:{address}" for address in addresses)
+    signed = f"-CA ca.crt -CAkey ca.key -addext subjectAltName={names}"
+    for name, options in ("ca", ""), ("tls", f"{signed} -addext basicConstraints=CA:FALSE"):
+        command = f"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN={name} {options}"
+        files = ["-keyout", f"{name}.key", "-out", f"{name}.crt"]
+        subprocess.run([*command.split(), *files], cwd=folder, check=True, capture_output=True)
+    return folder
+
+
 @own_processes
 def test_their_commands_make_a_cluster_that_passes_their_probes(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setenv("BATON_CREATE", "1")
     addresses = {pod[0]: f"127.9.{os.getpid() % 256}.{at}" for at, pod in enumerate(pods(), 1)}
+    secrets = certify(tmp_path / "secrets", addresses.values())
     with ExitStack() as stack:
         for host, index, container in pods():
             fields = {"POD_IP": addresses[host], "POD_INDEX": str(index)}
@@ -51,6 +64,8 @@ def test_their_commands_make_a_cluster_that_passes_their_probes(
             meanings |= addresses | {"127.0.0.1": addresses[host]}
             for mount in container.get("volumeMounts", []):
                 meanings[mount["mountPath"]] = str(tmp_path / host)
+                if mount["name"] == "tls":
+                    meanings[mount["mountPath"]] = str(secrets)
             command = " ".join(container["args"])
             for word, meaning in meanings.items():
                 command = command.replace(word, meaning)

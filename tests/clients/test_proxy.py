@@ -157,18 +157,19 @@ def test_nodes_are_verified_and_passwords_bind_only_to_a_listed_proxy(tmp_path: 
         command = f"node --id 1 --storage 127.0.0.1:{storage} --peer 127.0.0.1:0 --cache 64MiB"
         sql = start("n", f"{command} --sql", *node, f"--proxy-certs={tmp_path}/listed")
 
-        def proxy(name: str, certificate: list[str], authority: str) -> str:
-            command = f"proxy --nodes 127.0.0.1:{sql} --node-ca {tmp_path / authority} --listen"
+        def proxy(name: str, certificate: list[str], authority: str | None) -> str:
+            trust = f"--node-ca {tmp_path / authority}" if authority else ""
+            command = f"proxy --nodes 127.0.0.1:{sql} {trust} --listen"
             front = Node(
                 "127.0.0.1", start(name, command, *certificate), "baton", PASSWORD, "baton"
             )
             return f"{front.url()}?sslmode=verify-full&sslrootcert={tmp_path}/ours"
 
         psycopg.connect(proxy("listed", listed, "ours"), channel_binding="require").close()
-        unlisted = proxy("unlisted", other, "ours")
-        psycopg.connect(unlisted).close()
-        with pytest.raises(psycopg.OperationalError, match="channel binding"):
-            psycopg.connect(unlisted, channel_binding="require")
+        for unbound in proxy("unlisted", other, "ours"), proxy("trusting", listed, None):
+            psycopg.connect(unbound).close()
+            with pytest.raises(psycopg.OperationalError, match="channel binding"):
+                psycopg.connect(unbound, channel_binding="require")
         proxy("wary", listed, "theirs")
         wait_for(tmp_path / "wary.log", "UnknownIssuer")
         assert "takes sessions" not in (tmp_path / "wary.log").read_text()

@@ -11,7 +11,7 @@ use bytes::{Bytes, BytesMut};
 use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::trust::Trust;
+use crate::trust::{Trust, is_local};
 
 /// After this, another node is tried. A node that is flooded with log-ins takes a while.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -42,18 +42,20 @@ impl Link {
     async fn secure(address: &str, trust: &Trust) -> io::Result<Self> {
         let (mut socket, mut input) = (baton_host::connect_any(address).await?, BytesMut::new());
         socket.set_keepalive(KEEPALIVE);
-        let is_local = socket.peer_addr().ip().is_loopback();
+        let node = socket.peer_addr();
+        trust.admit(node)?;
         frontend::ssl_request(&mut input);
         socket.write_all_buf(&mut input).await?;
         match socket.read_u8().await? {
             b'S' => {
                 let (stream, end_point) = trust.connect(address, socket).await?;
-                let is_verified = is_local || trust.verifies();
+                // Even a local address may be a tunnel's, behind which anybody can show a certificate.
+                let is_verified = trust.verifies();
                 Ok(Self { stream: Box::new(stream), input, end_point, is_verified })
             }
-            b'N' if trust.allows_plain(is_local) => {
+            b'N' if trust.allows_plain(node) => {
                 let (stream, end_point) = (Box::new(socket), Vec::new());
-                Ok(Self { stream, input, end_point, is_verified: is_local })
+                Ok(Self { stream, input, end_point, is_verified: is_local(node) })
             }
             b'N' => Err(io::Error::other("it does not offer TLS")),
             _ => Err(not_a_node()),

@@ -1,6 +1,7 @@
 //! TLS towards the nodes, and whom the proxy takes for one.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use baton_host::TcpStream;
@@ -23,8 +24,14 @@ pub struct Trust {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Level {
     Verified,
+    Local,
     Encrypted,
     Any,
+}
+
+pub(crate) fn is_local(node: SocketAddr) -> bool {
+    let ip = node.ip().to_canonical();
+    ip.is_loopback() || ip.is_unspecified()
 }
 
 impl Trust {
@@ -38,6 +45,11 @@ impl Trust {
             return Err(TlsError::Certificate(pem::Error::NoItemsFound));
         }
         Ok(Self::new(Some(roots), Level::Verified))
+    }
+
+    /// A node must be on this machine, where nobody can stand between it and the proxy.
+    pub fn in_this_machine() -> Self {
+        Self::new(None, Level::Local)
     }
 
     /// A node on another machine must use TLS, with any certificate, as by `sslmode=require`.
@@ -62,12 +74,23 @@ impl Trust {
         *self.connector.write() = connector;
     }
 
+    /// Fails if a node at this address could not be told from a false one, and must be.
+    pub fn admit(&self, node: SocketAddr) -> io::Result<()> {
+        if self.level == Level::Local && !is_local(node) {
+            let cure = "give --node-ca the authority that signs the nodes' certificates, or give \
+                        --allow-unverified-nodes to trust the network";
+            let message = format!("the node at {node} cannot be told from a false one: {cure}");
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+        }
+        Ok(())
+    }
+
     pub(crate) fn verifies(&self) -> bool {
         self.level == Level::Verified
     }
 
-    pub(crate) fn allows_plain(&self, is_local: bool) -> bool {
-        self.level == Level::Any || self.level == Level::Encrypted && is_local
+    pub(crate) fn allows_plain(&self, node: SocketAddr) -> bool {
+        self.level == Level::Any || !self.verifies() && is_local(node)
     }
 
     /// Also returns the `tls-server-end-point` of the node's certificate.
