@@ -1,11 +1,16 @@
 # A quick restart counts as two lost nodes
 
-**Found by.** Seed 29 of the simulator's `partitions`, one of 60, on a build from just before `d9ae64b6`. The `Continuity` checker failed it.
+**Found by.** The simulator's `Continuity` checker, in several seeds. The tester of the waits traced them.
 
-**How it showed.** A pipeline through the proxy got `40001`, and then its connection was closed. Nothing was lost or done twice.
+**How it showed.** A pipeline through the proxy got `40001`, and then its connection was closed, though only two nodes had died under it. Nothing was lost or done twice.
 
-**Cause,** read from the log and the code, and not proved. A node died, and half a second later all did. One came back at its old address, and the proxy seated 23 sessions there
-while it still knew that address as the earlier life's. On hearing the new view, it dropped those healthy sessions as lost. For a request that had met both deaths, that made three losses,
-so the proxy no longer kept it (`MOST_LOSSES`), and the next node ended the session.
+**Cause.** A node came back at its old address, and the proxy seated sessions there while it still knew that address as the earlier life's. On hearing the new view, it dropped those healthy sessions as lost.
+It also counted a reset connection as a death if that node died at any time before the next loss, and it counted the third loss without asking.
 
-**Suggested fix.** Go by the life that seated a session, and not by the one that the proxy had dialled. There is no test yet, since the seed means another run after any change.
+**Fix.** A session belongs to the life that has seated it. A loss counts only if that life is fenced by the time that the session has its next seat. Before it gives a request up, the proxy waits for the view that fences the third.
+
+The checker did not know of the limit of three at all. The proxy now tells it of each request that it gives up. It requires that three different lives have ended, and excuses only that request's `40001`.
+
+**Test.** `crates/proxy/tests/proxied/losses.rs`.
+
+**Cost.** After two deaths, a reset connection delays its request by about 2 s.

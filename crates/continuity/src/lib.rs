@@ -41,6 +41,8 @@ use serde::{Deserialize, Serialize};
 pub const KIND: u8 = b'!';
 /// How often a watcher hears from its node, even with nothing new.
 pub const BEAT: std::time::Duration = std::time::Duration::from_millis(100);
+/// A proxy begins to resume even an idle session within this time, once some node takes sessions.
+pub const LONGEST_DELAY: std::time::Duration = std::time::Duration::from_millis(2500);
 /// How many bytes of replies a proxy holds back for their note. Only a huge row makes a longer flush.
 pub const HELD_BYTES: usize = 256 << 10;
 /// A proxy begins to send no request that lies further than this beyond the last position that the

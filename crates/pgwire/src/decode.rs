@@ -21,10 +21,15 @@ const GSS_REQUEST: u32 = 1234 << 16 | 5680;
 /// The first message of a connection, which has no type byte.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Opening {
-    Startup { minor_version: u16, parameters: Vec<(String, String)> },
+    Startup {
+        minor_version: u16,
+        parameters: Vec<(String, String)>,
+    },
     Cancel(CancelKey),
     Tls,
     Gss,
+    /// A `Terminate`, from a driver that is closed while it connects.
+    Goodbye,
 }
 
 pub fn violation(message: impl Into<String>) -> SqlError {
@@ -34,6 +39,9 @@ pub fn violation(message: impl Into<String>) -> SqlError {
 /// Takes an opening off `input`, if all of it is there.
 pub fn opening(input: &mut BytesMut) -> Result<Option<Opening>> {
     let Some(&len) = input.first_chunk() else { return Ok(None) };
+    if len == [TERMINATE, 0, 0, 0] {
+        return Ok(Some(Opening::Goodbye));
+    }
     let len = u32::from_be_bytes(len) as usize;
     if !(8..=MAX_SMALL_MESSAGE).contains(&len) {
         return Err(violation("invalid length of startup packet"));

@@ -91,6 +91,7 @@ impl Reception {
         let (mut asked_for_gss, mut asked_for_tls, mut tls) = (false, false, None);
         let (minor_version, parameters) = loop {
             match connection.receive(decode::opening).await?? {
+                Opening::Goodbye => return Err(NoSession::Over),
                 Opening::Startup { minor_version, parameters } => {
                     break (minor_version, parameters);
                 }

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 
 use baton_continuity::{Blob, Claim, FromNode, FromProxy, Hello, KIND};
 use baton_host::{now, rare, timeout_at};
+use baton_model::LifeId;
 use baton_pgwire::encode::{self, Authentication};
 use baton_pgwire::{Connection, NoSession, Startup};
 use baton_sql::CancelKey;
@@ -15,6 +16,7 @@ use baton_values::{SqlError, SqlState, sql_error};
 use bytes::Bytes;
 
 use crate::Shared;
+use crate::clients::this_task;
 use crate::link::{Link, error_field, not_a_node};
 use crate::nodes::{Node, Place};
 use crate::session::{Event, Session};
@@ -25,6 +27,7 @@ const MOST_QUESTIONS: usize = 2;
 pub struct LoggedIn {
     pub session: Session,
     pub link: Link,
+    pub life: LifeId,
     pub key: CancelKey,
     /// What the node has asked for along with its greeting.
     pub keepalive: Option<baton_host::Keepalive>,
@@ -63,9 +66,12 @@ pub async fn relay(
     let deadline = now() + shared.hold_time;
     let mut refusal =
         sql_error!(CANNOT_CONNECT_NOW, "the proxy has found no node that takes sessions");
-    while let Ok(place) = timeout_at(deadline, shared.nodes.place(None)).await {
+    while let Ok(mut place) = timeout_at(deadline, shared.nodes.place(None)).await {
         match login.try_node(&place.node).await {
-            Ok(logged_in) => return Ok((logged_in, place)),
+            Ok(logged_in) => {
+                shared.nodes.correct(&mut place, logged_in.life, &this_task().await);
+                return Ok((logged_in, place));
+            }
             Err(Failure::Final(no_session)) => return Err(no_session),
             Err(Failure::OfNode(error)) => {
                 place.node.rest();
@@ -157,7 +163,9 @@ async fn await_seat(shared: &Shared, mut link: Link) -> io::Result<LoggedIn> {
     loop {
         session.receive_replies(&link.input.split());
         match session.next_event(now()) {
-            Some(Event::Seated(key)) => return Ok(LoggedIn { session, link, key, keepalive }),
+            Some(Event::Seated(life, key)) => {
+                return Ok(LoggedIn { session, link, life, key, keepalive });
+            }
             Some(Event::Keepalive(wanted)) => keepalive = Some(wanted),
             Some(Event::Leaving | Event::Over(_)) => return Err(io::Error::other("it is leaving")),
             None => link.fill().await?,

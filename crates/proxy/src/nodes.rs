@@ -21,6 +21,8 @@ use crate::spares::Spares;
 
 /// How long a node gets no session after it has failed one.
 const REST: Duration = Duration::from_millis(50);
+/// How long a cluster may take to evict a dead node, once that has been silent for too long.
+const EVICTION_TIME: Duration = Duration::from_secs(2);
 pub const ROUND: Duration = Duration::from_millis(250);
 /// A node loses its sessions after so many rounds in which it was silent and another was not. The
 /// cluster evicts a failed node much sooner, and `paths` finds a cut, so this is for a path that only loses data.
@@ -151,6 +153,34 @@ impl Nodes {
 
     pub async fn until_lost(&self, node: &Node) {
         until_true(&self.changed, || node.is_lost()).await;
+    }
+
+    pub fn has_ended(&self, life: LifeId) -> bool {
+        self.known.lock().view.as_ref().is_some_and(|view| is_fenced(view, life))
+    }
+
+    /// Whether a life whose connection has just ended is dead, which the others soon find out.
+    pub async fn is_found_dead(&self, life: LifeId) -> bool {
+        self.until_open().await;
+        let silence = self.known.lock().view.as_ref().map_or(Duration::ZERO, |view| view.silence);
+        let ended = until_true(&self.changed, || self.has_ended(life));
+        timeout(silence + EVICTION_TIME, ended).await.is_ok()
+    }
+
+    /// Moves a place to the `life` that has in fact taken its session.
+    /// A restarted node can serve at its old address before the proxy has heard of it.
+    pub fn correct(&self, place: &mut Place, life: LifeId, waker: &Waker) {
+        if life != place.node.life {
+            rare!("proxy: another life than expected seats a session");
+            let mut known = self.known.lock();
+            let node = known.nodes.iter().find(|node| node.life == life).cloned();
+            let node = node.unwrap_or_else(|| {
+                let node = Arc::new(Node::new(place.node.id, life, &place.node.address));
+                known.nodes.push(node.clone());
+                node
+            });
+            *place = node.seat(waker);
+        }
     }
 
     /// Waits for a node that takes sessions, and gives the calling task a place there. It is the

@@ -7,18 +7,20 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use baton_continuity::Mobility;
+use baton_continuity::{LONGEST_DELAY, Mobility};
 use baton_host::{
-    AwaitedMessage, Instant, Sleep, TcpStream, now, planted, rare, sleep, timeout, timeout_at,
+    AwaitedMessage, Instant, Sleep, TcpStream, now, observe, planted, rare, sleep, timeout,
+    timeout_at,
 };
 use baton_model::LifeId;
 use baton_pgwire::{Arrival, Connection, NoSession, Pass};
+use baton_sql::CancelKey;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 
 use crate::cancel::{self, Listing};
 use crate::login::{self, LoggedIn};
-use crate::nodes::{Node, Place};
+use crate::nodes::Place;
 use crate::pipe::Pipe;
 use crate::session::{Ending, Event, Session};
 use crate::{Shared, spares};
@@ -26,7 +28,7 @@ use crate::{Shared, spares};
 /// How many times a session reads and writes before the worker's others get a turn.
 const ROUNDS_A_TURN: usize = 16;
 /// Idle sessions resume at random within this time, after those whose clients are waiting.
-const IDLE_RESUME_MS: std::ops::Range<u64> = 500..2500;
+const IDLE_RESUME_MS: std::ops::Range<u64> = 500..LONGEST_DELAY.as_millis() as u64;
 /// An idle client may be relying on a lock that has gone with its node. If no node can tell it so within
 /// this time, it is reset, as a direct client would have been.
 const TIED_PATIENCE: Duration = Duration::from_millis(500);
@@ -44,6 +46,8 @@ struct Relay<'s> {
     session: Session,
     client: Pipe,
     socket: TcpStream,
+    /// The one that its client knows.
+    key: CancelKey,
     listing: Listing<'s>,
     reply: Option<AwaitedMessage>,
     probe: Option<Sleep>,
@@ -79,7 +83,7 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
     // Boxed, as are the other rare steps, so that an idle session doesn't keep their memory.
     let arrived = Box::pin(shared.reception.run(&socket, &mut pass, log_in)).await;
     let Some((client, ((logged_in, place), _visit))) = arrived else { return };
-    let LoggedIn { mut session, link, key, keepalive } = logged_in;
+    let LoggedIn { mut session, link, key, keepalive, .. } = logged_in;
     // It is asked for now, so that it also holds if this process is killed during a commit.
     socket.reset_on_close(!planted!("proxy-dies-in-good-order"));
     keepalive.into_iter().for_each(|keepalive| socket.set_keepalive(keepalive));
@@ -91,6 +95,7 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         session,
         client,
         socket,
+        key,
         listing,
         reply: None,
         probe: None,
@@ -108,9 +113,8 @@ impl Relay<'_> {
         mut place: Place,
         mut node: Pipe,
     ) -> Result<std::convert::Infallible, Ending> {
-        let mut last_lost: Option<Arc<Node>> = None;
         loop {
-            let departure = poll_fn(|cx| self.poll_stay(cx, &place, &mut node)).await;
+            let departure = poll_fn(|cx| self.poll_stay(cx, &mut place, &mut node)).await;
             let (counts, was_seated) = (&self.shared.counts, self.session.is_seated());
             self.listing.unseat();
             self.recalled_for = None;
@@ -124,11 +128,6 @@ impl Relay<'_> {
                 Departure::Lost => {
                     counts.losses.add(was_seated.into());
                     place.node.rest();
-                    if was_seated
-                        && last_lost.replace(place.node.clone()).is_some_and(|it| !it.is_lost())
-                    {
-                        self.session.forget_losses();
-                    }
                     self.session.lose_node()?;
                     (None, !self.session.may_have_locks())
                 }
@@ -141,22 +140,23 @@ impl Relay<'_> {
     fn poll_stay(
         &mut self,
         cx: &mut Context<'_>,
-        place: &Place,
+        place: &mut Place,
         node: &mut Pipe,
     ) -> Poll<Departure> {
         for _ in 0..ROUNDS_A_TURN {
             // Reading comes first, since a node that has gone may have sent its last word before.
             let session = &mut self.session;
-            let has_heard = node
-                .receive(cx, session.room_for_replies(), |bytes| session.receive_replies(bytes));
+            let room = session.room_for_replies();
+            let has_heard = node.receive(cx, room, |bytes| session.receive_replies(bytes));
             if has_heard {
                 place.node.note_sign_of_life();
             }
-            if let Some(departure) = self.heed_node(place) {
+            if let Some(departure) = self.heed_node(cx, place) {
                 return Poll::Ready(departure);
             }
             let has_replied = self.send_replies(cx);
-            if node.has_ended || place.node.is_lost() && !has_heard {
+            // What a lost node has sent is still read, at the client's pace.
+            if node.has_ended || place.node.is_lost() && room > 0 && !has_heard {
                 return Poll::Ready(Departure::Lost);
             }
             // A busy session is free only now, between its replies and its next request.
@@ -164,6 +164,12 @@ impl Relay<'_> {
                 return Poll::Ready(departure);
             }
             let has_asked = self.receive_requests(cx);
+            // Without its echo, what the new node has been sent commits nothing.
+            if self.client.has_ended && self.session.may_rerun() {
+                return Poll::Ready(Departure::Over(Ending::Reset));
+            } else if self.client.has_ended && !self.session.is_waiting() {
+                self.session.say_goodbye(now());
+            }
             let sent = node.send(cx, self.session.for_node());
             self.session.sent_to_node(sent);
             if self.client.has_ended && self.is_hang_up_due(cx) {
@@ -187,11 +193,14 @@ impl Relay<'_> {
         !self.session.is_owed_replies() || grace.is_terminated() || grace.poll_unpin(cx).is_ready()
     }
 
-    fn heed_node(&mut self, place: &Place) -> Option<Departure> {
+    fn heed_node(&mut self, cx: &Context<'_>, place: &mut Place) -> Option<Departure> {
         self.heed_cancel();
         while self.session.has_unread_replies() {
             match self.session.next_event(now())? {
-                Event::Seated(key) => {
+                Event::Seated(life, key) => {
+                    let nodes = &self.shared.nodes;
+                    nodes.correct(place, life, cx.waker());
+                    self.session.settle_loss(|lost| nodes.has_ended(lost));
                     self.listing.seat(&place.node, key);
                     self.held_since = None;
                 }
@@ -290,6 +299,21 @@ impl Relay<'_> {
         may_idle: bool,
     ) -> Result<(Place, Pipe), Ending> {
         let shared = self.shared;
+        if let Some(life) = self.session.last_suspect()
+            && self.hold(pin!(shared.nodes.is_found_dead(life))).await?
+        {
+            let (key, deaths) = (self.key, self.session.give_up());
+            tracing::warn!(?deaths, "a request is not run again, since it may be what ends nodes");
+            let life = |at: usize| deaths[at].0.into();
+            observe!(
+                "request-given-up",
+                key.pid as u64,
+                key.secret as u64,
+                life(0),
+                life(1),
+                life(2)
+            );
+        }
         if may_idle && !self.session.is_waiting() {
             let spread = IDLE_RESUME_MS.end - IDLE_RESUME_MS.start;
             let delay = IDLE_RESUME_MS.start + baton_host::random_u64() % spread;

@@ -61,6 +61,8 @@ pub struct Cluster {
     pub data_is_lost: Cell<bool>,
     /// The last life that each storage machine has saved as admitted.
     pub(crate) saved_lives: RefCell<BTreeMap<Machine, LifeId>>,
+    /// When a proxy last gave up a request of the session with this key, since three nodes died under it.
+    pub(crate) given_up: RefCell<BTreeMap<(i32, i32), baton_host::Instant>>,
     /// The options of storage's next start.
     pub(crate) sole_survivor: Cell<bool>,
     pub(crate) accept_older: Cell<bool>,
@@ -108,6 +110,7 @@ impl Cluster {
             lacks_files: Cell::new(None),
             rolled_back: Cell::new(None),
             saved_lives: RefCell::default(),
+            given_up: RefCell::default(),
             nodes: (1..=scenario.nodes).map(|id| NodeMachine::new(&format!("node{id}"))).collect(),
             twin: NodeMachine::new("twin"),
             proxies: (1..=scenario.proxies).map(ProxyMachine::new).collect(),

@@ -51,6 +51,8 @@ pub enum Request {
     CopyData(Bytes),
     CopyDone,
     CopyFail(Bytes),
+    /// Stands for some of those three, which a proxy had passed to a lost node and had not kept.
+    CopyLost,
     /// A well-framed message that can't be served. The session reports the error in its turn.
     Invalid(SqlError),
     /// The same, for a message that is answered with `ReadyForQuery` unless it is skipped.

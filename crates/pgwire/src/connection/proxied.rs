@@ -68,7 +68,7 @@ impl Proxied {
                 let why = "the request was lost with its node";
                 into.push_back(match kind {
                     _ if is_vital => Request::Forgotten { may_hide_sync: kind == b'S' },
-                    b'd' | b'c' | b'f' => Request::CopyFail(why.into()),
+                    b'd' | b'c' | b'f' => Request::CopyLost,
                     b'Q' | b'F' => {
                         Request::InvalidQuery(sql_error!(SERIALIZATION_FAILURE, "{why}"))
                     }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use baton_continuity::{Blob, Claim, FromNode, FromProxy, Mobility, Note, Resume, encode};
 use baton_host::{Instant, Keepalive, planted, rare};
+use baton_model::LifeId;
 use baton_sql::CancelKey;
 
 use crate::budget::Budget;
@@ -25,8 +26,8 @@ use replies::{Next, Replies};
 use requests::Requests;
 use state::State;
 
-/// A request may be what kills nodes, so it does not run again once it has lost this many.
-const MOST_LOSSES: u8 = 3;
+/// A request may be what kills nodes, so it does not run again once this many have died under it.
+const MOST_DEATHS: usize = 3;
 
 pub struct Session {
     requests: Requests,
@@ -42,8 +43,10 @@ pub struct Session {
     chance: Mobility,
     waiting_since: Instant,
     is_cancelled: bool,
-    /// How many nodes have been lost while they had the first unanswered request.
-    losses: u8,
+    /// The lives that have ended while they had the first unanswered request.
+    deaths: Vec<LifeId>,
+    /// One more that was lost with it, though perhaps only its connection has ended.
+    suspect: Option<LifeId>,
     /// The requests before this position may have run on an earlier node.
     tried: u64,
 }
@@ -53,14 +56,14 @@ enum Attachment {
     None,
     /// A node has been asked to take the session.
     Asked,
-    Seated,
+    Seated(LifeId),
 }
 
 /// What the session's owner must see to.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
-    /// The node has taken the session, under this key.
-    Seated(CancelKey),
+    /// This life has taken the session, under this key.
+    Seated(LifeId, CancelKey),
     Keepalive(Keepalive),
     /// The session should go elsewhere, since it was recalled or its node takes no more.
     Leaving,
@@ -90,7 +93,8 @@ impl Session {
             chance: Mobility::Pinned,
             waiting_since: now,
             is_cancelled: false,
-            losses: 0,
+            deaths: Vec::new(),
+            suspect: None,
             tried: 0,
         }
     }
@@ -109,11 +113,18 @@ impl Session {
     }
 
     pub fn receive_requests(&mut self, bytes: &[u8], now: Instant) {
-        if !self.is_waiting() {
+        // A client may leave an exchange open for long, and waits for nothing meanwhile.
+        if self.requests.unanswered.is_empty() && !self.requests.has_unsent() {
             self.waiting_since = now;
         }
         self.requests.push(bytes);
         self.advance();
+    }
+
+    /// For an idle client that has gone without a word. Its node would otherwise keep what the session
+    /// has, in case that is resumed.
+    pub fn say_goodbye(&mut self, now: Instant) {
+        self.receive_requests(requests::TERMINATE, now);
     }
 
     /// Call [`Self::next_event`] afterwards, until it gives none.
@@ -167,8 +178,9 @@ impl Session {
                 if self.requests.unanswered.answer(note.answered).is_some() =>
             {
                 self.take_note(&note, note.answered > answered, now);
-                note.seat
-                    .map(|seat| Event::Seated(CancelKey { pid: seat.pid, secret: seat.secret }))
+                note.seat.map(|seat| {
+                    Event::Seated(seat.life, CancelKey { pid: seat.pid, secret: seat.secret })
+                })
             }
             Some(FromNode::Promise(id)) => {
                 self.requests.promise(id, true);
@@ -212,10 +224,11 @@ impl Session {
             self.waiting_since = now;
         }
         if !note.is_busy && (has_advanced || self.is_busy) {
-            (self.is_cancelled, self.losses, self.requests.is_last_try) = (false, 0, false);
+            (self.is_cancelled, self.suspect, self.requests.is_last_try) = (false, None, false);
+            self.deaths.clear();
         }
-        (self.node, self.is_busy, self.mobility) =
-            (Attachment::Seated, note.is_busy, note.mobility);
+        self.node = note.seat.map_or(self.node, |seat| Attachment::Seated(seat.life));
+        (self.is_busy, self.mobility) = (note.is_busy, note.mobility);
         if note.mobility != Mobility::Pinned {
             self.chance = note.mobility;
         }
@@ -263,7 +276,12 @@ impl Session {
     }
 
     pub fn is_seated(&self) -> bool {
-        self.node == Attachment::Seated
+        matches!(self.node, Attachment::Seated(_))
+    }
+
+    /// Whether it is still being resumed, or has requests that an earlier node may have run.
+    pub fn may_rerun(&self) -> bool {
+        !self.is_seated() || self.requests.unanswered.start < self.tried
     }
 
     /// Whether the session could move right now without its client's noticing.
@@ -300,24 +318,38 @@ impl Session {
         self.node = Attachment::None;
         self.from_node.truncate(0);
         self.replies.lose_node();
-        self.requests.lose_node(self.losses < MOST_LOSSES);
+        self.requests.lose_node(self.deaths.len() < MOST_DEATHS);
         let is_known = !self.replies.is_ahead_of_note || planted!("proxy-resumes-within-a-reply");
         if is_known { Ok(()) } else { Err(Ending::Reset) }
     }
 
     /// The same, if the node has failed.
     pub fn lose_node(&mut self) -> Result<(), Ending> {
-        if self.is_seated() && !self.requests.unanswered.is_empty() {
+        if let Attachment::Seated(life) = self.node
+            && !self.requests.unanswered.is_empty()
+        {
             rare!("proxy: a node is lost with requests");
-            self.losses = self.losses.saturating_add(1);
+            self.suspect = Some(life);
             self.tried = self.requests.unanswered.end;
         }
         self.detach()
     }
 
-    /// The last node that was lost lives on, so the session's requests don't kill nodes.
-    pub fn forget_losses(&mut self) {
-        self.losses = 0;
+    /// The life that it has just lost, if its requests are to be given up should that have ended.
+    pub fn last_suspect(&self) -> Option<LifeId> {
+        self.suspect.filter(|_| self.deaths.len() + 1 == MOST_DEATHS)
+    }
+
+    /// That life has ended. Call this before resuming. Returns all that have died under the requests.
+    pub fn give_up(&mut self) -> &[LifeId] {
+        self.requests.lose_node(false);
+        self.deaths.extend(self.suspect.take());
+        &self.deaths
+    }
+
+    /// Call this when it has been seated. By then its last node is fenced, or has let it go and lives.
+    pub fn settle_loss(&mut self, has_ended: impl FnOnce(LifeId) -> bool) {
+        self.deaths.extend(self.suspect.take().filter(|&life| has_ended(life)));
     }
 
     /// Asks a new node to take the session. `proof` answers its challenge.
@@ -337,7 +369,8 @@ impl Session {
         };
         encode(&FromProxy::Claim(claim), output.tail());
         encode(&FromProxy::Resume(resume), output.tail());
-        self.requests.is_last_try = self.losses + 1 >= MOST_LOSSES;
+        self.requests.is_last_try =
+            self.deaths.len() + usize::from(self.suspect.is_some()) + 1 >= MOST_DEATHS;
         if self.requests.is_last_try {
             self.requests.warn_of_gaps();
         }

@@ -15,7 +15,7 @@ use crate::budget::Share;
 const WHOLE_BYTES: usize = 32 << 10;
 /// With this much waiting, no more is read from the client.
 const FULL: usize = 2 * WHOLE_BYTES;
-const TERMINATE: &[u8] = b"X\0\0\0\x04";
+pub const TERMINATE: &[u8] = b"X\0\0\0\x04";
 
 pub struct Requests {
     /// What no node has been sent yet.

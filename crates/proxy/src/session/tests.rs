@@ -78,13 +78,17 @@ impl World {
                 let count = most.min(self.node.output.len());
                 self.session.receive_replies(self.node.output.drain(..count).as_slice());
                 while let Some(event) = self.session.next_event(NOW) {
-                    assert!(matches!(event, Event::Seated(_)), "{event:?}");
+                    assert!(matches!(event, Event::Seated(..)), "{event:?}");
+                    self.session.settle_loss(|_| true);
                 }
                 self.client_has.extend(self.session.for_client());
                 self.session.sent_to_client(self.session.for_client().len());
             }
             Step::NodeIsLost => {
                 self.session.lose_node().unwrap();
+                if self.session.last_suspect().is_some() {
+                    self.session.give_up();
+                }
                 self.session.resume(b"proof", NOW);
                 self.lost = std::mem::take(&mut self.node);
                 self.take(&Step::NodeReads(100));

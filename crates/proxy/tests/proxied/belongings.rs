@@ -76,6 +76,8 @@ fn temporary_tables_outlast_their_node_and_go_with_their_client() {
         let mut polite = stage.client().await;
         polite.say("CREATE TEMP TABLE paid ()").await;
         polite.send(&crate::raw::message(b'X', b"")).await;
+        // The proxy would say goodbye for an idle client.
+        client.send(&query("SELECT pg_sleep(100)")).await;
         drop(client);
         for (wait, left) in [(1000, "1"), (70_000, "0")] {
             millis(wait).await;

@@ -156,3 +156,29 @@ fn they_meet_even_if_each_turn_takes_longer_to_come_than_a_session_remembers() {
         assert_eq!(met, [met[0]; 24]);
     });
 }
+
+#[test]
+fn an_errand_is_answered_by_a_node_that_would_not_send_it() {
+    for next in [1, 2] {
+        tell(async move |stage| {
+            let (mut client, _) = sender_of_errands(stage).await;
+            let next = (client.node().await + next) % 3;
+            let mut others = join_all((0..6).map(|_| stage.client())).await;
+            let mut nodes = join_all(others.iter_mut().map(Raw::node)).await.into_iter();
+            others.retain(|_| nodes.next() != Some(next));
+
+            // A reply that is too long keeps its statement at home for a while.
+            let pipeline = synced(&[extended(ADD), extended("SELECT memo FROM paid")]);
+            stage.direct().await.say("INSERT INTO paid VALUES (1, repeat('x', 2000))").await;
+            for mut direct in join_all((0..4).map(|_| stage.direct_to(next))).await {
+                direct.ask(&pipeline).await;
+                direct.ask(&pipeline).await;
+            }
+            stage.direct().await.say("DELETE FROM paid").await;
+            client.ask(&pipeline).await;
+            stage.lose_replies(&mut client, &pipeline).await;
+            let replies = client.replies().await;
+            assert!(replies.ends_with("C 1 2 C Z(I)"), "{replies}");
+        });
+    }
+}

@@ -98,3 +98,10 @@ fn a_cancel_that_is_lost_with_its_node_stops_the_rerun_and_nothing_later() {
         assert_eq!(client.replies().await, "T D(1) C Z(I)");
     });
 }
+
+#[test]
+fn a_goodbye_before_the_startup_packet_gets_no_error() {
+    tell(async |stage| {
+        assert_eq!(stage.call().await.ask(&crate::raw::message(b'X', b"")).await, "closed");
+    });
+}

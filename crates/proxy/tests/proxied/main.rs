@@ -1,11 +1,15 @@
 //! What a client of the proxy sees, byte for byte, while simulated nodes fail at chosen moments.
 
 mod belongings;
+mod between;
+mod copies;
+mod exchanges;
 mod failover;
 mod history;
 mod hot_rows;
 mod limits;
 mod logins;
+mod losses;
 mod moves;
 #[allow(dead_code, reason = "these tests need only a part of it")]
 #[path = "../../../pgwire/tests/protocol/raw.rs"]

@@ -57,10 +57,25 @@ pub fn tell_against_on(
 }
 
 pub fn tell_once(seed: u64, bug: Option<&str>, story: impl AsyncFn(&Stage) + 'static) {
+    tell_in_release(0, seed, bug, story);
+}
+
+/// As in a rolling upgrade, before `baton finalize`.
+pub fn tell_at_the_level_before(story: impl AsyncFn(&Stage) + 'static) {
+    tell_in_release(-1, 0, None, story);
+}
+
+fn tell_in_release(
+    ahead: i32,
+    seed: u64,
+    bug: Option<&str>,
+    story: impl AsyncFn(&Stage) + 'static,
+) {
     let host = baton_simhost::Config::new(seed);
     baton_simhost::run_with(
         baton_simhost::Config { planted: bug.map(Into::into), ..host },
         async move {
+            Machine::current().set_releases_ahead(ahead);
             let stage = Stage {
                 cluster: baton_testbed::Cluster::new(8192, Default::default()),
                 nodes: ["node1", "node2", "node3"].map(Process::new),

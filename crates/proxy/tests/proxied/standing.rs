@@ -20,7 +20,7 @@ pub fn synced(requests: &[Vec<u8>]) -> Vec<u8> {
 }
 
 impl Stage {
-    async fn restart_the_dead(&self) {
+    pub async fn restart_the_dead(&self) {
         (0..3)
             .filter(|&it| !self.nodes[it].machine.is_running())
             .for_each(|it| self.start_node(it));
@@ -28,13 +28,13 @@ impl Stage {
     }
 
     /// The client loses its node while it is owed nothing.
-    async fn lose_node(&self, client: &mut Raw) {
+    pub async fn lose_node(&self, client: &mut Raw) {
         self.restart_the_dead().await;
         self.node_of(client).await.kill();
     }
 
     /// The same, where asking for the client's node would change what it stands to lose.
-    async fn lose_all_nodes(&self) {
+    pub async fn lose_all_nodes(&self) {
         millis(50).await;
         self.nodes.iter().for_each(|node| node.machine.kill());
         self.restart_the_dead().await;
@@ -65,7 +65,7 @@ fn a_lost_block_fails_its_next_statement_and_can_only_be_rolled_back() {
                 ("SELECT 1", "E(25P02) Z(E)"),
                 ("END", "E(40001) Z(I)"),
             ][..],
-            &[("ROLLBACK TO s", "E(40001) Z(E)"), ("COMMIT", "E(40001) Z(I)")],
+            &[("ROLLBACK TO s", "C Z(T)"), ("COMMIT", "E(40001) Z(I)")],
             &[("", "I Z(T)"), ("COMMIT", "E(40001) Z(I)")],
             &[("ROLLBACK", "C Z(I)"), ("SELECT 1/0", "E(22012) Z(I)")],
         ] {

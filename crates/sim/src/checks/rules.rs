@@ -124,6 +124,9 @@ pub(crate) fn watch(cluster: &Rc<Cluster>) {
             cluster.saved_lives.borrow_mut().insert(Machine::current(), LifeId(last_life as u32));
             return;
         }
+        if let ("request-given-up", &[pid, secret, ..]) = (name, numbers) {
+            cluster.given_up.borrow_mut().insert((pid as i32, secret as i32), baton_host::now());
+        }
         if cluster.data_is_lost.get() || cluster.copies.borrow().contains(&Machine::current()) {
             return;
         }
@@ -180,6 +183,15 @@ impl Rules {
             }
             ("block-leaves", &[_, block, version]) => self.has_left(block, version)?,
             // A backup may fail for this, and the database loses nothing.
+            ("request-given-up", &[_, _, a, b, c]) => {
+                let have_died =
+                    a != b && b != c && a != c && [a, b, c].iter().all(|&it| self.view.fences(it));
+                require!(
+                    Checker::Continuity,
+                    have_died,
+                    "a request is given up for lives {a}, {b} and {c}"
+                );
+            }
             ("hold-lapsed" | "logs-paused", _) => {}
             _ => panic!("no checker knows the observation {name} {numbers:?}"),
         }

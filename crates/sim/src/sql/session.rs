@@ -318,11 +318,19 @@ impl Session {
             .then(|| Query::new("SELECT pg_sleep($1)").bind(linger().as_secs_f64()));
         queries.extend(&behind);
         let is_whole = !connection.in_transaction() && split.is_none() && !self.holds_id;
+        let key = connection.key;
         let exchange = async {
             connection.send(&queries, split).await?;
             connection.receive(&mut replies).await
         };
-        if let Ok(Err(error)) = timeout(self.patience, exchange).await {
+        let exchanged = timeout(self.patience, exchange).await;
+        let is_told_of_loss = replies.error.as_ref().is_some_and(Failure::is_loss_of_node);
+        // That error is then due, and it may end the session.
+        let is_given_up = is_told_of_loss
+            && self.cluster.given_up.borrow().get(&key).is_some_and(|&at| at >= sent);
+        if let Ok(Err(error)) = exchanged
+            && !is_given_up
+        {
             // Even a proxy resets a client whose node is lost between the commits of one exchange.
             if behind.is_none() {
                 self.require_continuity(format_args!("{id} {queries:?} {replies:?}: {error}"));
@@ -330,7 +338,7 @@ impl Session {
                 self.cluster.history().resets.push(id);
             }
         }
-        if is_whole && replies.error.as_ref().is_some_and(Failure::is_loss_of_node) {
+        if is_whole && is_told_of_loss && !is_given_up {
             self.require_continuity(format_args!(
                 "{id} was not run again: {queries:?} {replies:?}"
             ));

@@ -214,19 +214,18 @@ impl Import<'_> {
         let statement = env.statement();
         env.note_query(&statement).await?;
         let mut loader = Loader::new(env, self.table, self.columns, statement).await?;
-        client.reply(Reply::CopyIn { format: format(self.options), columns: self.columns.len() });
-        client.flush_midway().await?;
+        client.ask_for_data(format(self.options), self.columns.len()).await?;
         let (mut decoder, mut header, mut count) =
             (Decoder::new(self.options), self.options.header, 0);
         loop {
-            let last = match client.next_request().await? {
+            let last = match client.next_data().await? {
                 Request::CopyData(data) => decoder.feed(&data).map(|()| false),
                 Request::CopyDone => Ok(true),
                 Request::CopyFail(why) => {
                     let message = format!("COPY from stdin failed: {}", why.escape_ascii());
                     Err(SqlError::raised(SqlState::QUERY_CANCELED, message))
                 }
-                Request::Sync | Request::Flush => continue,
+                Request::CopyLost => return Err(crate::session::lost().into()),
                 Request::Invalid(error) | Request::InvalidQuery(error) => {
                     return Err(Stop::Fatal(error));
                 }

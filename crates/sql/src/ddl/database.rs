@@ -9,7 +9,7 @@ use baton_transactions::TableLock;
 use baton_values::{Ctype, Oid, Result, SqlError, SqlState, sql_error};
 
 use super::{Env, require_owner, resolve, role, skip_or_fail};
-use crate::engine::{Which, no_database};
+use crate::engine::{Activity, Which, no_database};
 
 /// How long sessions that are just ending are waited for, as in PostgreSQL.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -176,7 +176,7 @@ async fn create(env: &Env, name: &str, options: &DatabaseOptions) -> Result<()> 
     }
     new.ctype = ctype_of_copy(&template, options.ctype.as_deref())?;
     take_name(env, name).await?;
-    require_unused(env, "source database", &template).await?;
+    require_unused(env, "source database", &template, false).await?;
     let own = env.local.handle.activity.lock().origin;
     for left in access.all_temporary().await?.into_iter().filter(|it| it.database == template.oid) {
         if left.session == own {
@@ -193,18 +193,23 @@ async fn create(env: &Env, name: &str, options: &DatabaseOptions) -> Result<()> 
     save(env, new).await
 }
 
-async fn other_sessions(env: &Env, database: &Database) -> Result<Vec<i32>> {
-    let sessions = env.sessions(Which::Database(database.oid)).await?;
-    Ok(sessions.iter().map(|it| it.pid).filter(|pid| *pid != env.local.handle.key.pid).collect())
+async fn other_sessions(env: &Env, database: &Database) -> Result<Vec<Activity>> {
+    let mut sessions = env.sessions(Which::Database(database.oid)).await?;
+    sessions.retain(|it| it.pid != env.local.handle.key.pid);
+    Ok(sessions)
 }
 
-/// The caller's lock keeps new sessions out.
-async fn require_unused(env: &Env, what: &str, database: &Database) -> Result<()> {
+/// The caller's lock keeps new sessions out. Those that are between two nodes count too, unless they
+/// are to be ended by `force`, in which case they will find their database gone.
+async fn require_unused(env: &Env, what: &str, database: &Database, force: bool) -> Result<()> {
     let since = baton_host::now();
+    let counts_moving = !force && database.allows_connections;
+    let may_miss_some = || counts_moving && env.service.peers.has_recent_death();
     loop {
-        match other_sessions(env, database).await?.len() {
-            0 => return Ok(()),
-            count if since.elapsed() > PATIENCE => {
+        let sessions = other_sessions(env, database).await?;
+        match sessions.iter().filter(|it| counts_moving || !it.is_moving()).count() {
+            0 if !may_miss_some() => return Ok(()),
+            count @ 1.. if since.elapsed() > PATIENCE => {
                 let name = &database.name;
                 return Err(sql_error!(
                     OBJECT_IN_USE,
@@ -235,7 +240,7 @@ async fn rename(env: &Env, name: &str, to: &str) -> Result<()> {
     };
     let database = locked(env, TableLock::AccessExclusive, find).await?;
     take_name(env, to).await?;
-    require_unused(env, "database", &database).await?;
+    require_unused(env, "database", &database, false).await?;
     save(env, Database { name: to.to_owned(), ..database }).await
 }
 
@@ -256,11 +261,11 @@ async fn drop(env: &Env, name: &str, if_exists: bool, force: bool) -> Result<()>
         found => found?,
     };
     if force {
-        for pid in other_sessions(env, &database).await? {
-            env.interrupt(pid, true).await?;
+        for session in other_sessions(env, &database).await?.iter().filter(|it| !it.is_moving()) {
+            env.interrupt(session.pid, true).await?;
         }
     }
-    require_unused(env, "database", &database).await?;
+    require_unused(env, "database", &database, force).await?;
     env.access.lock_directory().await?;
     env.access.empty_database(database.oid).await?;
     let remove = |directory: &mut Directory| {

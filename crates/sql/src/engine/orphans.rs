@@ -12,6 +12,7 @@ use baton_host::{planted, rare, sleep};
 use baton_transactions::{TableLock, Wait};
 use baton_values::Result;
 
+use super::peers::ended_lives;
 use super::{Engine, Service, Which};
 use crate::ddl;
 use crate::environment::Environment;
@@ -26,16 +27,17 @@ impl Service {
     /// Whenever a life has ended, the oldest member looks after the sessions that were lost with it.
     pub(super) async fn watch_for_orphans(self: Arc<Self>, engine: Arc<Engine>) {
         let (life, mut seen) = (&self.life, 0);
-        let ended = |view: &baton_model::View| view.last_life.0 as usize - view.members.len();
         while let Ok(view) = life
-            .wait_for_view(|view| view.lives().next() == Some(life.id()) && ended(view) > seen)
+            .wait_for_view(|view| {
+                view.lives().next() == Some(life.id()) && ended_lives(view) > seen
+            })
             .await
         {
             let Ok(all) = self.begin().all_temporary().await else {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
-            seen = ended(&view);
+            seen = ended_lives(&view);
             for temporary in all {
                 life.spawn(self.clone().drop_if_orphaned(engine.clone(), temporary, None));
                 baton_host::yield_now().await;

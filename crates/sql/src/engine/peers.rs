@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use baton_cache::Cache;
+use baton_host::Instant;
 use baton_membership::{Channel, Life};
 use baton_model::{BlockId, Evicted, HashMap, LifeId, Member};
 use baton_transactions::{Database, HotRow, Xid};
@@ -15,9 +16,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use super::crowds::{Crowd, Crowds};
-use super::registry::may_have_pid;
+use super::registry::{MOVING_TIME, may_have_pid};
 use super::{
-    Activity, Costs, Engine, Registry, Signal, StatementKind, StatementTable, UsageTable,
+    Activity, Costs, Engine, Handle, Registry, Signal, StatementKind, StatementTable, UsageTable,
     WaitTable, Waits, Which,
 };
 use crate::CancelKey;
@@ -106,12 +107,18 @@ pub(crate) struct Peers {
     statements: Arc<StatementTable>,
     usage: Arc<UsageTable>,
     asked: Mutex<Asked>,
+    /// How many lives have ended, and when this one learned of the last.
+    deaths: Mutex<(usize, Instant)>,
 }
 
 #[derive(Default)]
 struct Asked {
     last: u64,
     waiting: HashMap<u64, oneshot::Sender<Answer>>,
+}
+
+pub(super) fn ended_lives(view: &baton_model::View) -> usize {
+    view.last_life.0 as usize - view.members.len()
 }
 
 impl Peers {
@@ -132,6 +139,7 @@ impl Peers {
             statements: engine.statements.clone(),
             usage: engine.usage.clone(),
             asked,
+            deaths: Mutex::default(),
         });
         let handler = peers.clone();
         life.on_message(Channel::Sql, move |from, bytes| {
@@ -163,11 +171,40 @@ impl Peers {
         let _evicted = self.life.until_ended(join_all(answers)).await;
     }
 
+    /// Whether a life has ended so lately that its proxied sessions may be on no node yet.
+    pub fn has_recent_death(&self) -> bool {
+        let mut deaths = self.deaths.lock();
+        let count = ended_lives(&self.life.view());
+        if count > deaths.0 {
+            *deaths = (count, baton_host::now());
+        }
+        count > 0 && deaths.1.elapsed() < MOVING_TIME
+    }
+
+    /// Notes the time of each death for [`Self::has_recent_death`].
+    pub(super) async fn date_deaths(self: Arc<Self>) {
+        loop {
+            let known = self.deaths.lock().0;
+            let Ok(_) = self.life.wait_for_view(|view| ended_lives(view) > known).await else {
+                return;
+            };
+            self.has_recent_death();
+        }
+    }
+
     /// Waits until a session has ended, or its life is fenced. Says whether it may be resumed.
-    pub async fn release(&self, life: LifeId, pid: i32, connection: u64) -> Result<bool, Evicted> {
+    pub async fn release(
+        &self,
+        life: LifeId,
+        pid: i32,
+        connection: u64,
+    ) -> baton_transactions::Result<bool> {
         self.life.wait_for_view(|view| life <= view.last_life).await?;
         let answer = self.life.until_ended(self.ask(life, Question::Release { pid, connection }));
-        Ok(!matches!(answer.await?, Some(Answer::Gone)))
+        match answer.await? {
+            Some(answer) => Ok(!matches!(answer, Answer::Gone)),
+            None => Ok(!self.database.has_stored_ending(life, pid, connection).await?),
+        }
     }
 
     async fn ask(&self, member: LifeId, question: Question) -> Option<Answer> {
@@ -207,13 +244,22 @@ impl Peers {
         }
     }
 
+    /// A proxy may never hear of the end, and bring the session back once this life is gone.
+    async fn terminate(&self, session: &Handle) {
+        let connection = session.canceller.lock().as_ref().map(|it| it.connection());
+        session.send(Signal::Terminate);
+        if let Some(connection) = connection.filter(|_| session.is_resumable())
+            && let Err(error) = self.database.store_ending(session.key.pid, connection).await
+        {
+            tracing::warn!(pid = session.key.pid, %error, "only this node knows that a session was ended");
+        }
+    }
+
     async fn answer(&self, question: Question) -> Answer {
         match question {
             Question::Statistics => Answer::Statistics(self.cache.statistics()),
             Question::Recoveries => Answer::Recoveries(self.cache.recoveries()),
-            Question::Activity(which) => Answer::Activity(
-                self.sessions.all().iter().filter_map(|it| it.report(which)).collect(),
-            ),
+            Question::Activity(which) => Answer::Activity(self.sessions.report(which)),
             Question::OpenTransactions => {
                 Answer::OpenTransactions(self.database.open_transactions())
             }
@@ -241,7 +287,7 @@ impl Peers {
             },
             Question::Interrupt { pid, terminate } => {
                 match self.sessions.find(pid) {
-                    Some(session) if terminate => session.send(Signal::Terminate),
+                    Some(session) if terminate => Box::pin(self.terminate(&session)).await,
                     Some(session) => session.cancel(),
                     None => return Answer::Gone,
                 }

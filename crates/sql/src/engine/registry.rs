@@ -3,8 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::time::Duration;
 
+use baton_continuity::LONGEST_DELAY;
+use baton_host::Instant;
 use baton_model::NodeId;
 use baton_transactions::{ConnectionHandle, Lock, LockWait};
 use baton_values::Oid;
@@ -20,6 +23,10 @@ use crate::environment::Exported;
 const PIDS_PER_NODE: i32 = 1_000_000;
 
 const MAX_BURIED: usize = 1 << 15;
+
+/// For so long after a session has left a node, or has asked for one, it may be on its way to another.
+/// That outlasts a log-in's patience, and ends before that of `DROP DATABASE`.
+pub(crate) const MOVING_TIME: Duration = LONGEST_DELAY.saturating_add(Duration::from_millis(1500));
 
 /// How much of a statement's text others see, as in PostgreSQL.
 pub(crate) const SHOWN_QUERY_BYTES: usize = 1024;
@@ -47,6 +54,10 @@ struct Sessions {
     last_serial: Option<i32>,
     /// The connections of the last sessions that must not be resumed, oldest first.
     buried: VecDeque<u64>,
+    /// The sessions that may be between two nodes, by their last connections, with their databases.
+    moving: BTreeMap<u64, (Instant, Oid)>,
+    /// When each of those was noted, oldest first.
+    noted: VecDeque<(Instant, u64)>,
 }
 
 /// A demand that a session end. The stronger one stands.
@@ -70,6 +81,7 @@ pub(crate) struct Handle {
     pub canceller: Mutex<Option<ConnectionHandle>>,
     pub activity: Mutex<Activity>,
     signal: AtomicU8,
+    has_ticket: AtomicBool,
     ended: SetOnce<()>,
 }
 
@@ -105,6 +117,11 @@ pub(crate) struct Locks {
 }
 
 impl Activity {
+    /// Whether it only stands for a session between two nodes. Only [`Which::Database`] finds those.
+    pub fn is_moving(&self) -> bool {
+        self.pid == 0
+    }
+
     pub fn lock_wait(&self) -> Option<&LockWait> {
         self.locks.as_ref()?.wait.as_ref()
     }
@@ -172,6 +189,35 @@ impl Registry {
         buried.push_back(connection);
     }
 
+    /// A session behind a proxy has left this node, or is waiting to get in.
+    pub fn note_moving(&self, connection: u64, database: Oid) {
+        let Sessions { moving, noted, .. } = &mut *self.sessions.lock();
+        while let Some((since, old)) = noted.pop_front_if(|it| it.0.elapsed() >= MOVING_TIME) {
+            if moving.get(&old).is_some_and(|it| it.0 == since) {
+                moving.remove(&old);
+            }
+        }
+        let now = baton_host::now();
+        moving.insert(connection, (now, database));
+        noted.push_back((now, connection));
+    }
+
+    /// It is listed on some node again.
+    pub fn forget_moving(&self, connection: u64) {
+        self.sessions.lock().moving.remove(&connection);
+    }
+
+    pub fn report(&self, wanted: Which) -> Vec<Activity> {
+        let mut found = Vec::from_iter(self.all().iter().filter_map(|it| it.report(wanted)));
+        if let Which::Database(database) = wanted {
+            let sessions = self.sessions.lock();
+            let moving = sessions.moving.values();
+            let moving = moving.filter(|it| it.1 == database && it.0.elapsed() < MOVING_TIME);
+            found.extend(moving.map(|_| Activity { database, ..Activity::default() }));
+        }
+        found
+    }
+
     /// Ends a session, if it is still here. Says whether it may be resumed.
     pub async fn release(&self, pid: i32, connection: u64) -> bool {
         let is_it = |it: &Arc<Handle>| it.report(Which::Connection(connection)).is_some();
@@ -179,6 +225,7 @@ impl Registry {
             session.send(Signal::Release);
             session.ended.wait().await;
         }
+        self.forget_moving(connection);
         !self.sessions.lock().buried.contains(&connection)
     }
 
@@ -212,8 +259,16 @@ impl Registry {
 
 impl Handle {
     fn new(key: CancelKey, activity: Activity) -> Arc<Self> {
-        let (waker, canceller, signal, ended) = Default::default();
-        Arc::new(Self { key, waker, canceller, activity: Mutex::new(activity), signal, ended })
+        let (waker, canceller, signal, has_ticket, ended) = Default::default();
+        Arc::new(Self {
+            key,
+            waker,
+            canceller,
+            activity: Mutex::new(activity),
+            signal,
+            has_ticket,
+            ended,
+        })
     }
 
     /// A guest's. No listed session has its process ID.
@@ -223,6 +278,15 @@ impl Handle {
 
     pub fn is_listed(&self) -> bool {
         self.key.pid != 0
+    }
+
+    pub fn note_ticket(&self) {
+        self.has_ticket.store(true, Ordering::SeqCst);
+    }
+
+    /// Whether it is behind a proxy.
+    pub fn is_resumable(&self) -> bool {
+        self.has_ticket.load(Ordering::SeqCst)
     }
 
     /// What the session is doing, if it is among those wanted.

@@ -101,6 +101,7 @@ pub(crate) enum Consulted {
     #[default]
     Nothing,
     Session,
+    Clock,
     RelationNames,
 }
 
@@ -349,17 +350,17 @@ impl Context for Environment {
     }
 
     fn transaction_time(&self) -> i64 {
-        self.consult(Consulted::Session);
+        self.consult(Consulted::Clock);
         self.local.transaction_time.get()
     }
 
     fn statement_time(&self) -> i64 {
-        self.consult(Consulted::Session);
+        self.consult(Consulted::Clock);
         self.local.statement_time.get()
     }
 
     fn clock_time(&self) -> i64 {
-        self.consult(Consulted::Session);
+        self.consult(Consulted::Clock);
         // The next statement must see all that was committed by this time.
         self.last_read.take();
         wall_clock()

@@ -82,6 +82,23 @@ impl Drawn {
         self.last_sequence = Some(sequence);
     }
 
+    /// Whether it is time to look for sequences that have been dropped, if `kept` were left last time.
+    pub fn is_crowded(&self, kept: usize) -> bool {
+        self.by_sequence.len() > 2 * kept + 256
+    }
+
+    pub fn sequences(&self) -> Vec<Oid> {
+        self.by_sequence.keys().copied().collect()
+    }
+
+    /// Returns how many are left.
+    pub fn forget(&mut self, sequences: &[Oid]) -> usize {
+        for sequence in sequences {
+            self.by_sequence.remove(sequence);
+        }
+        self.by_sequence.len()
+    }
+
     pub fn absorb(&mut self, later: Self) {
         self.is_noted &= later.by_sequence.is_empty();
         self.by_sequence.extend(later.by_sequence);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_catalog::{Deferral, Named, OrSqlError, Privileges, Relation};
 use baton_query::{Column, Expression, Purpose, resolve_type};
 use baton_syntax::ast::Expr;
-use baton_syntax::{Command, Explain, Name, SettingScope};
+use baton_syntax::{Command, Control, Explain, Name, SettingScope, Statement};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{NO_TYPMOD, Result, SqlState, Type, sql_error};
 
@@ -114,14 +114,7 @@ impl Runner {
             Command::Execute { name, arguments, explain } => {
                 return self.execute_prepared(caller, name, arguments, *explain).await;
             }
-            Command::Deallocate(Some(name)) => {
-                let found = statements.close(caller, name.as_bytes());
-                found.then_some("DEALLOCATE").ok_or_else(|| no_statement(name.as_bytes()))?
-            }
-            Command::Deallocate(None) => {
-                statements.close_all_named(caller);
-                "DEALLOCATE ALL"
-            }
+            Command::Deallocate(name) => self.deallocate(caller, name.as_deref())?,
             Command::Declare(declare) => {
                 if !declare.hold {
                     require_block("DECLARE CURSOR")?;
@@ -280,6 +273,31 @@ impl Runner {
             Box::pin(ddl::temporary::discard(&self.env)).await?;
         }
         Ok(())
+    }
+
+    fn deallocate(&self, caller: &mut impl Caller, name: Option<&str>) -> Result<&'static str> {
+        let statements = &self.env.session.statements;
+        let Some(name) = name.map(str::as_bytes) else {
+            statements.close_all_named(caller);
+            return Ok("DEALLOCATE ALL");
+        };
+        statements.close(caller, name).then_some("DEALLOCATE").ok_or_else(|| no_statement(name))
+    }
+
+    /// Runs a statement that the block [spares](super::Block::spares), and returns its tag.
+    pub(super) fn clean_up_lost_block(
+        &self,
+        caller: &mut impl Caller,
+        statement: &Statement,
+    ) -> Result<&'static str> {
+        match statement {
+            Statement::Command(it) if let Command::Deallocate(name) = &**it => {
+                self.deallocate(caller, name.as_deref())
+            }
+            Statement::Control(Control::Savepoint(_)) => Ok("SAVEPOINT"),
+            Statement::Control(Control::Release(_)) => Ok("RELEASE"),
+            _ => Ok("ROLLBACK"),
+        }
     }
 
     /// It commits at once, so that no later error brings the settings back.

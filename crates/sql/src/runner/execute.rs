@@ -121,6 +121,9 @@ impl Runner {
     ) -> Outcome<Ran> {
         let env = &self.env;
         let ran = match statement {
+            _ if self.block.spares(statement) => {
+                self.clean_up_lost_block(caller, statement)?.into()
+            }
             Statement::Control(control) => {
                 self.forget_last_read();
                 let is_begin = matches!(control, Control::Begin { .. });

@@ -22,6 +22,8 @@ pub(super) struct Loss {
     /// The client has been told that a clean-up failed. It may go on to take back a wider part, as
     /// if it had been asked to, so that fails as well.
     pub has_failed_clean_up: bool,
+    /// The transaction was lost with another node.
+    pub is_with_node: bool,
     /// The savepoint whose rollback was stopped, and may be asked for again.
     pub stopped_at: Option<usize>,
 }

@@ -19,6 +19,7 @@ mod nested;
 mod plan;
 mod portals;
 mod prepared;
+mod reading;
 mod savepoint;
 mod statements;
 mod steps;

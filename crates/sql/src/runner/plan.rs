@@ -17,6 +17,7 @@ use baton_values::meter::metered;
 use baton_values::{Result, RowType, Type, Value, quote_ident, sql_error};
 use parking_lot::Mutex;
 
+use super::reading::LiteralReading;
 use crate::code::{Bodies, Footprint};
 use crate::environment::{Consulted, Environment};
 
@@ -30,6 +31,7 @@ pub(crate) struct Plan {
     pub prepared: Arc<baton_query::Prepared>,
     pub dependencies: Dependencies,
     consulted: Consulted,
+    pub(super) reading: Option<Box<LiteralReading>>,
     /// It reads or spells `regclass` values while it runs.
     pub names_relations: bool,
     /// A digest of what a client is told of it: its parameters and its columns.
@@ -105,6 +107,7 @@ impl Plan {
             prepared,
             dependencies,
             consulted,
+            reading: LiteralReading::of(env, consulted),
             names_relations,
             shape,
             is_portable: false,

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use baton_model::Level;
 use baton_values::{Result, SqlError, Type, sql_error};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,8 +16,10 @@ use smallvec::SmallVec;
 
 use super::names::{ByName, check_count};
 use super::prepared::plan_again;
+use super::reading::LiteralReading;
 use super::{Caller, Outcome, Prepared, Runner, Source, Undo};
 use crate::environment::Environment;
+use crate::settings::Values;
 
 #[derive(Default)]
 pub(crate) struct PreparedStatements {
@@ -26,6 +29,8 @@ pub(crate) struct PreparedStatements {
     /// The names whose meaning has changed, if anybody asks for them.
     changed: RefCell<BTreeSet<Box<[u8]>>>,
     is_tracked: Cell<bool>,
+    /// The names whose definitions were sent without their [`LiteralReading`], which takes level 2.
+    abridged: RefCell<BTreeSet<Box<[u8]>>>,
 }
 
 /// What a name stands for.
@@ -34,7 +39,8 @@ pub(crate) enum Kept {
     Dormant(Bytes),
 }
 
-/// All that a statement follows from, and all that its client knows of it.
+/// All that a statement follows from, and all that its client knows of it. Its plan's
+/// [`LiteralReading`] comes behind it, if there is one.
 #[derive(Serialize, Deserialize)]
 struct Definition<'a> {
     sql: &'a str,
@@ -42,6 +48,13 @@ struct Definition<'a> {
     declared: SmallVec<[u32; 8]>,
     types: SmallVec<[u32; 8]>,
     result_type: u64,
+}
+
+impl<'a> Definition<'a> {
+    fn decode(encoded: &'a [u8]) -> Option<(Self, Option<LiteralReading>)> {
+        let alone = baton_wire::decode(encoded).map(|it| (it, None));
+        alone.or_else(|_| baton_wire::decode(encoded).map(|(it, reading)| (it, Some(reading)))).ok()
+    }
 }
 
 impl PreparedStatements {
@@ -119,8 +132,36 @@ impl PreparedStatements {
         self.changed.borrow_mut().clear();
     }
 
-    /// Gives each name that has changed, with what it now stands for.
-    pub fn for_each_change(&self, mut visit: impl FnMut(&[u8], Option<Kept>)) {
+    /// Whoever asks for the changes now has this definition.
+    pub fn note_sent(&self, name: &[u8], definition: &[u8]) {
+        let mut abridged = self.abridged.borrow_mut();
+        if self.has_reading(name, |_| true)
+            && matches!(Definition::decode(definition), Some((_, None)))
+        {
+            abridged.insert(name.into());
+        } else {
+            abridged.remove(name);
+        }
+    }
+
+    fn has_reading(&self, name: &[u8], such_as: impl FnOnce(&LiteralReading) -> bool) -> bool {
+        let plan = self.find(name).and_then(|it| it.last_plan());
+        plan.is_some_and(|plan| plan.reading.as_deref().is_some_and(such_as))
+    }
+
+    /// Whether a session with these settings would take some definition of this level amiss.
+    pub fn would_change_meaning(&self, level: Level, settings: &Values) -> bool {
+        let (changed, abridged) = (self.changed.borrow(), self.abridged.borrow());
+        let mut names = changed.iter().take_while(|_| level < Level::SECOND).chain(&*abridged);
+        names.any(|name| self.has_reading(name, |it| !it.follows_from(settings)))
+    }
+
+    /// Gives each name that has changed, or that has a fuller definition at this level, with what it now
+    /// stands for.
+    pub fn for_each_change(&self, level: Level, mut visit: impl FnMut(&[u8], Option<Kept>)) {
+        if level >= Level::SECOND {
+            self.changed.borrow_mut().append(&mut self.abridged.borrow_mut());
+        }
         for name in &*self.changed.borrow() {
             let dormant = || self.dormant.borrow().get(name).cloned().map(Kept::Dormant);
             visit(name, self.find(name).map(Kept::Awake).or_else(dormant));
@@ -136,7 +177,7 @@ impl PreparedStatements {
 
 impl Kept {
     /// What [`Kept::Dormant`] takes. `None` if its text is longer than `limit`, or may hold a password.
-    pub fn definition(self, limit: usize) -> Option<Bytes> {
+    pub fn definition(self, limit: usize, level: Level) -> Option<Bytes> {
         let prepared = match self {
             Self::Awake(prepared) => prepared,
             Self::Dormant(definition) => return Some(definition),
@@ -150,6 +191,9 @@ impl Kept {
             result_type: prepared.last_plan().map_or(0, |plan| plan.result_type()),
         };
         baton_wire::encode(&definition, &mut encoded);
+        if let Some(plan) = prepared.last_plan().filter(|_| level >= Level::SECOND) {
+            plan.reading.iter().for_each(|reading| baton_wire::encode(reading, &mut encoded));
+        }
         Some(encoded.into())
     }
 }
@@ -159,12 +203,13 @@ struct Waking {
     source: Arc<Source>,
     types: Vec<Type>,
     result_type: u64,
+    reading: Option<LiteralReading>,
 }
 
 impl Waking {
     fn parse(env: &Environment, name: &[u8], encoded: &[u8]) -> Result<Self> {
         let lost = || sql_error!(SERIALIZATION_FAILURE, "the statement was lost with its node");
-        let definition: Definition = baton_wire::decode(encoded).map_err(|_| lost())?;
+        let (definition, reading) = Definition::decode(encoded).ok_or_else(lost)?;
         let mut source = env.source(definition.sql, &definition.declared)?;
         if definition.is_from_prepare {
             let (name, query) = (String::from_utf8_lossy(name), source.statement.clone());
@@ -176,6 +221,7 @@ impl Waking {
             source,
             types: types.collect::<Result<_>>()?,
             result_type: definition.result_type,
+            reading,
         })
     }
 
@@ -207,9 +253,13 @@ impl Runner {
 
     /// Makes the statement with this name fit to use, if it is dormant.
     pub async fn wake(&self, caller: &mut impl Caller, name: &[u8]) -> Outcome {
-        if let Some(Waking { source, types, result_type }) = self.start_waking(name)? {
+        if let Some(Waking { source, types, result_type, reading }) = self.start_waking(name)? {
             self.start_statement(caller).await?;
-            let plan = plan_again(&self.env, &source, &types, result_type).await?;
+            let planning = Box::pin(plan_again(&self.env, &source, &types, result_type));
+            let plan = match reading {
+                Some(reading) => reading.repeat(&self.env, planning).await?,
+                None => planning.await?,
+            };
             self.env.session.statements.wake_as(name, Prepared::planned(plan, source));
         }
         Ok(())

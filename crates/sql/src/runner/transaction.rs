@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_catalog::{OrSqlError, to_sql_error};
 use baton_host::{Instant, Task};
-use baton_syntax::Control;
+use baton_syntax::{Command, Control, Statement};
 use baton_transactions::{CommitError, Error, Transaction};
 use baton_values::{Result, SqlError, sql_error};
 use futures::FutureExt;
@@ -111,6 +111,22 @@ impl Block {
         }
     }
 
+    /// Whether this statement succeeds, though the block was lost with its node. A driver sends it by itself,
+    /// and would swallow its error. The next statement or the `COMMIT` gets that.
+    pub fn spares(&self, statement: &Statement) -> bool {
+        self.loss.borrow().is_with_node
+            && match statement {
+                Statement::Control(it) => {
+                    matches!(
+                        it,
+                        Control::Savepoint(_) | Control::RollbackTo(_) | Control::Release(_)
+                    )
+                }
+                Statement::Command(it) => matches!(**it, Command::Deallocate(_)),
+                _ => false,
+            }
+    }
+
     pub fn lost(&self) -> Option<SqlError> {
         self.loss.borrow().error.clone()
     }
@@ -124,7 +140,7 @@ impl Block {
     pub fn enter_failed(&self, modes: Modes, loss: Option<SqlError>) {
         self.status.set(Failed);
         self.failed_modes.set(Some(modes));
-        self.loss.borrow_mut().error = loss;
+        self.loss.replace(Loss { is_with_node: loss.is_some(), error: loss, ..Loss::default() });
     }
 
     /// The settings that a rollback would go back to.
@@ -190,6 +206,14 @@ impl Block {
             |it: Transaction| it.xid_if_assigned().is_some() || it.holds_advisory_locks();
         self.is_open() && holds_locks(self.env.transaction())
             || self.env.connection.holds_advisory_locks()
+    }
+
+    /// Whether a commit would leave anything that a rollback would not, or end any lock.
+    pub fn has_effects(&self) -> bool {
+        self.may_block_others()
+            || self.env.notifications.are_any_pending()
+            || self.portals.has_cursors()
+            || !self.env.session.settings.borrow().lasts_as(&self.settings_at_start())
     }
 
     /// Returns the command's tag.

@@ -146,7 +146,7 @@ impl Conversation<'_> {
     }
 
     pub(super) fn find_trip(&self) -> Option<Trip> {
-        let (env, pipeline) = (&self.runner.env, self.whole_transaction()?);
+        let (env, pipeline) = (&self.runner.env, self.whole_transaction(Bound::can_travel)?);
         let mut modes = env.session.modes();
         if let Some(Control::Begin { modes: named, .. }) = pipeline.first().and_then(Bound::control)
         {
@@ -193,8 +193,8 @@ impl Conversation<'_> {
     }
 
     /// The statements up to the next `Sync`, if each is bound and run once and to its end, and they
-    /// are queries alone or queries between a `BEGIN` and a `COMMIT`.
-    fn whole_transaction(&self) -> Option<Pipeline> {
+    /// are fit queries, alone or between a `BEGIN` and a `COMMIT`.
+    fn whole_transaction(&self, is_fit: impl Fn(&Bound) -> bool) -> Option<Pipeline> {
         let (mut pipeline, mut unnamed, mut is_bound) = (Pipeline::new(), None, false);
         for (at, request) in self.link.requests.iter().enumerate() {
             match request {
@@ -242,7 +242,7 @@ impl Conversation<'_> {
                         }
                         queries => queries,
                     };
-                    return queries.iter().all(Bound::can_travel).then_some(pipeline);
+                    return queries.iter().all(is_fit).then_some(pipeline);
                 }
                 _ => return None,
             }
@@ -381,7 +381,7 @@ impl Conversation<'_> {
         }
         runner.block.forget_transaction();
         self.link.confirm().await.map_err(|_| Stop::Evicted)?;
-        let pipeline = self.whole_transaction().ok_or(Stop::Close)?;
+        let pipeline = self.whole_transaction(|it| it.prepared.is_query()).ok_or(Stop::Close)?;
         let heading = heading(shapes(&pipeline));
         self.answer_from(pipeline, reply, &heading)
     }

@@ -45,6 +45,7 @@ impl Conversation<'_> {
             None | Some(Statement::Control(Commit { .. } | Rollback { .. } | RollbackTo(_))) => {
                 Ok(())
             }
+            Some(statement) if self.runner.block.spares(statement) => Ok(()),
             Some(_) => Err(in_failed_block()),
         }
     }

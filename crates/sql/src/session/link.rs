@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use baton_catalog::OrSqlError;
 use baton_host::Keepalive;
@@ -112,18 +113,6 @@ impl<'c> Link<'c> {
     pub(super) fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {
         self.runner.env.connection.note_arrival();
         self.client.poll_receive(cx, &mut self.requests)
-    }
-
-    /// The next request of a `COPY`, whose wait a cancel or the statement's timeout cuts short.
-    pub async fn next_request(&mut self) -> Outcome<Request> {
-        self.prefetched = 0;
-        if self.requests.is_empty() {
-            let runner = self.runner;
-            let receive = await_client(runner, poll_fn(|cx| self.poll_receive(cx)));
-            runner.env.connection.interruptible(receive).await.or_sql()??;
-            self.check_not_aborted()?;
-        }
-        Ok(self.requests.pop_front().expect("a request has arrived"))
     }
 
     /// The last statement's replies have waited for a commit, which has not come.
@@ -277,7 +266,7 @@ impl<'c> Link<'c> {
     }
 
     /// A statement must not go on without the table locks that [`await_client`] has given up.
-    fn check_not_aborted(&self) -> Outcome {
+    pub(super) fn check_not_aborted(&self) -> Outcome {
         Ok(running(self.runner).map_or(Ok(()), |it| it.check_running()).or_sql()?)
     }
 
@@ -290,11 +279,18 @@ impl<'c> Link<'c> {
         self.is_awaited = self.runner.block.may_block_others()
             || self.is_awaited && self.buffered() < FLUSH_BYTES;
         if self.is_awaited {
-            wanted.user_timeout.get_or_insert(wanted.idle + wanted.interval * wanted.count);
+            wanted.user_timeout = self.patience(true);
         }
         if self.keepalive.replace(wanted) != Some(wanted) {
             self.client.set_keepalive(wanted);
         }
+    }
+
+    /// How long the client has to take a reply, depending on whether others may wait for its locks.
+    pub(super) fn patience(&self, is_awaited: bool) -> Option<Duration> {
+        let Keepalive { idle, interval, count, user_timeout } =
+            self.runner.env.session.settings.borrow().current.keepalive;
+        user_timeout.or_else(|| is_awaited.then(|| idle + interval * count))
     }
 
     pub(super) fn send_notices(&mut self) {
@@ -367,7 +363,7 @@ impl Caller for Link<'_> {
 
     fn note_commit(&mut self, commit: Commit) {
         match (&mut self.notes, commit) {
-            (Some(notes), Commit::Stored) => notes.note_commit(),
+            (Some(notes), Commit::Stored) => notes.note_commit(&self.runner.env),
             // Only another node can find out.
             (Some(_), Commit::Unknown) => self.runner.env.local.handle.send(Signal::Release),
             _ => {}

@@ -7,6 +7,7 @@
 //! - The [`SessionState`](crate::environment::SessionState) has what outlasts transactions.
 //! - `proxied` lets a session behind a proxy outlast its node.
 
+mod copying;
 mod errand;
 mod extended;
 mod guest;
@@ -42,7 +43,8 @@ use listening::POSITION_PERIOD;
 pub(crate) use output::write_value;
 use output::{FLUSH_BYTES, Sink};
 use parting::{PARTING_SILENCE, check_signal, leaving};
-use proxied::{Forerunner, Notes, Sequel, Stage};
+pub(crate) use proxied::lost;
+use proxied::{Forerunner, Notes, Sequel, Stage, Work};
 pub use proxied::{Identity, Resumption};
 use replies::Verdict;
 use resets::{LONGEST_RESET, only_resets, purpose_of};
@@ -119,6 +121,12 @@ impl Conversation<'_> {
             if let Err(stop) = self.wait_for_request().await {
                 Box::pin(self.let_commit_sink_in(&stop)).await;
                 return Err(stop);
+            }
+            if self.link.drop_idle_requests() {
+                self.link.leave_exchange();
+                // Until its note, a proxy takes the client to be waiting.
+                Box::pin(self.link.flush()).await?;
+                continue;
             }
             if self.link.notes.is_some() {
                 self.prepare_request().await?;
@@ -202,8 +210,9 @@ impl Conversation<'_> {
             Request::ClosePortal(name) => self.close_portal(&name),
             Request::Flush => self.link.flush().await?,
             // What is left of a COPY that has failed.
-            Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) => {}
-            Request::Forgotten { .. } => return Err(Stop::Fatal(proxied::lost())),
+            Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) | Request::CopyLost => {
+            }
+            Request::Forgotten { .. } => return Err(Stop::Fatal(lost())),
             Request::Invalid(error) | Request::InvalidQuery(error) => {
                 // A proxy's gap would ask the client to retry an exchange that has committed.
                 if error.is_trouble_of_cluster() && self.link.replies.owes_answer() {
@@ -282,8 +291,15 @@ impl Conversation<'_> {
                     (then.map(sequel), chain)
                 }
                 Statement::Control(Control::Rollback { chain }) => {
-                    notes.carried.has_untold_loss = false;
+                    notes.carried.untold_loss = None;
                     (None, chain)
+                }
+                Statement::Control(Control::RollbackTo(_))
+                    if self.runner.block.spares(statement) =>
+                {
+                    let modes = self.runner.block.modes_after_rollback();
+                    notes.carried.untold_loss = Some(Work::Block { has_failed: false, modes });
+                    (None, false)
                 }
                 Statement::Control(Control::Begin { .. }) => {
                     (None, !self.runner.block.has_run_statement())
@@ -323,12 +339,12 @@ impl Conversation<'_> {
             env.local.engine.waits.enter(&env.local.stopwatch, false);
         }
         let shown = match &self.link.notes {
-            Some(notes) if notes.carried.has_untold_loss => TransactionStatus::InTransaction,
+            Some(notes) if notes.carried.untold_loss.is_some() => TransactionStatus::InTransaction,
             _ => block.status(),
         };
         let shown = self.link.replies.end_exchange(shown);
         self.link.serving = None;
-        env.local.rerun.set(self.link.is_rerun_next().then(Default::default));
+        self.link.leave_exchange();
         if self.link.replies.is_behind_commit() {
             self.answered_at = baton_host::now();
         }
@@ -361,13 +377,9 @@ impl Conversation<'_> {
         let Runner { env, block } = self.runner;
         env.check_eviction(&error)?;
         check_signal(env)?;
-        self.link.serving = None;
-        if self
-            .link
-            .notes
-            .as_mut()
-            .is_some_and(|it| std::mem::take(&mut it.carried.has_untold_loss))
-        {
+        let is_before_data = self.link.serving.take() == Some(Stage::BeforeData);
+        let untold = self.link.notes.as_mut().and_then(|it| it.carried.untold_loss.take());
+        if untold.is_some() {
             self.link.replies.note_work();
             error = block.lost().unwrap_or(error);
         }
@@ -383,6 +395,9 @@ impl Conversation<'_> {
             block.fail();
         }
         env.check_eviction(&error)?;
+        if is_before_data {
+            self.wait_for_data().await?;
+        }
         check_signal(env)?;
         // A fault's error asks for a retry, and a client would repeat the commit before it too.
         if error.cause() == ErrorCause::Fault && self.link.replies.owes_answer() {

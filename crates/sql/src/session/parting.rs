@@ -66,6 +66,14 @@ impl Conversation<'_> {
             && !env.local.handle.has(Signal::Terminate)
     }
 
+    /// The same, or its proxy has gone without a word and may yet resume it.
+    fn is_resumable(&mut self, stop: &Stop) -> bool {
+        self.is_handed_over(stop)
+            || self.link.notes.is_some()
+                && matches!(stop, Stop::Close)
+                && !self.link.proxy().has_said_goodbye()
+    }
+
     /// Call this only if the session [is dismissed](Self::is_dismissed).
     pub(super) async fn refuse_if_dismissed(&mut self) -> Outcome {
         use Request::{Bind, Parse, Query};
@@ -108,10 +116,7 @@ impl Conversation<'_> {
     /// end to mean that they are gone, so this waits a moment for that.
     async fn leave_temporaries(&mut self, stop: &Stop) {
         let env = &self.runner.env;
-        let is_resumable = self.is_handed_over(stop)
-            || self.link.notes.is_some()
-                && matches!(stop, Stop::Close)
-                && !self.link.proxy().has_said_goodbye();
+        let is_resumable = self.is_resumable(stop);
         let (session, database) = (env.local.handle.activity.lock().origin, env.access.database());
         let left = Temporary { session, database, is_resumable, ..Temporary::default() };
         let ending = (!is_resumable).then_some(env.local.handle.key.pid);
@@ -130,6 +135,10 @@ impl Conversation<'_> {
             Box::pin(self.leave_temporaries(&stop)).await;
         }
         let env = &self.runner.env;
+        if self.is_resumable(&stop) {
+            let connection = env.connection.handle().connection();
+            env.local.engine.sessions.note_moving(connection, env.access.database());
+        }
         if self.is_handed_over(&stop) {
             if !env.local.engine.is_serving() || self.link.proxy().is_recalled() {
                 let has_tried = !self.link.is_at_note();

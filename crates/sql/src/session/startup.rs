@@ -43,7 +43,7 @@ impl Session {
         };
         settings.extend(parameters.iter().filter(|(name, _)| is_setting(name)).cloned());
         let env = Self::enter(engine, service, role, database).await?;
-        require_right_to_connect(&env, role).await?;
+        require_room(&env, role).await?;
         let (directory, mut warnings) = (env.access.directory(), Vec::new());
         let defaults: Vec<_> = directory.settings_of(role.oid).collect();
         let settings = Settings::new(role, &directory, &defaults, &settings, &mut warnings)?;
@@ -120,16 +120,17 @@ impl Session {
             error.with_hint("Or else the database is being copied, renamed or dropped.")
         })?;
         match env.access.directory().database_named(&database.name) {
-            Some(now) if now.oid == database.oid => Ok(env),
-            _ => Err(no_database(&database.name)),
+            Some(now) if now.oid == database.oid => require_right_to_connect(&env, role)?,
+            _ => return Err(no_database(&database.name)),
         }
+        Ok(env)
     }
 }
 
-/// As in PostgreSQL, these rules are for new sessions only.
-async fn require_right_to_connect(env: &Environment, role: &Role) -> Result<()> {
+/// A session that is resumed needs it too, since nobody could end that while it was on no node.
+fn require_right_to_connect(env: &Environment, role: &Role) -> Result<()> {
     let directory = env.access.directory();
-    let Database { oid, name, owner, acl, allows_connections, connection_limit, .. } =
+    let Database { name, owner, acl, allows_connections, .. } =
         directory.own_database().expect("the session is in it");
     if !allows_connections {
         let message = format!("database \"{name}\" is not currently accepting connections");
@@ -140,8 +141,24 @@ async fn require_right_to_connect(env: &Environment, role: &Role) -> Result<()> 
             "permission denied for database \"{name}\""
         )
         .with_detail("User does not have CONNECT privilege."));
-    } else if let Some(limit) = connection_limit.filter(|_| !role.superuser)
-        && env.local.engine.for_login(env.sessions(Which::Database(*oid))).await?.len()
+    }
+    Ok(())
+}
+
+/// As in PostgreSQL, the limit is for new sessions only.
+async fn require_room(env: &Environment, role: &Role) -> Result<()> {
+    let directory = env.access.directory();
+    let Database { oid, name, connection_limit, .. } =
+        directory.own_database().expect("the session is in it");
+    if let Some(limit) = connection_limit.filter(|_| !role.superuser)
+        && env
+            .local
+            .engine
+            .for_login(env.sessions(Which::Database(*oid)))
+            .await?
+            .iter()
+            .filter(|it| !it.is_moving())
+            .count()
             > limit as usize
     {
         return Err(sql_error!(

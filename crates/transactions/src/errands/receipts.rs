@@ -9,7 +9,7 @@
 //! - If the origin dies, whoever asks about one of its IDs first *honours* its receipts, by setting
 //!   their IDs' bits in the origin's outcome blocks.
 //! - A session behind a proxy has a place of its own, and keeps receipts on its own node too (see
-//!   `promises`).
+//!   `promises`). If it is told to end, a receipt with no reply says so to the nodes that outlive its own.
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -34,6 +34,8 @@ use crate::{
 
 /// The places below this one are shared by an origin's errands. From here on, each session has two.
 pub(crate) const FIRST_SESSION_PLACE: u32 = 1 << 31;
+/// The origin of the receipts for ended sessions. No life has this number.
+const ENDED: LifeId = LifeId(u32::MAX);
 /// What comes before the reply.
 const HEADER: usize = 16;
 const CONCURRENT_HONOURS: usize = 64;
@@ -73,6 +75,22 @@ async fn commit(statement: &Statement) -> Result<()> {
         CommitError::Aborted(error) => error,
         CommitError::Unknown(_) => Error::Evicted,
     })
+}
+
+impl Database {
+    /// Stores that this session of this life must never be resumed.
+    pub async fn store_ending(&self, pid: i32, connection: u64) -> Result<()> {
+        let stub = Stub { place: FIRST_SESSION_PLACE | pid as u32, promised: None };
+        let statement = self.0.own_statement();
+        self.0.write_receipt(statement.transaction(), ENDED, stub, connection, &[]).await?;
+        commit(&statement).await
+    }
+
+    /// Whether a dead life has [stored that](Self::store_ending).
+    pub async fn has_stored_ending(&self, life: LifeId, pid: i32, connection: u64) -> Result<bool> {
+        let key = key(ENDED, FIRST_SESSION_PLACE | pid as u32);
+        Ok(self.0.read_receipt_at(life, key, connection).await?.is_some())
+    }
 }
 
 impl NodeState {
@@ -133,19 +151,26 @@ impl NodeState {
         place: u32,
         number: u64,
     ) -> Result<Option<Bytes>> {
+        let reply = self.read_receipt_at(home, key(self.id, place), number).await?;
+        Ok(reply.inspect(|_| baton_host::rare!("errand: its reply is read from the receipt")))
+    }
+
+    async fn read_receipt_at(
+        self: &Arc<Self>,
+        home: LifeId,
+        key: [u8; 8],
+        number: u64,
+    ) -> Result<Option<Bytes>> {
         let statement = self.own_statement();
         let get = async |tree, key: &[u8]| statement.get(tree, key, Sight::Latest).await;
         let receipt = match get(RECEIPT_TREES, &home.0.to_be_bytes()).await? {
-            Some(tree) => get(parse_tree(&tree.value)?, &key(self.id, place)).await,
+            Some(tree) => get(parse_tree(&tree.value)?, &key).await,
             None => Ok(None),
         };
         // A tree can be dropped under a life that has been evicted, and then its "no" is not true.
         self.pipeline.snapshot().await?;
         let Some(receipt) = receipt? else { return Ok(None) };
         let (signed, _, reply) = parse(&receipt.value)?;
-        if signed == number {
-            baton_host::rare!("errand: its reply is read from the receipt");
-        }
         Ok((signed == number).then(|| Bytes::copy_from_slice(reply)))
     }
 

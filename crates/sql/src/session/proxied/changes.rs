@@ -65,6 +65,18 @@ impl Change {
         self.value.is_none()
     }
 
+    pub fn size(&self) -> usize {
+        self.key.len() + self.value.as_ref().map_or(0, Bytes::len) + ENTRY_BYTES
+    }
+
+    /// Takes its size from `room`, unless that is too little. The unnamed statement gives way first.
+    pub fn fit_into(&mut self, room: &mut usize) -> Option<()> {
+        if self.size() > *room && self.key[..] == [STATEMENT] {
+            self.value = Some(LOST.into());
+        }
+        room.checked_sub(self.size()).map(|left| *room = left)
+    }
+
     pub fn entry(&self) -> Entry<'_> {
         Entry { key: Blob(&self.key), value: Blob(self.value.as_deref().unwrap_or_default()) }
     }
@@ -98,8 +110,10 @@ impl Noted {
                 out.extend(env.temporaries.exist().then_some(1))
             }));
         }
-        state.statements.for_each_change(|name, kept| {
-            let value = kept.map_or(Some(Bytes::new()), |it| it.definition(LONGEST_STATEMENT));
+        let level = env.service.life.view().level;
+        state.statements.for_each_change(level, |name, kept| {
+            let value =
+                kept.map_or(Some(Bytes::new()), |it| it.definition(LONGEST_STATEMENT, level));
             // A driver prepares the unnamed statement anew after an error, but no other.
             let value = value.or(name.is_empty().then(|| LOST.into()));
             changes.push(Change { key: [&[STATEMENT], name].concat().into(), value });
@@ -116,6 +130,8 @@ impl Noted {
         for Change { key, value } in changes {
             if key[..] == [CHANNELS] {
                 self.subscription = value.as_ref().and_then(|it| baton_wire::decode(it).ok());
+            } else if let [STATEMENT, name @ ..] = &key[..] {
+                state.statements.note_sent(name, value.as_deref().unwrap_or_default());
             } else if key[..] == [TEMPORARIES] {
                 self.has_temporaries = value.as_ref().is_some_and(|it| !it.is_empty());
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::LifeId;
+use baton_model::{Level, LifeId};
 use baton_transactions::Xid;
 use serde::{Deserialize, Serialize};
 
@@ -53,11 +53,13 @@ pub(crate) enum Stage {
     InQuery,
     /// It lacks only its `ReadyForQuery`.
     Ending,
+    /// A `COPY FROM` of the extended protocol has asked for its data, and has had none. From level 2.
+    BeforeData,
 }
 
 /// What the session would lose with its node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Work {
+pub(crate) enum Work {
     #[default]
     Nothing,
     /// A block that has only begun, and can begin again.
@@ -70,6 +72,8 @@ pub(super) enum Work {
         has_failed: bool,
         modes: Modes,
     },
+    /// The same as `Implicit`, where a commit would change nothing. From level 2.
+    Reading,
 }
 
 /// What may have committed since a note.
@@ -102,11 +106,23 @@ impl Mark {
 
 impl Stage {
     pub(super) fn is_within_request(self) -> bool {
-        matches!(self, Self::InRequest | Self::InQuery)
+        matches!(self, Self::InRequest | Self::InQuery | Self::BeforeData)
     }
 }
 
 impl Standing {
+    /// In terms that every node at this level knows. Where those are too coarse, the session ends
+    /// rather than go on wrongly.
+    pub fn at(mut self, level: Level) -> Self {
+        if level < Level::SECOND && self.stage == Stage::BeforeData {
+            (self.stage, self.is_tied) = (Stage::InRequest, true);
+        }
+        if level < Level::SECOND && self.work == Work::Reading {
+            self.work = Work::Implicit;
+        }
+        self
+    }
+
     /// Whether the client would notice nothing of a move.
     pub fn is_free(&self) -> bool {
         self.work == Work::Nothing

@@ -15,9 +15,10 @@ mod mark;
 mod notes;
 mod resume;
 
-pub(super) use mark::Stage;
+pub(super) use mark::{Stage, Work};
 pub(super) use notes::{Notes, Sequel};
-pub(super) use resume::{Forerunner, lost};
+pub(super) use resume::Forerunner;
+pub(crate) use resume::lost;
 pub use resume::{Identity, Resumption};
 
 use super::Conversation;
@@ -28,14 +29,15 @@ impl Conversation<'_> {
     /// Call this before taking the next request of a session behind a proxy.
     pub(super) async fn prepare_request(&mut self) -> Outcome {
         let (runner, link) = (self.runner, &mut self.link);
-        if std::mem::take(&mut link.notes().carried.is_cancelled) {
+        let is_sync = matches!(link.requests.front(), Some(Request::Sync));
+        if !is_sync && std::mem::take(&mut link.notes().carried.is_cancelled) {
             runner.env.local.handle.cancel();
         }
         link.notes().carried.idle_time = Default::default();
         if link.prefetched == 0 && runner.env.session.statements.are_any_dormant() {
             self.wake_for_pipeline();
         }
-        if self.link.notes().carried.has_untold_loss && runner.block.is_idle() {
+        if self.link.notes().carried.untold_loss.is_some() && runner.block.is_idle() {
             Box::pin(self.fail_lost_exchange()).await?;
         }
         // The commit would wait for the echo anyway, but with its locks held.

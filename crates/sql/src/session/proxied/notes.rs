@@ -10,7 +10,7 @@ use baton_continuity::{Blob, FromNode, Mobility, Note, Seat};
 use baton_host::{Instant, planted, rare};
 use baton_model::waits::Cause;
 use baton_transactions::{Promises, Xid};
-use baton_values::Text;
+use baton_values::{Oid, Result, Text};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +27,6 @@ use crate::{CancelKey, Proxy, Reply, TransactionStatus};
 
 /// A commit with more to say keeps nothing, and its client is reset if the reply is lost.
 const MAX_RECEIPT_BYTES: usize = 40 << 10;
-/// A session whose proxy is silent for so long lets go of its locks, and may be resumed.
-const ECHO_PATIENCE: Duration = Duration::from_secs(10);
 /// An ID's outcome block was in the cache when the ID was issued, and is still there so much later.
 const FRESH_ID: Duration = Duration::from_secs(1);
 
@@ -47,6 +45,10 @@ pub(crate) struct Notes {
     pub sequel: Option<Sequel>,
     /// The last statement began a block, which had run nothing before.
     pub has_only_begun: bool,
+    /// Those that the session may forget, if the commit that it has last signed succeeds.
+    dropped_sequences: Option<Vec<Oid>>,
+    /// How many it was left with when it last did so.
+    kept_sequences: usize,
     buffer: Vec<u8>,
 }
 
@@ -65,8 +67,8 @@ struct Promised {
 pub(crate) struct Carried {
     /// Those of a commit whose note was lost.
     pub(super) changes: Vec<Change>,
-    /// The client believes that it still has its transaction.
-    pub has_untold_loss: bool,
+    /// The transaction that the client believes it still has.
+    pub(in crate::session) untold_loss: Option<Work>,
     pub is_cancelled: bool,
     /// The requests before this position may have run on a lost node.
     pub tried: u64,
@@ -101,6 +103,16 @@ pub(super) fn heading(connection: u64, mark: &Mark, shapes: Option<u64>) -> Vec<
     heading
 }
 
+/// The sequences that the session has drawn from, and that its open transaction no longer finds.
+async fn dropped_sequences(env: &Environment) -> Result<Vec<Oid>> {
+    let (drawn, mut dropped) = (env.session.drawn.borrow().sequences(), Vec::new());
+    for sequence in drawn {
+        env.connection.pace().await.or_sql()?;
+        dropped.extend(env.access.peek_at(sequence).await?.is_none().then_some(sequence));
+    }
+    Ok(dropped)
+}
+
 impl Notes {
     /// `ticket` is given the place of the session's receipts.
     pub(super) fn new(env: &Environment, ticket: impl FnOnce(u32) -> Vec<u8>) -> Self {
@@ -117,6 +129,8 @@ impl Notes {
             affinity: Affinity::default(),
             sequel: None,
             has_only_begun: false,
+            dropped_sequences: None,
+            kept_sequences: 0,
             buffer: Vec::new(),
         }
     }
@@ -135,8 +149,11 @@ impl Notes {
     }
 
     /// The promised ID is used up.
-    pub fn note_commit(&mut self) {
+    pub fn note_commit(&mut self, env: &Environment) {
         self.promised.is_echoed = false;
+        if let Some(dropped) = self.dropped_sequences.take() {
+            self.kept_sequences = env.session.drawn.borrow_mut().forget(&dropped);
+        }
     }
 
     fn promise(&mut self, promise: u64, xid: Xid) {
@@ -171,16 +188,27 @@ impl Link<'_> {
         self.notes.is_some() && self.requests.taken() < self.notes().carried.tried
     }
 
+    /// Forgets what a resumption had carried for an exchange that is now over.
+    pub(in crate::session) fn leave_exchange(&mut self) {
+        let is_rerun = self.is_rerun_next();
+        self.runner.env.local.rerun.set(is_rerun.then(Default::default));
+        if let Some(notes) = &mut self.notes {
+            // A cancel that did not stop a commit was for what the lost node ran next.
+            notes.carried.is_cancelled &= is_rerun && self.replies.is_behind_commit();
+        }
+    }
+
     fn work(&mut self, stage: Stage) -> Work {
         let Runner { env, block } = self.runner;
-        let is_untold = self.notes().carried.has_untold_loss;
+        let untold = self.notes().carried.untold_loss;
         let is_under_way = stage.is_within_request()
             || block.portals.has_live_portals()
             || block.is_open() && env.queried.get();
         let lost = |has_failed| Work::Block { has_failed, modes: block.modes_after_rollback() };
         match block.status() {
-            TransactionStatus::Idle if is_untold || is_under_way || block.has_run_statement() => {
-                Work::Implicit
+            TransactionStatus::Idle if let Some(work) = untold => work,
+            TransactionStatus::Idle if is_under_way || block.has_run_statement() => {
+                if block.has_effects() { Work::Implicit } else { Work::Reading }
             }
             TransactionStatus::Idle => Work::Nothing,
             TransactionStatus::InTransaction if self.notes().has_only_begun && !is_under_way => {
@@ -188,7 +216,7 @@ impl Link<'_> {
             }
             TransactionStatus::InTransaction => lost(false),
             TransactionStatus::Failed if block.is_open() || block.lost().is_some() => {
-                lost(!is_untold)
+                lost(untold.is_none())
             }
             TransactionStatus::Failed => Work::Failed(block.modes_after_rollback()),
         }
@@ -197,11 +225,13 @@ impl Link<'_> {
     /// Where the session would stand on another node, with the lasting part of these `settings`.
     fn standing(&mut self, stage: Stage, work: Work, settings: &Settings) -> Standing {
         let Runner { env, block } = self.runner;
+        let level = env.service.life.view().level;
         let is_tied = env.connection.holds_advisory_locks()
             || block.portals.has_lasting_cursors(false)
             || block.has_failed_clean_up()
             || env.local.handle.has(Signal::Terminate)
             || !self.notes().noted.is_complete()
+            || env.session.statements.would_change_meaning(level, &settings.lasting)
             // A cursor is out of sight while it is read.
             || stage.is_within_request() && self.notes().is_tied();
         let is_reported =
@@ -216,6 +246,7 @@ impl Link<'_> {
             home: self.notes().affinity.home(),
             idle_time: self.notes().carried.idle_time,
         }
+        .at(level)
     }
 
     /// Ends the buffered replies, which are confirmed, with their note.
@@ -236,8 +267,10 @@ impl Link<'_> {
         let (standing, answered) = (self.standing(stage, work, &settings), self.requests.taken());
         let notes = self.notes.as_mut().expect("the session is behind a proxy");
         let xid = notes.promises.promise(block.is_open().then(|| env.transaction()).as_ref());
-        // The pieces of a long result would each be answered with an echo.
+        // The pieces of a long result would each be answered with an echo. The first is, since a
+        // receipt is of use only to a proxy that has the note before it.
         let repeats = stage.is_within_request()
+            && notes.answered == answered
             && (notes.promised.promise, notes.promised.xid) == (notes.mark.promise, xid);
         let promise = notes.mark.promise.wrapping_add(if repeats { 0 } else { 2 });
         notes.promise(promise, xid);
@@ -266,7 +299,8 @@ impl Link<'_> {
         self.client.proxy().expect("the session is behind a proxy").append(&FromNode::Note(note));
     }
 
-    /// Waits for the echo of the last promise.
+    /// Waits for the echo of the last promise. A proxy reads no faster than its client, so it has as
+    /// long as that has for a reply. The session then lets go of its locks, and may be resumed.
     pub(super) async fn await_echo(&mut self) -> Outcome {
         let (env, promise, mut timer) = (&self.runner.env, self.notes().promised.promise, None);
         let echo = poll_fn(|cx| {
@@ -277,8 +311,12 @@ impl Link<'_> {
             }
             env.local.handle.waker.register(cx.waker());
             check_signal(env)?;
-            let timer = timer.get_or_insert_with(|| baton_host::sleep(ECHO_PATIENCE));
-            timer.poll_unpin(cx).map(|()| Err(Stop::Evicted))
+            let timer = timer.get_or_insert_with(|| {
+                self.patience(self.runner.block.may_block_others()).map(baton_host::sleep)
+            });
+            timer
+                .as_mut()
+                .map_or(Poll::Pending, |it| it.poll_unpin(cx).map(|()| Err(Stop::Evicted)))
         });
         Cause::Client.during(echo).await?;
         self.notes().promised.is_echoed = true;
@@ -287,6 +325,7 @@ impl Link<'_> {
 
     /// Waits until the promised ID may commit.
     async fn clear_for_commit(&mut self) -> Outcome {
+        self.notes().dropped_sequences = None;
         self.await_echo().await?;
         let Notes { promises, promised, .. } = self.notes();
         if promised.since.elapsed() > FRESH_ID {
@@ -321,6 +360,10 @@ impl Link<'_> {
             self.proxy().interject(&FromNode::Promise(promise));
         }
         self.clear_for_commit().await?;
+        if self.runner.env.session.drawn.borrow().is_crowded(self.notes().kept_sequences) {
+            self.notes().dropped_sequences =
+                Some(Box::pin(dropped_sequences(&self.runner.env)).await?);
+        }
         if let Some(receipt) = sequel.and_then(|sequel| self.receipt(sequel)) {
             self.notes().promises.keep_reply(&transaction, &receipt).await.or_sql()?;
         }
@@ -344,12 +387,18 @@ impl Link<'_> {
         let work = if chains { Work::Begun(settings.modes) } else { Work::Nothing };
         let mut standing =
             Standing { has_committed: true, ..self.standing(stage, work, &settings) };
-        standing.is_tied |=
-            block.portals.has_lasting_cursors(true) || changes.iter().any(Change::is_missing);
-        let receipt =
+        standing.is_tied |= block.portals.has_lasting_cursors(true);
+        let mut receipt =
             Receipt { replies: Blob(&replies), standing, changes, answered: self.requests.taken() };
+        // The reply matters more than the session's state.
+        let mut room = MAX_RECEIPT_BYTES.checked_sub(replies.len())?;
+        receipt.changes.sort_by_key(Change::size);
+        let fitting = receipt.changes.iter_mut().map_while(|it| it.fit_into(&mut room)).count();
+        receipt.standing.is_tied |=
+            fitting < receipt.changes.len() || receipt.changes.iter().any(Change::is_missing);
+        receipt.changes.truncate(fitting);
         let mut encoded = heading(env.connection.handle().connection(), &self.notes().mark, None);
         baton_wire::encode(&receipt, &mut encoded);
-        Some(encoded).filter(|encoded| encoded.len() <= MAX_RECEIPT_BYTES)
+        Some(encoded)
     }
 }

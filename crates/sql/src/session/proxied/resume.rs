@@ -11,7 +11,7 @@ use baton_continuity::{MAX_STATE_BYTES, Resume};
 use baton_host::{planted, rare};
 use baton_model::LifeId;
 use baton_transactions::Settlement;
-use baton_values::{Oid, Result, SqlError, sql_error};
+use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,7 @@ use super::mark::{Doubt, Mark, Stage, Standing, Work};
 use super::notes::{Notes, Receipt, heading};
 use crate::engine::Signal;
 use crate::runner::{Caller, Commit, Outcome, Runner, Stop, terminated};
+use crate::session::parting::{PARTING_SILENCE, check_signal};
 use crate::session::{Conversation, Session};
 use crate::settings::Settings;
 use crate::{Engine, Request, Requests, TransactionStatus};
@@ -70,7 +71,7 @@ fn digest_of(verifier: &ScramVerifier) -> [u8; 32] {
     digest(&SHA256, &verifier.stored_key).as_ref().try_into().expect("it has 32 bytes")
 }
 
-pub(in crate::session) fn lost() -> SqlError {
+pub(crate) fn lost() -> SqlError {
     sql_error!(SERIALIZATION_FAILURE, "the transaction was aborted because its node was lost")
 }
 
@@ -138,7 +139,18 @@ impl Engine {
                 "Its database has been dropped."
             ));
         };
-        let env = Session::enter(self, service, role, database).await?;
+        // Whoever keeps it out with a lock on the database must count it, now and until its next try.
+        self.sessions.note_moving(identity.connection, database.oid);
+        let entered = Session::enter(self, service, role, database).await;
+        self.sessions.note_moving(identity.connection, database.oid);
+        let env = entered.map_err(|error| match error.state {
+            SqlState::INSUFFICIENT_PRIVILEGE | SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE => {
+                let message = "Its role may no longer connect to its database.";
+                sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}")
+            }
+            _ => error,
+        })?;
+        self.sessions.forget_moving(identity.connection);
         env.session.settings.replace(Settings::new(role, &directory, &[], &[], &mut Vec::new())?);
         let directory = env.access.directory();
         {
@@ -179,6 +191,7 @@ impl Session {
             connected: activity.connected,
         };
         self.env.temporaries.is_resumable.set(true);
+        self.env.local.handle.note_ticket();
         let notes = Notes::new(&self.env, |place| seal(&identity(place)));
         Self { notes: Some(notes.into()), ..self }
     }
@@ -221,6 +234,7 @@ impl Conversation<'_> {
         let settings = env.session.settings.borrow().clone();
         self.link.notes().noted.record(&mut kept.state, env, settings);
 
+        self.link.notes().carried.tried = kept.tried;
         if let Settlement::Committed(receipt) = settlement {
             let receipt = receipt.ok_or(Stop::Close)?;
             let heading = |shapes| heading(identity.connection, &kept.mark, shapes);
@@ -245,8 +259,11 @@ impl Conversation<'_> {
                     ..standing
                 };
             }
+            // The lost node may have gone on to the requests behind the commit.
+            let is_rerun = self.link.is_rerun_next();
+            env.local.rerun.set(is_rerun.then(Default::default));
+            self.link.notes().carried.is_cancelled = kept.is_cancelled && is_rerun;
         } else {
-            self.link.notes().carried.tried = kept.tried;
             env.local.rerun.set(self.link.is_rerun_next().then_some(kept.waited));
             let carried = &mut self.link.notes().carried;
             carried.is_cancelled = kept.is_cancelled;
@@ -282,7 +299,8 @@ impl Conversation<'_> {
     async fn stand_at(&mut self, standing: Standing) -> Outcome {
         let Runner { env, block } = self.runner;
         let Standing { stage, work, has_committed, .. } = standing;
-        let is_untold = matches!(work, Work::Implicit | Work::Block { has_failed: false, .. });
+        let is_untold =
+            matches!(work, Work::Reading | Work::Implicit | Work::Block { has_failed: false, .. });
         if has_committed && (is_untold || stage.is_within_request()) {
             rare!("proxy: a node is lost between the commits of one exchange");
             return Err(Stop::Close);
@@ -297,7 +315,7 @@ impl Conversation<'_> {
             self.link.notes().affinity.settle_on(env.service.life.id());
         }
         match work {
-            Work::Nothing | Work::Implicit => {}
+            Work::Nothing | Work::Reading | Work::Implicit => {}
             Work::Begun(modes) => {
                 env.local.statement_time.set(crate::environment::wall_clock());
                 env.session.settings.borrow_mut().modes = modes;
@@ -310,34 +328,56 @@ impl Conversation<'_> {
             Work::Failed(modes) => block.enter_failed(modes, None),
             Work::Block { modes, .. } => block.enter_failed(modes, Some(lost())),
         }
-        self.link.notes().carried.has_untold_loss = is_untold;
+        self.link.notes().carried.untold_loss = is_untold.then_some(work);
         if standing.is_tied {
             env.local.handle.send(Signal::Strand);
             match stage {
-                Stage::Open if has_committed => self.receive_to_sync().await?,
+                Stage::Open if has_committed => {}
                 Stage::Ending => {}
-                _ => crate::session::parting::check_signal(env)?,
+                _ => check_signal(env)?,
             }
         }
         if stage != Stage::Ready {
             self.link.replies.resume_exchange(stage == Stage::Skipping);
         }
+        if stage == Stage::BeforeData {
+            // The error may have long to wait.
+            self.link.serving = Some(stage);
+            self.link.flush().await?;
+        }
         if stage.is_within_request() {
             self.fail(lost()).await?;
         }
         match stage {
-            Stage::InQuery | Stage::Ending => self.ready().await,
-            _ => self.link.flush().await,
+            Stage::InQuery | Stage::Ending => self.ready().await?,
+            _ => self.link.flush().await?,
         }
+        if standing.is_tied && stage == Stage::Open {
+            // A `Sync` still gets its answer. But a client may send none until it has the replies so far.
+            let _ends_either_way =
+                baton_host::timeout(PARTING_SILENCE, self.receive_to_sync()).await;
+        }
+        Ok(())
     }
 
-    /// Tells a client that has sent its next request that its implicit transaction is lost.
+    /// Tells a client that has sent its next request that its implicit transaction is lost, if that
+    /// makes a difference to it.
     pub(super) async fn fail_lost_exchange(&mut self) -> Outcome {
-        if let Some(Request::Query(_)) = self.link.requests.front() {
-            self.link.requests[0] = Request::InvalidQuery(lost());
-            return Ok(());
+        let has_only_read = self.link.notes().carried.untold_loss == Some(Work::Reading);
+        match self.link.requests[0] {
+            Request::Flush => {}
+            Request::ClosePortal(_) | Request::CloseStatement(_) if has_only_read => {}
+            Request::Sync if has_only_read => self.link.notes().carried.untold_loss = None,
+            // In PostgreSQL those can't fail, so drivers drop their errors.
+            Request::ClosePortal(_) | Request::CloseStatement(_) => {
+                return Err(Stop::Fatal(lost()));
+            }
+            Request::Query(_) => self.link.requests[0] = Request::InvalidQuery(lost()),
+            _ => {
+                self.fail(lost()).await?;
+                self.link.flush().await?;
+            }
         }
-        self.fail(lost()).await?;
-        self.link.flush().await
+        Ok(())
     }
 }
