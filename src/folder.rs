@@ -5,7 +5,8 @@ use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use baton_storage::{Seed, ServerError};
 use baton_wire::Secret;
 
 use crate::options::{self, Spreading};
@@ -15,6 +16,7 @@ pub const PASSWORD_BYTES: usize = 12;
 
 /// This file is there from the first run until the database has been made.
 const NEW: &str = "new";
+const STORAGE: &str = "storage";
 const STORAGE_ADDRESS: &str = "storage-address";
 const BLOCK_SERVERS: &str = "block-servers";
 const COPIES: &str = "copies";
@@ -46,8 +48,29 @@ impl Folder {
 
     /// The first storage server's folder. That is this very one if `baton restore` made it.
     pub fn database(&self) -> PathBuf {
-        let inner = self.path("storage");
-        if is_storage_folder(&self.0) && !inner.exists() { self.0.clone() } else { inner }
+        if is_storage_folder(&self.0) { self.0.clone() } else { self.path(STORAGE) }
+    }
+
+    /// Marks the folder as that of an unfinished restore. The mark governs all within it, so this
+    /// clears the block servers of an earlier attempt, and tells a later `baton up` of the new ones.
+    pub fn begin_seeding(&self, shape: Option<(usize, usize)>) -> Result<()> {
+        self.create()?;
+        ensure!(!self.path(STORAGE).exists(), ServerError::NotEmpty(self.0.clone()));
+        let _lock = Seed::mark(&self.0)?;
+        let clear = || {
+            for entry in fs::read_dir(&self.0)? {
+                let (path, name) = entry.map(|it| (it.path(), it.file_name()))?;
+                let number = name.to_str().and_then(|it| it.strip_prefix("blocks")?.parse().ok());
+                if number.is_some_and(|it| self.block_server(it) == path) {
+                    fs::remove_dir_all(path)?;
+                } else if name == BLOCK_SERVERS || name == COPIES {
+                    fs::remove_file(path)?;
+                }
+            }
+            File::open(&self.0)?.sync_all()
+        };
+        clear().with_context(|| self.unwritable())?;
+        shape.map_or(Ok(()), |shape| self.keep_spreading(shape))
     }
 
     /// The folder of a block server. They are numbered from 1.
@@ -89,6 +112,12 @@ impl Folder {
             let folder = self.0.display();
             bail!("another `baton up` is using {folder}; stop it, or choose another --dir");
         }
+        Seed::refuse_unfinished(&self.0)?;
+        ensure!(
+            !(is_storage_folder(&self.0) && self.path(STORAGE).exists()),
+            "{} holds a restored database, and another in {STORAGE}/; move that folder into one of its own",
+            self.0.display()
+        );
         Ok(lock)
     }
 

@@ -60,8 +60,9 @@ impl Destination {
             let folders = servers
                 .map(|id| (Part::BlockServer(id), folder.block_server(usize::from(id.0) + 1)));
             let folders = folders.chain([(Part::Root, dir.clone())]).collect();
-            folder.create()?;
-            return Ok(Some((Seeding { map, folders }, make().await?)));
+            let contents = make().await?;
+            folder.begin_seeding(self.spreading.shape()?)?;
+            return Ok(Some((Seeding { map, folders }, contents)));
         };
         let number = self.part.context("give --part too, or leave out --dir to write the plan")?;
         let (map, contents) = read_plan(plan)?;
@@ -71,19 +72,13 @@ impl Destination {
             map.servers.len()
         );
         let part = number.checked_sub(1).map_or(Part::Root, |id| Part::BlockServer(ServerId(id)));
-        folder.create()?;
+        folder.begin_seeding(None)?;
         Ok(Some((Seeding { map: Some(map), folders: [(part, dir.clone())].into() }, contents)))
     }
 
     /// The folder, if it gets the whole database.
     pub fn whole(&self) -> Option<Folder> {
         self.dir.as_deref().filter(|_| self.plan.is_none()).map(Folder::at)
-    }
-
-    /// Tells a later `baton up` of the block servers.
-    pub fn finish(&self) -> Result<()> {
-        let spread = self.whole().zip(self.spreading.shape()?);
-        spread.map_or(Ok(()), |(folder, shape)| folder.keep_spreading(shape))
     }
 }
 

@@ -44,7 +44,6 @@ pub fn run(Options { to, size }: &Options) -> Result<()> {
         let bytes =
             Generator::new(template)?.write(seeds, |done, total| bar.show(done, total)).await?;
         drop(bar);
-        to.finish()?;
         let (bytes, seconds) = (HumanBytes(bytes), started.elapsed().as_secs_f64());
         say(format_args!("generated {bytes} in {seconds:.1} s, in {}", dir.display()))?;
         say(format_args!(

@@ -46,7 +46,6 @@ pub fn run(Options { from, time, to, verify_only }: &Options) -> Result<()> {
         let bar = Bar::new("restoring");
         let blocks = backup.restore_to(&seeding, &|done, total| bar.show(done, total)).await?;
         drop(bar);
-        to.finish()?;
         let what = to.whole().map_or("a part of the database", |_| "the database");
         say(format_args!("restored to {}: {what} {}", dir.display(), describe(blocks)))
     })

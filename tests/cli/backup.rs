@@ -14,6 +14,7 @@ use crate::bank::{self, Bank, Transfer};
 use crate::bucket::Bucket;
 use crate::harness::{
     Cluster, Process, assert_advises, baton, eventually, free_address, get, number, output,
+    port_for_up,
 };
 
 fn backup(cluster: &Cluster, to: impl AsRef<Path>) -> Command {
@@ -278,6 +279,49 @@ fn a_backup_sends_an_upload_again_that_paused_or_was_damaged() {
     let words = format!("backup --storage {} --to s3://ledger/monday", cluster.storage);
     output(bucket.offer_to(&mut baton(&words)));
     output(bucket.offer_to(&mut baton("restore --verify-only --from s3://ledger/monday")));
+}
+
+#[test]
+fn a_backup_sends_an_upload_again_unless_the_refusal_is_final() {
+    let (cluster, bucket) = (Cluster::start(1), Bucket::start());
+    bucket.refuse_puts(&["OperationAborted", "KMS.ThrottlingException"]);
+    output(bucket.offer_to(&mut backup(&cluster, "s3://ledger/monday")));
+    output(bucket.offer_to(&mut baton("restore --verify-only --from s3://ledger/monday")));
+    bucket.refuse_puts(&["ExpiredToken"]);
+    assert_advises(bucket.offer_to(&mut backup(&cluster, "s3://ledger/tuesday")), "ExpiredToken");
+}
+
+#[test]
+fn the_mark_of_a_killed_restore_governs_its_whole_folder() {
+    let (cluster, scratch) = (Cluster::start(1), TempDir::new().unwrap());
+    let (place, dir) = (scratch.path().join("backup"), scratch.path().join("restored"));
+    output(&mut backup(&cluster, &place));
+    let mark = || fs::write(dir.join("restore-unfinished"), "").unwrap();
+    let is_refused_by_up = || {
+        let mut up = baton(&format!("up --port {} --dir", port_for_up()));
+        !Process::start(up.arg(&dir)).wait().success()
+    };
+
+    // A kill at the very end, when the block servers' folders are finished.
+    output(restore(&place, &dir).args(["--block-servers", "3"]));
+    mark();
+    output(restore(&place, &dir).args(["--block-servers", "3"]));
+    mark();
+    output(&mut restore(&place, &dir));
+    assert!(!dir.join("blocks1").exists() && !dir.join("block-servers").exists());
+
+    // A second database within the folder.
+    fs::create_dir_all(dir.join("storage/blocks")).unwrap();
+    assert!(is_refused_by_up());
+    mark();
+    assert_advises(&mut restore(&place, &dir), "is not empty");
+
+    // A kill at the very start.
+    fs::remove_dir_all(&dir).unwrap();
+    fs::create_dir(&dir).unwrap();
+    mark();
+    assert!(is_refused_by_up());
+    output(&mut restore(&place, &dir));
 }
 
 #[test]

@@ -88,7 +88,7 @@ impl Bucket {
         self.state.lock().cuts_listings = true;
     }
 
-    /// Answers the next puts with these codes, as bad requests.
+    /// Answers the next puts with these codes.
     pub fn refuse_puts(&self, codes: &[&'static str]) {
         self.state.lock().refusals.extend(codes);
     }
@@ -178,7 +178,7 @@ impl State {
             },
             ("PUT", Some(name)) => {
                 if let Some(code) = self.refusals.pop() {
-                    return failure(400, code);
+                    return failure(if code == "OperationAborted" { 409 } else { 400 }, code);
                 }
                 // As in a bucket with Object Lock.
                 let checksum = BASE64_STANDARD.encode(digest(&SHA256, &body));

@@ -7,18 +7,21 @@
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
 use baton_host::{Instant, now, planted, sleep, sleep_until, timeout};
 use baton_storage::{Cut, Follower, Storage};
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
-use futures::future::try_join_all;
+use futures::future::{select, try_join_all};
 
 use crate::manifest::new_id;
-use crate::moments::{self, Changes, Moment};
+use crate::moments::{self, Changes, Entry, Moment};
+use crate::search::{self, Ends};
 use crate::tail::{Tail, Upload};
 use crate::take::{Job, level};
+use crate::writer::Writer;
 use crate::{Error, Manifest, Progress, Result, Sizes, Store, Time};
 
 /// Two cuts in a row may fail before a second has none.
@@ -66,14 +69,15 @@ pub async fn add_base(
     sizes: Sizes,
     progress: Progress<'_>,
 ) -> Result<(Time, u64)> {
-    moments::claim(store, storage.database()).await?;
+    let writer = Writer::join(storage, store).await?;
     let (base, cut) = take_base(storage, store, sizes, progress).await?;
     let moment = Moment::new(&cut, base.level(), base.id.clone(), Changes::default());
-    let moment = [moment.after(moments::end(store).await)];
-    moments::record(store, &moment).await?;
+    let time = moment.latest;
+    writer.look_around().await?;
+    writer.record(&[Entry::new(moment, cut, storage)]).await?;
     let objects = base.block_objects().chain(base.change_objects());
     let own = objects.filter(|(name, _)| name.starts_with(&base.id));
-    Ok((moment[0].latest, own.map(|(_, length)| length).sum()))
+    Ok((time, own.map(|(_, length)| length).sum()))
 }
 
 async fn take_base(
@@ -83,7 +87,7 @@ async fn take_base(
     progress: Progress<'_>,
 ) -> Result<(Manifest, Cut)> {
     // Without an earlier base that can be read, this one is a full copy.
-    let earlier = async { moments::last(store).await?.read_base(store).await }.await.ok();
+    let earlier = async { search::last(store).await?.read_base(store).await }.await.ok();
     let job = Job { storage, store, sizes, shares: 0, earlier: earlier.as_ref(), progress };
     let (base, cut) = job.run().await?;
     store.put(&moments::base_name(&base.id), base.encode()).await?;
@@ -99,12 +103,31 @@ pub async fn archive(
     base_period: Duration,
     health: &Health,
 ) -> Error {
-    if let Err(error) = moments::claim(store, storage.database()).await {
-        return error;
-    }
+    let patient = store.clone().outlasting_any_failure();
+    let writer = loop {
+        match Writer::join(storage, store).await {
+            Ok(writer) => break writer.through(&patient),
+            Err(error @ Error::Unreachable(_)) => {
+                tracing::warn!(%error, "the archive cannot begin yet")
+            }
+            Err(error) => return error,
+        }
+    };
+    let streams = stream(&writer, sizes, base_period, health);
+    select(pin!(writer.watch()), pin!(streams)).await.factor_first().0
+}
+
+/// Begins a new stream whenever one breaks.
+async fn stream(
+    writer: &Writer<'_>,
+    sizes: Sizes,
+    base_period: Duration,
+    health: &Health,
+) -> Error {
+    let Writer { storage, store, .. } = *writer;
     loop {
         let (follower, (base, open_run)) = (storage.follow(), Default::default());
-        let stream = Stream { storage, store, sizes, health, id: new_id(), base, open_run };
+        let stream = Stream { writer, storage, store, sizes, health, id: new_id(), base, open_run };
         let Err(error) = stream.run(&follower, base_period).await;
         if !matches!(error, Error::Storage(_) | Error::Store { .. } | Error::Upload(_)) {
             return error;
@@ -117,6 +140,7 @@ pub async fn archive(
 }
 
 struct Stream<'a> {
+    writer: &'a Writer<'a>,
     storage: &'a Storage,
     store: &'a Store,
     sizes: Sizes,
@@ -129,7 +153,7 @@ struct Stream<'a> {
 
 /// A moment whose objects are on their way.
 struct Pending {
-    moment: Moment,
+    entry: Entry,
     began: Instant,
     uploads: Vec<Upload>,
 }
@@ -171,7 +195,7 @@ impl Stream<'_> {
     }
 
     async fn cut(&self, mut tail: Tail<'_>, found: UnboundedSender<Pending>) -> Result<Infallible> {
-        let mut last = moments::end(self.store).await;
+        let mut last = Ends::read(self.store).await?.of_streams();
         loop {
             // The base is chosen first, so that none of it is ahead of the cut.
             let (began, base) = (now(), self.base.borrow().clone());
@@ -184,9 +208,8 @@ impl Stream<'_> {
                 let moment = Moment::new(&cut, level, base, changes).after(last);
                 last = moment.latest;
                 self.health.postdated.set(moment.is_postdated().then_some(last));
-                found
-                    .unbounded_send(Pending { moment, began, uploads })
-                    .expect("both end together");
+                let entry = Entry::new(moment, cut, self.storage);
+                found.unbounded_send(Pending { entry, began, uploads }).expect("both end together");
             }
             tail.catch_up().await?;
             self.open_run.set(tail.runs());
@@ -200,12 +223,12 @@ impl Stream<'_> {
             let batch = batches.next().await.expect("both end together");
             let (next, reached) = (now() + RECORD_PERIOD, batch.last().map(|it| it.began));
             let (moments, uploads): (Vec<_>, Vec<_>) =
-                batch.into_iter().map(|it| (it.moment, it.uploads)).unzip();
+                batch.into_iter().map(|it| (it.entry, it.uploads)).unzip();
             if planted!("archive-records-ahead-of-its-objects") {
-                moments::record(self.store, &moments).await?;
+                self.writer.record(&moments).await?;
             }
             try_join_all(uploads.concat()).await?;
-            moments::record(self.store, &moments).await?;
+            self.writer.record(&moments).await?;
             self.health.reached.set(reached);
             sleep_until(next).await;
         }

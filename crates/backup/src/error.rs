@@ -47,6 +47,15 @@ pub enum Error {
         "{0} belongs to another database; check --storage, or give this one a place of its own"
     )]
     OtherDatabase(String),
+    #[error(
+        "{0} belongs to another copy of this database's folders; check --storage, or give this one a place of its own"
+    )]
+    OtherCopy(String),
+    #[error(
+        "two writers of the archive disagree on what the database held at {0}, so one had a wrong \
+         clock or a copy of the database; give a --time at which only the right one ran"
+    )]
+    Disagreement(Time),
     #[error("the archive in {0} has no moment yet; wait until its first base is copied")]
     NoMoment(String),
     #[error("the archive begins at {0}; give that time or a later one")]
@@ -63,6 +72,8 @@ pub enum Error {
         "the backup in {0} is not running on this storage; give --storage as the command with --parts has it"
     )]
     NoLeader(String),
+    #[error("storage is out of reach: {0}; see `baton status`")]
+    Unreachable(#[from] baton_storage::ConnectError),
     /// Of an upload that several wait for.
     #[error(transparent)]
     Upload(#[from] Arc<Error>),

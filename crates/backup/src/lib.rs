@@ -19,6 +19,7 @@
 
 mod archive;
 mod changes;
+mod claim;
 mod copy;
 mod error;
 mod frame;
@@ -26,11 +27,13 @@ mod location;
 mod manifest;
 mod moments;
 mod restore;
+mod search;
 mod shares;
 mod store;
 mod tail;
 mod take;
 mod time;
+mod writer;
 
 pub use archive::{Health, add_base, archive};
 pub use error::Error;

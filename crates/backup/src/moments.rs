@@ -3,28 +3,23 @@
 //! A moment is recorded only once all of those are durable. The records' names hold their times, and
 //! each hour has a folder, so finding a moment takes a few listings however long the archive is.
 
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use baton_host::planted;
-use baton_model::{Level, Levels, LifeId, Timestamp};
-use baton_storage::Cut;
+use baton_model::{Level, Levels, LifeId, Lsn, Timestamp};
+use baton_storage::{Cut, Milestone, Storage};
 use serde::{Deserialize, Serialize};
 
-use crate::manifest::{self, FORMAT, changes_name, piece_name};
+use crate::manifest::{self, changes_name, piece_name};
 use crate::{Error, Manifest, Result, Store, Time};
 
-const LABEL: &str = "archive.json";
 const FOLDER: &str = "moments";
+/// Names each hour that a writer has entered, in the order of storage's clock.
+const ENTERED: &str = "hours";
 /// In milliseconds, how far a restored moment may lie before the time that was asked for.
-const PRECISION: u64 = 1000;
+pub const PRECISION: u64 = 1000;
 const HOUR: u64 = 3_600_000;
-
-/// What makes a place an archive.
-#[derive(Serialize, Deserialize)]
-struct Label {
-    format: u32,
-    database: u64,
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Moment {
@@ -60,7 +55,7 @@ impl Moment {
         Self { earliest, latest, last_life: cut.last_life, clock: cut.clock, level, base, changes }
     }
 
-    /// Keeps the moments in order, even if the machine's clock has been set back.
+    /// Keeps the streams' moments in order, even if the machine's clock has been set back.
     pub fn after(self, last: Time) -> Self {
         Self { latest: self.latest.max(last.next()), ..self }
     }
@@ -70,10 +65,65 @@ impl Moment {
         self.latest.0 > self.earliest.0 + PRECISION
     }
 
+    /// Otherwise it is an incremental backup's.
+    pub fn is_streamed(&self) -> bool {
+        !self.changes.id.is_empty()
+    }
+
     pub async fn read_base(&self, store: &Store) -> Result<Manifest> {
         Levels::ours().require(self.level, "the archive")?;
         let name = base_name(&self.base);
-        Manifest::decode(&name, &store.get(&name).await?.ok_or_else(|| Error::lacks(&name))?)
+        let bytes = store.get(&name).await?.ok_or_else(|| Error::lacks(&name))?;
+        // Unlike a frame's checksum, a manifest's does not cover the object's name.
+        match Manifest::decode(&name, &bytes)? {
+            base if base.id == self.base => Ok(base),
+            _ => Err(Error::damaged(format!("{name} is the manifest of another backup"))),
+        }
+    }
+}
+
+/// A moment as it is recorded. Releases up to 0.7 wrote only the moment, and pass over the rest.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Entry {
+    #[serde(flatten)]
+    pub moment: Moment,
+    /// Where the cut ends each log that was still being followed.
+    #[serde(default)]
+    ends: Vec<(LifeId, Lsn)>,
+    /// How far storage had got by then.
+    pub milestone: Option<Milestone>,
+}
+
+impl Entry {
+    pub fn new(moment: Moment, cut: Cut, storage: &Storage) -> Self {
+        Self { moment, ends: cut.ends.into_iter().collect(), milestone: Some(storage.milestone()) }
+    }
+
+    /// Which cut holds more. Storage's clock is read a little after a cut, so it is the last resort.
+    pub fn compare_cuts(&self, other: &Self) -> Ordering {
+        if self.milestone.is_none() || other.milestone.is_none() {
+            return self.moment.clock.cmp(&other.moment.clock);
+        }
+        let compare = |(life, end): &(LifeId, Lsn)| {
+            other.ends.iter().find(|it| it.0 == *life).map(|(_, theirs)| end.cmp(theirs))
+        };
+        let by_lives = self.moment.last_life.cmp(&other.moment.last_life);
+        self.ends.iter().filter_map(compare).fold(by_lives, Ordering::then)
+    }
+
+    /// Whether this is a stream's moment, and shows that another writer's is not of the time that it
+    /// goes by. The clocks of two streams may differ by as much as a restore may.
+    pub fn belies(&self, other: &Self) -> bool {
+        let (ours, theirs) = (&self.moment, &other.moment);
+        let slack = if theirs.is_streamed() { PRECISION } else { 0 };
+        let claimed = if theirs.is_postdated() { theirs.latest } else { theirs.earliest };
+        ours.is_streamed()
+            && ours.changes.id != theirs.changes.id
+            && match self.compare_cuts(other) {
+                Ordering::Greater => ours.latest.0 + slack <= claimed.0,
+                Ordering::Less => theirs.latest.0 + slack <= ours.earliest.0,
+                Ordering::Equal => false,
+            }
     }
 }
 
@@ -81,98 +131,67 @@ pub fn base_name(id: &str) -> String {
     format!("{id}/{}", manifest::NAME)
 }
 
-/// The database whose archive this is, if it is one.
-pub async fn owner(store: &Store) -> Result<Option<u64>> {
-    let Some(label) = store.get_first(LABEL).await? else { return Ok(None) };
-    match serde_json::from_slice(&label).map_err(Error::unreadable(LABEL))? {
-        Label { format: FORMAT, database } => Ok(Some(database)),
-        Label { format, .. } => Err(Error::Format { found: format, known: FORMAT }),
+/// What the name of an object of moments says.
+#[derive(PartialEq, Eq)]
+pub struct Record {
+    /// The times of its first and last moment.
+    pub first: Time,
+    pub last: Time,
+    /// Releases up to 0.7 gave the ID of the base, which only one writer uses.
+    pub writer: String,
+}
+
+impl Record {
+    fn name(&self) -> String {
+        format!("{}/{}-{}-{}", folder(hour(self.first)), self.first.0, self.last.0, self.writer)
+    }
+
+    pub async fn read(&self, store: &Store) -> Result<Vec<Entry>> {
+        let name = self.name();
+        store.get_record(&name).await?.ok_or_else(|| Error::lacks(&name))
     }
 }
 
-/// Makes an empty place this database's archive, unless it is that already.
-pub async fn claim(store: &Store, database: u64) -> Result<()> {
-    match owner(store).await? {
-        Some(owner) if owner == database => Ok(()),
-        Some(_) => Err(Error::OtherDatabase(store.place())),
-        None if store.is_empty().await? => {
-            let label = serde_json::to_vec(&Label { format: FORMAT, database });
-            store.put(LABEL, label.expect("a label is JSON")).await.map(drop)
-        }
-        None => Err(Error::NoArchive(store.place())),
-    }
+pub async fn record(store: &Store, writer: &str, entries: &[Entry]) -> Result<()> {
+    let (first, last) = (entries[0].moment.latest, entries[entries.len() - 1].moment.latest);
+    store.put_record(&Record { first, last, writer: writer.into() }.name(), &entries).await
 }
 
-/// Records some moments, which are in order.
-pub async fn record(store: &Store, moments: &[Moment]) -> Result<()> {
-    let (first, last) = (moments[0].latest, moments[moments.len() - 1].latest);
-    let name = format!("{}/{}-{}-{}", folder(first), first.0, last.0, moments[0].base);
-    store.put_record(&name, &moments).await
-}
-
-fn folder(time: Time) -> String {
-    format!("{FOLDER}/{:013}", time.0 / HOUR)
-}
-
-/// The times of the first and last moment of each record in a folder, and its name.
-async fn records(store: &Store, folder: &str) -> Result<Vec<(Time, Time, String)>> {
+pub async fn records(store: &Store, hour: u64) -> Result<Vec<Record>> {
     let parse = |name: String| {
-        let mut times = name.rsplit('/').next()?.split('-').map(|it| it.parse().ok().map(Time));
-        Some((times.next()??, times.next()??, name.clone()))
+        let mut parts = name.split('-');
+        let mut time = || parts.next()?.parse().ok().map(Time);
+        Some(Record { first: time()?, last: time()?, writer: parts.next()?.into() })
     };
-    Ok(store.list(folder).await?.into_keys().filter_map(parse).collect())
+    Ok(store.names(&folder(hour)).await?.into_iter().filter_map(parse).collect())
 }
 
-/// The last moment up to `time`, and the time of the first after it.
-async fn around(store: &Store, time: Time) -> Result<(Option<Moment>, Option<Time>)> {
-    let folders = store.folders(FOLDER).await?;
-    let (past, future) = folders.split_at(folders.partition_point(|it| *it <= folder(time)));
-    let (mut past, mut future, mut known) = (past.iter().rev(), future.iter(), Vec::new());
-    let has_begun = |(first, ..): &(Time, Time, String)| *first <= time;
-    while !known.iter().any(has_begun)
-        && let Some(folder) = past.next()
+pub fn hour(time: Time) -> u64 {
+    time.0 / HOUR
+}
+
+fn folder(hour: u64) -> String {
+    format!("{FOLDER}/{hour:013}")
+}
+
+/// The hours that have records, in order.
+pub async fn hours(store: &Store) -> Result<Vec<u64>> {
+    let parse = |folder: &String| folder.rsplit('/').next()?.parse().ok();
+    Ok(store.folders(FOLDER).await?.iter().filter_map(parse).collect())
+}
+
+/// Says that a writer is about to record in this moment's hour.
+pub async fn note_hour(store: &Store, moment: &Moment) -> Result<()> {
+    let name = format!("{ENTERED}/{:020}-{:013}", moment.clock.0, hour(moment.latest));
+    store.put(&name, moment.latest.to_string().into()).await.map(drop)
+}
+
+pub async fn hours_entered_last(store: &Store, count: usize) -> Result<BTreeSet<u64>> {
+    let (mut names, mut hours) = (store.names(ENTERED).await?, BTreeSet::new());
+    while hours.len() < count
+        && let Some(name) = names.pop_last()
     {
-        known.extend(records(store, folder).await?);
+        hours.extend(name.split_once('-').and_then(|(_, hour)| hour.parse::<u64>().ok()));
     }
-    while known.iter().all(has_begun)
-        && let Some(folder) = future.next()
-    {
-        known.extend(records(store, folder).await?);
-    }
-    let (begun, later): (Vec<_>, Vec<_>) = known.into_iter().partition(has_begun);
-    let mut moments: Vec<Moment> = match begun.iter().map(|(_, last, name)| (last, name)).max() {
-        Some((_, name)) => store.get_record(name).await?.ok_or_else(|| Error::lacks(name))?,
-        None => Vec::new(),
-    };
-    let is_past =
-        |moment: &Moment| moment.latest <= time || planted!("archive-overshoots-the-time");
-    let rest = moments.split_off(moments.partition_point(is_past));
-    let next = rest.iter().map(|it| it.latest).chain(later.iter().map(|&(first, ..)| first)).min();
-    Ok((moments.pop(), next))
-}
-
-pub async fn last(store: &Store) -> Result<Moment> {
-    around(store, Time(u64::MAX)).await?.0.ok_or_else(|| Error::NoMoment(store.place()))
-}
-
-/// The time of the last moment, if there is one that can be read.
-pub async fn end(store: &Store) -> Time {
-    let last = last(store).await.ok().filter(|_| !planted!("archive-forgets-its-end"));
-    last.map(|moment| moment.latest).unwrap_or_default()
-}
-
-/// The moment that goes by `time`, or else the last that surely lies in the second before it.
-pub async fn at(store: &Store, time: Time) -> Result<Moment> {
-    let is_near = |moment: &Moment| {
-        moment.latest == time
-            || time.0 <= moment.earliest.0 + PRECISION
-            || planted!("archive-hides-gaps")
-    };
-    match around(store, time).await? {
-        (Some(moment), _) if is_near(&moment) => Ok(moment),
-        (Some(moment), Some(next)) => Err(Error::Gap(moment.latest, next)),
-        (Some(moment), None) => Err(Error::TooLate(moment.latest)),
-        (None, Some(first)) => Err(Error::TooEarly(first)),
-        (None, None) => Err(Error::NoMoment(store.place())),
-    }
+    Ok(hours)
 }

@@ -14,8 +14,8 @@ use baton_storage::{Seeding, Seeds};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::changes::Merge;
-use crate::moments::{self, Moment};
-use crate::{Error, Manifest, Progress, Result, Store, Time, frame, manifest};
+use crate::moments::Moment;
+use crate::{Error, Manifest, Progress, Result, Store, Time, claim, frame, manifest, search};
 
 const READS_IN_FLIGHT: usize = 8;
 const WRITES_IN_FLIGHT: usize = 5;
@@ -35,8 +35,8 @@ impl Backup {
     pub async fn open(store: Store) -> Result<Self> {
         match store.get_first(manifest::NAME).await? {
             Some(bytes) => Self::of(store, Manifest::decode(manifest::NAME, &bytes)?).await,
-            None if moments::owner(&store).await?.is_some() => {
-                let last = moments::last(&store).await?;
+            None if claim::owner(&store).await?.is_some() => {
+                let last = search::last(&store).await?;
                 Self::of_moment(store, last).await
             }
             None if store.is_empty().await? => Err(Error::Missing(store.place())),
@@ -46,8 +46,8 @@ impl Backup {
 
     /// Opens an archive at a moment that is not after `time`, and at most a second before it.
     pub async fn open_at(store: Store, time: Time) -> Result<Self> {
-        moments::owner(&store).await?.ok_or_else(|| Error::NoArchive(store.place()))?;
-        let moment = moments::at(&store, time).await?;
+        claim::owner(&store).await?.ok_or_else(|| Error::NoArchive(store.place()))?;
+        let moment = search::at(&store, time).await?;
         Self::of_moment(store, moment).await
     }
 

@@ -1,5 +1,7 @@
 //! The objects of one backup, with errors that name the place and fit on a line.
 
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::location::{FIRST_OUTAGE, OUTAGE};
-use crate::{Error, Result, frame};
+use crate::{Error, Result, claim, frame};
 
 /// What a store answers when a request has paused, been damaged or been delayed on its way. It gives
 /// these the status of a bad request, so `object_store` does not retry them.
@@ -24,8 +26,35 @@ const SPOILED: [&str; 5] = [
     "XAmzContentSHA256Mismatch",
     "RequestTimeTooSkewed",
 ];
+/// How the codes begin of the answers that a store would give again to the same request.
+const FINAL: [&str; 9] = [
+    "AccessDenied",
+    "Authorization",
+    "EntityToo",
+    "Expired",
+    "Invalid",
+    "MethodNotAllowed",
+    "NoSuch",
+    "NotImplemented",
+    "PermanentRedirect",
+];
 const RESEND_PAUSE: Duration = Duration::from_secs(1);
 const RECORD_FRAME: usize = 128 << 10;
+
+/// How much a failure says against sending the request again.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Failure {
+    /// The request was spoiled on its way, or its answer broke off.
+    Spoiled,
+    Passing,
+    /// Somebody must act first.
+    Lasting,
+}
+
+/// The worst failure after which a request is repeated, and for how long.
+type Patience = (Failure, Duration);
+const AT_FIRST: Patience = (Failure::Spoiled, FIRST_OUTAGE);
+const UNDER_WAY: Patience = (Failure::Passing, OUTAGE);
 
 #[derive(Clone)]
 pub struct Store {
@@ -33,12 +62,19 @@ pub struct Store {
     objects: Arc<dyn ObjectStore>,
     /// The same, for the first requests. It gives up sooner, since a failure then is likely a mistake.
     probe: Arc<dyn ObjectStore>,
+    /// That of uploads.
+    patience: Patience,
 }
 
 impl Store {
     /// `place` names `objects` in errors.
     pub fn new(place: String, objects: Arc<dyn ObjectStore>) -> Self {
-        Self { place, probe: objects.clone(), objects }
+        Self { place, probe: objects.clone(), objects, patience: UNDER_WAY }
+    }
+
+    /// For an archive, which has nobody to give up to, and would be left with a gap.
+    pub(crate) fn outlasting_any_failure(self) -> Self {
+        Self { patience: (Failure::Lasting, OUTAGE), ..self }
     }
 
     pub(crate) fn probed_through(self, probe: impl ObjectStore) -> Self {
@@ -50,15 +86,16 @@ impl Store {
     }
 
     /// A console marks a new folder with an object that has no name of its own, and a new disk has a
-    /// `lost+found` that only root may read. Neither counts.
+    /// `lost+found` that only root may read. Neither counts. Nor do claims, which have a check of their own.
     pub(crate) async fn is_empty(&self) -> Result<bool> {
-        let top = self.persist(FIRST_OUTAGE, || self.probe.list_with_delimiter(None)).await?;
+        let top = self.persist(AT_FIRST, || self.probe.list_with_delimiter(None)).await?;
         if top.objects.iter().any(|object| !object.location.as_ref().is_empty()) {
             return Ok(false);
         }
-        for folder in top.common_prefixes.iter().filter(|it| it.filename() != Some("lost+found")) {
+        let counts = |it: &&Path| !matches!(it.filename(), Some("lost+found" | claim::FOLDER));
+        for folder in top.common_prefixes.iter().filter(counts) {
             let first = || async { self.probe.list(Some(folder)).next().await.transpose() };
-            if self.persist(FIRST_OUTAGE, first).await?.is_some() {
+            if self.persist(AT_FIRST, first).await?.is_some() {
                 return Ok(false);
             }
         }
@@ -71,13 +108,20 @@ impl Store {
             let objects = self.objects.list(Some(&prefix.into()));
             objects.map_ok(|object| (object.location.into(), object.size)).try_collect()
         };
-        self.persist(OUTAGE, lengths).await
+        self.persist(UNDER_WAY, lengths).await
+    }
+
+    /// The names of the objects in a folder, without the folder's.
+    pub(crate) async fn names(&self, folder: &str) -> Result<BTreeSet<String>> {
+        let within = |name: &String| Some(name.strip_prefix(folder)?.strip_prefix('/')?.into());
+        Ok(self.list(folder).await?.keys().filter_map(within).collect())
     }
 
     /// The folders directly under `prefix`, in order.
     pub(crate) async fn folders(&self, prefix: &str) -> Result<Vec<String>> {
         let prefix = Path::from(prefix);
-        let top = self.persist(OUTAGE, || self.objects.list_with_delimiter(Some(&prefix))).await?;
+        let top =
+            self.persist(UNDER_WAY, || self.objects.list_with_delimiter(Some(&prefix))).await?;
         let mut folders = Vec::from_iter(top.common_prefixes.into_iter().map(String::from));
         folders.sort_unstable();
         Ok(folders)
@@ -103,28 +147,28 @@ impl Store {
     /// Returns the object's length, once it is durable.
     pub(crate) async fn put(&self, name: &str, object: Vec<u8>) -> Result<u64> {
         let (name, length, object) = (name.into(), object.len() as u64, PutPayload::from(object));
-        self.persist(OUTAGE, || self.objects.put(&name, object.clone())).await.map(|_| length)
+        self.persist(self.patience, || self.objects.put(&name, object.clone()))
+            .await
+            .map(|_| length)
     }
 
-    /// Repeats a request that was spoiled, or whose answer broke off, for up to `limit`.
-    /// `object_store` resumes an object that breaks off, but not a listing.
+    /// Repeats a request that fails. `object_store` does so only for some answers of a bucket.
     async fn persist<T, F: Future<Output = object_store::Result<T>>>(
         &self,
-        limit: Duration,
+        (worst, limit): Patience,
         request: impl Fn() -> F,
     ) -> Result<T> {
-        let began = baton_host::now();
+        let (began, mut is_told) = (baton_host::now(), false);
         loop {
-            let error = match request().await {
+            let (failure, cause) = match request().await {
                 Ok(answer) => return Ok(answer),
-                Err(error) => error,
+                Err(error) => judge(&error),
             };
-            let broke_off = causes(&error).any(|cause| cause.is::<HttpError>());
-            let error = self.failed(error);
-            let is_spoiled = matches!(&error, Error::Store { cause, .. }
-                if SPOILED.iter().any(|code| cause.ends_with(code)));
-            if !(broke_off || is_spoiled) || began.elapsed() >= limit {
+            let error = Error::Store { place: self.place(), cause };
+            if failure > worst || began.elapsed() >= limit {
                 return Err(error);
+            } else if !std::mem::replace(&mut is_told, true) {
+                tracing::warn!(%error, "repeating a request");
             }
             baton_host::sleep(RESEND_PAUSE).await;
         }
@@ -132,17 +176,17 @@ impl Store {
 
     /// Like [`Self::get`], for a command's first request.
     pub(crate) async fn get_first(&self, name: &str) -> Result<Option<Bytes>> {
-        self.get_from(&self.probe, FIRST_OUTAGE, name).await
+        self.get_from(&self.probe, AT_FIRST, name).await
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        self.get_from(&self.objects, OUTAGE, name).await
+        self.get_from(&self.objects, UNDER_WAY, name).await
     }
 
     async fn get_from(
         &self,
         objects: &Arc<dyn ObjectStore>,
-        limit: Duration,
+        patience: Patience,
         name: &str,
     ) -> Result<Option<Bytes>> {
         let name = Path::from(name);
@@ -152,23 +196,38 @@ impl Store {
                 result => result.map(Some),
             }
         };
-        self.persist(limit, object).await
+        self.persist(patience, object).await
     }
 
     pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let path = Path::from(name);
-        let bytes = self.persist(OUTAGE, || self.objects.get_range(&path, range.clone())).await?;
+        let bytes =
+            self.persist(UNDER_WAY, || self.objects.get_range(&path, range.clone())).await?;
         let is_whole = bytes.len() as u64 == range.end - range.start;
         is_whole.then_some(bytes).ok_or_else(|| Error::damaged(format!("{name} ends early")))
     }
+}
 
-    fn failed(&self, error: object_store::Error) -> Error {
-        let cause = causes(&error).last().expect("it is its own first cause");
-        let cause = cause.to_string().split_whitespace().collect::<Vec<_>>().join(" ");
-        let code = cause.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>"));
-        let cause = code.map_or(cause.clone(), |(code, _)| format!("the store answered {code}"));
-        Error::Store { place: self.place(), cause }
-    }
+/// The kind of a failure, and its cause on one line.
+fn judge(error: &object_store::Error) -> (Failure, String) {
+    use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+    let cause = causes(error).last().expect("it is its own first cause");
+    let text = cause.to_string().split_whitespace().collect::<Vec<_>>().join(" ");
+    let code = text.split_once("<Code>").and_then(|(_, rest)| Some(rest.split_once("</Code>")?.0));
+    let is_refusal =
+        matches!(error, NotFound { .. } | PermissionDenied { .. } | Unauthenticated { .. });
+    let failure = match (code, cause.downcast_ref().map(io::Error::kind)) {
+        _ if causes(error).any(|cause| cause.is::<HttpError>()) => Failure::Spoiled,
+        (Some(code), _) if SPOILED.contains(&code) => Failure::Spoiled,
+        (Some(code), _) if is_refusal || FINAL.iter().any(|it| code.starts_with(it)) => {
+            Failure::Lasting
+        }
+        (Some(_), _)
+        | (_, Some(ErrorKind::StaleNetworkFileHandle | ErrorKind::TimedOut))
+        | (_, Some(ErrorKind::ResourceBusy | ErrorKind::WouldBlock)) => Failure::Passing,
+        _ => Failure::Lasting,
+    };
+    (failure, code.map_or(text.clone(), |code| format!("the store answered {code}")))
 }
 
 fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {

@@ -9,7 +9,7 @@ use baton_storage::{Cut, Follower, Storage};
 use crate::copy::{Copy, divide};
 use crate::manifest::{self, new_id};
 use crate::tail::Tail;
-use crate::{Error, Manifest, Progress, Result, Store, Time, shares};
+use crate::{Error, Manifest, Progress, Result, Store, Time, claim, shares};
 
 /// How a backup is divided.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
@@ -57,8 +57,9 @@ pub async fn take_in_shares(
     if !store.is_empty().await? {
         return Err(Error::NotEmpty(store.place()));
     }
-    let (manifest, _) =
-        Job { storage, store, sizes, shares, earlier: None, progress }.run().await?;
+    let (job, claimant) =
+        (Job { storage, store, sizes, shares, earlier: None, progress }, new_id());
+    let ((manifest, _), ()) = futures::try_join!(job.run(), claim::stake(store, &claimant))?;
     store.put(manifest::NAME, manifest.encode()).await?;
     Ok(manifest)
 }

@@ -30,6 +30,10 @@ impl Chosen {
         Self(now(), Time::before(wall_clock()))
     }
 
+    pub fn on_a_clock_ahead_by(self, lead: Duration) -> Self {
+        Self(self.0, Time(self.1.0 + lead.as_millis() as u64))
+    }
+
     /// Checks that a restore holds the raises of one moment in the second before.
     pub async fn judge(self, stage: &Stage) -> Result<(), Error> {
         let (Self(instant, time), store) = (self, stage.store.clone());

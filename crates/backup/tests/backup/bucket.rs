@@ -1,5 +1,6 @@
 //! A store in memory, whose uploads can be slow, stall or fail.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use baton_host::sleep;
@@ -15,13 +16,19 @@ use object_store::{
 
 #[derive(Debug, Default)]
 pub struct Bucket {
-    objects: InMemory,
+    objects: Arc<InMemory>,
     pub is_slow: AtomicBool,
     pub is_stalled: AtomicBool,
+    pub stalls_manifests: AtomicBool,
     pub is_full: AtomicBool,
 }
 
 impl Bucket {
+    /// The same objects, with faults of its own.
+    pub fn another_way(&self) -> Self {
+        Self { objects: self.objects.clone(), ..Self::default() }
+    }
+
     pub async fn names(&self, containing: &str) -> Vec<String> {
         let all: Vec<_> = self.list(None).try_collect().await.unwrap();
         all.iter().map(|it| it.location.to_string()).filter(|it| it.contains(containing)).collect()
@@ -50,7 +57,8 @@ impl ObjectStore for Bucket {
         if self.is_slow.load(Relaxed) {
             sleep(millis(0..400)).await;
         }
-        while self.is_stalled.load(Relaxed) {
+        let is_manifest = at.filename() == Some("manifest.json");
+        while self.is_stalled.load(Relaxed) || is_manifest && self.stalls_manifests.load(Relaxed) {
             sleep(millis(50..100)).await;
         }
         if self.is_full.load(Relaxed) {

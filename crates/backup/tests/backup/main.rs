@@ -11,3 +11,4 @@ mod shares;
 mod spread;
 mod stage;
 mod stalls;
+mod writers;

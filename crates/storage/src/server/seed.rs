@@ -120,7 +120,24 @@ impl Seed {
         blocking(move || finish(&folder)).await.map(|()| self.blocks)
     }
 
-    pub(super) fn refuse_unfinished(dir: &Path) -> Result<(), ServerError> {
+    /// Marks a folder that [`Self::create`] would take as unfinished, and holds it until the returned
+    /// file is closed. It blocks.
+    pub fn mark(dir: &Path) -> Result<disk::File, ServerError> {
+        disk::create_dir_all(dir).map_err(ServerError::io(dir))?;
+        let check = || {
+            let mut names = disk::list(dir).map_err(ServerError::io(dir))?;
+            names.retain(|name| ![LOST_AND_FOUND, super::file::LOCK].contains(&name.as_str()));
+            let is_free = names.is_empty() || names.iter().any(|name| name == UNFINISHED);
+            is_free.then_some(()).ok_or_else(|| ServerError::NotEmpty(dir.to_owned()))
+        };
+        check()?;
+        let lock = super::file::lock_folder(dir)?;
+        check()?;
+        File::open(dir.join(UNFINISHED), ALIGNMENT)?;
+        sync_folder(dir).map(|()| lock)
+    }
+
+    pub fn refuse_unfinished(dir: &Path) -> Result<(), ServerError> {
         let names = disk::list(dir).map_err(ServerError::io(dir))?;
         let is_unfinished = names.iter().any(|name| name == UNFINISHED);
         if is_unfinished { Err(ServerError::Unfinished(dir.to_owned())) } else { Ok(()) }
@@ -153,18 +170,7 @@ impl Folder {
         block_size: usize,
         identity: Option<Identity>,
     ) -> Result<Self, ServerError> {
-        disk::create_dir_all(&dir).map_err(ServerError::io(&dir))?;
-        let check = || {
-            let mut names = disk::list(&dir).map_err(ServerError::io(&dir))?;
-            names.retain(|name| ![LOST_AND_FOUND, super::file::LOCK].contains(&name.as_str()));
-            let is_free = names.is_empty() || names.iter().any(|name| name == UNFINISHED);
-            is_free.then_some(()).ok_or_else(|| ServerError::NotEmpty(dir.clone()))
-        };
-        check()?;
-        let lock = super::file::lock_folder(&dir)?;
-        check()?;
-        File::open(dir.join(UNFINISHED), ALIGNMENT)?;
-        sync_folder(&dir)?;
+        let lock = Seed::mark(&dir)?;
         remove_block_files(&dir)?;
         let files = BlockFiles::open(&dir, block_size, identity.map(|it| it.extent_size), 0)?;
         let table = Mutex::new(FirstTable::create(&dir)?);

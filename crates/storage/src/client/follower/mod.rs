@@ -78,7 +78,7 @@ impl Follower {
     /// Has only `wanted` held from now on, and says how far each of those logs has got. A hold lapses
     /// unless this is called every few seconds.
     pub async fn hold(&self, wanted: &Wanted) -> Result<BTreeMap<LifeId, End>, Error> {
-        let accounts = self.accounts(ForBackup::Hold(self.id, wanted.clone())).await?;
+        let accounts = self.renew(wanted).await?;
         let end = |life| Ok((life, accounts.settled(life).ok_or(Error::NotHeld(life))?));
         wanted.lives(accounts.last_life()).map(end).collect()
     }
@@ -136,9 +136,8 @@ impl Follower {
         began: SystemTime,
     ) -> Result<Cut, Error> {
         let (last_life, during) = (paused.last_life(), began..wall_clock());
-        let hold = || ForBackup::Hold(self.id, wanted.clone());
         loop {
-            let (now, mut ends) = (self.accounts(hold()).await?, Positions::new());
+            let (now, mut ends) = (self.renew(wanted).await?, Positions::new());
             for life in wanted.lives(last_life) {
                 let longest = paused.longest(life);
                 ends.extend(match now.settled(life).ok_or(Error::NotHeld(life))? {
@@ -175,6 +174,27 @@ impl Follower {
         let lasted = timeout(MAX_PAUSE, lasted).await.unwrap_or(Ok(false))?;
         let is_cut = lasted || planted!("backup-cut-without-a-pause");
         Ok(is_cut.then_some(accounts))
+    }
+
+    /// Renews the hold, and gives accounts that show how far the logs are settled. If the first two
+    /// differ, one may be of a mirror that has fallen behind, so the third is given time to answer.
+    async fn renew(&self, wanted: &Wanted) -> Result<Accounts, Error> {
+        let request = Request::Backup(ForBackup::Hold(self.id, wanted.clone()));
+        let mut round = self.logs.on_majority(request).await?;
+        let first = self.accounts_in(&round)?;
+        if first
+            .all
+            .iter()
+            .any(|it| (&it.ends, &it.served) != (&first.all[0].ends, &first.all[0].served))
+        {
+            let has_all = |round: &mut Round| {
+                let connected = self.logs.lanes().iter().filter(|it| it.is_connected()).count();
+                (round.answers().count() >= connected).then_some(())
+            };
+            // The majority's answers stand, whatever becomes of the third.
+            let _ = timeout(LOG_PATIENCE, round.until(has_all)).await;
+        }
+        self.accounts_in(&round)
     }
 
     async fn accounts(&self, request: ForBackup) -> Result<Accounts, Error> {

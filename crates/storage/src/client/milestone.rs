@@ -1,0 +1,108 @@
+//! Tells a database from the copies of its folders, which have its ID.
+//!
+//! A copy shares the original's past up to the instant at which it was taken, and then goes on in
+//! runs of its own ([`crate::history`]). So only one of them has passed any later point.
+
+use std::time::Duration;
+
+use baton_host::{sleep, timeout};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+
+use super::{ConnectError, Storage};
+use crate::history::{Witness, Witnesses};
+use crate::protocol::{LEASE, Report};
+use crate::seats::quorum;
+
+const RETRY: Duration = Duration::from_millis(200);
+
+/// A point in the history of one database's folders. It is meant to be stored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Milestone {
+    database: u64,
+    witnesses: Witnesses,
+    /// Where the server was reached, if it was a lone one.
+    address: Option<String>,
+}
+
+impl Milestone {
+    /// A folder that has been rebuilt since can't tell, so its ID must do.
+    fn is_passed_by(&self, report: &Report) -> bool {
+        if report.database != Some(self.database) {
+            let origin = report.origin.as_ref().filter(|it| it.database == self.database);
+            return origin
+                .zip(self.witnesses[0])
+                .is_some_and(|(origin, seen)| origin.covers(&seen));
+        }
+        let is_past = |seen: Witness| {
+            seen.incarnation < report.rebuilt_in
+                || report.history.contains(&seen, report.witness.progress)
+        };
+        report.seat.and_then(|seat| self.witnesses[seat]).is_none_or(is_past)
+    }
+}
+
+impl Storage {
+    /// A point that covers all that storage has told this client.
+    pub fn milestone(&self) -> Milestone {
+        let (witnesses, known) = (self.link.witnesses(), self.link.known());
+        let address = known.mirrors[0].reached_at.clone().filter(|_| known.seats.len() == 1);
+        Milestone { database: known.database, witnesses, address }
+    }
+
+    /// Whether `milestone` lies in this database's past, by the word of a majority.
+    pub async fn has_passed(&self, milestone: &Milestone) -> Result<bool, ConnectError> {
+        let mirrors = self.link.mirrors();
+        let mut reports = FuturesUnordered::from_iter((0..mirrors).map(|it| self.report_of(it)));
+        let mut counts = [0; 2];
+        while let Some(report) = reports.next().await {
+            let verdict = milestone.is_passed_by(&report?);
+            counts[usize::from(verdict)] += 1;
+            if counts[usize::from(verdict)] == quorum(mirrors) {
+                return Ok(verdict);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether another server goes on from `milestone`, where that was seen. This one was then
+    /// copied from it, and has not moved.
+    pub async fn has_rival_at(&self, milestone: &Milestone) -> Result<bool, ConnectError> {
+        let Some(address) = &milestone.address else { return Ok(false) };
+        // Ours is asked first, so that its run is known there even after a restart.
+        let ours = match self.link.mirrors() {
+            1 => Some(self.report_of(0).await?.witness),
+            _ => None,
+        };
+        let is_ours = |it: &Report| match ours {
+            Some(ours) => it.history.has_run(&ours),
+            None => it.database == Some(self.link.known().database),
+        };
+        Ok(self
+            .link
+            .survey(address)
+            .await
+            .is_ok_and(|it| milestone.is_passed_by(&it) && !is_ours(&it)))
+    }
+
+    /// What the seat's holder says of itself, once it votes.
+    async fn report_of(&self, seat: usize) -> Result<Report, ConnectError> {
+        let ask = async {
+            loop {
+                for address in self.link.addresses(seat) {
+                    let seen = self.milestone();
+                    if let Ok(report) = self.link.survey(&address).await
+                        && report.seat == Some(seat)
+                        && report.votes
+                        && seen.is_passed_by(&report)
+                    {
+                        return report;
+                    }
+                }
+                sleep(RETRY).await;
+            }
+        };
+        timeout(LEASE, ask).await.map_err(|_| ConnectError::TimedOut)
+    }
+}
