@@ -1,8 +1,8 @@
 # A nearby replica that had fallen behind stopped backups and archives
 
-**Found by:** the tester of `t-operator`.
+**Found by:** the tester of `upkeep`.
 
-**Cases:** `t-operator/near-laggard-stops-backups`
+**Cases:** `upkeep/near-laggard-stops-backups`
 
 **How it showed:** With the nearest replica's disk hung or full, no backup ended and the archive recorded nothing, though commits went on.
 

@@ -27,7 +27,7 @@ fn column_name(expr: &ast::Expr, known: Known<'_>) -> Option<(Text, bool)> {
         Column(parts) | Star(parts, _) => strong(&parts.last()?.name),
         Access(root, path) => {
             let mut fields = path.iter().rev().filter_map(|access| match access {
-                ast::Access::Field(name) => strong(name),
+                ast::Access::Field(field) => strong(&field.name),
                 _ => None,
             });
             fields.next().or_else(|| column_name(root))

@@ -36,7 +36,7 @@ pub use expression::{
 pub use formula::{Formula, columns_of, prepare_in_body};
 pub use plan::Shape;
 pub use prepared::{Column, Command, Prepared, prepare, prepare_for_view};
-pub use speller::{Definitions, Shown, Speller};
+pub use speller::{Definitions, Holder, Shown, Speller};
 
 /// Runs one level of a recursion whose frames are large, on a new stack if this one is low.
 pub fn with_stack<T>(level: impl FnOnce() -> T) -> T {

@@ -8,15 +8,17 @@ pub(crate) mod notes;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use baton_catalog::{
-    Mark, Meaning, Relation, Source, Spelling, StoredSql, Table, spell_constant, spell_star,
+    Declared, Mark, Meaning, Relation, Source, Spelling, StoredSql, Table, spell_constant,
+    spell_star,
 };
-use baton_values::{Context, Oid, Result, quote_ident};
+use baton_values::{
+    Context, Oid, Result, SqlError, Type, quote_ident, to_text, unlimited_type_name,
+};
 
 use crate::{Environment, derived_name};
-use notes::{Notes, Rewrite, StarColumn, Term};
+use notes::{Field, FunctionItem, Notes, Rewrite, StarColumn, Term};
 
 /// A relation in `FROM`, as the spelled query has it.
 pub struct Shown {
@@ -32,14 +34,34 @@ pub struct Shown {
 pub trait Definitions {
     fn relation(&self, oid: Oid) -> Option<&Relation>;
     fn routine(&self, oid: Oid) -> Option<&baton_catalog::Routine>;
+    /// The routines of this name, in any schema.
+    fn namesakes(&self, name: &str) -> Vec<&baton_catalog::Routine>;
+}
+
+/// What a stored text is part of.
+#[derive(Clone, Copy)]
+pub enum Holder<'a> {
+    View,
+    /// A statement in a routine's body.
+    Body(&'a baton_catalog::Routine),
+    /// A check, a generated column, or a part of an index.
+    Table(&'a Table),
+    Policy(&'a Table),
+    Trigger(&'a Table),
+    /// Of a domain over this type.
+    DomainCheck(Declared),
+    /// Any expression that can read no column.
+    Default,
 }
 
 pub struct Speller<'a> {
     context: &'a dyn Context,
+    listed: &'a dyn Definitions,
     sql: &'a StoredSql,
     notes: Notes,
-    /// The table of a policy.
     own_table: Option<&'a Table>,
+    /// The name that finds that table from anywhere in the text.
+    own_qualifier: String,
 }
 
 /// Text that no longer binds can't be used, so it has no meaning to keep, and needs no notes.
@@ -50,82 +72,67 @@ fn unless_broken(notes: Result<Notes>) -> Result<Notes> {
     })
 }
 
-/// `context` gives the names in constants.
 impl<'a> Speller<'a> {
-    /// An expression over a row of `table`.
-    pub fn expression(
+    /// `context` gives the names in constants.
+    pub fn new(
         env: &dyn Environment,
         context: &'a dyn Context,
-        listed: &dyn Definitions,
+        listed: &'a dyn Definitions,
         sql: &'a StoredSql,
-        table: &Table,
-    ) -> Result<String> {
-        let has_several = |mark: &Mark| matches!(&mark.meaning, Meaning::Constant { readings, .. } if readings.len() > 1);
-        let may_need_cast = sql.text.to_ascii_lowercase().contains("nullif");
-        let notes = match may_need_cast || sql.marks().iter().any(has_several) {
-            true => {
-                unless_broken(Notes::of_expression(env, listed, sql, &Arc::new(table.clone())))?
-            }
-            false => Notes::default(),
+        holder: Holder<'a>,
+    ) -> Result<Self> {
+        let notes = unless_broken(Notes::of(env, listed, sql, holder))?;
+        let own_table = match holder {
+            Holder::Table(table) | Holder::Policy(table) | Holder::Trigger(table) => Some(table),
+            _ => None,
         };
-        Ok(Self { context, sql, notes, own_table: None }.finish(sql.spelling_over(context, table)))
+        let qualifier = |table: &Table| {
+            // A name with a schema passes over all other items.
+            let is_rival =
+                |(name, oid): &(_, Option<Oid>)| *name == *table.name && *oid != Some(table.oid);
+            let schema = || to_text(context, Type::RegNamespace, &table.schema.into()) + ".";
+            notes.items.iter().any(is_rival).then(schema).unwrap_or_default()
+                + &quote_ident(&table.name)
+        };
+        let own_qualifier = own_table.map(qualifier).unwrap_or_default();
+        Ok(Self { context, listed, sql, notes, own_table, own_qualifier })
     }
 
-    /// A view's query.
-    pub fn of_query(
-        env: &dyn Environment,
-        context: &'a dyn Context,
-        listed: &dyn Definitions,
-        sql: &'a StoredSql,
-    ) -> Result<Self> {
-        let notes = Notes::of_query(env, listed, sql);
-        Ok(Self { context, sql, notes: unless_broken(notes)?, own_table: None })
-    }
-
-    /// A statement in a routine's body.
-    pub fn of_statement(
-        env: &dyn Environment,
-        context: &'a dyn Context,
-        listed: &dyn Definitions,
-        routine: &baton_catalog::Routine,
-        sql: &'a StoredSql,
-    ) -> Result<Self> {
-        Ok(Self {
-            context,
-            sql,
-            notes: unless_broken(Notes::of_statement(env, listed, routine, sql))?,
-            own_table: None,
-        })
-    }
-
-    /// A policy's condition, which may have subqueries.
-    pub fn of_policy(
-        env: &dyn Environment,
-        context: &'a dyn Context,
-        listed: &dyn Definitions,
-        sql: &'a StoredSql,
-        table: &'a Table,
-    ) -> Result<Self> {
-        let notes = Notes::of_policy(env, listed, sql, &Arc::new(table.clone()));
-        Ok(Self { context, sql, notes: unless_broken(notes)?, own_table: Some(table) })
+    /// The indexes of the constraints that must be there before the text is loaded.
+    pub fn keys(&self) -> impl Iterator<Item = Oid> {
+        self.notes.keys.iter().copied()
     }
 
     /// Beside a subquery's items, only the table's name keeps a column from being taken for theirs.
     fn own_name(&self, mark: &Mark) -> Option<String> {
+        let name = self.sql.own_name(mark, self.own_table?)?;
+        Some(match mark.meaning {
+            Meaning::OwnTable => self.own_qualifier.clone(),
+            _ if self.notes.items.is_empty() => name,
+            _ => format!("{}.{name}", self.own_qualifier),
+        })
+    }
+
+    /// A bare name would stand for a column that has it, and not for the row.
+    fn own_row(&self, alias: Option<&str>, is_listed: bool) -> Option<String> {
         let table = self.own_table?;
-        let name = self.sql.own_name(mark, table)?;
-        let has_rivals = mark.meaning != Meaning::OwnTable && !self.notes.items.is_empty();
-        Some(if has_rivals { format!("{}.{name}", quote_ident(&table.name)) } else { name })
+        let name = alias.unwrap_or(&table.name);
+        let is_safe =
+            self.notes.items.is_empty() && table.live_columns().all(|(_, it)| it.name != name);
+        let row = format!("{}.*", alias.unwrap_or(&self.own_qualifier));
+        (!is_safe).then(|| if is_listed { format!("COALESCE({row})") } else { row })
     }
 
     /// Whether a parameter's name might now mean something else, or nothing.
-    fn needs_number(&self, listed: &dyn Definitions, written: &str) -> bool {
+    fn needs_number(&self, written: &str) -> bool {
         let has_it = |relation: &Relation| {
             let mut columns = relation.row_columns().into_iter().flatten();
             columns.any(|it| it.name.eq_ignore_ascii_case(written))
         };
+        let row_types = self.sql.binding.iter().flat_map(|binding| &binding.row_types);
+        let sources = self.sql.sources().chain(row_types);
         written.contains(['.', '"'])
-            || self.sql.sources().filter_map(|it| listed.relation(it.oid)).any(has_it)
+            || sources.filter_map(|it| self.listed.relation(it.oid)).any(has_it)
     }
 
     /// Whether only a schema may tell this relation from another item of its name, so that the name
@@ -139,13 +146,18 @@ impl<'a> Speller<'a> {
     }
 
     /// `relations` go by the starts of their marks.
-    pub fn query(&self, listed: &dyn Definitions, relations: &BTreeMap<usize, Shown>) -> String {
-        let column = |it: &StarColumn| it.spell(|start| Some(&relations.get(&start)?.name));
+    pub fn spell(&self, relations: &BTreeMap<usize, Shown>) -> Result<String> {
+        if let Some(oid) = self.notes.hidden_routine {
+            let routine = to_text(self.context, Type::RegProcedure, &oid.into());
+            let what = format!("showing a call of {routine} that would now mean another overload");
+            return Err(SqlError::unsupported(what).with_hint("Rename one of the two functions."));
+        }
+        let column = |it: &StarColumn| {
+            it.spell(&self.own_qualifier, |start| Some(&relations.get(&start)?.name))
+        };
         let mut spelling = self.sql.spelling(self.context, |mark| match &mark.meaning {
             Meaning::Relation(_) => Some(relations.get(&mark.bytes.start)?.text.clone()),
-            Meaning::Parameter(at)
-                if self.needs_number(listed, &self.sql.text[mark.bytes.clone()]) =>
-            {
+            Meaning::Parameter(at) if self.needs_number(&self.sql.text[mark.bytes.clone()]) => {
                 Some(format!("(${})", at + 1))
             }
             Meaning::Star(Some(recorded)) => Some(match self.notes.stars.get(&mark.bytes.start) {
@@ -165,16 +177,57 @@ impl<'a> Speller<'a> {
             spelling.replace(reference.bytes.clone(), parts.join("."));
         }
         for bytes in &self.notes.own_references {
-            let is_marked =
-                self.sql.marks().binary_search_by_key(&bytes.start, |it| it.bytes.start).is_ok();
-            if let Some(table) = self.own_table.filter(|_| !is_marked) {
-                spelling.replace(bytes.clone(), quote_ident(&table.name));
+            // A `*` that no list stands for has a mark too, but that leaves it as it is.
+            let at = self.sql.marks().binary_search_by_key(&bytes.start, |it| it.bytes.start);
+            let is_marked = at.is_ok_and(|at| self.sql.marks()[at].meaning != Meaning::Star(None));
+            if !is_marked {
+                spelling.replace(bytes.clone(), self.own_qualifier.clone());
             }
         }
         for (bytes, alias) in self.notes.join_aliases.values() {
             spelling.replace(bytes.clone(), alias.clone());
         }
-        self.finish(spelling)
+        Ok(self.finish(spelling))
+    }
+
+    /// A list of aliases gives the old fields their old names, and keeps the new ones out of the way.
+    fn function_item(&self, spelling: &Spelling, item: &FunctionItem) -> String {
+        let FunctionItem { call, name, columns, slots } = item;
+        let kept = Vec::from_iter(columns.iter().filter_map(|it| match it {
+            Field::Kept(name) => Some(quote_ident(name)),
+            _ => None,
+        }));
+        let is_taken = |name: &str| {
+            kept.contains(&quote_ident(name))
+                || self.sql.binding.iter().flat_map(|it| &it.bare_names).any(|it| it == name)
+                || self.sql.implied().is_some_and(|it| it.has_natural_join)
+        };
+        let text = self.sql.text.to_lowercase();
+        let alias = |(at, field): (usize, &Field)| match field {
+            Field::New(name) if is_taken(name) => (1..)
+                .map(|number| format!("column_{}_{at}_{number}", call.start))
+                .find(|it| !text.contains(it)),
+            Field::New(name) | Field::Kept(name) => Some(quote_ident(name)),
+            Field::Dropped => None,
+        };
+        let all = Vec::from_iter(columns.iter().enumerate().filter_map(alias)).join(", ");
+        let name = quote_ident(name);
+        let spelled = format!("{} {name}({all})", spelling.of(call.clone()));
+        if !self.notes.expanded.iter().any(|it| it.start < slots.end && slots.start < it.end) {
+            return spelled;
+        }
+        let is_lateral = self.sql.text[..call.start].trim_end().to_lowercase().ends_with("lateral");
+        let lateral = if is_lateral { "" } else { "LATERAL " };
+        format!("{lateral}(SELECT {} FROM {spelled}) {name}", kept.join(", "))
+    }
+
+    fn cast(&self, value: String, to: Declared) -> String {
+        match to.domain {
+            Some(_) => {
+                format!("({value})::{}", to_text(self.context, Type::RegType, &to.oid().into()))
+            }
+            None => format!("({value})::{}", unlimited_type_name(self.context, to.ty)),
+        }
     }
 
     fn comparison(&self, spelling: &mut Spelling, value: &Range<usize>, term: &Term) -> String {
@@ -195,6 +248,28 @@ impl<'a> Speller<'a> {
         for (&(length, start, _), rewrite) in &self.notes.rewrites {
             let bytes = start..start + length;
             let rewritten = match rewrite {
+                Rewrite::Name(name) => name.clone(),
+                Rewrite::OwnRow { alias, is_listed } => {
+                    let Some(row) = self.own_row(alias.as_deref(), *is_listed) else { continue };
+                    row
+                }
+                Rewrite::BuiltIn { name, rivals } => {
+                    let name = quote_ident(name);
+                    if !rivals
+                        .iter()
+                        .filter_map(|it| self.context.function_name(*it))
+                        .any(|it| it == name)
+                    {
+                        continue;
+                    }
+                    format!("pg_catalog.{name}")
+                }
+                Rewrite::Argument(ty) => self.cast(spelling.of(bytes.clone()), *ty),
+                Rewrite::Variadic(ty) => {
+                    let array = format!("ARRAY[{}]", spelling.of(bytes.clone()));
+                    format!("VARIADIC {}", ty.iter().fold(array, |it, ty| self.cast(it, *ty)))
+                }
+                Rewrite::Function(item) => self.function_item(&spelling, item),
                 Rewrite::Named { expr, name } => {
                     let spelled = spelling.of(expr.clone());
                     if spelled == self.sql.text[expr.clone()]

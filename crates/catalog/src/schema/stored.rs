@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::Declared;
-use baton_values::{FIRST_USER_OID, Oid, Type, Value};
+use baton_values::{FIRST_USER_OID, Oid, Type, Value, quote_ident};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct StoredSql {
@@ -110,6 +110,25 @@ pub struct SourceColumn {
 impl StoredSql {
     pub fn marks(&self) -> &[Mark] {
         self.binding.as_ref().map_or(&[], |binding| &binding.marks)
+    }
+
+    /// Whether expressions of two tables differ in nothing but the names that they call those by.
+    pub fn means_the_same_as(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(|sql| {
+            let own = sql.binding.as_ref().and_then(|it| it.own_table.as_ref());
+            // A whole row that is written with a star has no mark.
+            let star = own.map_or_else(String::new, |it| quote_ident(&it.name)) + ".*";
+            let (mut pieces, mut start) = (Vec::new(), 0);
+            for Mark { bytes, meaning } in sql.marks() {
+                let meaning = Some(meaning).filter(|it| !matches!(it, Meaning::Star(_)));
+                pieces.push((sql.text[start..bytes.start].replace(&star, ".*"), meaning));
+                start = bytes.end;
+            }
+            pieces.push((sql.text[start..].replace(&star, ".*"), None));
+            (own.map(|it| &it.columns), pieces)
+        });
+        let is_copy = self.text == other.text && self.marks() == other.marks();
+        ours.0 == theirs.0 && (is_copy || ours.1 == theirs.1)
     }
 
     /// The relations in `FROM`.

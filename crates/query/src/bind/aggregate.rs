@@ -193,6 +193,7 @@ impl Binder<'_, '_> {
             false
         });
         for table in &determined {
+            self.note_key(table.table.primary_key());
             self.note_needed_whole(table.first.0..table.key().0 + 1);
         }
         Grouping { keys, determined }

@@ -228,7 +228,7 @@ impl Binder<'_, '_> {
             binder.constrain_parts(part, ty, true)
         };
         match (step, whole.ty) {
-            (ast::Access::Field(name), Type::Composite(relation)) => {
+            (ast::Access::Field(ast::Ident { name, .. }), Type::Composite(relation)) => {
                 let row = self.row_type(relation)?;
                 let at =
                     row.shape.iter().position(|(field, _)| field == name).ok_or_else(|| {

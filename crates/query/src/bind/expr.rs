@@ -37,6 +37,7 @@ impl Binder<'_, '_> {
 
     /// The columns that an item of a row stands for, if it is `*`, `table.*` or `(record).*`.
     pub(super) fn starred(&mut self, item: &ast::Expr) -> Result<Option<Vec<Output>>> {
+        self.note_listed(item);
         let columns = match item.unnested() {
             ast::Expr::Star(name, _) if let Some((_, fields)) = self.row_variable(name)? => fields,
             ast::Expr::Star(table, span) => {
@@ -264,7 +265,10 @@ impl Binder<'_, '_> {
             refuse([(in_array, "an array of more than one dimension")])?;
             in_array = value.ty.element().is_some_and(|element| !element.is_row());
             value = match access {
-                ast::Access::Field(name) => self.field(&value, name)?,
+                ast::Access::Field(field) => {
+                    self.note_own_field(&value, field);
+                    self.field(&value, &field.name)?
+                }
                 ast::Access::AllFields => {
                     return Err(SqlError::unsupported("\".*\" in this place"));
                 }

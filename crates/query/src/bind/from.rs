@@ -88,6 +88,9 @@ impl Binder<'_, '_> {
         }
         item.name = alias.map(|alias| alias.name.clone()).or(item.name);
         (item.slots, item.has_alias) = (first..self.slots.len(), alias.is_some());
+        if let ast::Source::Function { spans, .. } = source {
+            self.note_function_item(spans[1], alias, &item);
+        }
         self.note_item(item.name.as_ref(), item.relation);
         self.add_item(item)?;
         Ok(node)

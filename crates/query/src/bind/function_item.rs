@@ -11,6 +11,7 @@ use super::scope::{Item, Source};
 use super::{Binder, MAX_COLUMNS, Output, refuse};
 use crate::derived_name;
 use crate::plan::{Derived, Expr, Kind, Node, Op, Operator, RoutineCall, SetCall, Slot};
+use crate::speller::notes::Field;
 
 /// A function's rows, before their columns have slots.
 struct Rows {
@@ -97,7 +98,7 @@ impl Binder<'_, '_> {
 
     fn computed_columns(&mut self, rows: Node, columns: &mut [Output]) -> Node {
         let mut values = Vec::new();
-        for column in columns {
+        for column in columns.iter_mut().filter(|it| !super::stored::is_dropped(it)) {
             self.compute(&mut column.expr, Source::Input, &mut values);
         }
         rows.extend(values).derived(Derived { is_function: true, ..Derived::default() })
@@ -184,7 +185,10 @@ impl Binder<'_, '_> {
                 let (row, fields) = (self.row_type(relation)?, self.fields(value)?);
                 Ok(self.known_fields(&row, fields))
             }
-            _ => Ok(vec![plain(name, value.clone())]),
+            _ => {
+                self.notes().into_iter().for_each(|it| it.fields.push(Field::Kept(name.into())));
+                Ok(vec![plain(name, value.clone())])
+            }
         }
     }
 

@@ -177,6 +177,7 @@ impl Binder<'_, '_> {
                 let is_named = |at: &usize| {
                     table.indexes[*at].is_constraint() && table.indexes[*at].name == **name
                 };
+                self.note_key(unique.clone().find(is_named).map(|at| &table.indexes[at]));
                 let table = &table.name;
                 vec![unique.clone().find(is_named).ok_or_else(|| {
                     sql_error!(
@@ -248,7 +249,8 @@ impl Binder<'_, '_> {
                 && predicate.iter().all(|term| implies(&given, term))
         };
         let arbiters: Vec<_> = (0..row.table.indexes.len()).filter(fits).collect();
-        if arbiters.is_empty() {
+        // A dump makes a routine before the index that its body needs.
+        if arbiters.is_empty() && !self.is_recording() && !self.is_noting() {
             return Err(no_arbiter());
         }
         Ok(arbiters)

@@ -107,7 +107,7 @@ pub(crate) struct Lookups<'e> {
     rights: Rights<'e>,
     pub(super) applies_policies: bool,
     /// Where to look in place of the catalog.
-    listed: Option<&'e dyn Definitions>,
+    pub(super) listed: Option<&'e dyn Definitions>,
     answers: Vec<(Question, Answer)>,
     waiting: Option<(Question, LocalBoxFuture<'e, Result<Answer>>)>,
 }

@@ -33,6 +33,7 @@ impl Binder<'_, '_> {
             true => self.routines_for(call)?,
             false => Vec::new(),
         };
+        self.note_built_in(call);
         let is_positional = call.arg_names.is_empty() && !call.is_variadic;
         let built_in = |args: Option<Vec<Expr>>| {
             Ok(Callee::BuiltIn(args.filter(|_| is_positional && call.name.name != "make_interval")))
@@ -127,6 +128,7 @@ impl Binder<'_, '_> {
             return Err(error.with_hint(hint));
         };
         self.record_routine(call.span, routine.oid);
+        self.note_call(call, &args, chosen);
         let (mut positions, mut declared) = (chosen.positions.clone(), chosen.types().to_vec());
         for (at, parameter) in routine.parameters.iter().enumerate() {
             if let Some(sql) = parameter.default.as_ref().filter(|_| !positions.contains(&at)) {

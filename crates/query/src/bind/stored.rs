@@ -5,9 +5,11 @@
 //! place of asking again. See [`StoredSql`].
 
 pub(crate) mod bodies;
+mod calls;
 mod fields;
 mod legacy;
 mod noting;
+mod own_rows;
 pub(super) mod strings;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +28,7 @@ use super::from::rename;
 use super::scope::{Item, column_among};
 use super::{Binder, Output};
 use crate::plan::{Expr, Kind, Op, Shape};
-use crate::speller::notes::{Notes, StarColumn};
+use crate::speller::notes::{Notes, Owner, StarColumn};
 
 /// The stored text that is being bound.
 pub(super) struct StoredText {
@@ -350,7 +352,12 @@ impl Binder<'_, '_> {
         if let Some(notes) = self.notes() {
             match list {
                 Some(list) => _ = notes.stars.insert(star.bytes().start, list),
-                None => self.note_reference(table),
+                None => {
+                    for column in columns {
+                        column.expr.each_slot(|it| notes.expanded.push(it.0..it.0 + 1));
+                    }
+                    self.note_reference(table);
+                }
             }
             return;
         }
@@ -371,7 +378,7 @@ impl Binder<'_, '_> {
         let recording = self.recorder().expect("it is recording");
         let written = &recording.text[star.bytes()];
         let spelled =
-            list.map(|list| spell_star(written, list.iter().map(|it| it.spell(|_| None))));
+            list.map(|list| spell_star(written, list.iter().map(|it| it.spell("", |_| None))));
         recording.mark(star.bytes(), Meaning::Star(spelled));
     }
 
@@ -383,6 +390,7 @@ impl Binder<'_, '_> {
 
     /// Adds the relations in these slots to [`Implied::expanded`].
     pub(super) fn note_expanded(&mut self, slots: Range<usize>) {
+        self.notes().into_iter().for_each(|notes| notes.expanded.push(slots.clone()));
         if let Some(Recording { relations, implied, .. }) = self.recorder() {
             implied.expanded.extend(relations.range(slots).map(|(_, start)| start));
         }
@@ -397,13 +405,20 @@ impl Binder<'_, '_> {
 
     /// How this query could name a column of one of its items, if it could.
     fn reference_to(&mut self, column: &Output) -> Option<StarColumn> {
+        if let Some(own) = self.own_star_column(column) {
+            return Some(own);
+        }
         // A policy's own table can have no alias, so it goes by the names that it has now.
         if let Some(row) = self.policy_rows.last()
             && let Some(at) = column.expr.as_slot().and_then(|slot| row.position(slot))
         {
             let (table, name) = (row.table.name.as_str(), row.table.columns[at].name.as_str());
             let alias = Some(column.name.clone()).filter(|then| then != name);
-            return Some(StarColumn { item: Some((table.into(), None)), name: name.into(), alias });
+            return Some(StarColumn {
+                owner: Some(Owner::Item(table.into(), None)),
+                name: name.into(),
+                alias,
+            });
         }
         let is_it = |found: Option<&Output>| found.is_some_and(|found| found.expr == column.expr);
         let level = self.levels.len() - 1;
@@ -416,12 +431,16 @@ impl Binder<'_, '_> {
                 if item.is_some_and(|item| item.relation.is_none()) {
                     self.note_bare_name(&column.name);
                 }
-                return Some(StarColumn { item: Some((table, written_at)), name, alias: None });
+                return Some(StarColumn {
+                    owner: Some(Owner::Item(table, written_at)),
+                    name,
+                    alias: None,
+                });
             }
         }
         let is_unique = is_it(self.unqualified_column(level, &column.name).ok()?);
         self.note_bare_name(&column.name);
-        is_unique.then_some(StarColumn { item: None, name, alias: None })
+        is_unique.then_some(StarColumn { owner: None, name, alias: None })
     }
 
     /// The type that a name stands for. In stored text, it is the one that it first stood for.
@@ -534,8 +553,9 @@ impl Binder<'_, '_> {
     }
 }
 
-/// Whether a column of a join only keeps the place of a dropped one. No other is a constant there.
-fn is_dropped(column: &Output) -> bool {
+/// Whether a column of a join or a function only keeps the place of a dropped one. No other is a
+/// constant there.
+pub(super) fn is_dropped(column: &Output) -> bool {
     column.expr.as_constant().is_some()
 }
 

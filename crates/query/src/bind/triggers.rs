@@ -80,7 +80,11 @@ impl Binder<'_, '_> {
     }
 
     /// A condition whose frame is the old row followed by the new one.
-    fn trigger_condition(&mut self, table: &Arc<Table>, condition: &ast::Expr) -> Result<Expr> {
+    pub(super) fn trigger_condition(
+        &mut self,
+        table: &Arc<Table>,
+        condition: &ast::Expr,
+    ) -> Result<Expr> {
         self.in_stored_text(|binder| {
             let rows = ["old", "new"].map(|name| (name, binder.table_slots(table)));
             for (name, row) in &rows {

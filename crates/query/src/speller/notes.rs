@@ -3,9 +3,10 @@
 //! Whoever loads the spelled text resolves its names and reads its literals anew. Only the binder
 //! knows what they stood for, so it takes these notes for [`crate::Speller`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use baton_catalog::Declared;
 use baton_syntax::ast::Span;
 use baton_values::{Oid, Text, Type, Value, quote_ident};
 
@@ -15,7 +16,7 @@ use crate::bind::StringOperand;
 /// given by the start of its mark.
 #[derive(Default)]
 pub(crate) struct Notes {
-    /// Where a policy names its own table.
+    /// Where an expression names its own table.
     pub own_references: Vec<Range<usize>>,
     /// The name of each item in `FROM`, and its relation if it is one.
     pub items: Vec<(Text, Option<Oid>)>,
@@ -31,7 +32,17 @@ pub(crate) struct Notes {
     /// The literals that give a number of rows, where the grammar may allow no cast.
     pub counts: Vec<usize>,
     /// By length first, so that each comes after those within it.
-    pub rewrites: BTreeMap<(usize, usize, bool), Rewrite>,
+    pub rewrites: BTreeMap<(usize, usize, u8), Rewrite>,
+    /// The names that stand alone in a select list or in a `ROW`.
+    pub listed: BTreeSet<usize>,
+    /// Those of the function in `FROM` that is being bound.
+    pub fields: Vec<Field>,
+    /// The slots of the items whose columns are taken by position.
+    pub expanded: Vec<Range<usize>>,
+    /// The indexes of the constraints that it relies on.
+    pub keys: BTreeSet<Oid>,
+    /// A routine that it calls, and that no text could call now with these arguments.
+    pub hidden_routine: Option<Oid>,
     /// Those of the `IN` or `BETWEEN` that is being bound.
     pub terms: Vec<Term>,
     /// The start of each relation's mark, by the relation's last slot.
@@ -47,9 +58,16 @@ pub(crate) struct Reference {
     pub has_schema: bool,
 }
 
+/// The item whose name comes before that of a column.
+pub(crate) enum Owner {
+    /// The table of the expression.
+    Own,
+    /// With its relation, if it is one.
+    Item(Text, Option<usize>),
+}
+
 pub(crate) struct StarColumn {
-    /// The item whose name must come first, and its relation if it is one.
-    pub item: Option<(Text, Option<usize>)>,
+    pub owner: Option<Owner>,
     pub name: Text,
     /// The name that it must come out under, if that is another.
     pub alias: Option<Text>,
@@ -57,10 +75,15 @@ pub(crate) struct StarColumn {
 
 impl StarColumn {
     /// `renamed` gives the name of a relation, in place of the one that the text has for it.
-    pub fn spell<'n>(&self, renamed: impl Fn(usize) -> Option<&'n String>) -> String {
-        let Some((item, relation)) = &self.item else { return quote_ident(&self.name) };
-        let item = relation.and_then(renamed).map_or(item.as_str(), String::as_str);
-        let column = format!("{}.{}", quote_ident(item), quote_ident(&self.name));
+    pub fn spell<'n>(&self, own: &str, renamed: impl Fn(usize) -> Option<&'n String>) -> String {
+        let owner = match &self.owner {
+            None => return quote_ident(&self.name),
+            Some(Owner::Own) => own.to_owned(),
+            Some(Owner::Item(item, relation)) => {
+                quote_ident(relation.and_then(renamed).map_or(item.as_str(), String::as_str))
+            }
+        };
+        let column = format!("{owner}.{}", quote_ident(&self.name));
         match &self.alias {
             // Unlike a bare alias, this may stand in a `ROW` too.
             Some(alias) => format!("(SELECT {column} AS {})", quote_ident(alias)),
@@ -78,15 +101,59 @@ pub(crate) struct Reading {
     pub is_mixed: bool,
 }
 
+/// A field of the rows of a function in `FROM`, compared with those that the text knows.
+pub(crate) enum Field {
+    Kept(Text),
+    Dropped,
+    New(Text),
+}
+
+/// A function in `FROM` whose row type has changed.
+pub(crate) struct FunctionItem {
+    /// Up to its alias.
+    pub call: Range<usize>,
+    pub name: Text,
+    /// Those that it has now. The kept ones have the names that the text gives them.
+    pub columns: Vec<Field>,
+    pub slots: Range<usize>,
+}
+
 pub(crate) enum Rewrite {
+    /// Today's name of a field.
+    Name(String),
+    /// A bare name for the row of the expression's table, or for `OLD` or `NEW`, which are aliases.
+    OwnRow {
+        alias: Option<Text>,
+        is_listed: bool,
+    },
+    /// The bare name of a built-in function, which these routines have too.
+    BuiltIn {
+        name: Text,
+        rivals: Vec<Oid>,
+    },
+    /// An argument that is converted to this type.
+    Argument(Declared),
+    /// The arguments of a variadic parameter, and its type if an array of them would have another.
+    Variadic(Option<Declared>),
+    Function(FunctionItem),
     /// An expression that has this name without an alias to say so.
-    Named { expr: Range<usize>, name: Text },
+    Named {
+        expr: Range<usize>,
+        name: Text,
+    },
     /// A call that gives this type here, but would not if it were written today.
     Cast(Type),
     /// An `IN` or a `BETWEEN` whose comparisons read a literal in its value as different types.
-    Split { value: Range<usize>, negated: bool, terms: Vec<Term> },
+    Split {
+        value: Range<usize>,
+        negated: bool,
+        terms: Vec<Term>,
+    },
     /// A `CASE` whose branches do the same to a literal in its operand, which is then a row.
-    Branches { value: Range<usize>, terms: Vec<Term> },
+    Branches {
+        value: Range<usize>,
+        terms: Vec<Term>,
+    },
 }
 
 /// One comparison of that value.
@@ -100,8 +167,14 @@ pub(crate) struct Term {
 
 impl Notes {
     pub fn rewrite(&mut self, bytes: Range<usize>, rewrite: Rewrite) {
-        let is_named = matches!(rewrite, Rewrite::Named { .. });
-        self.rewrites.insert((bytes.len(), bytes.start, is_named), rewrite);
+        // Of two for the same stretch, the later is put around the earlier.
+        let turn = match rewrite {
+            Rewrite::Argument(_) => 1,
+            Rewrite::Variadic(_) => 2,
+            Rewrite::Named { .. } | Rewrite::Function(_) => 3,
+            _ => 0,
+        };
+        self.rewrites.insert((bytes.len(), bytes.start, turn), rewrite);
     }
 
     /// A comparison of `value`, with its literals as they were last read.

@@ -7,7 +7,7 @@ use baton_catalog::{
     Check, ColumnDefault, Deferral, ForeignKey, Index, IndexKind, Key, ReferentialAction,
     StoredSql, Table,
 };
-use baton_query::Speller;
+use baton_query::Holder;
 use baton_syntax::ast::Expr;
 use baton_values::{quote_ident, quote_literal};
 
@@ -64,17 +64,21 @@ fn deferral_text(deferral: Deferral) -> &'static str {
 }
 
 impl Source<'_> {
-    /// That of an expression that belongs to no table.
-    pub(super) fn lone_expression_text(&self, sql: &StoredSql) -> String {
-        let text = sql.spelling(self, |_| None).whole();
-        baton_syntax::in_usual_form(&text).unwrap_or(text)
-    }
-
-    pub(super) fn expression_text(&self, table: &Table, sql: &StoredSql) -> String {
-        let spelled = Speller::expression(self.env, self, self.listing, sql, table);
+    pub(super) fn held_text(&self, sql: &StoredSql, holder: Holder) -> String {
+        let spelled = self.spelled(sql, holder);
         let text = spelled.map_err(|error| self.failure.set(Some(error))).unwrap_or_default();
         // Text that an upgrade could not read is shown as it is.
         baton_syntax::in_usual_form(&text).unwrap_or(text)
+    }
+
+    /// That of an expression that can read no column.
+    pub(super) fn lone_expression_text(&self, sql: &StoredSql) -> String {
+        self.held_text(sql, Holder::Default)
+    }
+
+    pub(super) fn expression_text(&self, table: &Table, sql: &StoredSql) -> String {
+        let sees_row = sql.binding.as_ref().is_some_and(|it| it.own_table.is_some());
+        self.held_text(sql, if sees_row { Holder::Table(table) } else { Holder::Default })
     }
 
     /// One column of an index, counted from 0 and on through its included columns.

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use baton_catalog::{ColumnDefault, Language, PLPGSQL_EXTENSION, Relation, StoredSql, Table};
+use baton_catalog::{ColumnDefault, Language, PLPGSQL_EXTENSION, Relation, StoredSql};
+use baton_query::{Holder, Speller};
 use baton_values::{Oid, Type};
 
 use super::Source;
@@ -105,10 +106,16 @@ impl Source<'_> {
                 depends(out, ("pg_proc", routine.oid, 0), ("pg_extension", extension, 0), "e");
             }
             self.needs(out, ("pg_proc", routine.oid, 0), routine.objects().chain([routine.schema]));
+            for sql in routine.statements() {
+                self.needs_keys(out, ("pg_proc", routine.oid, 0), sql, Holder::Body(routine));
+            }
         }
         for (table, policy) in self.each_policy() {
             depends(out, ("pg_policy", policy.oid, 0), whole(table.oid), "a");
             self.needs(out, ("pg_policy", policy.oid, 0), policy.objects());
+            for sql in policy.expressions() {
+                self.needs_keys(out, ("pg_policy", policy.oid, 0), sql, Holder::Policy(table));
+            }
         }
         for (relation, trigger) in self.each_trigger() {
             let object = ("pg_trigger", trigger.oid, 0);
@@ -178,14 +185,24 @@ impl Source<'_> {
                 numbers
                     .into_iter()
                     .for_each(|it| depends(out, rule, ("pg_class", source, it), "n"));
-                // A query that groups by a primary key may select the table's other columns.
-                let key = self.listing.table(source).and_then(Table::primary_key);
-                if let Some(key) =
-                    key.filter(|_| view.query.text.to_ascii_lowercase().contains("group"))
-                {
-                    depends(out, rule, ("pg_constraint", key.oid + 1, 0), "n");
-                }
             }
+            self.needs_keys(out, rule, &view.query, Holder::View);
+        }
+    }
+
+    /// A query that groups by a primary key may select the table's other columns, and an upsert may
+    /// name a constraint.
+    fn needs_keys(&self, out: &mut Output, object: Object, sql: &StoredSql, holder: Holder) {
+        // Neither can be written without its keyword, which spares most texts the binding.
+        let text = sql.text.to_ascii_lowercase();
+        if !text.contains("group") && !text.contains("constraint") {
+            return;
+        }
+        match Speller::new(self.env, self, self.listing, sql, holder) {
+            Ok(it) => {
+                it.keys().for_each(|key| depends(out, object, ("pg_constraint", key + 1, 0), "n"))
+            }
+            Err(error) => self.failure.set(Some(error)),
         }
     }
 }

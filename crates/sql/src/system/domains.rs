@@ -1,6 +1,7 @@
 //! Domains and their checks in the catalogs.
 
 use baton_catalog::{Check, Column, Domain};
+use baton_query::Holder;
 use baton_values::Oid;
 
 use super::Source;
@@ -13,9 +14,20 @@ impl Source<'_> {
         domains.flat_map(|domain| domain.checks.iter().map(move |check| (domain, check)))
     }
 
+    /// A domain that is made with no default takes that of its base, so the lack must show.
+    pub(super) fn domain_default_text(&self, domain: &Domain) -> Option<String> {
+        let base = domain.base.domain.and_then(|oid| self.names.directory.domain(oid));
+        let own = domain.default.as_ref().map(|sql| self.lone_expression_text(sql));
+        own.or_else(|| base?.default.as_ref().map(|_| "NULL".into()))
+    }
+
     pub(super) fn domain_check_text(&self, oid: Oid, pretty: bool) -> Option<String> {
-        let (_, check) = self.each_domain_check().find(|(_, check)| check.oid == oid)?;
-        Some(check_text(check, self.lone_expression_text(&check.expression), pretty))
+        let (domain, check) = self.each_domain_check().find(|(_, check)| check.oid == oid)?;
+        Some(check_text(
+            check,
+            self.held_text(&check.expression, Holder::DomainCheck(domain.base)),
+            pretty,
+        ))
     }
 
     /// Their rows of `pg_constraint`.
@@ -24,7 +36,7 @@ impl Source<'_> {
             row!(out, oid = check.oid, conname = &check.name, connamespace = domain.schema);
             set!(out, contype = "c", contypid = domain.oid, convalidated = check.validated);
             set!(out, confupdtype = " ", confdeltype = " ", confmatchtype = " ");
-            set!(out, conbin = self.lone_expression_text(&check.expression));
+            set!(out, conbin = self.held_text(&check.expression, Holder::DomainCheck(domain.base)));
         }
     }
 
@@ -35,7 +47,7 @@ impl Source<'_> {
 
     pub(super) fn standard_domains(&self, out: &mut Output) {
         for domain in &self.names.directory.domains {
-            let default = domain.default.as_ref().map(|sql| self.lone_expression_text(sql));
+            let default = self.domain_default_text(domain);
             row!(out, domain_default = default.as_deref().map(enclosed));
             self.name_domain(domain, out);
             self.name_type(domain.base, "", out);
@@ -58,7 +70,8 @@ impl Source<'_> {
                 constraint_name = &check.name
             );
             if shows_text {
-                let condition = enclosed(&self.lone_expression_text(&check.expression));
+                let condition =
+                    enclosed(&self.held_text(&check.expression, Holder::DomainCheck(domain.base)));
                 set!(out, check_clause = format!("({condition})"));
             } else {
                 self.name_domain(domain, out);

@@ -291,6 +291,10 @@ impl Listing {
 }
 
 impl baton_query::Definitions for Listing {
+    fn namesakes(&self, name: &str) -> Vec<&Routine> {
+        self.routines_named(name).collect()
+    }
+
     fn relation(&self, oid: Oid) -> Option<&Relation> {
         self.relation(oid)
     }

@@ -1,7 +1,7 @@
 //! `pg_policy` and `pg_policies`.
 
 use baton_catalog::{Policy, PolicyCommand, StoredSql, Table};
-use baton_query::Speller;
+use baton_query::Holder;
 use baton_values::{Result, Value};
 
 use super::Source;
@@ -47,10 +47,7 @@ impl Source<'_> {
 
     async fn policy_texts(&self, table: &Table, policy: &Policy) -> Result<[Option<String>; 2]> {
         baton_query::end_long_turn().await;
-        let text = |sql: &StoredSql| {
-            Speller::of_policy(self.env, self, self.listing, sql, table)
-                .map(|it| self.spelled(sql, &it))
-        };
+        let text = |sql: &StoredSql| self.spelled(sql, Holder::Policy(table));
         let [using, check] = [&policy.using, &policy.check].map(|it| it.as_ref().map(text));
         Ok([using.transpose()?, check.transpose()?])
     }

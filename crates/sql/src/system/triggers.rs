@@ -87,7 +87,7 @@ impl Source<'_> {
 
     fn condition_text(&self, relation: &Relation, trigger: &Trigger) -> Option<String> {
         trigger.condition.as_ref().map(|sql| match relation {
-            Relation::Table(table) => self.expression_text(table, sql),
+            Relation::Table(table) => self.held_text(sql, baton_query::Holder::Trigger(table)),
             // A view's triggers for rows have no condition, so this one reads no column.
             _ => self.lone_expression_text(sql),
         })

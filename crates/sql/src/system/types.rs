@@ -172,7 +172,7 @@ impl Source<'_> {
         }
         for domain @ Domain { base, .. } in &directory.domains {
             let collation = domain.collation.map_or_else(|| collation(base.ty), collation_oid);
-            let default = domain.default.as_ref().map(|sql| self.lone_expression_text(sql));
+            let default = self.domain_default_text(domain);
             self.start_type_row(domain.oid, base.ty, domain.owner, out);
             set!(out, typtype = "d", typbasetype = base.oid(), typnotnull = domain.not_null);
             set!(out, typelem = 0, typrelid = 0, typarray = domain.oid + 1, typispreferred = false);

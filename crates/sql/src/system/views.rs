@@ -4,7 +4,7 @@
 //! changed gets an alias and a list of column names, which also keeps its new columns out of the way.
 
 use baton_catalog::{Mark, Meaning, Relation, Routine, StandardBody, StoredSql, View};
-use baton_query::{Shown, Speller};
+use baton_query::{Holder, Shown, Speller};
 use baton_values::{Result, quote_ident};
 
 use super::Source;
@@ -19,8 +19,7 @@ impl Source<'_> {
         let Some(binding) = &view.query.binding else {
             return Ok(format!(" {};", view.query.text));
         };
-        let speller = Speller::of_query(self.env, self, self.listing, &view.query)?;
-        let query = self.spelled(&view.query, &speller);
+        let query = self.spelled(&view.query, Holder::View)?;
         let names = || view.columns.iter().map(|column| &column.name);
         if names().eq(&binding.results) {
             return Ok(format!(" {query};"));
@@ -33,8 +32,7 @@ impl Source<'_> {
         let Some(body) = &routine.standard_body else { return Ok(None) };
         let mut text = "BEGIN ATOMIC\n".to_owned();
         for sql in &body.statements {
-            let statement = self
-                .spelled(sql, &Speller::of_statement(self.env, self, self.listing, routine, sql)?);
+            let statement = self.spelled(sql, Holder::Body(routine))?;
             if body.is_return {
                 let [before, after] = StandardBody::AROUND_RESULT.map(str::len);
                 return Ok(Some(format!("RETURN {}", &statement[before..statement.len() - after])));
@@ -44,12 +42,13 @@ impl Source<'_> {
         Ok(Some(text + "END"))
     }
 
-    pub(super) fn spelled(&self, sql: &StoredSql, speller: &Speller) -> String {
+    pub(super) fn spelled(&self, sql: &StoredSql, holder: Holder) -> Result<String> {
+        let speller = &Speller::new(self.env, self, self.listing, sql, holder)?;
         let relations = sql.marks().iter().filter_map(|Mark { bytes, meaning }| {
             let Meaning::Relation(source) = meaning else { return None };
             Some((bytes.start, self.shown(sql, speller, bytes.start, source)?))
         });
-        speller.query(self.listing, &relations.collect())
+        speller.spell(&relations.collect())
     }
 
     /// The relation whose mark begins at `start`, with an alias if it needs one.

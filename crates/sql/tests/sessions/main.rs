@@ -49,6 +49,7 @@ mod posted_inserts;
 mod protocol;
 mod query_limits;
 mod rechecks;
+mod remade_definitions;
 mod rights;
 mod roles;
 mod row_security;

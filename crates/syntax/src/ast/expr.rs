@@ -137,7 +137,7 @@ pub enum Literal {
 /// A step into a record or an array.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Access {
-    Field(Text),
+    Field(Ident),
     /// `.*`, which is always the last step.
     AllFields,
     Index(Expr),
@@ -184,6 +184,8 @@ pub struct Call {
     pub form: CallForm,
     /// Empty for `*`.
     pub args: Vec<Expr>,
+    /// Where each argument of a plain call is, without its name.
+    pub arg_spans: Vec<Span>,
     /// The names of the last arguments, as in `days => 1`.
     pub arg_names: Vec<Text>,
     /// `VARIADIC` stands before the last argument, which is an array of all the remaining ones.
@@ -214,6 +216,7 @@ impl Call {
             name,
             form,
             args,
+            arg_spans: Vec::new(),
             arg_names: Vec::new(),
             is_variadic: false,
             star: false,

@@ -81,7 +81,9 @@ impl Parser<'_> {
         } else if !call.arg_names.is_empty() {
             return self.malformed("positional argument cannot follow named argument");
         }
-        self.expression()
+        let (value, span) = self.with_span(Self::expression)?;
+        call.arg_spans.push(span);
+        Ok(value)
     }
 
     fn call_clauses(&mut self, call: &mut Call) -> Result<()> {

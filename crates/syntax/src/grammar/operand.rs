@@ -151,7 +151,8 @@ impl Parser<'_> {
                     path.push(Access::AllFields);
                     break;
                 }
-                path.push(Access::Field(self.label()?));
+                let (name, span) = self.with_span(Self::label)?;
+                path.push(Access::Field(Ident { name, span }));
             } else if self.take("[") {
                 path.push(self.subscript()?);
                 self.expect("]")?;

@@ -8,6 +8,7 @@ use super::as_recorded;
 use crate::bind::scope::Item;
 use crate::bind::{Binder, Output};
 use crate::plan::Expr;
+use crate::speller::notes::{Field, FunctionItem, Rewrite};
 
 impl Binder<'_, '_> {
     /// Binds a value whose fields are about to be named.
@@ -60,7 +61,7 @@ impl Binder<'_, '_> {
 
     /// Makes the columns of an item in `FROM` from a composite's fields: those that the text knows.
     pub(in crate::bind) fn known_fields(
-        &self,
+        &mut self,
         row: &RowType,
         mut fields: Vec<Output>,
     ) -> Vec<Output> {
@@ -70,9 +71,52 @@ impl Binder<'_, '_> {
         for (column, field) in fields.iter_mut().zip(&row.fields) {
             column.origin = Some((row.oid, field.position));
         }
-        match self.replayed().and_then(|it| it.row_types.iter().find(|then| then.oid == row.oid)) {
-            Some(then) => as_recorded(Item::new(None, fields), then, false).columns,
-            None => fields,
+        let then = self.replayed().and_then(|it| it.row_types.iter().find(|it| it.oid == row.oid));
+        let Some(then) = then else { return fields };
+        let Item { columns, columns_now, .. } = as_recorded(Item::new(None, fields), then, false);
+        if let (Some(notes), Some(now)) = (self.notes(), columns_now) {
+            // New fields come last.
+            let mut now = now.into_iter().map(|it| it.name);
+            let kept = |then: &Output| then.origin.and_then(|_| now.next());
+            notes
+                .fields
+                .extend(columns.iter().map(kept).map(|it| it.map_or(Field::Dropped, Field::Kept)));
+            notes.fields.extend(now.map(Field::New));
+        }
+        columns
+    }
+
+    /// Notes a function in `FROM`, if the fields of its rows are no longer those that the text knows.
+    pub(in crate::bind) fn note_function_item(
+        &mut self,
+        call: ast::Span,
+        alias: Option<&ast::Alias>,
+        item: &Item,
+    ) {
+        let Some(notes) = self.notes() else { return };
+        let listed = alias.map_or(0, |alias| alias.columns.len());
+        let mut known = item.columns.iter().map(|it| it.name.clone()).enumerate();
+        let (mut columns, mut has_changed) = (Vec::new(), false);
+        for field in std::mem::take(&mut notes.fields) {
+            match field {
+                Field::Kept(now) => {
+                    let (at, name) = known.next().expect("the text knows it");
+                    has_changed |= at >= listed && name != now;
+                    columns.push(Field::Kept(name));
+                }
+                Field::Dropped => _ = known.next(),
+                Field::New(_) => {
+                    has_changed = true;
+                    columns.push(field);
+                }
+            }
+        }
+        columns.extend(known.map(|(_, name)| Field::Kept(name)));
+        if let Some(name) = item.name.clone().filter(|_| has_changed) {
+            let item =
+                FunctionItem { call: call.bytes(), name, columns, slots: item.slots.clone() };
+            let whole = call.through(alias.map_or(call, |alias| alias.span));
+            notes.rewrite(whole.bytes(), Rewrite::Function(item));
         }
     }
 }

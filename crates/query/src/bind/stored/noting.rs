@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Routine, StoredSql, Table};
+use baton_catalog::{Index, Relation, StoredSql, Table};
 use baton_syntax::ast::{self, Span};
 use baton_values::{Oid, Result, Text, quote_ident};
 
@@ -10,50 +10,50 @@ use super::is_dropped;
 use crate::bind::expr::names;
 use crate::bind::scope::Item;
 use crate::bind::{Binder, Lookups, Output};
+use crate::plan::Kind;
 use crate::speller::notes::{Notes, Reference, Rewrite, Term};
-use crate::{Definitions, Environment, Purpose};
+use crate::{Definitions, Environment, Holder, Purpose};
 
-/// These read no definition but those that they are given, so they take no lock and never wait.
 impl Notes {
-    pub fn of_query(
+    /// It reads no definition but those that it is given, so it takes no lock and never waits.
+    pub fn of(
         env: &dyn Environment,
         listed: &dyn Definitions,
         sql: &StoredSql,
+        holder: Holder<'_>,
     ) -> Result<Self> {
-        let query = baton_syntax::query(&sql.text)?;
-        Binder::new(&mut Lookups::among(env, listed)).take_notes(sql, |it| it.view_query(&query))
-    }
-
-    pub fn of_statement(
-        env: &dyn Environment,
-        listed: &dyn Definitions,
-        routine: &Routine,
-        sql: &StoredSql,
-    ) -> Result<Self> {
-        let (query, inputs) = (baton_syntax::query(&sql.text)?, super::bodies::Inputs(routine));
-        let mut lookups = Lookups::among(env, listed).with_variables(&inputs);
-        Binder::new(&mut lookups).take_notes(sql, |it| it.statement(&query, &[]))
-    }
-
-    pub fn of_policy(
-        env: &dyn Environment,
-        listed: &dyn Definitions,
-        sql: &StoredSql,
-        table: &Arc<Table>,
-    ) -> Result<Self> {
-        let expr = baton_syntax::expression(&sql.text)?;
-        Binder::new(&mut Lookups::among(env, listed))
-            .take_notes(sql, |it| it.lone_policy(table, &expr))
-    }
-
-    pub fn of_expression(
-        env: &dyn Environment,
-        listed: &dyn Definitions,
-        sql: &StoredSql,
-        table: &Arc<Table>,
-    ) -> Result<Self> {
-        let expr = baton_syntax::expression(&sql.text)?;
-        Binder::new(&mut Lookups::among(env, listed)).notes_of_expression(sql, table, &expr)
+        let inputs = match holder {
+            Holder::Body(routine) => Some(super::bodies::Inputs(routine)),
+            _ => None,
+        };
+        let mut lookups = Lookups::among(env, listed);
+        if let Some(inputs) = &inputs {
+            lookups = lookups.with_variables(inputs);
+        }
+        let shared = |table: &Table| match listed.relation(table.oid) {
+            Some(Relation::Table(it)) if std::ptr::eq(&**it, table) => it.clone(),
+            _ => Arc::new(table.clone()),
+        };
+        let (query, expr) =
+            (|| baton_syntax::query(&sql.text), || baton_syntax::expression(&sql.text));
+        let mut binder = Binder::new(&mut lookups);
+        match holder {
+            Holder::View => binder.take_notes(sql, |it| it.view_query(&query()?)),
+            Holder::Body(_) => binder.take_notes(sql, |it| it.statement(&query()?, &[])),
+            Holder::Policy(table) => {
+                binder.take_notes(sql, |it| it.lone_policy(&shared(table), &expr()?))
+            }
+            Holder::Trigger(table) => {
+                binder.take_notes(sql, |it| it.trigger_condition(&shared(table), &expr()?))
+            }
+            Holder::Table(table) => binder.notes_of_expression(sql, &shared(table), &expr()?),
+            Holder::DomainCheck(base) => {
+                binder.take_notes(sql, |it| it.domain_check(base, &expr()?, Kind::Element))
+            }
+            Holder::Default => {
+                binder.take_notes(sql, |it| it.schema_expr(None, &expr()?, Purpose::Default))
+            }
+        }
     }
 }
 
@@ -104,7 +104,10 @@ impl Binder<'_, '_> {
         let is_column = |level| matches!(self.unqualified_column(level, &output.name), Ok(Some(_)));
         match parts {
             [_] if !output.expr.ty.is_row() || self.visible_levels().any(is_column) => {}
-            [_] => self.note_reference(parts),
+            [only] => {
+                self.note_reference(parts);
+                self.note_own_row(only);
+            }
             _ => self.note_reference(&parts[..parts.len() - 1]),
         }
     }
@@ -121,7 +124,7 @@ impl Binder<'_, '_> {
             return;
         }
         let Ok(item) = self.item(&names(parts)) else { return };
-        let is_own = self.policy_rows.last().is_some_and(|row| row.range() == item.slots);
+        let is_own = self.is_own(item) && !item.has_alias;
         let (relation, bytes) =
             (self.written_at(item), parts[0].span.through(parts[parts.len() - 1].span).bytes());
         let notes = self.notes().expect("it is noting");
@@ -153,6 +156,11 @@ impl Binder<'_, '_> {
             list => format!("{}({list})", quote_ident(&alias.name)),
         };
         notes.join_aliases.insert(alias.span.bytes().start, (alias.span.bytes(), spelled));
+    }
+
+    /// Notes the index of a constraint without which the text would not bind.
+    pub(in crate::bind) fn note_key(&mut self, index: Option<&Index>) {
+        self.notes().into_iter().for_each(|notes| notes.keys.extend(index.map(|it| it.oid)));
     }
 
     pub(in crate::bind) fn note_count(&mut self, count: &ast::Expr) {

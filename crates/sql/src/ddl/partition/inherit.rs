@@ -77,12 +77,7 @@ pub(super) async fn pass_on_switches(
 
 /// Whether expressions of a partition and of its parent are sure to mean the same.
 pub(super) fn is_same(a: Option<&StoredSql>, b: Option<&StoredSql>) -> bool {
-    let [a, b] = [a, b].map(|sql| {
-        let columns =
-            sql?.binding.as_ref().and_then(|it| it.own_table.as_ref()).map(|it| &it.columns);
-        Some((&sql?.text, sql?.marks(), columns))
-    });
-    a == b
+    a.zip(b).map_or(a.is_none() && b.is_none(), |(a, b)| a.means_the_same_as(b))
 }
 
 fn can_stand_for(own: &Index, origin: &Index) -> bool {

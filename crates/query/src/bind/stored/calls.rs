@@ -1,0 +1,76 @@
+//! Notes what a call must say to reach the same function, now that its name has other overloads.
+
+use std::sync::Arc;
+
+use baton_catalog::{Declared, Routine};
+use baton_syntax::ast::{Call, CallForm};
+use baton_values::{Category, Postgres};
+
+use crate::bind::Binder;
+use crate::bind::literal::array_of;
+use crate::bind::overloads::{Candidate, choose};
+use crate::plan::Expr;
+use crate::speller::notes::Rewrite;
+
+impl<'e> Binder<'_, 'e> {
+    /// The users' routines of this name in all schemas, if notes are being taken.
+    fn namesakes(&self, name: &str) -> Vec<&'e Routine> {
+        let listed = self.lookups.listed.filter(|_| self.is_noting());
+        listed.map(|it| it.namesakes(name)).unwrap_or_default()
+    }
+
+    /// Notes a call that names no user's routine.
+    pub(in crate::bind) fn note_built_in(&mut self, call: &Call) {
+        let rivals = Vec::from_iter(self.namesakes(&call.name.name).iter().map(|it| it.oid));
+        let is_bare = call.form == CallForm::Plain && call.name.schema.is_none();
+        let bytes = call.span.bytes();
+        let is_marked = self.stored.as_ref().is_some_and(|it| it.recorded(bytes.start).is_some());
+        if let Some(notes) = self.notes()
+            && is_bare
+            && !(rivals.is_empty() || bytes.is_empty() || is_marked)
+        {
+            notes.rewrite(bytes, Rewrite::BuiltIn { name: call.name.name.as_str().into(), rivals });
+        }
+    }
+
+    /// Gives each argument its parameter's type, and checks that the call then has no other meaning.
+    pub(in crate::bind) fn note_call(&mut self, call: &Call, args: &[Expr], chosen: &Candidate) {
+        let Some(routine) = &chosen.routine else { return };
+        let namesakes = self.namesakes(&routine.name);
+        if namesakes.is_empty() || namesakes.len() == 1 && !Postgres::Function.has(&routine.name) {
+            return;
+        }
+        let notes = self.notes().expect("it has found namesakes");
+        let spread = chosen.positions.last().filter(|_| chosen.is_spread);
+        let mut passed = Vec::from_iter(args.iter().map(Expr::declared));
+        for (at, span) in call.arg_spans.iter().enumerate() {
+            let (position, ty) = (&chosen.positions[at], chosen.types()[at]);
+            let wanted =
+                if Some(position) == spread { ty.into() } else { routine.parameters[*position].ty };
+            if ty.category() != Category::Pseudo && passed[at].oid() != wanted.oid() {
+                notes.rewrite(span.bytes(), Rewrite::Argument(wanted));
+                passed[at] = wanted;
+            }
+        }
+        if let Some(first) = chosen.positions.iter().position(|it| Some(it) == spread) {
+            let wanted = routine.parameters[chosen.positions[first]].ty;
+            let span = call.arg_spans[first].through(call.arg_spans[args.len() - 1]);
+            notes.rewrite(span.bytes(), Rewrite::Variadic(wanted.domain.map(|_| wanted)));
+            let element = passed.split_off(first)[0].ty;
+            let array = array_of(element).ok().filter(|_| wanted.ty.category() == Category::Pseudo);
+            passed.push(array.map_or(wanted, Declared::from));
+        }
+
+        // A dump names the routine's schema, so only the overloads there compete.
+        let spelled = Call { is_variadic: call.is_variadic || chosen.is_spread, ..call.clone() };
+        let fit = |it: &&Routine| {
+            Candidate::fit(&Arc::new(Routine::clone(it)), (&spelled, passed.len()), false, 0)
+        };
+        let rivals = namesakes.iter().filter(|it| it.schema == routine.schema).filter_map(fit);
+        let values = Vec::from_iter(passed.iter().map(|it| Expr::null(it.ty).declared_as(*it)));
+        let found = choose(&routine.name, &values, rivals.collect()).ok().and_then(|it| it.routine);
+        if found.is_none_or(|found| found.oid != routine.oid) {
+            notes.hidden_routine = Some(routine.oid);
+        }
+    }
+}
