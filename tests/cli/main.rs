@@ -4,6 +4,7 @@
 mod backup;
 mod bank;
 mod bucket;
+mod built_ins;
 mod day_to_day;
 mod errors;
 mod formats;

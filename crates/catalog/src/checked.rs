@@ -98,6 +98,11 @@ impl Access {
         self.store().has_first_format().await
     }
 
+    /// Whether only releases up to 0.6 have served the database.
+    pub async fn predates_0_7(&self) -> Result<bool> {
+        Ok(self.store().get::<Semantics>(store::SEMANTICS_KEY).await?.is_none())
+    }
+
     /// `None` unless this release's upgrade has had to pass over some relations.
     pub async fn checked(&self) -> Result<Option<Checked>> {
         // An earlier release's list vouches only for that release's checks.

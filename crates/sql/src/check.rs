@@ -11,7 +11,7 @@ use baton_values::ErrorCause::{Refusal, Statement, Unsupported};
 use baton_values::{Oid, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use crate::ddl::upgrade::generated;
+use crate::ddl::upgrade::{functions, generated};
 use crate::environment::Environment;
 use crate::{Engine, Session};
 
@@ -175,6 +175,7 @@ async fn check_table(
             problems.extend(set_aside.map(|Index { name, .. }| {
                 format!("unique index {name} was set aside by an upgrade, and needs REINDEX")
             }));
+            problems.extend(functions::describe_untranslated(&table));
             problems.extend(generated::describe_stale(env, &table).await?);
             Ok(problems)
         }

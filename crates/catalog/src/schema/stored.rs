@@ -98,6 +98,21 @@ pub struct Source {
     /// Its alias, or else the name that it had.
     pub name: String,
     pub columns: Vec<SourceColumn>,
+    /// Whether it is `pg_stat_activity` as releases up to 0.6 had it, with a `client_addr` of type `text`.
+    pub has_text_address: bool,
+}
+
+impl Source {
+    /// The OID of `pg_stat_activity`.
+    pub const ACTIVITY: Oid = 12222;
+
+    /// Whether the text takes this `inet` column for a `text` with its host's address.
+    pub fn reads_host_of(&self, position: usize) -> bool {
+        const CLIENT_ADDR: usize = 7;
+        self.has_text_address
+            && position == CLIENT_ADDR
+            && self.columns.iter().any(|it| it.position == position && it.is_read)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

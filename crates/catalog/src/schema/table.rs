@@ -52,7 +52,7 @@ pub struct Column {
     /// `None` is its type's.
     pub collation: Option<Collation>,
     pub comment: Option<String>,
-    /// If it is generated: the rules by which all of its stored values are known to be right.
+    /// If it is generated or names functions: the rules by which its stored values are known to be right.
     pub computed_by: Semantics,
     /// Additions to it by key don't wait for each other, in any transaction at read committed.
     pub reservable: bool,

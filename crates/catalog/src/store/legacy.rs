@@ -66,9 +66,15 @@ positions! {
         Enum { oid }, Constant { readings, is_cast },
         Implied { has_natural_join, expanded, needed_whole }, KeepsType {}, NamesAfterStars {},
     }
-    StoredSource { oid, schema, name, columns }
     StoredSourceColumn { position, name, is_read }
     StoredReading { ty, value }
+}
+
+impl Positional for StoredSource {
+    fn read(old: &mut Reader<'_>) -> Result<Self> {
+        let (oid, schema, name, columns) = (old.take()?, old.take()?, old.take()?, old.take()?);
+        Ok(Self { oid, schema, name, columns, has_text_address: oid == crate::Source::ACTIVITY })
+    }
 }
 
 impl Positional for StoredVerifier {

@@ -275,6 +275,7 @@ message! {
         #[prost(string, tag = 2)] schema: String,
         #[prost(string, tag = 3)] name: String,
         #[prost(message, repeated, tag = 4)] columns: Vec<StoredSourceColumn>,
+        #[prost(bool, tag = 5)] has_text_address: bool,
     }
     StoredSourceColumn for SourceColumn {
         #[prost(uint64, tag = 1)] position: u64,

@@ -214,7 +214,9 @@ impl Binder<'_, '_> {
         }
         if let Some(source) = self.recorded_relation(name) {
             // A later version may put a system table's columns in other places.
-            return Ok(as_recorded(item, source, matches!(relation, Relation::Virtual(_))));
+            let item = as_recorded(item, source, matches!(relation, Relation::Virtual(_)));
+            let hosts = legacy::read_as_hosts(source);
+            return self.with_hosts(item, &hosts);
         }
         if !self.is_recording() {
             return Ok(item);
@@ -223,10 +225,11 @@ impl Binder<'_, '_> {
         let known_as = alias.map_or(relation.name.as_str().into(), |alias| alias.name.clone());
         let source = self.known_as(&item, &known_as, &item.columns);
         let bytes = name.through(alias.map_or(name, |alias| alias.span)).bytes();
+        let hosts = legacy::read_as_hosts(&source);
         let recording = self.recorder().expect("it is recording");
         recording.relations.insert(last_slot, bytes.start);
         recording.mark(bytes, Meaning::Relation(source));
-        Ok(item)
+        self.with_hosts(item, &hosts)
     }
 
     /// The same for the table that an expression belongs to.
@@ -245,7 +248,8 @@ impl Binder<'_, '_> {
         let (oid, schema) = item.relation.expect("the item is a relation");
         let schema = self.env.access().directory().schema_name(schema).to_owned();
         let columns = columns.iter().filter_map(source_column).collect();
-        Source { oid, schema, name: name.to_owned(), columns }
+        let has_text_address = oid == Source::ACTIVITY && self.env.is_upgrading();
+        Source { oid, schema, name: name.to_owned(), columns, has_text_address }
     }
 
     /// Resolves `column`, `table.column` or `schema.table.column`, as it is written.

@@ -29,11 +29,17 @@ pub(super) struct Refill {
     dropped: Vec<usize>,
     /// A change of a row type that the table holds, with the types of its columns.
     reshape: Option<(Reshape, Vec<Type>)>,
+    /// The columns that name functions by the OIDs of an earlier release.
+    translated: Vec<usize>,
 }
 
 impl Refill {
     pub fn reshaping(reshape: Reshape, types: Vec<Type>) -> Self {
         Self { reshape: Some((reshape, types)), ..Self::default() }
+    }
+
+    pub fn translating(translated: Vec<usize>) -> Self {
+        Self { translated, ..Self::default() }
     }
 
     /// Turns an old row into a new one.
@@ -43,6 +49,7 @@ impl Refill {
                 assert!(reshape.apply(value, *ty), "the field of a stored row keeps its type");
             }
         }
+        self.translated.iter().for_each(|&at| super::upgrade::functions::translate(&mut row[at]));
         let mut converted = Vec::with_capacity(self.conversions.len());
         for (at, conversion) in &self.conversions {
             converted.push((*at, conversion.eval(env, row).await?));

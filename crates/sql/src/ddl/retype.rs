@@ -116,6 +116,9 @@ impl Draft<'_> {
         let column = &mut self.table.columns[at];
         (column.ty, column.typmod, column.domain) = (ty, typmod, domain);
         column.collation = retype.collation;
+        if !column.is_generated() {
+            column.computed_by = baton_catalog::Semantics::CURRENT;
+        }
         if !retype.keeps_values {
             column.missing = Value::Null;
         }

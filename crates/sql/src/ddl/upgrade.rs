@@ -1,11 +1,13 @@
 //! Upgrades the definitions of earlier releases, in one transaction and before any node serves.
-//! It reads no rows: it lists the tables that need that, and [`take_step`] sees to them beside the clients.
+//! It reads only rows that name [functions]: it lists the other tables that need reading, and
+//! [`take_step`] sees to them beside the clients.
 //!
 //! Catalog format 1 kept expressions and views' queries as text alone, so each is bound. That format
 //! qualified nearly every name and spelled out nearly every time. What it missed is read in UTC,
 //! and looked for in `public` and in the schemas of the relations that the view was made from.
 
 mod checks;
+pub(crate) mod functions;
 pub(crate) mod generated;
 mod indexes;
 mod suspects;
@@ -45,6 +47,9 @@ pub(crate) async fn run(env: &Env) -> Result<()> {
         env.access.change_directory(|_| Ok(())).await?;
     }
     let Some(unchecked) = env.access.unchecked().await? else { return Ok(()) };
+    if env.access.predates_0_7().await? {
+        Box::pin(functions::translate_all(env, &mut relations)).await?;
+    }
     // An earlier upgrade may have left some unbound: it could not read them, or didn't look in `public`.
     Box::pin(bind_tables(env, &mut relations)).await?;
     Box::pin(bind_views(env, &relations)).await?;

@@ -89,16 +89,20 @@ impl Source<'_> {
         }
         let is_expanded = implied.is_some_and(|it| it.expanded.contains(&start));
         let kept = live.iter().take_while(|(at, _)| then(*at).is_some()).count();
-        let hides_columns =
-            is_expanded && kept < live.len() && !matches!(relation, Relation::Virtual(_));
+        let needs_subquery = live.iter().any(|(at, _)| source.reads_host_of(*at))
+            || is_expanded && kept < live.len() && !matches!(relation, Relation::Virtual(_));
         let has_own_names = known_as.iter().eq(live.iter().map(|(_, column)| &column.name));
         let mut text = self.names.qualify(relation.schema, &relation.name);
-        if !hides_columns && has_own_names && source.name == relation.name {
+        if !needs_subquery && has_own_names && source.name == relation.name {
             let schema = Some(self.names.schema(relation.schema).to_owned());
             return Some(Shown { text, name: source.name.clone(), schema });
         }
-        if hides_columns {
-            let columns = list(live[..kept].iter().map(|(_, column)| &column.name));
+        if needs_subquery {
+            let columns = live[..kept].iter().map(|(at, column)| match quote_ident(&column.name) {
+                name if source.reads_host_of(*at) => format!("pg_catalog.host({name})"),
+                name => name,
+            });
+            let columns = Vec::from_iter(columns).join(", ");
             text = format!("(SELECT {columns} FROM {text})");
             known_as.truncate(kept);
         }
@@ -107,7 +111,7 @@ impl Source<'_> {
             false => source.name.clone(),
         };
         text += &format!(" {}", quote_ident(&name));
-        if !known_as.is_empty() && (hides_columns || !has_own_names) {
+        if !known_as.is_empty() && (needs_subquery || !has_own_names) {
             text += &format!("({})", list(&known_as));
         }
         Some(Shown { text, name, schema: None })

@@ -43,6 +43,7 @@ impl Binder<'_, '_> {
         });
         let (oid, schema, name) = (row.oid, String::new(), row.name.clone());
         recording.row_types.entry(oid).or_insert_with(|| Source {
+            has_text_address: false,
             oid,
             schema,
             name,

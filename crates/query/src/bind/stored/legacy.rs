@@ -1,12 +1,17 @@
 //! Where text that an earlier release stored keeps the meaning that that release gave it.
 
-use baton_catalog::{Mark, Meaning};
+use baton_catalog::{Mark, Meaning, Source};
 use baton_syntax::ast::Span;
-use baton_values::Type;
+use baton_values::{Result, Type};
 
 use super::{Mode, StoredText};
 use crate::bind::Binder;
+use crate::bind::scope::Item;
 use crate::speller::notes::Rewrite;
+
+pub(super) fn read_as_hosts(source: &Source) -> Vec<usize> {
+    source.columns.iter().map(|it| it.position).filter(|at| source.reads_host_of(*at)).collect()
+}
 
 impl Binder<'_, '_> {
     /// Whether a `NULLIF` keeps the type of its date or time, where earlier releases gave a `wider`.
@@ -47,6 +52,16 @@ impl Binder<'_, '_> {
             return recording.has_row_types;
         }
         self.replayed().is_none_or(|binding| binding.has_row_types)
+    }
+
+    /// Makes texts of the addresses at these positions of a relation.
+    pub(super) fn with_hosts(&mut self, mut item: Item, hosts: &[usize]) -> Result<Item> {
+        for column in &mut item.columns {
+            if column.origin.is_some_and(|(_, position)| hosts.contains(&position)) {
+                column.expr = self.scalar("host", vec![column.expr.take()])?;
+            }
+        }
+        Ok(item)
     }
 
     /// Whether it is text in which an earlier release let `schema.table` stand for any alias.
