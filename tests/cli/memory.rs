@@ -259,3 +259,105 @@ fn a_small_node_mends_many_generated_values_that_have_deferred_keys() {
     cluster.operate("reset-password");
     assert_eq!(number(&mut cluster.connect(0), "SELECT count(*) FROM pair WHERE kind = 1"), 20_000);
 }
+
+#[test]
+fn many_sessions_spill_at_once_on_a_few_threads() {
+    let cluster = start_within(1000 << 10, "--cache 64MiB --threads 1");
+    let sort = "SELECT count(*) FROM \
+        (SELECT repeat(md5(n::text), 30) FROM generate_series(1, 50000) n ORDER BY 1) sorted";
+    let tasks = format!("/proc/{}/task", cluster.nodes[0].process.as_ref().unwrap().0.id());
+    std::thread::scope(|scope| {
+        for mut client in Vec::from_iter((0..20).map(|_| cluster.connect(0))) {
+            scope.spawn(move || assert_eq!(number(&mut client, sort), 50_000));
+        }
+    });
+    // An idle thread stays for ten seconds.
+    let threads = std::fs::read_dir(tasks).unwrap().count();
+    assert!(threads < 40, "the node has {threads} threads");
+}
+
+#[test]
+fn statistics_are_gathered_of_a_large_default_that_no_row_stores() {
+    let cluster = start_within(400 << 10, "--cache 64MiB --threads 1");
+    let mut client = cluster.connect(0);
+    for sql in [
+        "CREATE TABLE t AS SELECT generate_series(1, 200000) AS id",
+        "ALTER TABLE t ADD terms text DEFAULT repeat('x', 10000)",
+        "ANALYZE t",
+        "ALTER TABLE t ADD more text DEFAULT repeat('x', 3000000)",
+        "ANALYZE t",
+    ] {
+        client.batch_execute(sql).unwrap();
+    }
+    let rows = number(&mut client, "SELECT reltuples::bigint FROM pg_class WHERE relname = 't'");
+    assert!((150_000..250_000).contains(&rows), "{rows}");
+}
+
+fn create_functions(owner: &mut postgres::Client, bytes_each: usize) {
+    let body = format!("SELECT 1 /* {} */", "x".repeat(bytes_each));
+    for n in 0..100 {
+        let sql = format!("CREATE FUNCTION f{n}() RETURNS int LANGUAGE sql AS '{body}'");
+        owner.batch_execute(&sql).unwrap();
+    }
+}
+
+/// Node 0 has to drop the temporary tables of 600 sessions of this node, which `end` ends.
+fn cleans_up_after_sessions(node: usize, end: fn(&mut Cluster)) {
+    let mut cluster = Cluster::plan(3);
+    cluster.start_storage();
+    for id in 0..3 {
+        start_node_within(&mut cluster, id, 400 << 10, "--cache 32MiB --threads 1");
+    }
+    let mut owner = cluster.connect(0);
+    create_functions(&mut owner, 20_000);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let open = async || {
+        let (client, link) = cluster.login(node).connect(postgres::NoTls).await.unwrap();
+        tokio::spawn(link);
+        client.batch_execute("CREATE TEMP TABLE basket (item int PRIMARY KEY)").await.unwrap();
+        client
+    };
+    let sessions = Vec::from_iter((0..600).map(|_| runtime.block_on(open())));
+    end(&mut cluster);
+    drop((runtime, sessions));
+    let mut left = || number(&mut owner, "SELECT count(*) FROM pg_class WHERE relname = 'basket'");
+    let mut count = 600;
+    while count > 0 {
+        count = eventually("fewer tables", || Some(left()).filter(|now| *now < count));
+    }
+}
+
+#[test]
+fn many_sessions_with_temporary_tables_close_together() {
+    cleans_up_after_sessions(0, |_| {});
+}
+
+#[test]
+fn many_sessions_with_temporary_tables_die_with_their_node() {
+    cleans_up_after_sessions(2, |cluster| _ = cluster.stop_node(2, Signal::KILL));
+}
+
+#[test]
+fn long_keys_are_deleted_while_a_report_holds_the_horizon() {
+    let cluster = start_within(256 << 10, "--cache 64MiB --threads 2");
+    let (mut report, mut client) = (cluster.connect(0), cluster.connect(0));
+    let table = "CREATE TABLE job (id int PRIMARY KEY, url text); CREATE INDEX ON job (url)";
+    client.batch_execute(table).unwrap();
+    report.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE job").unwrap();
+    for first in (0..70_000).step_by(50) {
+        let insert = "INSERT INTO job SELECT n, left(repeat(md5(n::text), 60), 1500) \
+            FROM generate_series($1, $1 + 49) n";
+        client.execute(insert, &[&first]).unwrap();
+        assert_eq!(client.execute("DELETE FROM job WHERE id >= $1", &[&first]).unwrap(), 50);
+    }
+    assert_eq!(number(&mut report, "SELECT count(*) FROM job"), 0);
+}
+
+#[test]
+fn many_transactions_list_large_routines_at_once() {
+    let cluster = start_within(400 << 10, "--cache 64MiB --threads 1");
+    create_functions(&mut cluster.connect(0), 100_000);
+    let sql = "BEGIN; CREATE TEMP TABLE basket (item int); SELECT count(*) FROM pg_class";
+    let mut clients = Vec::from_iter((0..60).map(|_| cluster.connect(0)));
+    clients.iter_mut().for_each(|client| client.batch_execute(sql).unwrap());
+}

@@ -411,7 +411,7 @@ impl Access {
         }
         let listed = Listed {
             relations: store.relations(known.as_ref().map(|it| &*it.relations)).await?.into(),
-            routines: store.list(store::ROUTINE_PREFIX, Sight::Snapshot).await?.into(),
+            routines: store.routines(&self.catalog.listed_routines).await?.into(),
             stamps: stamps(&store, Sight::Snapshot).await?,
         };
         if !self.has_changes() {

@@ -23,6 +23,7 @@ pub struct Catalog {
     pub(crate) committed: RwLock<Definitions>,
     /// Every relation and routine as last read, with the stamps that stood then.
     pub(crate) listed: RwLock<Option<Listed>>,
+    pub(crate) listed_routines: crate::store::ListedRoutines,
     virtual_tables: Vec<Arc<VirtualTable>>,
     generations: AtomicU64,
     pub(crate) statistics: crate::statistics::KnownStatistics,
@@ -37,7 +38,7 @@ pub struct Catalog {
 pub struct Listed {
     pub(crate) stamps: Vec<u64>,
     pub relations: Arc<Relations>,
-    pub routines: Arc<[Routine]>,
+    pub routines: Arc<[Arc<Routine>]>,
 }
 
 /// Differs whenever a transaction would list other relations or routines than before.
@@ -83,6 +84,7 @@ impl Catalog {
             database,
             committed,
             listed,
+            listed_routines: Default::default(),
             virtual_tables,
             generations,
             statistics: Default::default(),

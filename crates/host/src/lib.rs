@@ -7,6 +7,7 @@
 //! operating system. Clocks, randomness and [`disk`] also work outside [`run`].
 
 mod bugs;
+mod crew;
 pub mod disk;
 mod marks;
 mod net;
@@ -19,6 +20,7 @@ mod time;
 mod until;
 
 pub use bugs::{Bug, abort_on_panic, computing, contain, is_computing, is_crashing, not_computing};
+pub use crew::Crew;
 pub use net::{
     Keepalive, TcpListener, TcpStream, UdpSocket, bind_udp, connect, connect_any, listen,
     listen_any, resolve,

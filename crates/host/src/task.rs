@@ -114,15 +114,24 @@ pub fn spawn_thread<F: Future<Output = ()> + 'static>(
 pub fn blocking<T: Send + 'static, W: FnOnce() -> T + Send + 'static>(
     work: W,
 ) -> impl Future<Output = T> + Send + use<T, W> {
+    let (job, result) = with_result(work);
+    with(|platform| platform.blocking(job));
+    result
+}
+
+/// A job that does `work`, and the wait for what that returns.
+pub(crate) fn with_result<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> (Box<dyn FnOnce() + Send>, impl Future<Output = T> + Send) {
     let (sender, result) = oneshot::channel();
-    with(|platform| platform.blocking(Box::new(move || drop(sender.send(work())))));
-    async move {
+    let result = async move {
         match result.await {
             Ok(output) => output,
             // The process is ending, or the work panicked and has said so.
             Err(_) => pending().await,
         }
-    }
+    };
+    (Box::new(move || drop(sender.send(work()))), result)
 }
 
 /// Lets the other ready tasks of this thread run first. If it has been a while since the thread

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use baton_host::Crew;
 use baton_host::disk::{self, ALIGNMENT};
 use baton_values::{Result, SqlError, sql_error};
 use parking_lot::Mutex;
@@ -18,12 +19,15 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 /// Past this offset a new file is begun, with a new key, since file systems bound a file's size.
 const LONGEST_FILE: u64 = 1 << 38;
+/// How many pages a node reads or writes at once. Each takes a thread, whose memory is in no budget.
+const TRANSFERS: usize = 8;
 
 pub(crate) struct SpillDisk {
     directory: PathBuf,
     limit: u64,
     pub used: AtomicU64,
     pub written: AtomicU64,
+    pub crew: Crew<TRANSFERS>,
     /// The file that new pages go to, and where its last page ends.
     newest: Mutex<(Weak<SpillFile>, u64)>,
 }
@@ -52,8 +56,8 @@ fn room_for(length: usize) -> u64 {
 
 impl SpillDisk {
     pub fn new(directory: PathBuf, limit: u64) -> Self {
-        let (used, written, newest) = Default::default();
-        Self { directory, limit, used, written, newest }
+        let (used, written, crew, newest) = Default::default();
+        Self { directory, limit, used, written, crew, newest }
     }
 
     pub fn allocate(self: &Arc<Self>, bytes: usize) -> Result<Extent> {
@@ -125,6 +129,10 @@ async fn give_back(handle: Handle, mut freed: UnboundedReceiver<Range<u64>>) {
 }
 
 impl Extent {
+    pub fn disk(&self) -> &SpillDisk {
+        &self.file.disk
+    }
+
     fn nonce(&self) -> Nonce {
         let mut nonce = [0; NONCE_LEN];
         nonce[..8].copy_from_slice(&self.offset.to_le_bytes());

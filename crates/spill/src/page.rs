@@ -116,8 +116,8 @@ impl Page {
         match &*self.0.borrow() {
             Place::Memory(bytes) => ready(Ok(bytes.clone())).boxed_local(),
             Place::Disk(extent) => {
-                let extent = extent.clone();
-                baton_host::blocking(move || extent.read().map(Arc::new)).boxed_local()
+                let (disk, extent) = (extent.disk(), extent.clone());
+                disk.crew.run(move || extent.read().map(Arc::new)).boxed_local()
             }
         }
     }
@@ -125,7 +125,7 @@ impl Page {
     fn store(self, pool: &MemoryPool) -> Result<Transfer<()>> {
         let bytes = self.in_memory().expect("a page is stored once");
         let extent = pool.disk.allocate(bytes.len())?;
-        let written = baton_host::blocking(move || (extent.write(&bytes), extent));
+        let written = pool.disk.crew.run(move || (extent.write(&bytes), extent));
         let note = move |(written, extent): (Result<()>, _)| {
             if written.is_ok() || baton_host::planted!("spill-drops-an-unwritten-page") {
                 self.0.replace(Place::Disk(Arc::new(extent)));

@@ -19,6 +19,10 @@ pub type Key = SmallVec<[u8; 24]>;
 const RECENT: usize = 8;
 /// A transaction of up to this many writes is stamped as part of its commit.
 const SMALL: u64 = 128;
+/// What the long keys of one list may take.
+const MOST_KEY_BYTES: usize = 16 << 20;
+/// A list is weighed whenever its length has doubled, or long keys of this size have come.
+const WEIGHING_STEP: usize = 256 << 10;
 
 /// The keys from `start` up to but not including `end`.
 #[derive(Clone, Debug)]
@@ -107,6 +111,11 @@ impl Span {
         self.deletes |= other.deletes;
     }
 
+    /// What its keys take outside of it.
+    fn key_bytes(&self) -> usize {
+        self.end.iter().chain([&self.start]).filter(|key| key.spilled()).map(Key::capacity).sum()
+    }
+
     /// Whether one visit would serve both.
     fn goes_with(&self, other: &Self) -> bool {
         let same_leaf = self.leaf == other.leaf && self.leaf != BlockId::default();
@@ -114,29 +123,41 @@ impl Span {
     }
 }
 
+/// The spans, and the size of the long keys that have come since they were last weighed.
 #[derive(Default)]
-pub struct Spans(pub Vec<Span>);
+pub struct Spans(pub Vec<Span>, usize);
 
 impl Spans {
     pub fn add(&mut self, span: Span, limit: usize) {
+        self.1 += span.key_bytes();
         if let Some(recent) = self.0.iter_mut().rev().take(RECENT).find(|old| old.goes_with(&span))
         {
             return recent.absorb(&span);
         }
         // A transaction with very many trees can't get below the limit, and must not keep trying.
-        let is_full = || self.0.len() >= limit || !heap::has_room(4 * size_of_val(&self.0[..]));
-        if self.0.len().is_power_of_two() && is_full() {
-            self.merge_neighbours();
-            if self.0.len() > limit / 2 {
-                baton_host::rare!("spans-merged");
-                let mut odd = false;
-                self.merge_if(|a, b| {
-                    odd = !odd && a.tree == b.tree;
-                    odd
-                });
-            }
+        if self.0.len().is_power_of_two() || self.1 >= WEIGHING_STEP {
+            self.make_room(limit);
         }
         self.0.push(span);
+    }
+
+    /// Halves the list if it is too long, or too large for the memory that is left.
+    fn make_room(&mut self, limit: usize) {
+        let (count, keys) = (self.0.len(), self.0.iter().map(Span::key_bytes).sum::<usize>());
+        self.1 = 0;
+        let fits = keys < MOST_KEY_BYTES && heap::has_room(4 * (size_of_val(&self.0[..]) + keys));
+        if count < limit && fits {
+            return;
+        }
+        self.merge_neighbours();
+        if self.0.len() > limit.min(count) / 2 {
+            baton_host::rare!("spans-merged");
+            let mut odd = false;
+            self.merge_if(|a, b| {
+                odd = !odd && a.tree == b.tree;
+                odd
+            });
+        }
     }
 
     /// Sorts the spans, and joins those that one visit would serve.

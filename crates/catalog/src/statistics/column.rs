@@ -40,7 +40,12 @@ impl ColumnStatistics {
     pub(super) fn of(column: usize, ty: Type, mut values: Vec<Sampled>, share: f64) -> Self {
         let (rows, mut encoded) = (values.len() as f64, Vec::new());
         values.retain(|it| !it.value.is_null());
-        encode_row(values.iter().map(|it| &it.value), &mut encoded);
+        let stored_size = |it: &Sampled| {
+            encoded.clear();
+            encode_row([&it.value], &mut encoded);
+            encoded.len() - 1
+        };
+        let bytes = values.iter().map(stored_size).sum::<usize>();
         values.sort_by(|one, other| one.value.cmp(&other.value));
         let mut runs = Vec::from_iter(values.chunk_by(|one, next| one.value == next.value));
         let distinct = count_distinct(&runs, share);
@@ -63,7 +68,7 @@ impl ColumnStatistics {
             column,
             ty,
             null_share: 1.0 - values.len() as f64 / rows,
-            width: (encoded.len() - 1).checked_div(values.len()).unwrap_or(0) as u32,
+            width: bytes.checked_div(values.len()).unwrap_or(0) as u32,
             distinct,
             common: common.iter().map(|run| run[0].value.clone()).collect(),
             common_shares: common.iter().map(|run| run.len() as f64 / rows).collect(),

@@ -51,6 +51,11 @@ async fn pick_leaves(
     Ok((picked, leaves.max(1.0)))
 }
 
+/// How much a row may gain when it is read, from the defaults of columns that were added later.
+fn unstored_bytes(table: &Table) -> usize {
+    table.live_columns().map(|(_, it)| it.missing.memory_size() - size_of::<Value>()).sum()
+}
+
 /// It sees the rows that are committed, and the transaction's own.
 pub(super) async fn examine(access: &Access, table: &Arc<Table>) -> Result<Findings> {
     let transaction = access.transaction();
@@ -71,12 +76,12 @@ pub(super) async fn examine(access: &Access, table: &Arc<Table>) -> Result<Findi
         let tree = holders[leaf].tree;
         let mut scan = statement.scan(tree, from, to, Direction::Forward, Sight::Latest);
         let (limit, mut count) = (bytes + BYTES_PER_LEAF, 0);
+        let unstored = unstored_bytes(&holders[leaf]);
         while let Some(entry) = scan.next().await.or_sql()? {
             pace.step(connection).await?;
-            (bytes, count) = (bytes + entry.value.len(), count + 1);
-            rows.extend(
-                (entry.value.len() < MOST_BYTES / 32).then(|| (leaf, entry.value.to_vec())),
-            );
+            let size = entry.value.len() + unstored;
+            (bytes, count) = (bytes + size, count + 1);
+            rows.extend((size < MOST_BYTES / 32).then(|| (leaf, entry.value.to_vec())));
             if bytes > limit {
                 let whole = connection.database().forest().read(tree, &start);
                 count =

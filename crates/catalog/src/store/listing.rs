@@ -2,16 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use baton_model::Timestamp;
 use baton_transactions::{Approach, Change, Current, Direction, Error, RowLock, Sight, Wait};
 use baton_values::{Oid, Result};
+use parking_lot::Mutex;
 
-use super::{STAMP_PREFIX, Store, decode, relation_key, stamp_key};
+use super::{ROUTINE_PREFIX, STAMP_PREFIX, Store, decode, relation_key, stamp_key};
 use crate::shelves::{OIDS_PER_SHELF, Shelf, shelf_of};
-use crate::{OrSqlError, Relations};
+use crate::{OrSqlError, Relations, Routine};
 
 const SHELF_PREFIX: u8 = b'b';
+
+/// The routines that some list holds, by their OIDs and the times of their commits.
+#[derive(Default)]
+pub(crate) struct ListedRoutines(Mutex<BTreeMap<(Oid, Timestamp), Weak<Routine>>>);
 
 impl Store {
     /// Notes that this transaction changes some relation or routine.
@@ -67,6 +73,26 @@ impl Store {
             self.read_shelves(first..=first + (OIDS_PER_SHELF - 1), known, &mut listed).await?;
         }
         Ok(listed)
+    }
+
+    /// The snapshot's routines. Those that are committed are shared with every other list that has them.
+    pub async fn routines(
+        &self,
+        ListedRoutines(shared): &ListedRoutines,
+    ) -> Result<Vec<Arc<Routine>>> {
+        let mut routines = Vec::new();
+        let mut scan = self.scan(&[ROUTINE_PREFIX], Direction::Forward, Sight::Snapshot);
+        while let Some(entry) = scan.next().await.or_sql()? {
+            let version = entry.committed.map(|date| (last_oid(entry.key), date));
+            let routine = match version.and_then(|it| shared.lock().get(&it)?.upgrade()) {
+                Some(same) => same,
+                None => Arc::new(decode(entry.value)?),
+            };
+            shared.lock().extend(version.map(|it| (it, Arc::downgrade(&routine))));
+            routines.push(routine);
+        }
+        shared.lock().retain(|_, routine| routine.strong_count() > 0);
+        Ok(routines)
     }
 
     async fn read_shelves(

@@ -52,6 +52,7 @@ use crate::{
 };
 
 pub(crate) use legacy::CHECKED_BY_0_5_KEY;
+pub(crate) use listing::ListedRoutines;
 
 const FORMAT: u8 = 3;
 

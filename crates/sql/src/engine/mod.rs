@@ -92,6 +92,7 @@ pub(crate) struct Service {
     open_databases: Mutex<Vec<Arc<OpenDatabase>>>,
     pub peers: Arc<Peers>,
     decoy_key: std::sync::OnceLock<String>,
+    clean_ups: orphans::Turns,
 }
 
 /// A life that answers other nodes' questions, but has no sessions yet.
@@ -134,6 +135,7 @@ impl Engine {
             open_databases: Mutex::default(),
             decoy_key: Default::default(),
             peers: Peers::start(life, cache, database, self),
+            clean_ups: orphans::Turns::default(),
         };
         Attached { engine: self.clone(), service: Arc::new(service) }
     }

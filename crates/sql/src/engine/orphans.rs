@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use baton_catalog::{OrSqlError, Temporary};
 use baton_host::{planted, rare, sleep};
-use baton_transactions::{TableLock, Wait};
+use baton_transactions::{TableLock, Timeouts, Wait};
 use baton_values::Result;
+use tokio::sync::Semaphore;
 
 use super::peers::ended_lives;
 use super::{Engine, Service, Which};
@@ -22,6 +23,18 @@ const ABSENCE: Duration = Duration::from_secs(60);
 /// A session that was on its way to another node has got there by then.
 const MOVE_TIME: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// A clean-up that waits longer for a lock gives up its turn, and tries again later.
+const LOCK_WAIT: Duration = Duration::from_secs(1);
+
+/// Thousands of sessions may end together, and each clean-up takes a session's memory and a list of
+/// the definitions. So only a few run at once.
+pub(super) struct Turns(Semaphore);
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self(Semaphore::new(4))
+    }
+}
 
 impl Service {
     /// Whenever a life has ended, the oldest member looks after the sessions that were lost with it.
@@ -83,11 +96,14 @@ impl Service {
             if temporary.is_resumable { &[MOVE_TIME, ABSENCE][..] } else { &[Duration::ZERO] };
         for &pause in pauses {
             sleep(pause).await;
+            let _turn = self.clean_ups.0.acquire().await;
             if is_alive(&crate::Session::unlisted(engine, self.clone(), database.clone())).await? {
                 return Ok(());
             }
         }
-        self.transact_in(engine, database, async |env| {
+        let _turn = self.clean_ups.0.acquire().await;
+        Box::pin(self.transact_in(engine, database, async |env| {
+            env.connection.set_timeouts(Timeouts { lock: Some(LOCK_WAIT), ..Timeouts::default() });
             env.access.see_temporary_of(Some(temporary.session));
             env.access.lock_database(temporary.database, TableLock::AccessShare).await?;
             // The session may have emptied its schema since, and made another.
@@ -105,7 +121,7 @@ impl Service {
                 env.access.set_temporary(None).await?;
             }
             env.access.finish_changes().await
-        })
+        }))
         .await
     }
 }

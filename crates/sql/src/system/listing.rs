@@ -29,7 +29,7 @@ pub(crate) struct Listing {
     system: Vec<Relation>,
     /// The system tables and then the stored ones, for a statement that needs them all.
     relations: OnceLock<Vec<Relation>>,
-    pub(super) routines: Arc<[Routine]>,
+    pub(super) routines: Arc<[Arc<Routine>]>,
     /// Their places, by name.
     overloads: HashMap<String, Vec<usize>>,
     lookup: Lookup,
@@ -222,7 +222,7 @@ impl Listing {
 
     /// In any schema.
     pub(super) fn routines_named(&self, name: &str) -> impl Iterator<Item = &Routine> + use<'_> {
-        self.overloads.get(name).into_iter().flatten().map(|place| &self.routines[*place])
+        self.overloads.get(name).into_iter().flatten().map(|place| &*self.routines[*place])
     }
 
     pub(super) fn trigger(&self, oid: Oid) -> Option<(&Relation, &Trigger)> {

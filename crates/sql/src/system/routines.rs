@@ -62,7 +62,7 @@ impl Source<'_> {
         };
         built_ins::procedures(is_wanted, out);
         for routine in self.listing.routines.iter().filter(|it| is_wanted(it.oid, &it.name)) {
-            let Routine { header, parameters, hints, settings, .. } = routine;
+            let Routine { header, parameters, hints, settings, .. } = &**routine;
             let defaults: Vec<_> =
                 parameters.iter().filter_map(|it| self.parameter_default(it)).collect();
             let variadic = parameters.iter().find(|it| it.mode == ParameterMode::Variadic);
@@ -188,7 +188,11 @@ impl Source<'_> {
     }
 
     fn visible_routines(&self) -> impl Iterator<Item = &Routine> {
-        self.listing.routines.iter().filter(|routine| self.may_any(Privileges::EXECUTE, routine))
+        self.listing
+            .routines
+            .iter()
+            .map(|it| &**it)
+            .filter(|routine| self.may_any(Privileges::EXECUTE, routine))
     }
 
     fn start_routine_row(&self, routine: &Routine, out: &mut Output) {

@@ -20,6 +20,8 @@ const TAG: u8 = 0xCF;
 /// Only one chunk in this many is numbered.
 const STRIDE: u64 = 4;
 const MAX_ROWS: usize = 1 << 14;
+/// A row counts once more for each so many bytes of its key.
+const KEY_BYTES_PER_ROW: usize = 128;
 
 /// Where a chunk is.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,7 +65,10 @@ impl Shortcut {
 }
 
 #[derive(Default)]
-pub struct Trails(HashMap<(Tree, Key), Trail>);
+pub struct Trails {
+    rows: HashMap<(Tree, Key), Trail>,
+    weight: usize,
+}
 
 /// What one row's further chunks may get shortcuts to.
 #[derive(Default)]
@@ -75,17 +80,22 @@ pub struct Trail {
 
 impl Trails {
     pub fn of(&mut self, (tree, key): (Tree, &[u8]), horizon: Timestamp) -> &mut Trail {
-        if self.0.len() >= MAX_ROWS {
+        let weight = |key: &[u8]| 1 + key.len() / KEY_BYTES_PER_ROW;
+        if self.weight >= MAX_ROWS {
             // Those rows stay whose history is longest, if any snapshot needs it.
             let mut least = 1;
-            while self.0.len() > MAX_ROWS / 2 {
+            while self.weight > MAX_ROWS / 2 {
                 let is_needed = |it: &(u64, Shortcut)| it.1.earliest > horizon;
-                self.0
+                self.rows
                     .retain(|_, it| it.spills >= least && it.targets.last().is_some_and(is_needed));
+                self.weight = self.rows.keys().map(|(_, key)| weight(key)).sum();
                 least *= 2;
             }
         }
-        self.0.entry((tree, key.into())).or_default()
+        self.rows.entry((tree, key.into())).or_insert_with(|| {
+            self.weight += weight(key);
+            Trail::default()
+        })
     }
 }
 

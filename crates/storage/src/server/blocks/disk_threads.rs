@@ -1,36 +1,19 @@
 //! Running many blocking disk calls at the same time.
-//!
-//! They wait in one queue, and each of a few threads takes the next as soon as it has done the last.
-//! So under load the disk's queue stays full, and no call waits for a particular thread to get a core.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
+use baton_host::Crew;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 
 use crate::server::ServerError;
 
 /// A disk needs about this many calls under way to reach its rate, and a log's sync may have to wait
 /// behind all of them (journal/storage-pace.md).
 const THREADS: usize = 32;
-/// Past this many waiting calls, [`DiskThreads::room`] waits.
-const MAX_QUEUED: usize = 1024;
 
 #[derive(Clone, Default)]
-pub struct DiskThreads(Arc<Shared>);
-
-#[derive(Default)]
-struct Shared {
-    queue: Mutex<Queue>,
-    shorter: Notify,
-}
-
-#[derive(Default)]
-struct Queue {
-    calls: VecDeque<Box<dyn FnOnce() + Send>>,
-    threads: usize,
-}
+pub struct DiskThreads(Crew<THREADS>);
 
 /// The calls of one [`DiskThreads::run_all`].
 struct Tally {
@@ -52,15 +35,12 @@ impl Tally {
 
 impl DiskThreads {
     pub async fn room(&self) {
-        let Shared { queue, shorter } = &*self.0;
-        baton_host::until_true(shorter, || queue.lock().calls.len() < MAX_QUEUED).await;
+        self.0.room().await;
     }
 
     /// Like [`baton_host::blocking`].
     pub async fn run<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
-        let (done, result) = oneshot::channel();
-        self.start(Box::new(move || drop(done.send(call()))));
-        unless_ending(result).await
+        self.0.run(call).await
     }
 
     /// Starts the calls now, and resolves when all of them have ended, even if one fails early.
@@ -74,38 +54,13 @@ impl DiskThreads {
         let tally = Arc::new(Mutex::new(tally));
         for call in calls {
             let tally = tally.clone();
-            self.start(Box::new(move || {
+            self.0.start(Box::new(move || {
                 let result = call();
                 tally.lock().count(result);
             }));
         }
         tally.lock().count(Ok(()));
         unless_ending(outcome)
-    }
-
-    fn start(&self, call: Box<dyn FnOnce() + Send>) {
-        let mut queue = self.0.queue.lock();
-        queue.calls.push_back(call);
-        if queue.threads < THREADS {
-            queue.threads += 1;
-            drop(queue);
-            let shared = self.0.clone();
-            drop(baton_host::blocking(move || shared.drain()));
-        }
-    }
-}
-
-impl Shared {
-    fn drain(&self) {
-        loop {
-            let mut queue = self.queue.lock();
-            let Some(call) = queue.calls.pop_front() else { return queue.threads -= 1 };
-            if queue.calls.len() == MAX_QUEUED / 2 {
-                self.shorter.notify_waiters();
-            }
-            drop(queue);
-            call();
-        }
     }
 }
 
