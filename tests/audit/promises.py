@@ -30,7 +30,7 @@ class Audit:
             self.kept[token].append([account, amount])
         self.claims = {token: name for name, token in self.ending.claims}
         self.committed = self.kept.keys() | self.claims.keys()
-        # An attempt that fails before it writes leaves its promised ID to the session's next.
+        # An attempt that neither writes nor fails leaves its promised ID to the session's next.
         self.by_xid = {attempt.xid: attempt for attempt in history.attempts if attempt.xid}
         self.known_by = {
             attempt.token: attempt.ended if attempt.fate == "committed" else math.inf

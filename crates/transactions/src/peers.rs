@@ -226,7 +226,7 @@ impl NodeState {
                 }
             }
             Ok(Message::Notified) => self.notifications.feed.wake(),
-            Ok(Message::Cancel(number)) => self.sessions.cancel_errand(number),
+            Ok(Message::Cancel(number)) => self.cancel_errand(number),
             Ok(Message::Samples(samples)) => self.errands.routing.receive(from, samples),
             Ok(Message::Plan(plan)) => self.errands.routing.adopt(plan),
             Ok(Message::Horizon { oldest, latest }) => {

@@ -38,7 +38,7 @@ pub struct ErrorFields {
     pub routine: Option<String>,
     /// A user has chosen it, so its state says nothing about this node.
     is_raised: bool,
-    /// Another transaction has caused it. Only errors that users raise are sent to other nodes.
+    /// Another transaction has caused it. Other nodes only pass an error on, and are not told.
     #[serde(skip)]
     is_conflict: bool,
 }

@@ -7,12 +7,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_catalog::OrSqlError;
+use baton_catalog::{OrSqlError, to_sql_error};
 use baton_model::HashMap;
 use baton_model::waits::Cause;
 use baton_query::Column;
 use baton_syntax::Copy;
-use baton_transactions::Errand;
+use baton_transactions::{Errand, Error};
 use baton_values::{ErrorCause, Result, SqlError, SqlState, Value};
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -69,8 +69,12 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
     let turnstile = Arc::new(Turnstile::default());
     let seats = Arc::new(Semaphore::new(UNDER_WAY));
     loop {
-        let errand = service.database.next_errand().await;
         let seat = seats.clone().acquire_owned().await.expect("it is never closed");
+        let errand @ Errand { origin, .. } = service.database.next_errand().await;
+        if service.life.view().fences(origin) {
+            errand.decline(Bytes::new());
+            continue;
+        }
         turnstile.pass(false).await;
         let lodge = lodge.clone();
         service.life.spawn(async move {
@@ -87,11 +91,16 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
             let is_sound = {
                 let errand = pin!(run(&guest, &lodge, &order, errand));
                 let mut running = pin!(local.run(errand));
-                let in_time = baton_host::timeout(STALLED, &mut running).await;
-                drop(seat);
-                match in_time {
-                    Ok(is_sound) => is_sound,
-                    Err(_) => running.await,
+                let mut seat = Some(seat);
+                loop {
+                    if let Ok(is_sound) = baton_host::timeout(STALLED, &mut running).await {
+                        break is_sound;
+                    }
+                    drop(seat.take());
+                    // It can't commit any more, and no one else is left to make it let go of its rows.
+                    if guest.service.life.view().fences(origin) {
+                        guest.connection.handle().cancel();
+                    }
                 }
             };
             local.engine.waits.enter(&local.stopwatch, true);
@@ -212,6 +221,10 @@ impl<'r> Guest<'r> {
         for (index, (step, (prepared, params))) in order.steps.iter().zip(steps).enumerate() {
             (self.step, self.formats) = (index as u8, &step.result_formats);
             if index > 0 {
+                if env.session.settings.borrow().current.is_errand_overdue(errand.arrived.elapsed())
+                {
+                    return Err(to_sql_error(Error::StatementTimeout).into());
+                }
                 let elapsed = errand.arrived.elapsed().as_micros() as i64;
                 env.local.statement_time.set(order.time + elapsed);
             }

@@ -372,7 +372,7 @@ impl Caller for Link<'_> {
     }
 
     fn rows_wanted(&self) -> Option<u64> {
-        self.sink.room
+        self.sink.room.filter(|_| self.sink.may_suspend)
     }
 
     fn begin_rows(&mut self, columns: &[Column], format: Option<Format>) {

@@ -68,6 +68,8 @@ pub(super) struct Sink {
     pub describes: bool,
     /// How many more rows the client takes, if it has set a limit.
     pub room: Option<u64>,
+    /// Whether the statement stops at that limit. As in PostgreSQL only a query does, and not an `EXECUTE`.
+    pub may_suspend: bool,
     pub overflow: VecDeque<Vec<u8>>,
     overflow_bytes: usize,
 }
@@ -79,7 +81,14 @@ impl Sink {
 
     pub fn portal(formats: Formats, max_rows: u32) -> Self {
         let room = (max_rows != 0).then_some(max_rows.into());
-        Self { formats, describes: false, room, overflow: VecDeque::new(), overflow_bytes: 0 }
+        Self {
+            formats,
+            describes: false,
+            room,
+            may_suspend: false,
+            overflow: VecDeque::new(),
+            overflow_bytes: 0,
+        }
     }
 
     /// Counts a row, unless the client has had all that it asked for.

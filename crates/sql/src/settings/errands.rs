@@ -26,6 +26,12 @@ impl Values {
             .min()
     }
 
+    /// Whether a guest should start no further statement. Each has a share of its own, but the origin times
+    /// them all as one, and must still have time left to run them itself.
+    pub fn is_errand_overdue(&self, spent: Duration) -> bool {
+        self.statement_timeout.is_some_and(|share| spent > share * SHARE_OF_TIMEOUTS / 2)
+    }
+
     /// `None` if the session should send no errands.
     pub fn for_errands(&self) -> Option<&[u8]> {
         let encode = || {

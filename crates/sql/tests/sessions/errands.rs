@@ -11,7 +11,7 @@ const PAY: &str = "UPDATE account SET balance = balance - $1 WHERE id = 1 RETURN
 pub struct Stage {
     /// A session of the node that is not the row's home.
     pub origin: Connection,
-    origin_node: Node,
+    pub origin_node: Node,
     /// A superuser's session at the row's home.
     pub home: Connection,
     pub home_node: Node,

@@ -63,6 +63,7 @@ mod spilling;
 mod stale_replies;
 mod statement_costs;
 mod statistics;
+mod stopped_errands;
 mod stored_queries;
 mod temporary;
 mod timeouts;

@@ -102,3 +102,16 @@ fn cursors_pass_huge_rows_and_return_to_them() {
         assert_eq!(session.ask("MOVE ALL IN s; MOVE BACKWARD ALL IN s").await, "MOVE 2, MOVE 2");
     });
 }
+
+#[test]
+fn a_row_limit_does_not_stop_the_query_of_an_execute_statement() {
+    with_session(async |session| {
+        let prepare =
+            "CREATE SEQUENCE s; PREPARE draw AS SELECT nextval('s') FROM generate_series(1, 5)";
+        session.run(prepare).await;
+        let (next, sync) = (|| execute("", 1), baton_sql::Request::Sync);
+        session.send([parse("", "EXECUTE draw"), bind("", "", &[]), next(), next(), sync]);
+        assert_eq!(session.answer().await, "1, 2");
+        assert_eq!(session.ask("SELECT lastval()").await, "5, SELECT 1");
+    });
+}

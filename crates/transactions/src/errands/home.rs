@@ -28,7 +28,7 @@ const CROWD: usize = 8;
 pub struct Home {
     /// One for each worker, from when the worker first asks for an errand. An origin has one
     /// errand at most for each of its connections, which bounds them.
-    inboxes: Box<[Watched<Option<VecDeque<Arrival>>>]>,
+    inboxes: Box<[Inbox]>,
     /// How many errands of each origin are committing.
     committing: Watched<HashMap<LifeId, usize>>,
 }
@@ -40,12 +40,13 @@ impl Default for Home {
     }
 }
 
+type Inbox = Watched<Option<VecDeque<Arrival>>>;
 type Arrival = (LifeId, u64, Dispatch, Instant);
 
 /// An errand at its home. One that is dropped unanswered must be followed by the end of the life.
 pub struct Errand {
     node: Arc<NodeState>,
-    origin: LifeId,
+    pub origin: LifeId,
     number: u64,
     stub: Option<Stub>,
     is_committing: bool,
@@ -54,13 +55,29 @@ pub struct Errand {
 }
 
 impl NodeState {
-    pub(crate) fn receive_errand(&self, origin: LifeId, number: u64, dispatch: Dispatch) {
+    fn inbox_for(&self, number: u64) -> &Inbox {
         let workers = baton_host::workers_for_clients();
-        let worker = workers.start + number as usize % workers.len();
-        let inbox = &self.errands.home.inboxes[worker];
+        &self.errands.home.inboxes[workers.start + number as usize % workers.len()]
+    }
+
+    pub(crate) fn receive_errand(&self, origin: LifeId, number: u64, dispatch: Dispatch) {
+        let inbox = self.inbox_for(number);
         let arrival = (origin, number, dispatch, baton_host::now());
         if inbox.update(|inbox| inbox.as_mut().map(|inbox| inbox.push_back(arrival))).is_none() {
             self.deliver_back(origin, number, Delivery::Declined(Bytes::new()));
+        }
+    }
+
+    /// Declines an errand that has yet to begin, or stops one that has.
+    pub(crate) fn cancel_errand(&self, number: u64) {
+        let waiting = self.inbox_for(number).lock().as_mut().and_then(|inbox| {
+            inbox.remove(inbox.iter().position(|&(_, other, ..)| other == number)?)
+        });
+        match waiting {
+            Some((origin, ..)) => {
+                self.deliver_back(origin, number, Delivery::Declined(Bytes::new()))
+            }
+            None => self.sessions.cancel_errand(number),
         }
     }
 

@@ -21,7 +21,7 @@ use crate::spans::Writes;
 use crate::watched::Watched;
 use crate::{Connection, Error, Promises, Result};
 
-/// A cancel is lost if it comes before a guest has begun on the errand.
+/// A cancel is lost if it comes while the errand passes from its home's inbox to a guest.
 const CANCEL_AGAIN: Duration = Duration::from_millis(50);
 
 /// The places for receipts that this life has at each home.
