@@ -25,20 +25,21 @@ pub enum FinalizeError {
 }
 
 /// It fails if some processes support a newer level and others don't. A node that is neither a member nor
-/// asking to join is not counted, and can come back only with the new release.
+/// asking to join is not counted, and can come back only with the new release. Storage itself refuses
+/// while a backup or an archive may lack the level.
 pub async fn finalize(storage: &Storage) -> Result<Finalized, FinalizeError> {
     // The mirrors say who is asking to join ahead of any answer.
     storage.view().await;
     loop {
         let mut processes = vec![("this program".to_owned(), storage.levels())];
-        for mirror in storage.mirrors().await {
-            let levels = mirror.levels.ok_or(FinalizeError::Unreachable(mirror.address.clone()))?;
-            processes.push((format!("the mirror at {}", mirror.address), levels));
-        }
-        for server in storage.spread().await.into_iter().flat_map(|spread| spread.servers) {
+        for server in storage.spread_afresh().await.into_iter().flat_map(|spread| spread.servers) {
             let heard =
                 server.condition.ok_or(FinalizeError::Unreachable(server.address.clone()))?;
             processes.push((format!("the block server at {}", server.address), heard.levels));
+        }
+        for mirror in storage.mirrors().await {
+            let levels = mirror.levels.ok_or(FinalizeError::Unreachable(mirror.address.clone()))?;
+            processes.push((format!("the mirror at {}", mirror.address), levels));
         }
         let roster = storage.roster();
         let view = &roster.view;

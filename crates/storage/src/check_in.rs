@@ -66,6 +66,11 @@ pub struct FolderRecord {
 pub type FolderRecords = BTreeMap<ServerId, FolderRecord>;
 
 impl FolderRecord {
+    /// So it is until the folder's first report, and after the root has lost both files of records.
+    pub fn has_only_a_claim(&self) -> bool {
+        self.reached.is_none() && self.claimed != Incarnation::default()
+    }
+
     /// Keeps the later of each part.
     pub fn merge(&mut self, other: &Self) {
         self.claimed = self.claimed.max(other.claimed);

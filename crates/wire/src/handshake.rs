@@ -124,7 +124,8 @@ async fn shake(
 ) -> Result<(Sender, Receiver), WireError> {
     let is_local = stream.peer_addr().ip().to_canonical().is_loopback();
     let flags = if secret.encrypt_loopback || !is_local { WANTS_ENCRYPTION } else { 0 };
-    let (flags, [sending, receiving]) = prove(&mut stream, secret, protocol, side, flags).await?;
+    let (flags, levels, [sending, receiving]) =
+        prove(&mut stream, secret, protocol, side, flags).await?;
     if flags & WANTS_ECHO != 0 {
         let mut bytes = vec![0; ECHO];
         stream.read_exact(&mut bytes).await?;
@@ -137,18 +138,18 @@ async fn shake(
         _ => Guard::cipher(key),
     };
     let sender = Sender::new(stream.clone(), guard(&sending));
-    Ok((sender.clone(), Receiver::new(stream, guard(&receiving), sender)))
+    Ok((sender.clone(), Receiver::new(stream, guard(&receiving), sender, levels)))
 }
 
-/// Exchanges hellos and proofs. Returns the flags that either side has set, and the keys for sending and
-/// for receiving.
+/// Exchanges hellos and proofs. Returns the flags that either side has set, the other side's levels, and
+/// the keys for sending and for receiving.
 async fn prove(
     stream: &mut TcpStream,
     secret: &Secret,
     protocol: Protocol,
     side: Side,
     flags: u8,
-) -> Result<(u8, [[u8; 32]; 2]), WireError> {
+) -> Result<(u8, Levels, [[u8; 32]; 2]), WireError> {
     let ours = hello(protocol, flags);
     stream.write_all(&ours).await?;
     let theirs = read_hello(stream, &ours, protocol).await?;
@@ -159,8 +160,9 @@ async fn prove(
     };
     // A process may exit for this, so it is believed only of one that has proved the secret.
     let [oldest, newest] = LEVELS.map(|at| Level(number_at(&theirs, at)));
-    protocol.levels.require_any(Levels { oldest, newest }, "the other side")?;
-    Ok((flags | theirs[FLAGS], exchange.keys()))
+    let levels = Levels { oldest, newest };
+    protocol.levels.require_any(levels, "the other side")?;
+    Ok((flags | theirs[FLAGS], levels, exchange.keys()))
 }
 
 async fn prove_first(

@@ -2,6 +2,7 @@
 //! decoded where it lies.
 
 use baton_host::TcpStream;
+use baton_model::Levels;
 use serde::Deserialize;
 use tokio::io::AsyncReadExt;
 
@@ -16,6 +17,8 @@ const KEPT_SIZE: usize = 4 << 20;
 
 /// It may move to another worker. Dropping it closes the connection.
 pub struct Receiver {
+    /// What the other side supports.
+    pub levels: Levels,
     stream: TcpStream,
     guard: Guard,
     sender: Sender,
@@ -30,9 +33,9 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    pub(crate) fn new(stream: TcpStream, guard: Guard, sender: Sender) -> Self {
+    pub(crate) fn new(stream: TcpStream, guard: Guard, sender: Sender, levels: Levels) -> Self {
         let (buffer, pieces, joined) = (vec![0; FIRST_SIZE], Vec::new(), Vec::new());
-        Self { stream, guard, sender, buffer, start: 0, end: 0, pieces, joined }
+        Self { levels, stream, guard, sender, buffer, start: 0, end: 0, pieces, joined }
     }
 
     /// The next message, which may borrow from the receiver. Cancelling it loses nothing.

@@ -3,12 +3,16 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use baton_host::sleep;
 use baton_membership::{Config, FinalizeError, Finalized, Membership, finalize};
 use baton_model::{Level, NodeId};
 use baton_simhost::Machine;
-use baton_storage::{ConnectError, MirrorState, Server, ServerConfig, Storage};
+use baton_storage::map::{ExtentSize, Map};
+use baton_storage::{
+    BlockServer, BlockServerConfig, ConnectError, MirrorState, Server, ServerConfig, Storage,
+};
 use futures::future::{Either, select};
 
 use crate::harness::{for_seeds, ms, secret};
@@ -18,25 +22,30 @@ const OLD: i32 = -1;
 const NEW: i32 = 0;
 const NEWER: i32 = 1;
 
-/// Three mirrors and two nodes.
+/// Three mirrors, two nodes, and perhaps a block server.
 struct Mixture {
     mirrors: [Machine; 3],
     nodes: [Machine; 2],
+    blocks: Option<Machine>,
     /// What each process that has stopped by itself has said.
     last_words: Rc<RefCell<BTreeMap<Machine, String>>>,
 }
 
 impl Mixture {
     async fn start(release: i32) -> Self {
+        Self::start_with(None, release).await
+    }
+
+    async fn start_with(blocks: Option<Machine>, release: i32) -> Self {
         let (mirrors, nodes) = (["a", "b", "c"].map(Machine::new), ["x", "y"].map(Machine::new));
-        let cluster = Self { mirrors, nodes, last_words: Rc::default() };
+        let cluster = Self { mirrors, nodes, blocks, last_words: Rc::default() };
         cluster.all().for_each(|machine| cluster.run(machine, release));
         cluster.settle().await;
         cluster
     }
 
     fn all(&self) -> impl Iterator<Item = Machine> {
-        self.mirrors.into_iter().chain(self.nodes)
+        self.mirrors.into_iter().chain(self.nodes).chain(self.blocks)
     }
 
     fn addresses(&self) -> Vec<String> {
@@ -51,6 +60,8 @@ impl Mixture {
         machine.set_releases_ahead(release);
         let (mirrors, last_words) = (self.addresses(), self.last_words.clone());
         let node = self.nodes.iter().position(|node| *node == machine);
+        let first_map = self.blocks.map(|_| Arc::new(Map::new(1, 1, ExtentSize(4))));
+        let serves_blocks = self.blocks == Some(machine);
         last_words.borrow_mut().remove(&machine);
         machine.start(2, async move {
             let address = machine.address(1).to_string();
@@ -60,9 +71,17 @@ impl Mixture {
                         Config::new(NodeId(node as u16), &mirrors.join(","), &address, secret());
                     run_node(Config { buckets: 8, ..config }).await
                 }
+                None if serves_blocks => {
+                    let config =
+                        BlockServerConfig::tiny("/data", address, mirrors.join(","), secret());
+                    match BlockServer::start(config).await {
+                        Ok(server) => server.run().await.to_string(),
+                        Err(error) => error.to_string(),
+                    }
+                }
                 None => {
                     let config = ServerConfig::tiny("/data", address, secret(), 512);
-                    match Server::start(ServerConfig { mirrors, ..config }).await {
+                    match Server::start(ServerConfig { mirrors, first_map, ..config }).await {
                         Ok(server) => server.run().await.to_string(),
                         Err(error) => error.to_string(),
                     }
@@ -155,6 +174,41 @@ async fn go_forward_back_and_forward() {
 #[test]
 fn any_process_can_go_back_until_the_level_is_raised_which_needs_them_all() {
     baton_simhost::run(1, go_forward_back_and_forward());
+}
+
+#[test]
+fn the_level_is_not_raised_on_the_last_word_of_a_block_server_that_has_died() {
+    baton_simhost::run(1, async {
+        let server = Machine::new("blocks");
+        let cluster = Mixture::start_with(Some(server), OLD).await;
+        cluster.roll(cluster.all(), NEW).await;
+        server.kill();
+        let refusal = FinalizeError::Unreachable(server.address(1).to_string());
+        assert_eq!(cluster.finalize().await, Err(refusal));
+        cluster.roll([server], NEW).await;
+        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(2))));
+    });
+}
+
+#[test]
+fn the_level_is_not_raised_while_an_older_program_follows_the_logs() {
+    baton_simhost::run(1, async {
+        let cluster = Mixture::start(OLD).await;
+        let [old, new] =
+            [cluster.operator(OLD).await.unwrap(), cluster.operator(NEW).await.unwrap()];
+        let [old, new] = [old.follow(), new.follow()];
+        let wanted = old.begin().await.unwrap();
+        cluster.roll(cluster.all(), NEW).await;
+        // At first the mirrors have only the saved hold to go by.
+        for _ in 0..2 {
+            let refusal = cluster.finalize().await.unwrap_err().to_string();
+            assert!(refusal.contains("an archive"), "{refusal}");
+            old.hold(&wanted).await.unwrap();
+        }
+        new.begin().await.unwrap();
+        old.release().await.unwrap();
+        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(2))));
+    });
 }
 
 #[test]

@@ -19,6 +19,7 @@ use crate::{Condition, Error, Spread};
 const SILENCE: Duration = Duration::from_secs(2);
 /// How long one mirror may take to get an amendment decided, before another is asked to.
 const AMEND_PATIENCE: Duration = Duration::from_millis(200);
+const POLL: Duration = Duration::from_millis(100);
 const FIRST_PACKET: Duration = Duration::from_secs(5);
 
 /// The last check-in of each server, at a majority of the root.
@@ -94,6 +95,22 @@ impl Storage {
         self.map()?;
         let heard = self.heard(super::inspect::PATIENCE).await.unwrap_or_default();
         self.map().map(|map| Spread::new(&map, |server| heard.condition(server)))
+    }
+
+    /// Like [`Self::spread`], but counts only the check-ins from now on, and waits for them.
+    pub async fn spread_afresh(&self) -> Option<Spread> {
+        let began = baton_host::now();
+        loop {
+            self.map()?;
+            baton_host::sleep(POLL).await;
+            let waited = began.elapsed();
+            let mut heard = self.heard(super::inspect::PATIENCE).await.unwrap_or_default();
+            heard.0.retain(|_, last| last.age < waited);
+            let spread = Spread::new(&*self.map()?, |server| heard.condition(server));
+            if waited >= SILENCE || spread.servers.iter().all(|it| it.condition.is_some()) {
+                return Some(spread);
+            }
+        }
     }
 
     /// Has the server's seats moved to the others, and does not wait for that. An error is for the operator.

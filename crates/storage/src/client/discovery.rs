@@ -195,6 +195,10 @@ impl Storage {
 
 impl Link {
     pub fn fingerprint(&self) -> Fingerprint {
-        Fingerprint(self.known().mirrors.each_ref().map(|it| it.witness.map(|seen| seen.run)))
+        Fingerprint(self.known().mirrors.each_ref().map(|it| {
+            let seen =
+                if planted!("slices-show-runs-they-never-met") { it.witness } else { it.met };
+            seen.map(|seen| seen.run)
+        }))
     }
 }

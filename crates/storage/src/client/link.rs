@@ -135,7 +135,11 @@ impl Known {
 pub struct KnownMirror {
     /// Where it last answered.
     pub reached_at: Option<String>,
+    /// The most that is known of the seat, which may come from a folder or from another process.
     pub witness: Option<Witness>,
+    /// What this process has seen for itself. A copy of a folder has its original's saved witnesses, so
+    /// only this shows which database the process belongs to.
+    pub met: Option<Witness>,
     /// Those who ask it to join, and the number of the decree that it had when it said so.
     pub joiners: Vec<Joiner>,
     decree: u64,
@@ -144,6 +148,17 @@ pub struct KnownMirror {
     is_refused: bool,
     /// Set while it refuses this program as too old.
     pub outdated: Option<WrongLevel>,
+}
+
+impl KnownMirror {
+    fn learn(&mut self, witness: &Witness) {
+        self.witness.get_or_insert(*witness).update(witness);
+    }
+
+    fn meet(&mut self, witness: &Witness) {
+        self.learn(witness);
+        self.met.get_or_insert(*witness).update(witness);
+    }
 }
 
 impl Link {
@@ -334,15 +349,15 @@ impl Link {
     fn greeted(&self, opening: Opening, witness: &Witness) -> Result<(), Refusal> {
         let Opening { seat, purpose, .. } = opening;
         let Known { mirrors, sources, .. } = &mut *self.known();
-        let seen = &mut mirrors[seat].witness;
+        let seen = mirrors[seat].witness;
         let is_no_source =
             sources.as_ref().is_some_and(|all| !all.contains(&(witness.run, witness.incarnation)));
-        let is_unchecked = *seen != opening.witness && seen.is_some_and(|it| it.run != witness.run);
+        let is_unchecked = seen != opening.witness && seen.is_some_and(|it| it.run != witness.run);
         let is_superseded = witness.incarnation < self.incarnation(seat);
         if is_unchecked || is_no_source || is_superseded && !purpose.is_between_mirrors() {
             return Err(Refusal::NotSeated);
         }
-        seen.get_or_insert(*witness).update(witness);
+        mirrors[seat].meet(witness);
         self.incarnations[seat].fetch_max(witness.incarnation.0, SeqCst);
         Ok(())
     }
@@ -352,7 +367,7 @@ impl Link {
     }
 
     pub fn saw(&self, seat: usize, witness: &Witness) {
-        self.known().mirrors[seat].witness.get_or_insert(*witness).update(witness);
+        self.known().mirrors[seat].meet(witness);
     }
 
     pub fn witnesses(&self) -> Witnesses {
@@ -361,8 +376,8 @@ impl Link {
 
     /// Takes on what another process, or this one's last run, has seen.
     pub fn learn_witnesses(&self, witnesses: &Witnesses) {
-        for (seat, witness) in witnesses.iter().enumerate() {
-            witness.inspect(|witness| self.saw(seat, witness));
+        for (mirror, witness) in self.known().mirrors.iter_mut().zip(witnesses) {
+            witness.inspect(|witness| mirror.learn(witness));
         }
     }
 

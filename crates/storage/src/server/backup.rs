@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_model::{LifeId, Lsn};
+use baton_model::{Levels, LifeId, Lsn};
 
 use super::service::Service;
 use crate::Error;
@@ -10,7 +10,12 @@ use crate::hold::{Account, Accounts, Wanted};
 use crate::protocol::{Answer, ForBackup};
 
 impl Service {
-    pub async fn serve_backup(self: &Arc<Self>, request: ForBackup) -> Result<Answer, Error> {
+    /// The sender supports these `levels`.
+    pub async fn serve_backup(
+        self: &Arc<Self>,
+        request: ForBackup,
+        levels: Levels,
+    ) -> Result<Answer, Error> {
         // This is read first, so that no account names an epoch whose cut it does not show.
         let epoch = self.last_skipped_life();
         if self.awaits_cut() {
@@ -20,13 +25,13 @@ impl Service {
         let account = || Answer::Account(Box::new(self.account(epoch)));
         Ok(match request {
             ForBackup::Begin(id) => {
-                self.holds.lock().renew(id, Wanted::default())?;
+                self.holds.lock().renew(id, Wanted::default(), levels)?;
                 // A save that is under way may drop logs that it knows no hold of.
                 self.save().await;
                 account()
             }
             ForBackup::Hold(id, wanted) => {
-                self.holds.lock().renew(id, wanted)?;
+                self.holds.lock().renew(id, wanted, levels)?;
                 account()
             }
             ForBackup::Release(id) => {

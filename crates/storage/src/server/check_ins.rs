@@ -1,8 +1,10 @@
 //! The root's half of [`crate::check_in`]: what it knows of each block server's folder.
 //!
 //! The records change with every batch of every block server, which is too often for the control record.
-//! So all of them are written to one of two small files in turn, under one sync. Records only rise, so at
-//! start-up it is right to merge whatever can be read of those files and of the control record's copy.
+//! So all of them are written to one small file and then to another, before any is confirmed. A crash can
+//! tear only one, and damage to one takes no record back, which would pass for a rollback of the root.
+//! Records only rise, so at start-up it is right to merge whatever can be read of those files and of the
+//! control record's earlier copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -15,13 +17,14 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::ServerError;
-use super::control::StoredFolders;
+use super::control::{Record, StoredFolders};
 use super::file::{File, sync_folder};
 use super::frame::{self, Stamp};
 use super::health::Health;
 use super::service::Service;
 use crate::check_in::{CheckIn, CheckedIn, FolderRecord, FolderRecords};
 use crate::map::{Map, ServerId};
+use crate::seats::Incarnation;
 use crate::status::LastCheckIn;
 use crate::{Condition, Error};
 
@@ -67,20 +70,36 @@ impl State {
 }
 
 impl CheckIns {
-    /// `known` is the control record's copy. Blocks.
-    pub fn open(folder: &Path, known: &FolderRecords) -> Result<Self, ServerError> {
+    /// Blocks.
+    pub fn open(folder: &Path, control: &Record) -> Result<Self, ServerError> {
         let (state, changed, saved) = Default::default();
         let check_ins = Self { folder: folder.into(), state, changed, saved };
-        check_ins.inherit(known);
+        let (mut known, mut is_any_sound) = (control.folders.clone(), false);
         let names = baton_host::disk::list(folder).map_err(ServerError::io(folder))?;
         for name in names.iter().filter(|name| NAMES.contains(&name.as_str())) {
             let file = File::open(folder.join(name), ALIGNMENT)?;
-            if let Ok((_, payload)) = frame::unseal(&file.read_all()?) {
-                let Folders(records) = baton_format::decode::<StoredFolders, _>(&payload)
-                    .map_err(|error| ServerError::damaged(file.path(), error))?;
-                check_ins.inherit(&records);
+            let Ok(Ok((_, payload))) = file.read_all().map(|bytes| frame::unseal(&bytes)) else {
+                tracing::warn!(file = %file.path().display(), "passing over a torn or damaged file");
+                continue;
+            };
+            let Folders(records) = baton_format::decode::<StoredFolders, _>(&payload)
+                .map_err(|error| ServerError::damaged(file.path(), error))?;
+            check_ins.inherit(&records);
+            is_any_sound = true;
+        }
+        // A mirror gets the records back from the others. A lone root must not show the earlier copy.
+        // A new or restored one, which has only its first decree, has lost nothing.
+        let decree = &control.acceptor.decree;
+        let are_lost = !is_any_sound && decree.number > 1;
+        if let Some(map) = decree.map.as_ref().filter(|_| are_lost && !control.place.needs_others())
+        {
+            for server in map.present() {
+                let record = known.entry(server).or_default();
+                let claimed = record.claimed.max(map.server(server).incarnation);
+                *record = FolderRecord { claimed: claimed.max(Incarnation(1)), reached: None };
             }
         }
+        check_ins.inherit(&known);
         Ok(check_ins)
     }
 
@@ -139,7 +158,7 @@ impl CheckIns {
     /// Call it after a save of the control record, since it may first overwrite the newer file.
     pub async fn keep_saving(&self, health: &Health) {
         let mut files = [None, None];
-        for turn in (0..NAMES.len()).cycle() {
+        loop {
             let (changes, records) = until(&self.changed, || {
                 let state = self.state.lock();
                 (state.changes > state.saved).then(|| (state.changes, state.records.clone()))
@@ -148,16 +167,18 @@ impl CheckIns {
             let (next, mut payload) = (now() + SAVE_PERIOD, Vec::new());
             baton_format::encode::<StoredFolders, _>(&Folders(records), &mut payload);
             let frame = Arc::new(frame::seal(Stamp { run: health.run, place: changes }, &payload));
-            let write = || {
-                let (file, folder, frame) =
-                    (files[turn].clone(), self.folder.clone(), frame.clone());
-                blocking(move || {
-                    let file = file.map_or_else(|| create(&folder, NAMES[turn]), Ok)?;
-                    file.write(&frame, 0).and_then(|()| file.sync()).map(|()| file)
-                })
-            };
-            if !planted!("root-keeps-check-ins-in-memory") {
-                files[turn] = Some(health.persist(write, || ()).await);
+            for (opened, name) in files.iter_mut().zip(NAMES) {
+                let write = || {
+                    let (file, folder, frame) =
+                        (opened.clone(), self.folder.clone(), frame.clone());
+                    blocking(move || {
+                        let file = file.map_or_else(|| create(&folder, name), Ok)?;
+                        file.write(&frame, 0).and_then(|()| file.sync()).map(|()| file)
+                    })
+                };
+                if !planted!("root-keeps-check-ins-in-memory") {
+                    *opened = Some(health.persist(write, || ()).await);
+                }
             }
             self.state.lock().saved = changes;
             self.saved.notify_waiters();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use baton_model::{LifeId, Page, Version};
+use baton_model::{Levels, LifeId, Page, Version};
 use baton_wire::Receiver;
 use futures::future::join_all;
 
@@ -27,11 +27,13 @@ const LOG_PATIENCE: Duration = Duration::from_millis(50);
 pub struct Connection {
     pub service: Arc<Service>,
     pub client: Arc<Client>,
+    /// What the client supports.
+    pub levels: Levels,
 }
 
 impl Connection {
     pub async fn serve(&self, mut receiver: Receiver) {
-        let Self { service, client } = self;
+        let Self { service, client, .. } = self;
         while let Ok(message) = receiver.recv::<ToServer>().await {
             client.is_listened_to.store(false, Relaxed);
             match message {
@@ -156,7 +158,10 @@ impl Connection {
                 Ok(Answer::Changes(Box::new(service.changes(cursor).await)))
             }),
             Request::Backup(request) => {
-                self.later(replier, async |service| service.serve_backup(request).await);
+                let levels = self.levels;
+                self.later(replier, async move |service| {
+                    service.serve_backup(request, levels).await
+                });
             }
             Request::FetchBlocks(ids) => self.later(replier, async move |service| {
                 let pages = join_all(ids.iter().map(|&id| service.read_for_a_mirror(id))).await;

@@ -81,7 +81,9 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
     });
     baton_host::spawn_on(worker_for(purpose, id), move || async move {
         if service.clients.lock().welcome(&client, &service.history) {
-            Connection { service: service.clone(), client }.serve(receiver).await;
+            Connection { service: service.clone(), client, levels: receiver.levels }
+                .serve(receiver)
+                .await;
             service.clients.lock().disconnected(id);
         }
     });

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use baton_host::{Instant, now};
-use baton_model::{LifeId, Lsn, View};
+use baton_model::{Level, Levels, LifeId, Lsn, View};
 
 use crate::Error;
 use crate::agreement::Decree;
@@ -33,21 +33,30 @@ pub struct Holds {
 pub struct Hold {
     pub wanted: Wanted,
     renewed: Instant,
+    /// What its program supports. A restart forgets that, until the hold is renewed.
+    levels: Option<Levels>,
 }
 
 impl Hold {
     pub fn new(wanted: Wanted) -> Self {
-        Self { wanted, renewed: now() }
+        Self { wanted, renewed: now(), levels: None }
     }
 }
 
 impl Holds {
-    pub fn renew(&mut self, id: u64, wanted: Wanted) -> Result<(), Error> {
+    pub fn renew(&mut self, id: u64, wanted: Wanted, levels: Levels) -> Result<(), Error> {
         if self.holds.range(OWN + 1..).count() >= MAX_HOLDS && !self.holds.contains_key(&id) {
             return Err(Error::TooManyBackups(MAX_HOLDS));
         }
-        self.holds.insert(id, Hold::new(wanted));
+        self.holds.insert(id, Hold { levels: Some(levels), ..Hold::new(wanted) });
         Ok(())
+    }
+
+    /// Whether the program of every backup is known to support this level.
+    pub fn all_support(&self, level: Level) -> bool {
+        self.holds
+            .range(OWN + 1..)
+            .all(|(_, hold)| hold.levels.is_some_and(|it| it.supports(level)))
     }
 
     /// Sets the mirror's own hold, and says whether it had none.

@@ -137,7 +137,7 @@ impl Service {
             holds: Mutex::new(record.holds.clone()),
             first_map: config.first_map.clone(),
             amendments: Amendments::default(),
-            check_ins: CheckIns::open(folder, &record.folders)?,
+            check_ins: CheckIns::open(folder, &record)?,
             record: Mutex::new(record),
             agreement: Fan::open(Some(0), &link, Purpose::Agreement),
             link,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{random_u64, rare, until_true};
-use baton_model::View;
+use baton_model::{Level, View};
 use futures::future::{Either, select};
 use parking_lot::{Mutex, Once};
 
@@ -16,7 +16,7 @@ use super::service::Service;
 use crate::agreement::{Ballot, Decree, Objection, Promise};
 use crate::client::Round;
 use crate::map::Map;
-use crate::protocol::{Answer, Request};
+use crate::protocol::{Answer, LEASE, Request};
 use crate::{Error, Joiner};
 
 /// The longest pause after a first lost ballot. It doubles with each further one.
@@ -55,8 +55,21 @@ impl Service {
                 return Ok(false);
             }
             check_succession(&last.view, &next).map_err(|rule| Error::Invalid(rule.to_owned()))?;
+            self.check_followers(last.view.level, next.level)?;
             self.decide(&last, &next, &last).await;
         }
+    }
+
+    /// A new level would stop a backup or an archive that lacks it, and only storage knows of those.
+    fn check_followers(&self, level: Level, next: Level) -> Result<(), Error> {
+        if next == level || level == Level::UNSET || self.holds.lock().all_support(next) {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "a backup or an archive may not support level {next}; let the backup end, or restart the \
+             archive with the new release (one that was stopped counts for up to {} s)",
+            LEASE.as_secs()
+        )))
     }
 
     /// Proposes `map` in the decree after `last`, and says whether it is the map.

@@ -192,7 +192,7 @@ pub fn add_member(view: &mut View, token: u64) {
     });
 }
 
-async fn install(storage: &Storage, change: impl FnOnce(&mut View)) {
+pub async fn install(storage: &Storage, change: impl FnOnce(&mut View)) {
     let next = next_view(&*storage.view().await, change);
     assert_eq!(storage.swap_view(next, &[]).await, Ok(Swap::Installed));
 }

@@ -1,5 +1,7 @@
 //! What only a block server does with its blocks: listing and freeing them by the extent.
 
+use std::collections::BTreeSet;
+
 use baton_model::BlockId;
 
 use super::places::Places;
@@ -20,8 +22,10 @@ impl Blocks {
     pub fn list_slices(&self, from: BlockId, slices: &SliceSet, limit: usize) -> Option<Scan> {
         let (places, is_wanted) = (self.places(), |it| slices.contains(SliceId::of_extent(it)));
         let (mut found, mut next) = (Vec::new(), from);
+        // The table says what exists. An extent that has lost its place must move too, as damaged.
+        let mut extents = self.table.extents(places.size, from).filter(|&it| is_wanted(it));
         while found.len() < limit
-            && let Some(extent) = places.next(places.size.extent_of(next), is_wanted)
+            && let Some(extent) = extents.next()
         {
             let blocks = places.size.blocks_of(extent);
             next = blocks.end;
@@ -33,9 +37,10 @@ impl Blocks {
 
     /// The extents of all other slices, in lots that [`Self::free`] can take.
     pub fn extents_outside(&self, kept: &SliceSet) -> Vec<Vec<u64>> {
-        let mut extents = self.places().extents();
+        let written = self.table.extents(self.places().size, BlockId(0));
+        let mut extents = BTreeSet::from_iter(written.chain(self.places().all().into_keys()));
         extents.retain(|&extent| !kept.contains(SliceId::of_extent(extent)));
-        extents.chunks(FREED_AT_ONCE).map(Vec::from).collect()
+        Vec::from_iter(extents).chunks(FREED_AT_ONCE).map(Vec::from).collect()
     }
 
     /// Forgets the blocks of these extents, and lets others have their room. Nothing may write to them
@@ -45,11 +50,11 @@ impl Blocks {
         let freed = extents.iter().map(|&extent| self.places().size.blocks_of(extent)).collect();
         self.carry_out(|replier| Write { author: Author::Copy, pages: Vec::new(), freed, replier })
             .await?;
+        let is_blank = |&it: &u64| self.table.last(self.places().size.blocks_of(it)).is_none();
+        debug_assert!(extents.iter().all(is_blank), "a block has outlived its extent's freeing");
         let release = || {
             let (files, extents) = (self.files.clone(), extents.to_vec());
-            baton_host::blocking(move || {
-                files.places.iter().try_for_each(|it| it.release(&extents))
-            })
+            baton_host::blocking(move || files.vacate(&extents))
         };
         self.health.persist(release, || ()).await;
         Ok(())

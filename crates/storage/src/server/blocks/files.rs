@@ -182,6 +182,18 @@ impl BlockFiles {
         file.allocate(offset, count * self.block_size as u64, &self.writers)
     }
 
+    /// Wipes the places of these extents, and then makes them vacant. A page that stayed behind would
+    /// make an older list of places look right.
+    pub fn vacate(&self, extents: &[u64]) -> Result<(), ServerError> {
+        let places = self.places.as_ref().expect("a block server packs its extents");
+        let zeros = AlignedBuffer::zeroed(places.size.0 as usize * self.block_size);
+        for place in extents.iter().filter_map(|&extent| places.place_of(extent)) {
+            let (file, offset) = self.locate(place * places.size.0)?;
+            file.write_in_pieces(&zeros, offset).and_then(|()| file.sync())?;
+        }
+        places.release(extents)
+    }
+
     /// Reads `count` blocks. A place that holds only zeros is `None`.
     pub fn read(&self, first: BlockId, count: u64) -> Result<Vec<Stored>, ServerError> {
         let mut all = Vec::new();
@@ -219,7 +231,7 @@ impl BlockFiles {
         limit: u64,
     ) -> Result<Option<(BlockId, u64)>, ServerError> {
         if let Some(places) = &self.places {
-            let extent = places.next(places.size.extent_of(from), |_| true);
+            let extent = places.next(places.size.extent_of(from));
             let first = extent.map(|extent| places.size.blocks_of(extent).start.max(from));
             return Ok(first.map(|first| (first, limit.min(self.end_of_run(first).0 - first.0))));
         }

@@ -8,6 +8,7 @@ mod damage;
 mod disk_threads;
 mod extents;
 mod files;
+mod locate;
 mod memory;
 mod places;
 mod ranges;
@@ -128,7 +129,6 @@ impl Blocks {
             Versions::Saved(root) => restart::recover(dir, root, &files, &staging.changes, &found)?,
             Versions::ToBeMade(recorded) => restart::migrate(dir, recorded, &files, &found)?,
         };
-        restart::find_unlisted_extents(&table, &files)?;
         let found_basis =
             found.batches.get(&table.root().tally.batch).and_then(|it| it.basis.clone());
         let number = table.root().tally.batch;
@@ -140,6 +140,7 @@ impl Blocks {
         pages.retain(|page| {
             page.version == table.version(page.id) && !planted!("rule-3-no-torn-block-repair")
         });
+        locate::check_places(&table, &files, &pages)?;
         let mut memory = Memory::new(settings.cache_bytes, layout.block_size);
         memory.make_room_for(table.size());
         memory.staged(&pages);

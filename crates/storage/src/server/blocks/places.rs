@@ -5,6 +5,7 @@
 //! the files, and the file `extents` lists the places. A place is durable there before it is written.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::Path;
 
 use baton_model::{BlockId, Version};
@@ -15,6 +16,7 @@ use crate::map::ExtentSize;
 use crate::server::ServerError;
 
 pub const FILE: &str = "extents";
+const EVERY_PLACE: Range<BlockId> = BlockId(0)..BlockId(u64::MAX);
 
 /// Calls that return a result block.
 pub struct Places {
@@ -36,30 +38,31 @@ struct Vacancies {
 impl Places {
     pub fn open(folder: &Path, size: ExtentSize) -> Result<Self, ServerError> {
         let list = Table::open(folder.join(FILE), 0)?;
-        let taken = list.list(BlockId(0)..BlockId(u64::MAX), usize::MAX);
-        let end = taken.last().map_or(0, |(place, _)| place.0 + 1);
-        let freed = (0..end).filter(|&place| list.version(BlockId(place)) == Version(0)).collect();
-        let of_extents = taken.into_iter().map(|(place, extent)| (extent.0, place.0)).collect();
-        let vacancies = Mutex::new(Vacancies { freed, end });
-        Ok(Self { size, of_extents: RwLock::new(of_extents), vacancies, list })
+        let (of_extents, vacancies) = read(&list);
+        Ok(Self {
+            size,
+            of_extents: RwLock::new(of_extents),
+            vacancies: Mutex::new(vacancies),
+            list,
+        })
     }
 
     pub fn place_of(&self, extent: u64) -> Option<u64> {
         self.of_extents.read().get(&extent).copied()
     }
 
-    /// The extents that have a place, in order.
-    pub fn extents(&self) -> Vec<u64> {
-        self.of_extents.read().keys().copied().collect()
+    /// The place of each extent that has one.
+    pub fn all(&self) -> BTreeMap<u64, u64> {
+        self.of_extents.read().clone()
     }
 
     pub fn count(&self) -> u64 {
         self.of_extents.read().len() as u64
     }
 
-    /// The first extent from `from` on that has a place and is `chosen`.
-    pub fn next(&self, from: u64, chosen: impl Fn(u64) -> bool) -> Option<u64> {
-        self.of_extents.read().range(from..).map(|(&extent, _)| extent).find(|&it| chosen(it))
+    /// The first extent from `from` on that has a place.
+    pub fn next(&self, from: u64) -> Option<u64> {
+        self.of_extents.read().range(from..).next().map(|(&extent, _)| extent)
     }
 
     /// Slices are dealt out in turn, so a server's extents lie evenly over the addresses.
@@ -79,25 +82,25 @@ impl Places {
             return Ok(());
         }
         let place = vacancies.freed.first().copied().unwrap_or(vacancies.end);
-        make_room(place).and_then(|()| self.enter(&mut vacancies, extent, place))
-    }
-
-    /// Lists an extent that was found in a place.
-    pub fn restore(&self, extent: u64, place: u64) -> Result<(), ServerError> {
-        self.enter(&mut self.vacancies.lock(), extent, place)
-    }
-
-    fn enter(&self, vacancies: &mut Vacancies, extent: u64, place: u64) -> Result<(), ServerError> {
-        let former = self.list.version(BlockId(place));
+        make_room(place)?;
         self.list.apply(0, &[(BlockId(place), Version(extent))]);
-        self.list.write_out().inspect_err(|_| self.list.apply(0, &[(BlockId(place), former)]))?;
-        vacancies.freed.extend(vacancies.end..place);
+        self.list
+            .write_out()
+            .inspect_err(|_| self.list.apply(0, &[(BlockId(place), Version(0))]))?;
         vacancies.freed.remove(&place);
         vacancies.end = vacancies.end.max(place + 1);
-        let mut of_extents = self.of_extents.write();
-        of_extents.remove(&former.0);
-        of_extents.insert(extent, place);
+        self.of_extents.write().insert(extent, place);
         Ok(())
+    }
+
+    /// Lists these extents in these places, and no others.
+    pub fn replace_all(&self, found: BTreeMap<u64, u64>) -> Result<(), ServerError> {
+        let mut vacancies = self.vacancies.lock();
+        let mut entries = self.list.erasure(&[EVERY_PLACE]);
+        entries.extend(found.into_iter().map(|(extent, place)| (BlockId(place), Version(extent))));
+        self.list.apply(0, &entries);
+        (*self.of_extents.write(), *vacancies) = read(&self.list);
+        self.list.write_out()
     }
 
     /// Makes the places of these extents vacant. After an error, the list's next write does that.
@@ -109,4 +112,13 @@ impl Places {
         }
         self.list.write_out()
     }
+}
+
+/// The place of each extent, and the vacant ones.
+fn read(list: &Table) -> (BTreeMap<u64, u64>, Vacancies) {
+    let taken = list.list(EVERY_PLACE, usize::MAX);
+    let end = taken.last().map_or(0, |(place, _)| place.0 + 1);
+    let freed = (0..end).filter(|&place| list.version(BlockId(place)) == Version(0)).collect();
+    let of_extents = taken.into_iter().map(|(place, extent)| (extent.0, place.0)).collect();
+    (of_extents, Vacancies { freed, end })
 }

@@ -3,7 +3,6 @@
 //! The file and the list of writes are normally enough. If the disk has lost some of either, the
 //! blocks themselves fill the gap. A folder of format 2 gets its first table in the same way.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 
@@ -12,7 +11,6 @@ use baton_model::{BlockId, Version};
 
 use super::changes::ChangeList;
 use super::files::BlockFiles;
-use super::places::Places;
 use super::staging::{Batch, Leftovers};
 use super::table::{FILE, Root, Table, Tally, UNKNOWN};
 use crate::server::ServerError;
@@ -56,7 +54,8 @@ pub fn recover(
     {
         // The survey only raises entries. An older file has extents that were freed since, and the
         // survey has found any that were freed and still have their place.
-        let placeless = extents_in(&table, places).filter(|&it| places.place_of(it).is_none());
+        let placeless =
+            table.extents(places.size, BlockId(0)).filter(|&it| places.place_of(it).is_none());
         let freed = Vec::from_iter(placeless.map(|extent| places.size.blocks_of(extent)));
         table.apply(expected.batch, &table.erasure(&freed));
         replay()?;
@@ -95,14 +94,6 @@ fn replay(
     Ok(expected)
 }
 
-/// The extents that have written blocks, in order.
-fn extents_in(table: &Table, places: &Places) -> impl Iterator<Item = u64> {
-    let extent_from =
-        |from| Some(places.size.extent_of(table.list(from..BlockId(u64::MAX), 1).pop()?.0));
-    let next = move |&last: &u64| extent_from(places.size.blocks_of(last).end);
-    std::iter::successors(extent_from(BlockId(0)), next)
-}
-
 /// Makes the table of a folder of format 2, whose control record knows of the batch `recorded`. Blocks.
 pub fn migrate(
     folder: &Path,
@@ -120,32 +111,6 @@ pub fn migrate(
     table.write_out()?;
     remove_if_present(&folder.join(OLD_LIST))?;
     Ok(table)
-}
-
-/// Looks in the unused places for any extent that has blocks but no place, because the disk has lost part
-/// of their list. The blocks of one that is not found read as damaged. Blocks.
-pub fn find_unlisted_extents(table: &Table, files: &BlockFiles) -> Result<(), ServerError> {
-    let Some(places) = &files.places else { return Ok(()) };
-    let (mut used, mut missing) = (BTreeSet::new(), BTreeSet::new());
-    for extent in extents_in(table, places) {
-        match places.place_of(extent) {
-            Some(place) => used.insert(place),
-            None => missing.insert(extent),
-        };
-    }
-    if missing.is_empty() {
-        return Ok(());
-    }
-    rare!("slices-looks-for-extents");
-    tracing::warn!(count = missing.len(), "the list of extents is damaged, so they are looked for");
-    for place in (0..files.end().div_ceil(places.size.0)).filter(|place| !used.contains(place)) {
-        let mut pages = files.read_any(place * places.size.0, places.size.0)?;
-        pages.retain(|page| page.version == table.version(page.id));
-        let found =
-            pages.iter().map(|it| places.size.extent_of(it.id)).find(|it| missing.remove(it));
-        found.map_or(Ok(()), |extent| places.restore(extent, place))?;
-    }
-    Ok(())
 }
 
 /// Raises each entry to the version that the block's place holds. A damaged block that has no entry

@@ -18,6 +18,7 @@ use baton_model::{BlockId, Version};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
+use crate::map::ExtentSize;
 use crate::server::ServerError;
 use crate::server::file::{File, sync_folder};
 use crate::server::frame::{self, Stamp};
@@ -149,6 +150,13 @@ impl Table {
     /// The first `limit` blocks in `range` that have been written.
     pub fn list(&self, range: Range<BlockId>, limit: usize) -> Vec<(BlockId, Version)> {
         self.entries.read().within(range).take(limit).collect()
+    }
+
+    /// The extents that have written blocks from `from` on, in order.
+    pub fn extents(&self, size: ExtentSize, from: BlockId) -> impl Iterator<Item = u64> {
+        let first =
+            move |from| Some(size.extent_of(self.list(from..BlockId(u64::MAX), 1).pop()?.0));
+        std::iter::successors(first(from), move |&last| first(size.blocks_of(last).end))
     }
 
     /// The last block in `range` that has been written.

@@ -13,10 +13,10 @@ use std::time::Duration;
 use baton_host::{blocking, planted, rare, sleep, timeout};
 use futures::future::{join_all, select};
 
-use super::BlockServerConfig;
 use super::folder::{Folder, Taken};
 use super::liaison::{Liaison, Root};
 use super::record::{Identity, Record};
+use super::{BlockServerConfig, kinship};
 use crate::client::{Link, Servers, find_database};
 use crate::map::{Amendment, Enrolment, Map, ServerId, Standing};
 use crate::protocol::{Purpose, Request};
@@ -64,6 +64,12 @@ pub enum NotAdmitted {
          folders, or restore a backup"
     )]
     OlderRoot,
+    #[error(
+        "this folder has seen writes that the root at --storage lacks, so one of them is of a copy of the \
+         database, or the root's folders are older: correct --storage or --dir, or start the root on its \
+         latest folders"
+    )]
+    OtherHistory,
 }
 
 pub struct Admitted {
@@ -117,6 +123,11 @@ async fn attempt(
         }
     };
     let Record { basis, recorded_saves, .. } = folder.record.lock().clone();
+    if let Some(id) = map.with_folder(folder.history.folder())
+        && !kinship::check(&Root::open(&candidate.liaison), id, &folder, &candidate.address).await?
+    {
+        return Ok(None);
+    }
     candidate.liaison.resume_from(basis, recorded_saves);
     candidate.liaison.link.known().folder = Some(folder.history.folder());
     let (root, mut is_first_run) = (Root::open(&candidate.liaison), false);
@@ -141,6 +152,7 @@ async fn attempt(
                 root.amend(Amendment::Enrol(Enrolment { replaces, incarnation, ..enrolment }))
                     .await?;
             }
+            folder.record.lock().served_at = Some(candidate.address);
             return Ok(Some(Admitted { id, incarnation, folder, root }));
         }
 
@@ -188,9 +200,7 @@ async fn claim(
     loop {
         let condition = Condition::starting(root.liaison.link.levels);
         let record = root.check_in(id, incarnation, None, condition).await?;
-        let is_whole =
-            record.reached.is_none_or(|it| folder.history.contains(&it, folder.health.progress()));
-        if !is_whole && !planted!("slices-trust-an-older-folder") {
+        if !folder.reaches(&record) && !planted!("slices-trust-an-older-folder") {
             return Ok(None);
         } else if record.claimed == incarnation && incarnation != Incarnation::default() {
             return Ok(Some(incarnation));

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use baton_host::disk;
+use baton_model::Level;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 use super::BlockServerConfig;
 use super::liaison::Liaison;
 use super::record::Record;
+use crate::check_in::FolderRecord;
 use crate::history::{History, Run};
 use crate::map::ExtentSize;
 use crate::server::ballast::Ballast;
@@ -98,6 +100,11 @@ impl Folder {
         Ok(Self { health, history, blocks, record: Mutex::new(record), liaison, taken })
     }
 
+    /// Whether it has all that the root has recorded of it (rule 3).
+    pub fn reaches(&self, record: &FolderRecord) -> bool {
+        record.reached.is_none_or(|it| self.history.contains(&it, self.health.progress()))
+    }
+
     /// Gives up a folder that has not been saved or started.
     pub fn close(self) -> Taken {
         self.taken
@@ -113,6 +120,7 @@ impl Folder {
         let recorded = self.liaison.recorded().max(record.basis.recorded);
         record.basis = Basis { recorded, ..self.liaison.basis() };
         record.level = self.liaison.level().max(record.level);
+        record.served_at.take_if(|_| record.level < Level::SECOND);
         files.save_frame(record.seal(self.health.run), record.saves, &self.health).await;
         self.health.control.store(record.saves, SeqCst);
     }

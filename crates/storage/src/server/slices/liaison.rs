@@ -239,6 +239,25 @@ impl Root {
         self.fan.amend(amendment).await.map_err(NotAdmitted::Refused)
     }
 
+    /// What a majority has recorded of a server's folder.
+    pub async fn record_of(&self, server: ServerId) -> Result<FolderRecord, ServerError> {
+        let condition = Condition::starting(self.liaison.link.levels);
+        Ok(record_in(&self.ask(self.question(server, condition)).await?))
+    }
+
+    /// A check-in that changes nothing.
+    fn question(&self, server: ServerId, condition: Condition) -> CheckIn {
+        CheckIn {
+            server,
+            incarnation: Incarnation::default(),
+            reached: None,
+            trusted: Fingerprint::default(),
+            frontier: Frontier::default(),
+            map: self.liaison.map().number,
+            condition,
+        }
+    }
+
     pub async fn check_in(
         &self,
         server: ServerId,
@@ -247,17 +266,9 @@ impl Root {
         condition: Condition,
     ) -> Result<FolderRecord, ServerError> {
         let liaison = &self.liaison;
-        let question = CheckIn {
-            server,
-            incarnation: Incarnation::default(),
-            reached: None,
-            trusted: Fingerprint::default(),
-            frontier: Frontier::default(),
-            map: liaison.map().number,
-            condition,
-        };
+        let question = self.question(server, condition);
         loop {
-            let trusted = self.trust_mirrors(&question).await?;
+            let trusted = self.trust_mirrors(server).await?;
             let frontier = {
                 let mut state = liaison.state.lock();
                 state.sent += 1;
@@ -272,16 +283,18 @@ impl Root {
         }
     }
 
-    /// Returns the runs of the mirrors that it has met. If one is new, it first asks `question`, which
-    /// changes nothing, and fails if the root has lost any of its record of this folder. Witnesses don't
-    /// show that, because mirrors that have all restarted take each other's word for the past.
-    async fn trust_mirrors(&self, question: &CheckIn) -> Result<Fingerprint, ServerError> {
+    /// Returns the runs of the mirrors that it has met. If one is new, it first asks for the record of
+    /// this folder, and fails if that has gone back. Witnesses don't show that, because mirrors that have
+    /// all restarted take each other's word for the past.
+    async fn trust_mirrors(&self, server: ServerId) -> Result<Fingerprint, ServerError> {
         let (state, met) = (&self.liaison.state, self.liaison.link.fingerprint());
         if state.lock().trusted != met && !planted!("slices-trust-an-older-root") {
-            let record = record_in(&self.ask(question.clone()).await?);
+            let record = self.record_of(server).await?;
+            // A lone root takes nobody's word, so the witnesses judge it if its records were damaged.
+            let is_excused = record.has_only_a_claim() && self.liaison.link.mirrors() == 1;
             let recorded = record.reached.map(|reached| reached.progress).unwrap_or_default();
             let mut state = state.lock();
-            if recorded.furthest(state.ever_recorded) != recorded {
+            if recorded.furthest(state.ever_recorded) != recorded && !is_excused {
                 // It must not stay, or what it has seen of these mirrors would cast doubt on the right ones.
                 return Err(NotAdmitted::OlderRoot.into());
             }

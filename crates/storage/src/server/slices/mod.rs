@@ -28,6 +28,7 @@ mod copying;
 mod cursors;
 mod folder;
 mod follower;
+mod kinship;
 mod liaison;
 mod moves;
 mod pace;

@@ -30,6 +30,8 @@ pub struct Record {
     pub history: History,
     /// Whether a map is known to list the folder. Until then it holds nothing of use.
     pub is_enrolled: bool,
+    /// The address at which it last served. It is stored from level 2 on.
+    pub served_at: Option<String>,
     pub block_size: usize,
     pub extent_blocks: u64,
     /// These two are set by the folder's first run.
@@ -65,6 +67,7 @@ impl Identity {
             recorded_saves: 0,
             history: History::new(self.folder),
             is_enrolled: false,
+            served_at: None,
             block_size,
             extent_blocks: self.extent_size.0,
             slots: 0,
@@ -129,6 +132,7 @@ message! {
         #[prost(message, required, tag = 11)] basis: StoredBasis,
         #[prost(message, repeated, tag = 12)] cursors: Vec<StoredCursor>,
         #[prost(uint64, tag = 13)] recorded_saves: u64,
+        #[prost(string, optional, tag = 14)] served_at: Option<String>,
     }
     StoredBasis for Basis [Basis { witnesses, frontier: Frontier { view, logs }, recorded }] {
         #[prost(message, repeated, tag = 1)] witnesses: Vec<StoredSeen>,

@@ -6,10 +6,12 @@ mod fences;
 mod folders;
 mod lone_reads;
 mod moves;
+mod places;
 mod rollbacks;
 mod root;
 mod stage;
 mod storms;
+mod twins;
 
 use crate::load::{passes, seeds};
 

@@ -1,11 +1,13 @@
 //! A root whose folders are all put back to older ones, while the block servers keep theirs.
 
+use std::path::Path;
+
 use baton_model::Lsn;
 use baton_simhost::{DiskImage, Machine};
 
 use super::stage::{EXTENT, Holder, Stage, member, read, within};
 use super::tell;
-use crate::rig::pause;
+use crate::rig::{FOLDER, pause};
 
 const BUGS: [&str; 2] = ["slices-trust-an-older-root", "root-admits-nodes-untrusted"];
 
@@ -90,4 +92,26 @@ fn a_root_that_has_only_restarted_needs_half_of_the_servers() {
         restart_root_on(&stage, images(&stage));
         assert!(within(5000, member(&stage.roots[0])).await.is_some());
     });
+}
+
+#[test]
+fn a_lone_root_whose_check_ins_are_damaged_is_not_taken_for_older() {
+    for names in [&["check-ins.0"][..], &["check-ins.1"], &["check-ins.0", "check-ins.1"]] {
+        tell(&[], move || async move {
+            let stage = Stage::start(1, 1).await;
+            let (root, server) = (&stage.roots[0], &stage.holders[0]);
+            stage.write(1..3).await;
+            let older = server.machine.disk().image();
+            stage.write(3..4).await;
+            root.machine.kill();
+            for name in names {
+                root.machine.disk().flip_bit(&Path::new(FOLDER).join(name), 60, 3);
+            }
+            root.restart();
+            assert!(within(10_000, stage.write(4..5)).await.is_some(), "{:?}", server.stopped_by());
+            stage.assert_reads(4).await;
+            server.restart_on(older);
+            server.exits_with("is an older copy").await;
+        });
+    }
 }

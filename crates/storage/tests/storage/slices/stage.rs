@@ -6,12 +6,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::BlockId;
+use baton_model::{BlockId, Level};
 use baton_simhost::{DiskImage, Machine};
 use baton_storage::map::{ExtentSize, Map, ServerId};
 use baton_storage::{BlockServer, BlockServerConfig, BlockServerFigures, Error, Session, Storage};
 
-use crate::rig::{FOLDER, Rig, Set, admit, page, pause, secret};
+use crate::rig::{FOLDER, Rig, Set, admit, install, page, pause, secret};
 
 pub const EXTENT: u64 = 4;
 /// They lie in every part of the slices, since a move takes a team's lowest first.
@@ -36,7 +36,7 @@ pub struct State {
 }
 
 impl Holder {
-    fn new(roots: &[Rig]) -> Self {
+    pub fn new(roots: &[Rig]) -> Self {
         let root = Vec::from_iter(roots.iter().map(Rig::address)).join(",");
         Self {
             machine: Machine::new("blocks"),
@@ -137,6 +137,10 @@ impl Stage {
 
     pub fn outsider(&self) -> Holder {
         Holder::new(&self.roots)
+    }
+
+    pub async fn raise_level(&self) {
+        install(&self.storage, |view| view.level = Level::SECOND).await;
     }
 
     pub fn map(&self) -> Arc<Map> {

@@ -1,0 +1,95 @@
+//! Whether a folder may show the root its witnesses.
+//!
+//! A mirror that lacks what a witness saw takes itself for an older copy, for good. But the folder of
+//! another copy of the database is in this root's map too, and it too has seen what this root lacks. So a
+//! folder that disagrees with the root may accuse it only if it is the very one that the root has
+//! recorded. Any other only refuses to start.
+
+use std::time::Duration;
+
+use baton_host::{planted, rare, sleep, timeout};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::NotAdmitted;
+use super::folder::Folder;
+use super::liaison::Root;
+use super::record::Record;
+use crate::MirrorState;
+use crate::client::Link;
+use crate::history::Witnesses;
+use crate::map::ServerId;
+use crate::seats::quorum;
+use crate::server::ServerError;
+
+const RETRY: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// How many of the mirrors were found in each state.
+#[derive(Default)]
+struct Poll {
+    voting: usize,
+    /// They hold all that the folder saw of their seats.
+    agreeing: usize,
+    /// They can't vote without the third.
+    unproven: usize,
+}
+
+/// False if too few mirrors answer to tell. This process is reached at `address`.
+pub async fn check(
+    root: &Root,
+    id: ServerId,
+    folder: &Folder,
+    address: &str,
+) -> Result<bool, ServerError> {
+    let Record { basis, served_at, .. } = folder.record.lock().clone();
+    let judge = async {
+        loop {
+            let link = &root.liaison.link;
+            let (poll, quorum) = (poll(link, &basis.witnesses).await, quorum(link.mirrors()));
+            if poll.agreeing >= quorum || planted!("slices-accuse-any-root") {
+                return Ok(true);
+            }
+            let listed_at = root.liaison.map().server(id).address.clone();
+            let is_from_there = served_at.as_deref().unwrap_or(address) == listed_at;
+            if poll.voting >= quorum {
+                if is_from_there && folder.reaches(&root.record_of(id).await?) {
+                    return Ok(true);
+                }
+                rare!("slices-folder-is-of-another-history");
+                return Err(NotAdmitted::OtherHistory.into());
+            } else if is_from_there && poll.voting + poll.unproven >= quorum {
+                // These mirrors show no record until they vote, and for that they may need the witnesses.
+                return Ok(true);
+            }
+            sleep(RETRY).await;
+        }
+    };
+    timeout(PATIENCE, judge).await.unwrap_or(Ok(false))
+}
+
+/// Compares the witnesses with the mirrors' reports, which casts no doubt. It ends once a majority agrees,
+/// or is known to be without the third.
+async fn poll(link: &Link, witnesses: &Witnesses) -> Poll {
+    let database = Some(link.known().database);
+    let report_of = async |seat| {
+        let report = link.survey(link.addresses(seat).first()?).await.ok()?;
+        (report.database == database && report.seat == Some(seat) && report.is_whole)
+            .then_some((witnesses[seat], report))
+    };
+    let mut reports = FuturesUnordered::from_iter((0..link.mirrors()).map(report_of));
+    let mut poll = Poll::default();
+    while poll.agreeing.max(poll.unproven) < quorum(link.mirrors())
+        && let Some(answer) = reports.next().await
+    {
+        let Some((seen, report)) = answer else { continue };
+        let agrees = seen.is_none_or(|seen| {
+            seen.incarnation < report.rebuilt_in
+                || report.history.contains(&seen, report.witness.progress)
+        });
+        poll.voting += usize::from(report.votes);
+        poll.agreeing += usize::from(agrees);
+        poll.unproven += usize::from(report.state == MirrorState::Unproven);
+    }
+    poll
+}
