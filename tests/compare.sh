@@ -53,6 +53,7 @@ else
     compare positions --nested 2000
     compare migrations --count 100
     compare code --count 100
+    compare cascades --count 40
     compare tenants --count 60
     compare dumps --count 5 --pg-dump "$postgres_bin/pg_dump"
     compare races --count 400

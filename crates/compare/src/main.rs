@@ -6,6 +6,7 @@
 
 mod answers;
 mod calls;
+mod cascades;
 mod client;
 mod code;
 mod differences;
@@ -42,6 +43,8 @@ enum Command {
     Migrations(migrations::Options),
     /// Makes random functions and triggers, and compares what statements then do, and in which order.
     Code(episodes::Options),
+    /// Sends cascades into a plain table and a partitioned one, and compares what triggers are shown.
+    Cascades(episodes::Options),
     /// Has two ordinary roles use a partitioned ledger under random policies, while its partitions change.
     Tenants(episodes::Options),
     /// Dumps generated tables and views after many renames, and loads them into both servers.
@@ -72,6 +75,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Positions(options) => positions::run(&options).await,
         Command::Migrations(options) => migrations::run(&options).await,
         Command::Code(options) => episodes::run(&code::GRAMMAR, &options).await,
+        Command::Cascades(options) => episodes::run(&cascades::GRAMMAR, &options).await,
         Command::Tenants(options) => episodes::run(&tenants::GRAMMAR, &options).await,
         Command::Dumps(options) => dumps::run(&options).await,
         Command::Races(options) => races::run(&options).await,

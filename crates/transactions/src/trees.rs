@@ -98,6 +98,13 @@ impl Transaction {
         Ok(self.connection().interruptible(sampling).await??)
     }
 
+    /// Whether no snapshot, however old, can find a row in the tree. The caller keeps its writers out.
+    pub async fn has_never_had_rows(&self, tree: Tree) -> Result<bool> {
+        let leaf = self.connection().interruptible(self.node().forest().read(tree, &[])).await??;
+        let is_only_leaf = leaf.high().is_none();
+        Ok(is_only_leaf && leaf.is_empty() && leaf.pruned() == Timestamp::default())
+    }
+
     /// Keeps the snapshots from before this transaction's commit out of a tree that it has created.
     pub async fn deny_past(&self, tree: Tree) -> Result<()> {
         self.put(OWNED_TREES, &tree.id.0.to_be_bytes(), HAS_NO_PAST).await

@@ -138,7 +138,8 @@ impl Table {
         self.partitioning.iter().flat_map(|it| &it.partitions).map(|it| it.table)
     }
 
-    /// Those that changes of its definition reach. One that is being detached keeps its columns.
+    /// Those that all changes of its definition reach. One that is being detached keeps its columns and
+    /// inherits nothing new, but what it has inherited still ends with its origin.
     pub fn staying_partitions(&self) -> impl Iterator<Item = Oid> {
         self.partitions().filter(|oid| self.partitioning.iter().all(|by| !by.is_leaving(*oid)))
     }
@@ -168,6 +169,14 @@ impl Table {
     /// The parent's object that one of this partition's stands for.
     pub fn origin_of(&self, own: Oid) -> Option<Oid> {
         self.partition_of.as_ref()?.inherited.iter().find(|it| it.own == own).map(|it| it.origin)
+    }
+
+    /// What a partition must have a copy of.
+    pub fn heritage(&self) -> Vec<Oid> {
+        let indexes = self.indexes.iter().map(|it| it.oid);
+        let triggers = self.triggers.iter().filter(|it| it.for_each_row).map(|it| it.oid);
+        let keys = self.foreign_keys.iter().map(|it| it.oid);
+        indexes.chain(self.checks.iter().map(|it| it.oid)).chain(keys).chain(triggers).collect()
     }
 
     /// The position of the index that stands for one of the parent's.

@@ -234,6 +234,7 @@ impl Binder<'_, '_> {
             triggers,
             policies,
             run_ahead,
+            fires_before_key: false,
             partitions,
         };
         let run_ahead = rules.exprs().any(Expr::may_wait);

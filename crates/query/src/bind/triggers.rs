@@ -41,6 +41,8 @@ impl Binder<'_, '_> {
             is_assigned(*column)
                 || rules.generated.iter().any(|(it, value)| it == column && follows(value))
         };
+        let assigns_key = assigned.iter().any(|(column, _)| table.is_key_column(*column))
+            || rules.derives_key(is_assigned);
         for trigger in for_event().filter(|it| it.is_enabled()) {
             let columns = if event == Events::UPDATE { &trigger.columns[..] } else { &[] };
             let is_listed = columns.is_empty() || columns.iter().any(is_updated);
@@ -53,7 +55,9 @@ impl Binder<'_, '_> {
                 false => Some(Expr::constant(false, Type::Bool)),
             };
             let routine = self.routine(trigger.function)?;
-            rules.run_ahead |= trigger.for_each_row && trigger.timing != Timing::After;
+            let is_ahead = trigger.for_each_row && trigger.timing != Timing::After;
+            rules.run_ahead |= is_ahead;
+            rules.fires_before_key |= is_ahead && event == Events::UPDATE && assigns_key;
             rules.triggers.push(BoundTrigger {
                 trigger: trigger.clone(),
                 event,

@@ -46,8 +46,12 @@ impl DeferredChecks {
 
     /// Whether a write to this table is still to be checked, or to have its triggers fired.
     pub fn concern(&self, table: Oid) -> bool {
-        self.first_unsettled(|cause| cause.table == table).is_some()
-            || self.statements().iter().any(|it| it.tables.borrow().contains(&table))
+        self.first_unsettled(|cause| cause.table == table).is_some() || self.is_held(table)
+    }
+
+    /// Whether a statement that is under way has events for this table, or writes through it.
+    pub fn is_held(&self, table: Oid) -> bool {
+        self.statements().iter().any(|it| it.tables.borrow().contains(&table))
     }
 
     /// Call this when the transaction ends.
@@ -87,22 +91,24 @@ impl DeferredChecks {
         unsettled.map(|it| it.settled_to).min()
     }
 
-    /// Sees to the events that are due, and to those that their triggers add meanwhile.
+    /// Sees to the events that are due, and then to those that their triggers have added. What is due is
+    /// decided for a whole round, since a trigger may defer constraints for the sake of its own writes.
     async fn drain(&self, env: &dyn Environment, is_due: impl Fn(&Cause) -> bool) -> Result<()> {
-        let Some(first) = self.first_unsettled(&is_due) else { return Ok(()) };
-        let (queue, mut settler, mut mark) =
-            (&self.queue, Settler::new(env, None), Bookmark::default());
-        let end = match baton_host::planted!("trigger-deferred-by-a-trigger-is-dropped") {
-            true => queue.end(),
-            false => usize::MAX,
-        };
-        for place in (first..end).take_while(|place| *place < queue.end()) {
-            let (event, cause) = queue.get(env, &mut mark, place).await?;
-            if queue.causes.borrow()[cause].settled_to <= place && is_due(&event.cause) {
-                queue.causes.borrow_mut()[cause].settled_to = place + 1;
-                settler.settle(&event).await?;
+        let (queue, mut settler) = (&self.queue, Settler::new(env, None));
+        while let Some(first) = self.first_unsettled(&is_due) {
+            let due = Vec::from_iter(queue.causes.borrow().iter().map(|it| is_due(&it.cause)));
+            let mut mark = Bookmark::default();
+            for place in first..queue.end() {
+                let (event, cause) = queue.get(env, &mut mark, place).await?;
+                if queue.causes.borrow()[cause].settled_to <= place && due[cause] {
+                    queue.causes.borrow_mut()[cause].settled_to = place + 1;
+                    settler.settle(&event).await?;
+                }
+                super::end_long_turn().await;
             }
-            super::end_long_turn().await;
+            if baton_host::planted!("trigger-deferred-by-a-trigger-is-dropped") {
+                break;
+            }
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use futures::future::LocalBoxFuture;
 use super::Run;
 use super::relay::Relay;
 use crate::explain::{self, Measurements};
-use crate::plan::Plan;
+use crate::plan::{Expr, Plan};
 use crate::{Environment, Prepared};
 
 /// Nothing runs except within [`Execution::next`], so a portal is suspended by keeping this.
@@ -81,6 +81,9 @@ impl Execution {
             let plan = variant.as_ref().and_then(|it| it.plan.as_ref()).unwrap_or(&prepared.plan);
             let mut run = Run::new(&*env, plan, parameters, statement);
             (run.is_for_one_row, run.may_be_bare) = (is_for_one_row, may_be_bare);
+            run.ends_with_its_write = !prepared.runs_code
+                && super::holds::bare_count(plan) == Some(1)
+                && !plan.outputs.iter().any(Expr::may_wait);
             let only_changes =
                 matches!(prepared.plan.root.operator, crate::plan::Operator::Change(_));
             run.backlog = (only_changes && !prepared.runs_code).then(Default::default);

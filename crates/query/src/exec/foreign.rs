@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use baton_catalog::ReferentialAction::{NoAction, Restrict};
-use baton_catalog::{ForeignKey, OrSqlError, Rows, Scan, Table, Timing};
+use baton_catalog::{ForeignKey, OrSqlError, Relation, Rows, Scan, Table, Timing};
 use baton_model::HashSet;
 use baton_spill::row_size;
 use baton_transactions::{Direction, Sight, TableLock, Wait};
@@ -24,6 +24,8 @@ use crate::plan::{Rules, identical};
 
 /// How much memory validation spends on remembering the parents that it has found.
 const FOUND_BYTES: usize = 16 << 20;
+/// A statement with this many events queued is a load, and locks at once the parents that are free.
+const SHORT_QUEUE: usize = 1000;
 /// A statement with this many events queued waits for a locked parent at once, to bound its memory.
 const LONG_QUEUE: usize = 10_000;
 
@@ -89,6 +91,51 @@ impl Cx<'_> {
         Ok(())
     }
 
+    /// Queues the action of each foreign key whose parent this row has ceased to be.
+    async fn note_lost_keys(
+        self,
+        table: &Table,
+        old: &[Value],
+        new: Option<&[Value]>,
+    ) -> Result<()> {
+        let (env, pending, mut events) = (self.run.env, &self.run.pending, Vec::new());
+        for &child in &table.referenced_by {
+            // A partition is dropped without waiting for the writers of this table.
+            let found = env.access().by_oid(child, TableLock::RowShare, Wait::Block).await?;
+            let Some(Relation::Table(referring)) = found else { continue };
+            for foreign in referring.foreign_keys.iter().filter(|key| key.parent == table.oid) {
+                let (columns, origin) = (&foreign.parent_columns, referring.origin_of(foreign.oid));
+                let identity = origin.unwrap_or(foreign.oid);
+                let is_kept =
+                    |new: &[Value]| columns.iter().all(|&at| identical(&old[at], &new[at]));
+                if table.disabled_as_parent.contains(&identity)
+                    || new.is_some_and(is_kept)
+                    || columns.iter().any(|&at| old[at].is_null())
+                {
+                    continue;
+                }
+                let mut keys = pick(old, columns);
+                keys.extend(new.iter().flat_map(|new| pick(new, columns)));
+                let event = Event::of_parent(child, foreign, &keys);
+                // A key acts for its copies in all partitions, so these must stay until it has. Before a
+                // deferred check they need not, and each is checked by itself too, which does no harm.
+                if referring.partitioning.is_some() {
+                    pending.hold(env, child);
+                }
+                if origin.is_none() || env.deferred_checks().defers(&event.cause) {
+                    events.push(((identity, origin), event));
+                }
+            }
+            self.step().await?;
+        }
+        // As in PostgreSQL, the oldest constraint acts first, which can decide the outcome.
+        events.sort_by_key(|(age, _)| *age);
+        for (_, event) in events {
+            pending.push(env, event).await?;
+        }
+        Ok(())
+    }
+
     /// Takes note that a row was inserted, updated or deleted. `row_id` is its key in a
     /// table that is not stored by its primary key.
     pub(super) async fn note_write(
@@ -106,30 +153,12 @@ impl Cx<'_> {
             (0..old.len()).any(|at| table.is_key_column(at) && !is_kept(&[at], identical))
         });
         if let Some(old) = old.filter(|_| changes_key) {
-            let mut events = Vec::new();
-            for &child in &table.referenced_by {
-                let referring = env.access().table(child, TableLock::RowShare).await?;
-                let refers = |key: &&ForeignKey| {
-                    key.parent == table.oid && !table.disabled_as_parent.contains(&key.oid)
-                };
-                for foreign in referring.foreign_keys.iter().filter(refers) {
-                    let columns = &foreign.parent_columns;
-                    let mut keys = pick(old, columns);
-                    if !is_kept(columns, identical) && !keys.iter().any(Value::is_null) {
-                        keys.extend(new.iter().flat_map(|new| pick(new, columns)));
-                        events.push(Event::of_parent(child, foreign, &keys));
-                    }
-                }
-            }
-            // As in PostgreSQL, the oldest constraint acts first, which can decide the outcome.
-            events.sort_by_key(|event| event.cause.constraint);
-            for event in events {
-                pending.push(env, event).await?;
-            }
+            Box::pin(self.note_lost_keys(table, old, new)).await?;
         }
         let Some(new) = new else { return Ok(()) };
         let (deferred, rows) = (env.deferred_checks(), Rows::new(table, self.statement()));
         for foreign in &table.foreign_keys {
+            self.step().await?;
             let event = |row| {
                 Event::of_child(table.oid, foreign, rows.key_of(row).as_deref().unwrap_or(row_id))
             };
@@ -158,13 +187,19 @@ impl Cx<'_> {
             let may_lose_parent =
                 self.run.writes_in_with || may_be_target && self.run.changes_old_rows;
             let (link, key) = (Link::new(env, table, foreign).await?, pick(new, &foreign.columns));
-            // As in PostgreSQL, a wait is left for the statement's end, and what counts is the parent
-            // that is there then. It may be a later row's, or that of a commit in the meantime.
-            let wait = if pending.count() < LONG_QUEUE { Wait::Later } else { Wait::Block };
-            let is_settled = match link.needs_parent(&key) {
-                Ok(true) if may_lose_parent => false,
-                Ok(true) => link.lock_parent(&key, Side::Child, wait).await?,
-                other => other.is_ok(),
+            // As in PostgreSQL, the parent is locked at the statement's end, so that it isn't held during
+            // the statement's other waits. What counts is the parent that is there then. It may be a later
+            // row's, or that of a commit in the meantime.
+            let wait = match pending.count() {
+                _ if may_lose_parent => None,
+                0 if self.run.ends_with_its_write => Some(Wait::Later),
+                ..SHORT_QUEUE => None,
+                SHORT_QUEUE..LONG_QUEUE => Some(Wait::Later),
+                _ => Some(Wait::Block),
+            };
+            let is_settled = match (link.needs_parent(&key), wait) {
+                (Ok(true), Some(wait)) => link.lock_parent(&key, Side::Child, wait).await?,
+                (needs_parent, _) => matches!(needs_parent, Ok(false)),
             };
             if !is_settled {
                 pending.push(env, event(new)).await?;

@@ -37,15 +37,29 @@ fn are_kin(a: Type, b: Type) -> bool {
     a == b || families.iter().any(|family| family.contains(&a) && family.contains(&b))
 }
 
-/// The type that a child's value is cast to, to be compared with a parent's of another kind.
+/// The type as which a child's value is compared with its parent's, unless the two are kin. A parent's
+/// value is one of that type as it is.
 fn compared_as(parent: Type) -> Type {
-    if parent == Type::Varchar { Type::Text } else { parent }
+    match parent {
+        Type::Varchar => Type::Text,
+        Type::Cidr => Type::Inet,
+        other => other,
+    }
 }
 
-/// Whether a column of one type can have a foreign key to a column of another.
+/// Whether a column of one type can be given a foreign key to a column of another. Earlier releases
+/// also allowed arrays of different types, and those keys go on working.
 pub fn can_refer(child: Type, parent: Type) -> bool {
     let cast = Cast::find(child, compared_as(parent), CastContext::Implicit);
-    are_kin(child, parent) || cast.is_some_and(|it| parent.element().is_none() || it.is_identity())
+    are_kin(child, parent) || cast.is_some() && parent.element().is_none()
+}
+
+/// A built-in type in SQL. The quotes keep a keyword's modifier away: a bare `bit` means `bit(1)`.
+fn without_modifier(ty: Type) -> String {
+    match ty {
+        Type::Array(_) if let Some(element) = ty.element() => without_modifier(element) + "[]",
+        _ => format!("pg_catalog.\"{}\"", ty.name()),
+    }
 }
 
 pub(super) fn pick(row: &[Value], columns: &[usize]) -> Vec<Value> {
@@ -87,10 +101,10 @@ impl<'a> Link<'a> {
     pub fn child_conditions(&self) -> String {
         let equation = |(at, (child, parent)): (usize, (&Column, &Column))| {
             let (column, number, ty) = (self.child_column(at), at + 1, compared_as(parent.ty));
-            match are_kin(child.ty, parent.ty) || ty.element().is_some() || ty.is_oid_alias() {
-                true => format!("{column} = ${number}"),
-                false => format!("{column}::{} = ${number}", ty.name()),
+            if are_kin(child.ty, parent.ty) {
+                return format!("{column} = ${number}");
             }
+            format!("{column}::{ty} = ${number}::{ty}", ty = without_modifier(ty))
         };
         let pairs = self.columns(Side::Child).zip(self.columns(Side::Parent));
         pairs.enumerate().map(equation).collect::<Vec<_>>().join(" AND ")
@@ -112,10 +126,10 @@ impl<'a> Link<'a> {
         if from == to || from.is_integer() && to.is_integer() {
             return Ok(Some(value.clone()));
         }
-        let converted = Cast { from, to }.apply(self.env, value.clone());
         if !are_kin(from, to) {
-            return converted.map(Some);
+            return Cast { from, to: compared_as(to) }.apply(self.env, value.clone()).map(Some);
         }
+        let converted = Cast { from, to }.apply(self.env, value.clone());
         // A cast to the narrower of two kindred types may round, or find the value out of range.
         let narrows = to == Type::Name || Cast::find(from, to, CastContext::Implicit).is_none();
         let back = Cast { from: to, to: from };

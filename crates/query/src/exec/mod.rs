@@ -107,6 +107,8 @@ pub(crate) struct Run<'a> {
     writes_in_with: bool,
     /// Whether it may update or delete.
     changes_old_rows: bool,
+    /// It writes one row at most, and nothing that it does afterwards can wait.
+    ends_with_its_write: bool,
     /// The value of each `Op::FixedSet`, once it has been computed.
     sets: Vec<OnceCell<Value>>,
     auto_indexes: auto_index::AutoIndexes,
@@ -156,6 +158,7 @@ impl<'a> Run<'a> {
             backlog: None,
             writes_in_with: false,
             changes_old_rows: false,
+            ends_with_its_write: false,
             sets: Vec::new(),
             auto_indexes: auto_index::AutoIndexes::default(),
             materialized: materialize::Materialized::default(),

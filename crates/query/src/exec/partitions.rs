@@ -38,7 +38,7 @@ impl<'a> Cx<'a> {
         Ok(chosen)
     }
 
-    async fn gone_partition(self, parent: Oid) -> Result<Option<Oid>> {
+    pub(super) async fn gone_partition(self, parent: Oid) -> Result<Option<Oid>> {
         let known = &self.run.gone_partitions;
         if let Some((_, gone)) = known.borrow().iter().find(|(of, _)| *of == parent) {
             return Ok(*gone);

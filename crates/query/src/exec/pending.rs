@@ -110,10 +110,6 @@ pub(super) struct Unfinished {
     pub tables: RefCell<BTreeSet<Oid>>,
     /// The places of events that are not to be settled after all.
     pub withdrawn: RefCell<BTreeSet<usize>>,
-    /// The tables and events whose `BEFORE` triggers for the statement have fired.
-    begun: RefCell<Vec<(Oid, Events)>>,
-    /// Where each of its `AFTER` triggers for the statement was last queued.
-    last_places: RefCell<Vec<(Cause, usize)>>,
     transitions: RefCell<super::transitions::Transitions>,
 }
 
@@ -144,22 +140,25 @@ impl Pending {
         self.unfinished(env).queue.push(env, event)
     }
 
-    /// Takes back the earlier event of a trigger for the statement, unless that has fired.
-    pub(super) fn withdraw(&self, env: &dyn Environment, event: &Event) {
-        let Unfinished { last_places, withdrawn, taken, .. } = self.unfinished(env);
-        let last_places = &mut *last_places.borrow_mut();
-        let earlier = last_places.extract_if(.., |it| it.0 == event.cause).map(|it| it.1);
+    /// Takes back a statement trigger's earlier event for the same capture, unless that has fired.
+    pub(super) fn withdraw(&self, env: &dyn Environment, table: Oid, bound: &BoundTrigger) {
+        let Unfinished { transitions, queue, withdrawn, taken, .. } = self.unfinished(env);
+        let mut transitions = transitions.borrow_mut();
+        let places = &mut transitions.open((table, bound.event), queue.end()).places;
+        let earlier = places.remove(&bound.trigger.oid);
         withdrawn.borrow_mut().extend(earlier.filter(|place| *place >= taken.get()));
     }
 
     pub(super) fn push_for_statement<'e>(
         &self,
         env: &'e dyn Environment,
-        event: Event,
+        table: Oid,
+        bound: &BoundTrigger,
     ) -> Wait<'e> {
-        let Unfinished { last_places, queue, .. } = self.unfinished(env);
-        last_places.borrow_mut().push((event.cause, queue.end()));
-        self.push(env, event)
+        let Unfinished { transitions, queue, .. } = self.unfinished(env);
+        let (of, place) = ((table, bound.event), queue.end());
+        transitions.borrow_mut().open(of, place).places.insert(bound.trigger.oid, place);
+        self.push(env, Event::of_trigger(table, bound, Arc::default()))
     }
 
     /// Keeps those versions of a written row that these triggers read in transition tables.
@@ -194,12 +193,11 @@ impl Pending {
         self.unfinished(env).transitions.borrow_mut().read(of, place)
     }
 
-    /// True the first time that it is asked about this table and event.
+    /// True the first time that it is asked about the present capture of this table and event.
     pub(super) fn begins(&self, env: &dyn Environment, table: Oid, event: Events) -> bool {
-        let begun = &mut *self.unfinished(env).begun.borrow_mut();
-        let is_first = !begun.contains(&(table, event));
-        begun.extend(is_first.then_some((table, event)));
-        is_first
+        let Unfinished { transitions, queue, .. } = self.unfinished(env);
+        let mut transitions = transitions.borrow_mut();
+        !std::mem::replace(&mut transitions.open((table, event), queue.end()).has_begun, true)
     }
 
     /// Call this once all events are settled, since the statement may stay open to send its rows.
@@ -208,7 +206,7 @@ impl Pending {
             it.queue.clear();
             it.taken.set(0);
             it.transitions.take();
-            drop((it.tables.take(), it.withdrawn.take(), it.begun.take(), it.last_places.take()));
+            drop((it.tables.take(), it.withdrawn.take()));
         }
     }
 }

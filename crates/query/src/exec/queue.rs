@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use baton_spill::{Bookmark, Spool, Wait};
-use baton_values::{Result, Value};
+use baton_values::{Oid, Result, Value};
 
 use super::Reservation;
 use super::pending::{Cause, Event};
@@ -23,6 +23,8 @@ pub(super) struct Queue {
     /// The number of each event's cause, and its values.
     rows: RefCell<Spool>,
     pub causes: RefCell<Vec<Tally>>,
+    /// The constraint and the number of each cause.
+    numbers: RefCell<BTreeSet<(Oid, usize)>>,
     /// Made only for the first search, since most children keep their keys.
     index: RefCell<Index>,
 }
@@ -62,14 +64,19 @@ impl Queue {
     }
 
     fn number_of(&self, cause: &Cause) -> Option<usize> {
-        self.causes.borrow().iter().position(|tally| tally.cause == *cause)
+        let (numbers, causes) = (self.numbers.borrow(), self.causes.borrow());
+        let alike = numbers.range((cause.constraint, 0)..(cause.constraint, usize::MAX));
+        alike.map(|(_, number)| *number).find(|number| causes[*number].cause == *cause)
     }
 
     pub fn push<'e>(&self, env: &'e dyn Environment, Event { cause, values }: Event) -> Wait<'e> {
         let (place, number) = (self.end(), self.number_of(&cause));
         let causes = &mut *self.causes.borrow_mut();
-        causes.extend(number.is_none().then_some(Tally { cause, settled_to: place, end: place }));
-        let number = number.unwrap_or(causes.len() - 1);
+        let number = number.unwrap_or_else(|| {
+            self.numbers.borrow_mut().insert((cause.constraint, causes.len()));
+            causes.push(Tally { cause, settled_to: place, end: place });
+            causes.len() - 1
+        });
         let wait =
             self.rows.borrow_mut().push(env, &[Value::Int(number as i64), Value::Bytea(values)]);
         causes[number].end = self.end();
@@ -100,6 +107,7 @@ impl Queue {
     pub fn roll_back_to(&self, QueueMark { end, causes }: &QueueMark) {
         self.rows.borrow_mut().truncate(*end);
         self.causes.borrow_mut().clone_from(causes);
+        self.numbers.borrow_mut().retain(|(_, number)| *number < causes.len());
         let index = &mut *self.index.borrow_mut();
         index.end = index.end.min(*end);
         while let Some(undone) = index.by_place.pop_if(|entry| entry.2 >= *end) {
@@ -110,7 +118,7 @@ impl Queue {
 
     pub fn clear(&self) {
         if !self.causes.take().is_empty() {
-            drop((self.rows.take(), self.index.take()));
+            drop((self.rows.take(), self.numbers.take(), self.index.take()));
         }
     }
 

@@ -47,7 +47,7 @@ impl Cx<'_> {
             }
             let (event, cause) = queue.get(*env, &mut mark, place).await?;
             taken.set(place + 1);
-            if !passed_on.contains(&cause) && !withdrawn.borrow_mut().remove(&place) {
+            if passed_on.binary_search(&cause).is_err() && !withdrawn.borrow_mut().remove(&place) {
                 settler.place = place;
                 settler.search.take_if(|_| place >= settler.covered);
                 settler.settle(&event).await?;
@@ -67,7 +67,7 @@ impl Cx<'_> {
         let causes = Vec::from_iter((0..queue.causes.borrow().len()).filter(is_deferred));
         for place in (start..queue.end()).take_while(|_| !causes.is_empty()) {
             let (event, cause) = queue.get(env, &mut mark, place).await?;
-            if causes.contains(&cause) {
+            if causes.binary_search(&cause).is_ok() {
                 deferred.push(env, event).await?;
             }
             self.step().await?;
@@ -93,6 +93,8 @@ pub(super) struct Settler<'a> {
     restricts: bool,
     /// Whether an action has had triggers, or users' functions among its table's rules.
     has_run_code: bool,
+    /// The partition that a search for the event in hand has passed over, since it is being detached.
+    leaving: Option<Oid>,
 }
 
 struct Planned {
@@ -105,7 +107,18 @@ struct Planned {
 impl<'a> Settler<'a> {
     pub fn new(env: &'a dyn Environment, statement: Option<&'a Statement>) -> Self {
         let (pending, plans, search, covered, restricts, has_run_code) = Default::default();
-        Self { env, statement, pending, place: 0, plans, search, covered, restricts, has_run_code }
+        Self {
+            env,
+            statement,
+            pending,
+            place: 0,
+            plans,
+            search,
+            covered,
+            restricts,
+            has_run_code,
+            leaving: None,
+        }
     }
 
     pub async fn settle(&mut self, event: &Event) -> Result<()> {
@@ -160,8 +173,22 @@ impl<'a> Settler<'a> {
     }
 
     async fn settle_reference(&mut self, event: &Event, child: Oid, side: Side) -> Result<()> {
+        let origin = event.cause.constraint;
+        self.enforce(event, (child, origin), side).await?;
+        // A partition that is being detached is out of its parent's sight, so its copy of the key acts.
+        let Some(leaving) = self.leaving.take() else { return Ok(()) };
+        let found = self.env.access().by_oid(leaving, TableLock::RowShare, Wait::Block).await?;
+        let Some(Relation::Table(partition)) = found else { return Ok(()) };
+        match partition.foreign_keys.iter().find(|key| partition.origin_of(key.oid) == Some(origin))
+        {
+            Some(copy) => Box::pin(self.enforce(event, (leaving, copy.oid), side)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Runs the check or the action of one table's constraint.
+    async fn enforce(&mut self, event: &Event, sought: (Oid, Oid), side: Side) -> Result<()> {
         use ReferentialAction::*;
-        let sought = (child, event.cause.constraint);
         let mut found = self.constraint(sought, TableLock::RowShare).await?;
         let Some((child, at)) = &found else { return Ok(()) };
         let (key, values) = (&child.foreign_keys[*at], event.values()?);
@@ -287,6 +314,9 @@ impl<'a> Settler<'a> {
         // The child's checks and defaults are its owner's code, and get no more than that one's rights.
         while self.env.access().acting_for_key(child.owner, rows.next()).await? {
             is_found = true;
+        }
+        if child.partitioning.is_some() {
+            self.leaving = self.leaving.or(run.context().gone_partition(child.oid).await?);
         }
         if prepared.runs_code {
             (self.search, self.has_run_code) = (None, true);

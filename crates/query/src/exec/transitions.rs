@@ -1,7 +1,10 @@
 //! Keeps the rows that a statement writes, for the triggers that read them as transition tables.
 //!
-//! All of a statement's writes of one kind to one table go together, those of its foreign keys'
-//! actions included. But once a trigger has read them, later writes start new tables.
+//! All of a statement's writes of one kind to one table make one *capture*, those of its foreign keys'
+//! actions included. But once a trigger has read it, later writes start another. The triggers for the
+//! statement fire once for each capture, so that every row is shown to them.
+
+use std::collections::BTreeMap;
 
 use baton_catalog::{Events, Table};
 use baton_values::{Oid, Result, Value};
@@ -17,19 +20,37 @@ pub(super) struct Transitions {
     memory: Reservation,
 }
 
-struct Capture {
+pub(super) struct Capture {
     of: (Oid, Events),
     /// It is for the events from this place in the queue on.
     since: usize,
-    shape: Shape,
+    /// Whether the `BEFORE` triggers for the statement have fired.
+    pub has_begun: bool,
+    /// Where each `AFTER` trigger for the statement is in the queue.
+    pub places: BTreeMap<Oid, usize>,
+    shape: Option<Shape>,
     /// The old rows and the new ones, as arrays of records.
     tables: [Value; 2],
     is_read: bool,
 }
 
+fn open(captures: &mut Vec<Capture>, of: (Oid, Events), since: usize) -> &mut Capture {
+    let at = captures.iter().rposition(|it| it.of == of && !it.is_read).unwrap_or_else(|| {
+        let (has_begun, places, shape, is_read) = Default::default();
+        let tables = [Vec::new(), Vec::new()].map(Value::array);
+        captures.push(Capture { of, since, has_begun, places, shape, tables, is_read });
+        captures.len() - 1
+    });
+    &mut captures[at]
+}
+
 impl Transitions {
-    /// Adds a write, or with neither version only makes sure that there are tables for the event
-    /// that will get this place in the queue.
+    /// The capture that takes further writes. A new one is for the events from this place on.
+    pub fn open(&mut self, of: (Oid, Events), since: usize) -> &mut Capture {
+        open(&mut self.captures, of, since)
+    }
+
+    /// Adds a write, whose first event will get this place in the queue.
     pub fn add(
         &mut self,
         env: &dyn Environment,
@@ -38,16 +59,10 @@ impl Transitions {
         place: usize,
         row: Transition<'_>,
     ) -> Result<()> {
-        let of = (table.oid, event);
-        let at =
-            self.captures.iter().rposition(|it| it.of == of && !it.is_read).unwrap_or_else(|| {
-                let shape =
-                    table.live_columns().map(|(_, it)| (it.name.as_str().into(), it.ty)).collect();
-                let tables = [Vec::new(), Vec::new()].map(Value::array);
-                self.captures.push(Capture { of, since: place, shape, tables, is_read: false });
-                self.captures.len() - 1
-            });
-        let Capture { shape, tables, .. } = &mut self.captures[at];
+        let Capture { shape, tables, .. } = open(&mut self.captures, (table.oid, event), place);
+        let shape = shape.get_or_insert_with(|| {
+            table.live_columns().map(|(_, it)| (it.name.as_str().into(), it.ty)).collect()
+        });
         for (rows, version) in tables.iter_mut().zip([row.old, row.new]) {
             if let (Value::Array(rows), Some(values)) = (rows, version) {
                 let record = Value::record(

@@ -57,7 +57,6 @@ impl<'a> Cx<'a> {
             (&Relation::Table(rules.row.table.clone()), Some(self.statement()));
         let firing =
             Firing { routine, trigger, relation, event: *event, old, new, tables: None, statement };
-        self.step().await?;
         self.nesting(async { self.run.env.call_trigger(firing).await }).await
     }
 
@@ -71,6 +70,7 @@ impl<'a> Cx<'a> {
     ) -> Result<bool> {
         for bound in rules.row_triggers(Timing::Before).chain(rules.row_triggers(Timing::InsteadOf))
         {
+            self.step().await?;
             let row = Transition { old, new: new.as_deref().map(Vec::as_slice) };
             if bound.event == row.event() && self.applies(rules, bound, row).await? {
                 match (self.fire(rules, bound, row).await?, &mut new) {
@@ -94,6 +94,7 @@ impl<'a> Cx<'a> {
         self.run.pending.capture(self.run.env, rules, row.event(), row)?;
         for precede_keys in [true, false] {
             for bound in rules.row_triggers(Timing::After) {
+                self.step().await?;
                 if (*bound.trigger.name < *FOREIGN_KEYS) == precede_keys
                     && bound.event == row.event()
                     && self.applies(rules, bound, row).await?
@@ -125,6 +126,7 @@ impl<'a> Cx<'a> {
     pub(super) async fn fire_for_statement(self, rules: &'a Rules, timing: Timing) -> Result<()> {
         let (mut last, mut is_first) = (Events::empty(), false);
         for bound in rules.statement_triggers(timing) {
+            self.step().await?;
             if std::mem::replace(&mut last, bound.event) != bound.event {
                 is_first = self.run.pending.begins(self.run.env, rules.row.table.oid, bound.event);
             }
@@ -139,12 +141,12 @@ impl<'a> Cx<'a> {
         // An upsert's update is nested within its insert.
         let mut triggers = Vec::from_iter(rules.statement_triggers(Timing::After));
         triggers.sort_by_key(|bound| bound.event == Events::INSERT);
+        let table = rules.row.table.oid;
         for bound in triggers {
-            let event = Event::of_trigger(rules.row.table.oid, bound, Arc::default());
-            self.run.pending.withdraw(self.run.env, &event);
-            self.run.pending.capture(self.run.env, rules, bound.event, Transition::default())?;
+            self.step().await?;
+            self.run.pending.withdraw(self.run.env, table, bound);
             if self.applies(rules, bound, Transition::default()).await? {
-                self.run.pending.push_for_statement(self.run.env, event).await?;
+                self.run.pending.push_for_statement(self.run.env, table, bound).await?;
             }
         }
         Ok(())

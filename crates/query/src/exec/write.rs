@@ -12,7 +12,7 @@ use super::Cx;
 use super::addition::Look;
 use super::partitions::split_key;
 use super::usage::Reading;
-use super::writer::Writer;
+use super::writer::{Intent, Writer};
 use crate::plan::{Change, Expr, LockTarget, Node, Slot, TableSlots, identical};
 
 /// `old` with the assigned columns set to `values`.
@@ -26,14 +26,17 @@ fn weakest_lock(change: &Change) -> RowLock {
     if change.assignments.is_some() { RowLock::NoKeyUpdate } else { RowLock::Update }
 }
 
-/// The row that an input emitted, to be put back before the input goes on.
+/// All that a suspended input has in the frame, to be put back before it goes on. That is more than the row
+/// which it emitted: a re-check runs copies of its parts in the same slots, and an aggregate, for one, has
+/// already read the first row of its next group.
 struct Displaced(Vec<Slot>, Vec<Value>);
 
 impl<'a> Cx<'a> {
     fn displace(self, input: &Node) -> Displaced {
-        let mut displaced = Displaced(input.row_slots(), Vec::new());
+        let mut displaced = Displaced(Vec::from_iter(input.written_slots()), Vec::new());
         self.save(&displaced.0, &mut displaced.1);
-        for &(now, earlier) in self.run.earlier.iter().filter(|(it, _)| displaced.0.contains(it)) {
+        let row = input.row_slots();
+        for &(now, earlier) in self.run.earlier.iter().filter(|(it, _)| row.contains(it)) {
             self.set(earlier, self.get(now));
         }
         displaced
@@ -54,12 +57,12 @@ impl<'a> Cx<'a> {
             for LockTarget { row, partitions, lock, wait, frozen, precedes_writes } in targets {
                 let approach = Approach { sight: Sight::Snapshot, lock: *lock, wait: *wait };
                 let key = self.get(row.key());
-                let (table, position, key) = match partitions {
+                let (table, key) = match partitions {
                     Some(tables) => {
                         let (at, key) = split_key(key.as_bytes());
-                        (&tables[at], Some(at), key)
+                        (&tables[at], key)
                     }
-                    None => (&row.table, None, key.as_bytes()),
+                    None => (&row.table, key.as_bytes()),
                 };
                 let locked =
                     match Rows::new(table, self.statement()).try_lock(key, approach).await? {
@@ -74,11 +77,8 @@ impl<'a> Cx<'a> {
                     self.learn_labels(&row.table, &locked.row).await?;
                     displaced.get_or_insert_with(|| self.displace(&inputs[0]));
                     let before = Vec::from_iter(frozen.iter().map(|slot| self.get(*slot)));
-                    let joined = position.map(|at| super::joined_key(at, &locked.key));
-                    self.load_locked(
-                        row,
-                        LockedRow { key: joined.unwrap_or(locked.key), ..locked },
-                    );
+                    // The key stays that of the snapshot's version, from which a second lock starts too.
+                    self.load(row.range().map(Slot), locked.row);
                     let mut pairs = frozen.iter().zip(&before);
                     if !pairs.all(|(slot, old)| identical(old, &self.get(*slot))) {
                         return Err(SqlError::unsupported(
@@ -236,11 +236,11 @@ impl<'a> Cx<'a> {
             .await?;
         let key = self.get(change.old.key());
         let decide = |old: &[Value], changed: bool| {
-            Ok(match &change.assignments {
-                _ if changed => Edit::Lock,
+            let edit = match &change.assignments {
                 Some(assignments) => updated(old, assignments, &values),
                 None => Edit::Delete,
-            })
+            };
+            Ok(if changed { Intent::LockFor(edit) } else { Intent::Make(edit) })
         };
         writer.modify(key.as_bytes(), sight, weakest_lock(change), decide).await
     }

@@ -32,6 +32,20 @@ enum Reached<'a> {
     InScan(&'a Rules),
 }
 
+/// What a visit is to do with a row.
+pub(super) enum Intent {
+    Make(Edit),
+    /// Only to take the lock that this write will need, though its row is not yet complete. To wait for that
+    /// lock while holding a weaker one would deadlock with a sharer of the key that goes on to update the row.
+    LockFor(Edit),
+}
+
+impl From<Edit> for Intent {
+    fn from(edit: Edit) -> Self {
+        Self::Make(edit)
+    }
+}
+
 /// New rows that have been admitted, and are yet to be written.
 #[derive(Default)]
 pub(super) struct Batch {
@@ -373,13 +387,13 @@ impl<'a> Writer<'a> {
     }
 
     /// Like `Rows::modify`, starting with `lock`. It takes the strongest lock if a key's value does
-    /// change, and not just because a key is assigned, which ORMs do at every update.
-    pub async fn modify(
+    /// change. That a key is assigned, as ORMs do at every update, counts only before a trigger.
+    pub async fn modify<I: Into<Intent>>(
         &self,
         key: &[u8],
         sight: Sight,
         lock: RowLock,
-        decide: impl FnMut(&[Value], bool) -> Result<Edit>,
+        decide: impl FnMut(&[Value], bool) -> Result<I>,
     ) -> Result<Modified> {
         if self.table.partitioning.is_some() {
             let (at, key) = split_key(key);
@@ -394,29 +408,30 @@ impl<'a> Writer<'a> {
 
     /// Locks the row, runs what comes before its write, and then writes it. `decide` may run many
     /// times with the leaf pinned, and a user's code must do neither.
-    async fn modify_in_two_visits(
+    async fn modify_in_two_visits<I: Into<Intent>>(
         &self,
         key: &[u8],
         sight: Sight,
         lock: RowLock,
-        mut decide: impl FnMut(&[Value], bool) -> Result<Edit>,
+        mut decide: impl FnMut(&[Value], bool) -> Result<I>,
     ) -> Result<Modified> {
         let mut wanted = None;
         let take = |old: &[Value], changed| {
             wanted = None;
-            let new = match decide(old, changed)? {
-                Edit::Update(new) => Some(new),
-                Edit::Delete => None,
+            let new = match decide(old, changed)?.into() {
+                Intent::Make(Edit::Update(new)) => Some(new),
+                Intent::Make(Edit::Delete) => None,
                 no_write => return Ok(no_write),
             };
-            wanted = Some((old.to_vec(), new));
+            wanted = Some((old.to_vec(), new.clone()));
             Ok(if baton_host::planted!("trigger-fires-before-the-lock") {
-                Edit::Leave
+                Intent::Make(Edit::Leave)
             } else {
-                Edit::Lock
+                Intent::LockFor(new.map_or(Edit::Delete, Edit::Update))
             })
         };
-        let locked = self.visit(key, sight, lock, take).await?;
+        let first_lock = if self.rules.fires_before_key { RowLock::Update } else { lock };
+        let locked = self.visit(key, sight, first_lock, take).await?;
         let (Modified::Kept, Some((old, mut new))) = (&locked, wanted) else { return Ok(locked) };
         if !self.run_ahead(Some(&old), new.as_mut()).await? {
             return Ok(Modified::Absent);
@@ -433,12 +448,17 @@ impl<'a> Writer<'a> {
         self.visit(key, Sight::Occupant, lock, |_, _| Ok(edit.clone())).await
     }
 
-    async fn visit(
+    /// Whether an updated row that is yet to be completed may get a generated key, or leave its partition.
+    fn may_lose_key(&self, old: &[Value], new: &[Value]) -> bool {
+        self.departs(new).is_some() || self.rules.derives_key(|at| old[at] != new[at])
+    }
+
+    async fn visit<I: Into<Intent>>(
         &self,
         key: &[u8],
         sight: Sight,
         mut lock: RowLock,
-        mut decide: impl FnMut(&[Value], bool) -> Result<Edit>,
+        mut decide: impl FnMut(&[Value], bool) -> Result<I>,
     ) -> Result<Modified> {
         let mut has_learnt = false;
         loop {
@@ -450,17 +470,26 @@ impl<'a> Writer<'a> {
                 if has_new_label {
                     return Ok(Edit::Lock);
                 }
-                let mut edit = decide(old, changed)?;
+                let (mut edit, only_locks) = match decide(old, changed)?.into() {
+                    Intent::Make(edit) => (edit, false),
+                    Intent::LockFor(edit) => (edit, true),
+                };
                 is_too_weak = false;
                 if let Edit::Update(new) = &mut edit {
-                    if !self.rules.run_ahead {
+                    if !self.rules.run_ahead && !only_locks {
                         self.complete(new)?;
                     }
                     let changes_key =
                         |at: usize| old[at] != new[at] && self.table.is_key_column(at);
-                    is_too_weak = lock < RowLock::Update && (0..old.len()).any(changes_key);
+                    is_too_weak = lock < RowLock::Update
+                        && ((0..old.len()).any(changes_key)
+                            || only_locks && self.may_lose_key(old, new));
                 }
-                Ok(if is_too_weak { Edit::Leave } else { edit })
+                Ok(match edit {
+                    _ if is_too_weak => Edit::Leave,
+                    _ if only_locks => Edit::Lock,
+                    edit => edit,
+                })
             });
             let modified = modify.await?;
             match &modified {

@@ -86,6 +86,7 @@ fn are_built_in(rules: &Rules) -> bool {
         triggers,
         policies,
         run_ahead,
+        fires_before_key: _,
         partitions,
     } = rules;
     triggers.is_empty()

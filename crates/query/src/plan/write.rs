@@ -36,6 +36,9 @@ pub struct Rules {
     /// Something that comes before a row's write may wait, or must run just once. So it can't run
     /// while the row's leaf is pinned (rule 10), and the row is locked in a visit of its own.
     pub run_ahead: bool,
+    /// An update assigns a key and has a `BEFORE` trigger. That must see all of the row's children, so the row
+    /// gets the strongest lock first.
+    pub fires_before_key: bool,
     /// Those of each partition, in the order of `Partitioning::partitions`. Rows are written under
     /// these, and only the policies and the statement's triggers are the parent's.
     pub partitions: Vec<Rules>,
@@ -134,6 +137,12 @@ impl Rules {
             self.run_ahead = true;
             self.partitions.iter_mut().for_each(|partition| partition.run_ahead = true);
         }
+    }
+
+    /// Whether a generated column of a key is computed from a column that passes this test.
+    pub fn derives_key(&self, test: impl Fn(usize) -> bool) -> bool {
+        let mut keys = self.generated.iter().filter(|(at, _)| self.row.table.is_key_column(*at));
+        keys.any(|(_, value)| value.reads(|slot| test(slot.0)))
     }
 
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {

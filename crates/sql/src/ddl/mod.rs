@@ -285,6 +285,14 @@ fn require_no_cursor(env: &Env, action: &str, table: &Header) -> Result<()> {
     Ok(())
 }
 
+/// Like [`require_no_cursor`], for a change that deferred events outlast, but no statement that writes the table.
+fn require_no_statement(env: &Env, action: &str, table: &Table) -> Result<()> {
+    match env.deferred.is_held(table.oid) {
+        true => require_not_in_use(env, action, table),
+        false => require_no_cursor(env, action, table),
+    }
+}
+
 /// Like [`require_no_cursor`], for a change that a pending check can't outlast either, since that
 /// names its row by a key.
 fn require_not_in_use(env: &Env, action: &str, table: &Table) -> Result<()> {

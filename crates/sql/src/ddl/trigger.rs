@@ -274,7 +274,7 @@ pub(super) async fn drop(env: &Env, name: &str, table: &Name, if_exists: bool) -
         }
     };
     if let Relation::Table(table) = &relation {
-        super::require_not_in_use(env, "drop a trigger of", table)?;
+        super::require_no_statement(env, "drop a trigger of", table)?;
         super::partition::require_own(table, table.triggers[at].oid, name)?;
     }
     let old = relation.clone();

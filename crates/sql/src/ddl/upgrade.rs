@@ -10,6 +10,7 @@ mod checks;
 pub(crate) mod functions;
 pub(crate) mod generated;
 mod indexes;
+pub(crate) mod leftovers;
 mod suspects;
 
 use std::sync::Arc;

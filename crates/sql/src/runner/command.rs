@@ -338,7 +338,9 @@ async fn set_constraints(env: &Environment, names: &[Name], deferred: bool) -> R
                         "constraint \"{name}\" is not deferrable"
                     ));
                 }
-                oids.push(oid);
+                let partitions = listing.tables().filter_map(|table| table.partition_of.as_ref());
+                let copies = partitions.flat_map(|of| &of.inherited).filter(|it| it.origin == oid);
+                oids.extend(copies.map(|it| it.own).chain([oid]));
             }
             if oids.len() > before {
                 break;

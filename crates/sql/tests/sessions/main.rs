@@ -30,6 +30,7 @@ mod hot_rows;
 mod index_builds;
 mod interruptions;
 mod inverted;
+mod leaving_partitions;
 mod lives;
 mod metering;
 mod migrations;

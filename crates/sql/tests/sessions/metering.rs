@@ -5,7 +5,7 @@
 
 use baton_sql::Request;
 
-use crate::harness::{bind, execute, parse, with_session};
+use crate::harness::{Cluster, bind, execute, parse, with_session};
 
 fn list(length: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
     Vec::from_iter((0..length).map(item)).join(separator)
@@ -198,4 +198,26 @@ fn the_longest_chain_of_subqueries_is_planned() {
         let sql = format!("SELECT id FROM t WHERE {}", list(5900, " AND ", exists));
         assert_eq!(session.ask(&sql).await, "1, 2, SELECT 2");
     });
+}
+
+#[test]
+fn a_load_takes_turns_among_its_many_triggers() {
+    let polls = |event: &'static str| {
+        let load = async move {
+            let (cluster, when) =
+                (Cluster::new(), "FOR EACH ROW WHEN (false) EXECUTE FUNCTION f()");
+            let mut session = cluster.start_node(1).await.connect().await;
+            session.run("CREATE TABLE t (a int)").await;
+            session
+                .run("CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN END'")
+                .await;
+            session
+                .run(&list(200, ";", |i| format!("CREATE TRIGGER g{i} AFTER {event} ON t {when}")))
+                .await;
+            session.run("INSERT INTO t SELECT generate_series(1, 20000)").await;
+        };
+        baton_simhost::run_with(baton_simhost::Config::new(1), load).polls
+    };
+    let (idle, busy) = (polls("DELETE"), polls("INSERT"));
+    assert!(busy > idle + 4000, "four million conditions took {busy} turns, and none {idle}");
 }

@@ -355,3 +355,41 @@ fn a_partition_that_is_being_detached_is_hidden_from_just_the_newer_snapshots() 
         assert!(admin.ask("TABLE first").await.contains("42P01"));
     });
 }
+
+#[test]
+fn a_new_partition_fails_no_older_snapshot() {
+    with_bug(None, async {
+        let cluster = Cluster::new();
+        let nodes = three_nodes(&cluster, false).await;
+        let (mut a, mut b) = (nodes[0].connect().await, nodes[1].connect().await);
+        a.run("INSERT INTO entry VALUES (1, 0); CREATE TABLE unused (LIKE entry)").await;
+        a.run("CREATE TABLE emptied (LIKE entry); INSERT INTO emptied VALUES (1, 4)").await;
+        b.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT unlocked").await;
+        a.run(SPARE).await;
+        a.run("ALTER TABLE entry ATTACH PARTITION unused FOR VALUES FROM (3) TO (4)").await;
+        a.run("INSERT INTO entry VALUES (1, -1), (1, 3)").await;
+        for condition in ["true", "id = 1", "month < 1"] {
+            let count = b.ask(&format!("SELECT count(*) FROM entry WHERE {condition}")).await;
+            assert_eq!(count, "1, SELECT 1");
+        }
+        // A table that has had rows is rewritten, and must not seem to have been empty.
+        b.run("ROLLBACK TO unlocked").await;
+        a.run("DELETE FROM emptied").await;
+        a.run("ALTER TABLE entry ATTACH PARTITION emptied FOR VALUES FROM (4) TO (5)").await;
+        assert_eq!(b.ask("TABLE emptied").await, "ERROR:  40001");
+    });
+}
+
+#[test]
+fn two_levels_of_a_query_lock_a_row_that_was_updated_meanwhile() {
+    with_bug(None, async {
+        let cluster = Cluster::new();
+        let nodes = three_nodes(&cluster, false).await;
+        let (mut a, mut b) = (nodes[0].connect().await, nodes[1].connect().await);
+        a.run("INSERT INTO entry VALUES (1, 1)").await;
+        a.run("BEGIN; UPDATE entry SET id = 2").await;
+        b.start_waiting("SELECT id FROM (SELECT * FROM entry FOR SHARE) e FOR UPDATE").await;
+        a.run("COMMIT").await;
+        assert_eq!(b.answer().await, "2, SELECT 1");
+    });
+}

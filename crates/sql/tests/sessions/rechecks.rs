@@ -2,6 +2,7 @@
 
 mod code;
 mod foreign_keys;
+mod key_locks;
 mod laterals;
 mod moved_rows;
 mod subqueries;

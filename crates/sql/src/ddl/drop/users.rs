@@ -126,7 +126,7 @@ impl Dropping {
                 self.allow_unlisted(env, user, format!("trigger {} on {bearer}", trigger.name))?;
             }
             if let Relation::Table(table) = &relation {
-                crate::ddl::require_not_in_use(env, "drop a trigger of", table)?;
+                crate::ddl::require_no_statement(env, "drop a trigger of", table)?;
             }
             env.access.save(relation.clone()).await?;
         }

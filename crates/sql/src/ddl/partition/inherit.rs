@@ -11,15 +11,7 @@ use baton_values::{Oid, Result, SqlError, sql_error};
 use crate::ddl::constraint::Contents;
 use crate::ddl::drop::Dropping;
 use crate::ddl::naming::has_constraint;
-use crate::ddl::{Draft, Env, require_not_in_use};
-
-/// What a partition must have a copy of.
-fn heritage(parent: &Table) -> Vec<Oid> {
-    let indexes = parent.indexes.iter().map(|it| it.oid);
-    let triggers = parent.triggers.iter().filter(|it| it.for_each_row).map(|it| it.oid);
-    let keys = parent.foreign_keys.iter().map(|it| it.oid);
-    indexes.chain(parent.checks.iter().map(|it| it.oid)).chain(keys).chain(triggers).collect()
-}
+use crate::ddl::{Draft, Env, require_no_statement, require_not_in_use};
 
 /// Follows a statement that has saved a new definition in place of `old`. With `only`, the partitions
 /// are left as they are.
@@ -29,19 +21,28 @@ pub(in crate::ddl) async fn pass_on(
     lock: TableLock,
     only: bool,
 ) -> Result<()> {
-    if old.partitioning.is_none() {
-        return Ok(());
-    }
-    let (parent, earlier) = (env.access.table(old.oid, lock).await?, heritage(old));
+    let Some(by) = &old.partitioning else { return Ok(()) };
+    let (parent, earlier) = (env.access.table(old.oid, lock).await?, old.heritage());
     super::rules::require_supported(&parent)?;
-    if only || heritage(&parent) == earlier {
+    if only || parent.heritage() == earlier {
         return Ok(());
     }
-    for oid in parent.staying_partitions() {
+    // A statement that creates or drops a trigger changes nothing else.
+    let is_of_trigger = parent.triggers.len() != old.triggers.len() && parent.has_shape_of(old);
+    for oid in parent.partitions() {
         let partition = env.access.table(oid, lock).await?;
-        require_not_in_use(env, "ALTER TABLE", &partition)?;
+        match is_of_trigger {
+            true => require_no_statement(env, "change the triggers of", &partition)?,
+            false => require_not_in_use(env, "ALTER TABLE", &partition)?,
+        }
         env.frames.note_relation(oid);
-        Box::pin(Draft::of(env, &partition).inherit(&parent, &earlier)).await?;
+        let mut draft = Draft::of(env, &partition);
+        if !by.is_leaving(oid) {
+            Box::pin(draft.inherit(&parent, &earlier, Contents::Existing)).await?;
+        } else if !baton_host::planted!("leaving-partition-keeps-its-copies") {
+            Box::pin(draft.disinherit(&parent)).await?;
+            draft.save().await?;
+        }
     }
     Ok(())
 }
@@ -54,7 +55,7 @@ pub(super) async fn pass_on_switches(
     lock: TableLock,
 ) -> Result<()> {
     let is_meant = |it: &&Trigger| !matches!(which, Triggers::Named(name) if *name != it.name);
-    for oid in parent.staying_partitions() {
+    for oid in parent.partitions() {
         let old = env.access.table(oid, lock).await?;
         let mut new = Table::clone(&old);
         for trigger in &mut new.triggers {
@@ -98,7 +99,7 @@ fn can_stand_for(own: &Index, origin: &Index) -> bool {
 impl Draft<'_> {
     /// Drops what the parent no longer has.
     pub(super) async fn disinherit(&mut self, parent: &Table) -> Result<()> {
-        let kept = heritage(parent);
+        let kept = parent.heritage();
         let gone = Vec::from_iter(self.inherited().extract_if(.., |it| !kept.contains(&it.origin)));
         for Inherited { own, .. } in gone {
             self.table.checks.retain(|check| check.oid != own);
@@ -111,10 +112,15 @@ impl Draft<'_> {
     }
 
     /// Does that, takes all that the parent has beyond `earlier`, and saves.
-    pub(super) async fn inherit(&mut self, parent: &Table, earlier: &[Oid]) -> Result<()> {
+    pub(super) async fn inherit(
+        &mut self,
+        parent: &Table,
+        earlier: &[Oid],
+        contents: Contents,
+    ) -> Result<()> {
         self.disinherit(parent).await?;
         for origin in parent.indexes.iter().filter(|it| !earlier.contains(&it.oid)) {
-            Box::pin(self.inherit_index(parent, origin)).await?;
+            Box::pin(self.inherit_index(parent, origin, contents)).await?;
         }
         for origin in parent.checks.iter().filter(|it| !earlier.contains(&it.oid)) {
             let own = Box::pin(self.inherit_check(parent, origin)).await?;
@@ -137,12 +143,17 @@ impl Draft<'_> {
         &mut self.table.partition_of.as_mut().expect("it is a partition").inherited
     }
 
-    async fn inherit_index(&mut self, parent: &Table, origin: &Index) -> Result<()> {
+    async fn inherit_index(
+        &mut self,
+        parent: &Table,
+        origin: &Index,
+        contents: Contents,
+    ) -> Result<()> {
         let fits = |it: &Index| self.table.origin_of(it.oid).is_none() && can_stand_for(it, origin);
         let found = self.table.indexes.iter().position(fits);
         if found.is_none() {
             let index = self.copy_index(parent, origin).await?;
-            self.add_key(index, Contents::Existing).await?;
+            self.add_key(index, contents).await?;
         }
         self.link_index(found.unwrap_or(self.table.indexes.len() - 1), origin.oid).await
     }

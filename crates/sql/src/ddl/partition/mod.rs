@@ -124,7 +124,10 @@ impl Draft<'_> {
         rules::require_supported(&self.table)?;
         self.save().await?;
         self.verify_bound().await?;
-        Box::pin(self.inherit(parent, &[])).await?;
+        // A rewrite for the primary key would fail every older snapshot that reads the parent.
+        let is_new = env.transaction().has_never_had_rows(self.table.tree).await.or_sql()?;
+        let contents = if is_new { Contents::New } else { Contents::Existing };
+        Box::pin(self.inherit(parent, &[], contents)).await?;
         let partition = Partition { table: self.table.oid, bound };
         change_partitions(env, parent.oid, LOCK, |by| by.add(partition)).await
     }
@@ -224,6 +227,8 @@ async fn detach(env: &Env, parent: &Table, name: &Name, how: Detaching) -> Resul
     let mut draft = Draft::of(env, &*env.access.table(table.oid, LOCK).await?);
     delist(env, &table, weak).await?;
     require_not_in_use(env, "ALTER TABLE", &draft.table)?;
+    // An earlier release may have left it copies of what the parent has dropped.
+    Box::pin(draft.disinherit(&*env.access.table(parent.oid, weak).await?)).await?;
     // As in PostgreSQL, a concurrent one leaves the bound behind as a check.
     if how != Detaching::AtOnce
         && let Some(condition) = draft.table.bound_condition(&**env)

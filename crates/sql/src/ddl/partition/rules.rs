@@ -115,8 +115,21 @@ pub(in crate::ddl) async fn alter_table(
     }
     let is_repeated = |change| Ok(!by.partitions.is_empty() && is_repeated(table, change, only)?);
     let repeated = changes.iter().map(is_repeated).collect::<Result<Vec<_>>>()?;
-    Box::pin(alter::run(env, table, changes)).await?;
     let lock = alter::lock_for(changes);
+    for change in changes {
+        if let TableChange::DropColumn { name, .. } = change
+            && let Some(at) = table.column(name).filter(|at| !table.columns[*at].is_generated())
+        {
+            // The column's sequence goes with the parent's column, which is dropped first.
+            for oid in table.staying_partitions() {
+                let mut partition = Table::clone(&*env.access.table(oid, lock).await?);
+                if partition.columns[at].default.take().is_some() {
+                    env.access.save(partition).await?;
+                }
+            }
+        }
+    }
+    Box::pin(alter::run(env, table, changes)).await?;
     let parent = env.access.table(table.oid, lock).await?;
     for oid in table.staying_partitions().filter(|_| repeated.contains(&true)) {
         // Each partition would get a sequence of its own.

@@ -127,3 +127,32 @@ fn a_recheck_does_not_take_another_batch_of_locked_rows() {
     );
     check(MOVE, claim.leak(), "61, UPDATE 1");
 }
+
+#[test]
+fn a_recheck_leaves_the_totals_of_a_suspended_subquery_alone() {
+    const BOOKS: &str = "
+        CREATE TABLE account (id int PRIMARY KEY, note text); INSERT INTO account SELECT generate_series(1, 5);
+        CREATE TABLE ledger (branch int, account int, n int, amount int, PRIMARY KEY (branch, account, n));
+        INSERT INTO ledger VALUES (5,1,1,10), (5,1,2,-500), (5,2,1,100), (5,2,2,-20), (5,3,1,-70), (5,3,2,5);
+        CREATE VIEW totals AS SELECT branch, account, sum(amount) AS total FROM ledger GROUP BY branch, account";
+    const OVERDRAWN: &str =
+        "EXISTS (SELECT FROM totals t WHERE t.branch = 5 AND t.account = a.id AND t.total < 0)";
+    super::near_and_far(BOOKS, async |[mut a, mut b, _]| {
+        for (head, tail) in [
+            ("SELECT id FROM account a", "FOR UPDATE"),
+            ("UPDATE account a SET note = 'frozen'", "RETURNING id"),
+            ("DELETE FROM account a", "RETURNING id"),
+        ] {
+            a.run("BEGIN; UPDATE account SET note = 'x' WHERE id = 1").await;
+            b.start_waiting(&format!("{head} WHERE {OVERDRAWN} {tail}")).await;
+            a.run("COMMIT").await;
+            assert_eq!(b.answer().await, format!("1, 3, {} 2", &head[..6]));
+        }
+    });
+}
+
+#[test]
+fn a_second_lock_follows_a_row_to_its_new_key_too() {
+    let query = "SELECT id FROM (SELECT * FROM t WHERE v = 10 LIMIT 1 FOR SHARE) s FOR UPDATE";
+    check("UPDATE t SET id = 5 WHERE id = 1", query, "5, SELECT 1");
+}

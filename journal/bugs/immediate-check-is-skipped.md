@@ -1,0 +1,15 @@
+# `SET CONSTRAINTS ALL IMMEDIATE` passed over an orphan
+
+**Found by.** The tester of `suspects`.
+
+**Cases.** `suspects/wrong_immediate_check_is_skipped.sql`
+
+**How it showed.** It succeeded if an earlier pending trigger deferred constraints. The commit still failed.
+
+**Cause.** Whether an event was due was asked anew for each.
+
+**Fix.** That is decided once for each round of events.
+
+**Test.** sql `scripts::queued_events`, and the comparison's `cascades`.
+
+**Cost.** None.
