@@ -126,7 +126,10 @@ impl Access {
     /// Returns the run's first OID, which counts as used.
     async fn claim_run(&self) -> Result<Oid> {
         loop {
-            let run = self.transaction().connection().next_value(&RUNS).await.or_sql()? as Oid;
+            let run = match baton_host::planted!("temporary-oids-wrap-at-once") {
+                true => FIRST_TEMPORARY_OID,
+                false => self.transaction().connection().next_value(&RUNS).await.or_sql()? as Oid,
+            };
             if self.store().insert(&run_key(run), &()).await? {
                 self.last_temporary.set(run);
                 return Ok(run);

@@ -5,7 +5,7 @@ mod retype;
 
 use std::sync::Arc;
 
-use baton_catalog::{Column, Declared, StoredSql, Table, Trigger};
+use baton_catalog::{Column, Declared, Policy, StoredSql, Table, Trigger};
 use baton_syntax::ast;
 use baton_transactions::Statement;
 use baton_values::{Cast, Context, Oid, Result, Type, Value, Volatility, always_fits};
@@ -253,6 +253,18 @@ pub async fn define_policy(
     let expr = baton_syntax::expression(text)?;
     let bind = |binder: &mut Binder| {
         binder.recording(text, |it| it.lone_policy(table, &expr).map(|_| Vec::new()))
+    };
+    bind::run(Lookups::without_privileges(env), bind).await
+}
+
+/// Fails if a condition of the policy no longer binds. It checks no privileges.
+pub async fn check_policy(
+    env: &dyn Environment,
+    table: &Arc<Table>,
+    policy: &Policy,
+) -> Result<()> {
+    let bind = |binder: &mut Binder| {
+        policy.expressions().try_for_each(|sql| binder.lone_stored_policy(table, sql).map(drop))
     };
     bind::run(Lookups::without_privileges(env), bind).await
 }

@@ -30,8 +30,8 @@ pub use exec::{
     validate_foreign_key,
 };
 pub use expression::{
-    Expression, Purpose, QueryResults, TableExpressions, check_trigger_conditions, define_policy,
-    define_query, define_trigger_condition, query_results,
+    Expression, Purpose, QueryResults, TableExpressions, check_policy, check_trigger_conditions,
+    define_policy, define_query, define_trigger_condition, query_results,
 };
 pub use formula::{Formula, columns_of, prepare_in_body};
 pub use plan::Shape;

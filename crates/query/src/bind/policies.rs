@@ -156,6 +156,15 @@ impl Binder<'_, '_> {
         self.policy_condition(&row, expr)
     }
 
+    pub(crate) fn lone_stored_policy(
+        &mut self,
+        table: &Arc<Table>,
+        sql: &StoredSql,
+    ) -> Result<Expr> {
+        let row = self.table_slots(table);
+        self.stored_policy(&row, sql)
+    }
+
     /// It leaves no mark on the row's slots, since a policy's reading of them needs no privilege.
     fn policy_condition(&mut self, row: &TableSlots, expr: &ast::Expr) -> Result<Expr> {
         let (slots, search) =

@@ -218,6 +218,7 @@ impl Draft<'_> {
             .new_header(table.schema, &name, table.owner, ObjectClass::Sequences)
             .await?;
         let sequence = header.oid;
+        super::temporary::forget_past(self.env, sequence);
         sequence::create_owned(self.env, header, (table.oid, at), column.ty, options).await?;
         let column = &mut self.table.columns[at];
         (column.default, column.not_null) =

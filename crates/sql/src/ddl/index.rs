@@ -152,7 +152,7 @@ impl Draft<'_> {
         columns_used.sort_unstable();
         columns_used.dedup();
         Ok(Index {
-            oid: self.env.access.new_oid_in(self.table.oid).await?,
+            oid: self.new_index_oid().await?,
             name,
             tree: self.table.tree,
             kind,
@@ -219,6 +219,12 @@ impl Draft<'_> {
         self.fill_index(at).await
     }
 
+    pub(super) async fn new_index_oid(&self) -> Result<Oid> {
+        let oid = self.env.access.new_oid_in(self.table.oid).await?;
+        super::temporary::forget_past(self.env, oid);
+        Ok(oid)
+    }
+
     pub(super) async fn drop_index(&mut self, oid: Oid, dropping: &Dropping) -> Result<()> {
         let (env, table) = (self.env, self.table.oid);
         self.saved_around(dropping.foreign_keys_to(env, table, Some(oid))).await?;
@@ -227,8 +233,8 @@ impl Draft<'_> {
             return Ok(());
         };
         if index.kind == IndexKind::PrimaryKey {
-            // A view that groups by the key may read the table's other columns.
-            self.save().await?;
+            // A query that groups by the key may read the table's other columns.
+            self.saved_around(dropping.policies_of_key(env, table)).await?;
             for view in view::broken_views(env, table, None).await? {
                 dropping.relation(env, view.oid).await?;
             }

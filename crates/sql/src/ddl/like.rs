@@ -175,7 +175,7 @@ impl Draft<'_> {
         };
         Ok(Index {
             predicate,
-            oid: self.env.access.new_oid_in(self.table.oid).await?,
+            oid: self.new_index_oid().await?,
             name,
             tree: self.table.tree,
             parts,

@@ -414,7 +414,9 @@ async fn new_header(
     }
     require_no_type_named(env, schema, &name.name)?;
     let class = if kind == Kind::Sequence { ObjectClass::Sequences } else { ObjectClass::Tables };
-    env.access.new_header(schema, &name.name, env.access.role(), class).await.map(Some)
+    let header = env.access.new_header(schema, &name.name, env.access.role(), class).await?;
+    temporary::forget_past(env, header.oid);
+    Ok(Some(header))
 }
 
 fn name_taken(name: &str) -> SqlError {

@@ -119,3 +119,9 @@ async fn empty(env: &Env, table: &Table, emptied: &[Oid]) -> Result<()> {
     }
     Ok(())
 }
+
+/// Call it for a new relation or index. Temporary OIDs come round, so a dropped one may have had this.
+pub(super) fn forget_past(env: &Env, oid: baton_values::Oid) {
+    env.session.drawn.borrow_mut().renew(oid);
+    env.local.engine.usage.forget_relation(env.access.database(), oid);
+}

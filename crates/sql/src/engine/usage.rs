@@ -45,6 +45,10 @@ impl UsageTable {
         Vec::from_iter(sums)
     }
 
+    pub fn forget_relation(&self, database: Oid, relation: Oid) {
+        self.0.iter().for_each(|worker| _ = worker.0.lock().remove(&(database, relation)));
+    }
+
     pub fn forget(&self, database: Oid) {
         self.0.iter().for_each(|worker| worker.0.lock().retain(|key, _| key.0 != database));
     }

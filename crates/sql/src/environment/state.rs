@@ -99,6 +99,12 @@ impl Drawn {
         self.by_sequence.len()
     }
 
+    /// Notes that a new sequence has this OID, which a dropped one may have had.
+    pub fn renew(&mut self, sequence: Oid) {
+        self.is_noted &= self.by_sequence.remove(&sequence).is_none();
+        self.last_sequence.take_if(|last| *last == sequence);
+    }
+
     pub fn absorb(&mut self, later: Self) {
         self.is_noted &= later.by_sequence.is_empty();
         self.by_sequence.extend(later.by_sequence);

@@ -202,3 +202,22 @@ fn no_plan_lets_an_error_tell_of_a_hidden_row() {
         }
     });
 }
+
+#[test]
+fn a_policy_that_groups_by_a_primary_key_depends_on_it() {
+    with_session(async |session| {
+        session.run(ACCOUNTS).await;
+        let grouped = "USING (tenant IN (SELECT tenant FROM members GROUP BY id))";
+        let define = format!(
+            "CREATE TABLE members (id int PRIMARY KEY, tenant text);
+            CREATE POLICY grouped ON accounts {grouped}; CREATE POLICY grouped ON members {grouped};
+            CREATE POLICY plain ON accounts USING (tenant IN (SELECT tenant FROM members))"
+        );
+        session.run(&define).await;
+        let drop = "ALTER TABLE members DROP CONSTRAINT members_pkey";
+        assert_eq!(session.ask(drop).await, "ERROR:  2BP01");
+        session.run(&format!("{drop} CASCADE")).await;
+        let left = session.ask("SELECT polname FROM pg_policy ORDER BY 1").await;
+        assert_eq!(left, "own, plain, SELECT 2");
+    });
+}

@@ -228,3 +228,21 @@ fn event_triggers_know_their_schema_as_pg_temp() {
         assert_eq!(session.ask("TABLE seen").await, "pg_temp|pg_temp.t, SELECT 1");
     });
 }
+
+#[test]
+fn an_oid_that_comes_round_again_has_no_past() {
+    with_bug(Some("temporary-oids-wrap-at-once"), async {
+        let cluster = Cluster::new();
+        let mut session = cluster.start_node(1).await.connect().await;
+        let create = "CREATE TEMP TABLE t (id serial PRIMARY KEY); SELECT 't'::regclass::oid";
+        let first = session.ask(create).await;
+        session.run("INSERT INTO t DEFAULT VALUES; SELECT FROM t WHERE id = 1; DISCARD TEMP").await;
+        assert_eq!(session.ask(create).await, first);
+        let counts = session.ask("SELECT n_tup_ins, idx_scan FROM pg_stat_user_tables").await;
+        let drawn = [
+            session.ask("SELECT currval('t_id_seq')").await,
+            session.ask("SELECT lastval()").await,
+        ];
+        assert_eq!((&*counts, drawn), ("0|0, SELECT 1", ["ERROR:  55000"; 2].map(String::from)));
+    });
+}

@@ -4,11 +4,11 @@
 use baton_catalog::{
     Column, ColumnDefault, Domain, OrSqlError, Policy, Relation, Routine, StoredSql, Table, Trigger,
 };
-use baton_transactions::Wait;
+use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result};
 
 use super::{Dropping, LOCK};
-use crate::ddl::{Draft, Env, policy, routine, stored, types};
+use crate::ddl::{Draft, Env, policy, routine, stored, types, view};
 
 fn draws(column: &Column, object: Oid) -> bool {
     matches!(column.default, Some(ColumnDefault::Sequence { sequence, .. }) if sequence == object)
@@ -79,6 +79,25 @@ impl Dropping {
         let needs = |it: &Routine| it.statements().iter().any(|sql| sql.reads(relation, at));
         for user in self.candidates(env, relation).await?.routines.iter().filter(|it| needs(it)) {
             Box::pin(self.dependent_routine(env, user.oid, needs)).await?;
+        }
+        Ok(())
+    }
+
+    /// Drops the policies that group by a primary key which the table's saved definition has lost.
+    pub async fn policies_of_key(&self, env: &Env, keyed: Oid) -> Result<()> {
+        let reads = |policy: &&Policy| policy_needs(policy, keyed);
+        let is_reader = |it: &&Relation| it.policies().iter().any(|policy| reads(&policy));
+        for reader in self.candidates(env, keyed).await?.relations.iter().filter(is_reader) {
+            let found = env.access.by_oid(reader.oid, TableLock::AccessShare, Wait::Block).await?;
+            let Some(Relation::Table(bearer)) = found else { continue };
+            for policy in bearer.security.policies.iter().filter(reads) {
+                let bound = baton_query::check_policy(&**env, &bearer, policy).await;
+                if view::unless_broken(bound)?.is_none() {
+                    let mut table = Table::clone(&*env.access.table(bearer.oid, LOCK).await?);
+                    self.policies(env, &mut table, |it| it.oid == policy.oid)?;
+                    env.access.save(table).await?;
+                }
+            }
         }
         Ok(())
     }
