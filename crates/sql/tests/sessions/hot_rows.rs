@@ -145,9 +145,10 @@ fn the_leader_of_a_queue_fetches_the_leaves_of_a_new_row_side_by_side() {
             holder.run(&format!("{ENTER}; COMMIT")).await;
             payer.answer().await;
             sleep(Duration::from_millis(100)).await;
-            let began = now();
-            payer.run(ENTER).await;
-            took.push(began.elapsed());
+            // The node times the insert, since its reply also waits for storage (rule 17).
+            let seconds = "extract(epoch FROM clock_timestamp() - statement_timestamp())";
+            let answer = payer.ask(&format!("{ENTER}; SELECT {seconds}")).await;
+            took.push(Duration::from_secs_f64(answer.split(", ").nth(1).unwrap().parse().unwrap()));
             payer.run("COMMIT").await;
         }
         assert!(2 * took[1] < took[0], "{took:?}");
