@@ -1,6 +1,6 @@
 //! One address for clients, whose connections outlast their nodes. See `docs/proxy.md`.
 //!
-//! The proxy parses no SQL, and holds neither the cluster's secret nor any password. Each client has
+//! The proxy runs no SQL, and holds neither the cluster's secret nor any password. Each client has
 //! one connection to a node, which keeps the proxy told of all that another node would need to carry
 //! on. `baton-continuity` has that protocol and its rules.
 //!

@@ -13,7 +13,7 @@ use baton_host::{
     timeout_at,
 };
 use baton_model::LifeId;
-use baton_pgwire::{Arrival, Connection, NoSession, Pass};
+use baton_pgwire::{Arrival, Connection, NoSession, Pass, decode};
 use baton_sql::CancelKey;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
@@ -38,6 +38,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const GRACE: Duration = Duration::from_secs(1);
 /// How long after its last reply a stopping proxy waits for a client to show that it has read that.
 const PARTING_SILENCE: Duration = Duration::from_millis(500);
+/// How much of the request that shows that is read.
+const PARTING_BYTES: usize = 1 << 10;
 /// How long a client has to take its last replies.
 const PARTING_TIME: Duration = Duration::from_secs(30);
 
@@ -56,12 +58,16 @@ struct Relay<'s> {
     held_since: Option<Instant>,
     /// The move for which its node has been asked to give it back.
     recalled_for: Option<Option<LifeId>>,
+    /// A stopping proxy has read a request, and will not pass it on.
+    has_refused: bool,
 }
 
 /// Why a session's stay on a node is over.
 enum Departure {
     Lost,
     Move(Option<LifeId>),
+    /// The proxy is stopping, and the session is at rest.
+    Dismissed,
     Over(Ending),
 }
 
@@ -102,6 +108,7 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         grace: None,
         held_since: None,
         recalled_for: None,
+        has_refused: false,
     };
     let Err(ending) = relay.run(place, Pipe::new({ link }.stream)).await;
     Box::pin(relay.part(ending)).await;
@@ -115,10 +122,14 @@ impl Relay<'_> {
     ) -> Result<std::convert::Infallible, Ending> {
         loop {
             let departure = poll_fn(|cx| self.poll_stay(cx, &mut place, &mut node)).await;
+            if matches!(departure, Departure::Dismissed) && Box::pin(self.take_reset()).await {
+                continue;
+            }
             let (counts, was_seated) = (&self.shared.counts, self.session.is_seated());
             self.listing.unseat();
             self.recalled_for = None;
             let (wish, may_idle) = match departure {
+                Departure::Dismissed => return Err(Ending::Close),
                 Departure::Over(ending) => return Err(ending),
                 Departure::Move(wish) => {
                     counts.moves.add(was_seated.into());
@@ -226,8 +237,10 @@ impl Relay<'_> {
     }
 
     fn wish_to_depart(&mut self, place: &Place) -> Option<Departure> {
-        if let Some(ending) = self.ending() {
-            return Some(Departure::Over(ending));
+        match self.ending() {
+            Some(Ending::Close) => return Some(Departure::Dismissed),
+            Some(ending) => return Some(Departure::Over(ending)),
+            None => {}
         }
         let chance = self.session.take_chance();
         match (self.session.mobility(), self.recalled_for) {
@@ -383,6 +396,39 @@ impl Relay<'_> {
         self.ending().or(self.client.has_ended.then_some(Ending::Reset)).map_or(Ok(()), Err)
     }
 
+    /// Waits a moment after the last reply for the client's next request, and returns how that begins.
+    /// Some drivers drop a reply that has the end right behind it, and report a failure.
+    async fn await_next_request(&mut self) -> Vec<u8> {
+        let mut next = Vec::new();
+        if let Some(answered_at) = self.session.answered_at().filter(|_| !self.has_refused) {
+            let arrival = poll_fn(|cx| {
+                self.send_replies(cx);
+                match self.client.receive(cx, PARTING_BYTES, |bytes| next.extend(bytes)) {
+                    true => Poll::Ready(()),
+                    false => Poll::Pending,
+                }
+            });
+            let _or_silence = timeout_at(answered_at + PARTING_SILENCE, arrival).await;
+        }
+        next
+    }
+
+    /// Takes one more request from a dismissed client if that only resets its session, as a leaving node
+    /// does. A pool sends it within the call that has just committed, and would report that as failed.
+    async fn take_reset(&mut self) -> bool {
+        let next = self.await_next_request().await;
+        let text = match decode::frame(&mut next[..].into(), decode::session_limit) {
+            Ok(Some((b'Q', mut body))) => body.string().ok(),
+            Ok(Some((b'P', mut body))) => body.string().and_then(|_name| body.string()).ok(),
+            _ => None,
+        };
+        self.has_refused = !text.is_some_and(|text| baton_sql::is_reset_text(&text));
+        if !self.has_refused {
+            self.session.receive_requests(&next, now());
+        }
+        !self.has_refused
+    }
+
     async fn part(mut self, ending: Ending) {
         let flush = poll_fn(|cx| {
             while self.send_replies(cx) {}
@@ -392,16 +438,8 @@ impl Relay<'_> {
         if timeout(PARTING_TIME, flush).await.is_err() || self.client.is_broken {
             return;
         }
-        if self.ending() == Some(Ending::Close)
-            && let Some(answered_at) = self.session.answered_at()
-        {
-            // Some drivers drop a reply that has the end right behind it, and report a failure.
-            let deadline = answered_at + PARTING_SILENCE;
-            let next = poll_fn(|cx| match self.client.receive(cx, 1, |_never_run| ()) {
-                true => Poll::Ready(()),
-                false => Poll::Pending,
-            });
-            let _or_silence = timeout_at(deadline, next).await;
+        if self.ending() == Some(Ending::Close) {
+            self.await_next_request().await;
         }
         let client = Connection::new(self.client.stream);
         match ending {

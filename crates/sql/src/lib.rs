@@ -31,7 +31,7 @@ pub use client::{
 };
 pub use engine::{Attached, Config, Engine, SLOW_STATEMENT_MS, Statistics, Waits};
 pub use requests::Requests;
-pub use session::{Identity, Resumption, Session};
+pub use session::{Identity, Resumption, Session, is_reset_text};
 pub use system::{Recovery, leading_rows};
 
 /// The crates whose bugs cost one connection, and not the node. See [`baton_host::abort_on_panic`].

@@ -135,3 +135,17 @@ fn a_tail_that_is_run_again_does_no_harm_to_a_leaving_node() {
         assert_eq!(client.value(balances).await, "220 40");
     });
 }
+
+#[test]
+fn a_stopping_proxy_lets_a_pool_reset_its_session() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say("BEGIN; INSERT INTO paid VALUES (1)").await;
+        let _stopped = stage.proxy.stop();
+        assert_eq!(client.say("COMMIT").await, "C Z(I)");
+        let reset = "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL";
+        assert_eq!(client.say(reset).await, "T D() C C C C Z(I)");
+        assert_eq!(client.say("INSERT INTO paid VALUES (2)").await, "closed");
+        assert_eq!(stage.invoices().await, "1");
+    });
+}

@@ -47,6 +47,7 @@ pub(crate) use proxied::lost;
 use proxied::{Forerunner, Notes, Sequel, Stage, Work};
 pub use proxied::{Identity, Resumption};
 use replies::Verdict;
+pub use resets::is_reset_text;
 use resets::{LONGEST_RESET, only_resets, purpose_of};
 use tail::Tail;
 

@@ -7,13 +7,12 @@ use std::time::Duration;
 
 use baton_catalog::Temporary;
 use baton_continuity::FromNode;
-use baton_values::meter::metered;
 use baton_values::{SqlError, sql_error};
 use futures::FutureExt;
 
 use super::Conversation;
 use super::replies::{Dismissal, Ending};
-use super::resets::may_reset;
+use super::resets::{is_reset_text, may_reset};
 use crate::engine::Signal;
 use crate::environment::Environment;
 use crate::runner::{Outcome, Stop, terminated};
@@ -178,10 +177,7 @@ impl Conversation<'_> {
 
 fn is_reset(env: &Environment, request: Option<&Request>) -> bool {
     match request {
-        Some(Request::Query(sql) | Request::Parse { sql, .. }) => {
-            let parse = |sql| metered(|| baton_syntax::parse(sql)).ok();
-            str::from_utf8(sql).ok().and_then(parse).is_some_and(|all| all.iter().all(may_reset))
-        }
+        Some(Request::Query(sql) | Request::Parse { sql, .. }) => is_reset_text(sql),
         Some(Request::Bind(bind)) => (env.session.statements.find(&bind.statement))
             .is_some_and(|prepared| prepared.source.statement.as_deref().is_none_or(may_reset)),
         _ => false,

@@ -6,6 +6,7 @@
 
 use baton_syntax::ast::{Body, Expr, Query, Select};
 use baton_syntax::{Command, Control, Statement};
+use baton_values::meter::metered;
 
 use crate::runner::Purpose;
 
@@ -28,6 +29,12 @@ pub(super) fn purpose_of(statement: &Statement) -> Purpose {
         }
         _ => Purpose::Work,
     }
+}
+
+/// Whether a pool or a driver may send all of this text by itself.
+pub fn is_reset_text(sql: &[u8]) -> bool {
+    let parse = |sql| metered(|| baton_syntax::parse(sql)).ok();
+    str::from_utf8(sql).ok().and_then(parse).is_some_and(|all| all.iter().all(may_reset))
 }
 
 /// Whether a pool or a driver may send it by itself.
