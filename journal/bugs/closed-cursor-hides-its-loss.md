@@ -3,7 +3,7 @@
 **Found by.** The testers of the applications, of the proxy and of the clients.
 
 **Cases.** `applications/closed-cursor-hides-its-loss`, `proxy/savepoint-user-loses-its-session`,
-`t-clients/nested-transaction-poisons-its-pool`, `t-clients/lost-deallocate-poisons-odbc`, `t-clients/swallowed-loss-becomes-25p02`
+`drivers/nested-transaction-poisons-its-pool`, `drivers/lost-deallocate-poisons-odbc`, `drivers/swallowed-loss-becomes-25p02`
 
 **How it showed.** pg-cursor read the rows of an `UPDATE ... RETURNING`, lost its node, and closed the cursor with success and with nothing stored. After a plain query it waited for ever.
 Every nested transaction of psycopg lost its connection with its node. TypeORM and psqlODBC kept connections on which every retry failed, and PDO never saw the `40001`.

@@ -3,7 +3,7 @@
 **Found by.** The testers of the proxy, of the ledger and of the clients.
 
 **Cases.** `proxy/copy-shifts-later-answers`, `proxy/copy-sent-ahead-gets-57014`, `ledger/proxied-copy-is-called-cancelled`, `proxy/failed-copy-silences-a-listener`,
-`t-clients/executemany-silences-a-listener`, `t-clients/executemany-leaves-its-session-busy`
+`drivers/executemany-silences-a-listener`, `drivers/executemany-leaves-its-session-busy`
 
 **How it showed.** After a kill during a `COPY FROM` in the extended protocol, each query got the answer of the one before. A client that sent its data ahead got `57014`, which nobody retries,
 or was reset though it had committed. And with no fault, a listener heard nothing after a `COPY` had failed on a bad line.

@@ -2,7 +2,7 @@
 
 **Found by.** The tester of the clients.
 
-**Cases.** `t-clients/setval-behind-a-commit-runs-twice`, `t-clients/cancel-behind-a-commit-is-lost`, `t-clients/idle-time-times-out-a-rerun`
+**Cases.** `drivers/setval-behind-a-commit-runs-twice`, `drivers/cancel-behind-a-commit-is-lost`, `drivers/idle-time-times-out-a-rerun`
 
 **How it showed.** A `setval` that was pipelined behind a commit ran on two nodes, so its sequence repeated. A cancel of a statement in that place was lost. And a statement that asyncpg ran
 some seconds after preparing it timed out at once when it was run again.

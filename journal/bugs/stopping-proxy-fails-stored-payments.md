@@ -2,7 +2,7 @@
 
 **Found by.** The tester of the clients.
 
-**Cases.** `t-clients/stopping-proxy-fails-stored-payments`
+**Cases.** `drivers/stopping-proxy-fails-stored-payments`
 
 **How it showed.** At the proxy's SIGTERM, most calls of asyncpg's pool that failed had stored their payment.
 

@@ -2,7 +2,7 @@
 
 **Found by.** The tester of the clients.
 
-**Cases.** `t-clients/temporary-view-outlasts-its-client`
+**Cases.** `drivers/temporary-view-outlasts-its-client`
 
 **How it showed.** A proxied client closed without a `Terminate`, and its temporary view still refused a migration 8 s later.
 
