@@ -49,6 +49,8 @@ pub struct Gathering {
     /// It holds a lock on a row that others may want, and so has stopped gathering.
     has_locked: bool,
     obstacles: u8,
+    /// It has a lock that must not wait, and so may not wait for any row's holder ahead of its turn.
+    never_waits: bool,
     /// It has given way in vain. To do so again might cost it its turn at every row, over and over.
     has_given_up: bool,
     /// The holders that it has done so for. One may be waiting for it, which no search for deadlocks can see.
@@ -87,7 +89,10 @@ impl Gathering {
     }
 
     fn goes_on(&self) -> bool {
-        !self.has_locked && !self.has_given_up && self.obstacles < MAX_OBSTACLES
+        !self.has_locked
+            && !self.never_waits
+            && !self.has_given_up
+            && self.obstacles < MAX_OBSTACLES
     }
 
     /// For a pipeline whose turn has come in a line, which it may have joined because it gave up.
@@ -126,6 +131,11 @@ impl Connection {
     pub async fn gather(&self, prefetches: impl Future) {
         self.0.leaves.borrow_mut().begin_gathering(self.node().cache.seniority_now());
         prefetches.await;
+    }
+
+    /// Call it after [`Self::gather`] if the pipeline has a `NOWAIT` or a `SKIP LOCKED`.
+    pub fn never_give_way(&self) {
+        self.0.leaves.borrow_mut().gathering.iter_mut().for_each(|it| it.never_waits = true);
     }
 
     fn gathering<T>(&self, change: impl FnOnce(&mut Gathering) -> T) -> T {

@@ -171,6 +171,14 @@ impl Spans {
     }
 }
 
+/// What one visit has stored in a leaf.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Written {
+    Lock,
+    Version,
+    NewRows(usize),
+}
+
 /// Where a transaction has left intents.
 #[derive(Default)]
 pub struct Writes {

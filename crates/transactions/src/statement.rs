@@ -11,6 +11,7 @@ use baton_tree::Tree;
 use crate::commit::pipeline::Snapshot;
 use crate::database::system;
 use crate::errands::routing::Stopwatch;
+use crate::marks::{Aim, Seeker};
 use crate::nested::NestedSteps;
 use crate::row::cell::{Kind, Step};
 use crate::row::identity::Hold;
@@ -51,8 +52,7 @@ struct State {
     transaction: Transaction,
     step: Step,
     snapshot: OnceCell<Arc<Snapshot>>,
-    /// See [`Hold::horizon`].
-    horizon: OnceCell<Arc<Snapshot>>,
+    seeker: Seeker,
     /// Its snapshot is its own, and above read committed may be newer than the transaction's.
     is_fresh: bool,
     /// It has gone for a key at which there was a commit that its snapshot may not show.
@@ -73,6 +73,7 @@ impl State {
 impl Drop for State {
     fn drop(&mut self) {
         self.close_boundary();
+        self.transaction.release_marks(&self.seeker);
     }
 }
 
@@ -106,12 +107,12 @@ impl Transaction {
     fn open_statement(&self, snapshot: OnceCell<Arc<Snapshot>>, is_fresh: bool) -> Statement {
         let step = self.0.boundaries.borrow_mut().open();
         let (transaction, has_met_newer) = (self.clone(), Cell::new(false));
-        let (horizon, nested) = (OnceCell::new(), NestedSteps::after(step));
+        let (seeker, nested) = (Seeker::new(step), NestedSteps::after(step));
         let state = State {
             transaction,
             step,
             snapshot,
-            horizon,
+            seeker,
             is_fresh,
             has_met_newer,
             nested,
@@ -325,7 +326,7 @@ impl Statement {
             if value.is_some() && !transaction.0.moves.borrow().is_empty() {
                 Box::pin(transaction.note_arrival(tree, key)).await?;
             }
-            return Ok(Inserted::Done);
+            return transaction.seal_behind(tree, key).await.map(|()| Inserted::Done);
         };
         // No serial order shows a transaction that a key is free and then that it is taken.
         if duplicate.after_snapshot && transaction.has_read(tree, key) {
@@ -340,7 +341,7 @@ impl Statement {
     }
 
     pub(crate) fn hold(&self) -> Hold<'_> {
-        Hold { snapshot: &self.0.snapshot, horizon: &self.0.horizon }
+        Hold { snapshot: &self.0.snapshot, seeker: &self.0.seeker }
     }
 
     fn fresh_snapshot(&self) -> Option<Timestamp> {
@@ -401,10 +402,17 @@ impl Statement {
         Approach { sight, lock, wait }: Approach,
         mut decide: impl FnMut(Current<'_>) -> Result<Change, E>,
     ) -> Result<Found<()>, E> {
+        let is_marked = matches!(sight, Sight::ByKey | Sight::Snapshot) && !self.0.is_fresh;
+        let aim = if is_marked { self.aim(tree, key, sight, wait).await? } else { Aim::Unmarked };
+        // A statement that has a snapshot needs a mark only if it may be run again with another.
+        let needs_mark = (sight, self.transaction().isolation())
+            == (Sight::ByKey, Isolation::ReadCommitted)
+            || self.transaction().connection().is_errand();
         let request = Request {
             wait,
-            snapshot: self.snapshot_for_write(sight).await?,
-            holds_to_row: (sight == Sight::ByKey
+            snapshot: aim.mark().or(self.snapshot_for_write(sight).await?),
+            holds_to_row: (is_marked
+                && needs_mark
                 && wait == Wait::Block
                 && !baton_host::planted!("waiter-takes-a-new-row"))
             .then(|| self.hold()),
@@ -416,6 +424,9 @@ impl Statement {
         let edit = |base: Option<Base<'_>>| {
             let Base { value, changed, origin, is_repeat, lacks_additions } =
                 base.expect("a row was expected");
+            if is_marked {
+                self.reach(aim, tree, key, changed)?;
+            }
             let is_own = matches!(origin, Origin::Own(_));
             let change = decide(Current { value, changed, is_repeat, is_own, lacks_additions })?;
             if self.0.is_fresh && !matches!(change, Change::Later | Change::Leave | Change::Lock) {
@@ -455,7 +466,7 @@ impl Statement {
             && matches!(sight, Sight::MovedAt(_))
             && Box::pin(self.get(tree, key, sight)).await?.is_none()
         {
-            return Err(Error::ConcurrentUpdate.into());
+            return Err(self.transaction().lose_track().into());
         }
         Ok(found)
     }

@@ -1,7 +1,7 @@
 //! A transaction's private state, from its beginning through savepoints to its end.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -14,6 +14,7 @@ use crate::commit::writers::{Phase, Writer};
 use crate::database::{NodeState, system};
 use crate::locks::advisory::{AdvisoryKey, AdvisoryMode, Held};
 use crate::locks::groups::Group;
+use crate::marks::Marks;
 use crate::notifications::Unfinished;
 use crate::posts::outlook::Outlook;
 use crate::posts::sender::Posts;
@@ -24,7 +25,7 @@ use crate::row::own::{Boundaries, Shelf};
 use crate::row::request::{Edit, Expects, Request};
 use crate::row::skipping::Skipping;
 use crate::row::tidy::Litter;
-use crate::spans::{Span, Spans, Writes};
+use crate::spans::{Span, Spans, Writes, Written};
 use crate::{CommitError, Connection, Direction, Error, Isolation, Result, RowLock, Sight, Xid};
 
 /// Clones share the transaction, and dropping the last one (statements included) rolls it back.
@@ -45,11 +46,16 @@ pub struct State {
     pub has_locked: Cell<bool>,
     rank: Cell<Option<Timestamp>>,
     /// Whether it has added a version to any row, and not just locks.
-    pub has_changed_rows: Cell<bool>,
+    has_changed_rows: Cell<bool>,
+    /// The same, for a row that another transaction may read.
+    has_changed_shared_rows: Cell<bool>,
+    /// See [`Transaction::note_private`].
+    private_trees: RefCell<BTreeSet<Tree>>,
     pub boundaries: RefCell<Boundaries>,
     pub shelf: RefCell<Shelf>,
     pub absorbed: RefCell<Absorbed>,
     pub moves: RefCell<Moves>,
+    pub marks: RefCell<Marks>,
     pub skipping: RefCell<Skipping>,
     pub writes: RefCell<Writes>,
     pub posts: RefCell<Posts>,
@@ -144,10 +150,13 @@ impl Transaction {
             has_locked: Cell::new(false),
             rank: Cell::new(None),
             has_changed_rows: Cell::new(false),
+            has_changed_shared_rows: Cell::new(false),
+            private_trees: RefCell::default(),
             boundaries: RefCell::default(),
             shelf: RefCell::default(),
             absorbed: RefCell::default(),
             moves: RefCell::default(),
+            marks: RefCell::default(),
             skipping: RefCell::default(),
             writes: RefCell::default(),
             posts: RefCell::default(),
@@ -332,24 +341,45 @@ impl Transaction {
         Ok(())
     }
 
-    pub(crate) fn note_write(&self, tree: Tree, key: &[u8], leaf: &LeafMut<'_>, deletes: bool) {
-        self.note_writes(Span { deletes, ..Span::point(tree, key) }, 1, leaf);
+    /// Says that no other transaction's statements read these trees. To write only there leaves a
+    /// serializable transaction its place at its snapshot, so that its reads need no certifying.
+    pub fn note_private(&self, trees: impl IntoIterator<Item = Tree>) {
+        self.0.private_trees.borrow_mut().extend(trees);
     }
 
-    /// Notes `count` writes to one leaf, all within `keys`.
-    pub(crate) fn note_writes(&self, keys: Span, count: u64, leaf: &LeafMut<'_>) {
-        let step = self.0.boundaries.borrow().current();
-        let span = Span { leaf: leaf.block().id(), steps: (step, step), ..keys };
-        let mut writes = self.0.writes.borrow_mut();
+    /// Call it for each new version or addition, wherever that is made.
+    pub(crate) fn note_change(&self, tree: Tree) {
+        self.0.has_changed_rows.set(true);
+        let is_shared = || !self.0.private_trees.borrow().contains(&tree);
+        self.0.has_changed_shared_rows.update(|has| has || is_shared());
+    }
+
+    /// Notes what it has stored in one leaf, all within `keys`. `since` is the earliest step that any of
+    /// that bears, by which a rollback must be able to find it.
+    pub(crate) fn note_writes(&self, keys: Span, since: Step, what: Written, leaf: &LeafMut<'_>) {
+        let steps = (since, self.0.boundaries.borrow().current());
+        let span = Span { leaf: leaf.block().id(), steps, ..keys };
+        let (mut writes, mut count) = (self.0.writes.borrow_mut(), 1);
+        if what != Written::Lock {
+            self.note_change(span.tree);
+        }
+        if let Written::NewRows(rows) = what {
+            count = rows as u64;
+            if !writes.is_small() {
+                writes.loading.note_rows(span.tree, rows, leaf);
+            }
+        }
         if let Some(trees) = writes.count_more(count) {
             self.node().sweeper.marks.note(trees);
         }
         writes.spans.add(span, self.node().config.max_spans);
     }
 
-    /// False only if it has no lock on the row.
+    /// False only if it has no lock on the row, and no addition to it.
     pub(crate) fn may_hold(&self, tree: Tree, key: &[u8]) -> bool {
         self.0.writes.borrow().spans.0.iter().any(|span| span.has(tree, key))
+            || self.0.posts.borrow().has_added_to(tree, key)
+                && !baton_host::planted!("adder-joins-its-line-unseen")
             || self.0.groups.borrow().iter().any(|(_, group)| group.row.has(tree, key))
     }
 
@@ -484,7 +514,7 @@ impl Transaction {
         }
         let reads = self.0.reads.take().0;
         if !reads.is_empty()
-            && self.0.has_changed_rows.get()
+            && self.0.has_changed_shared_rows.get()
             && !baton_host::planted!("serializable-reads-not-checked")
         {
             Box::pin(self.certify(writer, reads)).await?;

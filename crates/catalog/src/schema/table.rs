@@ -235,6 +235,36 @@ impl Table {
         keys.any(|index| index.parts.iter().any(|part| part.column() == Some(column)))
     }
 
+    /// The columns whose values matter outside their row: to an index, a foreign key or the row's partition.
+    pub fn columns_that_reach_out(&self) -> impl Iterator<Item = usize> {
+        // Every field is named, so that a new one can't be overlooked.
+        let Self {
+            indexes,
+            foreign_keys,
+            partitioning,
+            partition_of,
+            // A referenced key has an index.
+            referenced_by: _,
+            // These are expressions and code, which a statement's plan has and must judge.
+            columns: _,
+            checks: _,
+            triggers: _,
+            security: _,
+            // These read no column.
+            header: _,
+            tree: _,
+            constraint_comments: _,
+            disabled_as_child: _,
+            disabled_as_parent: _,
+        } = self;
+        let indexed = indexes.iter().flat_map(|index| &index.columns_used);
+        let referring = foreign_keys.iter().flat_map(|key| &key.columns);
+        let bounded =
+            partition_of.iter().filter(|_| !baton_host::planted!("addition-leaves-its-partition"));
+        let placing = bounded.map(|of| of.column).chain(partitioning.iter().map(|by| by.column));
+        indexed.chain(referring).copied().chain(placing)
+    }
+
     pub fn trees(&self) -> impl Iterator<Item = Tree> {
         let others = self.indexes.iter().map(|index| index.tree).filter(|tree| *tree != self.tree);
         std::iter::once(self.tree).chain(others)

@@ -139,6 +139,9 @@ pub struct Rows<'a> {
 
 impl<'a> Rows<'a> {
     pub fn new(table: &'a Table, statement: &'a Statement) -> Self {
+        if table.is_temporary() {
+            statement.transaction().note_private(table.trees());
+        }
         Self { table, statement, backlog: None }
     }
 

@@ -39,7 +39,7 @@ impl Digest {
 /// What some ranges of a table's trees hold. Indexes go by their positions in the table.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Tally {
-    /// How many rows are under a wrong key.
+    /// How many rows are under a wrong key, or outside their partition's bound.
     misplaced: u64,
     expected: BTreeMap<usize, Digest>,
     found: BTreeMap<usize, Digest>,
@@ -64,7 +64,9 @@ impl Tally {
     pub fn problems(&self, table: &Table) -> Vec<String> {
         let (mut problems, misplaced) = (Vec::new(), self.misplaced);
         if misplaced > 0 {
-            problems.push(format!("table {} has {misplaced} rows under a wrong key", table.name));
+            let bound = if table.partition_of.is_some() { "outside its bound or " } else { "" };
+            let name = &table.name;
+            problems.push(format!("table {name} has {misplaced} rows {bound}under a wrong key"));
         }
         for (at, expected) in &self.expected {
             let found = self.found.get(at).copied().unwrap_or_default();
@@ -108,8 +110,8 @@ impl Rows<'_> {
         while let Some(stored) = rows.next().await.or_sql()? {
             pace.step(self.statement.transaction().connection()).await?;
             let row = layout::decode(table, stored.value, Wanted::ALL)?;
-            tally.misplaced +=
-                u64::from(layout::row_key(table, &row).is_some_and(|key| key != stored.key));
+            let has_wrong_key = layout::row_key(table, &row).is_some_and(|key| key != stored.key);
+            tally.misplaced += u64::from(has_wrong_key || !table.admits(&row));
             expressions.get_ready(None, &row).await?;
             for (at, digest) in &mut tally.expected {
                 if table.indexes[*at].is_inverted() {

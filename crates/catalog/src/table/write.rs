@@ -114,7 +114,7 @@ impl Rows<'_> {
         for &at in arbiters {
             let tree = table.indexes[at].tree;
             let entry = match tree == table.tree {
-                true => Some(Entry { key: key.clone(), value: layout::encode(table, row) }),
+                true => Some(Entry { key: key.clone(), value: Vec::new() }),
                 false if self.has_distinct_null(at, row, expressions)? => None,
                 false => layout::entry(table, at, &key, row, expressions)?,
             };
@@ -123,25 +123,43 @@ impl Rows<'_> {
                 contested.push((tree, entry));
             }
         }
-        // A key that is given back stays locked, so none is taken before all have been seen free.
-        for (tree, entry) in contested.iter().filter(|_| contested.len() > 1) {
-            if let Inserted::Duplicate(other) = self.contest(*tree, &entry.key, None).await? {
-                return self.conflict(*tree, entry, other).map(Err);
-            }
+        // A key that is given back stays locked, so none is taken before the arbiters have been seen free.
+        let needs_look = !matches!(contested[..], [(tree, _)] if tree == table.tree);
+        if needs_look && let Some(conflict) = self.find_conflict(&contested).await? {
+            return Ok(Err(conflict));
         }
-        for (count, (tree, entry)) in contested.iter().enumerate() {
-            let inserted = self.claim(*tree, &entry.key, &entry.value).await?;
-            let Inserted::Duplicate(other) = inserted else { continue };
-            for (tree, entry) in &contested[..count] {
+        // Invariant: every insert takes its keys in the order of `Table::trees`. Two statements that store
+        // the same row would otherwise each wait for a key that the other has taken.
+        let own = Entry { key: key.clone(), value: layout::encode(table, row) };
+        let mut entries = vec![(None, table.tree, own)];
+        for (at, index) in table.secondary_indexes().filter(|(_, index)| index.is_unique()) {
+            let entry = layout::entry(table, at, &key, row, expressions)?;
+            entries.extend(entry.map(|entry| (Some(at), index.tree, entry)));
+        }
+        for (count, &(at, tree, ref entry)) in entries.iter().enumerate() {
+            let is_arbiter = contested.extract_if(.., |it| it.0 == tree).count() > 0;
+            let Inserted::Duplicate(other) = self.claim(tree, &entry.key, &entry.value).await?
+            else {
+                at.map_or(Ok(()), |at| self.require_trusted(at))?;
+                continue;
+            };
+            // The row that has this key may have come since the look, and have an arbiter's key too.
+            let conflict = match at {
+                _ if is_arbiter => self.conflict(tree, entry, other)?,
+                _ if let Some(conflict) = self.find_conflict(&contested).await? => conflict,
+                None => return Err(self.duplicate(self.clustered_at(), row, expressions)),
+                Some(at) => {
+                    return Err(
+                        Box::pin(self.key_taken(at, &entry.key, &other, row, expressions)).await?
+                    );
+                }
+            };
+            for (_, tree, entry) in &entries[..count] {
                 self.statement.delete(*tree, &entry.key).await.or_sql()?;
             }
-            return self.conflict(*tree, entry, other).map(Err);
+            return Ok(Err(conflict));
         }
-        let is_claimed = |tree| contested.iter().any(|(claimed, _)| *claimed == tree);
-        if !is_claimed(table.tree) {
-            self.insert_row(&key, row, expressions).await?;
-        }
-        for (at, index) in table.secondary_indexes().filter(|(_, index)| !is_claimed(index.tree)) {
+        for (at, index) in table.secondary_indexes().filter(|(_, index)| !index.is_unique()) {
             if index.is_inverted() {
                 Box::pin(self.invert(at, None, Some((&key, row)), expressions)).await?;
             } else if let Some(entry) = layout::entry(table, at, &key, row, expressions)? {
@@ -149,6 +167,16 @@ impl Rows<'_> {
             }
         }
         Ok(Ok(key))
+    }
+
+    /// The first row that has one of these keys, once their writers have ended. It takes none of them.
+    async fn find_conflict(&self, keys: &[(Tree, Entry)]) -> Result<Option<Conflict>> {
+        for (tree, entry) in keys {
+            if let Inserted::Duplicate(other) = self.contest(*tree, &entry.key, None).await? {
+                return self.conflict(*tree, entry, other).map(Some);
+            }
+        }
+        Ok(None)
     }
 
     /// Whether a NULL keeps the row from conflicting in a unique index. Its entry then ends in the

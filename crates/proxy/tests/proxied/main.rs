@@ -5,6 +5,7 @@ mod between;
 mod copies;
 mod exchanges;
 mod failover;
+mod forms;
 mod history;
 mod hot_rows;
 mod limits;

@@ -1,7 +1,7 @@
 //! Makes an update as an addition, if its column is reservable or its pipeline has foreseen that.
 
 use baton_catalog::{OrSqlError, key_prefix};
-use baton_transactions::{Addition, Exact, Ground, Offer, Refusal, Transaction};
+use baton_transactions::{Addition, Doubt, Exact, Ground, Offer, Refusal, Transaction};
 use baton_values::{Result, Value, check_row, encode_row};
 
 use super::Cx;
@@ -89,10 +89,11 @@ async fn decide(
     passes: impl AsyncFn(Look) -> Result<bool>,
 ) -> Result<Option<bool>> {
     let (mut added, mut looks) = (offer.try_now().await.or_sql()?, 0);
+    let mut doubt = Doubt::default();
     loop {
         if offer.ground == Ground::Reservable && matches!(added, Err(Refusal::DependsOn(_))) {
             offer.statement.require_earlier_locks().or_sql()?;
-            added = Box::pin(offer.outwait_doubt(added)).await.or_sql()?;
+            added = Box::pin(offer.outwait_doubt(added, &mut doubt)).await.or_sql()?;
         }
         added = match added {
             Ok(()) => return Ok(Some(true)),

@@ -31,6 +31,7 @@ mod lookahead;
 mod materialize;
 mod merge_join;
 mod moving;
+mod named;
 mod partitions;
 mod pending;
 mod prefetch;

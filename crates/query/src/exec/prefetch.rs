@@ -15,6 +15,16 @@ type Prefix = SmallVec<[Value; 2]>;
 /// A place in an index: the table, the index's position in it, and the leading values of a key.
 pub(super) struct Place<'p>(pub &'p Table, pub usize, pub Prefix);
 
+impl Prepared {
+    /// Whether it locks rows with `NOWAIT` or `SKIP LOCKED`.
+    pub fn declines_to_wait(&self) -> bool {
+        self.plan.has(|operator| match operator {
+            Operator::Lock(targets) => targets.iter().any(|it| it.wait != Wait::Block),
+            _ => false,
+        })
+    }
+}
+
 /// Fetches the leaves whose keys follow from the parameters alone. It is only a hint, so it takes
 /// no lock and no snapshot, and reports no error.
 pub async fn prefetch(
@@ -24,8 +34,7 @@ pub async fn prefetch(
     statement: &Statement,
 ) {
     // Gathering a row waits for its holder.
-    let skips_waits = |operator: &Operator| matches!(operator, Operator::Lock(targets) if targets.iter().any(|it| it.wait != Wait::Block));
-    let is_gathered = prepared.writes() && !prepared.plan.has(skips_waits);
+    let is_gathered = prepared.writes() && !prepared.declines_to_wait();
     let places = places(env, prepared, parameters);
     let fetch = async |Place(table, index, prefix): &Place| {
         let rows = Rows::new(table, statement);

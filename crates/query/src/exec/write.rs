@@ -53,6 +53,11 @@ impl<'a> Cx<'a> {
     pub(super) async fn lock(self, targets: &'a [LockTarget], inputs: &'a [Node]) -> Result<()> {
         let mut rows = self.open(&inputs[0]);
         while rows.next().await? {
+            if let [only] = targets
+                && !self.is_row_meant(&inputs[0], only.lock, only.wait).await?
+            {
+                continue;
+            }
             let (mut displaced, mut is_locked) = (None, true);
             for LockTarget { row, partitions, lock, wait, frozen, precedes_writes } in targets {
                 let approach = Approach { sight: Sight::Snapshot, lock: *lock, wait: *wait };
@@ -138,8 +143,9 @@ impl<'a> Cx<'a> {
         };
         // A row that fails the other conditions is not waited for, and is no cause for `40001`.
         let passes_unlocked = async |look| {
+            let has_waited = self.statement().has_waited_for(change.old.table.tree, &key);
             if look == Look::Conditions {
-                if conditions.is_empty() {
+                if conditions.is_empty() || has_waited {
                     return Ok(true);
                 }
                 Box::pin(self.statement().prefetch(change.old.table.tree, &key, true)).await;
@@ -149,7 +155,8 @@ impl<'a> Cx<'a> {
                 Some(row) if let Edit::Update(mut new) = decide(&row)? => {
                     writer.complete(&mut new).map(|()| true)
                 }
-                _ => Ok(false),
+                Some(_) => Ok(false),
+                None => Ok(has_waited),
             }
         };
         let no_row = || self.statement().require_earlier_locks().or_sql();
@@ -162,6 +169,8 @@ impl<'a> Cx<'a> {
             writer.modify(&key, Sight::ByKey, weakest_lock(change), |old, _| decide(old)).await?;
         if matches!(modified, Modified::Absent) {
             return no_row();
+        } else if matches!(modified, Modified::Kept) {
+            no_row()?;
         }
         if self.run.may_be_bare
             && matches!(modified, Modified::Updated { .. })
@@ -198,6 +207,9 @@ impl<'a> Cx<'a> {
             writer.rows = writer.rows.with_backlog(backlog);
         }
         while rows.next().await? {
+            if !self.is_row_meant(&inputs[0], weakest_lock(change), Wait::Block).await? {
+                continue;
+            }
             match self.change_row(&writer, change, Sight::Snapshot).await? {
                 Modified::Kept => Box::pin(self.change_newest(&writer, change, inputs)).await?,
                 modified => writer.emit(modified).await?,

@@ -529,10 +529,8 @@ impl<'a> Writer<'a> {
                 return false;
             }
             let Ok(Edit::Update(mut new)) = decide(old) else { return false };
-            let indexed = table.indexes.iter().flat_map(|index| &index.columns_used);
-            let referring = table.foreign_keys.iter().flat_map(|key| &key.columns);
             self.complete(&mut new).is_ok()
-                && indexed.chain(referring).all(|&at| identical(&old[at], &new[at]))
+                && table.columns_that_reach_out().all(|at| identical(&old[at], &new[at]))
         };
         !self.rules.run_ahead
             && self.rows.possible_bases(key).is_some_and(|bases| bases.iter().all(succeeds_alone))

@@ -167,9 +167,7 @@ impl Additive {
             |it: &(usize, Expr)| additive.is_reservable && !table.columns[it.0].reservable;
         additive.settings.iter().all(may_be_set).then_some(())?;
         let is_changed = |at: usize| assignments.iter().flatten().any(|it| it.0 == at);
-        let indexed = table.indexes.iter().flat_map(|index| &index.columns_used);
-        let referring = table.foreign_keys.iter().flat_map(|key| &key.columns);
-        if indexed.chain(referring).any(|&at| is_changed(at))
+        if table.columns_that_reach_out().any(is_changed)
             || rules.generated.iter().any(|(_, value)| value.reads(|slot| is_changed(slot.0)))
             || table.checks.iter().any(|check| !check.validated)
         {

@@ -110,6 +110,7 @@ async fn empty(env: &Env, table: &Table, emptied: &[Oid]) -> Result<()> {
         return Err(SqlError::raised(SqlState::FEATURE_NOT_SUPPORTED, message));
     }
     let statement = env.statement();
+    statement.transaction().note_private(table.trees());
     for tree in table.trees() {
         let mut rows =
             statement.scan(tree, Unbounded, Unbounded, Direction::Forward, Sight::Latest);

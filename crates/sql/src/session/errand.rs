@@ -4,7 +4,8 @@
 //! replies as if it had run them itself. Whatever is out of the ordinary there, such as an error, a
 //! long wait or a long result, makes the home roll back and decline. The session then runs the
 //! pipeline in the usual way, so a client only ever sees failures that its own node met. But an error
-//! that a routine raises, such as a lack of funds, is a result like any other.
+//! that a routine raises, such as a lack of funds, is a result like any other, and so is one which says
+//! that a row has gone during a wait.
 //!
 //! Work means the same wherever it runs. The home gets only a statement's text, so a statement
 //! travels only if its plan follows from that text (see [`Plan::is_portable`]). Neither node's plan
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 use baton_query::Command;
 use baton_syntax::{Control, Statement};
-use baton_transactions::{Course, Delivery, Error, Isolation, Route};
+use baton_transactions::{Course, Delivery, Error, Isolation, Route, RowMark};
 use baton_values::{SqlError, Type, check_utf8};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -86,6 +87,22 @@ pub(super) enum Output<'a> {
 
 /// The reason for a decline that need not recur, if the transaction had an ID.
 pub(super) const HAD_WRITTEN: &[u8] = b"wrote";
+/// What a decline begins with if its guest had waited for rows. An origin at level 1 takes that for no reason.
+const WITH_MARKS: &[u8] = b"marks";
+
+pub(super) fn with_marks(reason: Bytes, marks: Vec<RowMark>) -> Bytes {
+    if marks.is_empty() {
+        return reason;
+    }
+    let mut decline = WITH_MARKS.to_vec();
+    baton_wire::encode(&(reason, marks), &mut decline);
+    decline.into()
+}
+
+fn split_marks(decline: Bytes) -> (Bytes, Vec<RowMark>) {
+    let parts = decline.strip_prefix(WITH_MARKS).and_then(|rest| baton_wire::decode(rest).ok());
+    parts.unwrap_or((decline, Vec::new()))
+}
 
 /// One statement of the pipeline, as the session has it.
 struct Bound {
@@ -323,12 +340,14 @@ impl Conversation<'_> {
                 self.answer_from(pipeline, &reply, &heading)
             }
             Ok(Delivery::Read(reply)) => self.answer_from(pipeline, &reply, &heading),
-            Ok(Delivery::Declined(reason)) => {
+            Ok(Delivery::Declined(decline)) => {
+                let (reason, marks) = split_marks(decline);
                 baton_host::rare!("errand: it is declined");
                 if let &[step] = &reason[..] {
                     pipeline[usize::from(step)].prepared.source.ground();
                 }
                 self.runner.block.enter_late(sent.elapsed())?;
+                env.transaction().take_over_marks(marks);
                 // The first statement would get its time anew.
                 match env.connection.check() {
                     Err(error @ (Error::Canceled | Error::StatementTimeout)) => {

@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use tokio::sync::Semaphore;
 
 use super::Session;
-use super::errand::{HAD_WRITTEN, Order, Output, Raw, Step};
+use super::errand::{HAD_WRITTEN, Order, Output, Raw, Step, with_marks};
 use super::output::RowEncoder;
 use super::parameters::decode;
 use super::tail::Tail;
@@ -153,6 +153,7 @@ async fn run(
             env.service.life.end("it could not answer an errand that it may have committed");
         }
         Err(stop) => {
+            let marks = runner.block.is_open().then(|| env.transaction().hand_over_marks());
             let had_written = guest.roll_back();
             env.local.notices.take();
             let will_recur = match stop {
@@ -160,11 +161,12 @@ async fn run(
                 Stop::Fatal(_) | Stop::Close => true,
                 Stop::Evicted => false,
             };
-            errand.decline(match (will_recur, had_written) {
+            let reason = match (will_recur, had_written) {
                 (true, _) => vec![guest.step].into(),
                 (false, true) => HAD_WRITTEN.into(),
                 (false, false) => Bytes::new(),
-            });
+            };
+            errand.decline(with_marks(reason, marks.unwrap_or_default()));
         }
     }
     is_sound
@@ -205,6 +207,7 @@ impl<'r> Guest<'r> {
                 Some(prepared) => prepared,
                 None => {
                     runner.start_statement(self).await?;
+                    let _locks = env.transaction().lock_briefly();
                     Box::pin(Prepared::new(env, source)).await?
                 }
             };
@@ -231,7 +234,7 @@ impl<'r> Guest<'r> {
             tail.reach(env, order.steps.len() - index).await;
             let statement = prepared.source.statement.as_deref().ok_or_else(|| unfit("nothing"))?;
             let ran = match runner.run(self, statement, Call::prepared(&prepared, params)).await {
-                Err(Stop::Error(error)) if error.is_raised() && step.fits(&prepared) => {
+                Err(Stop::Error(error)) if self.is_result(&error) && step.fits(&prepared) => {
                     return Box::pin(self.end_with(error)).await;
                 }
                 ran => ran?,
@@ -272,6 +275,17 @@ impl<'r> Guest<'r> {
         let had_written = block.is_open() && env.transaction().xid_if_assigned().is_some();
         block.roll_back();
         had_written
+    }
+
+    /// Whether the client is to get this error, and not the outcome of a second run.
+    fn is_result(&self, error: &SqlError) -> bool {
+        let Runner { env, block } = self.runner;
+        let tells_of_a_row_gone = || match error.state {
+            // The second run's check might settle for the row that has taken the parent's key.
+            SqlState::FOREIGN_KEY_VIOLATION => env.transaction().has_marks(),
+            _ => error.cause() == ErrorCause::Conflict && env.transaction().has_lost_track(),
+        };
+        error.is_raised() || block.is_open() && tells_of_a_row_gone()
     }
 
     /// Rolls back, and returns a reply that ends with the error. That shows data too (rules 17 and 18).

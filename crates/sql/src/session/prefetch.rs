@@ -140,6 +140,10 @@ impl Environment {
             }));
         if commits && statements.iter().any(|(plan, _)| plan.is_likely_to_write()) {
             self.connection.gather(fetches).await;
+            let mut plans = statements.iter().map(|it| &it.0).chain(nested.iter().map(|it| &it.0));
+            if plans.any(|plan| plan.prepared.declines_to_wait()) {
+                self.connection.never_give_way();
+            }
         } else {
             fetches.await;
         }

@@ -1,7 +1,8 @@
 //! A pipeline's *tail*: its last statements, which read nothing, and whose updates may thus be additions.
 //!
-//! The pipeline's plans are only a guess until they run. So before its first addition the session takes
-//! the table locks of the whole tail, and checks that those plans hold. None can then gain a trigger.
+//! The pipeline's plans are only a guess until they run. So before its first addition the session checks
+//! that the plans of the whole tail hold. It keeps no lock from that, so a later statement may still gain a
+//! trigger during a wait. The tail is then [run again](super::rerun).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -93,6 +94,7 @@ impl Tail {
 
     async fn check_plans(&self, env: &Environment) -> Option<()> {
         env.start_statement().await.ok()?;
+        let _locks = env.transaction().lock_briefly();
         for step in &self.0 {
             step.plan.holds(env).await.ok()?.then_some(())?;
         }

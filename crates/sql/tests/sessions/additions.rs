@@ -3,6 +3,8 @@
 mod crowds;
 mod meetings;
 mod reservable;
+mod rules;
+mod waits;
 
 use std::time::Duration;
 

@@ -2,7 +2,8 @@
 //!
 //! If nothing that it read has changed between its snapshot and that timestamp, it might as well
 //! have run at that instant. So writers are serial in timestamp order, and a transaction that only
-//! reads and locks has a place in that order at its snapshot, with no check.
+//! reads and locks has a place in that order at its snapshot, with no check. So has one whose writes no
+//! other can read.
 
 use std::sync::Arc;
 

@@ -140,8 +140,9 @@ impl NodeState {
         number: u64,
         reply: &[u8],
     ) -> Result<()> {
-        let receipt = receipt(number, stub.promised, reply);
-        transaction.put(self.own_receipts().await?, &key(origin, stub.place), &receipt).await
+        let (tree, receipt) = (self.own_receipts().await?, receipt(number, stub.promised, reply));
+        transaction.note_private([tree]);
+        transaction.put(tree, &key(origin, stub.place), &receipt).await
     }
 
     /// The reply to one of this life's errands, if a home that is now dead committed it.

@@ -123,7 +123,22 @@ impl Drop for Tentative<'_> {
     }
 }
 
+/// Dropping it gives up the weak locks that its transaction has taken since.
+pub struct BriefLocks(Transaction, u64);
+
+impl Drop for BriefLocks {
+    fn drop(&mut self) {
+        self.0.unlock_tables_since(self.1);
+    }
+}
+
 impl Transaction {
+    /// For a look at the plans of statements whose turn is yet to come. To keep their tables locked through
+    /// an earlier statement's wait would break the order in which the client takes its locks.
+    pub fn lock_briefly(&self) -> BriefLocks {
+        BriefLocks(self.clone(), self.connection().next_serial())
+    }
+
     /// Locks `table`, which is any number that the caller chooses. The three weakest modes send no
     /// messages. Lock tables before the statement's first read.
     ///

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{Notification, rows};
-use crate::database::NodeState;
+use crate::database::{NodeState, system};
 use crate::peers::Message;
 use crate::{Result, Transaction};
 
@@ -61,6 +61,7 @@ impl Transaction {
         };
         let earlier = self.0.notifying.replace(Some(Unfinished { node: node.clone(), serial }));
         assert!(earlier.is_none(), "a transaction writes its notifications once");
+        self.note_private([system::NOTIFICATIONS]);
         rows::write(self, serial, floor, notifications).await
     }
 }

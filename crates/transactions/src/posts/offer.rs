@@ -4,9 +4,10 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_host::rare;
+use baton_host::{Instant, rare};
 use baton_tree::Tree;
 use bytes::Bytes;
+use futures::FutureExt;
 
 use super::Posted;
 use crate::commit::knowledge::LATEST;
@@ -14,7 +15,8 @@ use crate::commit::pipeline::Dependency;
 use crate::locks::deadlock::Awaited;
 use crate::locks::mode::Mode;
 use crate::row::request::{Base, Edit, Expects, Request};
-use crate::{Addition, Error, Found, Refusal, Result, Statement, Wait};
+use crate::row::requester::Requester;
+use crate::{Addition, Error, Found, Refusal, Result, Sight, Statement, Wait};
 
 /// An addition that waits for one open addition looks again this often, since any other may decide it.
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
@@ -42,22 +44,37 @@ pub struct Offer<'a> {
     pub ground: Ground,
 }
 
+/// The waits of one addition whose bounds are in doubt.
+#[derive(Default)]
+pub struct Doubt {
+    since: Option<Instant>,
+    waits: u32,
+}
+
 impl Offer<'_> {
     /// Makes the addition unless that takes a wait for another transaction.
     pub async fn try_now(&self) -> Result<Added> {
         let (transaction, &Self { tree, key, .. }) = (self.statement.transaction(), self);
         let (node, connection) = (transaction.node(), transaction.connection());
-        while (self.ground == Ground::Reservable || transaction.has_time_to_post(tree, key))
+        transaction.0.marks.borrow_mut().place_of(self.statement.hold().seeker);
+        // A holder adds to whichever row has the key.
+        while !self.statement.has_waited_for(tree, key)
+            && (self.ground == Ground::Reservable || transaction.has_time_to_post(tree, key))
             && let Some(target) = node.addition_target(tree, key)
         {
             let change = (Bytes::copy_from_slice(key), Posted::Add(self.addition.clone()));
             let sent = transaction.send_post(target, tree, vec![change]).await?;
+            // Another node's answer doesn't come from this one's cache.
+            let waits_here = target.home == node.id && sent.answer.clone().now_or_never().is_none();
             // Its successor finds the addition in the leaf if the dead holder has stored it.
             let Some(applied) = connection.interruptible(sent.answer.clone()).await?? else {
                 rare!("addition: its holder dies");
                 continue;
             };
             transaction.check_running()?;
+            if waits_here {
+                connection.note_end_of_wait();
+            }
             if !applied.leaves.is_empty() {
                 if target.home == node.id {
                     // It may rest on any commit in this node's log (rule 18).
@@ -82,32 +99,36 @@ impl Offer<'_> {
         self.write(Wait::Block).await
     }
 
-    /// Waits, with no lock, for as long as the answer depends on open additions.
-    pub async fn outwait_doubt(&self, mut added: Added) -> Result<Added> {
+    /// Waits, with no lock, for as long as the answer depends on open additions. Give it the same `so_far`
+    /// each time, so that an addition which a lock has barred in between doesn't begin anew.
+    pub async fn outwait_doubt(&self, mut added: Added, so_far: &mut Doubt) -> Result<Added> {
         let (transaction, &Self { tree, key, .. }) = (self.statement.transaction(), self);
-        let (connection, since) = (transaction.connection(), baton_host::now());
-        let mut awaited = Awaited::default();
-        for waits in 0..MOST_WAITS {
+        let since = *so_far.since.get_or_insert_with(baton_host::now);
+        let (connection, mut awaited) = (transaction.connection(), Awaited::default());
+        if !self.statement.has_waited_for(tree, key) {
+            Requester::new(transaction, self.request(Wait::Block)).hold_to_row().await?;
+        }
+        let mut is_repeat = so_far.waits > 0;
+        while so_far.waits < MOST_WAITS {
             let doubt @ Err(Refusal::DependsOn(adder)) = added else { return Ok(added) };
             rare!("addition: it waits for another to end");
             connection.0.leaves.borrow_mut().loosen();
+            // The adder may have ended already, and then only its fold is still to come.
+            if is_repeat {
+                let pause = baton_host::sleep(so_far.waits * Duration::from_millis(1));
+                connection.interruptible(pause).await?;
+            }
             connection.announce_wait(tree, key, Mode::ADDITION, since);
             let mut release = pin!(connection.await_release(adder, &mut awaited, since));
             let mut has_ended = false;
             while added == doubt && !has_ended {
-                // Some of the others may have ended. A home sees to that by itself.
-                if transaction.node().addition_target(tree, key).is_none() {
-                    transaction.node().fold_soon(tree, key);
-                }
+                // Some of the others may have ended.
+                transaction.node().fold_soon(tree, key);
                 has_ended =
                     baton_host::timeout(LOOK_AGAIN, &mut release).await.ok().transpose()?.is_some();
                 added = self.try_now().await?;
             }
-            if added == doubt {
-                connection
-                    .interruptible(baton_host::sleep(waits * Duration::from_millis(1)))
-                    .await?;
-            }
+            (is_repeat, so_far.waits) = (added == doubt, so_far.waits + 1);
         }
         Ok(added)
     }
@@ -118,18 +139,33 @@ impl Offer<'_> {
         self.statement.transaction().node().note_unfit(self.tree, self.key);
     }
 
-    async fn write(&self, wait: Wait) -> Result<Added> {
-        let request = Request {
+    fn request(&self, wait: Wait) -> Request<'_> {
+        Request {
             wait,
-            holds_to_row: (wait == Wait::Block).then(|| self.statement.hold()),
+            holds_to_row: Some(self.statement.hold()),
             ..Request::new(self.tree, self.key, Expects::Row, Mode::ADDITION)
-        };
+        }
+    }
+
+    async fn write(&self, wait: Wait) -> Result<Added> {
+        let &Self { statement, tree, key, .. } = self;
+        let aim = statement.aim(tree, key, Sight::ByKey, wait).await?;
+        let request = Request { snapshot: aim.mark(), ..self.request(wait) };
         let why = Refusal::Barred.into();
-        let add = |_: Option<Base<'_>>| Ok::<_, Error>(Edit::Add(&self.addition, &why));
+        let add = |base: Option<Base<'_>>| {
+            statement.reach(aim, tree, key, base.is_some_and(|base| base.changed))?;
+            Ok::<_, Error>(Edit::Add(&self.addition, &why))
+        };
         Ok(match self.statement.transaction().write(request, add).await? {
             Found::Row(()) => self.count(),
             Found::Absent => Err(Refusal::Absent),
-            Found::Skipped => Err(why.get()),
+            Found::Skipped => {
+                if let (Refusal::DependsOn(_), Some(at)) = (why.get(), aim.mark()) {
+                    statement.transaction().keep_mark(statement.hold().seeker, tree, key, at);
+                }
+                Err(why.get())
+            }
+            // The ordinary update follows the row from its mark.
             Found::Moved(..) | Found::AlreadyWritten(_) => Err(Refusal::Unfit),
         })
     }
@@ -138,7 +174,11 @@ impl Offer<'_> {
         let transaction = self.statement.transaction();
         transaction.node().counters.additions.add_one();
         if let Some(since) = self.addition.joins_since {
-            transaction.0.posts.borrow_mut().forget_joined(since);
+            transaction
+                .0
+                .posts
+                .borrow_mut()
+                .forget_joined(since, &transaction.0.boundaries.borrow());
         }
         if self.ground == Ground::Tail {
             transaction.0.outlook.borrow_mut().unlocked.push((self.tree, self.key.into()));

@@ -71,16 +71,20 @@ impl Transaction {
         let mut outlook = self.0.outlook.borrow_mut();
         outlook.is_in_tail = true;
         outlook.foreseen.clear();
+        self.0.marks.borrow_mut().begin_tail();
     }
 
     /// Has its further updates take their locks. Says whether the tail has made any addition, which the
-    /// caller must then roll back.
+    /// caller must then roll back and run again.
     pub fn abandon_tail(&self) -> bool {
         let mut outlook = self.0.outlook.borrow_mut();
         outlook.is_in_tail = false;
         outlook.foreseen.clear();
         let unlocked = std::mem::take(&mut outlook.unlocked);
         unlocked.iter().for_each(|(tree, key)| self.node().note_unfit(*tree, key));
+        if !unlocked.is_empty() {
+            self.0.marks.borrow_mut().rewind_tail();
+        }
         !unlocked.is_empty()
     }
 
@@ -137,6 +141,15 @@ impl Statement {
         let has_them = self.transaction().0.outlook.borrow().unlocked.is_empty()
             || planted!("rule-25-absence-read-without-locks");
         if has_them { Ok(()) } else { Err(Error::ConcurrentUpdate) }
+    }
+
+    /// Call this before a statement that may read. A tail has one if its plan has changed during a wait.
+    pub fn leave_tail(&self) -> Result<()> {
+        if self.transaction().0.outlook.borrow().is_in_tail {
+            self.require_earlier_locks()?;
+            self.transaction().abandon_tail();
+        }
+        Ok(())
     }
 
     /// Call this before an update takes its row's lock. Two tails that had both added to the row would

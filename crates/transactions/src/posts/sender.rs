@@ -18,6 +18,7 @@ use crate::errands::routing::Target;
 use crate::peers::{Answer, Message};
 use crate::row::cell::{Cell, Step};
 use crate::row::fit::max_inline;
+use crate::row::own::Boundaries;
 use crate::spans::Span;
 use crate::{Result, Transaction, Xid};
 
@@ -67,15 +68,21 @@ impl Posts {
     }
 
     /// The last post is an addition, and is undone and ended along with its row's others since this step.
-    pub(super) fn forget_joined(&mut self, since: u64) {
+    /// So are the two before it with each other, unless a boundary separates them.
+    pub(super) fn forget_joined(&mut self, since: u64, boundaries: &Boundaries) {
         let Some((last, earlier)) = self.0.split_last() else { return };
-        let is_joined = |sent: &Rc<Sent>| {
+        let is_to_its_row = |(_, sent): &(usize, &Rc<Sent>)| {
             let (key, change) = &sent.post.changes[0];
-            sent.post.step >= since
-                && matches!(change, Posted::Add(_))
+            matches!(change, Posted::Add(_))
                 && (sent.post.tree, key) == (last.post.tree, &last.post.changes[0].0)
         };
-        if let Some(at) = earlier.iter().rposition(is_joined) {
+        let others = earlier.iter().enumerate().rev().filter(is_to_its_row);
+        let mut steps = others.map(|(at, sent)| (at, Step(sent.post.step)));
+        let joined = steps.next().and_then(|(at, step)| match step.0 >= since {
+            true => Some(at),
+            false => steps.next().filter(|it| !boundaries.separate(it.1, step)).map(|it| it.0),
+        });
+        if let Some(at) = joined {
             self.0.remove(at);
         }
     }
@@ -228,7 +235,7 @@ impl Transaction {
         deliver: impl FnOnce(Rc<Post>) -> LocalBoxFuture<'static, Result<Option<Applied>>>,
     ) -> Result<Rc<Sent>> {
         let (xid, step) = (self.xid()?, self.0.boundaries.borrow().current().0);
-        self.0.has_changed_rows.set(true);
+        self.note_change(tree);
         self.connection().note_data();
         let (blocks_others, patience) =
             (self.0.has_locked.get(), self.connection().0.timeouts.get().lock);

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use crate::row::cell::{Author, Body, Kind, VERSION_OVERHEAD, Version};
 use crate::row::fit::max_inline;
 use crate::row::request::{Base, Edit, Expects, Request};
-use crate::spans::{Span, successor};
+use crate::spans::{Span, Written, successor};
 use crate::{Inserted, Isolation, Result, RowLock, Statement};
 
 /// How many leaves a statement that writes many rows fetches side by side.
@@ -67,8 +67,7 @@ impl Statement {
             if leaf.get(key).is_some() || leaf.pruned() > since {
                 return Ok(false);
             } else if leaf.put(key, &cell).is_ok() {
-                transaction.0.has_changed_rows.set(true);
-                transaction.note_write(tree, key, &leaf, false);
+                transaction.note_writes(Span::point(tree, key), step, Written::Version, &leaf);
                 return Ok(true);
             }
             drop(leaf);
@@ -101,7 +100,6 @@ impl Statement {
         transaction.pace_writes(size(&rows[..rows.len().min(1)])).await?;
         let (author, step) =
             (Author::Intent(transaction.xid()?), transaction.0.boundaries.borrow().current());
-        transaction.0.has_changed_rows.set(true);
         let (mut run, max_inline) = (Run::default(), max_inline(forest.limits()));
         let mut unfetched = rows.len();
         while let Some(&(key, value)) = rows.first() {
@@ -117,7 +115,7 @@ impl Statement {
                     });
                 }
             }
-            let (mut count, mut has_filled) = (0, false);
+            let mut count = 0;
             let visit = transaction.node().begin_visit(tree, key);
             if let Some(target) = transaction.post_target(tree, key) {
                 count = Box::pin(transaction.post_inserts(target, tree, rows)).await?;
@@ -133,10 +131,8 @@ impl Statement {
                 count = leaf.search(key).err().map_or(0, |index| leaf.insert_run(index, &run));
                 if let Some((last, _)) = rows[..count].last() {
                     let keys = Span::new(tree, key, Some(successor(last)));
-                    transaction.note_writes(keys, count as u64, &leaf);
+                    transaction.note_writes(keys, step, Written::NewRows(count), &leaf);
                     connection.0.leaves.borrow_mut().keep(tree, &leaf);
-                    // The row that split the last leaf came first.
-                    has_filled = count + 1 >= leaf.len() && count < rows.len();
                 }
             }
             for (key, _) in &rows[..count] {
@@ -150,9 +146,7 @@ impl Statement {
                 }
                 count = 1;
             }
-            if has_filled {
-                transaction.note_filled_leaf(tree, key).await?;
-            }
+            transaction.seal_behind(tree, key).await?;
             if run.first().is_some() {
                 run.advance(count);
             }

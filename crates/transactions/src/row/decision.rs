@@ -100,6 +100,14 @@ impl<'r, S: FnMut(Xid) -> Standing> Decision<'r, S> {
             Origin::Own(_) => self.is_own_on_newer(cell),
             _ => false,
         };
+        // Any stronger lock turns its own additions into versions, and then comes here again.
+        if let Some(from) = fresh_from.filter(|_| !self.request.mode.bars_additions())
+            && let Some(own) =
+                cell.additions.iter().find(|it| (self.standing)(it.xid) == Standing::Own)
+            && own.step >= from
+        {
+            return Ok(Finding::AlreadyWritten(own.step));
+        }
         Ok(if is_live { Finding::Proceed(Some(Live { index, origin, changed })) } else { no_row })
     }
 

@@ -16,19 +16,20 @@ use baton_tree::LeafMut;
 use futures::future::{Either, select};
 
 use crate::commit::pipeline::Snapshot;
+use crate::marks::Seeker;
 use crate::row::cell::{Cell, Version};
+use crate::row::request::Request;
 use crate::row::requester::Requester;
 use crate::{Result, RowLock};
 
 /// A leaf that takes longer to come may be lingering for a pipeline that has the row.
 const SLOW_LEAF: Duration = Duration::from_millis(5);
 
-/// What a statement keeps for its waits. Either lasts while it follows the row to other keys.
+/// Where a write keeps its snapshot or its mark, so that those last for all its statement's tries.
 #[derive(Clone, Copy, Debug)]
 pub struct Hold<'s> {
     pub snapshot: &'s OnceCell<Arc<Snapshot>>,
-    /// It keeps the versions since the statement's first mark from being pruned.
-    pub horizon: &'s OnceCell<Arc<Snapshot>>,
+    pub seeker: &'s Seeker,
 }
 
 impl Requester<'_> {
@@ -59,9 +60,10 @@ impl Requester<'_> {
 
     /// Call it with the leaf still pinned, after a visit that ends in a wait.
     pub fn mark_row(&mut self, leaf: &LeafMut<'_>) -> Result<()> {
-        let (Some(hold), None) = (self.request.holds_to_row, self.request.snapshot) else {
+        if self.request.holds_to_row.is_none() || self.request.snapshot.is_some() {
+            self.keep_mark();
             return Ok(());
-        };
+        }
         let cell = Cell::parse(leaf.get(self.request.key).unwrap_or_default())?;
         let own = self.transaction.xid_if_assigned();
         if cell.writers().any(|xid| Some(xid) == own) {
@@ -82,8 +84,8 @@ impl Requester<'_> {
         if self.transaction.lacks_past(self.request.tree, leaf.pruned(), mark) {
             self.needs_snapshot = true;
         } else {
-            hold.horizon.get_or_init(|| latest);
             self.request.snapshot = Some(mark);
+            self.keep_mark();
         }
         Ok(())
     }
@@ -94,6 +96,15 @@ impl Requester<'_> {
             let snapshot = self.transaction.connection().take_snapshot().await?;
             self.request.snapshot = Some(hold.snapshot.get_or_init(|| snapshot).0);
         }
+        self.keep_mark();
         Ok(())
+    }
+
+    fn keep_mark(&self) {
+        if let Request { tree, key, holds_to_row: Some(hold), snapshot: Some(at), .. } =
+            self.request
+        {
+            self.transaction.keep_mark(hold.seeker, tree, key, at);
+        }
     }
 }

@@ -18,7 +18,7 @@ pub mod recipe;
 #[cfg(test)]
 mod released;
 pub mod request;
-mod requester;
+pub mod requester;
 pub mod scan;
 pub mod sealing;
 mod sharing;

@@ -4,8 +4,8 @@
 //! of it. So the loader seals each parent whose leaves hold nothing but its own new rows. A reader who can't
 //! see those reads one leaf for each such parent.
 
-use baton_model::BlockId;
-use baton_tree::{Leaf, Tree};
+use baton_model::{BlockId, HashMap};
+use baton_tree::{Leaf, LeafMut, Tree};
 
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::row::cell::{Settled, newest_writer};
@@ -18,9 +18,27 @@ pub struct Loading {
     leaves: usize,
     /// The parent of the last one in each tree.
     parents: Vec<(Tree, BlockId)>,
+    runs: HashMap<Tree, Run>,
+    /// Its last insert has left a leaf that one run had filled.
+    has_filled: bool,
+}
+
+/// The inserts that a tree has had in a row in one leaf.
+#[derive(Default)]
+struct Run {
+    leaf: BlockId,
+    rows: usize,
+    is_whole_leaf: bool,
 }
 
 impl Loading {
+    pub fn note_rows(&mut self, tree: Tree, rows: usize, leaf: &LeafMut<'_>) {
+        let (run, id) = (self.runs.entry(tree).or_default(), leaf.block().id());
+        self.has_filled = run.leaf != id && run.is_whole_leaf;
+        let rows = rows + if run.leaf == id { run.rows } else { 0 };
+        *run = Run { leaf: id, rows, is_whole_leaf: rows >= leaf.len() };
+    }
+
     /// Returns the parent that it has left, if any.
     fn move_to(&mut self, tree: Tree, parent: BlockId) -> Option<BlockId> {
         let Some((_, last)) = self.parents.iter_mut().rfind(|(of, _)| *of == tree) else {
@@ -32,8 +50,11 @@ impl Loading {
 }
 
 impl Transaction {
-    /// Call it when one run of inserts has filled the leaf of `key`.
-    pub(crate) async fn note_filled_leaf(&self, tree: Tree, key: &[u8]) -> Result<()> {
+    /// Call it after an insert at `key`, with no leaf pinned.
+    pub(crate) async fn seal_behind(&self, tree: Tree, key: &[u8]) -> Result<()> {
+        if !std::mem::take(&mut self.0.writes.borrow_mut().loading.has_filled) {
+            return Ok(());
+        }
         let (node, own) = (self.node(), self.xid()?);
         let filled = {
             let loading = &mut self.0.writes.borrow_mut().loading;

@@ -42,7 +42,7 @@ impl Requester<'_> {
         let Request { tree, key, expects, .. } = self.request;
         let at = first_break.at.expect("traced versions are stamped");
         if self.transaction.isolation() != Isolation::ReadCommitted {
-            return Err(Error::ConcurrentUpdate);
+            return Err(self.transaction.lose_track());
         } else if expects == Expects::NoRow
             || matches!(first_break.kind, Kind::Delete | Kind::Insert)
         {
@@ -54,7 +54,7 @@ impl Requester<'_> {
             None if first_break.kind == Kind::Move => {
                 first_break.value(self.node, tree).await?.into_owned()
             }
-            None => return Err(Error::ConcurrentUpdate),
+            None => return Err(self.transaction.lose_track()),
         };
         Ok(Found::Moved(last, crate::Sight::MovedAt(at)))
     }

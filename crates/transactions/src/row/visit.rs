@@ -15,6 +15,7 @@ use crate::row::request::{Base, Edit, Expects, Origin, Request};
 use crate::row::tidy::Litter;
 use crate::row::waiter::Obstacle;
 use crate::row::write::{Attempt, Next};
+use crate::spans::{Span, Written};
 use crate::{Error, Found, Result};
 
 impl Attempt<'_> {
@@ -212,6 +213,13 @@ impl Attempt<'_> {
         } else if let Some(queued) = cell.writers().next() {
             return Ok(Next::AwaitRecord(queued));
         }
+        let joined = cell.encode_joining_earlier(xid, &requester.transaction.0.boundaries.borrow());
+        if joined.is_some_and(|joined| {
+            leaf.get(key).is_some_and(|stored| joined.len() <= stored.len())
+                && node.store(tree, leaf, key, &joined, &litter)
+        }) {
+            return Ok(Next::Later);
+        }
         // Near a bound, it counts on the commits that it finds (rule 18).
         let standing = |xid| {
             let standing = requester.look(xid);
@@ -256,9 +264,9 @@ impl Attempt<'_> {
             (is_lock && !self.requester.has_a_lock(&cell), cell.lockers.len());
         let is_grouped = is_lock && self.requester.lock_in_group(&mut cell)?;
         let joins = is_newcomer && (!is_grouped || cell.lockers.len() > lockers);
-        let mut shelved = Vec::new();
-        let mut write = |cell: &mut Cell<'c>, litter: &mut Litter, locker, kind, value| {
-            transaction.0.has_changed_rows.set(true);
+        let (mut shelved, mut since) = (Vec::new(), locker.step);
+        let mut write = |cell: &mut Cell<'c>, litter: &mut Litter, locker: Locker, kind, value| {
+            since = since.min(locker.step);
             let boundaries = transaction.0.boundaries.borrow();
             if let Some(version) = cell.add_version(locker, kind, value, &boundaries, litter) {
                 shelved.push(version);
@@ -282,7 +290,10 @@ impl Attempt<'_> {
                     )?;
                 }
             }
-            Edit::Restore(version) => cell.restore(locker.xid, version, &mut litter),
+            Edit::Restore(version) => {
+                since = since.min(version.step);
+                cell.restore(locker.xid, version, &mut litter);
+            }
         }
         if !litter.overflows.is_empty() {
             let shelf = transaction.0.shelf.borrow();
@@ -303,7 +314,13 @@ impl Attempt<'_> {
         self.waiter.finish(&self.requester, leaf, locker.xid);
         // A member of a group leaves nothing in the leaf for its commit to clear away.
         if !is_grouped {
-            transaction.note_write(tree, key, leaf, ends_row || has_overflow);
+            let what = match is_insert {
+                _ if is_lock => Written::Lock,
+                true => Written::NewRows(1),
+                false => Written::Version,
+            };
+            let keys = Span { deletes: ends_row || has_overflow, ..Span::point(tree, key) };
+            transaction.note_writes(keys, since, what, leaf);
             let touch = match is_lock {
                 _ if is_insert => Touch::Adds,
                 true => Touch::Locks,

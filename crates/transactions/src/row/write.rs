@@ -96,7 +96,7 @@ impl Transaction {
                 let mut leaf = attempt.pin().await?;
                 self.check_running()?;
                 let next = attempt.visit(&mut leaf, &mut decide)?;
-                if matches!(next, Next::Wait(_)) {
+                if matches!(next, Next::Wait(_) | Next::AwaitFold(_)) {
                     attempt.requester.mark_row(&leaf)?;
                 } else if skips {
                     let is_passed = !matches!(next, Next::Done(Found::Row(())));

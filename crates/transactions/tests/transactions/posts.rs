@@ -274,3 +274,22 @@ fn a_refused_entry_outlasts_a_rollback_to_a_later_savepoint() {
         assert_eq!(third.get(NEW).await, Ok(Some(1)));
     });
 }
+
+#[test]
+fn but_not_one_to_an_earlier_savepoint_after_that() {
+    catches(&[], async |cluster| {
+        let Parties { holder, sender, third } = hot_edge(&cluster).await;
+        assert_eq!(holder.insert(NEW, 0).await, DONE);
+        let outer = sender.transaction().savepoint();
+        assert_eq!(sender.insert_entry(NEW).await, DONE);
+        sleep(millis(10)).await;
+        holder.rollback();
+        let inner = sender.transaction().savepoint();
+        assert_eq!(sender.get(NEW).await, Ok(Some(1)));
+        assert!(times_reached("post: its sender makes it after all") > 0);
+        sender.rollback_to(inner).await.unwrap();
+        sender.rollback_to(outer).await.unwrap();
+        sender.commit().await.unwrap();
+        assert_eq!(third.get(NEW).await, Ok(None));
+    });
+}

@@ -175,3 +175,16 @@ fn random_writes_among_loads_that_roll_back_or_die_are_all_seen() {
         });
     }
 }
+
+#[test]
+fn a_load_that_comes_row_by_row_is_sealed_too() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start(2).await;
+        let [loader, reader] = cluster.clients(ReadCommitted).await;
+        for at in (10..END).step_by(10) {
+            assert_eq!(loader.insert(at, 0).await, Ok(Inserted::Done));
+        }
+        assert_eq!(keys(&reader, END).await, [1, 2]);
+        assert!(times_reached(PASSED) > 8);
+    });
+}

@@ -33,6 +33,7 @@ pub use self::terms::{Addition, Moment, Side};
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::row::cell::{Author, Body, Cell, Kind, Step, VERSION_OVERHEAD, Version};
 use crate::row::fields::{Input, put_bytes, put_number};
+use crate::row::own::Boundaries;
 use crate::row::tidy::Litter;
 use crate::{Error, Result, Xid};
 
@@ -212,6 +213,22 @@ impl<'c> Cell<'c> {
         self.encode_with(&additions, out);
     }
 
+    /// Encodes the cell with two successive additions of a transaction as one, if it has any that nothing can
+    /// tell apart by now. Those of two calls of a function are such once the second call has ended.
+    pub fn encode_joining_earlier(&self, xid: Xid, boundaries: &Boundaries) -> Option<Vec<u8>> {
+        let own = self.additions.iter().enumerate().filter(|it| it.1.xid == xid);
+        let (newer, older, terms) =
+            own.clone().zip(own.skip(1)).find_map(|((newer, new), (older, old))| {
+                (!boundaries.separate(old.step, new.step)).then_some(())?;
+                Some((newer, older, terms::joined(self.base()?, old.terms, new.terms)?))
+            })?;
+        let (mut additions, mut encoded) = (self.additions.clone(), Vec::new());
+        additions[newer].terms = &terms;
+        additions.remove(older);
+        self.encode_with(&additions, &mut encoded);
+        Some(encoded)
+    }
+
     /// For one column of `newest`, which has just been put in the cell. `None` if escrow can't count it.
     fn check_bounds(
         &self,
@@ -242,6 +259,8 @@ impl<'c> Cell<'c> {
         litter: &mut Litter,
     ) -> Result<()> {
         let (mut folded, mut used) = (SmallVec::<[Slip<'c>; 2]>::new(), self.history_len());
+        // The oldest go first. They leave no winners, so a cell whose additions have all ended only shrinks.
+        self.additions.reverse();
         self.additions.retain(|addition| {
             let at = match standing(addition.xid) {
                 _ if used >= room && !folded.is_empty() => return true,
@@ -257,6 +276,7 @@ impl<'c> Cell<'c> {
             folded.push(slip);
             false
         });
+        self.additions.reverse();
         let Some(latest) = folded.iter().map(|slip| slip.at).max() else { return Ok(()) };
         let mut row = self.copy_base()?;
         let until = match planted!("rule-26-late-addition-keeps-its-stamp") {

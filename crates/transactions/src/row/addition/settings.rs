@@ -16,6 +16,11 @@ use crate::{Result, Xid};
 
 type Columns = smallvec::SmallVec<[usize; 4]>;
 
+/// The most that a winner takes: a column, a timestamp of 56 bits and a turn of 35.
+const WINNER_LEN: usize = 2 + 8 + 5;
+/// The least that an addition with settings takes beside its terms.
+const PENDING_LEN: usize = 6;
+
 /// A setting that has been folded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Winner {
@@ -46,6 +51,17 @@ impl Cell<'_> {
         let turns =
             self.additions.iter().map(|it| it.turn).chain(self.winners.iter().map(|it| it.turn));
         1 + turns.max().unwrap_or(0)
+    }
+
+    /// How much longer its pending settings can make it when they are folded, in any order. Each may
+    /// lengthen the row and leave a winner.
+    pub(super) fn growth_by_settings(&self) -> usize {
+        let growth = |it: &Pending<'_>| {
+            let folded = terms::settings(it.terms).map(|(_, term)| term.len() + WINNER_LEN);
+            folded.sum::<usize>().saturating_sub(PENDING_LEN + it.terms.len())
+        };
+        let counts = |it: &&Pending<'_>| it.turn > 0 && !planted!("settings-admitted-without-room");
+        self.additions.iter().filter(counts).map(growth).sum()
     }
 
     /// A transaction that adds to a column which these terms set, or the other way round.

@@ -67,7 +67,7 @@ impl NodeState {
         cell.encode_joining(joins_since, &mut encoded);
         let oldest_other = cell.additions.iter().rfind(|it| it.xid != by.0);
         if let Some(other) = oldest_other.filter(|_| has_grown) {
-            if encoded.len() + cell.room_to_leave(max / RESERVE) > max {
+            if encoded.len() + cell.growth_by_settings() + cell.room_to_leave(max / RESERVE) > max {
                 return Admission::Full(other.xid);
             }
         } else if has_grown && encoded.len() > max {

@@ -1,0 +1,207 @@
+//! A payment that waits for a row ends the same however it is sent.
+//!
+//! Each drawn race is run once in every form, and compared with the payment that is sent statement by
+//! statement: in its counts or its error, the rows, the session's role and settings, and `baton_outcome`.
+//! `SEEDS=n` runs more seeds.
+
+mod race;
+
+use std::pin::pin;
+
+use baton_simhost::random::{below, one_in};
+use baton_simhost::times_reached;
+use futures::future::{join_all, select};
+
+use self::race::{KINDS_OF_HOLDER, Race};
+use crate::raw::{Raw, extended, query, word};
+use crate::stage::{Stage, millis, tell_once};
+use crate::standing::{call, parse, synced};
+
+/// A pipeline that begins with this goes to the home of its row.
+const LOCK_HOT_ROW: &str = "SELECT 0 FROM hot WHERE id = 1 FOR UPDATE";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Sending {
+    Statements,
+    Pipeline,
+    Function,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Place {
+    OwnNode,
+    Forwarded,
+    /// It ends by asking for something that only its own node knows.
+    HandedBack,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Form {
+    sending: Sending,
+    place: Place,
+    is_reservable: bool,
+    is_proxied: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Ending {
+    /// The updates' counts, or the error.
+    answer: String,
+    rows: String,
+    session: String,
+    has_committed: bool,
+}
+
+impl Raw {
+    async fn must(&mut self, sql: &str) {
+        let replies = self.counts(&query(sql)).await;
+        assert!(replies.is_ok(), "{sql}: {replies:?}");
+    }
+
+    /// The counts in the tags of updates, and those that a function returns behind a `=`.
+    async fn counts(&mut self, requests: &[u8]) -> Result<String, String> {
+        self.send(requests).await;
+        let (mut counts, mut error) = (String::new(), None);
+        loop {
+            let (kind, body) = self.receive().await.expect("the session goes on");
+            let count = match kind {
+                b'C' => body.strip_prefix(b"UPDATE ").map(|count| &count[..1]),
+                b'D' => body.get(6..).and_then(|text| text.strip_prefix(b"=")),
+                b'Z' => return error.map_or(Ok(counts), Err),
+                _ => None,
+            };
+            counts += str::from_utf8(count.unwrap_or_default()).unwrap();
+            error = error.or((kind == b'E').then(|| word(kind, &body)));
+        }
+    }
+}
+
+/// Prepares the payment, and returns its exchanges.
+async fn prepare(payer: &mut Raw, updates: Vec<String>, table: &str, form: Form) -> Vec<Vec<u8>> {
+    let mut statements = match form.sending {
+        Sending::Function => vec![format!("SELECT pay_{table}()")],
+        _ => updates,
+    };
+    // Whatever its updates find, it writes, and so has an outcome.
+    statements.insert(0, "INSERT INTO paid VALUES (1, '')".into());
+    if form.place != Place::OwnNode {
+        statements.insert(0, LOCK_HOT_ROW.into());
+    }
+    if form.place == Place::HandedBack {
+        statements.push(format!("SELECT pg_backend_pid() AS {table}"));
+    }
+    if form.sending == Sending::Statements {
+        let block = ["BEGIN"].into_iter().chain(statements.iter().map(String::as_str));
+        return block.chain(["COMMIT"]).map(query).collect();
+    }
+    let names = || (0..statements.len()).map(|at| format!("{table} {at}"));
+    let parses = Vec::from_iter(names().zip(&statements).map(|(name, sql)| parse(&name, sql)));
+    payer.counts(&synced(&parses)).await.unwrap();
+    vec![synced(&Vec::from_iter(names().map(|name| call(&name))))]
+}
+
+async fn run(holder: &mut Raw, payer: &mut Raw, race: &Race, table: &str, form: Form) -> Ending {
+    let named = |sql: &str| sql.replace('#', table);
+    let body =
+        String::from_iter(race.updates.iter().map(|it| format!("{it}; t = t || found::int;")));
+    let function = format!(
+        "CREATE FUNCTION pay_#() RETURNS text LANGUAGE plpgsql
+        AS $$ DECLARE t text = '='; BEGIN {body} RETURN t; END $$"
+    );
+    holder.must(&named(&format!("{}; {function}", race.schema))).await;
+    if form.is_reservable {
+        holder.must(&named("ALTER TABLE # ALTER balance SET (reservable = true)")).await;
+    }
+    let exchanges =
+        prepare(payer, race.updates.iter().map(|it| named(it)).collect(), table, form).await;
+    let id = payer.value("SELECT baton_next_xact_id()").await;
+
+    holder.must(&named(&format!("BEGIN; {}", race.holder.0))).await;
+    let pay = async {
+        let mut counts = String::new();
+        for requests in exchanges {
+            counts += &payer.counts(&requests).await?;
+        }
+        Ok(counts)
+    };
+    let hold = async {
+        millis(race.hold_millis).await;
+        holder.must(&named(&format!("{}; COMMIT", race.holder.1))).await;
+    };
+    let (Ok(answer) | Err(answer), ()) = futures::join!(pay, hold);
+    payer.must("ROLLBACK").await;
+
+    let rows = named("SELECT string_agg(concat(id, owner, balance), ' ' ORDER BY id) FROM #");
+    let ending = Ending {
+        answer,
+        rows: holder.value(&rows).await,
+        session: payer.value("SELECT current_user || current_setting('TimeZone')").await,
+        has_committed: payer.value(&format!("SELECT baton_outcome('{id}')")).await == "committed",
+    };
+    holder.must(&named("DROP TABLE #; DROP FUNCTION pay_#")).await;
+    ending
+}
+
+async fn compare_forms(stage: &Stage) {
+    let mut holders = join_all((0..3).map(|node| stage.direct_to(node))).await;
+    let mut payers = join_all((0..3).map(|node| stage.direct_to(node))).await;
+    payers.extend(join_all((0..3).map(|_| stage.client())).await);
+    for session in holders.iter_mut().chain(&mut payers) {
+        session.must("SET ROLE clerk; SET TIME ZONE 'Asia/Tokyo'").await;
+    }
+    let mut ways = vec![(Sending::Statements, Place::OwnNode)];
+    for place in [Place::OwnNode, Place::Forwarded, Place::HandedBack] {
+        ways.extend([(Sending::Pipeline, place), (Sending::Function, place)]);
+    }
+    let (mut tables, mut differences) = ((0..).map(|number| format!("account{number}")), vec![]);
+    for number in 0..2 * KINDS_OF_HOLDER {
+        let (race, mut plain) = (Race::draw(number / 2, number % 2 == 1), None);
+        for is_reservable in [false, true] {
+            for &(sending, place) in &ways {
+                let is_proxied = plain.is_some() && one_in(2);
+                let form = Form { sending, place, is_reservable, is_proxied };
+                let payer = &mut payers[3 * usize::from(form.is_proxied) + below(3)];
+                let table = tables.next().unwrap();
+                let ending = run(&mut holders[below(3)], payer, &race, &table, form).await;
+                match &plain {
+                    None => plain = Some(ending),
+                    Some(plain) if *plain == ending => {}
+                    Some(plain) => {
+                        differences.push(format!("{race:?}\n{form:?}\n{ending:?}\nnot {plain:?}"))
+                    }
+                }
+            }
+        }
+    }
+    assert!(differences.is_empty(), "{} differ:\n{}", differences.len(), differences.join("\n\n"));
+    for path in [
+        "errand: it commits",
+        "errand: it is declined",
+        "addition: its tail is run again with locks",
+    ] {
+        assert!(times_reached(path) > 0, "no race came to this: {path}");
+    }
+}
+
+async fn keep_hot(stage: &Stage, node: usize) {
+    let mut session = stage.direct_to(node).await;
+    let update = synced(&[extended("UPDATE hot SET n = 1 - n WHERE id = 2")]);
+    loop {
+        session.counts(&update).await.unwrap();
+        millis(50).await;
+    }
+}
+
+#[test]
+fn every_form_of_a_waiting_payment_ends_the_same() {
+    let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().expect("SEEDS is a number"));
+    for seed in 0..seeds {
+        tell_once(seed, None, async |stage| {
+            let schema = "CREATE TABLE hot (id int PRIMARY KEY, n int);
+                INSERT INTO hot VALUES (1, 0), (2, 0); CREATE ROLE clerk SUPERUSER";
+            stage.direct().await.must(schema).await;
+            let load = join_all((0..3).map(|node| keep_hot(stage, node)));
+            select(pin!(compare_forms(stage)), load).await;
+        });
+    }
+}

@@ -1,0 +1,52 @@
+//! An errand that has waited for a row, and is then declined, doesn't go on with another row.
+
+use std::time::Duration;
+
+use baton_host::sleep;
+use baton_sql::Request;
+
+use crate::errands::Stage;
+use crate::harness::*;
+
+const INVOICES: &str = "CREATE TABLE invoice (id int PRIMARY KEY, number int UNIQUE, paid int);
+    CREATE TABLE line (id int REFERENCES invoice, number int REFERENCES invoice (number));
+    CREATE TABLE late_line (id int REFERENCES invoice INITIALLY DEFERRED);
+    INSERT INTO invoice VALUES (7, 7, 0)";
+const HAND_BACK: &str = "SELECT pg_backend_pid() > 0";
+
+/// The answer to a forwarded statement that waits while invoice 7 is replaced.
+fn after_a_wait(level: &'static str, sql: &'static str) -> String {
+    baton_simhost::run(1, async move {
+        let Stage { mut origin, mut home, .. } = Stage::new().await;
+        home.run(INVOICES).await;
+        origin.run(&format!("SET default_transaction_isolation = '{level}'")).await;
+        origin.exchange([parse("", sql), parse("", HAND_BACK), Request::Sync]).await;
+        home.run("BEGIN; DELETE FROM invoice").await;
+        let declined = || baton_simhost::times_reached("errand: it is declined");
+        let (before, pay) = (declined(), vec![bind("", "pay", &["0"]), execute("", 0)]);
+        // A deferred check would not get as far as its wait.
+        let steps = if sql.contains("late_line") { &[sql][..] } else { &[sql, HAND_BACK] };
+        origin.send([pay, pipeline(steps)].concat());
+        sleep(Duration::from_millis(200)).await;
+        assert_eq!(declined(), before, "{sql} did not wait at the home");
+        home.run("INSERT INTO invoice VALUES (7, 7, 0); COMMIT").await;
+        let answer = origin.answer().await;
+        answer.trim_start_matches("1|100, UPDATE 1, ").trim_end_matches(", t, SELECT 1").to_owned()
+    })
+}
+
+#[test]
+fn no_kind_of_statement_takes_the_row_that_has_got_the_key() {
+    let expected = [
+        ("read committed", "DELETE FROM invoice WHERE id = 7", "DELETE 0"),
+        ("read committed", "SELECT FROM invoice WHERE id = 7 FOR UPDATE", "SELECT 0"),
+        ("read committed", "SELECT FROM invoice WHERE number = 7 FOR SHARE", "SELECT 0"),
+        ("read committed", "UPDATE invoice SET paid = 1", "ERROR:  40001"),
+        ("read committed", "INSERT INTO line VALUES (7, NULL)", "ERROR:  23503"),
+        ("read committed", "INSERT INTO line VALUES (NULL, 7)", "ERROR:  23503"),
+        ("read committed", "INSERT INTO late_line VALUES (7)", "ERROR:  23503"),
+        ("repeatable read", "UPDATE invoice SET paid = 1 WHERE id = 7", "ERROR:  40001"),
+        ("serializable", "UPDATE invoice SET paid = 1 WHERE number = 7", "ERROR:  40001"),
+    ];
+    assert_eq!(expected.map(|(level, sql, _)| after_a_wait(level, sql)), expected.map(|it| it.2));
+}

@@ -1,0 +1,26 @@
+//! Statements that store the same row at once take its unique keys in one order.
+
+use crate::harness::*;
+
+#[test]
+fn an_upsert_and_an_insert_of_one_row_do_not_deadlock() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let mut first = cluster.start_node(1).await.connect().await;
+        let mut second = cluster.start_node(2).await.connect().await;
+        first.run("CREATE TABLE payment (id int PRIMARY KEY, reference int UNIQUE)").await;
+        let by_reference = "ON CONFLICT (reference) DO NOTHING";
+        for (id, clause) in
+            (0..60).zip(["", "ON CONFLICT (id) DO NOTHING", by_reference].iter().cycle())
+        {
+            first.send([query(&format!("INSERT INTO payment VALUES ({id}, {id}) {by_reference}"))]);
+            second.send([query(&format!("INSERT INTO payment VALUES ({id}, {id}) {clause}"))]);
+            match [&*first.answer().await, &*second.answer().await] {
+                ["INSERT 0 0", "INSERT 0 1"] | ["INSERT 0 1", "INSERT 0 0"] => {}
+                ["INSERT 0 1", "ERROR:  23505"] if clause.is_empty() => {}
+                answers => panic!("{clause}: {answers:?}"),
+            }
+        }
+        assert_eq!(first.ask("SELECT count(*) FROM payment").await, "60, SELECT 1");
+    });
+}
