@@ -1,8 +1,8 @@
 # A transaction that added to a row and then locked it got `40P01`
 
-**Found by:** the tester of `t-core`.
+**Found by:** the tester of `crowds`.
 
-**Cases:** `t-core/adder-queues-behind-its-own-waiter`
+**Cases:** `crowds/adder-queues-behind-its-own-waiter`
 
 **How it showed:** All others only locked that one row, so no deadlock was due.
 

@@ -40,5 +40,5 @@ pub use speller::{Definitions, Holder, Shown, Speller};
 
 /// Runs one level of a recursion whose frames are large, on a new stack if this one is low.
 pub fn with_stack<T>(level: impl FnOnce() -> T) -> T {
-    stacker::maybe_grow(256 << 10, 2 << 20, level)
+    stacker::maybe_grow(512 << 10, 2 << 20, level)
 }

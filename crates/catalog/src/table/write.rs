@@ -123,7 +123,7 @@ impl Rows<'_> {
                 contested.push((tree, entry));
             }
         }
-        // A key that is given back stays locked, so none is taken before the arbiters have been seen free.
+        // To give a key back takes a rollback, so none is taken before the arbiters have been seen free.
         let needs_look = !matches!(contested[..], [(tree, _)] if tree == table.tree);
         if needs_look && let Some(conflict) = self.find_conflict(&contested).await? {
             return Ok(Err(conflict));
@@ -136,7 +136,9 @@ impl Rows<'_> {
             let entry = layout::entry(table, at, &key, row, expressions)?;
             entries.extend(entry.map(|entry| (Some(at), index.tree, entry)));
         }
-        for (count, &(at, tree, ref entry)) in entries.iter().enumerate() {
+        let transaction = self.statement.transaction();
+        let unclaimed = (needs_look && !contested.is_empty()).then(|| transaction.savepoint());
+        for &(at, tree, ref entry) in &entries {
             let is_arbiter = contested.extract_if(.., |it| it.0 == tree).count() > 0;
             let Inserted::Duplicate(other) = self.claim(tree, &entry.key, &entry.value).await?
             else {
@@ -154,8 +156,8 @@ impl Rows<'_> {
                     );
                 }
             };
-            for (_, tree, entry) in &entries[..count] {
-                self.statement.delete(*tree, &entry.key).await.or_sql()?;
+            if let Some(unclaimed) = &unclaimed {
+                Box::pin(transaction.rollback_to(unclaimed)).await.or_sql()?;
             }
             return Ok(Err(conflict));
         }

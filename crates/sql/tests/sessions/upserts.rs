@@ -24,3 +24,28 @@ fn an_upsert_and_an_insert_of_one_row_do_not_deadlock() {
         assert_eq!(first.ask("SELECT count(*) FROM payment").await, "60, SELECT 1");
     });
 }
+
+#[test]
+fn an_upsert_that_loses_a_race_keeps_no_key() {
+    baton_simhost::run(1, async {
+        let node = Cluster::new().start_node(1).await;
+        let (mut holder, mut loser, mut rival) =
+            (node.connect().await, node.connect().await, node.connect().await);
+        holder
+            .run("CREATE TABLE payment (id int PRIMARY KEY, token int UNIQUE, invoice int UNIQUE)")
+            .await;
+        holder.run("BEGIN; INSERT INTO payment VALUES (2, 2, 1)").await;
+        loser
+            .start_waiting(
+                "BEGIN; INSERT INTO payment VALUES (5, 5, 5), (1, 1, 1) ON CONFLICT DO NOTHING",
+            )
+            .await;
+        rival.run("INSERT INTO payment VALUES (3, 1, 3)").await;
+        holder.run("ROLLBACK").await;
+        assert_eq!(loser.answer().await, "BEGIN, INSERT 0 1");
+        rival.run("SET lock_timeout = 100; INSERT INTO payment VALUES (1, 4, 4)").await;
+        loser.run("COMMIT").await;
+        assert_eq!(rival.ask("SELECT token FROM payment ORDER BY id").await, "4, 1, 5, SELECT 3");
+        assert!(node.check_indexes().await.is_empty());
+    });
+}

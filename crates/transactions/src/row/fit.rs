@@ -20,7 +20,7 @@ pub const MAX_VALUE: usize = 1 << 30;
 pub const HUGE_VALUE: usize = 16 << 20;
 /// Old versions may take this fraction of the largest cell before some are spilled.
 const HISTORY_SHARE: usize = 8;
-const LOCKER_LEN: usize = 10;
+pub const LOCKER_LEN: usize = 10;
 /// What a crowd of lockers leaves free, so that one of them can change the row without waiting for
 /// the rest: room for a stronger lock, three versions in overflow, and a pointer to older ones.
 const ROOM_TO_WRITE: usize = 120;

@@ -118,3 +118,39 @@ fn an_adder_that_goes_on_to_lock_its_row_does_not_queue_behind_its_own_waiters()
         assert_eq!(answer.ok().as_deref(), Some("UPDATE 1, COMMIT"));
     });
 }
+
+#[test]
+fn a_credit_does_not_wait_for_a_debit_that_its_own_transaction_has_covered() {
+    baton_simhost::run(1, async {
+        let mut stage = Stage::new().await;
+        stage.keeper.run("ALTER TABLE account ALTER balance SET (reservable = true)").await;
+        let (credit, debit) =
+            (update("balance = balance + 200"), update("balance = balance - 300"));
+        stage.keeper.run(&format!("BEGIN; {credit}; SAVEPOINT s; {debit}")).await;
+        let small_credit = format!("SET lock_timeout = 100; {}", update("balance = balance + 1"));
+        stage.nodes[1].connect().await.run(&small_credit).await;
+    });
+}
+
+#[test]
+fn a_cell_full_of_additions_has_room_for_every_nodes_key_checks() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let nodes = futures::future::join_all((1..=9).map(|id| cluster.start_node(id))).await;
+        let (mut batch, mut crowd, add) =
+            (nodes[0].connect().await, Vec::new(), update("wide = wide + 1"));
+        batch
+            .run(&format!("{SCHEMA}; {RESERVE}; CREATE TABLE entry (id int REFERENCES account)"))
+            .await;
+        batch.run(&format!("BEGIN; {add}")).await;
+        for node in nodes.iter().cycle().take(600) {
+            crowd.push_mut(node.connect().await).send([query(&format!("BEGIN; {add}"))]);
+        }
+        sleep(Duration::from_secs(2)).await;
+        batch.start_waiting(&format!("SAVEPOINT s; {add};").repeat(50)).await;
+        for node in &nodes {
+            let enter = "SET lock_timeout = '1s'; BEGIN; INSERT INTO entry VALUES (1)";
+            crowd.push_mut(node.connect().await).run(enter).await;
+        }
+    });
+}

@@ -5,6 +5,8 @@
 //! own, since it may commit before them. Every order of commits is then one in which the same updates
 //! would have succeeded one after another, under the row's lock.
 
+use std::collections::BTreeMap;
+
 use baton_host::planted;
 
 use super::Refusal;
@@ -57,6 +59,27 @@ impl Stake {
     }
 }
 
+/// What one transaction may add. A rollback to a savepoint takes back only its last additions.
+#[derive(Default)]
+struct Share {
+    whole: i128,
+    least: i128,
+    most: i128,
+}
+
+impl Share {
+    fn of_each(stakes: &[Stake]) -> BTreeMap<Xid, Self> {
+        let (mut stakes, mut shares) = (stakes.to_vec(), BTreeMap::<_, Self>::new());
+        stakes.sort_unstable_by_key(|stake| stake.step);
+        for Stake { xid, amount, .. } in stakes {
+            let share = shares.entry(xid).or_default();
+            let whole = share.whole.saturating_add(amount);
+            *share = Self { whole, least: share.least.min(whole), most: share.most.max(whole) };
+        }
+        shares
+    }
+}
+
 /// All that a balance can come to, with any of the stakes added.
 pub fn reach(balance: i128, stakes: &[Stake]) -> Range {
     let start = Range { low: balance, high: balance };
@@ -74,16 +97,30 @@ pub fn judge(
         if planted!("rule-25-pending-additions-not-counted") { &stakes[..1] } else { stakes };
     let any = reach(balance, stakes);
     let count = if planted!("rule-25-earlier-bounds-not-kept") { 1 } else { stakes.len() };
+    let mut shares = None;
     for (at, stake) in stakes[..count].iter().enumerate() {
         // Far from a bound, the first test saves a pass over the others.
         if stake.needs.covers(any) || has_committed(stake.xid) {
             continue;
         }
-        let others = stakes[..at].iter().chain(&stakes[at + 1..]).filter(|it| !it.follows(stake));
-        let possible = others.fold(start, |range, other| {
+        let own = stakes
+            .iter()
+            .filter(|it| stake.follows(it))
+            .map(|it| it.amount)
+            .fold(0, i128::saturating_add);
+        let others = shares
+            .get_or_insert_with(|| Share::of_each(stakes))
+            .iter()
+            .filter(|it| *it.0 != stake.xid);
+        let possible = others.fold(start.shifted(own), |range, (&xid, share)| {
             // Only the newcomer's transaction is known to be open, and so to come after every commit.
-            let is_sure = stake.follows(other) || stake.xid == new.xid && has_committed(other.xid);
-            if is_sure { range.shifted(other.amount) } else { range.widened(other.amount) }
+            match stake.xid == new.xid && has_committed(xid) {
+                true => range.shifted(share.whole),
+                false => Range {
+                    low: range.low.saturating_add(share.least),
+                    high: range.high.saturating_add(share.most),
+                },
+            }
         });
         if stake.needs.covers(possible) {
             continue;
@@ -194,6 +231,6 @@ mod tests {
         let mut counts = [0; 3];
         // A row may break a check that was added as `NOT VALID`.
         (-1..=5).for_each(|balance| explore(balance, &mut Vec::new(), &mut counts));
-        assert_eq!(counts, [88_894, 62_576, 129_954], "admitted, hopeless and in doubt");
+        assert_eq!(counts, [97_666, 64_352, 130_062], "admitted, hopeless and in doubt");
     }
 }

@@ -6,7 +6,7 @@ use super::{Addition, Refusal};
 use crate::commit::knowledge::Standing;
 use crate::database::NodeState;
 use crate::row::cell::{Cell, Step};
-use crate::row::fit::{ROOM_TO_FOLD, max_len};
+use crate::row::fit::{LOCKER_LEN, ROOM_TO_FOLD, max_len};
 use crate::row::tidy::Litter;
 use crate::{Result, Xid};
 
@@ -59,8 +59,11 @@ impl NodeState {
         if let Err(refusal) = cell.admit(by, addition, standing) {
             return Admission::Refused(refusal);
         }
-        // Key-share locks get half of what is left over.
-        let max = max_len(self.forest().limits(), key, false).saturating_sub(2 * ROOM_TO_FOLD);
+        // Each member needs room for a group of key-share locks.
+        let max = max_len(self.forest().limits(), key, false);
+        let for_locks =
+            (self.life.view().members.len() * LOCKER_LEN).min(max / 8).max(ROOM_TO_FOLD);
+        let max = max.saturating_sub(ROOM_TO_FOLD + for_locks);
         let mut encoded = Vec::with_capacity(leaf.get(key).map_or(0, <[u8]>::len) + ROOM_TO_FOLD);
         let has_grown = cell.additions.len() > before;
         let joins_since = addition.joins_since.filter(|_| has_grown).map(Step);
