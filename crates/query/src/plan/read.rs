@@ -296,6 +296,8 @@ pub struct Materialize {
     pub keys: Vec<Expr>,
     /// See [`Derived::pushdown_below`].
     pub pushdown_below: Slot,
+    /// Its input is to be read only as far as it is needed, so the last pass makes a [`Cte`] of it.
+    pub is_lazy: bool,
 }
 
 /// UNION, INTERSECT or EXCEPT.

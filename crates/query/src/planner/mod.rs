@@ -20,6 +20,7 @@ mod inverted;
 mod join;
 mod known;
 mod lateral;
+mod lazy;
 mod matched;
 mod path;
 mod prune;
@@ -99,6 +100,7 @@ pub(crate) fn plan(context: &dyn Context, known: &mut Known, plan: &mut Plan) ->
         "the executor would pass over a scan's policies"
     );
     unread::drop_served_columns(plan);
+    lazy::hoist(plan);
     let mut sets = 0;
     plan.each_expr(&mut |expr| fold::fix_sets(expr, &mut sets));
     plan.sets = sets;

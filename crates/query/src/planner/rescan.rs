@@ -12,6 +12,8 @@
 //!    row of the outer query that it names, and once for the statement if it names none.
 //! 4. What an `EXISTS` that is joined to a write's rows computes without them, it computes as if
 //!    before the first write, since that is when PostgreSQL hashes it.
+//! 5. In a statement that writes nothing, a semi-join with no equality to hash reads such a subquery
+//!    only as far as it needs. See [`lazy`].
 //!
 //! Baton doesn't merge those subqueries, and runs them in a loop instead. So wherever a loop would
 //! run something more often than the rules say, this pass puts a [`Materialize`] above it. It runs
@@ -24,6 +26,7 @@ use std::mem::take;
 use baton_values::{Comparison, Type};
 
 use super::equality::{implied_equalities, operands_of_equality};
+use super::lazy;
 use crate::plan::*;
 
 /// A query that encloses the node which is being visited.
@@ -74,10 +77,12 @@ struct Rescans<'a> {
     locked: BTreeMap<Slot, BTreeSet<Slot>>,
     /// See [`LockTarget::frozen`].
     frozen: BTreeSet<Slot>,
+    only_reads: bool,
 }
 
 pub(super) fn decide_rescans(plan: &mut Plan) {
     let mut rescans = Rescans {
+        only_reads: !plan.has(|operator| operator.rules().is_some()),
         decided: vec![None; plan.subqueries.len()],
         subqueries: &mut plan.subqueries,
         first_added: Slot(plan.slots),
@@ -350,6 +355,7 @@ impl Rescans<'_> {
             keys: Vec::new(),
             run: self.run_of(query).map(|slot| Expr::slot(slot, Type::Int8)),
             pushdown_below: self.queries[query].first,
+            is_lazy: false,
         };
         *node = node.take().filter(narrowing).then(Operator::Materialize(Box::new(materialize)));
     }
@@ -358,6 +364,9 @@ impl Rescans<'_> {
     fn expr(&mut self, expr: &mut Expr, is_condition: bool) {
         if self.subqueries.is_empty() {
             return;
+        }
+        if is_condition && self.only_reads {
+            self.search_for_any(expr);
         }
         let (op, args) = match &mut expr.kind {
             Kind::Subquery(used) => return self.subquery(used, is_condition),
@@ -373,6 +382,33 @@ impl Rescans<'_> {
             };
             crate::with_stack(|| self.expr(arg, is_condition && is_whole))
         })
+    }
+
+    /// Makes an `EXISTS` of a volatile `value op ANY (subquery)` that PostgreSQL joins, for rule 5.
+    fn search_for_any(&mut self, condition: &mut Expr) {
+        if let Kind::Apply(Op::Quantified { all: false }, args) = &mut condition.kind
+            && let [value, Expr { kind: Kind::Subquery(used), .. }, test] = &mut args[..]
+            && self.decided[used.id.0].is_none()
+            && !used.outer.iter().any(|slot| self.is_own_row(*slot))
+            && value.reads(|slot| self.is_own_row(slot))
+            && !(value.may_wait() || value.is_volatile())
+            && let Subquery { may_join: true, node, output, .. } = &mut self.subqueries[used.id.0]
+            && (node.is_volatile() || output.is_volatile())
+        {
+            let slot = self.new_slot();
+            let Subquery { kind, node, output, .. } = &mut self.subqueries[used.id.0];
+            let element = std::mem::replace(output, Expr::constant(true, Type::Bool));
+            lazy::read_element_from(slot, test);
+            value.each_slot(|slot| used.outer.push(slot));
+            let link = Expr::test(Op::With, [value.take(), test.take()]);
+            *node = node
+                .take()
+                .extend(vec![(slot, element)])
+                .derived(Derived::default())
+                .filter(vec![link]);
+            (*kind, used.volatile) = (SubqueryKind::Exists, true);
+            *condition = Expr::new(Kind::Subquery(used.clone()), Type::Bool);
+        }
     }
 
     fn subquery(&mut self, used: &mut SubqueryUse, is_condition: bool) {
@@ -400,6 +436,8 @@ impl Rescans<'_> {
             );
             if may_join && self.queries[self.innermost()].changes_rows {
                 self.precede_writes(&mut node, &used.outer);
+            } else if self.only_reads {
+                lazy::mark_unless_hashed(&mut node, |slot| used.outer.contains(&slot));
             }
         } else {
             self.enter_unmarked(&mut node, std::slice::from_mut(&mut output), names_row);

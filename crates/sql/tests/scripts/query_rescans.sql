@@ -163,3 +163,45 @@ ROLLBACK;
 SELECT count(*), count(DISTINCT n) FROM team b, unnest(ARRAY[1, 1, 2]) a,
   LATERAL (SELECT nextval('invoice') AS n FROM job WHERE team = a LIMIT 1) k;
 -- => 9|3
+
+-- A search with no equality to hash reads its subquery only as far as it must, and goes on from there for the next row.
+CREATE SEQUENCE pulls;
+CREATE TABLE rung (n int PRIMARY KEY);
+INSERT INTO rung SELECT generate_series(1, 9);
+-- => INSERT 0 9
+CREATE VIEW pulled AS SELECT n, nextval('pulls') AS d FROM rung;
+SELECT n, currval('pulls') FROM rung r WHERE EXISTS (SELECT FROM pulled p WHERE p.n > 2 * r.n) LIMIT 3;
+-- => 1|3
+-- => 2|5
+-- => 3|7
+SELECT n, currval('pulls') FROM rung r WHERE 2 * n < ANY (SELECT n FROM pulled) LIMIT 3;
+-- => 1|10
+-- => 2|12
+-- => 3|14
+SELECT n, currval('pulls') FROM rung r WHERE (n, 1) < ANY (SELECT n, 0 FROM pulled) LIMIT 2;
+-- => 1|16
+-- => 2|17
+SELECT n, currval('pulls') FROM rung r WHERE n < ANY (SELECT nextval('pulls') FROM rung) LIMIT 2;
+-- => 1|18
+-- => 2|18
+SELECT count(*), currval('pulls') FROM rung r WHERE NOT EXISTS (SELECT FROM pulled p WHERE p.n <> r.n);
+-- => 0|20
+SELECT n, currval('pulls') FROM rung r WHERE EXISTS (SELECT FROM pulled p WHERE p.n > r.n AND p.n > 5) LIMIT 2 FOR UPDATE;
+-- => 1|21
+-- => 2|21
+SELECT n, currval('pulls') FROM rung r
+WHERE EXISTS (SELECT FROM (SELECT a.n * 10 + b AS n, nextval('pulls') FROM rung a, generate_series(1, a.n) b) p WHERE p.n > 11 * r.n) LIMIT 3;
+-- => 1|23
+-- => 2|25
+-- => 3|28
+-- It starts anew with each run of its query.
+SELECT (SELECT count(*) FROM rung r WHERE r.n <= o.n AND EXISTS (SELECT FROM (SELECT n, o.n AS o, nextval('pulls') FROM rung WHERE n >= o.n) p WHERE p.n > r.n)),
+    currval('pulls')
+FROM rung o LIMIT 3;
+-- => 1|30
+-- => 2|32
+-- => 3|34
+SELECT (SELECT count(*) FROM rung r WHERE r.n <= o.n AND r.n < ANY (SELECT n FROM pulled WHERE n >= o.n)), currval('pulls') FROM rung o LIMIT 3;
+-- => 1|36
+-- => 2|38
+-- => 3|40

@@ -156,3 +156,35 @@ fn a_second_lock_follows_a_row_to_its_new_key_too() {
     let query = "SELECT id FROM (SELECT * FROM t WHERE v = 10 LIMIT 1 FOR SHARE) s FOR UPDATE";
     check("UPDATE t SET id = 5 WHERE id = 1", query, "5, SELECT 1");
 }
+
+#[test]
+fn a_search_that_cannot_be_hashed_locks_no_row_beyond_its_match() {
+    for search in [
+        "EXISTS (SELECT FROM (SELECT * FROM u FOR UPDATE) u WHERE u.v >= t.v)",
+        "v <= ANY (SELECT v FROM u FOR UPDATE)",
+    ] {
+        baton_simhost::run(1, async move {
+            let [mut a, mut b, _] = super::sessions().await;
+            a.run(&format!("BEGIN; SELECT FROM t WHERE {search} LIMIT 1")).await;
+            assert_eq!(b.ask("SELECT v FROM u FOR UPDATE SKIP LOCKED").await, "11, 20, SELECT 2");
+            // A re-check goes on with the same rows.
+            a.run("ROLLBACK; BEGIN; UPDATE t SET code = 'c' WHERE id = 1").await;
+            b.start_waiting(&format!("SELECT code FROM t WHERE {search} FOR UPDATE")).await;
+            a.run("COMMIT").await;
+            assert_eq!(b.answer().await, "c, b, SELECT 2");
+        });
+    }
+}
+
+/// Expected to fail: only a semi-join stops early. See `journal/bugs/volatile-subquery-is-read-to-its-end.md`.
+#[test]
+#[should_panic(expected = "it locked them all")]
+fn a_comparison_with_all_locks_no_row_beyond_the_one_that_decides() {
+    baton_simhost::run(1, async {
+        let [mut a, mut b, _] = super::sessions().await;
+        a.run("BEGIN; SELECT v > ALL (SELECT v FROM u FOR UPDATE) FROM t LIMIT 1").await;
+        let free = b.ask("SELECT v FROM u FOR UPDATE SKIP LOCKED").await;
+        assert_ne!(free, "SELECT 0", "it locked them all");
+        assert_eq!(free, "11, 20, SELECT 2");
+    });
+}
