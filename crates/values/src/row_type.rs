@@ -15,6 +15,8 @@ pub struct RowType {
     pub oid: Oid,
     pub schema: Oid,
     pub name: String,
+    /// The table that the relation is a partition of.
+    pub parent: Option<Oid>,
     /// Dropped columns are left out.
     pub shape: Arc<[(Text, Type)]>,
     /// Pairs up with `shape`.

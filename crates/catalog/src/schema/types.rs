@@ -135,6 +135,17 @@ impl Relation {
                 is_collated_c: it.collation.is_some_and(|it| it != Collation::Default),
             })
             .collect();
-        Some(RowType { oid: self.oid, schema: self.schema, name: self.name.clone(), shape, fields })
+        let parent = match self {
+            Relation::Table(table) => table.partition_of.as_ref().map(|of| of.parent),
+            _ => None,
+        };
+        Some(RowType {
+            oid: self.oid,
+            schema: self.schema,
+            name: self.name.clone(),
+            parent,
+            shape,
+            fields,
+        })
     }
 }

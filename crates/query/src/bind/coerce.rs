@@ -20,7 +20,8 @@ impl Binder<'_, '_> {
         if expr.ty == to || to == Type::Any {
             return Ok(Some(expr));
         }
-        let Some(cast) = Cast::find(expr.ty, to, context) else { return Ok(None) };
+        let found = Cast::find(expr.ty, to, context).or(self.cast_to_parent(expr.ty, to)?);
+        let Some(cast) = found else { return Ok(None) };
         self.look_up_rows_of(to)?;
         let collation = Collated::derived(to, [&expr]);
         let converted = match expr.kind {

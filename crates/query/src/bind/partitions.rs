@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_catalog::{IndexState, Partition, Partitioning, Table};
 use baton_syntax::ast::Arbiter;
-use baton_values::{Comparison, Result, Type, Value};
+use baton_values::{Cast, Comparison, Result, Type, Value};
 
 use super::Binder;
 use super::insert::no_arbiter;
@@ -37,6 +37,25 @@ impl Binder<'_, '_> {
         scan.partitions = Some(Box::new(Partitions { tables, ..Partitions::default() }));
         self.partition_rows.push(scan.row.clone());
         Ok(())
+    }
+
+    /// The parent's row type, if this is that of a partition whose rows convert to it.
+    pub(super) fn parents_row_type(&mut self, ty: Type) -> Result<Option<Type>> {
+        let Type::Composite(relation) = ty else { return Ok(None) };
+        let own = self.row_type(relation)?;
+        let Some(parent) = own.parent else { return Ok(None) };
+        // One that is being detached may have fallen behind.
+        Ok((self.row_type(parent)?.shape == own.shape).then_some(Type::Composite(parent)))
+    }
+
+    /// The implicit cast of a partition's row to its parent's type.
+    pub(super) fn cast_to_parent(&mut self, from: Type, to: Type) -> Result<Option<Cast>> {
+        if !matches!(to, Type::Composite(_)) || self.parents_row_type(from)? != Some(to) {
+            return Ok(None);
+        }
+        // A later `DETACH` would leave the definition without a meaning.
+        let what = "converting a partition's row to its parent's type in a stored definition";
+        super::refuse([(self.stored.is_some(), what)]).map(|()| Some(Cast { from, to }))
     }
 
     /// The `tableoid` of the row whose slots start at `first`, and whose partition key is `key`.

@@ -1,5 +1,6 @@
 //! Calls of users' functions and procedures.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use baton_catalog::{Declared, PG_CATALOG, Parameter, Routine};
@@ -106,7 +107,19 @@ impl Binder<'_, '_> {
             let fit = |it| Candidate::built_in(it, args.len(), rank(PG_CATALOG));
             candidates.extend(signatures.filter_map(fit));
         }
-        choose(&call.name.to_string(), args, candidates)
+        // A partition's row counts as its parent's where only that is wanted.
+        let mut args = Cow::Borrowed(args);
+        for at in 0..args.len() {
+            let wanted = || candidates.iter().map(|it| it.types()[at]);
+            if wanted().any(|ty| matches!(ty, Type::Composite(_)))
+                && wanted().all(|ty| ty != args[at].ty)
+                && let Some(parent) = self.parents_row_type(args[at].ty)?
+                && wanted().any(|ty| ty == parent)
+            {
+                args.to_mut()[at] = Expr::null(parent);
+            }
+        }
+        choose(&call.name.to_string(), &args, candidates)
     }
 
     /// Puts the arguments in the order of the routine's inputs, and adds the defaults.
@@ -141,7 +154,10 @@ impl Binder<'_, '_> {
                 declared.push(parameter.ty.ty);
             }
         }
-        let given = types_of(&args);
+        let mut given = types_of(&args);
+        for (given, &declared) in given.iter_mut().zip(&declared).filter(|it| *it.0 != *it.1) {
+            *given = self.cast_to_parent(*given, declared)?.map_or(*given, |cast| cast.to);
+        }
         let resolve = |result| {
             resolve_overload(
                 &routine.name,

@@ -105,3 +105,29 @@ INSERT INTO receipt VALUES (1);
 ALTER TABLE receipt DROP COLUMN number;
 SELECT *, to_regclass('receipt_number_seq') FROM receipt;
 -- => 1|NULL
+
+-- A partition's row converts to its parent's type, and not the other way.
+CREATE FUNCTION shown(receipt) RETURNS text LANGUAGE sql AS 'SELECT pg_typeof($1) || $1::text';
+CREATE FUNCTION require_shown() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    copy receipt := NEW;
+BEGIN
+    INSERT INTO log (note) VALUES (shown(NEW) || shown(copy));
+    RETURN NEW;
+END $$;
+CREATE TRIGGER shown BEFORE INSERT ON receipt FOR EACH ROW EXECUTE FUNCTION require_shown();
+INSERT INTO receipt VALUES (1);
+-- => INSERT 0 1
+SELECT note FROM log ORDER BY n DESC LIMIT 1;
+-- => receipt(1)receipt(1)
+SELECT it::receipt, shown(it), shown(NULL::receipt_1) FROM receipt_1 it;
+-- => (1)|receipt(1)|NULL
+-- => (1)|receipt(1)|NULL
+SELECT it::receipt_1 FROM receipt it;
+-- => ERROR:  42846
+CREATE FUNCTION shown(receipt_1) RETURNS text LANGUAGE sql AS 'SELECT 1::text';
+SELECT shown(it) FROM receipt_1 it LIMIT 1;
+-- => 1
+ALTER TABLE receipt DETACH PARTITION receipt_1;
+SELECT it::receipt FROM receipt_1 it;
+-- => ERROR:  42846
