@@ -7,6 +7,7 @@ use baton_host::rare;
 use baton_locks::{Bucket, Copy, Miss, Mode, Seniority, Terms, Ticket, Want};
 use baton_model::waits::Cause;
 use baton_model::{BlockId, Evicted};
+use baton_storage::map::FIRST_OF_THE_LIVES;
 
 use crate::{Block, BlockMut, Cache, CacheError, Linger};
 
@@ -75,7 +76,9 @@ impl Cache {
             self.refuse_on_full_disk()?;
             self.durable(lsn).await?;
         }
-        if self.is_log_at_its_bound() {
+        // Commit records may pass the bound, since snapshots wait behind them. Each of those transactions
+        // has had its turn, and no new one gets a turn here.
+        if self.is_log_at_its_bound() && id < FIRST_OF_THE_LIVES {
             Box::pin(self.wait_for_trims(|| !self.is_log_at_its_bound())).await?;
         }
         let copy = self.get_as(id, Want::Write, room, seniority).await?;

@@ -130,7 +130,14 @@ impl Driver {
         if !worked_within(timing.hiccup()) {
             self.path.test(life.storage(), timing);
         }
-        if worked_within(timing.silence) {
+        let teams_worked_within = |time| {
+            life.storage().block_servers() == 0
+                || self.path.teams_worked_at.get().is_some_and(|at| at.elapsed() < time)
+        };
+        if !teams_worked_within(timing.hiccup()) {
+            self.path.test_teams(life.storage(), timing);
+        }
+        if worked_within(timing.silence) && teams_worked_within(timing.silence) {
             life.test_log();
         }
     }

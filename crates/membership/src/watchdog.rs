@@ -33,9 +33,25 @@ struct Worker {
 pub(crate) struct PathToStorage {
     is_being_tested: Cell<bool>,
     pub worked_at: Cell<Option<Instant>>,
+    /// When the paths to the block servers were last found to be no worse. A dead one delays that.
+    pub teams_worked_at: Cell<Option<Instant>>,
+    are_teams_being_tested: Cell<bool>,
 }
 
 impl PathToStorage {
+    /// Like [`Self::test`], for the block servers.
+    pub fn test_teams(self: &Rc<Self>, storage: &Session, timing: Timing) {
+        if !self.are_teams_being_tested.replace(true) {
+            let (path, storage) = (self.clone(), storage.clone());
+            baton_host::spawn(async move {
+                if !storage.loses_large_packets(timing.silence).await {
+                    path.teams_worked_at.set(Some(baton_host::now()));
+                }
+                path.are_teams_being_tested.set(false);
+            });
+        }
+    }
+
     /// Starts a test, unless one is under way.
     pub fn test(self: &Rc<Self>, storage: &Session, timing: Timing) {
         if !self.is_being_tested.replace(true) {

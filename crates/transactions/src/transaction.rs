@@ -506,6 +506,12 @@ impl Transaction {
         let Some(writer) = self.0.writer.get() else {
             return Ok(connection.interruptible(connection.confirm()).await??);
         };
+        // One that has only taken an ID has had no turn yet, and its commit record needs room too.
+        if let Some(turn) = node.cache.charge(&self.0.logged, 0) {
+            Box::pin(connection.interruptible(node.cache.wait_for_turn(turn)))
+                .await?
+                .map_err(Error::from)?;
+        }
         self.settle_posts(None, None).await?;
         if self.0.posts.borrow().are_any_under_way()
             && !baton_host::planted!("rule-24-commit-before-a-posts-answer")

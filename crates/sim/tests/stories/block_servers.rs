@@ -1,5 +1,7 @@
 //! What the nodes do when block servers fail them.
 
+use std::time::Duration;
+
 use baton_cache::{Cache, CacheError};
 use baton_sim::blocks::{block_of, on_node};
 use baton_sim::checks::Checker;
@@ -122,11 +124,60 @@ fn a_node_that_is_cut_off_from_running_block_servers_leaves_and_stays_out() {
 }
 
 #[test]
+fn a_node_whose_large_packets_miss_the_block_servers_leaves_unless_all_nodes_do() {
+    for (seed, (copies, afflicted)) in (0..).zip([(1, 1), (3, 1), (1, 3)]) {
+        tell_once(scenario(copies, seed), async move |stage| {
+            stage.mirrors_whole().await;
+            put(stage, 0, 2).await;
+            let before = stage.view().await;
+            for server in stage.team_of(block_of(2)) {
+                let links = (0..afflicted).map(|node| stage.machine(node).link_to(server));
+                links.for_each(|link| link.hold_large_writes(SMALLEST_BLOCK));
+            }
+            put(stage, 0, 2).await;
+            let store = baton_host::timeout(Duration::from_secs(1), checkpoint(stage, 0));
+            assert_ne!(store.await.ok(), Some(true));
+            if afflicted == 1 {
+                within(10_000, evicted(stage, 0)).await;
+            } else {
+                millis(20_000).await;
+                assert_eq!(stage.view().await.members, before.members);
+            }
+        });
+    }
+}
+
+fn sql_scenario(seed: u64) -> Scenario {
+    Scenario { spreading: scenario(1, seed).spreading, ..Scenario::story(Stack::Sql, 3, seed) }
+}
+
+#[test]
+fn commits_that_only_take_an_id_are_refused_at_a_full_log_and_readers_go_on() {
+    tell_once(Scenario { log_limit: 64 << 10, ..sql_scenario(0) }, async |stage| {
+        let mut session = sql::connect(stage, Some(0)).await;
+        session.patience = Duration::from_secs(5);
+        let read = Query::new("SELECT count(*) FROM registers");
+        let take = Query::new("SELECT pg_current_xact_id()");
+        session.query(&take, &[]).await.unwrap();
+        session.query(&read, &[]).await.unwrap();
+        stage.write_through(0, 0..8).await;
+        stage.block_servers().into_iter().for_each(Machine::kill);
+        let refusal = loop {
+            if let Err(refusal) = session.query(&take, &[]).await {
+                break refusal;
+            }
+        };
+        assert_eq!(refusal.code(), Some("40001"));
+        session.query(&read, &[]).await.unwrap();
+    });
+}
+
+#[test]
 fn a_checkpoint_that_meets_an_outage_may_be_retried() {
     let spreading = scenario(1, 0).spreading;
     tell_once(Scenario { spreading, ..Scenario::story(Stack::Sql, 3, 0) }, async |stage| {
         let mut session = sql::connect(stage, Some(0)).await;
-        session.patience = std::time::Duration::from_secs(10);
+        session.patience = Duration::from_secs(10);
         stage.write_through(0, 0..8).await;
         stage.block_servers().into_iter().for_each(Machine::kill);
         let refusal = session.query(&Query::new("CHECKPOINT"), &[]).await.unwrap_err();
@@ -168,7 +219,7 @@ fn a_check_ends_with_its_command() {
     let scenario = Scenario { cache_blocks: 16, ..Scenario::story(Stack::Sql, 3, 0) };
     tell_once(scenario, async |stage| {
         let mut session = sql::connect(stage, Some(0)).await;
-        session.patience = std::time::Duration::from_secs(100);
+        session.patience = Duration::from_secs(100);
         let fill =
             "CREATE TABLE big AS SELECT n, repeat('x', 80) AS s FROM generate_series(1, 9000) n";
         session.query(&Query::new(fill), &[]).await.unwrap();

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_sim::Stack;
 use baton_sim::history::{AttemptId, Outcome};
 use baton_sim::sql::{self, Query, Session, Statement};
+use baton_sim::{Scenario, Spreading, Stack};
 
 use crate::stage::*;
 
@@ -82,6 +82,28 @@ fn an_origin_answers_its_client_from_a_dead_homes_receipt() {
     let story = async |stage: &Stage| assert!(pay_through_a_death(stage, true).await.1);
     tell(Stack::Sql, 3, story);
     expose("errand-receipt-not-read", Stack::Sql, 3, story);
+}
+
+#[test]
+fn an_origin_keeps_its_life_while_a_dead_homes_receipt_is_out_of_reach() {
+    let spreading = Some(Spreading { servers: 2, copies: 1, has_zones: true, extent_blocks: 4 });
+    tell_once(Scenario { spreading, ..Scenario::story(Stack::Sql, 3, 0) }, async |stage| {
+        let outage = async {
+            while stage.machines().iter().all(|it| it.is_running()) {
+                millis(1).await;
+            }
+            stage.block_servers().into_iter().for_each(|it| it.kill());
+            let survivors = (0..3).filter(|&node| stage.machine(node).is_running());
+            let lives = Vec::from_iter(survivors.map(|node| stage.current(node).unwrap().0));
+            millis(8000).await;
+            assert!(!lives.iter().any(|life| life.is_ended()));
+        };
+        let ((id, _, third), ()) = futures::join!(pay_through_a_death(stage, true), outage);
+        stage.heal();
+        millis(5000).await;
+        let mut asker = sql::connect(stage, Some(third)).await;
+        assert_eq!(asker.ask("baton_outcome", id).await, Some(Outcome::Committed));
+    });
 }
 
 #[test]

@@ -73,6 +73,8 @@ pub struct KnownTeam {
     pub destination: Destination,
     /// From when until when it has been seen without a majority.
     trouble: Mutex<Option<Range<Instant>>>,
+    /// When a reservation last waited for it in vain.
+    hung_at: Mutex<Option<Instant>>,
 }
 
 /// Names the servers that a block is written to. The default is the root.
@@ -178,6 +180,7 @@ impl Layout {
                 seats: team.seats.len(),
                 destination,
                 trouble: Mutex::new(troubles.get(&destination).cloned()),
+                hung_at: Mutex::default(),
             })
         };
         Self { map: map.clone(), teams: map.teams.iter().map(team).collect(), servers }
@@ -215,6 +218,14 @@ impl KnownTeam {
         let (mut trouble, now) = (self.trouble.lock(), now());
         let lasting = trouble.take().filter(|seen| now - seen.end < MEMORY);
         *trouble = Some(lasting.map_or(now, |seen| seen.start)..now);
+    }
+
+    pub fn note_hang(&self) {
+        *self.hung_at.lock() = Some(now());
+    }
+
+    pub fn has_just_hung(&self) -> bool {
+        self.hung_at.lock().is_some_and(|at| at.elapsed() < MEMORY)
     }
 
     /// Whether its trouble has outlasted the grace.

@@ -1,5 +1,6 @@
 //! What all of one client's connections share: how to reach each mirror, and what they have said.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
@@ -13,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use super::chart::{Chart, KnownServer};
+use super::chart::{Chart, KnownServer, KnownTeam};
 use super::hedging::Hedging;
 use crate::agreement::Decree;
 use crate::epoch::Epoch;
@@ -276,7 +277,31 @@ impl Link {
     }
 
     pub async fn path_works(&self, to: &str, patience: Duration) -> bool {
-        test_path(to, &self.secret, protocol(self.levels), patience).await == Path::Works
+        self.test_path(to, patience).await == Path::Works
+    }
+
+    async fn test_path(&self, to: &str, patience: Duration) -> Path {
+        test_path(to, &self.secret, protocol(self.levels), patience).await
+    }
+
+    /// Whether paths that carry only small packets leave one of these teams without a majority. A server
+    /// that is dead or frozen is no fault of a path.
+    pub async fn loses_large_packets(&self, teams: &[Arc<KnownTeam>], patience: Duration) -> bool {
+        let voters = teams.iter().flat_map(|team| &team.voters);
+        let servers = BTreeMap::from_iter(voters.map(|it| (it.id, it.address.as_str())));
+        let test = async |(id, to)| (id, self.test_path(to, patience).await);
+        let mut tests = FuturesUnordered::from_iter(servers.into_iter().map(test));
+        let (mut teams, mut cleared) = (Vec::from_iter(teams), BTreeSet::new());
+        while !teams.is_empty()
+            && let Some((server, path)) = tests.next().await
+        {
+            cleared.extend((path != Path::LosesLargePackets).then_some(server));
+            teams.retain(|team| {
+                !team.voters.iter().all(|it| cleared.contains(&it.id))
+                    && !team.has_majority(|it| cleared.contains(&it.id))
+            });
+        }
+        !teams.is_empty()
     }
 
     /// A copy of the root has the same map, so a block server is shown which root this process has met.

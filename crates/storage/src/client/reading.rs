@@ -20,7 +20,7 @@ use crate::ticks::Reading;
 
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
 /// How long a user waits for block servers whose disks hang.
-const PATIENCE: Duration = Duration::from_secs(4);
+pub const PATIENCE: Duration = Duration::from_secs(4);
 
 /// A block as a read found it.
 #[derive(Clone, Debug, PartialEq, Eq)]

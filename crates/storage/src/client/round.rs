@@ -71,6 +71,10 @@ impl Fan {
         self.0.team.as_deref()
     }
 
+    pub fn shared_team(&self) -> Option<Arc<KnownTeam>> {
+        self.0.team.clone()
+    }
+
     /// How many servers have a say.
     pub fn voters(&self) -> usize {
         self.team().map_or_else(|| self.link().mirrors(), |team| team.voters.len())

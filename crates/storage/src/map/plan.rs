@@ -219,7 +219,10 @@ impl<'a> Planner<'a> {
         if count < self.sizes[team] {
             let part = self.map.teams.len();
             let slices = self.map.slices.iter_mut().filter(|its| usize::from(**its) == team);
-            slices.take(count).for_each(|its| *its = part as u16);
+            // They are evenly spaced, since a small database uses only the lowest.
+            let size = self.sizes[team];
+            let taken = slices.enumerate().filter(|(index, _)| index * count % size < count);
+            taken.for_each(|(_, its)| *its = part as u16);
             self.map.teams.push(self.map.teams[team].clone());
             self.sizes[team] -= count;
             self.sizes.push(count);

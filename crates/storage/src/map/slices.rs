@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub const SLICES: usize = 4096;
 /// Outcome and scratch blocks lie from here up. They stay on the root with the first extent, so that
 /// a transaction needs no slice but those of its rows (rule 23).
-const FIRST_OF_THE_LIVES: BlockId = BlockId(1 << 56);
+pub const FIRST_OF_THE_LIVES: BlockId = BlockId(1 << 56);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SliceId(pub u16);

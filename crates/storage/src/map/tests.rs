@@ -153,3 +153,12 @@ fn a_newcomer_that_restarts_gives_its_seat_back_and_its_last_run_changes_nothing
         assert_eq!(map.amended(&late), Ok(None));
     }
 }
+
+#[test]
+fn a_new_server_takes_its_share_of_a_small_database_too() {
+    let mut map = dealt(1, 2, &[""]);
+    amend(&mut map, &enrolment(2, "", None));
+    let is_taken = |&slice: &u16| map.team(SliceId(slice)).unwrap().newcomer().is_some();
+    let taken = (0..30).filter(is_taken).count();
+    assert!((8..=12).contains(&taken), "{taken} of the first 30 slices");
+}

@@ -23,6 +23,7 @@ use crate::{Connection, Error, Promises, Result};
 
 /// A cancel is lost if it comes while the errand passes from its home's inbox to a guest.
 const CANCEL_AGAIN: Duration = Duration::from_millis(50);
+const READ_AGAIN: Duration = Duration::from_millis(100);
 
 /// The places for receipts that this life has at each home.
 #[derive(Default)]
@@ -87,10 +88,25 @@ impl NodeState {
             None => baton_host::rare!("errand: its home dies"),
         }
         let reply = match stub.filter(|_| !baton_host::planted!("errand-receipt-not-read")) {
-            Some(stub) => Box::pin(self.read_receipt(home, stub.place, number)).await?,
+            Some(stub) => Box::pin(self.await_receipt(home, stub.place, number)).await?,
             None => None,
         };
         Ok(reply.map_or(Delivery::Declined(Bytes::new()), Delivery::Committed))
+    }
+
+    /// A receipt that can't be read leaves the outcome unknown, so its client waits out an outage.
+    async fn await_receipt(
+        self: &Arc<Self>,
+        home: LifeId,
+        place: u32,
+        number: u64,
+    ) -> Result<Option<Bytes>> {
+        loop {
+            match self.read_receipt(home, place, number).await {
+                Err(Error::Outage) => baton_host::sleep(READ_AGAIN).await,
+                result => return result,
+            }
+        }
     }
 
     fn record_promise(self: &Arc<Self>, writer: Arc<Writer>, home: LifeId, place: u32) {

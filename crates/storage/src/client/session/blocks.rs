@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 
 use super::Session;
 use crate::Error;
-use crate::client::chart::Destination;
+use crate::client::chart::{Destination, KnownTeam};
 use crate::client::reading::{self, Found};
 use crate::client::round::{Fan, Round};
 use crate::client::routing::Router;
@@ -133,10 +133,18 @@ async fn lost_version(fan: &Fan, id: BlockId) -> Option<Version> {
 }
 
 async fn reserve(fan: &Fan, request: Request) -> Result<(), Error> {
+    // A node makes one reservation at a time, so those who queued behind the last have waited too.
+    if fan.team().is_some_and(KnownTeam::has_just_hung) {
+        return Err(Error::Outage);
+    }
     let mut round = fan.ask_all(request);
+    if !baton_host::planted!("reservations-outwait-their-users") {
+        round.patience = reading::PATIENCE;
+    }
     loop {
         let has_majority = |it: &mut Round| (it.answers().count() >= it.quorum()).then_some(());
         if let Ok(result) = timeout(ABSENCE, round.until(has_majority)).await {
+            fan.team().filter(|_| round.patience.is_zero()).inspect(|team| team.note_hang());
             return result;
         }
         // One server has no room, and the one that could make up for it is away.

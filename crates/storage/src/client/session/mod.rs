@@ -92,7 +92,8 @@ impl Session {
             findings: Default::default(),
         });
         if link.chart.number() > 0 {
-            let fans = Arc::downgrade(&fans);
+            let (fans, paths) = (Arc::downgrade(&fans), Arc::downgrade(&fans));
+            baton_host::spawn_on(last_worker, move || watch::test_paths(paths));
             baton_host::spawn_on(last_worker, move || watch::run(fans));
         }
         Self(fans)
@@ -143,6 +144,7 @@ impl Session {
         let since = commits
             .chain(reads.map(|since| since + BEAT))
             .chain(*findings.cut_off_since.lock())
+            .chain(*findings.loses_packets_since.lock())
             .min();
         since.filter(|_| !self.is_disk_full())
     }
@@ -158,6 +160,12 @@ impl Session {
     /// Whether new connections carry full packets to and from a majority of the mirrors.
     pub async fn paths_work(&self, patience: Duration) -> bool {
         self.0.link.paths_work(patience).await
+    }
+
+    /// Whether this node's paths to some team carry only small packets.
+    pub async fn loses_large_packets(&self, patience: Duration) -> bool {
+        let Some(layout) = self.0.link.chart.layout() else { return false };
+        self.0.link.loses_large_packets(&layout.teams, patience).await
     }
 
     /// Returns `count` timestamps, all higher than any issued before this call. The request is sent

@@ -20,12 +20,15 @@ const PERIOD: Duration = Duration::from_millis(250);
 const STALL: Duration = Duration::from_secs(3);
 /// In so many periods the root has missed a server that died, and this node has dialled one that is back.
 const PERIODS_TO_BLAME: u32 = 16;
+/// Requests that wait this long have their path tested, and the test gets as long.
+const PATH_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Findings {
     pub has_outage: AtomicBool,
     pub is_disk_full: AtomicBool,
     pub cut_off_since: Mutex<Option<Instant>>,
+    pub loses_packets_since: Mutex<Option<Instant>>,
 }
 
 pub async fn run(fans: Weak<Fans>) {
@@ -47,12 +50,38 @@ pub async fn run(fans: Weak<Fans>) {
     }
 }
 
+/// A path that loses only large packets stays connected. So the paths to the teams that keep requests
+/// waiting are tested, and then again until they work.
+pub async fn test_paths(fans: Weak<Fans>) {
+    let mut suspects = Vec::new();
+    while let Some(fans) = fans.upgrade().filter(|fans| !fans.writes.servers.is_closed()) {
+        if suspects.is_empty() {
+            let reads = (0..fans.reads.len()).map(|worker| fans.reads_of(worker));
+            let mut routers = Vec::from_iter(reads.chain([&fans.writes]));
+            routers.dedup_by(|a, b| std::ptr::eq(*a, *b));
+            let all = routers.into_iter().flat_map(|router| router.servers.fans());
+            let stalled = all.filter(|fan| is_stalled(fan, PATH_PATIENCE));
+            suspects.extend(stalled.filter_map(|fan| fan.shared_team()));
+        }
+        let is_bad = fans.link.loses_large_packets(&suspects, PATH_PATIENCE).await;
+        // After a change of the map, the teams are looked for anew.
+        suspects.retain(|team| is_bad && team.map == fans.link.chart.number());
+        {
+            let since = &mut *fans.findings.loses_packets_since.lock();
+            *since = is_bad.then(|| since.unwrap_or_else(now));
+        }
+        drop(fans);
+        baton_host::sleep(PERIOD).await;
+    }
+}
+
+fn is_stalled(fan: &Fan, time: Duration) -> bool {
+    fan.stalled_since(Lane::unanswered_since).is_some_and(|since| since.elapsed() >= time)
+}
+
 impl Findings {
     fn examine(&self, fans: &[Fan]) {
-        let is_stalled = |fan: &Fan| {
-            fan.stalled_since(Lane::unanswered_since).is_some_and(|since| since.elapsed() >= STALL)
-        };
-        let troubled = fans.iter().filter(|fan| fan.is_out_of_reach() || is_stalled(fan));
+        let troubled = fans.iter().filter(|fan| fan.is_out_of_reach() || is_stalled(fan, STALL));
         troubled.filter_map(Fan::team).for_each(|team| team.note_trouble());
         let teams = || fans.iter().filter_map(Fan::team);
         let is_full = teams().any(|team| {

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use baton_model::BlockId;
-use baton_simhost::times_reached;
+use baton_simhost::{Delay, times_reached};
 use baton_storage::Error;
 
 use super::stage::{EXTENT, Holder, Stage, blocks, read, soon, within};
@@ -132,5 +132,16 @@ fn a_table_of_versions_from_before_a_freeing_is_rebuilt() {
         first.restart();
         stage.settle().await;
         stage.assert_reads(199).await;
+    });
+}
+
+#[test]
+fn reservations_that_queue_for_a_hung_disk_share_one_short_wait() {
+    tell(&["reservations-outwait-their-users"], async || {
+        let stage = Stage::start(1, 1).await;
+        stage.holders[0].machine.disk().set_delay(Some(Delay::micros(60_000_000, 60_000_000)));
+        let reserve = || stage.session.reserve(BlockId(2 * EXTENT)..BlockId(3 * EXTENT), false);
+        assert_eq!(within(4500, reserve()).await, Some(Err(Error::Outage)));
+        assert_eq!(within(10, reserve()).await, Some(Err(Error::Outage)));
     });
 }

@@ -53,7 +53,7 @@ fn a_place_is_not_given_to_an_extent_that_has_only_left_pages_in_it() {
     tell(&[], async || {
         // In another database, the first place holds the extent that is second here.
         let other = Stage::start(1, 1).await;
-        other.write(1..2).await;
+        other.session.write_blocks(vec![page(EXTENT, 1)]).await.unwrap();
         let stage = Stage::start(1, 1).await;
         stage.session.write_blocks(vec![page(3 * EXTENT + 1, 1)]).await.unwrap();
         stage.write(1..2).await;
@@ -71,6 +71,8 @@ fn a_place_is_not_given_to_an_extent_that_has_only_left_pages_in_it() {
 fn an_extent_that_is_found_nowhere_moves_as_damaged() {
     tell(&[], async || {
         let mut stage = Stage::start(1, 1).await;
+        // This gives its extent the first place.
+        stage.session.write_blocks(vec![page(EXTENT, 1)]).await.unwrap();
         stage.write(1..2).await;
         let leaver = stop_with_all_in_place(&stage).await;
         let disk = leaver.machine.disk();

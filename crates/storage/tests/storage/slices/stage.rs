@@ -14,7 +14,7 @@ use baton_storage::{BlockServer, BlockServerConfig, BlockServerFigures, Error, S
 use crate::rig::{FOLDER, Rig, Set, admit, install, page, pause, secret};
 
 pub const EXTENT: u64 = 4;
-/// They lie in every part of the slices, since a move takes a team's lowest first.
+/// They lie in every part of the slices.
 pub fn blocks() -> impl Iterator<Item = u64> + Clone {
     (0..40).flat_map(|step| [0, 1].map(|index| (1 + step * 103) * EXTENT + index))
 }
