@@ -138,8 +138,9 @@ impl Plan {
             storage.map(|address| Ok(address?.to_string())).collect::<Result<Vec<_>>>()?;
         let (copies, count) = folder.spreading(options.spreading).shape()?.unwrap_or((1, 0));
         let next = folder.block_server(count + 1);
+        // A start that storage refused leaves folders that were never admitted, and so have no table.
         ensure!(
-            !next.exists(),
+            !next.join("versions").exists(),
             "this database has more block servers: leave out --block-servers, or first drain that \
              of {} and remove its folder",
             next.display()

@@ -165,3 +165,18 @@ fn a_process_whose_up_ended_before_it_started_does_not_run() {
     storage.arg(dir.path()).env("BATON_SUPERVISED", u32::MAX.to_string());
     assert!(!Process::start(&mut storage).wait().success());
 }
+
+#[test]
+fn the_folder_of_a_block_server_that_was_never_admitted_does_not_count() {
+    let dir = tempfile::tempdir().unwrap();
+    up(dir.path(), 1).0.stop(Signal::TERM);
+    let folder = dir.path().join("blocks1");
+    let words =
+        format!("blocks --listen {} --storage {} --cache 16MiB", free_address(), free_address());
+    let server = Process::start(baton(&words).arg("--dir").arg(&folder));
+    eventually("it to take its folder", || folder.join("blocks").exists().then_some(()));
+    drop(server);
+    let (cluster, url) = up(dir.path(), 1);
+    assert_eq!(number(&mut Client::connect(&url, NoTls).unwrap(), "SELECT 1::int8"), 1);
+    cluster.stop(Signal::TERM);
+}

@@ -64,6 +64,11 @@ impl Machine {
         world::with(|world| world.machines[self.0].name.clone())
     }
 
+    /// Names resolve to the machines that have them, so this is a change in DNS.
+    pub fn rename(self, name: &str) {
+        world::with(|world| world.machines[self.0].name = name.into());
+    }
+
     pub fn address(self, port: u16) -> SocketAddr {
         (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + self.0 as u32), port).into()
     }

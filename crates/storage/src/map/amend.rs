@@ -124,9 +124,14 @@ impl Map {
         }
     }
 
+    /// A folder whose address this one has taken runs there no longer, so its zone says nothing. If the two
+    /// were swapped, it is about to take this one's.
     fn check_zone(&self, id: ServerId) -> Result<(), String> {
         let teams = self.teams.iter().filter(|team| team.seats_to_come().any(|seat| seat == id));
-        let mut fellows = teams.flat_map(Team::seats_to_come).filter(|&other| other != id);
+        let mut fellows = teams.flat_map(Team::seats_to_come).filter(|&other| {
+            let is_displaced = self.server(other).address == self.server(id).address;
+            other != id && (!is_displaced || planted!("zones-count-a-displaced-folder"))
+        });
         match fellows.find(|&other| self.share_a_zone(id, other)).map(|other| self.server(other)) {
             Some(MapServer { address, zone, .. }) => Err(format!(
                 "this folder has copies of the same blocks as the server at {address}, so it can't be \

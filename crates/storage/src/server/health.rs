@@ -99,6 +99,10 @@ pub enum ServerError {
          one and start this one on an empty folder"
     )]
     Replaced(String),
+    #[error(
+        "this server started as {0} of --mirrors, but now {1} leads to it instead: start it again"
+    )]
+    Renamed(String, String),
     #[error("this is the folder of {is}: run `{command}` on it, or choose another --dir")]
     OtherKind { is: &'static str, command: &'static str },
     #[error(transparent)]

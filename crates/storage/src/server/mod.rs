@@ -156,6 +156,21 @@ impl ServerConfig {
         }
     }
 
+    /// At a start, a stale name may lead to an address that another mirror had. The server then has that
+    /// one's name, and would never ask it anything.
+    async fn until_renamed(&self, own: String, bound: SocketAddr) -> ServerError {
+        loop {
+            baton_host::sleep(NAME_CHECK).await;
+            if let [other] = self.entries_for(bound).await[..]
+                && *other != own
+                && !baton_host::planted!("mirrors-keep-a-stale-name")
+                && baton_host::resolve(&own).await.is_ok()
+            {
+                return ServerError::Renamed(own, other.clone());
+            }
+        }
+    }
+
     async fn entries_for(&self, bound: SocketAddr) -> Vec<&String> {
         let is_own = |address: &SocketAddr| {
             let is_local = || baton_host::bind_udp(SocketAddr::new(address.ip(), 0)).is_ok();
@@ -170,6 +185,9 @@ impl ServerConfig {
         own
     }
 }
+
+/// How often a mirror resolves the names of its set again.
+const NAME_CHECK: Duration = Duration::from_secs(5);
 
 /// A running server. Dropping it stops new connections; the rest runs until the process ends.
 pub struct Server {
@@ -192,8 +210,8 @@ impl Server {
         // Several machines may share options that list one server, and only that one is to create.
         let is_unlisted = config.mirrors.len() == 1 && config.entries_for(address).await.is_empty();
         let opening = ServerConfig { create: config.create && !is_unlisted, ..config.clone() };
-        let service = match baton_host::blocking(move || Service::open(&opening, own_address)).await
-        {
+        let name = own_address.clone();
+        let service = match baton_host::blocking(move || Service::open(&opening, name)).await {
             Err(ServerError::NoDatabase(_)) if is_unlisted && config.create => {
                 return Err(ServerError::Unlisted(config.mirrors.concat(), config.listen));
             }
@@ -218,6 +236,12 @@ impl Server {
             return Err(error);
         }
         baton_host::spawn(beat(service.clone(), config.hold_bytes));
+        if config.is_mirrored() {
+            let (config, health) = (config.clone(), service.health.clone());
+            baton_host::spawn(async move {
+                health.fail(config.until_renamed(own_address, address).await)
+            });
+        }
         let listening = baton_host::spawn_task(listen(listener, service.clone(), config.secret));
         Ok(Self { service, address, listening })
     }

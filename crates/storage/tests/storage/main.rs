@@ -13,6 +13,7 @@ mod load;
 mod lost_writes;
 mod mirror_crashes;
 mod mirrors;
+mod names;
 mod operations;
 mod overrides;
 mod paths;

@@ -27,6 +27,7 @@ use crate::{Condition, ConnectError};
 const RETRY: Duration = Duration::from_millis(100);
 /// How long the other block servers get to answer, before the operator is told of the wait.
 const PATIENCE: Duration = Duration::from_secs(1);
+const DIAL_PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(Debug, thiserror::Error)]
 pub enum NotAdmitted {
@@ -34,6 +35,10 @@ pub enum NotAdmitted {
         "nobody could reach this server at {0}: give --advertise, or --listen with this machine's address"
     )]
     NoAddress(SocketAddr),
+    #[error(
+        "another server is running at {0}: give this one an --advertise of its own, or stop that one"
+    )]
+    AddressInUse(String),
     #[error("cannot use the root: {0}")]
     Root(#[from] ConnectError),
     #[error("{0}")]
@@ -109,8 +114,9 @@ async fn attempt(
     let candidate = Candidate { config, address, liaison: Arc::new(Liaison::new(link)) };
 
     // Another database's folder must not show its witnesses, or the root would take itself for older.
-    let first_map = candidate.first_map(record.as_ref().map(|it| it.history.folder()));
-    let Some(map) = first_map.await? else { return Ok(None) };
+    let own = record.as_ref().map(|it| it.history.folder());
+    let Some(map) = candidate.first_map(own).await? else { return Ok(None) };
+    candidate.check_address(&map, own).await?;
     let (mut folder, mut replaces) = match record {
         Some(record) if map.with_folder(record.history.folder()).is_some() => {
             (candidate.open(taken, record, false).await?, None)
@@ -226,6 +232,19 @@ impl Candidate<'_> {
             }
         };
         select(pin!(listing), pin!(root.newest_map())).await.factor_first().0
+    }
+
+    /// The map's server at this address must be gone before another folder takes its place. This process
+    /// answers nobody yet, so whoever does is another.
+    async fn check_address(&self, map: &Map, folder: Option<u64>) -> Result<(), NotAdmitted> {
+        let holder = map.at_address(&self.address).map(|id| map.server(id).folder);
+        if holder.is_some_and(|it| Some(it) != folder)
+            && !planted!("slices-oust-a-running-server")
+            && self.liaison.link.path_works(&self.address, DIAL_PATIENCE).await
+        {
+            return Err(NotAdmitted::AddressInUse(self.address.clone()));
+        }
+        Ok(())
     }
 
     async fn open(

@@ -253,3 +253,34 @@ fn a_lost_server_can_be_replaced_after_another_has_moved_to_its_address() {
         }
     });
 }
+
+#[test]
+fn a_server_that_advertises_a_running_ones_address_is_refused() {
+    tell(&["slices-oust-a-running-server"], async || {
+        let stage = Stage::start(3, 3).await;
+        let (first, id) = (&stage.holders[0], stage.id(&stage.holders[0]));
+        let second = Holder { advertise: Some(first.address()), ..stage.outsider() };
+        second.restart();
+        second.exits_with("another server is running at").await;
+        assert_eq!(stage.id(first), id);
+    });
+}
+
+#[test]
+fn swapped_folders_swap_their_zones() {
+    tell(&["zones-count-a-displaced-folder"], async || {
+        let mut stage = Stage::start(3, 3).await;
+        for (holder, zone) in stage.holders.iter_mut().zip(["a", "b", "c"]) {
+            holder.zone = zone.to_owned();
+            holder.restart();
+        }
+        stage.write(1..2).await;
+        stage.settle().await;
+        let pair = &stage.holders[..2];
+        pair.iter().for_each(Holder::stop);
+        let images = Vec::from_iter(pair.iter().rev().map(|it| it.machine.disk().image()));
+        pair.iter().zip(images).for_each(|(holder, image)| holder.restart_on(image));
+        stage.settle().await;
+        stage.assert_reads(1).await;
+    });
+}

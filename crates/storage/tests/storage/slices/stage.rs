@@ -26,6 +26,7 @@ pub struct Holder {
     pub root: String,
     pub advertise: Option<String>,
     pub replaces: Option<String>,
+    pub zone: String,
     pub state: Rc<RefCell<State>>,
 }
 
@@ -43,6 +44,7 @@ impl Holder {
             root,
             advertise: None,
             replaces: None,
+            zone: String::new(),
             state: Rc::default(),
         }
     }
@@ -61,8 +63,8 @@ impl Holder {
         self.stop();
         self.state.take();
         let tiny = BlockServerConfig::tiny(FOLDER, self.address(), &self.root, secret());
-        let Self { advertise, replaces, state, .. } = self.clone();
-        let config = BlockServerConfig { advertise, replaces, ..tiny };
+        let Self { advertise, replaces, zone, state, .. } = self.clone();
+        let config = BlockServerConfig { advertise, replaces, zone, ..tiny };
         self.machine.start(2, async move {
             let error = match BlockServer::start(config).await {
                 Ok(server) => {
