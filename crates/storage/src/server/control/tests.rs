@@ -58,7 +58,7 @@ fn full_record() -> Record {
         last_life: LifeId(430),
     };
     let mut holds = Holds { finals: positions(300), ..Holds::default() };
-    holds.renew(310, wanted(320), baton_model::Levels::SUPPORTED).unwrap();
+    holds.holds.insert(310, crate::server::holds::Hold::new(wanted(320)));
     Record {
         history: History { folder: 1, runs: vec![run(10), run(20)] },
         progress: progress(30),
