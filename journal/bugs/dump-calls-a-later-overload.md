@@ -8,7 +8,7 @@
 
 **Cause:** Only the function's name was spelled. Most expressions of tables, and all those of domains, parameters and triggers, were spelled without the binder's notes.
 
-**Fix:** All stored SQL now takes one path, with notes. Where a name is overloaded, each converted argument gets a cast, and spread arguments become `VARIADIC ARRAY[...]`. A built-in function gets its schema if a user's of that name is in the search path. The call is then resolved afresh among the overloads.
+**Fix:** All stored SQL now takes one path, with notes. Where a name is overloaded, each converted argument gets a cast, and spread arguments become `VARIADIC ARRAY[...]`. A built-in function gets its schema if a user's of that name is in the search path. A cast that is written as a call becomes a `CAST`. The call is then resolved afresh among the overloads.
 
 If it would still mean another, as `f(anyelement)` does beside a later `f(int)`, no SQL can say it. Showing it gives `0A000`, so the dump fails until one of the two is renamed. The rest of the text is not bound afresh.
 

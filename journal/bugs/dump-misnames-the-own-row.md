@@ -12,4 +12,6 @@
 
 **Test:** `an_expression_follows_its_own_table_and_its_columns`, `no_item_of_a_policys_subquery_takes_the_tables_new_name` and `a_partition_can_be_attached_with_the_check_that_is_shown_for_it` in `crates/sql/tests/sessions/remade_definitions.rs`.
 
+**Still open:** Under a subscript, as in `(to_jsonb(t))['x']`, the row keeps its old names after a rename, and a dump gives it the new ones.
+
 **Cost:** None known.

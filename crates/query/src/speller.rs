@@ -253,6 +253,11 @@ impl<'a> Speller<'a> {
                     let Some(row) = self.own_row(alias.as_deref(), *is_listed) else { continue };
                     row
                 }
+                Rewrite::OwnFields { columns, is_star } => {
+                    let list = columns.iter().map(|it| it.spell(&self.own_qualifier, |_| None));
+                    let row = format!("ROW({})", Vec::from_iter(list).join(", "));
+                    if *is_star { format!("({row}).*") } else { row }
+                }
                 Rewrite::BuiltIn { name, rivals } => {
                     let name = quote_ident(name);
                     if !rivals
@@ -268,6 +273,20 @@ impl<'a> Speller<'a> {
                 Rewrite::Variadic(ty) => {
                     let array = format!("ARRAY[{}]", spelling.of(bytes.clone()));
                     format!("VARIADIC {}", ty.iter().fold(array, |it, ty| self.cast(it, *ty)))
+                }
+                Rewrite::Target(ty) => {
+                    let ty = to_text(self.context, Type::RegType, &(*ty).into());
+                    format!("{} AS {ty}", spelling.of(bytes.clone()))
+                }
+                Rewrite::PlainRow(_) if !self.notes.mixes_records => continue,
+                Rewrite::PlainRow(columns) => {
+                    let (row, alias) = (spelling.of(bytes.clone()), format!("whole_row_{start}"));
+                    let columns =
+                        Vec::from_iter(columns.iter().map(|it| quote_ident(it))).join(", ");
+                    format!(
+                        "(SELECT {alias} FROM (SELECT ({row}).*) {alias}({columns}) \
+                         WHERE pg_catalog.num_nulls({row}) = 0)"
+                    )
                 }
                 Rewrite::Function(item) => self.function_item(&spelling, item),
                 Rewrite::Named { expr, name } => {

@@ -170,6 +170,7 @@ impl Binder<'_, '_> {
         mut exprs: Vec<&mut Expr>,
     ) -> Result<(Type, Typmod)> {
         let ty = common_type(construct, &exprs.iter().map(|expr| expr.ty).collect::<Vec<_>>())?;
+        self.note_unified(ty, exprs.len());
         for expr in &mut exprs {
             **expr = self.coerce(expr.take(), ty)?;
         }

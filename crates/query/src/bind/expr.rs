@@ -75,7 +75,10 @@ impl Binder<'_, '_> {
         let mut row = Vec::with_capacity(items.len());
         for item in items {
             match self.starred(item)? {
-                Some(columns) => row.extend(columns.into_iter().map(|column| column.expr.into())),
+                Some(columns) => {
+                    self.note_own_fields(item, &columns);
+                    row.extend(columns.into_iter().map(|column| column.expr.into()));
+                }
                 None => row.push(bind(self, item)?),
             }
             if row.len() > MAX_COLUMNS {
@@ -111,8 +114,9 @@ impl Binder<'_, '_> {
             Placed(inner, span) => self.placed(inner, *span),
             Default => Err(sql_error!(SYNTAX_ERROR, "DEFAULT is not allowed in this context")),
             Star(name, _) if let Some((row, _)) = self.row_variable(name)? => Ok(row),
-            Star(table, _) => {
+            Star(table, written) => {
                 self.note_reference(table);
+                self.note_plain_row(table, *written);
                 self.whole_row(&names(table))
             }
             Access(root, path) => self.access(root, path),

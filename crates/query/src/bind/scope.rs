@@ -398,7 +398,15 @@ impl Binder<'_, '_> {
         if let Some(value) = item.whole.take_if(|it| !matches!(it.ty, Type::Composite(_))) {
             return Ok(value);
         }
-        let columns = self.whole_row_columns(&mut item);
+        let mut columns = self.whole_row_columns(&mut item);
+        // A function's value has the fields of its type, whatever the text calls them or knew of them.
+        if let Some(fields) = item.whole.as_ref().map(|value| self.fields(value)).transpose()?
+            && !self.takes_rows_apart
+            && (columns.iter().any(super::stored::is_dropped)
+                || !fields.iter().map(|it| &it.name).eq(columns.iter().map(|it| &it.name)))
+        {
+            columns = fields;
+        }
         let fields = columns.into_iter().map(|column| (column.name, column.expr)).collect();
         let mut row = self.record(Op::WholeRow, fields);
         if let Some((relation @ FIRST_USER_OID.., _)) = item.relation

@@ -318,7 +318,10 @@ impl Binder<'_, '_> {
         let mut then = std::mem::take(&mut item.columns);
         match item.relation {
             Some(_) if !self.takes_rows_apart => self.note_needed_whole(item.slots.clone()),
-            None if !item.is_join => {}
+            None if !item.is_join => {
+                let slots = item.whole.is_none().then(|| item.slots.clone());
+                self.notes().into_iter().for_each(|notes| notes.expanded.extend(slots.clone()));
+            }
             _ => self.note_expanded(item.slots.clone()),
         }
         if !self.takes_rows_apart {

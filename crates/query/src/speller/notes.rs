@@ -41,6 +41,8 @@ pub(crate) struct Notes {
     pub expanded: Vec<Range<usize>>,
     /// The indexes of the constraints that it relies on.
     pub keys: BTreeSet<Oid>,
+    /// Whether it gives several records a common type.
+    pub mixes_records: bool,
     /// A routine that it calls, and that no text could call now with these arguments.
     pub hidden_routine: Option<Oid>,
     /// Those of the `IN` or `BETWEEN` that is being bound.
@@ -119,12 +121,17 @@ pub(crate) struct FunctionItem {
 }
 
 pub(crate) enum Rewrite {
-    /// Today's name of a field.
+    /// What stands for a name or a `*` today.
     Name(String),
     /// A bare name for the row of the expression's table, or for `OLD` or `NEW`, which are aliases.
     OwnRow {
         alias: Option<Text>,
         is_listed: bool,
+    },
+    /// Such a row, of which only these columns are to be expanded. The `.*` may be its own, or follow.
+    OwnFields {
+        columns: Vec<StarColumn>,
+        is_star: bool,
     },
     /// The bare name of a built-in function, which these routines have too.
     BuiltIn {
@@ -135,7 +142,11 @@ pub(crate) enum Rewrite {
     Argument(Declared),
     /// The arguments of a variadic parameter, and its type if an array of them would have another.
     Variadic(Option<Declared>),
+    /// The argument of a cast to this type that is written as a call.
+    Target(Oid),
     Function(FunctionItem),
+    /// A relation's row with these columns, which is a `record` here, but would not be today.
+    PlainRow(Vec<Text>),
     /// An expression that has this name without an alias to say so.
     Named {
         expr: Range<usize>,
@@ -169,7 +180,7 @@ impl Notes {
     pub fn rewrite(&mut self, bytes: Range<usize>, rewrite: Rewrite) {
         // Of two for the same stretch, the later is put around the earlier.
         let turn = match rewrite {
-            Rewrite::Argument(_) => 1,
+            Rewrite::Argument(_) | Rewrite::Target(_) => 1,
             Rewrite::Variadic(_) => 2,
             Rewrite::Named { .. } | Rewrite::Function(_) => 3,
             _ => 0,

@@ -141,7 +141,7 @@ pub(crate) async fn take_step(
         draft.mend_generated(has_room, pauses).await?;
     }
     let next = if due.step < UpgradeStep::Values {
-        Some(Due { step: UpgradeStep::Values, ..due })
+        (has_generated || !checks.is_empty()).then_some(Due { step: UpgradeStep::Values, ..due })
     } else {
         let is_done = !has_generated || draft.mend_generated(has_room, pauses).await?;
         for at in checks {

@@ -17,6 +17,7 @@ const LOOK_PERIOD: Duration = Duration::from_millis(200);
 /// The pause between tries with generated values doubles from the first of these to the second.
 const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
 /// It is also this many times as long as the last try took, since each may read a large table.
+/// The same goes for counting the tables that are left.
 const PAUSE_PER_TRY: u32 = 10;
 
 impl Engine {
@@ -110,8 +111,14 @@ impl Service {
         if step != Some(UpgradeStep::Retry)
             || self.life.view().lives().next() == Some(self.life.id())
         {
+            let mut next_count = baton_host::now();
             for due in all.into_iter().filter(|due| Some(due.step) == step) {
                 outcome = self.take_step(engine, due, pauses).await.and(outcome);
+                let began = baton_host::now();
+                if began >= next_count {
+                    outcome = self.begin().due_tables().await.and(outcome);
+                    next_count = began + PAUSE_PER_TRY * began.elapsed();
+                }
             }
         }
         outcome

@@ -1,7 +1,7 @@
 //! Each kind of stored SQL is made again from the text that is shown for it, as a dump would, after
 //! other objects have taken the names that it uses.
 
-use crate::harness::{Connection, with_session};
+use crate::harness::{Cluster, Connection, with_session};
 
 /// Statements that make every definition anew, over the same tables.
 const REMAKE: &str = "SELECT string_agg(sql, ';') FROM ( \
@@ -61,6 +61,7 @@ const OVERLOADS: &[[&str; 3]] = &[
     ["f(bigint)", "f(@::cents)", "f(cents)"],
     ["f(VARIADIC numeric[])", "f(@, 2.5)", "f(numeric, numeric)"],
     ["f(VARIADIC bigint[])", "f(@)", "f(bigint)"],
+    ["f()", "cents(@ / @)::int", "cents(bigint)"],
     ["f()", "sign(@)::int", "sign(bigint)"],
 ];
 
@@ -165,6 +166,7 @@ fn an_expression_follows_its_own_table_and_its_columns() {
         "@::text LIKE '(2,%'",
         "ROW(@)::text LIKE '(\"(2,%'",
         "ROW(@.*)::text = '(2,1)'",
+        "ROW((@).*, (@.*), (@.*).*)::text = '(2,1,2,1,2,1)'",
     ];
     let changes = [
         ("t", "RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME c TO b"),
@@ -291,4 +293,63 @@ fn a_partition_can_be_attached_with_the_check_that_is_shown_for_it() {
                 .await;
         }
     });
+}
+
+#[test]
+fn a_polymorphic_call_is_shown_beside_an_overload_that_does_not_fit() {
+    let setup = "CREATE FUNCTION f(VARIADIC anycompatiblearray) RETURNS int LANGUAGE sql AS 'SELECT 1'; \
+        CREATE VIEW v AS SELECT f(NULL, 2, 2.5); CREATE FUNCTION f(text) RETURNS int RETURN 2";
+    with_session(async move |session| check(session, setup, &[("TABLE v", "1, SELECT 1")]).await);
+}
+
+#[test]
+fn a_functions_whole_row_has_the_fields_of_its_type() {
+    with_session(async |session| {
+        for (item, change, row) in [
+            ("due() d", "ADD c int DEFAULT 3", r#"{"a":1,"b":2,"c":3}"#),
+            ("due() d", "ADD d int DEFAULT 3", r#"{"a":1,"b":2,"d":3}"#),
+            ("due() d", "DROP b", r#"{"a":1}"#),
+            ("due() d", "RENAME b TO c", r#"{"a":1,"c":2}"#),
+            ("due() WITH ORDINALITY d", "ADD c int", r#"{"a":1,"b":2,"ordinality":1}"#),
+        ] {
+            let setup = format!(
+                "CREATE TABLE t (a, b) AS SELECT 1, 2; \
+                 CREATE FUNCTION due() RETURNS SETOF t LANGUAGE sql AS 'TABLE public.t'; \
+                 CREATE VIEW v AS SELECT to_json(d) FROM {item}; ALTER TABLE t {change}"
+            );
+            check(session, &setup, &[("TABLE v", &format!("{row}, SELECT 1"))]).await;
+        }
+    });
+}
+
+/// While the schema `past` exists, the planted bug binds rows as release 0.6 did.
+#[test]
+fn an_earlier_releases_view_may_still_mix_the_rows_of_two_tables() {
+    let planted = Some("plain-records".to_owned());
+    baton_simhost::run_with(
+        baton_simhost::Config { planted, ..baton_simhost::Config::new(1) },
+        async {
+            let node = Cluster::with_large_journal().start_node(1).await;
+            let mut session = node.connect().await;
+            session
+                .run("CREATE TABLE p (id, a) AS SELECT 1, 5; CREATE TABLE q (id, b) AS SELECT 2, 6")
+                .await;
+            for query in [
+                "SELECT jsonb_agg(coalesce(p, q.*) ORDER BY id) FROM p FULL JOIN q USING (id)",
+                "SELECT jsonb_agg(x ORDER BY x::text) FROM (SELECT x FROM p x (n) UNION ALL SELECT q FROM q) s",
+            ] {
+                session
+                    .run(&format!(
+                        "BEGIN; CREATE SCHEMA past; CREATE VIEW v AS {query}; DROP SCHEMA past"
+                    ))
+                    .await;
+                let shown =
+                    session.ask("SELECT pg_get_viewdef('v')").await.replace(", SELECT 1", "");
+                let expected = session.ask("TABLE v").await;
+                assert!(expected.contains(r#""id": 2"#), "{expected}");
+                assert_eq!(session.ask(&shown).await, expected, "{shown}");
+                session.run("ROLLBACK").await;
+            }
+        },
+    );
 }

@@ -34,8 +34,8 @@ fn during_upgrade_of(steps: &[&str], story: impl AsyncFnOnce(&Cluster, Node) + '
         }
         old.machine.kill();
         let node = cluster.start_node(1).await;
-        let has_second = steps.iter().any(|step| step.contains("INDEX ON later"));
-        assert_eq!(node.engine.tables_to_upgrade(), 1 + usize::from(has_second));
+        let others = steps.iter().filter(|step| step.contains("INDEX ON later")).count();
+        assert_eq!(node.engine.tables_to_upgrade(), 1 + others);
         story(&cluster, node).await;
     });
 }
@@ -242,5 +242,21 @@ fn generated_values_are_computed_anew_under_the_databases_settings() {
         node.await_upgrade().await;
         let zones = node.connect().await.ask("SELECT DISTINCT zone FROM form").await;
         assert_eq!(zones, "Asia/Tokyo, SELECT 1");
+    });
+}
+
+#[test]
+fn the_count_of_tables_falls_as_each_is_checked() {
+    let steps = [1, 2, 3].map(|n| {
+        format!("CREATE TABLE later{n} AS TABLE form; CREATE UNIQUE INDEX ON later{n} (abs(n))")
+    });
+    let own = "CREATE UNIQUE INDEX ON form (abs(n))";
+    during_upgrade_of(&[own, &steps[0], &steps[1], &steps[2]], async |_, node| {
+        let mut seen = std::collections::BTreeSet::new();
+        while !seen.contains(&0) {
+            seen.insert(node.engine.tables_to_upgrade());
+            baton_host::sleep(Duration::from_micros(100)).await;
+        }
+        assert_eq!(Vec::from_iter(seen), [0, 1, 2, 3, 4]);
     });
 }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{Declared, Routine};
+use baton_catalog::{Declared, Meaning, Routine};
 use baton_syntax::ast::{Call, CallForm};
-use baton_values::{Category, Postgres};
+use baton_values::{Category, Postgres, common_type};
 
 use crate::bind::Binder;
 use crate::bind::literal::array_of;
@@ -22,14 +22,22 @@ impl<'e> Binder<'_, 'e> {
     /// Notes a call that names no user's routine.
     pub(in crate::bind) fn note_built_in(&mut self, call: &Call) {
         let rivals = Vec::from_iter(self.namesakes(&call.name.name).iter().map(|it| it.oid));
-        let is_bare = call.form == CallForm::Plain && call.name.schema.is_none();
         let bytes = call.span.bytes();
-        let is_marked = self.stored.as_ref().is_some_and(|it| it.recorded(bytes.start).is_some());
-        if let Some(notes) = self.notes()
-            && is_bare
-            && !(rivals.is_empty() || bytes.is_empty() || is_marked)
-        {
-            notes.rewrite(bytes, Rewrite::BuiltIn { name: call.name.name.as_str().into(), rivals });
+        if rivals.is_empty() || bytes.is_empty() || call.form != CallForm::Plain {
+            return;
+        }
+        let meaning = self.stored.as_ref().and_then(|it| it.recorded(bytes.start)).cloned();
+        let notes = self.notes().expect("it has found namesakes");
+        match meaning {
+            Some(Meaning::Type(ty)) => {
+                notes.rewrite(bytes, Rewrite::Name("CAST".into()));
+                notes.rewrite(call.arg_spans[0].bytes(), Rewrite::Target(ty));
+            }
+            None if call.name.schema.is_none() => {
+                let name = call.name.name.as_str().into();
+                notes.rewrite(bytes, Rewrite::BuiltIn { name, rivals });
+            }
+            _ => {}
         }
     }
 
@@ -56,8 +64,9 @@ impl<'e> Binder<'_, 'e> {
             let wanted = routine.parameters[chosen.positions[first]].ty;
             let span = call.arg_spans[first].through(call.arg_spans[args.len() - 1]);
             notes.rewrite(span.bytes(), Rewrite::Variadic(wanted.domain.map(|_| wanted)));
-            let element = passed.split_off(first)[0].ty;
-            let array = array_of(element).ok().filter(|_| wanted.ty.category() == Category::Pseudo);
+            let elements = Vec::from_iter(passed.drain(first..).map(|it| it.ty));
+            let array = common_type("ARRAY", &elements).and_then(array_of).ok();
+            let array = array.filter(|_| wanted.ty.category() == Category::Pseudo);
             passed.push(array.map_or(wanted, Declared::from));
         }
 

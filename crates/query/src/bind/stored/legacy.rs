@@ -1,11 +1,12 @@
 //! Where text that an earlier release stored keeps the meaning that that release gave it.
 
 use baton_catalog::{Mark, Meaning, Source};
-use baton_syntax::ast::Span;
+use baton_syntax::ast::{Ident, Span};
 use baton_values::{Result, Type};
 
 use super::{Mode, StoredText};
 use crate::bind::Binder;
+use crate::bind::expr::names;
 use crate::bind::scope::Item;
 use crate::speller::notes::Rewrite;
 
@@ -46,6 +47,11 @@ impl Binder<'_, '_> {
     /// Whether the whole row of a relation in `FROM` has that relation's row type. In an expression of a
     /// table it has not, since the table's stored columns may be changing.
     pub(in crate::bind) fn has_row_types(&mut self) -> bool {
+        if baton_host::planted!("plain-records")
+            && self.env.access().directory().schema_named("past").is_some()
+        {
+            return false;
+        }
         let is_new = !self.env.is_upgrading();
         if let Some(recording) = self.recorder() {
             recording.has_row_types = is_new && recording.own_table.is_none();
@@ -62,6 +68,25 @@ impl Binder<'_, '_> {
             }
         }
         Ok(item)
+    }
+
+    /// Notes values that take a common type. Rows of two relations no longer have one.
+    pub(in crate::bind) fn note_unified(&mut self, ty: Type, count: usize) {
+        self.notes().into_iter().for_each(|it| it.mixes_records |= ty == Type::Record && count > 1);
+    }
+
+    /// Notes a relation's whole row, if it is a `record` only because the text is old.
+    pub(in crate::bind) fn note_plain_row(&mut self, table: &[Ident], written: Span) {
+        if !self.is_noting() || self.takes_rows_apart || self.has_row_types() {
+            return;
+        }
+        let is_query = self.replayed().is_some_and(|it| it.own_table.is_none());
+        let item = self.item(&names(table)).ok().filter(|it| is_query && it.relation.is_some());
+        let columns = item.and_then(|it| it.columns_now.as_ref()).filter(|it| !it.is_empty());
+        let columns = columns.map(|all| all.iter().map(|it| it.name.clone()).collect());
+        if let (Some(notes), Some(columns)) = (self.notes(), columns) {
+            notes.rewrite(written.bytes(), Rewrite::PlainRow(columns));
+        }
     }
 
     /// Whether it is text in which an earlier release let `schema.table` stand for any alias.

@@ -107,6 +107,7 @@ impl Binder<'_, '_> {
             [only] => {
                 self.note_reference(parts);
                 self.note_own_row(only);
+                self.note_plain_row(parts, only.span);
             }
             _ => self.note_reference(&parts[..parts.len() - 1]),
         }

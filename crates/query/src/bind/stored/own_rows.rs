@@ -53,6 +53,29 @@ impl Binder<'_, '_> {
         }
     }
 
+    /// Notes an item of a `ROW` that stands for `columns`, if those are no longer all of its row's, and
+    /// parentheses keep a list from taking its place.
+    pub(in crate::bind) fn note_own_fields(&mut self, item: &ast::Expr, columns: &[Output]) {
+        let has_grown = |it: &Item| it.columns_now.iter().any(|now| now.len() > columns.len());
+        if !self.own_items().any(has_grown) {
+            return;
+        }
+        let (row, is_star) = match (item, item.unnested()) {
+            (_, ast::Expr::Access(root, path)) if path.len() == 1 => (root.unnested(), false),
+            (ast::Expr::Nested(_), star) => (star, true),
+            _ => return,
+        };
+        let written = match row {
+            ast::Expr::Column(parts) if let [only] = &parts[..] => only.span,
+            ast::Expr::Star(_, written) => *written,
+            _ => return,
+        };
+        let columns = columns.iter().map(|it| self.own_star_column(it)).collect();
+        if let (Some(notes), Some(columns)) = (self.notes(), columns) {
+            notes.rewrite(written.bytes(), Rewrite::OwnFields { columns, is_star });
+        }
+    }
+
     /// Notes the name of a field, if the record is one of those rows.
     pub(in crate::bind) fn note_own_field(&mut self, record: &Expr, field: &ast::Ident) {
         let renamed = |item: &Item| {
