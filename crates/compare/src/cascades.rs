@@ -37,7 +37,7 @@ const SCHEMA: &str = "CREATE TABLE log (n serial PRIMARY KEY, note text);
         INSERT INTO account SELECT n, (n + k) % 4 + 1 FROM generate_series(1, 4) n ON CONFLICT DO NOTHING;
         INSERT INTO plain SELECT n, n % 3 + 1, n * k % 4 + 1 FROM generate_series(1, 8) n ON CONFLICT DO NOTHING;
         INSERT INTO divided SELECT * FROM plain ORDER BY id ON CONFLICT DO NOTHING';
-    CALL fill(1)";
+    CALL fill(1); SET CONSTRAINTS ALL IMMEDIATE";
 
 const STATEMENTS: &[&str] = &[
     "CALL fill($n)",
