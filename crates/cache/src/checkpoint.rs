@@ -69,7 +69,12 @@ impl Cache {
 
     /// Has every change that this life has made so far stored, and trims the log.
     pub async fn checkpoint(&self) -> Result<(), CacheError> {
-        let end = self.0.log.end();
+        self.store_and_trim(self.0.log.end()).await?;
+        // Storage trims only whole appends, and that end may have lain within one that was still open.
+        self.store_and_trim(self.durable_lsn()).await
+    }
+
+    async fn store_and_trim(&self, end: Lsn) -> Result<(), CacheError> {
         while !self.0.life.is_ended() {
             let (needed, oldest) = self.find_oldest(end).await;
             if needed >= end {

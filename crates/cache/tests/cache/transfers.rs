@@ -260,3 +260,16 @@ fn the_log_is_trimmed_while_eviction_keeps_storage_busy() {
         assert!(log.start.0 > log.end.0 / 2, "after ten caches' worth, the log is {log:?}");
     });
 }
+
+#[test]
+fn a_checkpoint_trims_the_append_that_was_open() {
+    run(1, async {
+        let (_cluster, nodes) = lazy_cluster(1).await;
+        let left = on(&nodes[0], async |cache| {
+            cache.write(BLOCK).await.unwrap().put(0, b"erased");
+            cache.checkpoint().await.unwrap();
+            cache.log_length()
+        });
+        assert_eq!(left.await, 0);
+    });
+}
