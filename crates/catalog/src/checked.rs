@@ -51,6 +51,15 @@ impl Access {
         Ok(self.has_first_format().await? || self.unchecked().await?.is_some())
     }
 
+    /// Whether the indexes that call routines have been checked since release 0.7 could last write them.
+    pub async fn has_checked_code(&self) -> Result<bool> {
+        Ok(self.store().get::<()>(store::CODE_CHECKED_KEY).await?.is_some())
+    }
+
+    pub async fn note_checked_code(&self) -> Result<()> {
+        self.store().put(store::CODE_CHECKED_KEY, &()).await
+    }
+
     /// Lets this transaction use the tables that are yet to be checked, and cache them for nobody else.
     pub fn begin_upgrade(&self) {
         self.is_upgrading.set(true);

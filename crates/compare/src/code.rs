@@ -34,6 +34,12 @@ const SCHEMA: &str = "CREATE TABLE log (n serial PRIMARY KEY, note text); CREATE
     CREATE FUNCTION several(VARIADIC ks int[]) RETURNS TABLE (k int, was int) LANGUAGE plpgsql AS
         'BEGIN FOREACH k IN ARRAY ks LOOP was := total(); $b RETURN NEXT; END LOOP; END';
     CREATE PROCEDURE settle(INOUT k int) LANGUAGE plpgsql AS 'BEGIN $b $b k := total(); END';
+    CREATE DOMAIN cents AS numeric(9, 2);
+    CREATE FUNCTION kind(it cents) RETURNS text RETURN 'cents ' || it;
+    CREATE FUNCTION kind(it numeric) RETURNS text RETURN 'numeric ' || it;
+    CREATE FUNCTION half(it anyelement) RETURNS anyelement LANGUAGE plpgsql AS
+        'BEGIN RETURN it * 0.5; END';
+    CREATE FUNCTION item(INOUT due cents, OUT id int) LANGUAGE sql AS 'SELECT due, 1';
     CREATE VIEW shown AS SELECT id, link, v + 1 AS v FROM parent;
     CREATE FUNCTION instead() RETURNS trigger LANGUAGE plpgsql AS '$f';
     CREATE TRIGGER instead INSTEAD OF INSERT OR UPDATE OR DELETE ON shown
@@ -68,6 +74,8 @@ const STATEMENTS: &[&str] = &[
     "SELECT * FROM several($n, $n) WITH ORDINALITY s, LATERAL pay(s.k)",
     "SELECT several(VARIADIC ARRAY[$v])",
     "CALL settle($n)",
+    "SELECT kind($k), kind($k)",
+    "DO 'DECLARE k int; BEGIN $q END'",
     "DO 'DECLARE k int := $n; BEGIN $b END'",
     "$c",
     "$c",
@@ -121,6 +129,24 @@ fn gaps(letter: &str) -> &'static [&'static str] {
             "DELETE FROM $t WHERE id = k + $n - 1;",
             "INSERT INTO $t (id, link, v) VALUES (k + $n, $n, $n) ON CONFLICT DO NOTHING;",
             "INSERT INTO parent VALUES ($n, 1, 1) ON CONFLICT DO NOTHING;",
+        ],
+        // A value that may or may not have kept its domain.
+        "k" => &[
+            "$n.005::cents",
+            "1.995::cents",
+            "0.$n::cents",
+            "0.$n$n$n",
+            "half($k)",
+            "(item($k)).due",
+            "(SELECT $k UNION SELECT $k ORDER BY 1 LIMIT 1)",
+            "(SELECT unnest(array_prepend('0.$n$n$n', ARRAY[$k])) LIMIT 1)",
+            "(SELECT lag(x, 1, '0.$n$n$n') OVER () FROM (VALUES ($k)) v (x))",
+        ],
+        // A step that needs only some of its query's rows.
+        "q" => &[
+            "SELECT note(n::text) INTO k FROM generate_series(1, $n) n;",
+            "EXECUTE ''SELECT note(n::text) FROM generate_series(1, $n) n'' INTO k;",
+            "FOR k IN SELECT n * note(n::text) FROM generate_series(1, 12) n LOOP EXIT WHEN k = $n; END LOOP;",
         ],
         "p" => &["(link IS NULL OR link IN (SELECT id FROM parent))"],
         "s" => &["v = v + $n", "v = v + $n", "link = $n", "id = id + 8"],

@@ -70,6 +70,9 @@ pub trait Host {
 
     async fn roll_back_to(&self, savepoint: Self::Savepoint) -> Result<()>;
 
+    /// Whether the statement and the frames around this one would let it end the transaction.
+    fn may_end_transaction(&self) -> bool;
+
     /// `COMMIT` or `ROLLBACK`.
     async fn end_transaction(&self, commits: bool, chain: bool) -> Result<()>;
 

@@ -36,6 +36,12 @@ impl Layout {
         Arc::new(Self { shape: shape.clone(), fields, ty: Type::Record })
     }
 
+    /// Whether a plan that reads the fields of the one holds for the other.
+    pub fn has_fields_of(&self, other: &Self) -> bool {
+        self.shape == other.shape
+            && self.fields.iter().zip(&other.fields).all(|(a, b)| a.domain == b.domain)
+    }
+
     pub fn position(&self, field: &str) -> Option<usize> {
         self.shape.iter().position(|(name, _)| name == field)
     }

@@ -32,6 +32,11 @@ impl Position {
         Self { program, address, sql, lent, former_types }
     }
 
+    /// Whether the body lets the transaction end during its present instruction.
+    pub fn lets_transaction_end(&self) -> bool {
+        self.lent.borrow().is_some()
+    }
+
     /// Notes the fields of a type that may change. False if earlier ones have been noted.
     pub fn note_row_type(&self, row: &Arc<RowType>) -> bool {
         let mut noted = self.former_types.borrow_mut();

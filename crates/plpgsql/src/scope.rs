@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use baton_catalog::Declared;
 use baton_query::{Variable, Variables};
 use baton_syntax::plpgsql::Conflicts;
 use baton_values::meter::spend;
-use baton_values::{Text, Type, Value};
+use baton_values::{Text, Value};
 
 use crate::Program;
 use crate::layout::Layout;
@@ -79,7 +80,8 @@ pub(crate) struct InSight<'a> {
 impl Variables for InSight<'_> {
     fn find(&self, name: &[Text]) -> Option<Variable> {
         let (slot, parts) = self.program.find(self.scope, name)?;
-        let shape = self.layouts.get(slot).and_then(|it| Some(it.as_ref()?.shape.clone()));
+        let layout = self.layouts.get(slot).and_then(Option::as_ref);
+        let shape = layout.map(|it| (it.shape.clone(), it.fields.clone()));
         Some(Variable { slot, parts, ty: self.program.variables[slot].ty, shape })
     }
 
@@ -101,7 +103,7 @@ impl Variables for InSight<'_> {
 #[derive(Default)]
 pub(crate) struct Using {
     pub values: Vec<Value>,
-    pub types: Vec<Type>,
+    pub types: Vec<Declared>,
     /// The names of the last values, which are a trigger's transition tables.
     pub tables: Vec<Text>,
 }
@@ -116,15 +118,15 @@ impl Variables for Using {
     fn find(&self, name: &[Text]) -> Option<Variable> {
         let slot = name[0].strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1)?;
         let shape = match self.numbered().get(slot)? {
-            Value::Record(record) => Some(record.shape.clone()),
+            Value::Record(record) => Some((record.shape.clone(), Vec::new())),
             _ => None,
         };
-        Some(Variable { slot, parts: 1, ty: self.types[slot].into(), shape })
+        Some(Variable { slot, parts: 1, ty: self.types[slot], shape })
     }
 
     fn table(&self, name: &str) -> Option<Variable> {
         let slot = self.numbered().len() + self.tables.iter().position(|table| table == name)?;
-        Some(Variable { slot, parts: 1, ty: self.types[slot].into(), shape: None })
+        Some(Variable { slot, parts: 1, ty: self.types[slot], shape: None })
     }
 
     fn conflicts(&self) -> Conflicts {

@@ -44,8 +44,7 @@ pub(crate) struct Parameter {
 
 impl Signature {
     pub fn of_call(env: &dyn Environment, routine: &Routine, types: &CallTypes) -> Self {
-        let resolved =
-            |declared: Declared, ty| if declared.ty == ty { declared } else { ty.into() };
+        let resolved = |declared: Declared, ty| types.polymorphs.declared(declared, ty);
         let parameters: Vec<_> = (routine.parameters.iter().zip(&types.arguments))
             .map(|(parameter, &ty)| Parameter {
                 name: parameter.name.as_deref().map(Text::from),

@@ -10,8 +10,8 @@ use baton_spill::{Bookmark, Spool};
 use baton_transactions::Statement;
 use baton_values::{Result, Type, Value};
 
-use crate::Environment;
 use crate::plan::Shape;
+use crate::{Environment, Polymorphs};
 
 /// One call of a function or a procedure. The caller has seen to `STRICT` and to privileges.
 pub struct Invocation<'a> {
@@ -32,6 +32,7 @@ pub struct CallTypes {
     pub result: Type,
     /// The fields of a `record` result, if the outputs or the call's column list give them.
     pub columns: Option<Shape>,
+    pub polymorphs: Polymorphs,
 }
 
 /// One call of a trigger's function.

@@ -2,7 +2,7 @@
 
 mod integers;
 
-use baton_catalog::OrSqlError;
+use baton_catalog::{Declared, OrSqlError};
 use baton_syntax::Query;
 use baton_transactions::Statement;
 use baton_values::{Context, Result, Type, Value};
@@ -70,6 +70,13 @@ impl Prepared {
             && self.plan.outputs[0].volatility() == baton_values::Volatility::Immutable
     }
 
+    /// Whether it takes a field of something that a routine gives.
+    pub fn reads_fields_of_calls(&self) -> bool {
+        let mut is_such =
+            |it: &Expr| matches!(it.kind, Kind::Apply(Op::Field(_), _)) && it.runs_code();
+        self.plan.outputs.iter().any(|output| output.any(&mut is_such))
+    }
+
     pub fn formula(&self) -> Option<Formula> {
         let expr = self.plan.outputs.first().filter(|it| self.is_expression() && !it.may_wait())?;
         // The names must be brought up to date first, which may wait.
@@ -99,8 +106,8 @@ impl Formula {
     }
 
     #[inline]
-    pub fn ty(&self) -> Type {
-        self.expr.ty
+    pub fn declared(&self) -> Declared {
+        self.expr.declared()
     }
 
     pub fn compute(&self, context: &dyn Context, variables: &[Value]) -> Result<Value> {

@@ -18,9 +18,9 @@ mod prepared;
 mod speller;
 mod variants;
 
-pub use bind::resolve_type;
 pub use bind::stored::bodies::define_statement;
 pub use bind::variables::{Variable, Variables, no_such_field, unassigned_record};
+pub use bind::{Polymorphs, resolve_type};
 pub use code::{CallTypes, Firing, Invocation, Set};
 pub use column_name::derived_name;
 pub use environment::{Environment, SessionFunction};

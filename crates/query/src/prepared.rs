@@ -1,6 +1,6 @@
 //! A statement that is bound and planned, and can be run any number of times.
 
-use baton_catalog::Relation;
+use baton_catalog::{Declared, Relation};
 use baton_syntax::{Explain, Query};
 use baton_values::meter::metered;
 use baton_values::{Oid, Result, SqlError, SqlState, Text, Type, Typmod, Volatility};
@@ -39,6 +39,8 @@ pub struct Column {
 pub struct Prepared {
     pub(crate) command: Command,
     pub(crate) parameters: Vec<Type>,
+    declared_parameters: Vec<Declared>,
+    record_fields: Vec<Declared>,
     pub(crate) columns: Option<Vec<Column>>,
     pub(crate) relations: Vec<Relation>,
     /// The general one. What the other fields say of it is also safe to say of any variant.
@@ -106,8 +108,15 @@ pub(crate) async fn prepare_with(
     crate::end_long_turn().await;
     let explain = statement.explain;
     let bound = bind::run(lookups, |binder: &mut Binder| binder.parsed(statement, parameters));
-    let bind::Statement { mut plan, command, parameters, columns, relations, output_arguments } =
-        bound.await?;
+    let bind::Statement {
+        mut plan,
+        command,
+        parameters,
+        record_fields,
+        columns,
+        relations,
+        output_arguments,
+    } = bound.await?;
     let runs = explain.is_none_or(|options| options.analyze);
     let changes_rows =
         runs && plan.has(|op| matches!(op, Operator::Insert(_) | Operator::Change(_)));
@@ -155,7 +164,9 @@ pub(crate) async fn prepare_with(
     let is_blind = explain.is_none() && failure.is_none() && !runs_code && plan.find_addition();
     Ok(Prepared {
         command,
-        parameters,
+        parameters: parameters.iter().map(|it| it.ty).collect(),
+        declared_parameters: parameters,
+        record_fields,
         columns,
         relations,
         plan,
@@ -188,6 +199,16 @@ impl Prepared {
 
     pub fn parameters(&self) -> &[Type] {
         &self.parameters
+    }
+
+    /// With their domains. Clients are told only the base types, and the plan fits and checks the values.
+    pub fn declared_parameters(&self) -> &[Declared] {
+        &self.declared_parameters
+    }
+
+    /// The types of the fields of its only column, if that is a record of known shape.
+    pub fn record_fields(&self) -> &[Declared] {
+        &self.record_fields
     }
 
     /// `None` for a change without `RETURNING`.
@@ -226,6 +247,10 @@ impl Prepared {
     pub fn is_reservable(&self) -> bool {
         let Operator::Change(change) = &self.plan.root.operator else { return false };
         change.additive.as_ref().is_some_and(|it| it.is_reservable)
+    }
+
+    pub fn changes_rows(&self) -> bool {
+        self.changes_rows
     }
 
     /// Whether it changes or locks rows, which a read-only transaction may not.

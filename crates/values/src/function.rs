@@ -147,6 +147,11 @@ pub struct Function {
 }
 
 impl Function {
+    /// As it is declared, with any polymorphic types.
+    pub fn signature(&self) -> crate::Signature<'static> {
+        self.definition.signature()
+    }
+
     /// A prefix operator has one argument. `<>` is not spelled `!=`. LIKE is `~~`, ILIKE `~~*`,
     /// and their negations `!~~` and `!~~*`.
     pub fn operator(name: &str, args: &[Type]) -> Result<Function> {
@@ -282,6 +287,11 @@ pub struct SetFunction {
 }
 
 impl SetFunction {
+    /// As it is declared, with any polymorphic types.
+    pub fn signature(&self) -> crate::Signature<'static> {
+        self.definition.signature()
+    }
+
     pub fn resolve(name: &str, args: &[Type]) -> Result<SetFunction> {
         let (definition, overload) = REGISTRY.sets.resolve(name, args)?;
         Ok(SetFunction {
@@ -325,6 +335,11 @@ pub struct Aggregate {
 }
 
 impl Aggregate {
+    /// As it is declared, with any polymorphic types.
+    pub fn signature(&self) -> crate::Signature<'static> {
+        self.definition.signature()
+    }
+
     /// `count(*)` is `count` with no arguments.
     pub fn resolve(name: &str, args: &[Type]) -> Result<Aggregate> {
         let (definition, overload) = REGISTRY.aggregates.resolve(name, args)?;

@@ -83,7 +83,7 @@ impl RowType {
             (Value::Record(record), _) => {
                 let types = record.shape.iter().map(|it| it.1);
                 let now = ty.relation().and_then(|relation| cx.row_type(relation));
-                if now.is_some_and(|now| now.shape.iter().map(|it| it.1).ne(types.clone())) {
+                if now.is_some_and(|now| !now.describes(record)) {
                     return Err(Self::outdated());
                 }
                 record
@@ -94,6 +94,14 @@ impl RowType {
             }
             _ => Ok(()),
         }
+    }
+
+    /// An alias may have renamed a field. But behind a dropped one, another name may be another field.
+    fn describes(&self, record: &Record) -> bool {
+        let agrees = |(at, (name, ty)): (usize, &(Text, Type))| {
+            *ty == self.shape[at].1 && (*name == self.shape[at].0 || self.fields[at].position == at)
+        };
+        record.shape.len() == self.shape.len() && record.shape.iter().enumerate().all(agrees)
     }
 
     pub fn outdated() -> SqlError {

@@ -62,6 +62,18 @@ impl Declared {
         Some(Self { ty: array.ty.element()?, domain: array.domain.map(|oid| oid & !1), ..array })
     }
 
+    /// Whether its modifier steers how a literal is read, and is not just applied afterwards. `'3'` may be
+    /// days or seconds, and an array's text is refused if an item is too long for its domain.
+    pub fn steers_literals(self, directory: &Directory) -> bool {
+        self.ty == Type::Interval || self.element(directory).is_some_and(|it| it.domain.is_some())
+    }
+
+    /// Without its modifier, unless that is a domain's.
+    #[must_use]
+    pub fn unmodified(self) -> Self {
+        if self.domain.is_some() { self } else { self.ty.into() }
+    }
+
     /// That of one field of a row type.
     pub fn of_field(row: &RowType, field: usize) -> Self {
         let RowField { typmod, domain, .. } = row.fields[field];

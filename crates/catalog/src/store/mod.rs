@@ -10,6 +10,7 @@
 //! | `g`, OID | that OID, while an upgrade has yet to succeed with the table's generated values |
 //! | `i` to `l` | nothing: earlier releases left them, see `legacy` |
 //! | `m` | the [`Semantics`] for which the tables have been checked |
+//! | `mc` | nothing: it is there once no index can have keys that release 0.7's routines computed otherwise |
 //! | `o`, schema's OID, name | the OIDs of the routines with that name |
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
@@ -61,6 +62,7 @@ pub(crate) const STAMP_PREFIX: u8 = b'c';
 pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
 pub(crate) const DUE_PREFIX: u8 = b'g';
 pub(crate) const SEMANTICS_KEY: &[u8] = b"m";
+pub(crate) const CODE_CHECKED_KEY: &[u8] = b"mc";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
 pub(crate) const SETTINGS_KEY: &[u8] = b"s";
 pub(crate) const DECOY_KEY: &[u8] = b"sd";

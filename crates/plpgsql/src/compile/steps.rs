@@ -1,6 +1,8 @@
 //! Lists of steps, branches, and the steps that hold no others.
 
+use baton_syntax::ast::{Expr, Literal};
 use baton_syntax::plpgsql::{self as tree, Action, Condition, Sql, Step};
+use baton_values::meter::metered;
 use baton_values::{Result, SqlError, Type, Value, sql_error};
 
 use super::blocks::states;
@@ -143,7 +145,11 @@ impl<H: Host> Compiler<'_, H> {
                 }
             }
         }
-        self.evaluate(value);
+        // As a query's column a literal would be text, but here its target says how it is read.
+        match quoted_literal(value) {
+            Some(text) => _ = self.emit(Op::Push(text, Type::Unknown)),
+            None => self.evaluate(value),
+        }
         self.emit(Op::Store(target));
         Ok(())
     }
@@ -261,5 +267,14 @@ fn activity(action: &Action) -> &'static str {
         Action::Close(_) => "at CLOSE",
         Action::Commit { .. } => "at COMMIT",
         Action::Rollback { .. } => "at ROLLBACK",
+    }
+}
+
+/// The text of an expression that is nothing but a quoted literal.
+fn quoted_literal(Sql(query): &Sql) -> Option<Value> {
+    let written = query.strip_prefix("SELECT ").filter(|it| it.contains(['\'', '$']))?;
+    match metered(|| baton_syntax::expression(written)).ok()?.unnested() {
+        Expr::Literal(Literal::String(text, _)) => Some(Value::Text(text.clone())),
+        _ => None,
     }
 }

@@ -9,8 +9,8 @@ use baton_values::{Result, SqlError, Type, Value, set_element, sql_error, subscr
 
 use super::{Machine, Operand};
 use crate::layout::Layout;
-use crate::program::{Declaration, Destination, Part, Slot, Target};
-use crate::{Host, Program};
+use crate::program::{Declaration, Destination, Part, PieceId, Slot, Target};
+use crate::{Host, Planned, Program};
 
 /// What is left to do of an assignment to a part of a variable.
 struct Descent<'a> {
@@ -48,7 +48,9 @@ impl<H: Host> Machine<H> {
         match &to.path[..] {
             [] => Some((whole, 0)),
             _ if whole.domain.is_some() => None,
-            [Part::Element] => Some(((whole.ty.element()?, whole.typmod).into(), 0)),
+            [Part::Element] if matches!(whole.ty, Type::Array(_)) => {
+                Some(((whole.ty.element()?, whole.typmod).into(), 0))
+            }
             [Part::Field(name)] if !self.values[to.slot].is_null() => {
                 let of_type = || self.row_types.iter().find(|it| Type::Composite(it.0) == whole.ty);
                 let layout = self.layouts[to.slot].as_ref().or_else(|| Some(&of_type()?.1))?;
@@ -73,7 +75,7 @@ impl<H: Host> Machine<H> {
     }
 
     pub(super) fn store_subject(&mut self, slot: Slot) -> Result<()> {
-        let Operand { value, ty } = self.pop();
+        let Operand { value, ty, .. } = self.pop();
         let known = self.layouts[slot].take().filter(|layout| layout.fields[0].ty == ty);
         let layout = known
             .unwrap_or_else(|| Layout::of_shape(&Shape::from([(super::SUBJECT_FIELD.into(), ty)])));
@@ -120,6 +122,23 @@ impl<H: Host> Machine<H> {
     fn layout_of(&self, shape: &Shape) -> Arc<Layout> {
         let known = self.layouts.iter().flatten().find(|it| Arc::ptr_eq(&it.shape, shape));
         known.cloned().unwrap_or_else(|| Layout::of_shape(shape))
+    }
+
+    /// A `record` that has been given an expression's value keeps the domains of that expression's fields.
+    pub(super) fn adopt_domains(&mut self, slot: Slot, piece: PieceId) {
+        let (Some(layout), Some(bound)) = (&self.layouts[slot], self.last_bound(piece)) else {
+            return;
+        };
+        let declared = bound.plan.prepared().record_fields();
+        let pairs = || layout.fields.iter().zip(declared);
+        let is_news =
+            |(had, has): (&Declared, &Declared)| had.domain.is_none() && has.domain.is_some();
+        if declared.len() == layout.fields.len() && pairs().any(is_news) {
+            let fields =
+                pairs().map(|pair| if is_news(pair) { *pair.1 } else { *pair.0 }).collect();
+            self.layouts[slot] =
+                Some(Arc::new(Layout { shape: layout.shape.clone(), fields, ty: layout.ty }));
+        }
     }
 
     /// `place` has the type `ty`, and that `layout` if it is a `record` variable.
@@ -180,6 +199,9 @@ impl<H: Host> Machine<H> {
             Some(_) if descent.path.first() == Some(&Part::Element) => {
                 return Err(SqlError::unsupported("an array of more than one dimension"));
             }
+            Some(_) if !matches!(ty, Type::Array(_)) => {
+                return Err(SqlError::unsupported("assigning to an item of a vector"));
+            }
             Some(element) => element,
             None if ty == Type::Jsonb => {
                 return Err(SqlError::unsupported("assigning to a subscript of jsonb"));
@@ -193,28 +215,36 @@ impl<H: Host> Machine<H> {
         set_element(array, &index, item)
     }
 
+    /// Without a `row`, the variables or their fields become NULL.
     pub(super) async fn store_row(
         &mut self,
         host: &H,
         program: &Program,
         into: &Destination,
         layout: &Arc<Layout>,
-        row: Vec<Value>,
+        row: Option<Vec<Value>>,
     ) -> Result<()> {
         match *into {
             Destination::Row(slot) if program.variables[slot].ty.ty == Type::Record => {
-                self.put(program, slot, layout.record(row)?)?;
+                self.put(program, slot, layout.record(row.unwrap_or_else(|| layout.nulls()))?)?;
                 self.layouts[slot] = Some(layout.clone());
             }
             Destination::Row(slot) => {
-                let row = Operand { value: layout.record(row)?, ty: Type::Record };
-                self.store(host, program, &slot.into(), row).await?;
+                let ty = program.variables[slot].ty.ty;
+                let wanted = self.row_type(host, ty.relation().expect("it is a row")).await?;
+                let row = match row {
+                    Some(row) => {
+                        self.convert_row(host, layout.fields.iter().copied(), row, &wanted).await?
+                    }
+                    None => wanted.record(wanted.nulls())?,
+                };
+                self.store(host, program, &slot.into(), Operand::new(row, ty)).await?;
             }
             Destination::Each(ref targets) => {
-                let mut columns = row.into_iter().zip(layout.fields.iter().map(|it| it.ty));
+                let mut columns = row.into_iter().flatten().zip(layout.fields.iter().copied());
                 for target in targets {
-                    let (value, ty) = columns.next().unwrap_or((Value::Null, Type::Unknown));
-                    self.store(host, program, target, Operand { value, ty }).await?;
+                    let (value, ty) = columns.next().unwrap_or((Value::Null, Type::Unknown.into()));
+                    self.store(host, program, target, Operand::new(value, ty)).await?;
                 }
             }
         }

@@ -59,7 +59,7 @@ pub async fn prepare_to_end(
     frames: &[std::rc::Rc<Position>],
     is_allowed: bool,
 ) -> Result<()> {
-    if !is_allowed || frames.iter().any(|frame| frame.lent.borrow().is_none()) {
+    if !is_allowed || frames.iter().any(|frame| !frame.lets_transaction_end()) {
         let hint = "Only a procedure or a DO block can, outside any transaction block, function or block with handlers.";
         return Err(sql_error!(INVALID_TRANSACTION_TERMINATION, "invalid transaction termination")
             .with_hint(hint));

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use baton_catalog::Declared;
 use baton_values::meter::metered;
 use baton_values::{
-    Cast, CastContext, Context, Oid, Result, SqlError, Text, Type, Value, apply_typmod, parse_text,
-    sql_error, to_text,
+    Cast, CastContext, Context, Oid, Result, SqlError, Text, Type, Value, apply_typmod,
+    parse_literal, parse_text, sql_error, to_text,
 };
 
 use super::{Machine, Operand};
@@ -17,6 +17,12 @@ use crate::Host;
 use crate::layout::Layout;
 
 impl Operand {
+    #[inline]
+    pub fn new(value: Value, ty: impl Into<Declared>) -> Self {
+        let Declared { ty, domain, .. } = ty.into();
+        Self { value, ty, domain }
+    }
+
     /// Whether [`Operand::into_scalar`] is all that it takes to convert it.
     #[inline]
     pub fn converts_at_once(&self, to: Declared) -> bool {
@@ -24,6 +30,7 @@ impl Operand {
             && to.ty != Type::Record
             && (self.ty == to.ty
                 || !(to.ty.relation().is_some()
+                    || self.ty == Type::Unknown && to.ty == Type::Interval
                     || self.ty.names_listed_objects()
                     || to.ty.names_listed_objects()))
     }
@@ -47,6 +54,11 @@ impl Operand {
     }
 }
 
+/// A record's value doesn't tell the domains of its fields.
+pub(super) fn bare_types(shape: &[(Text, Type)]) -> impl Iterator<Item = Declared> {
+    shape.iter().map(|&(_, ty)| ty.into())
+}
+
 pub(super) fn not_composite() -> SqlError {
     sql_error!(DATATYPE_MISMATCH, "cannot assign non-composite value to a record variable")
 }
@@ -60,8 +72,13 @@ impl<H: Host> Machine<H> {
     }
 
     async fn convert_slowly(&mut self, host: &H, from: Operand, to: Declared) -> Result<Value> {
+        // An outer join's NULL, or a value older than a NOT VALID check, stays one of its domain.
+        if to.domain.is_some() && from.domain == to.domain {
+            return Ok(from.value);
+        }
+        let env = host.env();
         if from.ty.names_listed_objects() || to.ty.names_listed_objects() {
-            host.env().load_relation_names().await?;
+            env.load_relation_names().await?;
         }
         let value = match (from.value, to.ty) {
             (value @ (Value::Record(_) | Value::Null), Type::Record) => value,
@@ -69,9 +86,14 @@ impl<H: Host> Machine<H> {
             (Value::Record(record), Type::Composite(oid)) if from.ty != to.ty => {
                 let (layout, record) =
                     (self.row_type(host, oid).await?, Arc::unwrap_or_clone(record));
-                self.convert_row(host, &record.shape, record.fields, &layout).await?
+                self.convert_row(host, bare_types(&record.shape), record.fields, &layout).await?
             }
-            (value, _) => Operand { value, ..from }.into_scalar(host.env(), to)?,
+            (Value::Text(text), _)
+                if from.ty == Type::Unknown && to.steers_literals(&env.access().directory()) =>
+            {
+                metered(|| parse_literal(env, to.ty, to.typmod, &text, CastContext::Assignment))?
+            }
+            (value, _) => Operand { value, ..from }.into_scalar(env, to)?,
         };
         // Only a record has been converted field by field.
         if to.domain.is_some() || to.ty.relation().is_some() && !from.ty.is_row() {
@@ -84,14 +106,14 @@ impl<H: Host> Machine<H> {
     pub(super) async fn convert_row(
         &mut self,
         host: &H,
-        shape: &[(Text, Type)],
+        mut types: impl Iterator<Item = Declared>,
         mut fields: Vec<Value>,
         to: &Layout,
     ) -> Result<Value> {
         fields.resize(to.fields.len(), Value::Null);
-        for (at, (field, &wanted)) in fields.iter_mut().zip(&to.fields).enumerate() {
-            let (value, ty) = (std::mem::take(field), shape.get(at).map_or(wanted.ty, |it| it.1));
-            *field = self.convert(host, Operand { value, ty }, wanted).await?;
+        for (field, &wanted) in fields.iter_mut().zip(&to.fields) {
+            let (value, ty) = (std::mem::take(field), types.next().unwrap_or(wanted.ty.into()));
+            *field = self.convert(host, Operand::new(value, ty), wanted).await?;
         }
         to.record(fields)
     }

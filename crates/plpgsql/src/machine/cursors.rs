@@ -94,6 +94,6 @@ impl<H: Host> Machine<H> {
         Moved { plan, row, .. }: Moved<H::Plan>,
     ) -> Result<()> {
         let layout = Layout::of_columns(plan.prepared().columns().unwrap_or_default());
-        self.store_row(host, program, into, &layout, row.unwrap_or_else(|| layout.nulls())).await
+        self.store_row(host, program, into, &layout, row).await
     }
 }

@@ -1,5 +1,6 @@
 //! Computes a body's expressions. Only one with a subquery or a clause is run as a statement.
 
+use baton_catalog::Declared;
 use baton_syntax::Statement;
 use baton_values::{Result, Type, Value, set_element, sql_error};
 
@@ -29,17 +30,18 @@ impl<H: Host> Machine<H> {
     ) -> Result<bool> {
         let Some(bound) = self.checked(piece) else { return Ok(false) };
         let Some(formula) = &bound.formula else { return Ok(false) };
-        let (ty, taker) = (formula.ty(), &program.code[self.next].op);
+        let (declared @ Declared { ty, .. }, taker) =
+            (formula.declared(), &program.code[self.next].op);
         match (formula.compute_integer(&self.values), taker) {
             (Some(truth), &Op::JumpUnless(to)) if ty == Type::Bool => {
                 self.next = if truth == 0 { to } else { self.next + 1 };
             }
-            (Some(truth), _) if ty == Type::Bool => self.push(Value::Bool(truth != 0), ty),
+            (Some(truth), _) if ty == Type::Bool => self.push(Value::Bool(truth != 0), declared),
             (Some(number), _) if let Some(slot) = program.plain_store(taker, ty) => {
                 self.set_integer(slot, number);
                 self.next += 1;
             }
-            (Some(number), _) => self.push(Value::Int(number), ty),
+            (Some(number), _) => self.push(Value::Int(number), declared),
             // To copy the array each time would make a loop that fills it quadratic.
             _ if let Some((slot, ref item)) = bound.append
                 && program.plain_store(taker, ty) == Some(slot) =>
@@ -50,7 +52,7 @@ impl<H: Host> Machine<H> {
                 set_element(array, &Value::Int(last + 1), item)?;
                 self.next += 1;
             }
-            _ => self.push(formula.compute(host.env(), &self.values)?, ty),
+            _ => self.push(formula.compute(host.env(), &self.values)?, declared),
         }
         Ok(true)
     }
@@ -63,7 +65,7 @@ impl<H: Host> Machine<H> {
         piece: PieceId,
     ) -> Result<bool> {
         let signature = &program.signature;
-        let ty = self.checked(piece).and_then(|bound| Some(bound.formula.as_ref()?.ty()));
+        let ty = self.checked(piece).and_then(|bound| Some(bound.formula.as_ref()?.declared().ty));
         let fits = ty.is_some_and(|ty| signature.result == ty.into() && !ty.is_row());
         Ok(fits && !signature.returns_set && self.evaluate_now(host, program, piece)?)
     }
@@ -90,7 +92,7 @@ impl<H: Host> Machine<H> {
             return Ok(());
         }
         let ty = match bound.plan.prepared().columns().unwrap_or_default() {
-            [only] => only.ty,
+            [only] => Declared { ty: only.ty, typmod: only.typmod, domain: only.domain },
             other => {
                 return Err(sql_error!(SYNTAX_ERROR, "query returned {} columns", other.len()));
             }

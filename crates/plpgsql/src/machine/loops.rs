@@ -13,7 +13,8 @@ use crate::program::{Address, Destination, Slot};
 use crate::{Host, Moved, Planned, Program};
 
 /// PostgreSQL reads so many rows before a loop's first turn, and then so many at a time. That shows
-/// in which rows a `FOR UPDATE` has locked before the loop's own steps change them.
+/// in which rows a `FOR UPDATE` has locked before the loop's own steps change them. Where the
+/// transaction could end, it reads one row for each turn.
 const FIRST_BATCH: usize = 10;
 const LATER_BATCHES: usize = 50;
 
@@ -41,7 +42,7 @@ impl Loop {
     pub async fn hold(&mut self, host: &impl Host) -> Result<()> {
         let env = host.env();
         match &mut self.course {
-            Course::Rows(rows) if rows.changes_rows() => Err(sql_error!(
+            Course::Rows(rows) if rows.has_changes => Err(sql_error!(
                 OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "cannot perform transaction commands inside a cursor loop that is not read-only"
             )),
@@ -123,7 +124,7 @@ impl<H: Host> Machine<H> {
 
     pub(super) fn start_elements(&mut self) -> Result<()> {
         match self.pop() {
-            Operand { value: Value::Array(array), ty } => {
+            Operand { value: Value::Array(array), ty, .. } => {
                 let ty = ty.element().expect("an array has elements");
                 self.start_loop(Course::Elements { array, ty, next: 0 })
             }
@@ -182,18 +183,20 @@ impl<H: Host> Machine<H> {
                 let element = array.items.get(*next - 1).cloned();
                 let goes_on = element.is_some();
                 if let Some(value) = element {
-                    self.store_element(host, program, into, Operand { value, ty }).await?;
+                    self.store_element(host, program, into, Operand::new(value, ty)).await?;
                 }
                 goes_on
             }
             Course::Rows(rows) => {
-                rows.read_ahead(host.env(), if has_turned { LATER_BATCHES } else { FIRST_BATCH })
-                    .await?;
+                if !(program.signature.may_commit && host.may_end_transaction()) {
+                    let count = if has_turned { LATER_BATCHES } else { FIRST_BATCH };
+                    rows.read_ahead(host.env(), count).await?;
+                }
                 let (row, layout) =
                     (rows.next(host.env()).await?, rows.layout.clone().expect("it has rows"));
                 let goes_on = row.is_some();
                 // With no rows at all, the variables become NULL.
-                if let Some(row) = row.or_else(|| (!has_turned).then(|| layout.nulls())) {
+                if goes_on || !has_turned {
                     self.store_row(host, program, into, &layout, row).await?;
                 }
                 goes_on
@@ -234,6 +237,6 @@ impl<H: Host> Machine<H> {
             (_, Value::Null) => Default::default(),
             _ => return Err(super::convert::not_composite()),
         };
-        self.store_row(host, program, into, &Layout::of_shape(&shape), fields).await
+        self.store_row(host, program, into, &Layout::of_shape(&shape), Some(fields)).await
     }
 }

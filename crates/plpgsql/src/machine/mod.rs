@@ -21,6 +21,7 @@ mod statements;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use baton_catalog::Declared;
 use baton_query::Set;
 use baton_values::meter::is_turn_long;
 use baton_values::{Oid, Result, SqlError, Type, Value};
@@ -71,6 +72,8 @@ pub enum Returned {
 struct Operand {
     value: Value,
     ty: Type,
+    /// The domain that it is known to be a value of.
+    domain: Option<Oid>,
 }
 
 /// A loop or a block that has something to end when it is left.
@@ -234,6 +237,11 @@ impl<H: Host> Machine<H> {
             Op::Store(target) => {
                 let operand = self.pop();
                 self.store(host, program, target, operand).await?;
+                if let (Op::Evaluate(piece), []) =
+                    (&program.code[self.next - 2].op, &target.path[..])
+                {
+                    self.adopt_domains(target.slot, *piece);
+                }
             }
             Op::Turn { into, done } => self.turn(host, program, into, *done).await?,
             Op::Run(source, purpose) => self.run_sql(host, program, *source, purpose).await?,
@@ -278,8 +286,8 @@ impl<H: Host> Machine<H> {
     }
 
     #[inline]
-    fn push(&mut self, value: Value, ty: Type) {
-        self.stack.push(Operand { value, ty });
+    fn push(&mut self, value: Value, ty: impl Into<Declared>) {
+        self.stack.push(Operand::new(value, ty));
     }
 
     #[inline]

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use baton_query::{Formula, Shape};
+use baton_query::Formula;
 use baton_syntax::Query;
 use baton_values::{Result, Type};
 use parking_lot::Mutex;
@@ -31,7 +31,7 @@ pub(super) struct Bound<P> {
     pub append: Option<(Slot, Formula)>,
     pub layout: Option<Arc<Layout>>,
     /// The `record` variables that it reads, and the fields that each had.
-    records: Vec<(Slot, Option<Shape>)>,
+    records: Vec<(Slot, Option<Arc<Layout>>)>,
 }
 
 pub(super) struct Checked<P> {
@@ -46,10 +46,6 @@ impl<P> Compiled<P> {
     }
 }
 
-fn shape_at(layouts: &[Option<Arc<Layout>>], slot: Slot) -> Option<&Shape> {
-    layouts[slot].as_ref().map(|layout| &layout.shape)
-}
-
 impl<P: Planned> Bound<P> {
     fn new(plan: Arc<P>, layouts: &[Option<Arc<Layout>>]) -> Self {
         let prepared = plan.prepared();
@@ -60,15 +56,15 @@ impl<P: Planned> Bound<P> {
             append: formula.as_ref().and_then(Formula::as_append),
             formula,
             layout: prepared.columns().map(Layout::of_columns),
-            records: records.map(|(slot, _)| (slot, shape_at(layouts, slot).cloned())).collect(),
+            records: records.map(|(slot, _)| (slot, layouts[slot].clone())).collect(),
             plan,
         }
     }
 
     #[inline]
     fn suits(&self, layouts: &[Option<Arc<Layout>>]) -> bool {
-        self.records.iter().all(|(slot, shape)| match (shape_at(layouts, *slot), shape) {
-            (Some(now), Some(then)) => Arc::ptr_eq(now, then) || now == then,
+        self.records.iter().all(|(slot, layout)| match (&layouts[*slot], layout) {
+            (Some(now), Some(then)) => Arc::ptr_eq(now, then) || now.has_fields_of(then),
             (now, then) => now.is_none() && then.is_none(),
         })
     }
@@ -79,6 +75,11 @@ impl<H: Host> Machine<H> {
     pub(super) fn checked(&self, piece: PieceId) -> Option<&Arc<Bound<H::Plan>>> {
         let Checked { epoch, bound } = self.plans[piece.0].as_ref()?;
         (*epoch == self.epoch && bound.suits(&self.layouts)).then_some(bound)
+    }
+
+    /// The plan by which the piece last ran, which may no longer hold.
+    pub(super) fn last_bound(&self, piece: PieceId) -> Option<&Arc<Bound<H::Plan>>> {
+        Some(&self.plans[piece.0].as_ref()?.bound)
     }
 
     pub(super) fn in_sight<'a>(&'a self, program: &'a Program, piece: PieceId) -> InSight<'a> {

@@ -3,9 +3,10 @@
 
 use std::sync::Arc;
 
-use baton_catalog::Language;
+use baton_catalog::{Declared, Language};
 use baton_values::{Context, NO_TYPMOD, Result, Text, Type, Value, format_type, sql_error};
 
+use super::convert::bare_types;
 use super::rows::Rows;
 use super::{Machine, Operand};
 use crate::layout::Layout;
@@ -108,9 +109,10 @@ impl<H: Host> Machine<H> {
                     _ => "returned record type does not match expected record type",
                 };
                 require_types(host.env(), &record.shape, &types_of(&wanted), what)?;
-                let value =
-                    self.convert_row(host, &record.shape, record.fields.clone(), &wanted).await?;
-                result = Operand { value, ty: signature.result.ty };
+                let value = self
+                    .convert_row(host, bare_types(&record.shape), record.fields.clone(), &wanted)
+                    .await?;
+                result = Operand::new(value, signature.result.ty);
             }
             (Value::Record(_) | Value::Null, _) => {}
             _ if signature.result.ty.is_row() => {
@@ -128,7 +130,7 @@ impl<H: Host> Machine<H> {
         if member.value.is_null()
             && let Some(layout) = self.result_layout(host, signature).await?
         {
-            member = Operand { value: layout.record(layout.nulls())?, ty: signature.result.ty };
+            member = Operand::new(layout.record(layout.nulls())?, signature.result.ty);
         }
         let member = self.convert_result(host, signature, member).await?;
         self.set.push(host.env(), member).await
@@ -195,24 +197,25 @@ impl<H: Host> Machine<H> {
         (form, found, wanted): (ResultForm, &Layout, Option<&Layout>),
         mut row: Vec<Value>,
     ) -> Result<Value> {
-        let mut ty = signature.result.ty;
+        let mut ty = Declared::from(signature.result.ty);
         let value = match (form, wanted) {
             (ResultForm::WholeRow, Some(wanted)) => {
-                self.convert_row(host, &found.shape, row, wanted).await?
+                self.convert_row(host, found.fields.iter().copied(), row, wanted).await?
             }
             (ResultForm::WholeRow, None) => found.record(row)?,
             (ResultForm::OnlyColumn, Some(wanted)) if let Value::Record(record) = &row[0] => {
-                if record.fields.len() != wanted.fields.len() || ty == Type::Record {
+                if record.fields.len() != wanted.fields.len() || ty.ty == Type::Record {
                     let what = "function return row and query-specified return row do not match";
                     require_types(host.env(), &record.shape, &types_of(wanted), what)?;
                 }
-                self.convert_row(host, &record.shape, record.fields.clone(), wanted).await?
+                self.convert_row(host, bare_types(&record.shape), record.fields.clone(), wanted)
+                    .await?
             }
             (ResultForm::OnlyColumn, _) => {
-                ty = found.fields[0].ty;
+                ty = found.fields[0];
                 row.swap_remove(0)
             }
         };
-        self.convert(host, Operand { value, ty }, signature.result).await
+        self.convert(host, Operand::new(value, ty), signature.result).await
     }
 }

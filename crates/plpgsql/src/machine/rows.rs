@@ -15,6 +15,8 @@ pub(super) struct Rows {
     pub layout: Option<Arc<Layout>>,
     /// `None` if it is no query.
     pub command: Option<Command>,
+    /// Whether it changes rows, if only in its `WITH`.
+    pub has_changes: bool,
     /// The rows that it has changed or given so far.
     pub count: u64,
     /// It stays after its last row, since a loop's tables are in use until the loop ends.
@@ -31,7 +33,8 @@ impl Rows {
         execution: Execution,
     ) -> Self {
         let command = Some(prepared.command());
-        Self { layout, command, execution: Some(execution), ..Self::default() }
+        let has_changes = prepared.changes_rows();
+        Self { layout, command, has_changes, execution: Some(execution), ..Self::default() }
     }
 
     pub fn of_utility(UtilityResult { columns, rows, count }: UtilityResult) -> Self {

@@ -39,7 +39,7 @@ impl<H: Host> Machine<H> {
             Purpose::Effect | Purpose::Discard => rows.discard(host.env()).await?,
             &Purpose::Into { ref destination, is_strict } => {
                 let is_single = is_strict || is_static && rows.changes_rows();
-                let row = self.first_row(host, &mut rows, is_strict, is_single).await;
+                let row = self.first_row(host, &mut rows, is_strict, is_single, is_static).await;
                 // `FOUND` is set even if `STRICT` then fails.
                 self.note_result(program, &rows, is_static);
                 return self.store_first(host, program, destination, &rows, row?).await;
@@ -93,8 +93,18 @@ impl<H: Host> Machine<H> {
         let operands = self.pop_many(using).into_iter();
         let Program { signature, variables, .. } = &*self.compiled.program;
         let (tables, slots): (_, Vec<_>) = signature.tables.iter().cloned().unzip();
-        let rows = slots.into_iter().map(|slot| (self.values[slot].clone(), variables[slot].ty.ty));
-        let (values, types) = operands.map(|Operand { value, ty }| (value, ty)).chain(rows).unzip();
+        let rows = slots.into_iter().map(|slot| (self.values[slot].clone(), variables[slot].ty));
+        let directory = host.env().access().directory();
+        let declared = |Operand { value, ty, domain }| {
+            (
+                value,
+                domain
+                    .and_then(|oid| directory.declared(oid))
+                    .filter(|it| it.ty == ty)
+                    .unwrap_or(ty.into()),
+            )
+        };
+        let (values, types) = operands.map(declared).chain(rows).unzip();
         match self.pop_as(host, Type::Text)? {
             Value::Text(text) => Ok((text, Using { values, types, tables })),
             _ => {
@@ -160,9 +170,14 @@ impl<H: Host> Machine<H> {
         rows: &mut Rows,
         is_required: bool,
         is_single: bool,
+        is_static: bool,
     ) -> Result<Option<Vec<Value>>> {
         let row = rows.next(host.env()).await?;
         let has_more = is_single && rows.next(host.env()).await?.is_some();
+        // Unlike `SELECT INTO`, an `EXECUTE` runs its query to the end.
+        if !is_static {
+            rows.discard(host.env()).await?;
+        }
         self.position.sql.take();
         if rows.layout.is_none() {
             Err(sql_error!(SYNTAX_ERROR, "INTO used with a command that cannot return data"))
@@ -185,7 +200,7 @@ impl<H: Host> Machine<H> {
         row: Option<Vec<Value>>,
     ) -> Result<()> {
         let layout = rows.layout.as_ref().expect("the statement returns rows");
-        self.store_row(host, program, into, layout, row.unwrap_or_else(|| layout.nulls())).await
+        self.store_row(host, program, into, layout, row).await
     }
 }
 

@@ -1,5 +1,6 @@
 //! Aggregate calls, GROUP BY, and the rule that nothing ungrouped is read after grouping.
 
+use baton_catalog::Declared;
 use baton_syntax::ast::{self, Call};
 use baton_values::{Aggregate, Result, Type, sql_error};
 
@@ -79,6 +80,11 @@ impl Binder<'_, '_> {
         })
     }
 
+    pub(super) fn aggregate_result(&self, function: &Aggregate, args: &[Expr]) -> Declared {
+        let signature = function.signature();
+        self.polymorphs(signature.params, args).declared(signature.result.into(), function.result)
+    }
+
     /// An aggregate belongs to the innermost query whose columns it reads.
     pub(super) fn aggregate_call(&mut self, call: &Call) -> Result<Expr> {
         let mut call = self.aggregate(call)?;
@@ -109,13 +115,13 @@ impl Binder<'_, '_> {
                 "aggregate function calls cannot contain window function calls"
             ));
         }
-        let ty = call.function.result;
+        let result @ Declared { ty, .. } = self.aggregate_result(&call.function, &call.args);
         let collation = crate::plan::Collated::derived(ty, &call.args);
         let fingerprint = Expr::fingerprint(call.exprs().map(|expr| &*expr));
         let alike = level.calls.alike_aggregates.get(&fingerprint).into_iter().flatten();
         let same = alike.map(|&at| &level.calls.aggregates[at]).find(|(_, other)| *other == call);
         if let Some((slot, _)) = same {
-            return Ok(Expr::slot(*slot, ty).collated(collation));
+            return Ok(Expr::slot(*slot, ty).declared_as(result).collated(collation));
         }
         let slot = self.new_slot(Source::Aggregate);
         self.slots[slot.0].depth = depth;
@@ -124,7 +130,7 @@ impl Binder<'_, '_> {
             calls.alike_aggregates.entry(fingerprint).or_default().push(calls.aggregates.len());
         }
         calls.aggregates.push((slot, call));
-        Ok(Expr::slot(slot, ty).collated(collation))
+        Ok(Expr::slot(slot, ty).declared_as(result).collated(collation))
     }
 
     /// The keys of GROUP BY, or `None` if there is no such clause.

@@ -165,14 +165,14 @@ impl Binder<'_, '_> {
             "nullif" => return self.null_if(args, call.span),
             _ => return self.scalar(name, args),
         };
-        let (ty, typmod) = self.unify(&name.to_uppercase(), args.iter_mut().collect())?;
+        let common @ Declared { ty, .. } =
+            self.unify(&name.to_uppercase(), args.iter_mut().collect())?;
         if op != Op::Coalesce {
             self.comparable(Expr::null(ty))?;
             self.require_like_records(&args)?;
             ty.require_meaningful_order()?;
         }
-        let domain = super::domains::common_domain(&args);
-        Ok(Expr::apply(op, args, ty).declared_as(Declared { ty, typmod, domain }))
+        Ok(Expr::apply(op, args, ty).declared_as(common))
     }
 
     /// The one everyday function that is called with named arguments.
@@ -251,10 +251,11 @@ impl Binder<'_, '_> {
             function.require_supported()?;
         }
         let first = args.first().map(Expr::declared);
-        let (args, result) = (self.coerce_each(args, &function.arg_types)?, function.result);
-        let value = Expr::apply(Op::Call(Box::new(function)), args, result);
+        let (args, result) =
+            self.pass(args, function.signature(), (&function.arg_types, function.result))?;
+        let value = Expr::apply(Op::Call(Box::new(function)), args, result.ty).declared_as(result);
         if let Some(row) = first.filter(|_| name.ends_with("_populate_record")) {
-            require_row(name, result)?;
+            require_row(name, result.ty)?;
             self.constrain(value, row)
         } else {
             Ok(value)
@@ -287,9 +288,11 @@ impl Binder<'_, '_> {
         let function =
             SetFunction::resolve(name, &types_of(&args))?.with_ctype(|| self.ctype(&args));
         let first = args.first().map(Expr::declared);
-        let args = self.coerce_each(args, &function.arg_types)?;
-        let mut row =
-            Expr::null(function.result).collated(Collated::derived(function.result, &args));
+        let (args, result) =
+            self.pass(args, function.signature(), (&function.arg_types, function.result))?;
+        let mut row = Expr::null(result.ty)
+            .declared_as(result)
+            .collated(Collated::derived(function.result, &args));
         if let Some(declared) = first.filter(|_| name.ends_with("_populate_recordset")) {
             require_row(name, row.ty)?;
             refuse([(
@@ -300,7 +303,7 @@ impl Binder<'_, '_> {
         if function.columns.len() > 1 {
             let columns = function.columns.iter();
             let shape: Shape = columns.map(|(name, ty)| (Text::from(*name), *ty)).collect();
-            row.typmod = self.shape_typmod(&shape);
+            row.typmod = self.shape_typmod(&shape, &[]);
         }
         Ok((SetCall { function: Some(function), args }, row))
     }
@@ -319,7 +322,7 @@ impl Binder<'_, '_> {
             return Ok(call);
         }
         self.require_place_for_set()?;
-        let row = Expr::null(call.ty).with_typmod(call.typmod);
+        let row = Expr::null(call.ty).declared_as(call.declared());
         Ok(self.set_in_expression(SetCall::of_routine(call), &row))
     }
 
@@ -344,7 +347,7 @@ impl Binder<'_, '_> {
             self.level().calls.sets.push((slot, call));
             slot
         });
-        Expr::slot(slot, row.ty).with_typmod(row.typmod).collated(row.collation)
+        Expr::slot(slot, row.ty).declared_as(row.declared()).collated(row.collation)
     }
 
     pub(super) fn no_set_functions(&self, args: &[Expr], construct: &str) -> Result<()> {

@@ -118,6 +118,9 @@ impl Binder<'_, '_> {
         let assignments =
             assignments.map(|items| self.assignments(&old.table, items)).transpose()?;
         self.require_select(&[&old, &rules.row])?;
+        if assignments.is_none() {
+            rules.forget_new_rows();
+        }
         let (_, event) = action(assignments.is_some());
         self.add_triggers(&mut rules, event, assignments.as_deref().unwrap_or_default())?;
         // A row that changes its partition is deleted from one, and inserted into another.
@@ -249,6 +252,10 @@ impl Binder<'_, '_> {
             (ast::Access::Slice(..), _) => Err(SqlError::unsupported("assigning to a slice")),
             (ast::Access::Index(index), ty) => {
                 refuse([
+                    (
+                        matches!(ty, Type::Int2Vector | Type::OidVector),
+                        "assigning to an item of a vector",
+                    ),
                     (ty == Type::Jsonb, "assigning to a subscript of jsonb"),
                     (
                         matches!(rest, [ast::Access::Index(_) | ast::Access::Slice(..), ..]),

@@ -6,6 +6,7 @@ use baton_values::{
     parse_literal, sql_error,
 };
 
+use super::domains::common_domain;
 use super::{Binder, Bound};
 use crate::plan::{Collated, Expr, Kind, Op};
 
@@ -97,7 +98,15 @@ impl Binder<'_, '_> {
         if to.domain.is_some() && expr.declared() == to {
             return Ok(Some(expr));
         }
-        let expr = self.interval_literal(expr, (to.ty, to.typmod), context)?;
+        let expr = match (&expr.kind, expr.ty) {
+            (&Kind::Param(at), Type::Unknown) if to.domain.is_some() && self.is_untyped(at) => {
+                return self.parameter_of_domain(at, to).map(Some);
+            }
+            (_, Type::Unknown) if to.steers_literals(&self.env.access().directory()) => {
+                self.fitted_literal(expr, to, context)?
+            }
+            _ => expr,
+        };
         let expr = self.bits_of_integer(expr, to, context)?;
         let Some(expr) = self.try_coerce(expr, to.ty, context)? else { return Ok(None) };
         self.constrain_parts(Expr { domain: None, ..fit(expr, to.typmod, context) }, to, true)
@@ -119,24 +128,35 @@ impl Binder<'_, '_> {
         }
     }
 
-    /// An interval's modifier steers how a literal is read: `'3'` may be days or seconds.
-    fn interval_literal(
+    fn is_untyped(&self, parameter: usize) -> bool {
+        self.parameters.as_ref().is_some_and(|types| types[parameter] == Type::Unknown)
+    }
+
+    /// From now on the parameter is a value of the domain, wherever it stands.
+    fn parameter_of_domain(&mut self, at: usize, domain: Declared) -> Result<Expr> {
+        self.look_up_rows_of(domain.ty)?;
+        self.infer_parameter(at, domain.ty)?;
+        let declared = &mut self.declared_parameters;
+        declared.resize(declared.len().max(at + 1), None);
+        declared[at] = Some(domain);
+        self.parameter(at + 1)
+    }
+
+    /// Reads an untyped literal under `to`'s modifier. Not even an explicit cast cuts it short.
+    pub(super) fn fitted_literal(
         &mut self,
         expr: Expr,
-        (ty, typmod): (Type, Typmod),
+        Declared { ty, typmod, .. }: Declared,
         context: CastContext,
     ) -> Result<Expr> {
-        match (expr.as_constant(), expr.ty, ty) {
-            (Some(text @ Value::Text(_)), Type::Unknown, Type::Interval) => {
-                let env = self.env;
-                let read = |text: Value| {
-                    parse_literal(env, ty, typmod, text.as_str(), CastContext::Explicit)
-                };
-                let value = self.read_literal(text.clone(), (ty, context), read)?;
-                Ok(Expr::constant(value, ty).with_typmod(typmod))
-            }
-            _ => Ok(expr),
-        }
+        let (Some(text @ Value::Text(_)), 0..) = (expr.as_constant(), typmod) else {
+            return Ok(expr);
+        };
+        let env = self.env;
+        let read =
+            |text: Value| parse_literal(env, ty, typmod, text.as_str(), CastContext::Assignment);
+        let value = self.read_literal(text.clone(), (ty, context), read)?;
+        Ok(Expr::constant(value, ty).with_typmod(typmod).collated(Collated::derived(ty, [&expr])))
     }
 
     /// Converts a value that is stored in a column, which `target` describes in an error.
@@ -163,21 +183,25 @@ impl Binder<'_, '_> {
         })
     }
 
-    /// Converts the branches of `construct` to one type. They keep a modifier that they all have.
-    pub(super) fn unify(
-        &mut self,
-        construct: &str,
-        mut exprs: Vec<&mut Expr>,
-    ) -> Result<(Type, Typmod)> {
+    /// Converts the branches of `construct` to one type. They keep a modifier or a domain that they all have.
+    pub(super) fn unify(&mut self, construct: &str, mut exprs: Vec<&mut Expr>) -> Result<Declared> {
         let ty = common_type(construct, &exprs.iter().map(|expr| expr.ty).collect::<Vec<_>>())?;
         self.note_unified(ty, exprs.len());
         for expr in &mut exprs {
             **expr = self.coerce(expr.take(), ty)?;
         }
         let is_shapeless = |expr: &&&mut Expr| ty == Type::Record && expr.as_constant().is_some();
-        let mut typmods = exprs.iter().filter(|expr| !is_shapeless(expr)).map(|expr| expr.typmod);
-        let first = typmods.next().unwrap_or(NO_TYPMOD);
-        Ok((ty, if typmods.all(|typmod| typmod == first) { first } else { NO_TYPMOD }))
+        let mut shaped = exprs.iter().filter(|expr| !is_shapeless(expr));
+        let Some(first) = shaped.next() else { return Ok(ty.into()) };
+        let typmod = match self.shape_of(first).filter(|_| ty == Type::Record) {
+            _ if shaped.clone().all(|other| other.typmod == first.typmod) => first.typmod,
+            // They differ only in the domains of their fields.
+            Some(shape) if shaped.all(|other| self.shape_of(other).as_ref() == Some(&shape)) => {
+                self.shape_typmod(&shape, &[])
+            }
+            _ => NO_TYPMOD,
+        };
+        Ok(Declared { ty, typmod, domain: common_domain(exprs.iter().map(|expr| &**expr)) })
     }
 
     /// Takes a value whose place gives it no type as text.
@@ -205,7 +229,7 @@ impl Binder<'_, '_> {
     }
 }
 
-fn fit(expr: Expr, typmod: Typmod, context: CastContext) -> Expr {
+pub(super) fn fit(expr: Expr, typmod: Typmod, context: CastContext) -> Expr {
     match expr.ty {
         Type::Record => expr,
         _ if typmod == NO_TYPMOD || typmod == expr.typmod => expr.with_typmod(typmod),

@@ -1,5 +1,6 @@
 //! UNION, INTERSECT and EXCEPT.
 
+use baton_catalog::Declared;
 use baton_syntax::ast::{self, SetOperator};
 use baton_values::{Result, sql_error};
 
@@ -48,12 +49,13 @@ impl Binder<'_, '_> {
         }
         let mut types = Vec::new();
         for (left, right) in left.columns.iter_mut().zip(&mut right.columns) {
-            let (ty, typmod) = self.unify(construct, vec![&mut left.expr, &mut right.expr])?;
+            let common @ Declared { ty, .. } =
+                self.unify(construct, vec![&mut left.expr, &mut right.expr])?;
             if !all || construct != "UNION" {
                 self.comparable(Expr::null(ty))?;
                 self.require_like_records([&left.expr, &right.expr])?;
             }
-            types.push((ty, typmod, crate::plan::Collated::derived(ty, [&left.expr, &right.expr])));
+            types.push((common, crate::plan::Collated::derived(ty, [&left.expr, &right.expr])));
         }
         let sources = |side: &mut Bound| -> Vec<_> {
             side.columns.iter_mut().map(|column| column.expr.take()).collect()
@@ -80,10 +82,9 @@ impl Binder<'_, '_> {
                 slots
             }
         };
-        for ((column, slot), (ty, typmod, collation)) in
-            left.columns.iter_mut().zip(slots).zip(types)
-        {
-            let expr = Expr::slot(slot, ty).with_typmod(typmod).collated(collation.implicit());
+        for ((column, slot), (common, collation)) in left.columns.iter_mut().zip(slots).zip(types) {
+            let expr =
+                Expr::slot(slot, common.ty).declared_as(common).collated(collation.implicit());
             *column = Output { name: column.name.clone(), expr, origin: None };
         }
         Ok(left)

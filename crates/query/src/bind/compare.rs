@@ -38,8 +38,9 @@ fn apply_operator(function: Function, args: Vec<Expr>) -> Expr {
 impl Binder<'_, '_> {
     pub(super) fn operator(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
         let function = self.find_operator(name, &args)?;
-        let args = self.coerce_each(args, &function.arg_types)?;
-        Ok(apply_operator(function, args))
+        let (args, result) =
+            self.pass(args, function.signature(), (&function.arg_types, function.result))?;
+        Ok(apply_operator(function, args).declared_as(result))
     }
 
     /// Only the function itself notices records whose fields differ in type. So a hash or a set may
@@ -75,7 +76,9 @@ impl Binder<'_, '_> {
     /// Whatever gives an expression a composite type has looked that up.
     pub(super) fn shape_of(&self, record: &Expr) -> Option<Shape> {
         match record.ty {
-            Type::Record => self.shapes.get(usize::try_from(record.typmod).ok()?).cloned(),
+            Type::Record => {
+                self.shapes.get(usize::try_from(record.typmod).ok()?).map(|it| it.0.clone())
+            }
             Type::Composite(relation) => Some(self.env.row_type(relation)?.shape.clone()),
             _ => None,
         }
@@ -178,7 +181,8 @@ impl Binder<'_, '_> {
         }
         let args = vec![left, right];
         let function = self.find_operator("=", &args)?;
-        let args = self.coerce_each(args, &function.arg_types)?;
+        let (args, _) =
+            self.pass(args, function.signature(), (&function.arg_types, function.result))?;
         self.sharing(args, |_, args| {
             let nulls = args.iter().map(|arg| Expr::test(Op::IsNull, [arg.clone()]));
             let both_null = Expr::test(Op::And, nulls.collect::<Vec<_>>());
@@ -196,7 +200,9 @@ impl Binder<'_, '_> {
             && self.keeps_type(written, function.arg_types[0])
         {
             true => args,
-            false => self.coerce_each(args, &function.arg_types)?,
+            false => {
+                self.pass(args, function.signature(), (&function.arg_types, function.result))?.0
+            }
         };
         self.sharing(args, |binder, args| {
             let value = args[0].clone();

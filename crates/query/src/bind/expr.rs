@@ -5,7 +5,6 @@ use baton_syntax::{Name, ast};
 use baton_values::{Category, Result, SqlError, Text, Type, sql_error};
 
 use super::compare::is_row;
-use super::domains::common_domain;
 use super::literal;
 use super::{Binder, MAX_COLUMNS, Output, Place, refuse};
 use crate::plan::{Collated, Expr, Op, SubqueryKind};
@@ -234,11 +233,10 @@ impl Binder<'_, '_> {
             };
             // The ELSE comes first in choosing the type.
             let results = [&mut otherwise].into_iter().chain(args.iter_mut().skip(1).step_by(2));
-            let (ty, typmod) = binder.unify("CASE", results.collect())?;
+            let result = binder.unify("CASE", results.collect())?;
             args.push(otherwise);
             binder.no_set_functions(&args, "CASE")?;
-            let domain = common_domain(args.iter().skip(1).step_by(2).chain(args.last()));
-            Ok(Expr::apply(Op::Case, args, ty).declared_as(Declared { ty, typmod, domain }))
+            Ok(Expr::apply(Op::Case, args, result.ty).declared_as(result))
         })
     }
 
@@ -320,12 +318,14 @@ impl Binder<'_, '_> {
                 Ok(Expr::apply(Op::Subscript, vec![base, self.array_index(index)?], Type::Char))
             }
             (ast::Access::Slice(lower_bound, upper_bound), Some(element)) => {
-                let mut args = vec![base];
+                let item = base.declared().element(&self.env.access().directory());
+                let domain = item.and_then(|item| Some(item.domain? + 1));
+                let (ty, mut args) = (literal::array_of(element)?, vec![base]);
                 for bound in lower_bound.iter().chain(upper_bound) {
                     args.push(self.array_index(bound)?);
                 }
                 let op = Op::Slice { from: lower_bound.is_some(), to: upper_bound.is_some() };
-                Ok(Expr::apply(op, args, literal::array_of(element)?).with_typmod(typmod))
+                Ok(Expr::apply(op, args, ty).declared_as(Declared { ty, typmod, domain }))
             }
             _ => Err(sql_error!(
                 DATATYPE_MISMATCH,

@@ -163,17 +163,17 @@ impl Binder<'_, '_> {
                 (take_column(&mut sides[0], &name)?, take_column(&mut sides[1], &name)?);
             [&left, &right].into_iter().for_each(|column| self.note_read(column, true));
             let equal = self.operator("=", vec![left.expr.clone(), right.expr.clone()]);
-            let (ty, typmod) = self.unify("JOIN/USING", vec![&mut left.expr, &mut right.expr])?;
+            let common = self.unify("JOIN/USING", vec![&mut left.expr, &mut right.expr])?;
             conditions.push(equal?);
             let mut column = match (kept.left, kept.right) {
                 (true, true) => {
-                    let expr = Expr::apply(Op::Coalesce, vec![left.expr, right.expr], ty);
+                    let expr = Expr::apply(Op::Coalesce, vec![left.expr, right.expr], common.ty);
                     Output { name, expr, origin: None }
                 }
                 (false, true) => right,
                 (_, false) => left,
             };
-            column.expr.typmod = typmod;
+            column.expr = column.expr.declared_as(common);
             merged.push(column);
         }
         self.level().items[first..].iter_mut().for_each(|item| item.qualified_only = true);

@@ -2,8 +2,11 @@
 
 use baton_catalog::Declared;
 use baton_syntax::ast;
-use baton_values::{NO_TYPMOD, Result, SqlError, Type, parse_number_literal, sql_error};
+use baton_values::{
+    CastContext, NO_TYPMOD, Result, SqlError, Type, parse_number_literal, sql_error,
+};
 
+use super::coerce::fit;
 use super::{Binder, refuse};
 use crate::plan::{Expr, Kind, Op};
 
@@ -51,7 +54,7 @@ impl Binder<'_, '_> {
         types.resize(types.len().max(number), Type::Unknown);
         let value = Expr::new(Kind::Param(number - 1), types[number - 1]);
         match self.declared_parameters.get(number - 1) {
-            Some(&Some(declared)) => self.constrain(value, declared),
+            Some(&Some(to)) => self.constrain(fit(value, to.typmod, CastContext::Assignment), to),
             _ => Ok(value),
         }
     }
@@ -60,10 +63,13 @@ impl Binder<'_, '_> {
         let target = self.written_type(ty)?;
         let expr = match (expr.unnested(), target.ty) {
             (ast::Expr::Array(array), Type::Array(_)) => {
-                // Only a cast to bits needs its modifier at once.
+                // These modifiers steer how an item is read, so they can't be applied afterwards.
                 let element =
-                    |ty| (ty, if ty == Type::Bit { target.typmod } else { NO_TYPMOD }).into();
-                self.array(array, target.ty.element().map(element))?
+                    target.element(&self.env.access().directory()).map(|it| match it.ty {
+                        Type::Bit | Type::Interval => it,
+                        _ => it.unmodified(),
+                    });
+                self.array(array, element)?
             }
             _ => self.expr(expr)?,
         };
@@ -79,12 +85,12 @@ impl Binder<'_, '_> {
         let is_nested = elements.iter().any(|item| matches!(item, ast::Expr::Array(_)));
         refuse([(is_nested, "an array of more than one dimension")])?;
         let mut items = self.exprs(elements)?;
-        let (element, typmod) = match element {
+        let Declared { ty: element, typmod, domain } = match element {
             Some(element) => {
                 for item in &mut items {
                     *item = self.cast(item.take(), element)?;
                 }
-                (element.ty, NO_TYPMOD)
+                element.unmodified()
             }
             None if items.is_empty() => {
                 return Err(sql_error!(
@@ -95,8 +101,7 @@ impl Binder<'_, '_> {
             None => self.unify("ARRAY", items.iter_mut().collect())?,
         };
         let typmod = if element == Type::Record { NO_TYPMOD } else { typmod };
-        let (ty, domain) =
-            (array_of(element)?, super::domains::common_domain(&items).map(|it| it + 1));
+        let (ty, domain) = (array_of(element)?, domain.map(|it| it + 1));
         Ok(Expr::apply(Op::Array, items, ty).declared_as(Declared { ty, typmod, domain }))
     }
 }

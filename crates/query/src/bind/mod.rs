@@ -24,6 +24,7 @@ mod order;
 mod overloads;
 mod partitions;
 mod policies;
+mod polymorphs;
 mod query;
 mod routine;
 mod rules;
@@ -46,6 +47,7 @@ use baton_values::meter::spend;
 use baton_values::{NO_TYPMOD, Oid, Result, SqlError, Text, Type, sql_error};
 
 pub(crate) use lookups::{Lookups, run};
+pub use polymorphs::Polymorphs;
 use scope::{Level, Place, SlotInfo};
 pub(crate) use stored::strings::StringOperand;
 pub use types::resolve_type;
@@ -67,14 +69,14 @@ pub(crate) struct Binder<'a, 'e> {
     role: Oid,
     /// `Unknown` until inferred. `None` where no parameter may stand.
     parameters: Option<Vec<Type>>,
-    /// Those that the client gave a type.
+    /// Those that the client gave a type, and those that were inferred to be of a domain.
     declared_parameters: Vec<Option<Declared>>,
     slots: Vec<SlotInfo>,
     /// The enclosing queries, outermost first.
     levels: Vec<Level>,
     subqueries: Vec<Subquery>,
-    /// The type modifier of a record is a position in this list.
-    shapes: Vec<Shape>,
+    /// The type modifier of a record is a position in this list, which also has its fields' domains.
+    shapes: Vec<(Shape, Vec<Declared>)>,
     relations: Vec<Relation>,
     /// The views that have been bound, each after those within it.
     views: Vec<lock::ViewUse>,
@@ -118,7 +120,8 @@ struct Output {
 pub(crate) struct Statement {
     pub plan: Plan,
     pub command: Command,
-    pub parameters: Vec<Type>,
+    pub parameters: Vec<Declared>,
+    pub record_fields: Vec<Declared>,
     pub columns: Option<Vec<Column>>,
     pub relations: Vec<Relation>,
     pub output_arguments: Vec<Option<usize>>,
@@ -177,6 +180,14 @@ impl<'a, 'e> Binder<'a, 'e> {
                 "could not determine data type of parameter ${number}"
             ));
         }
+        let declared = |(at, ty): (usize, &Type)| {
+            self.declared_parameters.get(at).copied().flatten().unwrap_or((*ty).into())
+        };
+        let parameters = Vec::from_iter(parameters.iter().enumerate().map(declared));
+        let record_fields = match &bound.columns[..] {
+            [only] => self.declared_fields(&only.expr).to_vec(),
+            _ => Vec::new(),
+        };
         let command = command(statement);
         let describe = |output: &Output| Column {
             name: output.name.clone(),
@@ -202,7 +213,15 @@ impl<'a, 'e> Binder<'a, 'e> {
         }
         let relations = std::mem::take(&mut self.relations);
         let output_arguments = std::mem::take(&mut self.output_arguments);
-        Ok(Statement { plan, command, parameters, columns, relations, output_arguments })
+        Ok(Statement {
+            plan,
+            command,
+            parameters,
+            record_fields,
+            columns,
+            relations,
+            output_arguments,
+        })
     }
 
     /// Counts a level of nesting, and gives it more stack if need be.

@@ -206,7 +206,7 @@ impl Binder<'_, '_> {
         if expr.as_slot().is_none_or(|slot| !self.is_local(slot)) {
             let slot = self.new_slot(source);
             let stand_in =
-                Expr::slot(slot, expr.ty).with_typmod(expr.typmod).collated(expr.collation);
+                Expr::slot(slot, expr.ty).declared_as(expr.declared()).collated(expr.collation);
             values.push((slot, std::mem::replace(expr, stand_in)));
         }
     }

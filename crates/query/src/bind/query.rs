@@ -83,15 +83,15 @@ impl Binder<'_, '_> {
         let mut rows = self.value_rows(values, Place::Clause("VALUES"), Self::expr)?;
         let (mut slots, mut columns) = (Vec::new(), Vec::new());
         for at in 0..rows[0].len() {
-            let (ty, typmod) =
-                self.unify("VALUES", rows.iter_mut().map(|row| &mut row[at]).collect())?;
+            let common = self.unify("VALUES", rows.iter_mut().map(|row| &mut row[at]).collect())?;
             let slot = self.new_slot(Source::Input);
             let name = Text::from(format!("column{}", at + 1));
-            let collation = crate::plan::Collated::derived(ty, rows.iter().map(|row| &row[at]));
+            let collation =
+                crate::plan::Collated::derived(common.ty, rows.iter().map(|row| &row[at]));
             slots.push(slot);
             columns.push(Output {
                 name,
-                expr: Expr::slot(slot, ty).with_typmod(typmod).collated(collation),
+                expr: Expr::slot(slot, common.ty).declared_as(common).collated(collation),
                 origin: None,
             });
         }

@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use baton_catalog::{Declared, PG_CATALOG, Parameter, Routine};
-use baton_syntax::ast::{Call, CallForm};
+use baton_catalog::{PG_CATALOG, Parameter, Routine};
+use baton_syntax::ast::{self, Call, CallForm, Literal};
 use baton_values::{
     Category, Oid, Postgres, Result, Signature, SqlState, Text, Type, built_in_signatures,
     resolve_overload, sql_error,
@@ -168,11 +168,36 @@ impl Binder<'_, '_> {
         let resolved = resolve(routine.result.ty)?;
         let arguments = routine.parameters.iter().map(|it| Ok(resolve(it.ty.ty)?.result));
         let arguments = arguments.collect::<Result<Vec<_>>>()?;
+        let spread = chosen.positions.last().filter(|_| chosen.is_spread);
+        // Stored text gives a quoted literal its base type at once.
+        let is_literal = |number: usize| {
+            let written = call.args.get(number).filter(|_| self.is_replaying());
+            written
+                .is_some_and(|it| matches!(it.unnested(), ast::Expr::Literal(Literal::String(..))))
+        };
+        let as_written = |(number, arg): (usize, &Expr)| {
+            Expr::null(Type::Unknown).declared_as(if is_literal(number) {
+                Type::Unknown.into()
+            } else {
+                arg.declared()
+            })
+        };
+        let written = Vec::from_iter(args.iter().enumerate().map(as_written));
+        let polymorphs = self.polymorphs(&declared, &written);
+        for number in (0..args.len()).filter(|&number| written[number].ty == Type::Unknown) {
+            let whole = routine.parameters[positions[number]].ty;
+            let is_item = Some(&positions[number]) == spread;
+            let own =
+                whole.element(&self.env.access().directory()).filter(|_| is_item).unwrap_or(whole);
+            let given = polymorphs.declared(declared[number].into(), resolved.arg_types[number]);
+            if let Some(to) = [own, given].into_iter().find(|it| it.domain.is_some()) {
+                args[number] = self.assign(args[number].take(), to, "?")?;
+            }
+        }
         let mut passed = vec![Vec::new(); arguments.len()];
         for (arg, at) in self.coerce_each(args, &resolved.arg_types)?.into_iter().zip(positions) {
             passed[at].push(arg);
         }
-        let spread = chosen.positions.last().filter(|_| chosen.is_spread);
         let mut inputs = Vec::new();
         for (at, (parameter, mut values)) in routine.parameters.iter().zip(passed).enumerate() {
             if Some(&at) == spread {
@@ -186,15 +211,25 @@ impl Binder<'_, '_> {
                 });
             }
         }
-        let types =
-            CallTypes { columns: outputs(routine, &arguments), arguments, result: resolved.result };
+        let types = CallTypes {
+            columns: outputs(routine, &arguments),
+            arguments,
+            result: resolved.result,
+            polymorphs,
+        };
         self.typed_call(RoutineCall { routine: routine.clone(), types }, inputs)
     }
 
     pub(super) fn typed_call(&mut self, call: RoutineCall, inputs: Vec<Expr>) -> Result<Expr> {
-        let mut result = Declared { ty: call.types.result, ..call.routine.result };
+        let mut result = call.types.polymorphs.declared(call.routine.result, call.types.result);
         if let Some(shape) = &call.types.columns {
-            result.typmod = self.shape_typmod(shape);
+            let outputs = call.routine.parameters.iter().zip(&call.types.arguments);
+            let outputs = outputs.filter(|(it, _)| it.mode.is_output());
+            let fields =
+                Vec::from_iter(outputs.map(|(it, ty)| call.types.polymorphs.declared(it.ty, *ty)));
+            // A lone output of type `record` gets its fields from the call.
+            let are_fields = fields.iter().map(|it| it.ty).eq(shape.iter().map(|it| it.1));
+            result.typmod = self.shape_typmod(shape, if are_fields { &fields } else { &[] });
         }
         for ty in call.types.arguments.iter().chain([&result.ty]) {
             self.look_up_rows_of(*ty)?;

@@ -225,10 +225,11 @@ impl Binder<'_, '_> {
         let in_generated = generated.iter_mut().map(|(_, expr)| expr);
         let in_checks = checks.iter_mut().map(|(_, expr)| expr);
         in_indexes.chain(in_generated).chain(in_checks).for_each(|expr| rebase(expr, &row));
-        let (triggers, policies, run_ahead, partitions) = Default::default();
+        let (kept, triggers, policies, run_ahead, partitions) = Default::default();
         let rules = Rules {
             row,
             generated,
+            kept,
             checks,
             computed_indexes,
             triggers,

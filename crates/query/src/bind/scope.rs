@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use baton_catalog::Declared;
 use baton_values::meter::spend;
 use baton_values::{FIRST_USER_OID, Oid, Result, SqlError, Text, Type, Typmod, sql_error};
 
@@ -126,9 +127,9 @@ impl Item {
 
     fn unless_absent(&self, expr: Expr) -> Expr {
         let Some(presence) = self.presence else { return expr };
-        let (ty, typmod) = (expr.ty, expr.typmod);
+        let (ty, declared) = (expr.ty, expr.declared());
         let args = vec![Expr::slot(presence, Type::Bool), expr, Expr::null(ty)];
-        Expr::apply(Op::Case, args, ty).with_typmod(typmod)
+        Expr::apply(Op::Case, args, ty).declared_as(declared)
     }
 }
 
@@ -435,7 +436,8 @@ impl Binder<'_, '_> {
 
     fn record(&mut self, op: fn(Shape) -> Op, fields: Vec<(Text, Expr)>) -> Expr {
         let shape: Shape = fields.iter().map(|(name, expr)| (name.clone(), expr.ty)).collect();
-        let typmod = self.shape_typmod(&shape);
+        let declared = Vec::from_iter(fields.iter().map(|(_, expr)| expr.declared()));
+        let typmod = self.shape_typmod(&shape, &declared);
         let fields = fields.into_iter().map(|(_, expr)| expr).collect();
         Expr::apply(op(shape), fields, Type::Record).with_typmod(typmod)
     }
@@ -446,10 +448,19 @@ impl Binder<'_, '_> {
         self.record(Op::Row, named.collect())
     }
 
-    pub(super) fn shape_typmod(&mut self, shape: &Shape) -> Typmod {
+    /// The types of the fields of a `record`, with their domains. There are none if its shape is unknown.
+    pub(super) fn declared_fields(&self, record: &Expr) -> &[Declared] {
+        let at = usize::try_from(record.typmod).ok().filter(|_| record.ty == Type::Record);
+        at.and_then(|at| self.shapes.get(at)).map_or(&[], |(_, fields)| fields)
+    }
+
+    /// `declared` gives the fields their domains, and may be empty.
+    pub(super) fn shape_typmod(&mut self, shape: &Shape, declared: &[Declared]) -> Typmod {
         spend(self.shapes.len() + shape.len());
-        let at = self.shapes.iter().position(|known| known == shape).unwrap_or_else(|| {
-            self.shapes.push(shape.clone());
+        let field = |at: usize| declared.get(at).map_or(shape[at].1.into(), |it| it.unmodified());
+        let shape = (shape.clone(), (0..shape.len()).map(field).collect());
+        let at = self.shapes.iter().position(|known| *known == shape).unwrap_or_else(|| {
+            self.shapes.push(shape);
             self.shapes.len() - 1
         });
         at as Typmod

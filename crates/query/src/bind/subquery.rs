@@ -73,8 +73,16 @@ impl Binder<'_, '_> {
         let used = Expr::new(Kind::Subquery(Box::new(used)), output.ty)
             .collated(output.collation.implicit());
         let used = match kind {
-            SubqueryKind::Scalar | SubqueryKind::Exists => used.with_typmod(output.typmod),
-            _ => Expr { ty: output.ty.array().unwrap_or(Type::AnyArray), ..used },
+            SubqueryKind::Scalar | SubqueryKind::Exists => used.declared_as(output.declared()),
+            _ => {
+                let (ty, item) =
+                    (output.ty.array().unwrap_or(Type::AnyArray), output.declared().unmodified());
+                used.declared_as(baton_catalog::Declared {
+                    ty,
+                    domain: item.domain.map(|oid| oid | 1),
+                    ..item
+                })
+            }
         };
         self.subqueries.push(Subquery { kind, node, output, may_join: false, calls_volatile });
         used

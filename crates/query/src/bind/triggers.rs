@@ -24,7 +24,8 @@ impl Binder<'_, '_> {
         self.add_triggers(&mut rules, event, &[]).map(|()| rules)
     }
 
-    /// Adds the table's triggers for an event. `assigned` is the `SET` list of an update.
+    /// Adds the table's triggers for an event. `assigned` is the `SET` list of an update, which also
+    /// decides which generated columns it computes.
     pub(super) fn add_triggers(
         &mut self,
         rules: &mut Rules,
@@ -43,6 +44,13 @@ impl Binder<'_, '_> {
         };
         let assigns_key = assigned.iter().any(|(column, _)| table.is_key_column(*column))
             || rules.derives_key(is_assigned);
+        if event == Events::UPDATE {
+            // The upgrade relies on each writer to compute the values that it has yet to check.
+            let is_kept =
+                |column: &usize| !is_updated(column) && !table.columns[*column].may_be_stale();
+            rules.kept =
+                rules.generated.iter().map(|(column, _)| *column).filter(is_kept).collect();
+        }
         for trigger in for_event().filter(|it| it.is_enabled()) {
             let columns = if event == Events::UPDATE { &trigger.columns[..] } else { &[] };
             let is_listed = columns.is_empty() || columns.iter().any(is_updated);

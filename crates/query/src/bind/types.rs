@@ -89,7 +89,10 @@ impl Binder<'_, '_> {
         let shape =
             shape.ok_or_else(|| SqlError::unsupported("taking apart a record of unknown shape"))?;
         let field = |(at, (name, ty)): (usize, &(Text, Type))| {
-            let declared = row.as_ref().map_or((*ty).into(), |row| Declared::of_field(row, at));
+            let declared = match &row {
+                Some(row) => Declared::of_field(row, at),
+                None => self.declared_fields(record)[at],
+            };
             let mut expr = match &record.kind {
                 Kind::Apply(Op::WholeRow(_), columns) => columns[at].clone(),
                 _ => Expr::apply(Op::Field(at), vec![record.clone()], *ty).declared_as(declared),

@@ -34,7 +34,7 @@ pub struct Variable {
     pub parts: usize,
     pub ty: Declared,
     /// The fields that a `record` has now. A plan holds only as long as they stay the same.
-    pub shape: Option<Shape>,
+    pub shape: Option<(Shape, Vec<Declared>)>,
 }
 
 pub fn unassigned_record(name: &str) -> SqlError {
@@ -135,7 +135,7 @@ impl<'e> Binder<'_, 'e> {
         parameters.resize(parameters.len().max(slot + 1), UNUSED);
         parameters[slot] = ty.ty;
         let shape = shape.as_ref().filter(|_| ty.ty == Type::Record);
-        let typmod = shape.map_or(ty.typmod, |shape| self.shape_typmod(shape));
+        let typmod = shape.map_or(ty.typmod, |(shape, fields)| self.shape_typmod(shape, fields));
         Expr::new(Kind::Param(slot), ty.ty).declared_as(Declared { typmod, ..ty })
     }
 

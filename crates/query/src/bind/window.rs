@@ -1,5 +1,6 @@
 //! Window functions, their windows and their frames.
 
+use baton_catalog::Declared;
 use baton_syntax::ast::{self, Call, FrameBound, FrameUnits};
 use baton_values::meter::spend;
 use baton_values::{
@@ -94,7 +95,7 @@ impl Binder<'_, '_> {
             (call.distinct, "DISTINCT in a window function"),
             (!call.order.is_empty(), "ORDER BY in the arguments of a window function"),
         ])?;
-        let (function, args, filter, ty) = self.window_function(call)?;
+        let (function, args, filter, result @ Declared { ty, .. }) = self.window_function(call)?;
         let place = self.level().place;
         refuse([(place == Place::Clause("ORDER BY"), "a window function in this ORDER BY")])?;
         if place != Place::Select {
@@ -131,7 +132,7 @@ impl Binder<'_, '_> {
         let same =
             calls.iter().find(|(_, other)| !is_volatile && *other == call).map(|(slot, _)| *slot);
         calls.extend(same.is_none().then_some((fresh, call)));
-        Ok(Expr::slot(same.unwrap_or(fresh), ty).collated(collation))
+        Ok(Expr::slot(same.unwrap_or(fresh), ty).declared_as(result).collated(collation))
     }
 
     fn window_keys(&mut self, spec: &ast::Window) -> Result<(Vec<Expr>, Vec<SortKey>)> {
@@ -151,13 +152,13 @@ impl Binder<'_, '_> {
     fn window_function(
         &mut self,
         call: &Call,
-    ) -> Result<(WindowFunction, Vec<Expr>, Option<Expr>, Type)> {
+    ) -> Result<(WindowFunction, Vec<Expr>, Option<Expr>, Declared)> {
         use WindowFunction::*;
         let name = &call.name.name;
         if function_kind(name) == Some(FunctionKind::Aggregate) {
             let AggregateCall { function, args, filter, .. } = self.aggregate(call)?;
             refuse([(function.is_ordered_set(), "OVER on an ordered-set aggregate")])?;
-            let ty = function.result;
+            let ty = self.aggregate_result(&function, &args);
             return Ok((Aggregate(function), args, filter, ty));
         }
         let mut args = self.arguments(call)?;
@@ -180,12 +181,18 @@ impl Binder<'_, '_> {
             })?;
         }
         let ty = match (&function, &mut args[..]) {
-            (RowNumber | Rank | DenseRank, []) => Type::Int8,
-            (PercentRank | CumeDist, []) => Type::Float8,
-            (Ntile, [_]) => Type::Int4,
+            (RowNumber | Rank | DenseRank, []) => Type::Int8.into(),
+            (PercentRank | CumeDist, []) => Type::Float8.into(),
+            (Ntile, [_]) => Type::Int4.into(),
             (Lag | Lead, [value, _, default]) => {
-                baton_values::common_type(name, &[value.ty, default.ty]).map_err(|_| mismatch())?;
-                self.unify(name, vec![value, default])?.0
+                let ty = baton_values::common_type(name, &[value.ty, default.ty])
+                    .map_err(|_| mismatch())?;
+                let polymorphs = self.polymorphs(&[Type::AnyCompatible; 2], [&*value, &*default]);
+                for arg in [value, default] {
+                    self.read_polymorph(arg, polymorphs, (Type::AnyCompatible, ty))?;
+                    *arg = self.coerce(arg.take(), ty)?;
+                }
+                polymorphs.declared(Type::AnyCompatible.into(), ty)
             }
             (Lag | Lead | FirstValue | LastValue, [value])
             | (Lag | Lead | NthValue, [value, _]) => {
@@ -195,7 +202,7 @@ impl Binder<'_, '_> {
                         "could not determine polymorphic type because input has type unknown"
                     ));
                 }
-                value.ty
+                value.declared().unmodified()
             }
             _ => return Err(mismatch()),
         };

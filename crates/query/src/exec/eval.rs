@@ -343,7 +343,9 @@ impl<'v> Inputs<'v> {
                 Value::record(shape.clone(), self.each(args, progress)?).checked()?
             }
             Op::Field(at) => match &*self.borrow(&args[0], progress)? {
-                Value::Record(record) => record.fields[*at].clone(),
+                Value::Record(record) => {
+                    record.fields.get(*at).ok_or_else(baton_values::RowType::outdated)?.clone()
+                }
                 _ => Value::Null,
             },
             Op::FieldOfEach(at) => {

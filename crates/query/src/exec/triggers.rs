@@ -71,6 +71,10 @@ impl<'a> Cx<'a> {
         for bound in rules.row_triggers(Timing::Before).chain(rules.row_triggers(Timing::InsteadOf))
         {
             self.step().await?;
+            if let (Some(_), Some(new)) = (old, &mut new) {
+                // They are computed afterwards, whatever an earlier trigger has put there.
+                rules.computed(true).for_each(|(column, _)| new[*column] = Value::Null);
+            }
             let row = Transition { old, new: new.as_deref().map(Vec::as_slice) };
             if bound.event == row.event() && self.applies(rules, bound, row).await? {
                 match (self.fire(rules, bound, row).await?, &mut new) {

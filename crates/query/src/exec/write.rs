@@ -153,7 +153,7 @@ impl<'a> Cx<'a> {
             match Box::pin(self.unlocked_version(&writer, change, &key)).await? {
                 Some(row) if look == Look::Conditions => passes(&row),
                 Some(row) if let Edit::Update(mut new) = decide(&row)? => {
-                    writer.complete(&mut new).map(|()| true)
+                    writer.complete(&mut new, true).map(|()| true)
                 }
                 Some(_) => Ok(false),
                 None => Ok(has_waited),

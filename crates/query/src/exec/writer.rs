@@ -177,9 +177,9 @@ impl<'a> Writer<'a> {
     }
 
     /// Computes the generated columns and applies the constraints, none of which waits.
-    pub fn complete(&self, row: &mut [Value]) -> Result<()> {
+    pub fn complete(&self, row: &mut [Value], is_update: bool) -> Result<()> {
         let context = self.cx.run.env;
-        for (column, value) in &self.rules.generated {
+        for (column, value) in self.rules.computed(is_update) {
             row[*column] = eval_immutable(context, value, row)?;
         }
         self.require_values(row)?;
@@ -197,7 +197,7 @@ impl<'a> Writer<'a> {
         mut new: Option<&mut Vec<Value>>,
     ) -> Result<bool> {
         let Self { cx, rules, .. } = *self;
-        if let Some(row) = &mut new {
+        if let (None, Some(row)) = (old, &mut new) {
             rules.generated.iter().for_each(|(column, _)| row[*column] = Value::Null);
         }
         if !cx.fire_for_row(rules, old, new.as_deref_mut()).await? {
@@ -209,7 +209,7 @@ impl<'a> Writer<'a> {
             } else if old.is_some() {
                 self.require_bound(row)?;
             }
-            for (column, value) in &rules.generated {
+            for (column, value) in rules.computed(old.is_some()) {
                 row[*column] = cx.eval_on(value, row).await?;
             }
             let Rules { row: slots, policies, .. } = self.named();
@@ -251,7 +251,7 @@ impl<'a> Writer<'a> {
     pub async fn admit(&self, row: &mut Vec<Value>) -> Result<bool> {
         match self.rules.run_ahead {
             true => Box::pin(self.run_ahead(None, Some(row))).await,
-            false => self.complete(row).map(|()| true),
+            false => self.complete(row, false).map(|()| true),
         }
     }
 
@@ -347,7 +347,7 @@ impl<'a> Writer<'a> {
     }
 
     pub fn gather(&self, mut row: Vec<Value>, batch: &mut Batch) -> Result<()> {
-        self.route(&row)?.as_ref().map_or(self, |(_, to)| to).complete(&mut row)?;
+        self.route(&row)?.as_ref().map_or(self, |(_, to)| to).complete(&mut row, false)?;
         batch.bytes += row.iter().map(Value::memory_size).sum::<usize>();
         batch.rows.push(row);
         Ok(())
@@ -477,7 +477,7 @@ impl<'a> Writer<'a> {
                 is_too_weak = false;
                 if let Edit::Update(new) = &mut edit {
                     if !self.rules.run_ahead && !only_locks {
-                        self.complete(new)?;
+                        self.complete(new, true)?;
                     }
                     let changes_key =
                         |at: usize| old[at] != new[at] && self.table.is_key_column(at);
@@ -529,7 +529,7 @@ impl<'a> Writer<'a> {
                 return false;
             }
             let Ok(Edit::Update(mut new)) = decide(old) else { return false };
-            self.complete(&mut new).is_ok()
+            self.complete(&mut new, true).is_ok()
                 && table.columns_that_reach_out().all(|at| identical(&old[at], &new[at]))
         };
         !self.rules.run_ahead

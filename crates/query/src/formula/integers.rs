@@ -59,7 +59,9 @@ impl Integer {
         let value = match *self {
             Self::Constant(number) => return Some(number),
             Self::Variable(slot) => &variables[slot],
-            Self::Field(slot, at) if let Value::Record(row) = &variables[slot] => &row.fields[at],
+            Self::Field(slot, at) if let Value::Record(row) = &variables[slot] => {
+                row.fields.get(at)?
+            }
             _ => return self.combine(variables),
         };
         if let Value::Int(number) = *value { Some(number) } else { None }

@@ -81,6 +81,7 @@ fn are_built_in(rules: &Rules) -> bool {
     let Rules {
         row: _,
         generated: _,
+        kept: _,
         checks: _,
         computed_indexes: _,
         triggers,

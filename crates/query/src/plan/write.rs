@@ -27,6 +27,8 @@ pub struct Rules {
     /// Where a row is left once it is written.
     pub row: TableSlots,
     pub generated: Vec<(usize, Expr)>,
+    /// The generated columns that the statement's updates leave as they are.
+    pub kept: Vec<usize>,
     /// Each constraint's name and condition, in order of name.
     pub checks: Vec<(String, Expr)>,
     pub computed_indexes: Vec<IndexExprs>,
@@ -143,6 +145,18 @@ impl Rules {
     pub fn derives_key(&self, test: impl Fn(usize) -> bool) -> bool {
         let mut keys = self.generated.iter().filter(|(at, _)| self.row.table.is_key_column(*at));
         keys.any(|(_, value)| value.reads(|slot| test(slot.0)))
+    }
+
+    /// The generated columns that a write computes.
+    pub fn computed(&self, is_update: bool) -> impl Iterator<Item = &(usize, Expr)> {
+        self.generated.iter().filter(move |(column, _)| !(is_update && self.kept.contains(column)))
+    }
+
+    /// For a statement that only deletes, and so needs no right to the functions that judge new rows.
+    pub fn forget_new_rows(&mut self) {
+        self.generated.clear();
+        self.checks.clear();
+        self.partitions.iter_mut().for_each(Self::forget_new_rows);
     }
 
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {

@@ -175,6 +175,7 @@ pub(crate) async fn check_body(env: &Environment, routine: &Routine) -> Result<(
         arguments,
         result: example(routine.result.ty),
         columns: is_row.then(|| outputs.into()),
+        polymorphs: Default::default(),
     };
     env.access.refresh().await?;
     let frame = Frame::open(env, None)?;

@@ -208,6 +208,10 @@ impl Host for Frame {
         env.note_query(&statement).await?;
         plan.load_names(env).await?;
         let value = plan.prepared.evaluate(&**env, variables, statement).await?;
+        if env.access.has_changes() && plan.prepared.reads_fields_of_calls() {
+            let changes = Box::pin(plan.changes_of_row_types(env)).await?;
+            changes.is_empty().then_some(()).ok_or_else(baton_values::RowType::outdated)?;
+        }
         if is_constant {
             env.frames.keep_constant(plan, &value);
         }
@@ -294,6 +298,12 @@ impl Host for Frame {
         let Runner { env, block } = &*self.runner;
         block.undo_since(&savepoint).await?;
         env.resume_statement().await
+    }
+
+    fn may_end_transaction(&self) -> bool {
+        let positions = self.runner.env.frames.positions.borrow();
+        self.runner.lets_routine_commit()
+            && positions.iter().rev().skip(1).all(|caller| caller.lets_transaction_end())
     }
 
     async fn end_transaction(&self, commits: bool, chain: bool) -> Result<()> {

@@ -17,7 +17,7 @@ use baton_plpgsql::{Compiled, Machine, Returned, Signature};
 use baton_query::{CallTypes, Firing, Invocation, Set};
 use baton_transactions::Statement;
 use baton_values::meter::metered;
-use baton_values::{Function, Result, SqlError, Type, Value, Volatility, sql_error};
+use baton_values::{Function, Result, RowType, SqlError, Type, Value, Volatility, sql_error};
 
 pub(crate) use bodies::{Bodies, check_body};
 pub(crate) use footprint::Footprint;
@@ -50,7 +50,8 @@ impl Environment {
             .tables
             .as_ref()
             .map(|_| names.map(|name| (name.into(), Type::Array(result.oid()))).collect());
-        let types = &CallTypes { arguments: Vec::new(), result, columns };
+        let types =
+            &CallTypes { arguments: Vec::new(), result, columns, polymorphs: Default::default() };
         let arguments = baton_plpgsql::trigger_arguments(self, &firing, &row);
         let returned =
             self.run_routine(Invocation { routine, types, arguments, statement }).await?;
@@ -63,7 +64,12 @@ impl Environment {
         event: DdlEvent,
         tag: &str,
     ) -> Result<()> {
-        let types = &CallTypes { arguments: Vec::new(), result: Type::Void, columns: None };
+        let types = &CallTypes {
+            arguments: Vec::new(),
+            result: Type::Void,
+            columns: None,
+            polymorphs: Default::default(),
+        };
         let arguments = vec![event.name().into(), tag.into()];
         self.run_routine(Invocation { routine, types, arguments, statement: None }).await.map(drop)
     }
@@ -94,6 +100,9 @@ impl Environment {
             let frame = Frame::open(self, self.shared_statement(routine, statement))?;
             let run = async {
                 baton_plpgsql::Host::pace(&frame).await?;
+                if self.access.has_changes() {
+                    Box::pin(self.require_current_arguments(routine, types, &arguments)).await?;
+                }
                 let mut ready = frame.machine_for(routine, types).await?;
                 let returned = frame.run(&mut ready.machine, arguments).await;
                 self.frames.keep(ready);
@@ -107,6 +116,24 @@ impl Environment {
             }
             run.await
         })
+    }
+
+    /// A later argument's function may have changed the type of an earlier one.
+    async fn require_current_arguments(
+        &self,
+        routine: &Routine,
+        types: &CallTypes,
+        arguments: &[Value],
+    ) -> Result<()> {
+        let inputs =
+            routine.parameters.iter().zip(&types.arguments).filter(|(it, _)| it.mode.is_input());
+        for ((_, &ty), value) in inputs.zip(arguments) {
+            if let Some(relation) = ty.relation() {
+                self.access.find_row_type(relation).await?;
+            }
+            RowType::require_current(self, value, ty)?;
+        }
+        Ok(())
     }
 
     /// The one point of view of all a routine's queries. A volatile one takes a new one for each.

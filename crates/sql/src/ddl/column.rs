@@ -59,9 +59,17 @@ pub(super) async fn admit_field_type(env: &Env, column: &Column) -> Result<()> {
 
 /// The type of this name. A user's type keeps the name until the transaction ends.
 pub(super) async fn column_type(env: &Environment, name: &TypeName) -> Result<Declared> {
+    pinned_type(env, async || resolve_type(env, name).await).await
+}
+
+/// A type that a new definition will refer to, and that must therefore stay as it is until the commit.
+pub(super) async fn pinned_type(
+    env: &Environment,
+    find: impl AsyncFn() -> Result<Declared>,
+) -> Result<Declared> {
     let mut pinned = None;
     loop {
-        let found = resolve_type(env, name).await?;
+        let found = find().await?;
         if found.object().is_none() || found.object() == pinned {
             return Ok(found);
         }

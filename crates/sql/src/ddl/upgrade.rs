@@ -7,6 +7,7 @@
 //! and looked for in `public` and in the schemas of the relations that the view was made from.
 
 mod checks;
+pub(crate) mod code;
 pub(crate) mod functions;
 pub(crate) mod generated;
 mod indexes;

@@ -347,6 +347,9 @@ impl Service {
             Ok(())
         };
         access.change_directory(initialize).await?;
+        if self.life.view().level >= Level::SECOND {
+            access.note_checked_code().await?;
+        }
         commit(&access).await
     }
 }

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::{Due, UpgradeStep};
+use baton_model::Level;
 use baton_values::{Result, SqlState};
 
 use super::{Engine, OpenDatabase, Service, commit};
 use crate::Session;
+use crate::ddl::upgrade::code::{self, Suspect};
 use crate::ddl::upgrade::{self, Pauses};
 use crate::environment::Environment;
 
@@ -55,7 +57,40 @@ impl Service {
         // Writers must know from the start whether they may have to wait. An error is logged by the task.
         let _counted = self.begin().due_tables().await;
         self.life.spawn(check_due_tables(engine.clone(), self.clone(), is_partial));
+        if !self.begin().has_checked_code().await? {
+            let doubted = self.doubt_code(engine).await;
+            self.life.spawn(check_code(engine.clone(), self.clone(), doubted));
+        }
         Ok(())
+    }
+
+    async fn doubt_code(self: &Arc<Self>, engine: &Arc<Engine>) -> Result<()> {
+        let doubted = self.for_each_suspect(engine, code::doubt).await;
+        self.for_each_suspect(engine, code::outwait_readers).await.and(doubted)
+    }
+
+    /// Each gets a transaction in its database, and no failure keeps the others from their turn.
+    async fn for_each_suspect(
+        self: &Arc<Self>,
+        engine: &Arc<Engine>,
+        work: impl AsyncFn(&Rc<Environment>, Suspect) -> Result<()>,
+    ) -> Result<()> {
+        let (access, mut outcome) = (self.begin(), Ok(()));
+        access.refresh().await?;
+        let directory = access.directory();
+        drop(access);
+        for database in &directory.databases {
+            let (database, mut suspects) = (self.open(database.oid, &database.name), Vec::new());
+            let list =
+                async |env: &Rc<Environment>| code::suspects(env).await.map(|all| suspects = all);
+            outcome = self.transact_in(engine, database.clone(), list).await.and(outcome);
+            for suspect in suspects {
+                let done = self
+                    .transact_in(engine, database.clone(), async |env| work(env, suspect).await);
+                outcome = done.await.and(outcome);
+            }
+        }
+        outcome
     }
 
     async fn transact(
@@ -133,6 +168,31 @@ async fn check_late_tables(engine: Arc<Engine>, service: Arc<Service>) {
             && let Err(error) = Box::pin(service.upgrade(&engine)).await
         {
             tracing::warn!(cause = error.message, "the upgrade could not check a table");
+        }
+    }
+}
+
+/// Sees to the indexes in [`code`] once the level allows it. The oldest member does so for all.
+async fn check_code(engine: Arc<Engine>, service: Arc<Service>, mut outcome: Result<()>) {
+    let (mut pause, longest) = RETRY_PAUSES;
+    loop {
+        if let Err(error) = &outcome {
+            tracing::warn!(cause = error.message, "the upgrade could not check an index");
+            pause = longest.min(2 * pause);
+        }
+        baton_host::sleep(pause).await;
+        if service.life.view().level < Level::SECOND {
+            if outcome.is_err() {
+                outcome = Box::pin(service.doubt_code(&engine)).await;
+            }
+        } else if service.begin().has_checked_code().await.is_ok_and(|is_done| is_done) {
+            return;
+        } else if service.life.view().lives().next() == Some(service.life.id()) {
+            let check = async {
+                service.for_each_suspect(&engine, code::check).await?;
+                service.transact(&engine, async |env| env.access.note_checked_code().await).await
+            };
+            outcome = Box::pin(check).await;
         }
     }
 }

@@ -248,14 +248,19 @@ impl Runner {
         if prepared.last_plan().is_some_and(|plan| plan.names_relations) {
             env.listing().await?;
         }
-        if prepared.types.iter().copied().any(needs_catalog) {
+        let has_domain = |plan: &super::Plan| {
+            plan.prepared.declared_parameters().iter().any(|it| it.domain.is_some())
+        };
+        if prepared.types.iter().copied().any(needs_catalog)
+            || prepared.last_plan().as_deref().is_some_and(has_domain)
+        {
             env.access.refresh().await?;
         }
         env.expect_query().await?;
         let mut values = Vec::new();
-        for (argument, &ty) in arguments.iter().zip(&prepared.types) {
-            let bound =
-                Expression::bind(&**env, None, argument, Purpose::Argument, Some(ty.into()));
+        for (at, argument) in arguments.iter().enumerate() {
+            let ty = prepared.parameter(env, at);
+            let bound = Expression::bind(&**env, None, argument, Purpose::Argument, Some(ty));
             values.push(bound.await?);
         }
         let params = Expression::eval_together(&**env, &values, env.statement()).await?;

@@ -1,12 +1,13 @@
 //! One cursor, which reads its query only as far as it is moved. It keeps the rows behind it if it
 //! was declared `SCROLL`, and reads all those ahead at the commit if it was declared `WITH HOLD`.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use baton_query::Execution;
 use baton_spill::{Bookmark, Spool};
 use baton_syntax::{Declare, Movement};
-use baton_values::{Result, SqlError, Value, sql_error};
+use baton_values::{Result, RowType, SqlError, Value, sql_error};
 
 use super::{Caller, Outcome, Plan, Portal, Progress, cannot_be_run};
 use crate::environment::Environment;
@@ -204,11 +205,24 @@ impl Cursor {
         if let Some(caller) = &mut caller {
             caller.begin_rows(columns, Some(self.format));
         }
+        // A held cursor has no lock that keeps its rows' types as they were.
+        let has_rows = columns.iter().any(|it| it.ty.element().unwrap_or(it.ty).is_row());
+        let changes = match self.held && has_rows {
+            true => Box::pin(plan.changes_of_row_types(env)).await?,
+            false => Vec::new(),
+        };
         let (mut target, step, count) = self.route(env, movement).await?;
         let mut visited = 0;
         while visited < count && self.seek(env, target).await? {
             if let Some(caller) = &mut caller {
-                caller.send_row(columns, self.current(env).await?).await?;
+                let mut row = Cow::Borrowed(self.current(env).await?);
+                for change in &changes {
+                    let mut values = row.to_mut().iter_mut().zip(columns);
+                    if !values.all(|(value, column)| change.apply(value, column.ty)) {
+                        return Err(RowType::outdated().into());
+                    }
+                }
+                caller.send_row(columns, &row).await?;
                 caller.flush_if_full().await?;
             }
             (target, visited) = (target + step, visited + 1);

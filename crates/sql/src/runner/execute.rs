@@ -86,8 +86,7 @@ impl<'p> Call<'p> {
             let params = plan.prepared.parameters_from(variables.values());
             return Ok((plan, params));
         }
-        let types: Vec<_> =
-            self.prepared.iter().flat_map(|it| &it.types).copied().map(Some).collect();
+        let types = Vec::from_iter(self.prepared.iter().flat_map(|it| it.declarations(env)));
         Ok((Plan::with_only(env, query, &types).await?, self.params))
     }
 }

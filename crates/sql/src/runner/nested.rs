@@ -55,13 +55,9 @@ impl Runner {
     /// A held cursor has no lock that keeps its rows' types as they were.
     async fn require_current_rows(&self, cursor: &Plan) -> Result<()> {
         if cursor.prepared.columns().unwrap_or_default().iter().any(|it| it.ty.relation().is_some())
+            && !cursor.changes_of_row_types(&self.env).await?.is_empty()
         {
-            for then in cursor.dependencies.row_types() {
-                let now = self.env.access.find_row_type(then.oid).await?;
-                if now.is_some_and(|now| now != *then) {
-                    return Err(RowType::outdated());
-                }
-            }
+            return Err(RowType::outdated());
         }
         Ok(())
     }

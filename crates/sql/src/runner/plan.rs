@@ -14,7 +14,7 @@ use baton_model::{HashMap, Timestamp};
 use baton_query::{Execution, Variables};
 use baton_syntax::{Command, Ddl, Outline, Query, Statement};
 use baton_values::meter::metered;
-use baton_values::{Result, RowType, Type, Value, quote_ident, sql_error};
+use baton_values::{Reshape, Result, RowType, Type, Value, quote_ident, sql_error};
 use parking_lot::Mutex;
 
 use super::reading::LiteralReading;
@@ -197,6 +197,16 @@ impl Plan {
         }
     }
 
+    /// How the composite types that it knows have changed since it was made.
+    pub async fn changes_of_row_types(&self, env: &Environment) -> Result<Vec<Reshape>> {
+        let mut changes = Vec::new();
+        for old in self.dependencies.row_types() {
+            let new = env.access.find_row_type(old.oid).await?.filter(|new| new != old);
+            changes.extend(new.map(|new| Reshape { old: old.clone(), new }));
+        }
+        Ok(changes)
+    }
+
     /// Lets it read and spell `regclass` values, if it does that.
     pub async fn load_names(&self, env: &Environment) -> Result<()> {
         if self.names_relations {
@@ -235,7 +245,11 @@ fn shape(prepared: &baton_query::Prepared) -> u64 {
     let columns = prepared.columns().map(|columns| {
         columns.iter().map(|it| (&*it.name, it.ty, it.typmod, it.origin)).collect::<Vec<_>>()
     });
-    digest(&(prepared.parameters(), columns))
+    let shape = digest(&(prepared.parameters(), columns));
+    // A domain's modifier decides what a parameter's text means.
+    let modified =
+        prepared.declared_parameters().iter().enumerate().filter(|(_, it)| it.typmod >= 0);
+    modified.fold(shape, |shape, (at, it)| digest(&(shape, at, it.typmod)))
 }
 
 fn digest(value: &impl serde::Serialize) -> u64 {

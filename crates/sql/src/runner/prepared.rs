@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use baton_catalog::Declared;
 use baton_syntax::{Explain, Query, Statement};
 use baton_values::{FIRST_USER_OID, Result, Type, sql_error};
 
@@ -51,6 +52,16 @@ impl Prepared {
         Some(self.plan.as_ref()?.borrow().clone())
     }
 
+    /// A parameter's type, with the domain that it had in the last plan.
+    pub fn parameter(&self, env: &Environment, at: usize) -> Declared {
+        declared(env, self.last_plan().as_deref(), at, self.types[at])
+    }
+
+    /// What gives another plan of its query the same parameters.
+    pub fn declarations(&self, env: &Environment) -> Vec<Option<Type>> {
+        declarations(env, self.last_plan().as_deref(), &self.types)
+    }
+
     /// A plan that holds now, with its locks taken.
     pub async fn plan(&self, env: &Environment) -> Result<Arc<Plan>> {
         let last = self.last_plan().expect("only a query is planned");
@@ -62,7 +73,7 @@ impl Prepared {
         let query = self.source.query().expect("only a query is explained");
         let query =
             Query { tree: query.tree.clone(), explain: Some(options), stored: None, ..*query };
-        Plan::new(env, &query, &Vec::from_iter(self.types.iter().copied().map(Some))).await
+        Plan::new(env, &query, &self.declarations(env)).await
     }
 
     async fn replan(&self, env: &Environment, last: &Plan) -> Result<Arc<Plan>> {
@@ -70,6 +81,17 @@ impl Prepared {
         self.plan.as_ref().expect("it was planned").replace(plan.clone());
         Ok(plan)
     }
+}
+
+/// `ty`, or the plan's domain over it if that still exists.
+fn declared(env: &Environment, plan: Option<&Plan>, at: usize, ty: Type) -> Declared {
+    let domain = plan.and_then(|plan| plan.prepared.declared_parameters().get(at)?.domain);
+    let domain = domain.and_then(|oid| env.access.directory().declared(oid));
+    domain.filter(|it| it.ty == ty).unwrap_or(ty.into())
+}
+
+fn declarations(env: &Environment, plan: Option<&Plan>, types: &[Type]) -> Vec<Option<Type>> {
+    (0..).zip(types).map(|(at, &ty)| Type::from_oid(declared(env, plan, at, ty).oid())).collect()
 }
 
 /// Plans a query whose client has been told the types of its parameters and of its result.
@@ -81,7 +103,7 @@ pub(super) async fn plan_again(
 ) -> Result<Arc<Plan>> {
     let mut plan = source.plan(env).await;
     if !plan.as_ref().is_ok_and(|plan| plan.prepared.parameters() == types) {
-        let types: Vec<_> = types.iter().copied().map(Some).collect();
+        let types = declarations(env, plan.as_deref().ok(), types);
         plan = Plan::new(env, source.query().expect("it was planned"), &types).await;
     }
     let plan = plan?;

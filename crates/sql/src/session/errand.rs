@@ -276,7 +276,12 @@ impl Conversation<'_> {
     ) {
         let (Some(plan), bind) = (&bound.plan, self.bind_at(bound.at)) else { return };
         let params = bind.params.iter().map(Option::as_deref);
-        if let Ok(params) = decode(env, &bound.prepared.types, &bind.param_formats, params) {
+        if let Ok(params) = decode(
+            env,
+            (&bound.prepared.types, bound.prepared.last_plan().as_deref()),
+            &bind.param_formats,
+            params,
+        ) {
             baton_query::add_to_route(env, &plan.prepared, &params, may_add(plan), route);
             let nested = plan.foresee(&params);
             let inserts = |plan: &Plan| plan.prepared.command() == Command::Insert;

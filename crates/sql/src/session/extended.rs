@@ -80,7 +80,8 @@ impl Conversation<'_> {
                 true => Box::pin(self.start_statement_with_names(&statement.types)).await?,
                 false => block.enter()?,
             }
-            let (types, formats) = (&statement.types, &bind.param_formats);
+            let plan = statement.last_plan();
+            let (types, formats) = ((&statement.types[..], plan.as_deref()), &bind.param_formats);
             params = match is_long(&bind) {
                 true => Box::pin(decode_in_turns(env, types, formats, &bind.params)).await?,
                 false => decode(env, types, formats, bind.params.iter().map(Option::as_deref))?,

@@ -212,7 +212,12 @@ impl<'r> Guest<'r> {
                 }
             };
             let params = step.params.iter().map(|param| param.map(|raw| raw.0));
-            let params = decode(env, &prepared.types, &step.param_formats, params)?;
+            let params = decode(
+                env,
+                (&prepared.types, prepared.last_plan().as_deref()),
+                &step.param_formats,
+                params,
+            )?;
             steps.push((prepared, params));
         }
         let plans = steps.iter().filter_map(|(it, params)| Some((it.last_plan()?, &params[..])));

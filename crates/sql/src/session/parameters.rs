@@ -2,12 +2,14 @@
 
 use baton_values::meter::metered;
 use baton_values::{
-    Context, Result, SqlError, Type, Value, check_utf8, parse_binary, parse_text, sql_error,
+    CastContext, Context, NO_TYPMOD, Result, SqlError, Type, Typmod, Value, check_utf8,
+    parse_binary, parse_literal, sql_error,
 };
 use bytes::Bytes;
 
 use super::output::format_of;
 use crate::environment::Environment;
+use crate::runner::Plan;
 use crate::{Bind, Format, huge};
 
 /// Whether its parameters may take too long to read in one turn.
@@ -15,10 +17,24 @@ pub(super) fn is_long(bind: &Bind) -> bool {
     bind.params.iter().flatten().map(Bytes::len).sum::<usize>() >= huge::LONG_INPUT
 }
 
-fn read(cx: &dyn Context, ty: Type, format: Format, bytes: Option<&[u8]>) -> Result<Value> {
+/// A parameter's type, with the modifier that says whether `30` is days or seconds. The plan applies any other.
+fn input_type(plan: Option<&Plan>, at: usize, ty: Type) -> (Type, Typmod) {
+    let plan = plan.filter(|_| ty.element().unwrap_or(ty) == Type::Interval);
+    let declared = plan.and_then(|plan| plan.prepared.declared_parameters().get(at));
+    (ty, declared.map_or(NO_TYPMOD, |it| it.typmod))
+}
+
+fn read(
+    cx: &dyn Context,
+    (ty, typmod): (Type, Typmod),
+    format: Format,
+    bytes: Option<&[u8]>,
+) -> Result<Value> {
     match (bytes, format) {
         (None, _) => Ok(Value::Null),
-        (Some(bytes), Format::Text) => parse_text(cx, ty, check_utf8(bytes)?),
+        (Some(bytes), Format::Text) => {
+            parse_literal(cx, ty, typmod, check_utf8(bytes)?, CastContext::Assignment)
+        }
         (Some(bytes), Format::Binary) => parse_binary(cx, ty, bytes),
     }
 }
@@ -29,7 +45,7 @@ fn in_parameter(at: usize, error: SqlError) -> SqlError {
 
 pub(super) fn decode<'p>(
     env: &Environment,
-    types: &[Type],
+    (types, plan): (&[Type], Option<&Plan>),
     formats: &[Format],
     encoded: impl ExactSizeIterator<Item = Option<&'p [u8]>>,
 ) -> Result<Vec<Value>> {
@@ -39,7 +55,7 @@ pub(super) fn decode<'p>(
     check_formats(formats, types.len(), "parameters")?;
     let mut params = Vec::with_capacity(types.len());
     for (at, (bytes, &ty)) in encoded.zip(types).enumerate() {
-        let value = metered(|| read(env, ty, format_of(formats, at), bytes));
+        let value = metered(|| read(env, input_type(plan, at, ty), format_of(formats, at), bytes));
         params.push(value.map_err(|error| in_parameter(at, error))?);
     }
     Ok(params)
@@ -48,7 +64,7 @@ pub(super) fn decode<'p>(
 /// Like [`decode`], for a `Bind` that [is long](is_long), and has as many parameters as there are types.
 pub(super) async fn decode_in_turns(
     env: &Environment,
-    types: &[Type],
+    (types, plan): (&[Type], Option<&Plan>),
     formats: &[Format],
     encoded: &[Option<Bytes>],
 ) -> Result<Vec<Value>> {
@@ -57,12 +73,12 @@ pub(super) async fn decode_in_turns(
     let mut params = Vec::with_capacity(types.len());
     for (at, (bytes, &ty)) in encoded.iter().zip(types).enumerate() {
         baton_query::end_long_turn().await;
-        let format = format_of(formats, at);
+        let (input, format) = (input_type(plan, at, ty), format_of(formats, at));
         let value = match bytes.clone().filter(|bytes| huge::is_long_input(ty, bytes)) {
             Some(bytes) => {
-                huge::apart(env, bytes.len(), move |cx| read(cx, ty, format, Some(&bytes))).await
+                huge::apart(env, bytes.len(), move |cx| read(cx, input, format, Some(&bytes))).await
             }
-            None => metered(|| read(env, ty, format, bytes.as_deref())),
+            None => metered(|| read(env, input, format, bytes.as_deref())),
         };
         params.push(value.map_err(|error| in_parameter(at, error))?);
     }

@@ -86,7 +86,7 @@ impl Conversation<'_> {
             let params = match is_alone && !plan.prepared.runs_code() {
                 true => Vec::new(),
                 false if is_long(bind) => return None,
-                false => decode(env, types, &bind.param_formats, params).ok()?,
+                false => decode(env, (types, Some(&plan)), &bind.param_formats, params).ok()?,
             };
             Some((plan, params))
         };

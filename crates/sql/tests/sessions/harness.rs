@@ -61,6 +61,13 @@ impl Cluster {
         self.0.storage
     }
 
+    /// Raises the level once the earlier release's nodes have left.
+    pub async fn finalize(&self) {
+        baton_host::sleep(std::time::Duration::from_secs(10)).await;
+        let storage = Storage::connect(&self.0.storage_address(), &baton_testbed::secret()).await;
+        baton_membership::finalize(&storage.unwrap()).await.unwrap();
+    }
+
     /// A node that joins again whenever its life ends.
     pub async fn start_node(&self, id: u16) -> Node {
         self.start_node_with(id, baton_transactions::Config::default()).await

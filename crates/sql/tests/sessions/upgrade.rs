@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::harness::{Cluster, Node};
+use baton_simhost::Machine;
+
+use crate::harness::{Cluster, Connection, Node};
 
 const ROWS: usize = 20_000;
 const WIDEN: &str = "ALTER TABLE form ADD signed date";
@@ -258,5 +260,61 @@ fn the_count_of_tables_falls_as_each_is_checked() {
             baton_host::sleep(Duration::from_micros(100)).await;
         }
         assert_eq!(Vec::from_iter(seen), [0, 1, 2, 3, 4]);
+    });
+}
+
+/// Replacing the function stands in for a release that computes it differently.
+#[test]
+fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_raised() {
+    baton_simhost::run(1, async {
+        let define = |name: &str, ty: &str, step: u8| {
+            let head = format!("CREATE OR REPLACE FUNCTION {name}(int) RETURNS int IMMUTABLE");
+            format!("{head} LANGUAGE sql AS 'SELECT ($1 + {step})::{ty}'")
+        };
+        let reads = async |session: &mut Connection, key: &str| {
+            let plan = session.ask(&format!("EXPLAIN SELECT n FROM t WHERE {key}(n) = 7")).await;
+            plan.contains(&format!("by_{key}"))
+        };
+        let cluster = Cluster::new();
+        Machine::current().set_releases_ahead(-1);
+        let old = cluster.start_node(1).await;
+        old.connect().await.run("CREATE DATABASE other").await;
+        let mut session = old.connect_to("other").await;
+        session.run("CREATE DOMAIN cents AS numeric(9, 2)").await;
+        session.run("CREATE TABLE t AS SELECT generate_series(1, 500) n").await;
+        for (name, ty) in [("changed", "cents"), ("same", "cents"), ("plain", "int")] {
+            session.run(&define(name, ty, 0)).await;
+        }
+        let relay =
+            "CREATE FUNCTION relay(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT changed($1)'";
+        session.run(relay).await;
+        for (key, kind) in [("relay", ""), ("changed", "UNIQUE"), ("same", "UNIQUE"), ("plain", "")]
+        {
+            session.run(&format!("CREATE {kind} INDEX by_{key} ON t ({key}(n))")).await;
+            assert!(reads(&mut session, key).await, "{key}");
+        }
+        session.run(&define("changed", "cents", 1)).await;
+
+        Machine::current().set_releases_ahead(0);
+        let new = cluster.start_node(2).await;
+        for (key, is_read) in
+            [("relay", false), ("changed", false), ("same", true), ("plain", true)]
+        {
+            assert_eq!(reads(&mut session, key).await, is_read, "{key}");
+        }
+        assert_eq!(session.ask("INSERT INTO t VALUES (501)").await, "ERROR:  55000");
+
+        old.machine.kill();
+        cluster.finalize().await;
+        baton_host::sleep(Duration::from_secs(10)).await;
+        let mut session = new.connect_to("other").await;
+        for key in ["relay", "changed"] {
+            assert!(reads(&mut session, key).await, "{key}");
+            assert_eq!(
+                session.ask(&format!("SELECT n FROM t WHERE {key}(n) = 7")).await,
+                "6, SELECT 1"
+            );
+        }
+        session.run("INSERT INTO t VALUES (501)").await;
     });
 }

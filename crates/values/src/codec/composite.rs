@@ -8,7 +8,7 @@ use crate::limits::check_items;
 use crate::meter::spend;
 use crate::{
     Array, CastContext, Context, Oid, Record, Result, RowType, SqlError, Type, Value, is_space,
-    parse_literal, parse_text, sql_error, to_text, trim_space,
+    parse_literal, sql_error, to_text, trim_space,
 };
 
 /// Reads one item, up to the comma or brace after it. The inner `None` is NULL.
@@ -56,11 +56,15 @@ fn read_bounds(text: &str) -> Option<(i32, i32, &str)> {
     ))
 }
 
-pub fn parse_array(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
+pub fn parse_array(
+    ty: Type,
+    text: &str,
+    read: impl Fn(Type, &str) -> Result<Value>,
+) -> Result<Value> {
     let element = ty.element().expect("an array type");
     if !matches!(ty, Type::Array(_)) {
         check_items(text.split_ascii_whitespace().count())?;
-        let items = text.split_ascii_whitespace().map(|item| parse_text(cx, element, item));
+        let items = text.split_ascii_whitespace().map(|item| read(element, item));
         return items.collect::<Result<_>>().map(Value::vector);
     }
     let malformed = || -> SqlError {
@@ -93,8 +97,7 @@ pub fn parse_array(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
     if separator != Some('}') || chars.next().is_some() || !counted {
         return Err(malformed());
     }
-    let parse =
-        |item: Option<String>| item.map_or(Ok(Value::Null), |item| parse_text(cx, element, &item));
+    let parse = |item: Option<String>| item.map_or(Ok(Value::Null), |item| read(element, &item));
     Array::collect(texts.into_iter().map(parse), lower)
 }
 
@@ -157,7 +160,10 @@ fn needs_quotes(text: &str, brackets: &str) -> bool {
 pub fn write_array(cx: &dyn Context, ty: Type, array: &Array, out: &mut Vec<u8>) {
     let element = ty.element().expect("an array type");
     if !matches!(ty, Type::Array(_)) {
-        let items: Vec<_> = array.items.iter().map(|item| to_text(cx, element, item)).collect();
+        // Releases up to 0.7 could store a vector with holes, and its row must stay readable.
+        let show =
+            |item: &Value| if item.is_null() { "NULL".into() } else { to_text(cx, element, item) };
+        let items: Vec<_> = array.items.iter().map(show).collect();
         return out.extend(items.join(" ").bytes());
     }
     if array.lower != 1 && !array.items.is_empty() {

@@ -126,7 +126,9 @@ pub fn parse_text(cx: &dyn Context, ty: Type, text: &str) -> Result<Value> {
         Json => json::parse::check(text).map(|()| text.into())?,
         Jsonb => self::Jsonb::parse(text)?.into(),
         Enum(oid) => parse_enum(cx, oid, text)?,
-        Array(_) | Int2Vector | OidVector => composite::parse_array(cx, ty, text)?,
+        Array(_) | Int2Vector | OidVector => {
+            composite::parse_array(ty, text, |ty, item| parse_text(cx, ty, item))?
+        }
         Void => Value::VOID,
         Record => return Err(SqlError::unsupported("input of anonymous composite types")),
         Composite(relation) => composite::parse_record(cx, relation, text)?,
@@ -148,6 +150,12 @@ pub fn parse_literal(
 ) -> Result<Value> {
     match ty {
         Type::Interval => Ok(Interval::parse(text, typmod)?.into()),
+        Type::Array(_) => {
+            spend_bytes(text.len());
+            composite::parse_array(ty, text, |ty, item| {
+                parse_literal(cx, ty, typmod, item, context)
+            })
+        }
         _ => apply_typmod(parse_text(cx, ty, text)?, ty, typmod, context),
     }
 }

@@ -79,6 +79,10 @@ pub struct Definition<B> {
 }
 
 impl<B> Definition<B> {
+    pub fn signature(&self) -> Signature<'_> {
+        Signature { params: &self.params, result: self.result, variadic: self.variadic }
+    }
+
     pub fn variadic(&mut self) -> &mut Self {
         self.variadic = true;
         self
@@ -205,11 +209,7 @@ impl<B> Table<B> {
         &'t self,
         name: &str,
     ) -> impl Iterator<Item = Signature<'t>> + Clone + use<'t, B> {
-        self.by_name.get(name).into_iter().flatten().map(|overload| Signature {
-            params: &overload.params,
-            result: overload.result,
-            variadic: overload.variadic,
-        })
+        self.by_name.get(name).into_iter().flatten().map(Definition::signature)
     }
 
     pub fn resolve(&self, name: &str, args: &[Type]) -> Result<(&Definition<B>, Overload)> {

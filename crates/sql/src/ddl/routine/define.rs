@@ -10,7 +10,7 @@ use baton_syntax::{DeclaredType, Name};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Category, Result, SqlError, Type, Volatility, sql_error};
 
-use crate::ddl::column::column_type;
+use crate::ddl::column::pinned_type;
 use crate::ddl::{Env, defaults, no_relation, stored};
 use crate::environment::Environment;
 
@@ -43,7 +43,7 @@ pub(crate) async fn declared_type(env: &Environment, written: &DeclaredType) -> 
             {
                 Ok((*ty).into())
             }
-            _ => column_type(env, name).await,
+            _ => baton_query::resolve_type(env, name).await,
         },
         DeclaredType::RowOf(name) => env.access.row_type_of(&relation(name).await?).await,
         DeclaredType::Of(parts) => {
@@ -64,11 +64,7 @@ pub(crate) async fn declared_type(env: &Environment, written: &DeclaredType) -> 
 
 /// A signature keeps no modifier, unless it is a domain's.
 async fn signature_type(env: &Env, written: &DeclaredType) -> Result<Declared> {
-    let declared = declared_type(env, written).await?;
-    if let Some(object) = declared.object() {
-        env.access.pin(object).await?;
-    }
-    Ok(if declared.domain.is_some() { declared } else { declared.ty.into() })
+    Ok(pinned_type(env, async || declared_type(env, written).await).await?.unmodified())
 }
 
 pub(super) async fn routine(env: &Env, header: Header, create: &CreateRoutine) -> Result<Routine> {

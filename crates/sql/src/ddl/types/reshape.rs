@@ -1,12 +1,16 @@
 //! Follows a change of a relation's columns wherever its row type is used.
 //!
 //! A stored record describes itself, so that rows are read without the catalog. The tables that hold
-//! records of the type are therefore rewritten. Stored SQL names fields as they were written, so a
+//! records of the type are therefore rewritten, and indexes that compute such records are rebuilt.
+//! Stored SQL names fields as they were written, so a
 //! change that would alter its meaning is refused.
 
 use std::sync::Arc;
 
-use baton_catalog::{Binding, Column, Listed, Mark, Meaning, Relation, StoredSql, Table};
+use baton_catalog::{
+    Binding, Collation, Column, Index, IndexState, Listed, Mark, Meaning, Relation, StoredSql,
+    Table,
+};
 use baton_model::HashSet;
 use baton_query::{Expression, Purpose, TableExpressions};
 use baton_transactions::{Sight, TableLock, Wait};
@@ -18,10 +22,12 @@ use crate::ddl::{Draft, Env, stored_sql, view};
 /// The relation has been saved with these `columns`, and is locked against new uses of its row type.
 pub async fn follow(env: &Env, old: &Relation, columns: &[Column]) -> Result<()> {
     let before = old.row_columns().unwrap_or_default();
+    let is_retyped = |old: &Column, at: usize| {
+        let ty = |it: &Column| (it.declared(), Collation::implied(it.collation, it.ty));
+        ty(old) != ty(&columns[at])
+    };
     let differs = |at: &usize| {
-        before.get(*at).is_none_or(|it| {
-            (&it.name, it.declared()) != (&columns[*at].name, columns[*at].declared())
-        })
+        before.get(*at).is_none_or(|it| it.name != columns[*at].name || is_retyped(it, *at))
     };
     let positions = Vec::from_iter((0..columns.len()).filter(differs));
     if positions.is_empty() {
@@ -56,9 +62,12 @@ pub async fn follow(env: &Env, old: &Relation, columns: &[Column]) -> Result<()>
         .await?;
     }
     let needs_values = |at: usize| match before.get(at) {
-        Some(before) => !columns[at].dropped && before.declared() != columns[at].declared(),
+        Some(before) => !columns[at].dropped && is_retyped(before, at),
         None => columns[at].default.is_some(),
     };
+    let only_renames = positions
+        .iter()
+        .all(|&at| before.get(at).is_some_and(|it| !columns[at].dropped && !is_retyped(it, at)));
     for user in listed.relations.possible_users(&bearers) {
         let is_holder = user.row_columns().unwrap_or_default().iter().any(holds);
         if !is_holder && !stored_sql(user).iter().any(|sql| change.concerns(sql)) {
@@ -72,6 +81,10 @@ pub async fn follow(env: &Env, old: &Relation, columns: &[Column]) -> Result<()>
         if let (Relation::Table(table), true) = (&user, is_holder) {
             change.require(!positions.iter().copied().any(needs_values), "table", table)?;
             Box::pin(change.rewrite(table)).await?;
+        } else if let (Relation::Table(table), false) = (&user, only_renames)
+            && table.indexes.iter().any(|index| change.concerns_index(index))
+        {
+            Box::pin(change.rebuild_indexes(table.oid)).await?;
         }
     }
     Ok(())
@@ -127,6 +140,10 @@ impl Change<'_> {
         // The views of the relation itself have been seen to with its change.
         let sources = sql.sources().map(|source| source.oid).filter(|it| *it != self.old.oid);
         sources.chain(sql.objects()).any(|object| self.bearers.contains(&object))
+    }
+
+    fn concerns_index(&self, index: &Index) -> bool {
+        index.expressions().any(|sql| self.concerns(sql))
     }
 
     /// Whether the text has neither a constant with the old fields, nor takes one that has changed.
@@ -203,6 +220,20 @@ impl Change<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Their keys may hold rows of the type, or have been computed from such rows.
+    async fn rebuild_indexes(&self, table: Oid) -> Result<()> {
+        let locked = self.env.access.by_oid(table, TableLock::AccessExclusive, Wait::Block);
+        let Some(Relation::Table(table)) = locked.await? else { return Ok(()) };
+        crate::ddl::require_not_in_use(self.env, "REINDEX", &table)?;
+        let mut draft = Draft::of(self.env, &table);
+        for (at, index) in table.secondary_indexes().filter(|(_, it)| self.concerns_index(it)) {
+            // A concurrent build would go on with the entries that it has made so far.
+            self.require(index.state == IndexState::Ready, "an unfinished index of table", &table)?;
+            draft.rebuild_index(at).await?;
+        }
+        draft.save().await
     }
 
     async fn rewrite(&self, table: &Table) -> Result<()> {

@@ -56,7 +56,7 @@ impl Draft<'_> {
         self.save().await
     }
 
-    async fn index_agrees(&self, at: usize) -> Result<bool> {
+    pub(super) async fn index_agrees(&self, at: usize) -> Result<bool> {
         let mut alone = self.table.clone();
         for (other, _) in self.table.secondary_indexes().filter(|(other, _)| *other != at) {
             alone.indexes[other].state = IndexState::Abandoned;
