@@ -140,8 +140,9 @@ pub(crate) async fn prepare_with(
     let is_by_key = matches!(&plan.root.operator, Operator::Change(change) if change.by_key);
     let mut routines = plan.routines();
     // As in PostgreSQL, a call needs its privilege even if no row gets as far as that.
-    failure = failure
-        .or_else(|| routines.iter().find_map(|it| env.access().require_execute(role, it).err()));
+    let own = if routines.is_empty() { Vec::new() } else { plan.routines_of_role() };
+    failure =
+        failure.or_else(|| own.iter().find_map(|it| env.access().require_execute(role, it).err()));
     plan.has(|op| {
         let rules = op.rules().into_iter().flat_map(|it| it.with_partitions());
         routines.extend(rules.flat_map(|it| &it.triggers).map(|it| it.routine.clone()));

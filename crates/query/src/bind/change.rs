@@ -129,6 +129,7 @@ impl Binder<'_, '_> {
             self.add_triggers(partition, Events::INSERT, &[])?;
             rules.run_ahead |= partition.run_ahead;
         }
+        self.lend_rights_to_old_keys(&mut rules, assignments.as_deref());
         let mut change = Change { old, rules, assignments, by_key: false, additive: None };
         self.secure_change(&mut change, &mut rows)?;
         Ok(Bound { node: rows.then(Operator::Change(Box::new(change))), columns })

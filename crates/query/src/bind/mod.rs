@@ -162,8 +162,10 @@ impl<'a, 'e> Binder<'a, 'e> {
         parameters: &[Option<Type>],
     ) -> Result<Statement> {
         let directory = self.env.access().directory();
+        // JDBC declares a procedure's outputs as `void`.
+        let is_type = |ty: &Type| *ty != Type::Void || command(statement) != Command::Call;
         self.declared_parameters =
-            parameters.iter().map(|ty| directory.declared((*ty)?.oid())).collect();
+            parameters.iter().map(|ty| directory.declared(ty.filter(is_type)?.oid())).collect();
         self.parameters = Some(
             self.declared_parameters
                 .iter()

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use baton_catalog::{ColumnDefault, Declared, Key, StoredSql, Table};
+use baton_catalog::{ColumnDefault, Declared, Key, StoredSql, Table, Timing};
 use baton_syntax::ast;
 use baton_transactions::TableLock;
 use baton_values::{Category, Result, SqlState, Type, Volatility, sql_error};
@@ -174,6 +174,7 @@ impl Binder<'_, '_> {
                 parts: Vec::new(),
                 predicate: Vec::new(),
                 runs_code: false,
+                computed_as: None,
             };
             for part in &index.parts {
                 exprs.parts.push(match &part.key {
@@ -201,6 +202,33 @@ impl Binder<'_, '_> {
         }
         rules.run_ahead |= rules.partitions.iter().any(|it| it.run_ahead);
         Ok(rules)
+    }
+
+    /// Finding a row's entry in an index needs no right to that index's functions. `assigned` is the
+    /// `SET` list of an update, whose triggers have been added.
+    pub(super) fn lend_rights_to_old_keys(
+        &self,
+        rules: &mut Rules,
+        assigned: Option<&[(usize, Expr)]>,
+    ) {
+        let may_change_any =
+            assigned.is_some() && rules.row_triggers(Timing::Before).next().is_some();
+        let changed = assigned.into_iter().flatten().chain(rules.computed(true));
+        let changed = Vec::from_iter(changed.map(|(column, _)| Slot(*column)));
+        let (access, owner) = (self.env.access(), rules.row.table.owner);
+        let mut is_refused = |part: &Expr| {
+            part.as_routine()
+                .is_some_and(|it| access.require_execute(self.role, &it.routine).is_err())
+        };
+        for index in rules.computed_indexes.iter_mut().filter(|it| it.runs_code && !may_change_any)
+        {
+            if !index.exprs().any(|it| it.reads(|slot| changed.contains(&slot)))
+                && index.exprs().any(|it| it.any(&mut is_refused))
+            {
+                index.computed_as = Some(owner);
+            }
+        }
+        rules.partitions.iter_mut().for_each(|it| self.lend_rights_to_old_keys(it, assigned));
     }
 
     /// Leaves out the table's partitions.

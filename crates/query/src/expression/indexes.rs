@@ -51,7 +51,12 @@ impl<'a> TableExpressions<'a> {
         let mut computed = Vec::new();
         for exprs in self.running_code(only) {
             for row in rows {
-                match self.parts_of(exprs, row).await {
+                let parts = self.parts_of(exprs, row);
+                let parts = match exprs.computed_as {
+                    Some(owner) => Box::pin(self.env.access().maintaining(owner, parts)).await,
+                    None => parts.await,
+                };
+                match parts {
                     Err(error) if error.state.is_trouble_of_cluster() => return Err(error),
                     parts => {
                         computed.push(Computed { index: exprs.index, row: row.to_vec(), parts })

@@ -76,6 +76,27 @@ impl Plan {
         found
     }
 
+    /// Those of its [routines](Self::routines) that its role needs the right to execute.
+    pub fn routines_of_role(&mut self) -> Vec<Arc<Routine>> {
+        let mut found = Vec::new();
+        let mut note = |expr: &Expr| {
+            expr.any(&mut |part| {
+                found.extend(part.as_routine().map(|call| call.routine.clone()));
+                false
+            })
+        };
+        self.has(|operator| {
+            let only_updates = matches!(operator, Operator::Change(_));
+            operator
+                .rules()
+                .into_iter()
+                .flat_map(|it| it.exprs_of_role(only_updates))
+                .any(&mut note)
+        });
+        self.each_expr(&mut |expr| _ = note(expr));
+        found
+    }
+
     /// Whether it calls `pg_notify`, which gives its transaction something to store.
     pub fn notifies(&mut self) -> bool {
         let mut found = false;

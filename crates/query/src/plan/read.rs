@@ -52,6 +52,8 @@ pub struct IndexExprs {
     pub predicate: Vec<Expr>,
     /// Whether any of those calls a user's function.
     pub runs_code: bool,
+    /// The table's owner, if the statement needs only old keys and its own role may not compute them.
+    pub computed_as: Option<baton_values::Oid>,
 }
 
 impl IndexExprs {

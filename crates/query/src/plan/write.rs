@@ -163,6 +163,19 @@ impl Rules {
         self.with_partitions().flat_map(Self::own_exprs)
     }
 
+    /// Those of its [expressions](Self::exprs) that the statement's own role computes.
+    pub fn exprs_of_role(&self, only_updates: bool) -> impl Iterator<Item = &Expr> {
+        // A row that moves to another partition is inserted there.
+        let keeps = only_updates && self.partitions.is_empty();
+        self.with_partitions().flat_map(move |rules| {
+            let indexes = rules.computed_indexes.iter().filter(|it| it.computed_as.is_none());
+            (rules.computed(keeps).map(|(_, value)| value))
+                .chain(rules.checks.iter().map(|(_, check)| check))
+                .chain(indexes.flat_map(|it| it.parts.iter().chain(&it.predicate)))
+                .chain(rules.triggers.iter().flat_map(|it| &it.condition))
+        })
+    }
+
     fn own_exprs(&self) -> impl Iterator<Item = &Expr> {
         let generated = self.generated.iter().map(|(_, value)| value);
         let indexed =

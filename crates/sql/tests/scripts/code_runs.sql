@@ -73,3 +73,30 @@ SELECT * FROM payment ORDER BY id;
 -- => 6|1000|NULL|20
 -- => 7|1000|NULL|20
 -- => 14|1000|NULL|20
+
+-- A role needs no right to a function that its statement gives nothing new.
+CREATE FUNCTION folded(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN lower($1); END';
+REVOKE EXECUTE ON FUNCTION folded FROM public;
+CREATE TABLE swept (n int, code text CHECK (folded(code) = code));
+CREATE TABLE seen (n int, code text, lower text GENERATED ALWAYS AS (folded(code)) STORED);
+CREATE INDEX ON seen (folded(code));
+INSERT INTO swept VALUES (1, 'a');
+-- => INSERT 0 1
+INSERT INTO seen VALUES (1, 'A'), (2, 'B');
+-- => INSERT 0 2
+CREATE ROLE sweeper;
+GRANT ALL ON swept, seen TO sweeper;
+SET ROLE sweeper;
+DELETE FROM swept;
+-- => DELETE 1
+DELETE FROM seen WHERE n = 1;
+-- => DELETE 1
+UPDATE seen SET n = 3;
+-- => UPDATE 1
+UPDATE seen SET code = 'C';
+-- => ERROR:  42501
+RESET ROLE;
+SELECT * FROM seen WHERE folded(code) IN ('a', 'b');
+-- => 3|B|b
+DROP TABLE swept, seen;
+DROP ROLE sweeper;

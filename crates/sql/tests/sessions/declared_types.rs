@@ -66,3 +66,16 @@ fn a_variable_and_a_new_label_of_its_type_do_not_wait_for_each_other() {
         caller.run(&format!("COMMIT; {call}")).await;
     });
 }
+
+#[test]
+fn a_procedures_output_may_be_declared_void() {
+    with_session(async |session| {
+        session
+            .run("CREATE PROCEDURE pay(int, OUT rest int) LANGUAGE sql AS 'SELECT 100 - $1'")
+            .await;
+        let (statement, sql) = (bytes(""), bytes("CALL pay($1, $2)"));
+        let parse = Request::Parse { statement, sql, param_types: vec![23, 2278] };
+        session.send([parse, bind("", "", &["30", "0"]), execute("", 0), Request::Sync]);
+        assert_eq!(session.answer().await, "70, CALL");
+    });
+}
