@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_cache::Cache;
 use baton_membership::{Membership, Timing};
 use baton_simhost::Machine;
-use baton_storage::{Server, ServerConfig, ServerError};
+use baton_storage::{NotAdmitted, Server, ServerConfig, ServerError};
 use baton_wire::Secret;
 use futures::future::{Either, select};
 
@@ -67,6 +67,12 @@ pub async fn storage(cluster: Rc<Cluster>, machine: Machine) {
         return;
     }
     if cluster.lacks_files.get() == Some(machine) && matches!(error, ServerError::Damaged { .. }) {
+        return;
+    }
+    // A drained server refuses an older folder. The fault goes on only once the map shows that it has left.
+    if cluster.rolled_back.get() == Some(machine)
+        && matches!(error, ServerError::NotAdmitted(NotAdmitted::OlderElsewhere(_)))
+    {
         return;
     }
     let is_superseded =

@@ -41,8 +41,8 @@ pub use hold::{End, Wanted};
 pub use protocol::{MAX_APPEND, MAX_LOG_READ, MAX_TICKS, MAX_WRITE, Verification};
 pub use roster::{Contact, Joiner, Roster, Swap};
 pub use server::{
-    BlockServer, BlockServerConfig, BlockServerFigures, Part, Seed, Seeding, Seeds, Server,
-    ServerConfig, ServerError,
+    BlockServer, BlockServerConfig, BlockServerFigures, NotAdmitted, Part, Seed, Seeding, Seeds,
+    Server, ServerConfig, ServerError,
 };
 pub use status::{BlockServerState, BlockServerStatus, DiskUse, Mirror, MirrorState, Spread};
 pub use ticks::Ticks;

@@ -2,13 +2,17 @@
 //!
 //! Three mirrors survive the loss of one disk. So each of these waits until all three are whole.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use baton_host::{sleep, timeout};
 use baton_simhost::random::{below, one_in, pick, within};
 use baton_simhost::{DiskImage, Machine};
+use futures::future::select;
 
 use super::{Injector, OF_NODES, crash, draw};
+use crate::cluster::POLL;
+use crate::mirrors::address_of;
 
 /// How long a fault waits for the mirrors to be whole, while other faults may be keeping them apart.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -83,10 +87,28 @@ impl Injector {
                 self.cluster.start_storage();
             };
             futures::join!(restore, self.suffer(draw([OF_NODES])));
-            self.cluster.mirrors_whole().await;
+            let (whole, emptying) = (self.cluster.mirrors_whole(), self.empty_if_drained(mirror));
+            select(pin!(whole), pin!(emptying)).await;
             self.cluster.rolled_back.set(None);
         };
         self.harm_a_disk("roll_back_mirror", roll_back).await;
+    }
+
+    /// A drained block server has nothing to rebuild, so it refuses an older folder and asks for an empty
+    /// one. This gives it that, as an operator would. It never returns.
+    async fn empty_if_drained(&self, server: Machine) {
+        let has_left = || {
+            let map =
+                self.cluster.block_machine(server).and_then(|_| self.cluster.observer().map());
+            map.is_some_and(|map| map.at_address(&address_of(server)).is_none())
+        };
+        while !has_left() {
+            sleep(POLL * 10).await;
+        }
+        tracing::info!(machine = server.name(), "was drained, and so is emptied");
+        replace_disk(server, DiskImage::default());
+        self.cluster.start_storage();
+        std::future::pending().await
     }
 
     /// Bits flip in some of a mirror's stored blocks.

@@ -49,7 +49,7 @@ use service::Service;
 pub use health::ServerError;
 pub use seed::Seed;
 pub use seeds::{Part, Seeding, Seeds};
-pub use slices::{BlockServer, BlockServerConfig, BlockServerFigures};
+pub use slices::{BlockServer, BlockServerConfig, BlockServerFigures, NotAdmitted};
 
 const SEGMENT_SIZE: u64 = 16 << 20;
 
