@@ -8,8 +8,8 @@
 
 **Cause:** The portal's row limit suspended the prepared query. PostgreSQL runs any statement but a query to its end.
 
-**Fix:** Only a portal whose own statement is a query is suspended. Any other keeps its further rows for the next `Execute`.
+**Fix:** An `EXECUTE` whose query may have effects runs to its end. Its portal keeps its further rows for the next `Execute`.
 
 **Tests:** sessions `portals::a_row_limit_does_not_stop_the_query_of_an_execute_statement`.
 
-**Cost:** The kept rows may take 64 MiB, so a longer `EXECUTE` that is fetched in pieces now gets `54000`. The query itself, or a cursor, has no such limit.
+**Cost:** The kept rows may take 64 MiB, so a longer `EXECUTE` of that kind that is fetched in pieces now gets `54000`. The query itself, or a cursor, has no such limit.

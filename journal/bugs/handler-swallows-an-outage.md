@@ -13,4 +13,4 @@ The mark is never sent, so errors keep their encoding.
 
 **Tests:** sessions `handlers::no_handler_catches_an_outage`, `handlers::only_a_handler_that_names_it_catches_a_limit`.
 
-**Cost:** `OTHERS` also lets pass those `54000` that PostgreSQL would raise and catch.
+**Cost:** A block that should catch one of Baton's own limits must name it.

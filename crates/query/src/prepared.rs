@@ -52,6 +52,7 @@ pub struct Prepared {
     /// Whether it calls a user's routine, or has a trigger to fire.
     pub(crate) runs_code: bool,
     notifies: bool,
+    acts_on_session: bool,
     output_arguments: Vec<Option<usize>>,
     /// Whether it reads rows at a snapshot, or a stable routine does in its name. A plain `INSERT`
     /// and a change by key don't.
@@ -149,6 +150,7 @@ pub(crate) async fn prepare_with(
         false
     });
     let notifies = runs && plan.notifies();
+    let acts_on_session = runs && plan.acts_on_session();
     let runs_code = runs && !routines.is_empty();
     let shares_snapshot = routines.iter().any(|it| it.volatility == Volatility::Stable);
     let reads_rows =
@@ -177,6 +179,7 @@ pub(crate) async fn prepare_with(
         locks_rows,
         runs_code,
         notifies,
+        acts_on_session,
         output_arguments,
         reads_rows,
         only_calls,
@@ -263,6 +266,11 @@ impl Prepared {
     /// a volatile one.
     pub fn may_write(&self) -> bool {
         self.writes() || self.runs_code || self.notifies
+    }
+
+    /// Whether it may do more than give rows, so that it matters how far it is run.
+    pub fn has_effects(&self) -> bool {
+        self.may_write() || self.acts_on_session
     }
 
     pub fn runs_code(&self) -> bool {

@@ -129,7 +129,9 @@ pub fn set_element(array: &mut Value, index: &Value, item: Value) -> Result<()> 
 fn check_bounds(lower: i32, length: usize) -> Result<()> {
     check_items(length)?;
     if lower.checked_add(length as i32).is_none() {
-        return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "array lower bound is too large: {lower}"));
+        return Err(crate::SqlError::shared_limit(format!(
+            "array lower bound is too large: {lower}"
+        )));
     }
     Ok(())
 }

@@ -41,6 +41,9 @@ pub struct ErrorFields {
     /// Another transaction has caused it. Other nodes only pass an error on, and are not told.
     #[serde(skip)]
     is_conflict: bool,
+    /// It is a [refusal](ErrorCause::Refusal) of something that PostgreSQL refuses too.
+    #[serde(skip)]
+    is_shared_limit: bool,
 }
 
 /// What lies behind an error. A session goes by this and never by the SQLSTATE, which a user may choose.
@@ -89,6 +92,7 @@ impl SqlError {
             routine: None,
             is_raised: false,
             is_conflict: false,
+            is_shared_limit: false,
         }))
     }
 
@@ -104,6 +108,19 @@ impl SqlError {
         let mut error = Self::new(SqlState::SERIALIZATION_FAILURE, message);
         error.is_conflict = true;
         error
+    }
+
+    /// A `54000` for input that PostgreSQL refuses too.
+    pub fn shared_limit(message: impl Into<String>) -> Self {
+        let mut error = Self::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+        error.is_shared_limit = true;
+        error
+    }
+
+    /// Whether it is for a feature or a capacity that Baton lacks, and that PostgreSQL might have.
+    pub fn is_shortcoming(&self) -> bool {
+        matches!(self.cause(), ErrorCause::Unsupported | ErrorCause::Refusal)
+            && !self.is_shared_limit
     }
 
     pub fn is_raised(&self) -> bool {

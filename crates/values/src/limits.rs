@@ -2,10 +2,12 @@
 
 use baton_model::heap;
 
-use crate::{Result, Value, sql_error};
+use crate::{Result, SqlError, Value, sql_error};
 
 /// The most bytes in a string or `bytea` that a function makes.
 pub const MAX_VALUE_SIZE: usize = 64 << 20;
+/// PostgreSQL makes no value of this many bytes.
+const TOO_LARGE_FOR_POSTGRES: usize = 1 << 30;
 pub const MAX_ARRAY_ITEMS: usize = 4 << 20;
 /// How deep JSON may nest.
 pub const MAX_DEPTH: usize = 200;
@@ -47,8 +49,12 @@ pub fn row_size(row: &[Value]) -> Result<usize> {
 /// Fails if a string or `bytea` would be too long.
 pub fn check_size(bytes: usize) -> Result<()> {
     if bytes > MAX_VALUE_SIZE {
-        return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "requested length too large")
-            .with_detail(format!("A value may have at most {MAX_VALUE_SIZE} bytes.")));
+        let message = "requested length too large";
+        let error = match bytes {
+            TOO_LARGE_FOR_POSTGRES.. => SqlError::shared_limit(message),
+            _ => sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"),
+        };
+        return Err(error.with_detail(format!("A value may have at most {MAX_VALUE_SIZE} bytes.")));
     }
     check_room(bytes)
 }

@@ -10,7 +10,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use baton_transactions::{self as transactions, Direction, Sight, Statement, Tree};
-use baton_values::{Result, check_room, sql_error};
+use baton_values::{Result, SqlError, check_room};
 use sha2::{Digest, Sha256};
 
 use super::{RowKey, Wanted, layout};
@@ -49,10 +49,9 @@ pub(super) fn check_length(length: usize) -> Result<()> {
     if length <= MAX_KEY {
         return Ok(());
     }
-    Err(sql_error!(
-        PROGRAM_LIMIT_EXCEEDED,
+    Err(SqlError::shared_limit(format!(
         "index row requires {length} bytes, maximum size is {MAX_KEY}"
-    ))
+    )))
 }
 
 /// A stored key and its value.

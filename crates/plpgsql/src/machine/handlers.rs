@@ -1,20 +1,20 @@
 //! Takes an error to the handler that catches it, and tells a handler what it has caught.
 
-use baton_values::{ErrorCause, Result, SqlError, SqlState, Type, Value, sql_error};
+use baton_values::{Result, SqlError, SqlState, Type, Value, sql_error};
 
 use super::{Enclosure, Machine};
 use crate::program::{Handler, Op};
 use crate::{Host, Program};
 
 impl Handler {
-    /// `OTHERS` lets pass what Baton lacks, and its limits. PostgreSQL might have run that statement, so
+    /// `OTHERS` lets pass what Baton lacks, and its own limits. PostgreSQL might have run that statement, so
     /// the block would quietly come to another result here.
     fn catches(&self, error: &SqlError) -> bool {
         self.conditions.iter().any(|condition| match *condition {
             Some(state) => state == error.state || state == error.state.class(),
             None => {
                 !matches!(error.state, SqlState::QUERY_CANCELED | SqlState::ASSERT_FAILURE)
-                    && !matches!(error.cause(), ErrorCause::Unsupported | ErrorCause::Refusal)
+                    && !error.is_shortcoming()
             }
         })
     }

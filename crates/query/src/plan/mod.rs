@@ -106,6 +106,21 @@ impl Plan {
         found
     }
 
+    /// Whether it calls a built-in function that may change something, such as a sequence or a lock.
+    pub fn acts_on_session(&mut self) -> bool {
+        let mut found = false;
+        self.each_part(|part| {
+            found |= match part.kind {
+                Kind::Apply(Op::Session(it), _) => {
+                    it.volatility == baton_values::Volatility::Volatile
+                }
+                Kind::Apply(Op::NextValue(..), _) => true,
+                _ => false,
+            }
+        });
+        found
+    }
+
     /// Visits every part of every expression, those of its tables' rules included.
     fn each_part(&mut self, mut visit: impl FnMut(&Expr)) {
         let mut note = |expr: &Expr| {

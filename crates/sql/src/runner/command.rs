@@ -268,6 +268,10 @@ impl Runner {
             Some(options) => prepared.explained(env, options).await?,
             None => prepared.plan(env).await?,
         };
+        // PostgreSQL runs it to its end under any row limit. Rows that nothing depends on need not be kept.
+        if plan.prepared.has_effects() {
+            caller.take_all_rows();
+        }
         self.run_plan(caller, plan, Call { params, ..Call::default() }, env.statement()).await
     }
 

@@ -86,6 +86,9 @@ pub(crate) trait Caller {
     /// How many more rows it takes for now, or `None` if it takes them all.
     fn rows_wanted(&self) -> Option<u64>;
 
+    /// The running statement must not stop early, so the caller takes all of its rows now.
+    fn take_all_rows(&mut self) {}
+
     /// Rows follow. Those of a cursor come with the `format` that it was declared with.
     fn begin_rows(&mut self, columns: &[Column], format: Option<Format>);
 

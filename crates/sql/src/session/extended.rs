@@ -201,7 +201,6 @@ impl Conversation<'_> {
             return Box::pin(self.execute_cursor(name, max_rows)).await;
         };
         self.link.sink = Sink::portal(formats, max_rows);
-        self.link.sink.may_suspend = prepared.is_query();
         self.refuse_if_failed(&prepared.source)?;
         let Some(statement) = &prepared.source.statement else {
             self.link.reply(Reply::EmptyQuery);

@@ -375,6 +375,10 @@ impl Caller for Link<'_> {
         self.sink.room.filter(|_| self.sink.may_suspend)
     }
 
+    fn take_all_rows(&mut self) {
+        self.sink.may_suspend = false;
+    }
+
     fn begin_rows(&mut self, columns: &[Column], format: Option<Format>) {
         if self.sink.describes {
             self.sink.formats.extend(format);

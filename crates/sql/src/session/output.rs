@@ -68,7 +68,7 @@ pub(super) struct Sink {
     pub describes: bool,
     /// How many more rows the client takes, if it has set a limit.
     pub room: Option<u64>,
-    /// Whether the statement stops at that limit. As in PostgreSQL only a query does, and not an `EXECUTE`.
+    /// Whether the statement stops at that limit. If not, its further rows are kept.
     pub may_suspend: bool,
     pub overflow: VecDeque<Vec<u8>>,
     overflow_bytes: usize,
@@ -85,7 +85,7 @@ impl Sink {
             formats,
             describes: false,
             room,
-            may_suspend: false,
+            may_suspend: true,
             overflow: VecDeque::new(),
             overflow_bytes: 0,
         }

@@ -67,6 +67,28 @@ fn only_a_handler_that_names_it_catches_a_limit() {
     });
 }
 
+#[test]
+fn others_catches_a_limit_that_postgresql_has_too() {
+    with_session(async |session| {
+        session.run("CREATE TABLE keyed (name text PRIMARY KEY)").await;
+        let long_key =
+            "INSERT INTO keyed SELECT string_agg(md5(n::text), '') FROM generate_series(1, 999) n";
+        for (step, expected) in [
+            (long_key, "DO"),
+            ("PERFORM chr(0)", "DO"),
+            ("PERFORM '[2147483647:2147483647]={1}'::int[]", "DO"),
+            ("PERFORM repeat('x', 2000000000)", "DO"),
+            // PostgreSQL makes this one.
+            ("PERFORM repeat('x', 100000000)", "ERROR:  54000"),
+        ] {
+            let unguarded = session.ask(&format!("DO $$ BEGIN {step}; END $$")).await;
+            assert_eq!(unguarded, "ERROR:  54000", "{step}");
+            let block = format!("DO $$ BEGIN {step}; EXCEPTION WHEN others THEN NULL; END $$");
+            assert_eq!(session.ask(&block).await, expected, "{step}");
+        }
+    });
+}
+
 /// A session whose node has cached all that a payment needs, but not `history`, and the only block server.
 async fn before_an_outage(routines: &[&str]) -> (Cluster, Connection, Machine) {
     let (cluster, server) = Cluster::with_block_server();

@@ -115,3 +115,13 @@ fn a_row_limit_does_not_stop_the_query_of_an_execute_statement() {
         assert_eq!(session.ask("SELECT lastval()").await, "5, SELECT 1");
     });
 }
+
+#[test]
+fn an_execute_that_only_reads_may_be_longer_than_a_portal_keeps() {
+    with_session(async |session| {
+        session.run("PREPARE wide AS SELECT repeat('x', n) FROM generate_series(1, 12000) n").await;
+        let (next, sync) = (|| execute("", 1), baton_sql::Request::Sync);
+        session.send([parse("", "EXECUTE wide"), bind("", "", &[]), next(), next(), sync]);
+        assert_eq!(session.answer().await, "x, xx");
+    });
+}

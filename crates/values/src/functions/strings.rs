@@ -103,7 +103,7 @@ fn chr(code: i64) -> Result<String> {
         return Err(sql_error!(INVALID_PARAMETER_VALUE, "character number must be positive"));
     }
     let found = char::from_u32(code as u32).filter(|c| *c != '\0').map(String::from);
-    found.ok_or_else(|| sql_error!(PROGRAM_LIMIT_EXCEEDED, "character {code} is not permitted"))
+    found.ok_or_else(|| crate::SqlError::shared_limit(format!("character {code} is not permitted")))
 }
 
 fn measures(r: &mut Registry) {
