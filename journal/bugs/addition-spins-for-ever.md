@@ -8,6 +8,6 @@
 
 **Fix:** One count and one clock cover all of an addition's doubts, so it takes the lock after 32. It pauses before each repeat, and always asks for a fold.
 
-**Test:** `crates/sql/tests/sessions/additions/waits.rs`: `an_addition_behind_a_stale_sign_and_an_unfolded_commit_comes_to_an_end`.
+**Test:** `crates/sql/tests/sessions/additions/waits.rs`: `an_addition_behind_a_stale_sign_and_an_unfolded_commit_comes_to_an_end`. It also passes without the fix, so no test shows the spin yet.
 
 **Cost:** More rounds of folding while an addition is in doubt.

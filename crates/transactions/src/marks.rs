@@ -9,7 +9,7 @@
 //!
 //! In the last two the statements are new ones, and the first run's marks are *due* to them. A mark goes
 //! to the statement that has its place in the transaction, since a later one must see the row that has
-//! taken the key.
+//! taken the key. It lapses once that place has passed, even if the statement there came to no row.
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
@@ -39,7 +39,7 @@ pub struct RowMark {
     tree: Tree,
     key: Vec<u8>,
     at: Timestamp,
-    /// How many of the transaction's statements had gone for rows before this one.
+    /// How many of the transaction's statements had set out for rows before this one.
     place: u64,
     /// The unique key by which the statement's scan found the row, if any.
     name: Option<Vec<u8>>,
@@ -109,14 +109,25 @@ impl Marks {
         })
     }
 
-    fn of(&mut self, statement: Option<Step>, tree: Tree, key: &[u8]) -> Option<&mut Kept> {
+    fn of(&mut self, statement: Step, tree: Tree, key: &[u8]) -> Option<&mut Kept> {
         let is_meant = |it: &&mut Kept| it.mark.tree == tree && it.mark.key == key;
-        self.kept.iter_mut().filter(is_meant).find(|it| it.statement == statement)
+        self.kept.iter_mut().filter(is_meant).find(|it| it.statement == Some(statement))
+    }
+
+    /// The marks of an earlier run that this statement must heed.
+    fn due(&mut self, seeker: &Seeker, tree: Tree) -> impl Iterator<Item = &mut Kept> {
+        let (own, next) = (seeker.place.get().copied(), self.next_place);
+        self.kept.iter_mut().filter(move |Kept { mark, statement, .. }| {
+            let has_lapsed = mark.place < next
+                && own != Some(mark.place)
+                && !baton_host::planted!("mark-outlives-its-statement");
+            statement.is_none() && mark.tree == tree && !has_lapsed
+        })
     }
 
     /// A statement ahead of a due mark's place heeds it too, but leaves it due.
     fn claim(&mut self, seeker: &Seeker, tree: Tree, key: &[u8]) {
-        if let Some(due) = self.of(None, tree, key)
+        if let Some(due) = self.due(seeker, tree).find(|it| it.mark.key == key)
             && seeker.place.get() >= Some(&due.mark.place)
         {
             due.statement = Some(seeker.step);
@@ -140,7 +151,7 @@ impl Transaction {
     /// Call it before each wait of a statement that has a mark or a snapshot.
     pub(crate) fn keep_mark(&self, seeker: &Seeker, tree: Tree, key: &[u8], at: Timestamp) {
         let (mut marks, statement) = (self.0.marks.borrow_mut(), Some(seeker.step));
-        if let Some(own) = marks.of(statement, tree, key) {
+        if let Some(own) = marks.of(seeker.step, tree, key) {
             own.mark.was_unchanged = false;
             return;
         }
@@ -206,12 +217,18 @@ impl Transaction {
 }
 
 impl Statement {
+    /// Call it before a search for rows to lock or change, so that its place doesn't depend on what it finds.
+    pub fn take_place(&self) {
+        self.transaction().0.marks.borrow_mut().place_of(self.hold().seeker);
+    }
+
     /// Whether it has waited for a row at this key, in this run or an earlier one, at read committed. A read
     /// may then show another row, and only a lock or an addition can say what has become of its own.
     pub fn has_waited_for(&self, tree: Tree, key: &[u8]) -> bool {
         let mut marks = self.transaction().0.marks.borrow_mut();
         self.transaction().isolation() == Isolation::ReadCommitted
-            && [Some(self.step()), None].iter().any(|&whose| marks.of(whose, tree, key).is_some())
+            && (marks.of(self.step(), tree, key).is_some()
+                || marks.due(self.hold().seeker, tree).any(|it| it.mark.key == key))
     }
 
     /// Call it before each try to lock, change or add to a row.
@@ -228,10 +245,12 @@ impl Statement {
             if matches!(wait, Wait::Block | Wait::Later) {
                 marks.place_of(seeker);
             }
-            if let Some(own) = marks.of(Some(seeker.step), tree, key) {
+            if let Some(own) = marks.of(seeker.step, tree, key) {
                 return Ok(Aim::Marked(own.mark.at));
             }
-            let Some(due) = marks.of(None, tree, key) else { return Ok(Aim::Unmarked) };
+            let Some(due) = marks.due(seeker, tree).find(|it| it.mark.key == key) else {
+                return Ok(Aim::Unmarked);
+            };
             (due.mark.at, due.mark.was_unchanged)
         };
         baton_host::rare!("mark: it is due to a statement that is run again");
@@ -258,8 +277,7 @@ impl Statement {
 
     /// Call it when a try has come to a row that it could lock.
     pub(crate) fn reach(&self, aim: Aim, tree: Tree, key: &[u8], has_changed: bool) -> Result<()> {
-        if let Some(own) = self.transaction().0.marks.borrow_mut().of(Some(self.step()), tree, key)
-        {
+        if let Some(own) = self.transaction().0.marks.borrow_mut().of(self.step(), tree, key) {
             own.mark.was_unchanged = !has_changed;
         }
         if aim == Aim::Lost { Err(Error::ConcurrentUpdate) } else { Ok(()) }
@@ -274,13 +292,16 @@ impl Statement {
         approach: Approach,
     ) -> Result<bool> {
         let (marks, seeker) = (&self.transaction().0.marks, self.hold().seeker);
-        let is_due = |it: &&Kept| {
-            it.statement.is_none() && it.mark.tree == tree && it.mark.name.as_ref() == Some(&name)
-        };
-        let due = marks.borrow().kept.iter().find(is_due).map(|it| it.mark.clone());
+        let has_name = |it: &&mut Kept| it.mark.name.as_ref() == Some(&name);
+        let due = marks.borrow_mut().due(seeker, tree).find(has_name).map(|it| it.mark.clone());
         seeker.named.replace(Some((tree, key.into(), name)));
         let Some(mark) = due.filter(|mark| mark.key != key) else { return Ok(true) };
-        marks.borrow_mut().place_of(seeker);
+        // A routine may have skipped the statement that waited, and made the row in its stead.
+        if self.transaction().has_own_version_before(tree, key, self.step()).await?
+            && !baton_host::planted!("mark-outlives-its-statement")
+        {
+            return Ok(true);
+        }
         marks.borrow_mut().claim(seeker, tree, &mark.key);
         let (mut at, mut sight) = (mark.key, Sight::MovedAt(mark.at));
         while at != key {

@@ -454,7 +454,12 @@ impl Transaction {
         Ok(())
     }
 
-    async fn has_own_version_before(&self, tree: Tree, key: &[u8], step: Step) -> Result<bool> {
+    pub(crate) async fn has_own_version_before(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        step: Step,
+    ) -> Result<bool> {
         let leaf = self.connection().interruptible(self.node().forest().read(tree, key)).await??;
         let cell = cell::Cell::parse(leaf.get(key).unwrap_or_default())?;
         let is_own = |version: &&cell::Version<'_>| version.intent() == self.xid_if_assigned();

@@ -51,6 +51,7 @@ impl<'a> Cx<'a> {
     }
 
     pub(super) async fn lock(self, targets: &'a [LockTarget], inputs: &'a [Node]) -> Result<()> {
+        self.statement().take_place();
         let mut rows = self.open(&inputs[0]);
         while rows.next().await? {
             if let [only] = targets
@@ -104,6 +105,7 @@ impl<'a> Cx<'a> {
 
     /// Locks the one row of a key in one visit to its leaf, with no snapshot (rule 20).
     pub(super) async fn lock_by_key(self, target: &'a LockTarget, input: &'a Node) -> Result<()> {
+        self.statement().take_place();
         let (scan, _) = input.as_lookup().expect("the plan is for one row");
         let Some(key) = self.named_key(scan).await? else { return Ok(()) };
         let LockTarget { row, lock, wait, .. } = target;
@@ -117,6 +119,7 @@ impl<'a> Cx<'a> {
 
     /// Changes the one row of a key in one visit to its leaf, with no snapshot at read committed.
     pub(super) async fn change_by_key(self, change: &'a Change, input: &'a Node) -> Result<()> {
+        self.statement().take_place();
         let (scan, conditions) = input.as_lookup().expect("the planner found a look-up");
         let Some(key) = self.named_key(scan).await? else { return Ok(()) };
         let writer = Writer::new(self, &change.rules);
@@ -202,6 +205,7 @@ impl<'a> Cx<'a> {
     }
 
     pub(super) async fn change(self, change: &'a Change, inputs: &'a [Node]) -> Result<()> {
+        self.statement().take_place();
         let (mut writer, mut rows) = (Writer::new(self, &change.rules), self.open(&inputs[0]));
         if let Some(backlog) = &self.run.backlog {
             writer.rows = writer.rows.with_backlog(backlog);

@@ -50,3 +50,54 @@ fn no_kind_of_statement_takes_the_row_that_has_got_the_key() {
     ];
     assert_eq!(expected.map(|(level, sql, _)| after_a_wait(level, sql)), expected.map(|it| it.2));
 }
+
+/// What has been paid once a forwarded routine has waited for a transaction, and been handed back.
+async fn paid_after(change: &str, body: &str) -> String {
+    let Stage { mut origin, mut home, .. } = Stage::new().await;
+    let routine = "CREATE FUNCTION settle() RETURNS void LANGUAGE plpgsql";
+    home.run(&format!("{INVOICES}; {routine} AS 'BEGIN {body}; END'")).await;
+    let steps = ["SELECT settle()", HAND_BACK];
+    origin.exchange([parse("", steps[0]), parse("", steps[1]), Request::Sync]).await;
+    home.run(&format!("BEGIN; {change}")).await;
+    let declined = || baton_simhost::times_reached("errand: it is declined");
+    let (before, pay) = (declined(), vec![bind("", "pay", &["0"]), execute("", 0)]);
+    origin.send([pay, pipeline(&steps)].concat());
+    sleep(Duration::from_millis(200)).await;
+    assert_eq!(declined(), before, "{body} did not wait at the home");
+    home.run("COMMIT").await;
+    origin.answer().await;
+    assert_eq!(declined(), before + 1, "{body} was not handed back");
+    home.ask("SELECT sum(paid) FROM invoice").await
+}
+
+#[test]
+fn a_later_statement_sees_the_row_that_has_got_the_key() {
+    const RENUMBER: &str = "UPDATE invoice SET number = 8";
+    let races = [
+        (
+            RENUMBER,
+            "PERFORM FROM invoice WHERE number = 7 FOR UPDATE;
+            IF NOT FOUND THEN INSERT INTO invoice VALUES (17, 7, 0); END IF;
+            UPDATE invoice SET paid = 5 WHERE number = 7",
+        ),
+        (
+            RENUMBER,
+            "IF EXISTS (SELECT FROM invoice WHERE number = 7)
+            THEN PERFORM FROM invoice WHERE number = 7 FOR UPDATE;
+            ELSE INSERT INTO invoice VALUES (17, 7, 0); END IF;
+            UPDATE invoice SET paid = 5 WHERE number = 7",
+        ),
+        (
+            "DELETE FROM invoice; INSERT INTO invoice VALUES (7, 9, 0)",
+            "DELETE FROM invoice WHERE number = 7; UPDATE invoice SET paid = 5 WHERE id = 7",
+        ),
+    ];
+    for (change, body) in races {
+        assert_eq!(baton_simhost::run(1, paid_after(change, body)), "5, SELECT 1", "{body}");
+        let planted = Some("mark-outlives-its-statement".into());
+        let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };
+        baton_simhost::run_with(config, async move {
+            assert_eq!(paid_after(change, body).await, "0, SELECT 1", "{body}, with the bug");
+        });
+    }
+}

@@ -56,7 +56,7 @@ impl Offer<'_> {
     pub async fn try_now(&self) -> Result<Added> {
         let (transaction, &Self { tree, key, .. }) = (self.statement.transaction(), self);
         let (node, connection) = (transaction.node(), transaction.connection());
-        transaction.0.marks.borrow_mut().place_of(self.statement.hold().seeker);
+        self.statement.take_place();
         // A holder adds to whichever row has the key.
         while !self.statement.has_waited_for(tree, key)
             && (self.ground == Ground::Reservable || transaction.has_time_to_post(tree, key))
