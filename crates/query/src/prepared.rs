@@ -65,6 +65,7 @@ pub struct Prepared {
     pub(crate) bare_count: Option<u64>,
     is_blind: bool,
     names_relations: bool,
+    reads_system_tables: bool,
     /// An error in a constant, such as `1/0`. As in PostgreSQL, it is raised by running the
     /// statement, even if no row is read, and not by preparing it.
     pub(crate) failure: Option<SqlError>,
@@ -123,6 +124,8 @@ pub(crate) async fn prepare_with(
         runs && plan.has(|op| matches!(op, Operator::Insert(_) | Operator::Change(_)));
     let locks_rows = runs && plan.has(|op| matches!(op, Operator::Lock(_)));
     let names_relations = plan.names_relations();
+    let reads_system_tables =
+        plan.has(|op| matches!(op, Operator::Virtual { relation: Relation::Virtual(_), .. }));
     crate::end_long_turn().await;
     let (mut known, mut bound) = (planner::Known::default(), None);
     let planned = metered(|| {
@@ -187,6 +190,7 @@ pub(crate) async fn prepare_with(
         bare_count,
         is_blind,
         names_relations,
+        reads_system_tables,
         failure,
         is_refused: false,
     })
@@ -235,6 +239,10 @@ impl Prepared {
     /// Whether running it may turn a `regclass` into a name, or a name into one.
     pub fn names_relations(&self) -> bool {
         self.names_relations
+    }
+
+    pub fn reads_system_tables(&self) -> bool {
+        self.reads_system_tables
     }
 
     /// Whether it is a `SELECT` that changes no rows, though it may lock them.

@@ -209,7 +209,7 @@ fn filter(node: Node, mut conditions: Vec<Expr>) -> Node {
     if node.is_single() {
         return node.filter(conditions);
     }
-    let gates: Vec<_> = conditions.extract_if(.., |c| !node.feeds(c) && !c.is_volatile()).collect();
+    let gates = take_gates(&node, &mut conditions);
     // As in PostgreSQL, subqueries come after the conditions that may spare them.
     conditions.sort_by_key(Expr::may_wait);
     let node = correlated::filter(node, conditions);
@@ -217,4 +217,9 @@ fn filter(node: Node, mut conditions: Vec<Expr>) -> Node {
         true => node,
         false => Node::single().filter(gates).join(JoinKind::Inner, node, Vec::new()),
     }
+}
+
+/// Takes the conditions that can be tested once, before `node` starts.
+fn take_gates(node: &Node, conditions: &mut Vec<Expr>) -> Vec<Expr> {
+    conditions.extract_if(.., |it| !node.feeds(it) && !it.is_volatile()).collect()
 }

@@ -8,7 +8,7 @@
 use baton_values::Type;
 
 use super::estimate::estimate;
-use super::{Goal, Planned, Planner, path};
+use super::{Goal, Planned, Planner, path, take_gates};
 use crate::plan::*;
 
 /// Whether computing it can neither fail nor have an effect.
@@ -73,11 +73,16 @@ impl Planner<'_> {
             early.append(&mut late);
         }
         let mut rows = estimate(self.known, &node, early.clone(), goal);
+        // A gate may be there to keep a fixed value from being computed.
+        let gates = if fixed.is_empty() { Vec::new() } else { take_gates(&node, &mut early) };
         let visible = self.plan_scan(node, early, goal);
         rows.is_ordered = visible.is_ordered;
         let node = match fixed.is_empty() {
             true => visible.node,
-            false => Node::single().extend(fixed).join(JoinKind::Inner, visible.node, Vec::new()),
+            false => {
+                let values = Node::single().filter(gates).extend(fixed);
+                values.join(JoinKind::Inner, visible.node, Vec::new())
+            }
         };
         self.filter_with_semi_joins(node, late, rows, goal)
     }

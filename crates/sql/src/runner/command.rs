@@ -263,16 +263,31 @@ impl Runner {
             let bound = Expression::bind(&**env, None, argument, Purpose::Argument, Some(ty));
             values.push(bound.await?);
         }
-        let params = Expression::eval_together(&**env, &values, env.statement()).await?;
-        let plan = match explain {
-            Some(options) => prepared.explained(env, options).await?,
-            None => prepared.plan(env).await?,
+        let make_plan = async || match explain {
+            Some(options) => prepared.explained(env, options).await,
+            None => prepared.plan(env).await,
         };
+        // Its locks come before the snapshot that an argument may take.
+        let mut plan = make_plan().await?;
+        let (mut statement, generation) = (env.statement(), env.access.generation());
+        let params = Expression::eval_together(&**env, &values, statement.clone()).await?;
+        let is_outdated = generation != env.access.generation()
+            || !env.access.still_hold(&plan.dependencies, statement.reads_at()).await?;
+        if is_outdated {
+            plan = make_plan().await?;
+        }
+        // As in PostgreSQL, only a query that changes nothing shares its arguments' point of view.
+        if is_outdated || plan.prepared.writes() {
+            statement = env.statement();
+        } else if values.iter().any(Expression::may_read_tables) {
+            // It has no shortcuts, since an argument may have written rows or opened a cursor.
+            statement = statement.lend();
+        }
         // PostgreSQL runs it to its end under any row limit. Rows that nothing depends on need not be kept.
         if plan.prepared.has_effects() {
             caller.take_all_rows();
         }
-        self.run_plan(caller, plan, Call { params, ..Call::default() }, env.statement()).await
+        self.run_plan(caller, plan, Call { params, ..Call::default() }, statement).await
     }
 
     async fn discard_temporary(&self) -> Result<()> {

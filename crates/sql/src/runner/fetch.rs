@@ -56,6 +56,9 @@ impl Runner {
             return Err(SqlError::unsupported("a SCROLL or WITH HOLD cursor that locks rows"));
         }
         statement.snapshot().await.or_sql()?;
+        if plan.prepared.reads_system_tables() {
+            Box::pin(self.env.shown_to(&statement)).await?;
+        }
         let execution = plan.start(&self.env, params, statement).await?;
         Ok(Cursor::new(plan.clone(), Some(execution), self.block.epoch()))
     }

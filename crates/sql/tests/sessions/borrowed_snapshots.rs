@@ -336,3 +336,48 @@ fn a_call_keeps_no_old_versions_of_what_its_procedure_updates() {
         assert_eq!(session.ask("CALL revise()").await, "CALL");
     });
 }
+
+#[test]
+fn a_select_shares_the_point_of_view_of_its_arguments_and_an_update_does_not() {
+    with_session(async |session| {
+        session
+            .run(
+                "CREATE TABLE account (id int PRIMARY KEY, balance int);
+                INSERT INTO account VALUES (1, 100);
+                CREATE FUNCTION debit() RETURNS int LANGUAGE sql
+                    AS 'UPDATE account SET balance = balance - 10 RETURNING balance';
+                PREPARE scan (int) AS SELECT $1, balance FROM account;
+                PREPARE by_key (int) AS SELECT $1, balance FROM account WHERE id = 1;
+                PREPARE change (int) AS UPDATE account SET balance = balance + 1 RETURNING $1, balance",
+            )
+            .await;
+        assert_eq!(session.ask("EXECUTE scan(debit())").await, "90|100, SELECT 1");
+        assert_eq!(session.ask("EXECUTE by_key(debit())").await, "80|90, SELECT 1");
+        assert_eq!(session.ask("EXECUTE change(debit())").await, "70|71, UPDATE 1");
+        session
+            .run(
+                "CREATE FUNCTION balances() RETURNS refcursor STABLE LANGUAGE plpgsql
+                    AS 'DECLARE c refcursor; BEGIN OPEN c FOR SELECT balance FROM account; RETURN c; END';
+                CREATE FUNCTION next_of(c refcursor) RETURNS int LANGUAGE plpgsql
+                    AS 'DECLARE n int; BEGIN FETCH c INTO n; RETURN n; END';
+                PREPARE through (refcursor) AS SELECT debit(), next_of($1)",
+            )
+            .await;
+        assert_eq!(session.ask("EXECUTE through(balances())").await, "61|71, SELECT 1");
+    });
+}
+
+#[test]
+fn a_cursor_shows_the_catalog_as_it_was_at_its_opening() {
+    with_three(async |[reader, admin, _]| {
+        admin.run("CREATE TABLE x_old ()").await;
+        let names = "SELECT tablename FROM pg_tables WHERE tablename LIKE 'x%'";
+        admin.run(&format!("CREATE VIEW names AS {names}")).await;
+        reader.run(&format!("BEGIN; DECLARE names CURSOR FOR {names}")).await;
+        reader.run("DECLARE viewed CURSOR FOR TABLE names").await;
+        admin.run("DROP TABLE x_old; CREATE TABLE x_new ()").await;
+        reader.run("CREATE TABLE x_own ()").await;
+        assert_eq!(reader.ask("FETCH ALL names").await, "x_old, FETCH 1");
+        assert_eq!(reader.ask("FETCH ALL viewed").await, "x_old, FETCH 1");
+    });
+}

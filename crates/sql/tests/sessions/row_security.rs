@@ -221,3 +221,29 @@ fn a_policy_that_groups_by_a_primary_key_depends_on_it() {
         assert_eq!(left, "own, plain, SELECT 2");
     });
 }
+
+#[test]
+fn a_false_guard_spares_the_value_that_an_index_would_look_for() {
+    with_session(async |session| {
+        session.run(ACCOUNTS).await;
+        session
+            .run(
+                "CREATE TABLE links (is_account bool, target text);
+                INSERT INTO links VALUES (false, 'abc'), (true, '1'); GRANT ALL ON links TO clerk;
+                PREPARE find (bool, text) AS SELECT id FROM accounts WHERE $1 AND id = $2::int",
+            )
+            .await;
+        session.run(AS_A).await;
+        let linked = "SELECT id FROM accounts WHERE is_account AND id = target::int";
+        for (query, answer) in [
+            ("EXECUTE find(false, 'abc')", "SELECT 0"),
+            ("EXECUTE find(true, '1')", "1, SELECT 1"),
+            ("EXECUTE find(true, '2')", "SELECT 0"),
+            ("EXECUTE find(true, 'abc')", "ERROR:  22P02"),
+            (&format!("SELECT ({linked}) FROM links ORDER BY 1"), "1, NULL, SELECT 2"),
+            (&format!("SELECT target FROM links WHERE EXISTS ({linked})"), "1, SELECT 1"),
+        ] {
+            assert_eq!(session.ask(query).await, answer, "{query}");
+        }
+    });
+}
