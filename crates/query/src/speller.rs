@@ -18,7 +18,7 @@ use baton_values::{
 };
 
 use crate::{Environment, derived_name};
-use notes::{Field, FunctionItem, Notes, Rewrite, StarColumn, Term};
+use notes::{Field, FunctionItem, Notes, Reading, Rewrite, StarColumn, Term};
 
 /// A relation in `FROM`, as the spelled query has it.
 pub struct Shown {
@@ -230,10 +230,19 @@ impl<'a> Speller<'a> {
         }
     }
 
+    fn constant(&self, Reading { ty, value, domain, .. }: &Reading) -> String {
+        let constant = spell_constant(self.context, *ty, value, domain.is_some());
+        match *domain {
+            Some(oid) => {
+                format!("{constant}::{}", to_text(self.context, Type::RegType, &oid.into()))
+            }
+            None => constant,
+        }
+    }
+
     fn comparison(&self, spelling: &mut Spelling, value: &Range<usize>, term: &Term) -> String {
         for it in &term.readings {
-            spelling
-                .replace(it.bytes.clone(), spell_constant(self.context, it.ty, &it.value, false));
+            spelling.replace(it.bytes.clone(), self.constant(it));
         }
         let operands: Vec<_> = term.operands.iter().map(|it| spelling.of(it.clone())).collect();
         format!("{} {} ({})", spelling.of(value.clone()), term.operator, operands.join(", "))
@@ -241,8 +250,7 @@ impl<'a> Speller<'a> {
 
     fn finish(&self, mut spelling: Spelling) -> String {
         for reading in self.notes.readings.values().filter(|reading| !reading.is_mixed) {
-            let constant = spell_constant(self.context, reading.ty, &reading.value, false);
-            spelling.replace(reading.bytes.clone(), constant);
+            spelling.replace(reading.bytes.clone(), self.constant(reading));
         }
         self.notes.counts.iter().for_each(|start| spelling.restore(*start));
         for (&(length, start, _), rewrite) in &self.notes.rewrites {

@@ -69,8 +69,10 @@ impl Binder<'_, '_> {
         let to = polymorphs.declared(param.into(), resolved);
         if arg.ty == Type::Unknown && to.domain.is_some() {
             // Stored text records the literal with its base type, so it must be fitted by then.
+            let start = self.start_of_literal(arg);
             let value = self.fitted_literal(arg.take(), to, CastContext::Implicit)?;
             *arg = self.assign(value, to, "?")?.declared_as(resolved.into());
+            start.into_iter().for_each(|start| self.keep_domain_of_literal(start, to));
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use baton_catalog::{PG_CATALOG, Parameter, Routine};
-use baton_syntax::ast::{self, Call, CallForm, Literal};
+use baton_syntax::ast::{Call, CallForm};
 use baton_values::{
     Category, Oid, Postgres, Result, Signature, SqlState, Text, Type, built_in_signatures,
     resolve_overload, sql_error,
@@ -169,30 +169,16 @@ impl Binder<'_, '_> {
         let arguments = routine.parameters.iter().map(|it| Ok(resolve(it.ty.ty)?.result));
         let arguments = arguments.collect::<Result<Vec<_>>>()?;
         let spread = chosen.positions.last().filter(|_| chosen.is_spread);
-        // Stored text gives a quoted literal its base type at once.
-        let is_literal = |number: usize| {
-            let written = call.args.get(number).filter(|_| self.is_replaying());
-            written
-                .is_some_and(|it| matches!(it.unnested(), ast::Expr::Literal(Literal::String(..))))
-        };
-        let as_written = |(number, arg): (usize, &Expr)| {
-            Expr::null(Type::Unknown).declared_as(if is_literal(number) {
-                Type::Unknown.into()
-            } else {
-                arg.declared()
-            })
-        };
-        let written = Vec::from_iter(args.iter().enumerate().map(as_written));
-        let polymorphs = self.polymorphs(&declared, &written);
-        for number in (0..args.len()).filter(|&number| written[number].ty == Type::Unknown) {
+        let polymorphs = self.polymorphs(&declared, &args);
+        for (number, arg) in args.iter_mut().enumerate().filter(|(_, it)| it.ty == Type::Unknown) {
             let whole = routine.parameters[positions[number]].ty;
             let is_item = Some(&positions[number]) == spread;
             let own =
                 whole.element(&self.env.access().directory()).filter(|_| is_item).unwrap_or(whole);
-            let given = polymorphs.declared(declared[number].into(), resolved.arg_types[number]);
-            if let Some(to) = [own, given].into_iter().find(|it| it.domain.is_some()) {
-                args[number] = self.assign(args[number].take(), to, "?")?;
+            if own.domain.is_some() {
+                *arg = self.assign(arg.take(), own, "?")?;
             }
+            self.read_polymorph(arg, polymorphs, (declared[number], resolved.arg_types[number]))?;
         }
         let mut passed = vec![Vec::new(); arguments.len()];
         for (arg, at) in self.coerce_each(args, &resolved.arg_types)?.into_iter().zip(positions) {

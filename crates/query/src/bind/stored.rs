@@ -8,6 +8,7 @@ pub(crate) mod bodies;
 mod calls;
 mod fields;
 mod legacy;
+mod literals;
 mod noting;
 mod own_rows;
 pub(super) mod strings;
@@ -21,7 +22,7 @@ use baton_catalog::{
     spell_star,
 };
 use baton_syntax::ast::{self, BaseType, Span};
-use baton_values::{Cast, CastContext, Oid, Result, Text, Type, Value, sql_error};
+use baton_values::{Cast, Oid, Result, Text, Type, Value, sql_error};
 
 use super::expr::names;
 use super::from::rename;
@@ -473,69 +474,6 @@ impl Binder<'_, '_> {
             _ => None,
         };
         self.resolve_type(written, recorded)
-    }
-
-    /// A quoted literal. In stored text, it has the type and the value that it was first given.
-    pub(super) fn quoted(&mut self, text: &Text, written: Span) -> Expr {
-        let Some(stored) = &mut self.stored else {
-            return Expr::constant(text.clone(), Type::Unknown);
-        };
-        let bytes = written.bytes();
-        if let Some(Meaning::Constant { readings, .. }) = stored.recorded(bytes.start)
-            && let [(ty, value)] = &readings[..]
-        {
-            return Expr::constant(value.clone(), *ty);
-        }
-        stored.notes.iter_mut().for_each(|notes| _ = notes.readings.remove(&bytes.start));
-        // A short text would be kept inline, where it has no lasting address.
-        let mut literal = Text::with_capacity(text.len().max(Text::INLINE_LIMIT + 1));
-        literal.push_str(text);
-        stored.literals.insert(literal.as_ptr(), (literal.clone(), bytes));
-        Expr::constant(literal, Type::Unknown)
-    }
-
-    /// Gives a literal its type by means of `read`, unless that has been done once and for all.
-    pub(super) fn read_literal(
-        &mut self,
-        literal: Value,
-        (ty, context): (Type, CastContext),
-        read: impl FnOnce(Value) -> Result<Value>,
-    ) -> Result<Value> {
-        let (Some(stored), Value::Text(text)) = (&self.stored, &literal) else {
-            return read(literal);
-        };
-        let Some(bytes) = stored.literals.get(&text.as_ptr()).map(|(_, bytes)| bytes.clone())
-        else {
-            return read(literal);
-        };
-        let known = match stored.recorded(bytes.start) {
-            Some(Meaning::Constant { readings, .. }) => readings.iter().find(|(of, _)| *of == ty),
-            _ => None,
-        };
-        let (env, known) = (self.env, known.map(|(_, value)| value.clone()));
-        let Some(recording) = self.recorder() else {
-            let value = known.map_or_else(|| read(literal), Ok)?;
-            self.notes().into_iter().for_each(|notes| notes.read(bytes.clone(), ty, value.clone()));
-            return Ok(value);
-        };
-        // Looking a relation up may wait, so its name is recorded, for the caller to replace.
-        let (value, recorded) = match ty {
-            Type::RegClass => (Value::Null, literal),
-            _ if ty.element() == Some(Type::RegClass) => {
-                let names = Cast { from: Type::Unknown, to: Type::TEXT_ARRAY };
-                (Value::Null, names.apply(env, literal)?)
-            }
-            _ => read(literal).map(|value| (value.clone(), value))?,
-        };
-        let mut readings = match recording.marks.remove(&bytes.start).map(|mark| mark.meaning) {
-            Some(Meaning::Constant { readings, .. }) => readings,
-            _ => Vec::new(),
-        };
-        readings.retain(|(of, _)| *of != ty);
-        readings.push((ty, recorded));
-        let is_cast = context == CastContext::Explicit;
-        recording.mark(bytes, Meaning::Constant { readings, is_cast });
-        Ok(value)
     }
 
     /// In stored text, a literal that names a sequence means the one that has the name at first.

@@ -99,6 +99,8 @@ pub(crate) struct Reading {
     pub bytes: Range<usize>,
     pub ty: Type,
     pub value: Value,
+    /// The domain over `ty` that a polymorphic call gives it.
+    pub domain: Option<Oid>,
     /// Whether the literal has been read as another type too.
     pub is_mixed: bool,
 }
@@ -214,6 +216,6 @@ impl Notes {
 
     pub fn read(&mut self, bytes: Range<usize>, ty: Type, value: Value) {
         let is_mixed = self.readings.get(&bytes.start).is_some_and(|it| it.is_mixed || it.ty != ty);
-        self.readings.insert(bytes.start, Reading { bytes, ty, value, is_mixed });
+        self.readings.insert(bytes.start, Reading { bytes, ty, value, domain: None, is_mixed });
     }
 }

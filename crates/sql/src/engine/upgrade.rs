@@ -186,7 +186,10 @@ async fn check_code(engine: Arc<Engine>, service: Arc<Service>, mut outcome: Res
                 outcome = Box::pin(service.doubt_code(&engine)).await;
             }
         } else if service.begin().has_checked_code().await.is_ok_and(|is_done| is_done) {
-            return;
+            outcome = Box::pin(service.for_each_suspect(&engine, code::check_if_doubted)).await;
+            if outcome.is_ok() {
+                return;
+            }
         } else if service.life.view().lives().next() == Some(service.life.id()) {
             let check = async {
                 service.for_each_suspect(&engine, code::check).await?;

@@ -79,3 +79,26 @@ fn a_procedures_output_may_be_declared_void() {
         assert_eq!(session.answer().await, "70, CALL");
     });
 }
+
+#[test]
+fn a_literal_of_a_polymorphic_call_keeps_its_domain_in_a_view_and_in_its_dump() {
+    with_session(async |session| {
+        session.run("CREATE DOMAIN cents AS numeric(10, 2)").await;
+        session.run("CREATE TABLE t AS SELECT 1::cents AS c, '{1}'::cents[] AS list").await;
+        let head = "CREATE FUNCTION share(anyelement, anyelement) RETURNS anyelement";
+        session.run(&format!("{head} LANGUAGE plpgsql AS 'BEGIN RETURN $1 / $2; END'")).await;
+        for call in [
+            "share(c, '3')",
+            "share((array_append(list, '1'))[2], 3::cents)",
+            "share((list || '{1}')[2], 3::cents)",
+            "share(lag(c, 1, '1') OVER (), 3::cents)",
+        ] {
+            session.run(&format!("CREATE VIEW v AS SELECT {call} FROM t")).await;
+            session
+                .run("DO $$ BEGIN EXECUTE 'CREATE VIEW w AS ' || pg_get_viewdef('v'); END $$")
+                .await;
+            assert_eq!(session.ask("SELECT * FROM v, w").await, "0.33|0.33, SELECT 1", "{call}");
+            session.run("DROP VIEW v, w").await;
+        }
+    });
+}

@@ -318,3 +318,57 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
         session.run("INSERT INTO t VALUES (501)").await;
     });
 }
+
+/// A node of the earlier release that has run `sql`, and one of this release that has joined it since.
+async fn begin_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
+    Machine::current().set_releases_ahead(-1);
+    let old = cluster.start_node(1).await;
+    old.connect().await.run(sql).await;
+    Machine::current().set_releases_ahead(0);
+    (old, cluster.start_node(2).await)
+}
+
+const ROUNDED: &str = "CREATE DOMAIN cents AS numeric(9, 2);
+    CREATE FUNCTION rounded(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::cents; END';
+    CREATE TABLE t AS SELECT generate_series(1, 500) n";
+
+#[test]
+fn a_unique_index_whose_code_needs_its_schema_on_the_path_takes_keys_throughout_a_roll() {
+    baton_simhost::run(1, async {
+        let (cluster, path) = (Cluster::new(), "SET search_path = app");
+        let index = "CREATE UNIQUE INDEX ON t (rounded(n))";
+        let (old, new) =
+            begin_roll(&cluster, &format!("CREATE SCHEMA app; {path}; {ROUNDED}; {index}")).await;
+        let mut session = new.connect().await;
+        session.run(&format!("{path}; INSERT INTO t VALUES (501)")).await;
+        old.machine.kill();
+        cluster.finalize().await;
+        baton_host::sleep(Duration::from_secs(10)).await;
+        session.run("INSERT INTO t VALUES (502)").await;
+        assert_eq!(session.ask("INSERT INTO t VALUES (501)").await, "ERROR:  23505");
+    });
+}
+
+#[test]
+fn a_node_that_starts_amid_the_check_of_code_leaves_no_index_in_doubt() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let rest = "CREATE INDEX first ON t (rounded(n)); CREATE TABLE u (n int); CREATE INDEX ON u (rounded(n))";
+        let (old, new) = begin_roll(&cluster, &format!("{ROUNDED}; {rest}")).await;
+        let (mut session, mut holder) = futures::join!(new.connect(), new.connect());
+        let mut is_read_soon = async || {
+            baton_host::sleep(Duration::from_secs(10)).await;
+            session.ask("EXPLAIN SELECT n FROM t WHERE rounded(n) = 7").await.contains("first")
+        };
+        holder.run("BEGIN; LOCK u IN SHARE MODE").await;
+        old.machine.kill();
+        cluster.finalize().await;
+        assert!(is_read_soon().await);
+        let release = async {
+            baton_host::sleep(Duration::from_secs(5)).await;
+            holder.run("COMMIT").await;
+        };
+        let _late = futures::join!(cluster.start_node(3), release);
+        assert!(is_read_soon().await);
+    });
+}

@@ -123,7 +123,10 @@ async fn open(env: &Env, (table, index): Suspect) -> Result<Option<(Arc<Table>, 
 pub(crate) async fn doubt(env: &Env, suspect: Suspect) -> Result<()> {
     let Some((table, at)) = open(env, suspect).await? else { return Ok(()) };
     let (mut draft, index) = (Draft::of(env, &table), &table.indexes[at]);
-    if index.may_be_stale() || index.is_unique() && draft.index_agrees(at).await? {
+    if index.may_be_stale()
+        || env.access.has_checked_code().await?
+        || index.is_unique() && draft.index_agrees(at).await?
+    {
         return Ok(());
     }
     tracing::warn!(
@@ -144,4 +147,12 @@ pub(crate) async fn outwait_readers(env: &Env, (table, _): Suspect) -> Result<()
 pub(crate) async fn check(env: &Env, suspect: Suspect) -> Result<()> {
     let Some((table, at)) = open(env, suspect).await? else { return Ok(()) };
     Draft::of(env, &table).check_index(at, true, &mut pauses()).await
+}
+
+/// A node that started during the checks may have doubted an index that had had its own.
+pub(crate) async fn check_if_doubted(env: &Env, suspect: Suspect) -> Result<()> {
+    match open(env, suspect).await? {
+        Some((table, at)) if table.indexes[at].may_be_stale() => check(env, suspect).await,
+        _ => Ok(()),
+    }
 }

@@ -3,8 +3,9 @@
 
 use baton_catalog::{IndexState, OrSqlError, Rows, Scan, Semantics, Wanted};
 use baton_query::TableExpressions;
+use baton_syntax::SettingScope;
 use baton_transactions::{Direction, Sight, TableLock, Wait};
-use baton_values::{Result, SqlError, SqlState};
+use baton_values::{Result, SqlError, SqlState, quote_ident};
 
 use super::Pauses;
 use crate::ddl::Draft;
@@ -62,11 +63,34 @@ impl Draft<'_> {
             alone.indexes[other].state = IndexState::Abandoned;
         }
         let expressions = TableExpressions::bind(&**self.env, &self.snapshot()).await?;
-        match Rows::new(&alone, &self.env.statement()).verify(&expressions).await {
-            // The trouble may be the index's own, which a rebuild ends.
-            Err(error) if error.state != SqlState::ADMIN_SHUTDOWN => Ok(false),
-            problems => Ok(problems?.is_empty()),
+        loop {
+            return match Rows::new(&alone, &self.env.statement()).verify(&expressions).await {
+                Err(error)
+                    if error.state.code().starts_with("42") && self.widen_path(at).await? =>
+                {
+                    continue;
+                }
+                // The trouble may be the index's own, which a rebuild ends.
+                Err(error) if error.state != SqlState::ADMIN_SHUTDOWN => Ok(false),
+                problems => Ok(problems?.is_empty()),
+            };
         }
+    }
+
+    /// A body may rely on the path of the sessions that write the table. So this appends the schemas of the
+    /// table and of the index's functions. False if the path has them all.
+    async fn widen_path(&self, at: usize) -> Result<bool> {
+        let (access, mut schemas) = (&self.env.access, vec![self.table.schema]);
+        for oid in self.table.indexes[at].expressions().flat_map(|sql| sql.objects()) {
+            schemas.extend(access.find_routine(oid).await?.map(|routine| routine.schema));
+        }
+        let (directory, before) = (access.directory(), access.viewpoint());
+        let names = schemas.iter().map(|oid| directory.schema_name(*oid).to_owned());
+        let missing = Vec::from_iter(names.filter(|name| !before.search_path.contains(name)));
+        let path =
+            Vec::from_iter(before.search_path.iter().chain(&missing).map(|it| quote_ident(it)));
+        self.env.set("search_path", Some(&path.join(", ")), SettingScope::Session)?;
+        Ok(access.viewpoint().search_path != before.search_path)
     }
 
     async fn mend_index(&mut self, at: usize, has_room: bool) -> Result<()> {

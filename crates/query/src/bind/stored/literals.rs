@@ -1,0 +1,93 @@
+//! Records how quoted literals were read, so that a replay gives them the same types and values.
+
+use baton_catalog::{Declared, Meaning};
+use baton_syntax::ast::Span;
+use baton_values::{Cast, CastContext, Result, Text, Type, Value};
+
+use crate::bind::Binder;
+use crate::plan::Expr;
+
+impl Binder<'_, '_> {
+    /// A quoted literal. In stored text, it has the type and the value that it was first given.
+    pub(in crate::bind) fn quoted(&mut self, text: &Text, written: Span) -> Expr {
+        let Some(stored) = &mut self.stored else {
+            return Expr::constant(text.clone(), Type::Unknown);
+        };
+        let bytes = written.bytes();
+        if let Some(Meaning::Constant { readings, .. }) = stored.recorded(bytes.start)
+            && let [(ty, value)] = &readings[..]
+        {
+            return Expr::constant(value.clone(), *ty);
+        }
+        stored.notes.iter_mut().for_each(|notes| _ = notes.readings.remove(&bytes.start));
+        // A short text would be kept inline, where it has no lasting address.
+        let mut literal = Text::with_capacity(text.len().max(Text::INLINE_LIMIT + 1));
+        literal.push_str(text);
+        stored.literals.insert(literal.as_ptr(), (literal.clone(), bytes));
+        Expr::constant(literal, Type::Unknown)
+    }
+
+    /// Gives a literal its type by means of `read`, unless that has been done once and for all.
+    pub(in crate::bind) fn read_literal(
+        &mut self,
+        literal: Value,
+        (ty, context): (Type, CastContext),
+        read: impl FnOnce(Value) -> Result<Value>,
+    ) -> Result<Value> {
+        let (Some(stored), Value::Text(text)) = (&self.stored, &literal) else {
+            return read(literal);
+        };
+        let Some(bytes) = stored.literals.get(&text.as_ptr()).map(|(_, bytes)| bytes.clone())
+        else {
+            return read(literal);
+        };
+        let known = match stored.recorded(bytes.start) {
+            Some(Meaning::Constant { readings, .. }) => readings.iter().find(|(of, _)| *of == ty),
+            _ => None,
+        };
+        let (env, known) = (self.env, known.map(|(_, value)| value.clone()));
+        let Some(recording) = self.recorder() else {
+            let value = known.map_or_else(|| read(literal), Ok)?;
+            self.notes().into_iter().for_each(|notes| notes.read(bytes.clone(), ty, value.clone()));
+            return Ok(value);
+        };
+        // Looking a relation up may wait, so its name is recorded, for the caller to replace.
+        let (value, recorded) = match ty {
+            Type::RegClass => (Value::Null, literal),
+            _ if ty.element() == Some(Type::RegClass) => {
+                let names = Cast { from: Type::Unknown, to: Type::TEXT_ARRAY };
+                (Value::Null, names.apply(env, literal)?)
+            }
+            _ => read(literal).map(|value| (value.clone(), value))?,
+        };
+        let mut readings = match recording.marks.remove(&bytes.start).map(|mark| mark.meaning) {
+            Some(Meaning::Constant { readings, .. }) => readings,
+            _ => Vec::new(),
+        };
+        readings.retain(|(of, _)| *of != ty);
+        readings.push((ty, recorded));
+        let is_cast = context == CastContext::Explicit;
+        recording.mark(bytes, Meaning::Constant { readings, is_cast });
+        Ok(value)
+    }
+
+    /// Where the stored text has this quoted literal, if that is still to get its type.
+    pub(in crate::bind) fn start_of_literal(&self, literal: &Expr) -> Option<usize> {
+        let Value::Text(text) = literal.as_constant()? else { return None };
+        Some(self.stored.as_ref()?.literals.get(&text.as_ptr())?.1.start)
+    }
+
+    /// The literal has been read as a domain, which no mark can say. With its reading recorded twice, it
+    /// is untyped again in a replay, and gets that domain from its call.
+    pub(in crate::bind) fn keep_domain_of_literal(&mut self, start: usize, domain: Declared) {
+        if let Some(mark) = self.recorder().and_then(|it| it.marks.get_mut(&start))
+            && let Meaning::Constant { readings, .. } = &mut mark.meaning
+            && let [only] = &readings[..]
+        {
+            readings.push(only.clone());
+        }
+        if let Some(reading) = self.notes().and_then(|it| it.readings.get_mut(&start)) {
+            reading.domain = domain.domain;
+        }
+    }
+}
