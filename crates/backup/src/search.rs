@@ -90,9 +90,11 @@ pub async fn last(store: &Store) -> Result<Moment> {
     // Releases up to 0.7 let a copy of the database stream beside the original.
     let unproven = ends.entries.iter().filter(|it| it.milestone.is_none());
     let streams = unproven.map(|it| &it.moment).filter(|it| it.is_streamed());
-    let streams = BTreeMap::from_iter(streams.map(|it| (&it.changes.id, it.latest)));
+    let streams = BTreeMap::from_iter(streams.map(|it| (&it.changes.id, it.earliest)));
     for (_, &end) in streams.iter().filter(|(id, _)| ***id != newest.moment.changes.id) {
-        if let Err(error @ Error::Disagreement(_)) = Box::pin(near(store, end)).await {
+        // The stream that ended can belie no moment later than this.
+        let time = Time(end.0.saturating_sub(PRECISION));
+        if let Err(error @ Error::Disagreement(_)) = Box::pin(near(store, time)).await {
             return Err(error);
         }
     }
