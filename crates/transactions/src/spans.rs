@@ -21,6 +21,8 @@ const RECENT: usize = 8;
 const SMALL: u64 = 128;
 /// What the long keys of one list may take.
 const MOST_KEY_BYTES: usize = 16 << 20;
+/// A smaller list stays as it is on a full node, since joining its ranges would lengthen walks for little gain.
+const LEAST_WORTH_HALVING: usize = 1 << 20;
 /// A list is weighed whenever its length has doubled, or long keys of this size have come.
 const WEIGHING_STEP: usize = 256 << 10;
 
@@ -145,8 +147,9 @@ impl Spans {
     fn make_room(&mut self, limit: usize) {
         let (count, keys) = (self.0.len(), self.0.iter().map(Span::key_bytes).sum::<usize>());
         self.1 = 0;
-        let fits = keys < MOST_KEY_BYTES && heap::has_room(4 * (size_of_val(&self.0[..]) + keys));
-        if count < limit && fits {
+        let bytes = size_of_val(&self.0[..]) + keys;
+        let fits = bytes < LEAST_WORTH_HALVING || heap::has_room(4 * bytes);
+        if count < limit && keys < MOST_KEY_BYTES && fits {
             return;
         }
         self.merge_neighbours();
