@@ -13,9 +13,7 @@ use baton_catalog::{
     Declared, Mark, Meaning, Relation, Source, Spelling, StoredSql, Table, spell_constant,
     spell_star,
 };
-use baton_values::{
-    Context, Oid, Result, SqlError, Type, quote_ident, to_text, unlimited_type_name,
-};
+use baton_values::{Context, Oid, Result, Type, quote_ident, to_text, unlimited_type_name};
 
 use crate::{Environment, derived_name};
 use notes::{Field, FunctionItem, Notes, Reading, Rewrite, StarColumn, Term};
@@ -145,13 +143,13 @@ impl<'a> Speller<'a> {
                     || references.values().any(|it| it.relation == start && it.has_schema))
     }
 
+    /// A routine that it calls, but that the spelled text would not reach if it were loaded.
+    pub fn hidden_routine(&self) -> Option<Oid> {
+        self.notes.hidden_routine
+    }
+
     /// `relations` go by the starts of their marks.
-    pub fn spell(&self, relations: &BTreeMap<usize, Shown>) -> Result<String> {
-        if let Some(oid) = self.notes.hidden_routine {
-            let routine = to_text(self.context, Type::RegProcedure, &oid.into());
-            let what = format!("showing a call of {routine} that would now mean another overload");
-            return Err(SqlError::unsupported(what).with_hint("Rename one of the two functions."));
-        }
+    pub fn spell(&self, relations: &BTreeMap<usize, Shown>) -> String {
         let column = |it: &StarColumn| {
             it.spell(&self.own_qualifier, |start| Some(&relations.get(&start)?.name))
         };
@@ -187,7 +185,7 @@ impl<'a> Speller<'a> {
         for (bytes, alias) in self.notes.join_aliases.values() {
             spelling.replace(bytes.clone(), alias.clone());
         }
-        Ok(self.finish(spelling))
+        self.finish(spelling)
     }
 
     /// A list of aliases gives the old fields their old names, and keeps the new ones out of the way.

@@ -90,7 +90,7 @@ impl StoredSql {
                 }
                 _ => other(mark),
             };
-            replacement.into_iter().for_each(|it| spelling.replace(mark.bytes.clone(), it));
+            replacement.into_iter().for_each(|it| spelling.replace(self.stretch(mark), it));
         }
         spelling
     }

@@ -127,6 +127,16 @@ impl StoredSql {
         self.binding.as_ref().map_or(&[], |binding| &binding.marks)
     }
 
+    /// The bytes that a mark stands for. Releases up to 0.7 marked the whole call of a user's
+    /// `substring` or `overlay`, and not only its name.
+    pub(super) fn stretch(&self, Mark { bytes, meaning }: &Mark) -> Range<usize> {
+        let call = self.text[bytes.clone()].strip_suffix(')');
+        match (meaning, call.and_then(|it| it.find(|c: char| !c.is_ascii_alphabetic()))) {
+            (Meaning::Routine(_), Some(length)) => bytes.start..bytes.start + length,
+            _ => bytes.clone(),
+        }
+    }
+
     /// Whether expressions of two tables differ in nothing but the names that they call those by.
     pub fn means_the_same_as(&self, other: &Self) -> bool {
         let [ours, theirs] = [self, other].map(|sql| {
@@ -134,8 +144,9 @@ impl StoredSql {
             // A whole row that is written with a star has no mark.
             let star = own.map_or_else(String::new, |it| quote_ident(&it.name)) + ".*";
             let (mut pieces, mut start) = (Vec::new(), 0);
-            for Mark { bytes, meaning } in sql.marks() {
-                let meaning = Some(meaning).filter(|it| !matches!(it, Meaning::Star(_)));
+            for mark in sql.marks() {
+                let bytes = sql.stretch(mark);
+                let meaning = Some(&mark.meaning).filter(|it| !matches!(it, Meaning::Star(_)));
                 pieces.push((sql.text[start..bytes.start].replace(&star, ".*"), meaning));
                 start = bytes.end;
             }
@@ -245,4 +256,22 @@ fn enum_of(ty: Oid) -> Option<Oid> {
 /// See [`Declared::object`].
 fn definer(ty: Oid) -> Option<Oid> {
     Declared::from(Type::from_oid(ty)?).object()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_mark_of_a_whole_call_stands_for_its_name() {
+        let [old, new] = [0..13, 0..7].map(|bytes| {
+            let marks = vec![
+                Mark { bytes, meaning: Meaning::Routine(FIRST_USER_OID) },
+                Mark { bytes: 8..9, meaning: Meaning::OwnColumn(0) },
+            ];
+            let binding = Binding { marks, ..Binding::default() };
+            StoredSql { text: "overlay(n, 1)".into(), binding: Some(binding.into()) }
+        });
+        assert!(old.means_the_same_as(&new));
+    }
 }

@@ -36,7 +36,8 @@ impl Source<'_> {
             row!(out, oid = check.oid, conname = &check.name, connamespace = domain.schema);
             set!(out, contype = "c", contypid = domain.oid, convalidated = check.validated);
             set!(out, confupdtype = " ", confdeltype = " ", confmatchtype = " ");
-            set!(out, conbin = self.held_text(&check.expression, Holder::DomainCheck(domain.base)));
+            let holder = Holder::DomainCheck(domain.base);
+            set!(out, conbin = self.tree(|| Some(self.held_text(&check.expression, holder))));
         }
     }
 

@@ -162,7 +162,9 @@ pub(crate) async fn call(env: &Environment, name: &str, args: &[Value]) -> Resul
     } else if name.starts_with("has_") || name == "pg_has_role" {
         source.has_privilege(name, args).map(Value::from)
     } else {
-        source.unless_failed(source.describe(name, args)?)
+        let described = source.describe(name, args)?;
+        source.refuse_hidden(source.hidden.get())?;
+        source.unless_failed(described)
     }
 }
 
@@ -239,9 +241,9 @@ impl Source<'_> {
             "pg_get_partkeydef" => self.partition_key_text(oid()).into(),
             "pg_get_partition_constraintdef" => self.partition_condition_text(oid()).into(),
             "pg_get_expr" if pretty || text() == "DEFAULT" || text().starts_with("FOR VALUES ") => {
-                args[0].clone()
+                self.text_of_tree(text())?.into()
             }
-            "pg_get_expr" => definitions::enclosed(text()).into(),
+            "pg_get_expr" => definitions::enclosed(self.text_of_tree(text())?).into(),
             "pg_get_indexdef" => {
                 let spell = |(table, index)| match args.get(1).map_or(0, Value::as_int) {
                     0 => Some(self.index_text(table, index, pretty)),

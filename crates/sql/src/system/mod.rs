@@ -13,6 +13,7 @@ mod directory;
 mod domains;
 mod extensions;
 mod functions;
+mod hidden;
 mod listing;
 mod lookup;
 mod names;
@@ -64,12 +65,14 @@ struct Source<'a> {
     names: Names<'a>,
     /// Why an expression could not be spelled. Nothing that was made since may be shown.
     failure: Cell<Option<SqlError>>,
+    /// A routine that the text spelled so far calls, and that an overload has [`hidden`].
+    hidden: Cell<Option<Oid>>,
 }
 
 impl<'a> Source<'a> {
     fn new(env: &'a Environment, listing: &'a Listing) -> Self {
         let (scope, names) = (listing.relations(), Names::new(&env.access, Some(listing)));
-        Self { env, listing, scope, names, failure: Cell::new(None) }
+        Self { env, listing, scope, names, failure: Cell::new(None), hidden: Cell::new(None) }
     }
 
     fn unless_failed<T>(&self, made: T) -> Result<T> {
@@ -215,8 +218,8 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "pg_enum" => source.enum_labels(out),
         "pg_proc" => source.routines(key, out),
         "pg_trigger" => source.triggers(out),
-        "pg_policy" => source.policies(out).await?,
-        "pg_policies" => source.policy_summaries(out).await?,
+        "pg_policy" => source.policies(out).await,
+        "pg_policies" => source.policy_summaries(out).await,
         "pg_event_trigger" => source.event_triggers(out),
         "pg_operator" => built_ins::operators(out),
         "pg_cast" => built_ins::casts(out),

@@ -13,7 +13,7 @@ impl Source<'_> {
         self.each_table().flat_map(|it| it.security.policies.iter().map(move |policy| (it, policy)))
     }
 
-    pub(super) async fn policies(&self, out: &mut Output) -> Result<()> {
+    pub(super) async fn policies(&self, out: &mut Output) {
         for (table, policy) in self.each_policy() {
             let command = match policy.command {
                 PolicyCommand::All => "*",
@@ -22,34 +22,33 @@ impl Source<'_> {
                 PolicyCommand::Update => "w",
                 PolicyCommand::Delete => "d",
             };
-            let [using, check] = self.policy_texts(table, policy).await?;
+            baton_query::end_long_turn().await;
+            let [using, check] = [&policy.using, &policy.check]
+                .map(|sql| self.tree(|| self.policy_text(table, sql.as_ref())));
             row!(out, oid = policy.oid, polname = &policy.name, polrelid = table.oid);
             set!(out, polcmd = command, polpermissive = policy.is_permissive);
             set!(out, polroles = array(policy.roles.iter().copied()));
             set!(out, polqual = using, polwithcheck = check);
         }
-        Ok(())
     }
 
-    pub(super) async fn policy_summaries(&self, out: &mut Output) -> Result<()> {
+    pub(super) async fn policy_summaries(&self, out: &mut Output) {
         for (table, policy) in self.each_policy() {
             let roles = policy.roles.iter().map(|it| self.names.role(*it).unwrap_or("public"));
             let kind = if policy.is_permissive { "PERMISSIVE" } else { "RESTRICTIVE" };
-            let [using, check] =
-                self.policy_texts(table, policy).await?.map(|it| it.as_deref().map(enclosed));
+            baton_query::end_long_turn().await;
+            let [using, check] = [&policy.using, &policy.check]
+                .map(|sql| self.policy_text(table, sql.as_ref()).as_deref().map(enclosed));
             row!(out, schemaname = self.names.schema(table.schema), tablename = &table.name);
             set!(out, policyname = &policy.name, permissive = kind, cmd = policy.command.word());
             set!(out, roles = array(std::collections::BTreeSet::from_iter(roles)));
             set!(out, qual = using, with_check = check);
         }
-        Ok(())
     }
 
-    async fn policy_texts(&self, table: &Table, policy: &Policy) -> Result<[Option<String>; 2]> {
-        baton_query::end_long_turn().await;
-        let text = |sql: &StoredSql| self.spelled(sql, Holder::Policy(table));
-        let [using, check] = [&policy.using, &policy.check].map(|it| it.as_ref().map(text));
-        Ok([using.transpose()?, check.transpose()?])
+    fn policy_text(&self, table: &Table, sql: Option<&StoredSql>) -> Option<String> {
+        let spelled = self.spelled(sql?, Holder::Policy(table));
+        spelled.map_err(|error| self.failure.set(Some(error))).ok()
     }
 
     pub(super) fn row_security_active(&self, table: &Value) -> Result<bool> {

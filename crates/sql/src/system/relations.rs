@@ -183,7 +183,7 @@ impl Source<'_> {
                 oid = oid,
                 adrelid = table.oid,
                 adnum = number,
-                adbin = self.default_text(table, default)
+                adbin = self.tree(|| self.default_text(table, default))
             );
         }
     }
@@ -208,7 +208,7 @@ impl Source<'_> {
                 Key::Expression { sql, .. } => Some(self.expression_text(table, sql)),
                 Key::Column(_) => None,
             });
-            let expressions = expressions.collect::<Vec<_>>().join(", ");
+            let expressions = || expressions.collect::<Vec<_>>().join(", ");
             row!(
                 out,
                 indexrelid = index.oid,
@@ -226,8 +226,9 @@ impl Source<'_> {
                     vector(columns[..parts.len()].iter().map(|it| self.collation_of(it))),
                 indclass = vector(classes),
                 indoption = vector(parts.iter().map(|part| option(part.order))),
-                indexprs = index.has_expression().then_some(expressions),
-                indpred = index.predicate.as_ref().map(|sql| self.expression_text(table, sql)),
+                indexprs = self.tree(|| index.has_expression().then(expressions)),
+                indpred =
+                    self.tree(|| Some(self.expression_text(table, index.predicate.as_ref()?))),
             );
         }
     }
@@ -260,7 +261,7 @@ impl Source<'_> {
                     set!(
                         out,
                         contype = "c",
-                        conbin = self.expression_text(table, &check.expression),
+                        conbin = self.tree(|| Some(self.expression_text(table, &check.expression))),
                         connoinherit = false
                     );
                     set!(out, convalidated = check.validated);

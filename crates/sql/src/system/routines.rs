@@ -63,8 +63,7 @@ impl Source<'_> {
         built_ins::procedures(is_wanted, out);
         for routine in self.listing.routines.iter().filter(|it| is_wanted(it.oid, &it.name)) {
             let Routine { header, parameters, hints, settings, .. } = &**routine;
-            let defaults: Vec<_> =
-                parameters.iter().filter_map(|it| self.parameter_default(it)).collect();
+            let defaults = parameters.iter().filter_map(|it| self.parameter_default(it));
             let variadic = parameters.iter().find(|it| it.mode == ParameterMode::Variadic);
             row!(
                 out,
@@ -84,10 +83,10 @@ impl Source<'_> {
                 provolatile = built_ins::volatility_code(routine.volatility),
                 proparallel = parallel_names(hints.parallel).0,
                 pronargs = routine.inputs().count(),
-                pronargdefaults = defaults.len(),
+                pronargdefaults = parameters.iter().filter(|it| it.default.is_some()).count(),
                 prorettype = routine.result.oid(),
                 proargtypes = vector(routine.input_types()),
-                proargdefaults = (!defaults.is_empty()).then(|| defaults.join(", ")),
+                proargdefaults = self.tree(|| defaults.reduce(|all, next| all + ", " + &next)),
                 prosrc = &routine.body,
                 prosqlbody = routine.standard_body.as_ref().map(|_| "<>"),
                 proconfig = (!settings.is_empty()).then(|| assignments(settings)),

@@ -80,7 +80,7 @@ impl Source<'_> {
                 tgnargs = trigger.arguments.len(),
                 tgattr = vector(trigger.columns.iter().map(|at| at + 1)),
                 tgargs = Value::from(&arguments[..]),
-                tgqual = self.condition_text(relation, trigger),
+                tgqual = self.tree(|| self.condition_text(relation, trigger)),
             );
         }
     }

@@ -185,7 +185,7 @@ impl Source<'_> {
                 out,
                 typcollation = collation,
                 typdefault = default.as_deref().map(enclosed),
-                typdefaultbin = default
+                typdefaultbin = self.tree(|| self.domain_default_text(domain))
             );
             let array = base.ty.array().unwrap_or(base.ty);
             self.start_type_row(domain.oid + 1, array, domain.owner, out);

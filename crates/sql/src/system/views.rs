@@ -48,7 +48,8 @@ impl Source<'_> {
             let Meaning::Relation(source) = meaning else { return None };
             Some((bytes.start, self.shown(sql, speller, bytes.start, source)?))
         });
-        speller.spell(&relations.collect())
+        self.hidden.set(self.hidden.get().or(speller.hidden_routine()));
+        Ok(speller.spell(&relations.collect()))
     }
 
     /// The relation whose mark begins at `start`, with an alias if it needs one.

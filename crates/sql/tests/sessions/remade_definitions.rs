@@ -63,6 +63,8 @@ const OVERLOADS: &[[&str; 3]] = &[
     ["f(VARIADIC bigint[])", "f(@)", "f(bigint)"],
     ["f()", "cents(@ / @)::int", "cents(bigint)"],
     ["f()", "sign(@)::int", "sign(bigint)"],
+    ["f()", "length(substring(@::text, 1, 1))", "\"substring\"(uuid, int)"],
+    ["\"overlay\"(numeric, text)", "overlay(@, 'x')", "\"overlay\"(bigint, text)"],
 ];
 
 #[test]
@@ -112,6 +114,54 @@ fn a_call_that_no_text_can_make_is_not_shown_as_another() {
                 ["ERROR:  0A000", "ALTER FUNCTION,  SELECT f(1);, SELECT 1"]
             );
             session.run("ROLLBACK").await;
+        }
+    });
+}
+
+#[test]
+fn such_a_call_fails_only_the_functions_that_would_show_it() {
+    with_session(async |session| {
+        session
+            .run(
+                "CREATE FUNCTION f() RETURNS int IMMUTABLE RETURN 1; \
+                 CREATE DOMAIN d AS int DEFAULT f() CHECK (VALUE > f()); \
+                 CREATE TABLE t (n int DEFAULT f() CHECK (n > f()), m int DEFAULT 7); \
+                 CREATE INDEX i ON t ((n + f())) WHERE n > f(); CREATE VIEW v AS SELECT f(); \
+                 CREATE FUNCTION g(n int = f()) RETURNS int RETURN f(); \
+                 CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'; \
+                 CREATE TRIGGER skip BEFORE UPDATE ON t FOR EACH ROW WHEN (f() = 1) EXECUTE FUNCTION skip(); \
+                 CREATE POLICY p ON t USING (n > f()) WITH CHECK (m > f()); \
+                 CREATE FUNCTION f(n int = 0) RETURNS int RETURN 2",
+            )
+            .await;
+        let catalogs = "pg_type pg_attrdef pg_constraint pg_index pg_indexes pg_views pg_proc pg_trigger \
+            pg_policy pg_policies information_schema.columns information_schema.views \
+            information_schema.domains information_schema.check_constraints";
+        for catalog in catalogs.split_whitespace() {
+            session.run(&format!("SELECT * FROM {catalog}")).await;
+        }
+        let other = "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adnum = 2";
+        assert_eq!(session.ask(other).await, "7, SELECT 1");
+        for shown in [
+            "pg_get_expr(adbin, adrelid) FROM pg_attrdef",
+            "pg_get_expr(adbin, adrelid, true) FROM pg_attrdef",
+            "pg_get_expr(typdefaultbin, 0) FROM pg_type",
+            "pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE contypid = 0",
+            "pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE contypid > 0",
+            "pg_get_expr(indexprs, indrelid) FROM pg_index",
+            "pg_get_expr(indpred, indrelid) FROM pg_index",
+            "pg_get_expr(proargdefaults, 0) FROM pg_proc",
+            "pg_get_expr(tgqual, tgrelid) FROM pg_trigger",
+            "pg_get_expr(polqual, polrelid) FROM pg_policy",
+            "pg_get_expr(polwithcheck, polrelid) FROM pg_policy",
+            "pg_get_constraintdef(oid) FROM pg_constraint",
+            "pg_get_triggerdef(oid) FROM pg_trigger",
+            "pg_get_indexdef('i'::regclass)",
+            "pg_get_function_arguments('g'::regproc)",
+            "pg_get_function_sqlbody('g'::regproc)",
+        ] {
+            let answer = session.ask(&format!("SELECT {shown}")).await;
+            assert!(answer.ends_with("ERROR:  0A000"), "{shown} gave {answer}");
         }
     });
 }

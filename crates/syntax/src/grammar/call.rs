@@ -165,9 +165,11 @@ impl Parser<'_> {
             _ => return Ok(None),
         };
         let (start, name) = (self.place(), self.text());
+        let name_span = self.span_since(start);
         let mut expr = self.in_parens(|this| read(this, &name))?;
         if let Expr::Call(call) = &mut expr {
-            call.span = self.span_since(start);
+            call.span =
+                if call.form == CallForm::Plain { name_span } else { self.span_since(start) };
         }
         Ok(Some(expr))
     }
