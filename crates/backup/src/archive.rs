@@ -88,7 +88,15 @@ async fn take_base(
 ) -> Result<(Manifest, Cut)> {
     // Without an earlier base that can be read, this one is a full copy.
     let earlier = async { search::last(store).await?.read_base(store).await }.await.ok();
-    let job = Job { storage, store, sizes, shares: 0, earlier: earlier.as_ref(), progress };
+    let job = Job {
+        storage,
+        store,
+        sizes,
+        shares: 0,
+        earlier: earlier.as_ref(),
+        claimant: None,
+        progress,
+    };
     let (base, cut) = job.run().await?;
     store.put(&moments::base_name(&base.id), base.encode()).await?;
     Ok((base, cut))

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use baton_host::rare;
 use baton_storage::map::ExtentSize;
 use baton_storage::{Cut, Follower, Storage};
+use futures::future::try_join_all;
 
 use crate::copy::{Copy, divide};
 use crate::manifest::{self, new_id};
@@ -57,9 +58,9 @@ pub async fn take_in_shares(
     if !store.is_empty().await? {
         return Err(Error::NotEmpty(store.place()));
     }
-    let (job, claimant) =
-        (Job { storage, store, sizes, shares, earlier: None, progress }, new_id());
-    let ((manifest, _), ()) = futures::try_join!(job.run(), claim::stake(store, &claimant))?;
+    let id = new_id();
+    let job = Job { storage, store, sizes, shares, earlier: None, claimant: Some(&id), progress };
+    let (manifest, _) = job.run().await?;
     store.put(manifest::NAME, manifest.encode()).await?;
     Ok(manifest)
 }
@@ -72,6 +73,8 @@ pub struct Job<'a> {
     pub shares: usize,
     /// A backup in the same store, whose objects are used again where they are still right.
     pub earlier: Option<&'a Manifest>,
+    /// Who claims the place, once storage has agreed to the backup. A refused one can then be repeated.
+    pub claimant: Option<&'a str>,
     pub progress: Progress<'a>,
 }
 
@@ -91,7 +94,7 @@ impl Job<'_> {
     }
 
     async fn attempt(self, follower: &Follower) -> Result<(Manifest, Cut)> {
-        let Self { storage, store, sizes, shares, earlier, progress } = self;
+        let Self { storage, store, sizes, shares, earlier, claimant, progress } = self;
         let (id, block_size, is_copied) = (new_id(), storage.block_size(), Cell::new(false));
         let mut tail = Tail::start(follower, store, &id, sizes).await?;
         let copy = Copy { follower, store, id: &id, sizes, block_size, earlier };
@@ -104,7 +107,8 @@ impl Job<'_> {
             };
             objects.inspect(|_| is_copied.set(true))
         };
-        let (objects, ()) = futures::try_join!(copy, tail.follow(&is_copied))?;
+        let stake = try_join_all(claimant.map(|it| claim::stake(store, it)));
+        let (objects, (), _) = futures::try_join!(copy, tail.follow(&is_copied), stake)?;
 
         let (cut, changes) = tail.finish().await?;
         let is_scattered = objects.iter().any(|object| !object.name.starts_with(&id));

@@ -279,3 +279,23 @@ fn a_near_mirror_that_has_fallen_behind_stops_no_cut() {
         timeout(10 * SECOND, archive.add()).await.unwrap().unwrap().unwrap();
     });
 }
+
+#[test]
+fn a_backup_that_storage_refuses_leaves_its_place_free() {
+    baton_simhost::run(1, async {
+        let stage = quiet_stage().await;
+        let writer = Writer::of(stage.mirrors[0], &stage).await;
+        let (storage, store) = writer.ends();
+        let story = async move {
+            let take = || baton_backup::take(&storage, &store, SIZES, &|_, _| ());
+            let others = [(); 8].map(|()| storage.follow());
+            for other in &others {
+                other.begin().await.unwrap();
+            }
+            assert_says(take().await.map(drop).unwrap_err(), "running already");
+            others[0].release().await.unwrap();
+            take().await.unwrap();
+        };
+        writer.machine.call(story).await.unwrap();
+    });
+}
