@@ -61,8 +61,8 @@ pub struct Cluster {
     pub data_is_lost: Cell<bool>,
     /// The last life that each storage machine has saved as admitted.
     pub(crate) saved_lives: RefCell<BTreeMap<Machine, LifeId>>,
-    /// When a proxy last gave up a request of the session with this key, since three nodes died under it.
-    pub(crate) given_up: RefCell<BTreeMap<(i32, i32), baton_host::Instant>>,
+    /// The last of each session, by its key.
+    pub(crate) given_up: RefCell<BTreeMap<(i32, i32), GivenUp>>,
     /// The options of storage's next start.
     pub(crate) sole_survivor: Cell<bool>,
     pub(crate) accept_older: Cell<bool>,
@@ -95,6 +95,14 @@ impl NodeMachine {
         let current = self.current.borrow().as_ref().and_then(|probe| probe());
         current.filter(|(life, _)| self.machine.is_running() && !life.is_ended())
     }
+}
+
+/// A request that a proxy did not run again, since three nodes had died under it.
+#[derive(Clone, Copy)]
+pub(crate) struct GivenUp {
+    pub at: baton_host::Instant,
+    /// The first may have been fenced before the request was sent, if the proxy had yet to hear of that.
+    pub second_death: baton_host::Instant,
 }
 
 impl Cluster {

@@ -107,6 +107,7 @@ fn a_proxy_that_drops_or_doubles_a_transaction_is_noticed() {
         })
     };
     assert!(is_caught("proxy-keeps-no-requests", &[Checker::Continuity]));
+    assert!(is_caught("proxy-counts-deaths-under-earlier-requests", &[Checker::Continuity]));
     // A payment that runs twice mostly meets its own key in the ledger, which is an undue error.
     let of_doubling = [Checker::Atomicity, Checker::Outcome, Checker::Interface];
     assert!(is_caught("proxy-forgets-its-echo", &of_doubling));

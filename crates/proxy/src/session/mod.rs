@@ -225,7 +225,9 @@ impl Session {
         }
         if !note.is_busy && (has_advanced || self.is_busy) {
             (self.is_cancelled, self.suspect, self.requests.is_last_try) = (false, None, false);
-            self.deaths.clear();
+            if !planted!("proxy-counts-deaths-under-earlier-requests") {
+                self.deaths.clear();
+            }
         }
         self.node = note.seat.map_or(self.node, |seat| Attachment::Seated(seat.life));
         (self.is_busy, self.mobility) = (note.is_busy, note.mobility);

@@ -19,6 +19,7 @@
 //! | `lock` | life, block, mode | A node's lock is now none (0), shared (1) or exclusive (2). |
 //! | `change` | life, block, version, log end | A node has logged a change. |
 //! | `block-leaves` | life, block, version | A node has sent a block to another. |
+//! | `request-given-up` | process ID, secret, three lives | A proxy says that those have died under a request. |
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -27,7 +28,7 @@ use baton_model::{HashMap, LifeId};
 use baton_simhost::Machine;
 
 use super::{Checker, Verdict, require};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, GivenUp};
 
 const EXCLUSIVE: u64 = 2;
 
@@ -110,6 +111,7 @@ struct Rules {
     speaker_was_replaced: bool,
     view: View,
     next_view: View,
+    fenced_at: HashMap<u64, baton_host::Instant>,
     /// The highest that any view has had.
     level: u64,
     logs: HashMap<u64, Log>,
@@ -124,8 +126,11 @@ pub(crate) fn watch(cluster: &Rc<Cluster>) {
             cluster.saved_lives.borrow_mut().insert(Machine::current(), LifeId(last_life as u32));
             return;
         }
-        if let ("request-given-up", &[pid, secret, ..]) = (name, numbers) {
-            cluster.given_up.borrow_mut().insert((pid as i32, secret as i32), baton_host::now());
+        if let ("request-given-up", &[pid, secret, _, second, third]) = (name, numbers) {
+            let at = baton_host::now();
+            let end = |life| rules.fenced_at.get(&life).copied().unwrap_or(at);
+            let given_up = GivenUp { at, second_death: end(second).min(end(third)) };
+            cluster.given_up.borrow_mut().insert((pid as i32, secret as i32), given_up);
         }
         if cluster.data_is_lost.get() || cluster.copies.borrow().contains(&Machine::current()) {
             return;
@@ -182,7 +187,6 @@ impl Rules {
                 self.change(Change { life, block, version, log_end })?;
             }
             ("block-leaves", &[_, block, version]) => self.has_left(block, version)?,
-            // A backup may fail for this, and the database loses nothing.
             ("request-given-up", &[_, _, a, b, c]) => {
                 let have_died =
                     a != b && b != c && a != c && [a, b, c].iter().all(|&it| self.view.fences(it));
@@ -192,6 +196,7 @@ impl Rules {
                     "a request is given up for lives {a}, {b} and {c}"
                 );
             }
+            // A backup may fail for this, and the database loses nothing.
             ("hold-lapsed" | "logs-paused", _) => {}
             _ => panic!("no checker knows the observation {name} {numbers:?}"),
         }
@@ -228,6 +233,8 @@ impl Rules {
         let old = std::mem::replace(&mut self.view, view);
         let back = self.view.members.iter().find(|&&life| old.fences(life));
         require!(Checker::Rule(5), back.is_none(), "life {back:?} is back");
+        let ended = old.members.iter().filter(|&&life| self.view.fences(life));
+        self.fenced_at.extend(ended.map(|&life| (life, baton_host::now())));
         for (&life, &end) in &self.view.unretired {
             let log = self.logs.entry(life).or_default();
             let is_final = *log.end.get_or_insert(end) == end;

@@ -325,9 +325,12 @@ impl Session {
         };
         let exchanged = timeout(self.patience, exchange).await;
         let is_told_of_loss = replies.error.as_ref().is_some_and(Failure::is_loss_of_node);
+        let given_up = self.cluster.given_up.borrow().get(&key).copied().filter(|it| it.at >= sent);
+        if given_up.is_some_and(|it| it.second_death < sent) {
+            self.require_continuity(format_args!("{id} was given up for deaths before it"));
+        }
         // That error is then due, and it may end the session.
-        let is_given_up = is_told_of_loss
-            && self.cluster.given_up.borrow().get(&key).is_some_and(|&at| at >= sent);
+        let is_given_up = is_told_of_loss && given_up.is_some();
         if let Ok(Err(error)) = exchanged
             && !is_given_up
         {
