@@ -50,6 +50,26 @@ fn a_database_is_in_use_while_its_client_moves() {
 }
 
 #[test]
+fn a_node_that_keeps_dying_does_not_keep_an_unused_database_in_use() {
+    tell(async |stage| {
+        let mut operator = stage.direct_to(0).await;
+        let crash = async {
+            for _ in 0..8 {
+                stage.nodes[2].machine.kill();
+                stage.start_node(2);
+                millis(2000).await;
+            }
+        };
+        let create = async {
+            millis(3000).await;
+            operator.say("SET statement_timeout = '8s'").await;
+            operator.say("CREATE DATABASE shop").await
+        };
+        assert_eq!(futures::join!(create, crash).0, "C Z(I)");
+    });
+}
+
+#[test]
 fn a_role_that_was_locked_out_meanwhile_stays_out() {
     for lock_out in [
         "REVOKE CONNECT ON DATABASE shop FROM PUBLIC",

@@ -205,11 +205,16 @@ async fn require_unused(env: &Env, what: &str, database: &Database, force: bool)
     let since = baton_host::now();
     let counts_moving = !force && database.allows_connections;
     let may_miss_some = || counts_moving && env.service.peers.has_recent_death();
+    let mut unused_since = None;
     loop {
         let sessions = other_sessions(env, database).await?;
-        match sessions.iter().filter(|it| counts_moving || !it.is_moving()).count() {
+        let count = sessions.iter().filter(|it| counts_moving || !it.is_moving()).count();
+        unused_since = (count == 0).then(|| unused_since.unwrap_or_else(baton_host::now));
+        match count {
             0 if !may_miss_some() => return Ok(()),
-            count @ 1.. if since.elapsed() > PATIENCE => {
+            // The lives that have ended since then had none of its sessions.
+            0 if unused_since.is_some_and(|it| it.elapsed() > PATIENCE) => return Ok(()),
+            1.. if since.elapsed() > PATIENCE => {
                 let name = &database.name;
                 return Err(sql_error!(
                     OBJECT_IN_USE,
