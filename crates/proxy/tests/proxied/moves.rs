@@ -149,3 +149,16 @@ fn a_stopping_proxy_lets_a_pool_reset_its_session() {
         assert_eq!(stage.invoices().await, "1");
     });
 }
+
+#[test]
+fn a_stopping_proxy_fails_a_pools_check_of_its_connection() {
+    for check in ["SELECT 1", "", "-- ping"] {
+        tell(async move |stage| {
+            let mut client = stage.client().await;
+            client.say("BEGIN").await;
+            let _stopped = stage.proxy.stop();
+            assert_eq!(client.say("COMMIT").await, "C Z(I)");
+            assert_eq!(client.say(check).await, "closed", "{check}");
+        });
+    }
+}

@@ -12,7 +12,7 @@ use futures::FutureExt;
 
 use super::Conversation;
 use super::replies::{Dismissal, Ending};
-use super::resets::{is_reset_text, may_reset};
+use super::resets::{is_reset_or_check, may_reset};
 use crate::engine::Signal;
 use crate::environment::Environment;
 use crate::runner::{Outcome, Stop, terminated};
@@ -177,7 +177,7 @@ impl Conversation<'_> {
 
 fn is_reset(env: &Environment, request: Option<&Request>) -> bool {
     match request {
-        Some(Request::Query(sql) | Request::Parse { sql, .. }) => is_reset_text(sql),
+        Some(Request::Query(sql) | Request::Parse { sql, .. }) => is_reset_or_check(sql),
         Some(Request::Bind(bind)) => (env.session.statements.find(&bind.statement))
             .is_some_and(|prepared| prepared.source.statement.as_deref().is_none_or(may_reset)),
         _ => false,
