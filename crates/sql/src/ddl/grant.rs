@@ -36,10 +36,12 @@ impl Parties {
             | GrantTarget::Future { schemas, .. } => {
                 for name in schemas {
                     let schema = directory.schema_named(name).ok_or_else(|| no_schema(name))?;
-                    if baton_catalog::Schema::is_system(schema.oid)
+                    // Everybody may read and call those, so a grant has nothing to add.
+                    if grant.revoke
+                        && baton_catalog::Schema::is_system(schema.oid)
                         && !matches!(grant.target, GrantTarget::Future { .. })
                     {
-                        let what = "changing the privileges of built-in objects";
+                        let what = "revoking privileges on built-in objects";
                         return Err(baton_values::SqlError::unsupported(what));
                     }
                     parties.schemas.push(schema.oid);

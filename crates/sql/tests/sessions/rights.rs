@@ -226,6 +226,8 @@ fn privileges_on_all_built_ins_are_refused_as_those_on_one_are() {
         for objects in ["FUNCTIONS IN SCHEMA pg_catalog", "TABLES IN SCHEMA information_schema"] {
             let sql = format!("REVOKE ALL ON ALL {objects} FROM PUBLIC");
             assert_eq!(session.ask(&sql).await, "ERROR:  0A000");
+            let sql = format!("GRANT ALL ON ALL {objects} TO PUBLIC");
+            assert_eq!(session.ask(&sql).await, "GRANT");
         }
     });
 }
