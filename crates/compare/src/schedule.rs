@@ -168,6 +168,10 @@ impl Stage {
                 match self.settle(session, awaited, expected).await? {
                     Err(blockers) => drop(waits.insert(session, blockers)),
                     Ok(answer) => {
+                        // PostgreSQL sends an error before it releases that transaction's locks.
+                        if guide.is_none() && !matches!(answer, Answer::Success(_)) {
+                            self.sessions[session].ask(&Statement::plain(String::new())).await?;
+                        }
                         transcript.answers.insert(awaited.0, answer);
                         pending.remove(&session);
                         sessions.retain(|other| *other != session);
