@@ -22,6 +22,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Pauses, as measured before 0.7.0](measured-pauses.md)
 - [What mirrors, encryption, the proxy and block servers cost](measured-costs.md)
 - [What the repairs cost](cost-of-the-repairs.md)
+- [What the repairs after 0.7.0 cost](cost-of-the-second-repairs.md)
 - [Two deaths, and a long dead log, at 16 nodes](pauses-after-the-repairs.md)
 - [What the splits and the first hot-row changes cost](cost-of-the-splits.md)
 - [0.7.0 against earlier releases](against-earlier-releases.md)

@@ -413,3 +413,21 @@ Read, and not run, by the same reader, which leaves out its own changes. No plan
 
 `storage/src/server/logs/retention.rs` was read for the loss of a log. None was found: recovery's logs are kept as before, and a backup that lacks one fails.
 Its scan lacked the rule for stale pieces after an epoch, which a65f239d added, with no test that shows the fault. One of 30 seeds of its test [never ends](bugs/backlog-story-stalls.md).
+
+## Since release 0.7.0
+
+A model that had not written the change read each of these.
+
+| Test | What changed | Verdict | Reason |
+|-|-|-|-|
+| Story `holds::a_hot_row_is_held_only_...` | Its bounds go from 0.9 and 2.9 round trips to 3.5 and 4.5. | Looser, by need | They measured the shortcut that broke guarantee 3. The pipeline's 0.9 stays. |
+| `short_holds::a_block_whose_tags_have_missed_a_commit_cannot_end` | `stale_replies::no_tag_misses_a_commit_from_before_its_statement` replaces it. | Rightly changed | It required the stale tags. |
+| `short_holds::without_storage_...`, `holds::no_write_is_answered_...` | No tag is allowed. The planted `rule-17-count-of-zero-is-bare` is gone. | Stricter | A bare tag now waits too. |
+| `short_holds::a_rollback_that_waits_...`, `hot_rows::the_leader_of_a_queue_fetches_...` | A stuck commit makes the wait, and the reply's tick is not timed. | As strict | The same faults fail them. |
+| The simulator's `Continuity` | It excuses the `40001` of a request that the proxy has given up after three deaths. | Was weaker, and is tightened | The reader found that earlier deaths counted, and added a planted bug for that. |
+| The simulator's `roll_back_mirror` | A drained block server may refuse its older folder, which is then emptied. | As strict | A wrong refusal of a listed server still fails the run. |
+| Escrow's exhaustive check | The counts of verdicts rise. | As strict | Escrow admits more, and the oracle is unchanged. |
+| `databases::roles_are_shared_...`, `own_changes::two_transactions_cannot_pass_...` | They use built-in settings. | As strict | A custom default now takes a superuser. |
+| pgwire's flood with no echo | 18 MiB, where it sent 6. | As strict | An honest proxy may repeat 8 MiB. |
+| `standing::a_lost_block_...`, `belongings::temporary_tables_...` | `ROLLBACK TO` succeeds, and the client vanishes within a statement. | As strict | The `COMMIT` still gets `40001`, and another test has the idle client. |
+| `tests/levels` | Fields that serde skips don't count. Some encoders are recorded anew. | As strict | Their bytes are the same. |
