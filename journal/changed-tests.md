@@ -424,7 +424,8 @@ A model that had not written the change read each of these.
 | `short_holds::a_block_whose_tags_have_missed_a_commit_cannot_end` | `stale_replies::no_tag_misses_a_commit_from_before_its_statement` replaces it. | Rightly changed | It required the stale tags. |
 | `short_holds::without_storage_...`, `holds::no_write_is_answered_...` | No tag is allowed. The planted `rule-17-count-of-zero-is-bare` is gone. | Stricter | A bare tag now waits too. |
 | `short_holds::a_rollback_that_waits_...`, `hot_rows::the_leader_of_a_queue_fetches_...` | A stuck commit makes the wait, and the reply's tick is not timed. | As strict | The same faults fail them. |
-| The simulator's `Continuity` | It excuses the `40001` of a request that the proxy has given up after three deaths. | Was weaker, and is tightened | The reader found that earlier deaths counted, and added a planted bug for that. |
+| The simulator's `Continuity` | It excuses the `40001` of a request that the proxy has given up after three deaths. | Was weaker, and is tightened | The reader found that earlier deaths counted, and added a planted bug for that. A third reader found that this only adds a condition. |
+| The comparison's races | After an error, the session on PostgreSQL gets an empty query before waits are looked for. | The checker was wrong, and is as strict | PostgreSQL sends an error before it releases the locks, so on a busy machine it seemed to keep them. Nothing changes on Baton's side. |
 | The simulator's `roll_back_mirror` | A drained block server may refuse its older folder, which is then emptied. | As strict | A wrong refusal of a listed server still fails the run. |
 | Escrow's exhaustive check | The counts of verdicts rise. | As strict | Escrow admits more, and the oracle is unchanged. |
 | `databases::roles_are_shared_...`, `own_changes::two_transactions_cannot_pass_...` | They use built-in settings. | As strict | A custom default now takes a superuser. |

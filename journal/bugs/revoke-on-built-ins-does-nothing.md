@@ -8,7 +8,7 @@
 
 **Cause.** It listed only stored objects.
 
-**Fix.** It gets `0A000` for a system schema.
+**Fix.** A `REVOKE` gets `0A000` for a system schema. A `GRANT` is still accepted, since scripts for monitoring roles have one.
 
 **Test.** sql `rights::privileges_on_all_built_ins_are_refused_as_those_on_one_are`.
 
