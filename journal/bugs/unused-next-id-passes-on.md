@@ -14,3 +14,5 @@ So the next write gets `40001`, which makes `aborted` true of both, unless the c
 **Tests:** sessions `next_ids::an_attempt_that_fails_before_it_writes_shares_its_id_with_no_commit`, `next_ids::a_transaction_that_gets_over_an_error_keeps_its_id`.
 
 **Cost:** One `40001` for a client that writes after such a failure without asking again.
+
+The case `repairs/unused-id-passes-on`, in `tests/cases`, shows the part that is open.

@@ -36,7 +36,7 @@ impl Parties {
             | GrantTarget::Future { schemas, .. } => {
                 for name in schemas {
                     let schema = directory.schema_named(name).ok_or_else(|| no_schema(name))?;
-                    // Everybody may read and call those, so a grant has nothing to add.
+                    // Nearly all of those are open to everybody, so a grant is let pass.
                     if grant.revoke
                         && baton_catalog::Schema::is_system(schema.oid)
                         && !matches!(grant.target, GrantTarget::Future { .. })
