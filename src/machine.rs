@@ -97,6 +97,12 @@ pub fn on_hangup(mut reload: impl FnMut() + 'static) {
     });
 }
 
+/// From now on a write past `ulimit -f` fails, where it would otherwise kill the process.
+pub fn outlive_oversized_writes() {
+    let kind = SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw());
+    drop(signal(kind).expect("the event loop handles signals"));
+}
+
 /// Catches SIGINT and SIGTERM from now on. The future ends at the first of them.
 pub fn stop_signal() -> impl Future<Output = ()> {
     let catch = |kind| signal(kind).expect("the event loop handles signals");

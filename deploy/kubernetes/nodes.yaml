@@ -1,4 +1,4 @@
-# The nodes. They keep nothing on disk, and are a StatefulSet only for their numbers.
+# The nodes. They keep only spilled rows on disk, and are a StatefulSet only for their numbers.
 
 apiVersion: v1
 kind: Service
@@ -35,6 +35,7 @@ spec:
               labelSelector: { matchLabels: { app: baton-node } }
       volumes:
         - { name: tls, secret: { secretName: baton-node } }
+        - { name: spill, emptyDir: {} }
       containers:
         - name: node
           image: baton
@@ -56,6 +57,7 @@ spec:
             - secretRef: { name: baton }
           volumeMounts:
             - { name: tls, mountPath: /etc/baton/tls }
+            - { name: spill, mountPath: /var/tmp }
           readinessProbe: { httpGet: { path: /health, port: 8433 }, periodSeconds: 1 }
           livenessProbe: { httpGet: { path: /live, port: 8433 }, timeoutSeconds: 5 }
           # A limit on the processor would stall the node, and so get it evicted.

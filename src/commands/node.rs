@@ -98,6 +98,7 @@ pub fn run(options: Options) -> Result<()> {
     memory::close_before_freeing(config.cache.capacity_bytes);
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());
+        machine::outlive_oversized_writes();
         tls.keep_current(config.clients.tls.clone());
         if let Some(file) = proxy_file {
             crate::tls::follow("--proxy-certs", [file], move |pem| Ok(proxies.set(&pem[0])?));

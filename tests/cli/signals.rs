@@ -1,4 +1,4 @@
-//! What a node's surroundings do to it: SIGHUP, and a log that nobody reads.
+//! What a node's surroundings do to it: SIGHUP, a limit on files' size, and a log that nobody reads.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
@@ -19,6 +19,22 @@ fn node(cluster: &Cluster) -> Command {
          --cache 16MiB --silence-ms 5000",
         cluster.storage
     ))
+}
+
+#[test]
+fn a_limit_on_the_size_of_files_fails_one_sort_and_no_later_one() {
+    let mut cluster = Cluster::plan(1);
+    cluster.start_storage();
+    let mut command = node(&cluster);
+    command.args(["--query-memory", "1MiB"]);
+    let _process = Process::start(under_ulimit("-f 8192", &command).stderr(Stdio::null()));
+    cluster.await_health(0, 200);
+    let sort = "SELECT count(*) FROM
+        (SELECT repeat(n::text, 40) FROM generate_series(1, 50000) n ORDER BY 1 OFFSET 0) s";
+    let mut client = cluster.connect(0);
+    let error = client.batch_execute(sort).unwrap_err();
+    assert_eq!(error.code(), Some(&postgres::error::SqlState::DISK_FULL), "{error:?}");
+    assert_eq!(number(&mut client, sort), 50000);
 }
 
 /// Whether the HTTP port shows this certificate.

@@ -31,6 +31,12 @@ def pods() -> Iterator[tuple[str, int, dict[str, Any]]]:
             yield host, index, pod.get("initContainers", pod["containers"])[0]
 
 
+def test_a_node_under_kubernetes_has_a_folder_to_spill_to() -> None:
+    node = next(container for *_, container in pods() if container["args"][0] == "node")
+    writable = [it["mountPath"] for it in node["volumeMounts"] if not it.get("readOnly")]
+    assert "/var/tmp" in writable
+
+
 def passes(address: str, probe: dict[str, Any]) -> bool:
     with closing(HTTPConnection(address, probe["port"])) as connection, suppress(OSError):
         connection.request("GET", probe["path"])

@@ -1,8 +1,8 @@
-//! The file that all of a node's statements spill to.
+//! The files that all of a node's statements spill to, one after another.
 //!
-//! It is sparse, and no part of it is written twice. So there is no free list, and a page's offset
+//! Each is sparse, and no part of it is written twice. So there is no free list, and a page's offset
 //! serves as its nonce. The room of a page that is dropped goes back to the file system, and the file
-//! is closed with its last page.
+//! is closed with its last page. Room that a file system can't take back stays counted until then.
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -17,7 +17,10 @@ use parking_lot::Mutex;
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-/// Past this offset a new file is begun, with a new key, since file systems bound a file's size.
+/// A file spans this share of the limit, so a page that lives long keeps little dead room with it.
+const FILE_SHARE: u64 = 16;
+/// The bounds of that span. File systems bound a file's size.
+const SHORTEST_FILE: u64 = 1 << 20;
 const LONGEST_FILE: u64 = 1 << 38;
 /// How many pages a node reads or writes at once. Each takes a thread, whose memory is in no budget.
 const TRANSFERS: usize = 8;
@@ -25,6 +28,8 @@ const TRANSFERS: usize = 8;
 pub(crate) struct SpillDisk {
     directory: PathBuf,
     limit: u64,
+    /// A page that would end past this offset begins a new file, with a new key.
+    span: AtomicU64,
     pub used: AtomicU64,
     pub written: AtomicU64,
     pub crew: Crew<TRANSFERS>,
@@ -57,7 +62,8 @@ fn room_for(length: usize) -> u64 {
 impl SpillDisk {
     pub fn new(directory: PathBuf, limit: u64) -> Self {
         let (used, written, crew, newest) = Default::default();
-        Self { directory, limit, used, written, crew, newest }
+        let span = (limit / FILE_SHARE).clamp(SHORTEST_FILE, LONGEST_FILE).into();
+        Self { directory, limit, span, used, written, crew, newest }
     }
 
     pub fn allocate(self: &Arc<Self>, bytes: usize) -> Result<Extent> {
@@ -72,7 +78,8 @@ impl SpillDisk {
         }
         self.used.fetch_add(room, Relaxed);
         self.written.fetch_add(room, Relaxed);
-        let file = newest.upgrade().filter(|_| *end < LONGEST_FILE).unwrap_or_else(|| {
+        let fits = *end + room <= self.span.load(Relaxed);
+        let file = newest.upgrade().filter(|_| fits).unwrap_or_else(|| {
             let file = Arc::new(SpillFile::new(self.clone()));
             (*newest, *end) = (Arc::downgrade(&file), 0);
             file
@@ -84,7 +91,9 @@ impl SpillDisk {
     fn failure(&self, error: io::Error) -> SqlError {
         let message = format!("cannot spill rows to {}: {error}", self.directory.display());
         let failure = match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => sql_error!(DISK_FULL, "{message}"),
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+                sql_error!(DISK_FULL, "{message}")
+            }
             _ => sql_error!(IO_ERROR, "{message}"),
         };
         failure.with_hint("A node's --spill-dir says where its statements spill to.")
@@ -97,7 +106,7 @@ impl SpillFile {
         baton_host::fill_random(&mut key);
         let key = UnboundKey::new(&AES_128_GCM, &key).expect("the key has the right length");
         let (handle, (freed, ranges)) = (Handle::default(), unbounded_channel());
-        baton_host::spawn(give_back(handle.clone(), ranges));
+        baton_host::spawn(give_back(disk.clone(), handle.clone(), ranges));
         Self { disk, key: LessSafeKey::new(key), handle, freed }
     }
 
@@ -110,22 +119,25 @@ impl SpillFile {
 }
 
 /// Frees the room of dropped pages, and at last closes the file. Both may block.
-async fn give_back(handle: Handle, mut freed: UnboundedReceiver<Range<u64>>) {
-    let mut ranges = Vec::new();
+async fn give_back(disk: Arc<SpillDisk>, handle: Handle, mut freed: UnboundedReceiver<Range<u64>>) {
+    let (mut ranges, mut dead) = (Vec::new(), 0);
     while freed.recv_many(&mut ranges, usize::MAX).await > 0 && !freed.is_closed() {
         let (handle, mut ranges) = (handle.clone(), std::mem::take(&mut ranges));
-        baton_host::blocking(move || {
-            let Some(file) = handle.lock().clone() else { return };
+        let kept = baton_host::blocking(move || {
+            let Some(file) = handle.lock().clone() else { return 0 };
             ranges.sort_unstable_by_key(|range| range.start);
-            for stretch in ranges.chunk_by(|one, next| one.end == next.start) {
+            let keep = |stretch: &[Range<u64>]| {
                 let (start, end) = (stretch[0].start, stretch[stretch.len() - 1].end);
-                // A file system that has no holes gets the room back when the file is closed.
-                let _kept = file.deallocate(start, end - start);
-            }
+                file.deallocate(start, end - start).map_or(end - start, |()| 0)
+            };
+            ranges.chunk_by(|one, next| one.end == next.start).map(keep).sum()
         })
         .await;
+        disk.used.fetch_add(kept, Relaxed);
+        dead += kept;
     }
     baton_host::blocking(move || drop(handle.lock().take())).await;
+    disk.used.fetch_sub(dead, Relaxed);
 }
 
 impl Extent {
@@ -146,6 +158,9 @@ impl Extent {
         let done = file.key.seal_in_place_append_tag(self.nonce(), Aad::empty(), &mut sealed);
         done.expect("a page is far shorter than the cipher allows");
         let written = file.open().and_then(|handle| handle.write_at(&sealed, self.offset));
+        if written.as_ref().is_err_and(|error| error.kind() == ErrorKind::FileTooLarge) {
+            file.disk.span.fetch_min(self.offset.max(SHORTEST_FILE), Relaxed);
+        }
         written.map_err(|error| file.disk.failure(error))
     }
 

@@ -237,6 +237,7 @@ impl FileOps for OpenFile {
 
     fn deallocate(&self, offset: u64, length: u64) -> io::Result<()> {
         change(|disk| {
+            require(disk.quirk != Some(Quirk::NoReservations), ErrorKind::Unsupported)?;
             let freed = self.inode.lock().deallocate(offset..offset + length);
             disk.room = disk.room.map(|room| room + freed);
             Ok(())

@@ -45,7 +45,7 @@ impl NameChange {
 /// How a file system differs from the usual.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Quirk {
-    /// It can't reserve room, as on ext3.
+    /// It can't reserve room or make holes, as on ext3.
     NoReservations,
     /// While it is full, it refuses to reserve even the room that a file has, as XFS does.
     RefusesHeldRoom,

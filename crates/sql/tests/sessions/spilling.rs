@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_host::sleep;
-use baton_simhost::Delay;
+use baton_simhost::{Delay, Quirk};
 use baton_sql::SpillConfig;
 
 use crate::harness::{Cluster, Connection, Node, with_bug, with_memory};
@@ -159,6 +159,33 @@ fn room_comes_back_while_a_cursor_keeps_the_file_open() {
         for _ in 0..5 {
             assert_eq!(session.ask(SORT).await, "6000, SELECT 1");
         }
+    });
+}
+
+#[test]
+fn a_disk_without_holes_holds_no_more_than_the_limit() {
+    const LIMIT: usize = 4 << 20;
+    spilling(None, LIMIT as u64, async |node, session| {
+        let disk = node.machine.disk();
+        disk.set_quirk(Quirk::NoReservations);
+        let mut answers = Vec::new();
+        // Each cursor keeps a file open, with the dead pages of the sort that follows it.
+        for cursor in 0..8 {
+            let declare =
+                format!("DECLARE c{cursor} CURSOR WITH HOLD FOR SELECT id, amount FROM t");
+            session.ask(&declare).await;
+            for _ in 0..4 {
+                answers.push(session.ask(SORT).await);
+                sleep(Duration::from_millis(100)).await;
+                let taken: usize = disk.unnamed_files().iter().map(Vec::len).sum();
+                assert!(taken <= LIMIT, "{taken} bytes after {} sorts", answers.len());
+            }
+        }
+        assert_eq!(answers[..4], ["6000, SELECT 1"; 4]);
+        assert_eq!(answers.last().unwrap(), "ERROR:  53400");
+        session.run("CLOSE ALL").await;
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(session.ask(SORT).await, "6000, SELECT 1");
     });
 }
 
