@@ -12,4 +12,4 @@
 
 **Test.** cluster `levels::the_level_is_not_raised_while_an_older_program_follows_the_logs` and `levels::the_level_is_not_raised_on_the_last_word_of_a_block_server_that_has_died`.
 
-**Cost.** `finalize` waits for the next check-ins, and refuses for up to 30 s after an old archive has stopped.
+**Cost.** `finalize` waits for the next check-ins, and for up to 35 s until an old archive's hold has lapsed. At first it refused during that time, which failed a scripted roll that had just replaced its archive. `levels::an_older_program_that_has_stopped_following_is_waited_out` covers the wait.

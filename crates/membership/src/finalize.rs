@@ -1,7 +1,13 @@
 //! Raises the view's level, once every process supports a newer one. See [`baton_model::Levels`].
 
+use std::time::Duration;
+
 use baton_model::{Level, Levels, View};
-use baton_storage::{Storage, Swap};
+use baton_storage::{LEASE, Storage, Swap};
+
+const RETRY: Duration = Duration::from_secs(1);
+/// Storage looks for lapsed holds only now and then.
+const SLACK: Duration = Duration::from_secs(5);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Finalized {
@@ -57,6 +63,26 @@ pub async fn finalize(storage: &Storage) -> Result<Finalized, FinalizeError> {
         if storage.swap_view(next, &roster.joiners).await? == Swap::Installed {
             return Ok(Finalized::Raised(level));
         }
+    }
+}
+
+/// Like [`finalize`]. Storage can't tell a follower that has stopped from a slow one until its hold lapses,
+/// so this calls `on_wait` and waits for that.
+pub async fn finalize_patiently(
+    storage: &Storage,
+    on_wait: impl FnOnce(),
+) -> Result<Finalized, FinalizeError> {
+    let (began, mut on_wait) = (baton_host::now(), Some(on_wait));
+    loop {
+        let is_last = began.elapsed() > LEASE + SLACK;
+        match finalize(storage).await {
+            Err(FinalizeError::Storage(baton_storage::Error::OldFollower(_))) if !is_last => {}
+            outcome => return outcome,
+        }
+        if let Some(tell) = on_wait.take() {
+            tell();
+        }
+        baton_host::sleep(RETRY).await;
     }
 }
 

@@ -20,7 +20,7 @@ mod unacked;
 mod watchdog;
 mod whereabouts;
 
-pub use finalize::{FinalizeError, Finalized, finalize};
+pub use finalize::{FinalizeError, Finalized, finalize, finalize_patiently};
 pub use life::{Channel, Life};
 pub use membership::{Config, Membership, StartError};
 pub use operator::{OverrideError, connect_operator, force_eviction};

@@ -1,6 +1,6 @@
 //! Why storage refuses an operation. The root's outage is not among the reasons: the client waits it out.
 
-use baton_model::{DamagedBlock, LifeId, Lsn, Outage};
+use baton_model::{DamagedBlock, Level, LifeId, Lsn, Outage};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -43,4 +43,10 @@ pub enum Error {
     /// The client has given up on a team of block servers. A write may or may not have been applied.
     #[error("{Outage}")]
     Outage,
+    /// A follower of the logs lacks this level, or has not been heard since storage restarted.
+    #[error(
+        "a backup or an archive does not support level {0}; let the backup end, or restart the \
+         archive with the new release"
+    )]
+    OldFollower(Level),
 }

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_host::sleep;
-use baton_membership::{Config, FinalizeError, Finalized, Membership, finalize};
+use baton_membership::{
+    Config, FinalizeError, Finalized, Membership, finalize, finalize_patiently,
+};
 use baton_model::{Level, NodeId};
 use baton_simhost::Machine;
 use baton_storage::map::{ExtentSize, Map};
@@ -208,6 +210,28 @@ fn the_level_is_not_raised_while_an_older_program_follows_the_logs() {
         new.begin().await.unwrap();
         old.release().await.unwrap();
         assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(2))));
+    });
+}
+
+#[test]
+fn an_older_program_that_has_stopped_following_is_waited_out() {
+    baton_simhost::run(1, async {
+        let cluster = Mixture::start(OLD).await;
+        let [old, new] =
+            [cluster.operator(OLD).await.unwrap(), cluster.operator(NEW).await.unwrap()];
+        let old = old.follow();
+        let wanted = old.begin().await.unwrap();
+        cluster.roll(cluster.all(), NEW).await;
+        let following = baton_host::spawn_task(async move {
+            loop {
+                old.hold(&wanted).await.unwrap();
+                sleep(ms(1000)).await;
+            }
+        });
+        let refusal = finalize_patiently(&new, || {}).await.unwrap_err().to_string();
+        assert!(refusal.contains("an archive"), "{refusal}");
+        drop(following);
+        assert_eq!(finalize_patiently(&new, || {}).await, Ok(Finalized::Raised(Level(2))));
     });
 }
 

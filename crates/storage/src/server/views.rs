@@ -16,7 +16,7 @@ use super::service::Service;
 use crate::agreement::{Ballot, Decree, Objection, Promise};
 use crate::client::Round;
 use crate::map::Map;
-use crate::protocol::{Answer, LEASE, Request};
+use crate::protocol::{Answer, Request};
 use crate::{Error, Joiner};
 
 /// The longest pause after a first lost ballot. It doubles with each further one.
@@ -65,11 +65,7 @@ impl Service {
         if next == level || level == Level::UNSET || self.holds.lock().all_support(next) {
             return Ok(());
         }
-        Err(Error::Invalid(format!(
-            "a backup or an archive may not support level {next}; let the backup end, or restart the \
-             archive with the new release (one that was stopped counts for up to {} s)",
-            LEASE.as_secs()
-        )))
+        Err(Error::OldFollower(next))
     }
 
     /// Proposes `map` in the decree after `last`, and says whether it is the map.
