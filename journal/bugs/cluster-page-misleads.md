@@ -1,4 +1,4 @@
-# The cluster page tells operators false things
+# The cluster page told operators false things
 
 **Found by:** the tester of `page`, in a browser.
 
@@ -20,8 +20,19 @@
 | A reverse proxy answers 502 | Says that the key is wrong. |
 | A replica has come back | Stays red for ten minutes. |
 
-**Cause:** Read in part: `show()` in `page.js` has its own list of what needs attention, and `ask()` takes any HTTP error for a wrong key.
+**Cause:** The headline left the block servers' states out. Only a process that had seen a node go knew that it was out. The history was made of views alone, and a node that loses its majority makes none. Percentiles took a bucket's times to fill the bucket. `ask()` took any HTTP error for a wrong key.
 
-**Fix:** Open. Derive the headline from one list of conditions, which `baton status` and `/health` share.
+**Fix:**
 
-**Test:** None yet.
+- The headline names block servers that are behind or full, and says so when the replicas can't tell their state.
+- A new process counts the members of the view that it finds, and each new life asks the members who is out. A dismissal holds in all tabs. A restart of all nodes at once still forgets those that were out before it.
+- A node reports when and why it gave a life up. The history names that, and times the outage from there. The report keeps its form, and a second message carries the news.
+- That message also has each bucket's sum, so percentiles are taken around its mean.
+- Tables are ranked by their use in the last seconds.
+- Only 403 means a wrong key.
+- The headings say that lone queries count, and which database is covered. The manual says that a restarted replica is named for ten minutes, which is meant: one that crashes again and again would else go unseen.
+- The setting's value had gone with the fix of the logs.
+
+**Test:** `tests/clients/test_page_troubles.py`, in a browser. A frozen majority stands for a partition there, and a block server's `catching up` is put into a real answer.
+
+**Cost:** One addition for each commit.

@@ -1,7 +1,9 @@
 import os
+import shutil
 from collections.abc import Iterator
 
 import pytest
+from playwright.sync_api import Page, sync_playwright
 
 from cluster import Node, baton_up, nodes_of, real_postgres
 
@@ -32,3 +34,16 @@ def node(nodes: list[Node]) -> Node:
 def postgres() -> Iterator[Node]:
     with real_postgres() as node:
         yield node
+
+
+@pytest.fixture
+def page() -> Iterator[Page]:
+    """It must run into no error of its own."""
+    errors: list[str] = []
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page = browser.new_page(viewport={"width": 1140, "height": 800}, ignore_https_errors=True)
+        page.on("pageerror", lambda error: errors.append(error.message))
+        page.on("console", lambda line: errors.append(line.text))
+        yield page
+    assert [error for error in errors if "Failed to load resource" not in error] == []

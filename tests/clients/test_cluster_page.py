@@ -5,7 +5,6 @@ Set SCREENSHOTS to a folder to keep pictures of the page.
 
 import os
 import re
-import shutil
 import signal
 import subprocess
 import urllib.request
@@ -16,33 +15,16 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from playwright.sync_api import Page, Route, expect, sync_playwright
+from playwright.sync_api import Page, Route, expect
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
+from browser import open_page, page_key
 from cluster import SECRET, Node, baton_up, eventually, freeze, own_processes
 
 pytestmark = own_processes
-expect.set_options(timeout=60_000)
 
 POSITIVE = re.compile(r"^(0\.)?[1-9]")
 UPDATES = "UPDATE tills SET n = n + 1;" * 1000
-
-
-@pytest.fixture
-def page() -> Iterator[Page]:
-    """It must run into no error of its own."""
-    errors: list[str] = []
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page(viewport={"width": 1140, "height": 800}, ignore_https_errors=True)
-        page.on("pageerror", lambda error: errors.append(error.message))
-        page.on("console", lambda line: errors.append(line.text))
-        yield page
-    assert [error for error in errors if "Failed to load resource" not in error] == []
-
-
-def page_key(node: Node) -> str:
-    return node.run("env", f"BATON_SECRET={SECRET}", os.environ["BATON"], "page-key").strip()
 
 
 def photograph(page: Page, name: str) -> None:
@@ -114,7 +96,7 @@ def test_the_page_follows_a_cluster_through_a_crash(page: Page) -> None:
 
 def test_the_page_shows_hot_rows_an_outage_and_a_restarted_mirror(page: Page) -> None:
     with baton_up("--storage-servers=3") as nodes, load(nodes):
-        page.goto(f"http://127.0.0.1:{nodes[0].http_port()}/#{page_key(nodes[0])}")
+        open_page(page, nodes[0])
         nodes[0].psql("CREATE TABLE tills (name text PRIMARY KEY, n int);")
         nodes[0].psql("INSERT INTO tills VALUES ('<i>busy</i>', 0);")
         till = page.locator("#hot-rows tr", has_text="tills")
@@ -147,7 +129,7 @@ def test_the_page_shows_hot_rows_an_outage_and_a_restarted_mirror(page: Page) ->
 
 def test_the_page_names_what_is_slow_and_who_is_silent(page: Page) -> None:
     with baton_up() as (node, *others):
-        page.goto(f"http://127.0.0.1:{node.http_port()}/#{page_key(node)}")
+        open_page(page, node)
         node.psql("CREATE TABLE tills (k int PRIMARY KEY, n int); INSERT INTO tills VALUES (1, 0);")
         expect(page.locator("#summary.good")).to_contain_text("3 of 3 members serving")
         update = "UPDATE tills SET n = 4711 WHERE k = 1"
@@ -186,17 +168,20 @@ def test_the_page_passes_off_no_part_as_the_whole_and_forgets_no_node(page: Page
 
         def answer(route: Route) -> None:
             """Each member has committed 100 times a second, however late the answer comes."""
-            for report in filter(None, (member["report"] for member in members)):
+            for member in members:
+                if not (report := member["report"]):
+                    continue
                 report["uptime_ms"] += 5000
                 report["sql"]["commits"] += 500
-                # They took between 2^26 and 2^27 microseconds.
+                # They took between 2^26 and 2^27 microseconds, and 100 s on average.
                 report["sql"]["latency"][26] += 500
+                member["supplement"]["latency_micros"][26] += 500 * 100_000_000
             route.fulfill(json=cluster)
 
         page.route("**/cluster.json", answer)
         page.goto(f"{address}#{key}")
         expect(page.locator("#commits output")).to_have_text("300")
-        expect(page.locator("#latency output")).to_have_text("133,291 ms / 94,906 ms")
+        expect(page.locator("#latency output")).to_have_text("132,233 ms / 100,000 ms")
         expect(page.locator("article")).to_contain_text(". 3,000 locks touched")
         members[2]["report"] = None
         expect(page.locator("#commits output")).to_have_text("at least 200")

@@ -2,13 +2,13 @@
 // removed for good, so each is shown until it returns or the operator dismisses it.
 
 /** @import { Departure, Member } from "./types.js" */
-/** @typedef {Departure & { isDismissed?: boolean }} Known A node's newest life. */
 
-// The members forget a departure when they restart, so the tab keeps what it has learnt.
+// The members forget a departure when all restart together, so the tab keeps what it has learnt.
 const STORE = "nodes";
-/** @type {Map<number, Known>} */
+/** Each node's newest life. @type {Map<number, Departure>} */
 const known = new Map(JSON.parse(sessionStorage.getItem(STORE) ?? "[]"));
-const keep = () => sessionStorage.setItem(STORE, JSON.stringify([...known]));
+/** A dismissal holds in all tabs, for one life. @param {number} id */
+const dismissal = (id) => `dismissed node ${id} in life ${known.get(id)?.life}`;
 
 /** @param {Member[]} members */
 export function absentNodes(members) {
@@ -16,15 +16,15 @@ export function absentNodes(members) {
   for (const [id, departure] of departures)
     if (departure.life > (known.get(Number(id))?.life ?? 0)) known.set(Number(id), departure);
   for (const { id, life, sql } of members) known.set(id, { life, sql });
-  keep();
+  sessionStorage.setItem(STORE, JSON.stringify([...known]));
   return [...known]
-    .filter(([id, it]) => !it.isDismissed && members.every((member) => member.id !== id))
+    .filter(([id]) => members.every((member) => member.id !== id))
+    .filter(([id]) => !localStorage.getItem(dismissal(id)))
     .map(([id, { sql }]) => ({ id, sql }))
     .toSorted((a, b) => a.id - b.id);
 }
 
 /** @param {number} id */
 export function dismiss(id) {
-  Object.assign(known.get(id) ?? {}, { isDismissed: true });
-  keep();
+  localStorage.setItem(dismissal(id), "yes");
 }

@@ -7,6 +7,8 @@ import { count, duration, fillTable, find, html, millis, sum, tell } from "./dra
 import { showRecoveries } from "./recoveries.js";
 
 /** @import { Busiest, Cluster, Member, Report, Spread, StorageServer } from "./types.js" */
+/** @typedef {Report & { micros: number[] }} Counts */
+/** @typedef {{ latency: number[], micros: number[] }} Times Each bucket's count, and its sum. */
 /** @typedef {ReturnType<typeof ratesOf>} Rates */
 /** @typedef {Member & { rates: Rates }} Rated */
 
@@ -15,35 +17,46 @@ const RECENT_START_S = 600;
 /** Servers that started closer together than this were started together. */
 const SAME_START_S = 3;
 
-/** Each life's last report. @type {Map<number, Report>} */
+/** Each life's last report. @type {Map<number, Counts>} */
 const earlier = new Map();
 
-/** @param {number[]} buckets Number i counts times from 2^i to 2^(i+1) µs. @param {number} fraction */
-function percentile(buckets, fraction) {
-  let rest = sum(buckets) * fraction;
-  for (const [i, within] of buckets.entries()) {
-    if (within > 0 && rest <= within) return 2 ** (i + rest / within) / 1000;
+/**
+ * Bucket i has the times from 2^i to 2^(i+1) µs. They are taken to lie evenly around their mean.
+ * @param {Times} times
+ * @param {number} fraction
+ */
+function percentile({ latency, micros }, fraction) {
+  let rest = sum(latency) * fraction;
+  for (const [i, within] of latency.entries()) {
+    if (within > 0 && rest <= within) {
+      const mean = micros[i] / within;
+      const reach = Math.max(0, Math.min(mean - 2 ** i, 2 ** (i + 1) - mean));
+      return (mean + reach * ((2 * rest) / within - 1)) / 1000;
+    }
     rest -= within;
   }
   return null;
 }
 
 /** What a member has done each second since its last report. @param {Member} member */
-function ratesOf({ life, report }) {
+function ratesOf({ life, report, supplement }) {
   const before = earlier.get(life);
   // A rate over a silence would show the work of that time as if it were done now.
   earlier.delete(life);
   if (report?.life !== life) return null;
-  earlier.set(life, report);
+  const micros = supplement?.latency_micros ?? report.sql.latency.map((n, i) => 1.5 * 2 ** i * n);
+  const counts = { ...report, micros };
+  earlier.set(life, counts);
   if (!before || before.uptime_ms >= report.uptime_ms) return null;
-  /** A count of blocks to one node starts again with that node's life. @param {(it: Report) => number} pick */
+  /** A count of blocks to one node starts again with that node's life. @param {(it: Counts) => number} pick */
   const rate = (pick) =>
-    (Math.max(0, pick(report) - pick(before)) * 1000) / (report.uptime_ms - before.uptime_ms);
+    (Math.max(0, pick(counts) - pick(before)) * 1000) / (report.uptime_ms - before.uptime_ms);
   return {
     commits: rate((it) => it.sql.commits),
     sent: rate((it) => it.cache.blocks_sent),
     received: rate((it) => it.cache.blocks_received),
     latency: report.sql.latency.map((_, i) => rate((it) => it.sql.latency[i])),
+    micros: micros.map((_, i) => rate((it) => it.micros[i])),
     /** @param {number} node */
     sentTo: (node) => rate((it) => new Map(it.cache.blocks_sent_to).get(node) ?? 0),
   };
@@ -53,12 +66,14 @@ function ratesOf({ life, report }) {
 function figuresOf(nodes) {
   const rates = nodes.map((node) => node.rates).filter((it) => it !== null);
   if (rates.length === 0) return {};
-  const latency = rates[0].latency.map((_, i) => sum(rates.map((it) => it.latency[i])));
+  /** @param {keyof Times} key */
+  const total = (key) => rates[0][key].map((_, i) => sum(rates.map((it) => it[key][i])));
+  const times = { latency: total("latency"), micros: total("micros") };
   return {
     commits: sum(rates.map((it) => it.commits)),
     sent: sum(rates.map((it) => it.sent)),
-    p99: percentile(latency, 0.99),
-    median: percentile(latency, 0.5),
+    p99: percentile(times, 0.99),
+    median: percentile(times, 0.5),
     isPartial: rates.length < nodes.length,
   };
 }
@@ -75,7 +90,7 @@ function showNodes(nodes, absent) {
       sql,
       html("b", report?.can_commit ? "good" : "bad", state),
       ...[life, report?.sql.sessions, rates?.commits].map(count),
-      millis(rates && percentile(rates.latency, 0.99)),
+      millis(rates && percentile(rates, 0.99)),
       ...[rates?.sent, rates?.received, buckets, locks_mastered, dirty_blocks, past_images].map(
         count,
       ),
@@ -145,11 +160,27 @@ function showBlockServers(spread) {
     .map(({ addr, zone, state, slices, block_bytes, percent_full }) => [
       addr || "–",
       zone || "–",
-      html("b", state === "in sync" ? "good" : "bad", state),
+      spread?.is_known ? html("b", state === "in sync" ? "good" : "bad", state) : "not known",
       ...[slices, block_bytes && block_bytes / 2 ** 20, percent_full].map(count),
     ]);
   const headings = ["Address", "Zone", "State", "Slices", "Blocks, MiB", "Full, %"];
   fillTable("#block-servers", headings, rows);
+}
+
+/** @param {unknown[]} list @param {string} what */
+const ifAny = (list, what) => (list.length ? [`${list.length} ${what}`] : []);
+
+/** @param {Spread} spread */
+function troublesOfBlocks({ is_known, servers, short_slices, unavailable_slices }) {
+  if (!is_known) return ["the block servers' state is not known"];
+  const behind = servers.filter((it) => it.state !== "in sync");
+  const full = servers.filter((it) => it.percent_full === 100);
+  return [
+    ...ifAny(behind, `of ${servers.length} block servers not in sync`),
+    ...ifAny(full, `of ${servers.length} block servers full`),
+    ...ifAny(short_slices, "slices short of copies"),
+    ...ifAny(unavailable_slices, "slices unavailable"),
+  ];
 }
 
 /** @param {Cluster} cluster */
@@ -175,9 +206,7 @@ function show(cluster) {
   if (waiting) troubles.push(`${count(waiting)} waiting over 3 s for locks`);
   if (unretired.length) troubles.push("recovering");
   if (behind) troubles.push(`${behind} of ${storage.length} storage servers not in sync`);
-  const [short, unavailable] = [blocks?.short_slices.length, blocks?.unavailable_slices.length];
-  if (short) troubles.push(`${short} slices short of copies`);
-  if (unavailable) troubles.push(`${unavailable} slices unavailable`);
+  if (blocks) troubles.push(...troublesOfBlocks(blocks));
   for (const { address, uptime_s } of restarted)
     troubles.push(`storage at ${address} started ${duration(uptime_s)} ago`);
   say(
@@ -189,10 +218,7 @@ function show(cluster) {
   showTraffic(nodes);
   showStorage(storage, restarted);
   showBlockServers(blocks);
-  showRecoveries(
-    cluster.recoveries,
-    members.map((member) => member.report).filter((report) => report !== null),
-  );
+  showRecoveries(cluster.recoveries, members);
 }
 
 /** Takes back every figure that would pass for a present one. */
@@ -220,7 +246,8 @@ async function ask(path) {
   try {
     const headers = { Authorization: `Bearer ${encodeURIComponent(key)}` };
     const response = await fetch(path, { headers, signal: AbortSignal.timeout(2000) });
-    return response.ok ? await response.json() : "locked";
+    if (response.status === 403) return "locked";
+    return response.ok ? await response.json() : "silent";
   } catch {
     return "silent";
   }

@@ -2,8 +2,8 @@
 
 import { count, find, html, millis, svg, tell } from "./draw.js";
 
-/** @import { Change, Recovery, Report } from "./types.js" */
-/** @typedef {Recovery & { cause: string, detect_ms: number, members: number }} Step The work for one view, of those members that still report it. */
+/** @import { Change, Member, Recovery } from "./types.js" */
+/** @typedef {Recovery & { cause: string, absences: string[], detect_ms: number, members: number }} Step The work for one view, of those members that still report it. */
 
 const SHOWN = 6;
 const LABELS = new Map([
@@ -18,15 +18,28 @@ function causeOf(changes) {
   return [...tell(gone, "out"), ...tell(joined, "in")].join(", ");
 }
 
-/** @param {Recovery[]} recoveries @param {Report[]} reports @returns {Step[]} */
-function stepsOf(recoveries, reports) {
-  const changes = reports.flatMap((it) => it.changes);
-  return recoveries.map((recovery) => {
+/** @param {Recovery[]} recoveries @param {Member[]} members @returns {Step[]} */
+function stepsOf(recoveries, members) {
+  const changes = members.flatMap((it) => it.report?.changes ?? []);
+  const absences = members.flatMap(({ id, supplement }) =>
+    (supplement?.absences ?? []).map((it) => ({ id, ...it })),
+  );
+  return recoveries.map((recovery, i) => {
     const seen = changes.filter((change) => change.view === recovery.view);
+    // Members that were frozen themselves know only how long ago they woke.
+    const stopped = absences
+      .filter(({ view }) => view >= (recoveries[i - 1]?.view ?? recovery.view - 1))
+      .filter(({ view }) => view < recovery.view)
+      .map((it) => ({ ...it, ms: (recovery.started_us - it.began_us) / 1000 }))
+      .filter(({ ms }) => ms > 0);
+    const silences = [...seen.map((it) => it.silence_ms ?? 0), ...stopped.map((it) => it.ms)];
     return {
       ...recovery,
       cause: causeOf(seen),
-      detect_ms: Math.max(0, ...seen.map((change) => change.silence_ms ?? 0)),
+      absences: stopped.map(
+        (it) => `Node ${it.id} had stopped ${millis(it.ms)} before: ${it.why}.`,
+      ),
+      detect_ms: Math.max(0, ...silences),
       members: Math.max(recovery.reporting, ...seen.map((change) => change.members)),
     };
   });
@@ -129,12 +142,13 @@ function timeline(steps) {
 /** @param {Step[]} steps */
 function article(steps) {
   const began = new Date(steps[0].started_us / 1000).toLocaleString();
-  return html("article", "", html("h3", "", began), timeline(steps));
+  const absences = steps.flatMap((step) => step.absences).map((text) => html("p", "bad", text));
+  return html("article", "", html("h3", "", began), ...absences, timeline(steps));
 }
 
-/** @param {Recovery[]} recoveries @param {Report[]} reports */
-export function showRecoveries(recoveries, reports) {
+/** @param {Recovery[]} recoveries @param {Member[]} members */
+export function showRecoveries(recoveries, members) {
   find("#recoveries").replaceChildren(
-    ...chain(stepsOf(recoveries, reports)).slice(-SHOWN).toReversed().map(article),
+    ...chain(stepsOf(recoveries, members)).slice(-SHOWN).toReversed().map(article),
   );
 }

@@ -22,6 +22,22 @@ export interface Member {
   buckets: number;
   /** Null if it did not answer. */
   report: Report | null;
+  /** Also null if its release sends none. */
+  supplement: Supplement | null;
+}
+
+export interface Supplement {
+  absences: Absence[];
+  /** The sum of the times that each element of the report's `latency` counts. */
+  latency_micros: number[];
+}
+
+/** A life that its node gave up by itself. */
+export interface Absence {
+  /** The last view before it. */
+  view: number;
+  began_us: number;
+  why: string;
 }
 
 export interface StorageServer {
@@ -34,6 +50,8 @@ export interface StorageServer {
 }
 
 export interface Spread {
+  /** False if the replicas did not say whom they hear. */
+  is_known: boolean;
   servers: BlockServer[];
   short_slices: number[];
   unavailable_slices: number[];

@@ -1,23 +1,22 @@
-//! What the cluster page shows: the view, each member's report, and who came and went.
+//! What the cluster page shows: the view, each member's report, and the state of storage.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_host::timeout;
-use baton_membership::Membership;
-use baton_model::{LifeId, Member, NodeId, View, ViewNumber};
+use baton_model::{LifeId, Member, NodeId, ViewNumber};
 use baton_sql::Recovery;
 use baton_storage::{Mirror, Spread};
 use futures::future::{join_all, join3};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::changes::{Absence, Change, Departure};
 use crate::node::State;
 use crate::operator;
 
 /// A member that takes longer to report is shown as silent.
 const REPORT_TIME: Duration = Duration::from_millis(400);
-const CHANGES_KEPT: usize = 32;
 /// A wait for a lock that has lasted this long needs attention.
 const LONG_WAIT: Duration = Duration::from_secs(3);
 
@@ -41,57 +40,17 @@ pub(crate) struct Report {
     pub departures: BTreeMap<NodeId, Departure>,
 }
 
-/// How a view's members differ from those of the last view that this process adopted.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Change {
-    view: ViewNumber,
-    members: usize,
-    joined: Vec<NodeId>,
-    gone: Vec<NodeId>,
-    /// How long ago the first of those was last heard.
-    silence_ms: Option<f64>,
+/// A second message, which follows each report. A node of level 1 neither sends nor reads it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Supplement {
+    absences: VecDeque<Absence>,
+    latency_micros: [u64; 32],
 }
 
-/// A node that this process has seen as a member, and that has not come back.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Departure {
-    /// The life that ended.
-    life: LifeId,
-    sql: String,
-}
-
-#[derive(Default)]
-pub(crate) struct Changes {
-    members: Vec<Member>,
-    recent: VecDeque<Change>,
-    departures: BTreeMap<NodeId, Departure>,
-}
-
-impl Changes {
-    /// `life` is the one that adopts the view. In its first view, it can't tell who has just gone.
-    pub fn adopt(&mut self, life: LifeId, view: &View, membership: &Membership) {
-        let before = std::mem::replace(&mut self.members, view.members.clone());
-        let departure = |it: &Member| (it.node, Departure { life: it.life, sql: it.sql.clone() });
-        self.departures.extend(before.iter().map(departure));
-        self.departures.retain(|&node, _| view.members.iter().all(|member| member.node != node));
-        let was_there = before.iter().any(|member| member.life == life);
-        let gone = before.iter().filter(|member| was_there && !view.has(member.life));
-        let joined = view.members.iter().filter(|member| match was_there {
-            true => !before.contains(member),
-            false => member.admitted == view.number,
-        });
-        let silence = gone.clone().filter_map(|member| membership.silence_of(member)).max();
-        let change = Change {
-            silence_ms: silence.map(|time| time.as_secs_f64() * 1e3),
-            view: view.number,
-            members: view.members.len(),
-            joined: joined.map(|member| member.node).collect(),
-            gone: gone.map(|member| member.node).collect(),
-        };
-        if !(change.joined.is_empty() && change.gone.is_empty()) {
-            self.recent.drain(..self.recent.len().saturating_sub(CHANGES_KEPT - 1));
-            self.recent.push_back(change);
-        }
+impl Supplement {
+    pub fn of(state: &State, report: &Report) -> Self {
+        let absences = state.changes.lock().absences.clone();
+        Self { absences, latency_micros: report.sql.latency_micros }
     }
 }
 
@@ -139,12 +98,13 @@ pub(crate) async fn describe(state: &State) -> Value {
     let (reports, mirrors, spread) =
         join3(join_all(view.members.iter().map(ask)), state.mirrors(), state.spread()).await;
     let recoveries =
-        Recovery::from_parts(reports.iter().flatten().flat_map(|it| it.recoveries.clone()));
-    let nodes = Vec::from_iter(view.members.iter().zip(reports).map(|(member, report)| {
+        Recovery::from_parts(reports.iter().flatten().flat_map(|(it, _)| it.recoveries.clone()));
+    let nodes = Vec::from_iter(view.members.iter().zip(reports).map(|(member, answer)| {
+        let (report, supplement) = answer.unzip();
         let buckets = view.buckets.iter().filter(|bucket| bucket.master == member.life).count();
         json!({
             "id": member.node, "life": member.life, "sql": member.sql, "buckets": buckets,
-            "report": report,
+            "report": report, "supplement": supplement,
         })
     }));
     let storage = mirrors.iter().map(|Mirror { address, state, disk_use, uptime, .. }| {
@@ -176,17 +136,6 @@ pub fn describe_spread(spread: &Spread) -> Value {
     json!({
         "copies": spread.copies, "awaited_servers": spread.awaited, "servers": Vec::from_iter(servers),
         "short_slices": spread.short, "unavailable_slices": spread.unavailable,
-        "slices_moving": spread.moving,
-    })
-}
-
-/// Each is null if it can't be read now. They need locks and blocks, so the page asks for them apart.
-pub(crate) async fn busiest(state: &State) -> Value {
-    let uses = ["seq_tup_read", "idx_tup_fetch", "n_tup_ins", "n_tup_upd", "n_tup_del"];
-    let leading = async |view, by| baton_sql::leading_rows(&state.engine, view, by).await.ok();
-    json!({
-        "rows": leading("baton_hot_rows", &[]).await,
-        "statements": leading("pg_stat_statements", &["total_exec_time"]).await,
-        "tables": leading("pg_stat_user_tables", &uses).await,
+        "slices_moving": spread.moving, "is_known": spread.is_known,
     })
 }

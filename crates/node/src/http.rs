@@ -17,6 +17,7 @@ use baton_wire::{Secret, Stranger};
 use tokio::io::AsyncReadExt;
 use tokio::sync::{Mutex, oneshot};
 
+use crate::busiest::Busiest;
 use crate::cluster::{self, Report};
 use crate::metrics;
 use crate::node::State;
@@ -48,6 +49,7 @@ struct Server {
     state: Arc<State>,
     tls: Option<Tls>,
     metrics: Mutex<Metrics>,
+    busiest: Busiest,
 }
 
 /// The last answer to `/metrics`.
@@ -70,7 +72,8 @@ pub(crate) fn start(listener: TcpListener, state: Arc<State>, tls: Option<Tls>) 
 }
 
 async fn serve(listener: TcpListener, state: Arc<State>, tls: Option<Tls>) {
-    let server = Arc::new(Server { state, tls, metrics: Mutex::default() });
+    let server =
+        Arc::new(Server { state, tls, metrics: Mutex::default(), busiest: Busiest::default() });
     baton_http::serve(listener, |stream, caller| server.clone().greet(stream, caller)).await;
 }
 
@@ -123,7 +126,7 @@ impl Server {
                 Response::text("403 Forbidden", "`baton page-key` prints the key")
             }
             "/cluster.json" => json(&cluster::describe(state).await),
-            "/busiest.json" => json(&cluster::busiest(state).await),
+            "/busiest.json" => json(&self.busiest.describe(state).await),
             path => match FILES.iter().find(|file| file.0 == path) {
                 Some(&(_, content_type, text)) => Response::ok(content_type, text.into()),
                 None => Response::text("404 Not Found", "try /, /health or /metrics"),

@@ -4,6 +4,8 @@
 //! The SQL engine and the ports last as long as the process. Everything below them belongs to one
 //! life, and is built anew after an eviction, which ends the clients' sessions (rule 5).
 
+mod busiest;
+mod changes;
 mod check;
 mod cluster;
 mod http;

@@ -16,8 +16,8 @@ use baton_wire::Secret;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 
+use crate::changes::{Changes, inherit_departures};
 use crate::check::Pacing;
-use crate::cluster::Changes;
 use crate::operator::Unfinished;
 use crate::{http, operator, ports};
 
@@ -190,6 +190,7 @@ impl Node {
         }
 
         let membership = Membership::start(config.membership).await?;
+        *state.changes.lock() = Changes::after(&membership.storage().roster().view);
         state.membership.get_or_init(|| membership);
         tasks.push(baton_host::spawn_task(operator::serve(state.clone())));
         let living = baton_host::spawn_task(live(state.clone(), config.cache, config.transactions));
@@ -244,6 +245,8 @@ async fn live(
         life.on_view(move |view| watcher.changes.lock().adopt(id, view, watcher.membership()));
         life.start();
         *state.parts.lock() = Some(Parts { life: life.clone(), cache, database: database.clone() });
+        let heir = state.clone();
+        let _inheriting = baton_host::spawn_task(async move { inherit_departures(&heir).await });
         let open = async {
             let opened = database.open().await;
             if matches!(opened, Err(baton_transactions::Error::Evicted)) {
@@ -266,7 +269,8 @@ async fn live(
             Ok(Err((_, error))) => life.end(format!("it could not open the database: {error}")),
             Err(_evicted) => {}
         }
-        life.ended().await;
+        let why = life.ended().await;
+        state.changes.lock().note_end(life.view().number, why);
         state.parts.lock().take();
     }
 }

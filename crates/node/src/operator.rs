@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::check::{Findings, Progress, lead, run_here};
-use crate::cluster::Report;
+use crate::cluster::{Report, Supplement};
 use crate::node::State;
 
 #[derive(Serialize, Deserialize)]
@@ -110,8 +110,9 @@ pub(crate) async fn report(
     storage: &Storage,
     peer: &str,
     secret: &Secret,
-) -> Result<Report, OperatorError> {
-    ask(storage, peer, secret, Question::Report).await
+) -> Result<(Report, Option<Supplement>), OperatorError> {
+    let (_sender, mut receiver) = put(storage, peer, secret, Question::Report).await?;
+    Ok((receiver.recv().await?, receiver.recv().await.ok()))
 }
 
 pub(crate) async fn ask<T: DeserializeOwned>(
@@ -155,7 +156,11 @@ async fn answer(state: Arc<State>, sender: Sender, mut receiver: Receiver) {
         }
         Ok(Ok(Question::CheckBlocks(piece))) => sender.send(&run_here(&state, piece).await.ok()),
         Ok(Ok(Question::TallyRows(piece))) => sender.send(&run_here(&state, piece).await.ok()),
-        Ok(Ok(Question::Report)) => sender.send(&Report::of(&state)),
+        Ok(Ok(Question::Report)) => {
+            let report = Report::of(&state);
+            sender.send(&report);
+            sender.send(&Supplement::of(&state, &report));
+        }
         Ok(Ok(Question::ResetPassword(password))) => {
             let reset = state.engine.reset_password(&password).await;
             if let Ok(role) = &reset {

@@ -32,7 +32,7 @@ pub use client::{
 pub use engine::{Attached, Config, Engine, SLOW_STATEMENT_MS, Statistics, Waits};
 pub use requests::Requests;
 pub use session::{Identity, Resumption, Session, is_reset_text};
-pub use system::{Recovery, leading_rows};
+pub use system::{Recovery, rows_as_json};
 
 /// The crates whose bugs cost one connection, and not the node. See [`baton_host::abort_on_panic`].
 pub const SESSION_CRATES: &[&str] =

@@ -93,6 +93,8 @@ pub struct Spread {
     /// Those among them that have no majority.
     pub unavailable: Vec<SliceId>,
     pub moving: usize,
+    /// False if the root did not say whom it hears. All then count as unreachable.
+    pub is_known: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -176,6 +178,7 @@ impl Spread {
             short: below(map.copies),
             unavailable: below(crate::seats::quorum(map.copies)),
             moving: map.slices_where(|team| team.moving.is_some()).len(),
+            is_known: true,
         }
     }
 

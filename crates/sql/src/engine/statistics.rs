@@ -14,6 +14,9 @@ pub struct Statistics {
     pub latency: [u64; 32],
     /// The sum of those times.
     pub busy: Duration,
+    /// That sum for each element of `latency`.
+    #[serde(skip)]
+    pub latency_micros: [u64; 32],
 }
 
 impl Statistics {
@@ -21,16 +24,20 @@ impl Statistics {
         self.commits += 1;
         self.busy += took;
         let class = took.as_micros().max(1).ilog2() as usize;
-        self.latency[class.min(self.latency.len() - 1)] += 1;
+        let class = class.min(self.latency.len() - 1);
+        self.latency[class] += 1;
+        self.latency_micros[class] += took.as_micros() as u64;
     }
 
     pub(super) fn plus(self, other: &Self) -> Self {
+        let sum = |a: [u64; 32], b: [u64; 32]| std::array::from_fn(|class| a[class] + b[class]);
         Self {
             sessions: self.sessions + other.sessions,
             commits: self.commits + other.commits,
             rollbacks: self.rollbacks + other.rollbacks,
             busy: self.busy + other.busy,
-            latency: std::array::from_fn(|class| self.latency[class] + other.latency[class]),
+            latency: sum(self.latency, other.latency),
+            latency_micros: sum(self.latency_micros, other.latency_micros),
         }
     }
 }

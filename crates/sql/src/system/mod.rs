@@ -49,7 +49,7 @@ use futures::stream::{LocalBoxStream, iter, once};
 use futures::{Stream, StreamExt, TryStreamExt};
 pub(crate) use listing::Listing;
 pub(crate) use names::Names;
-pub use page::leading_rows;
+pub use page::rows_as_json;
 pub use recoveries::Recovery;
 pub(crate) use table::{class, definitions};
 

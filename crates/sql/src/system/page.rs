@@ -8,10 +8,8 @@ use serde_json::{Map, Value as Json};
 use super::{all_rows, definitions};
 use crate::{Engine, Session};
 
-const SHOWN: usize = 5;
-
-/// The rows of a view that have the highest sum of these columns, with their numbers and texts.
-pub async fn leading_rows(engine: &Arc<Engine>, view: &str, by: &[&str]) -> Result<Vec<Json>> {
+/// The rows of a view, with their numbers and texts.
+pub async fn rows_as_json(engine: &Arc<Engine>, view: &str) -> Result<Vec<Json>> {
     let view = definitions().into_iter().find(|table| table.name == view).expect("it is declared");
     let env = Session::observer(engine).await?;
     env.begin();
@@ -27,15 +25,5 @@ pub async fn leading_rows(engine: &Arc<Engine>, view: &str, by: &[&str]) -> Resu
         });
         Json::from(Map::from_iter(view.columns.iter().map(|it| it.name.to_string()).zip(values)))
     };
-    let weight = |row: &[Value]| {
-        let weighed = view.columns.iter().zip(row).filter(|(it, _)| by.contains(&&*it.name));
-        weighed.fold(0.0, |sum: f64, (_, value)| match *value {
-            Value::Int(number) => sum + number as f64,
-            Value::Float(number) => sum + number,
-            _ => sum,
-        })
-    };
-    let mut rows = Vec::from_iter(found?.into_iter().map(|row| (weight(&row), row)));
-    rows.sort_by(|a, b| b.0.total_cmp(&a.0));
-    Ok(rows.into_iter().take(SHOWN).map(|(_, row)| object(row)).collect())
+    Ok(found?.into_iter().map(object).collect())
 }

@@ -93,8 +93,9 @@ impl Storage {
     /// The block servers as the root hears them. All count as unreachable if the root doesn't answer.
     pub async fn spread(&self) -> Option<Spread> {
         self.map()?;
-        let heard = self.heard(super::inspect::PATIENCE).await.unwrap_or_default();
-        self.map().map(|map| Spread::new(&map, |server| heard.condition(server)))
+        let heard = self.heard(super::inspect::PATIENCE).await;
+        let spread = Spread::new(&*self.map()?, |server| heard.as_ref()?.condition(server));
+        Some(Spread { is_known: heard.is_some(), ..spread })
     }
 
     /// Like [`Self::spread`], but counts only the check-ins from now on, and waits for them.

@@ -1,0 +1,89 @@
+"""The cluster page hides no trouble, and blames nobody who is sound."""
+
+import os
+import re
+import signal
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from playwright.sync_api import Page, expect
+
+from browser import open_page, page_key
+from cluster import Node, baton_up, eventually, freeze, own_processes
+
+pytestmark = own_processes
+
+
+@contextmanager
+def frozen(*pids: int) -> Iterator[None]:
+    for pid in pids:
+        freeze(pid)
+    try:
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def await_members(node: Node, count: int) -> None:
+    eventually(lambda: node.answers("SELECT count(*) FROM baton_nodes", str(count)))
+
+
+def test_a_node_that_is_out_outlasts_restarts_of_the_others(page: Page) -> None:
+    with baton_up() as (*others, lost), frozen(lost.pid()):
+        await_members(others[0], 2)
+        for node in others:
+            os.kill(node.pid(), signal.SIGKILL)
+            await_members(node, 2)
+            # Each node's page has a store of its own in the browser.
+            open_page(page, node)
+            expect(page.locator("#summary.bad")).to_contain_text("2 members serving, node 3 out")
+
+
+def test_the_history_says_that_a_node_lost_its_majority(page: Page) -> None:
+    with baton_up() as (node, *others):
+        open_page(page, node)
+        with frozen(*(other.pid() for other in others)):
+            expect(page.locator("#summary.bad")).to_contain_text("0 of")
+            expect(page.locator("#commits .outage").nth(4)).to_be_visible()
+        reason = r"Node 1 had stopped \d+,\d+ ms before: it could not reach half of the nodes"
+        recovery = page.locator("article", has_text=re.compile(reason))
+        expect(recovery).to_contain_text(re.compile(r"fence, at most \d+,\d+ ms"))
+
+
+def test_block_servers_are_shown_as_they_are_or_as_not_known(page: Page) -> None:
+    with baton_up("--storage-servers=3", "--block-servers=3") as (node, *_):
+        open_page(page, node)
+        expect(page.locator("#block-servers b")).to_have_text(["in sync"] * 3)
+        headers = {"Authorization": f"Bearer {page_key(node)}"}
+        cluster = page.request.get(f"{page.url}cluster.json", headers=headers).json()
+        with frozen(node.storage_pid(1), node.storage_pid(2)):
+            expect(page.locator("#summary.bad")).to_contain_text("servers' state is not known")
+            expect(page.locator("#block-servers td", has_text="not known")).to_have_count(3)
+
+        cluster["blocks"]["servers"][0]["state"] = "catching up"
+        page.route("**/cluster.json", lambda route: route.fulfill(json=cluster))
+        expect(page.locator("#summary.bad")).to_contain_text("1 of 3 block servers not in sync")
+
+
+def test_the_figures_are_those_of_the_present_work(page: Page) -> None:
+    with baton_up() as (node, *_):
+        node.psql("""CREATE TABLE loaded AS SELECT generate_series(1, 50000) n;
+            CREATE TABLE busy AS SELECT 1 n; SET app.tenant TO acme_corp;""")
+        open_page(page, node)
+        first = page.locator("#tables td").first
+        expect(first).to_have_text("public.loaded")
+        eventually(lambda: node.answers("TABLE busy", "1") and first.inner_text() == "public.busy")
+
+        times, near = page.locator("#latency output"), re.compile(r"1,1\d\d ms / 1,1\d\d ms")
+        sleep = "SELECT pg_sleep(1.1)"
+        eventually(lambda: node.answers(sleep, "") and bool(near.match(times.inner_text())))
+        assert node.psql("SELECT query FROM pg_stat_statements WHERE query ~ '^SET app'") != ""
+        assert node.psql("SELECT query FROM pg_stat_statements WHERE query ~ 'acme'") == ""
+
+
+def test_a_gateways_error_is_not_taken_for_a_wrong_key(page: Page) -> None:
+    with baton_up() as (node, *_):
+        page.route("**/cluster.json", lambda route: route.fulfill(status=502))
+        open_page(page, node)
+        expect(page.locator("#summary")).to_contain_text("This node does not answer")
