@@ -7,6 +7,7 @@ mod bucket;
 mod epochs;
 mod faults;
 mod increments;
+mod new_mirrors;
 mod shares;
 mod spread;
 mod stage;

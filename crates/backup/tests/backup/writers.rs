@@ -22,14 +22,14 @@ const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_hours(24);
 
 /// A machine with its own clock, and its own way to the stage's store.
-struct Writer {
-    machine: Machine,
+pub struct Writer {
+    pub machine: Machine,
     storage: Storage,
     bucket: Arc<Bucket>,
 }
 
 impl Writer {
-    async fn of(server: Machine, stage: &Stage) -> Self {
+    pub async fn of(server: Machine, stage: &Stage) -> Self {
         let (machine, address) = (Machine::new("writer"), server_config(server, &[]).listen);
         machine.start(1, pending());
         let connect = async move { Storage::connect(&address, &secret()).await.unwrap() };
@@ -41,7 +41,7 @@ impl Writer {
         (self.storage.clone(), Store::new("memory".into(), self.bucket.clone()))
     }
 
-    fn add(&self) -> impl Future<Output = Option<Result<(Time, u64), Error>>> {
+    pub fn add(&self) -> impl Future<Output = Option<Result<(Time, u64), Error>>> {
         let (storage, store) = self.ends();
         self.machine
             .call(async move { baton_backup::add_base(&storage, &store, SIZES, &|_, _| ()).await })
@@ -62,7 +62,7 @@ impl Writer {
     }
 }
 
-async fn quiet_stage() -> Stage {
+pub async fn quiet_stage() -> Stage {
     let stage = Stage::start(1).await;
     stage.books.close();
     stage
@@ -79,7 +79,7 @@ async fn work(stage: &Stage, seconds: u32) -> Vec<Chosen> {
     chosen
 }
 
-async fn judge_last(stage: &Stage, earliest: Instant) {
+pub async fn judge_last(stage: &Stage, earliest: Instant) {
     let restored = Machine::new("restored");
     stage.restore(restored).await.unwrap().unwrap();
     start_mirror(restored, &[]);
@@ -105,7 +105,7 @@ async fn start_copy(stage: &Stage) -> Machine {
 }
 
 #[track_caller]
-fn assert_says(error: Error, words: &str) {
+pub fn assert_says(error: Error, words: &str) {
     assert!(error.to_string().contains(words), "{error}");
 }
 

@@ -11,11 +11,13 @@ use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 
 use super::{ConnectError, Storage};
-use crate::history::{Witness, Witnesses};
+use crate::history::Witnesses;
 use crate::protocol::{LEASE, Report};
 use crate::seats::quorum;
 
 const RETRY: Duration = Duration::from_millis(200);
+/// A member that storage has not heard for so long may be running elsewhere.
+const SILENCE: Duration = Duration::from_secs(2);
 
 /// A point in the history of one database's folders. It is meant to be stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,46 +26,59 @@ pub struct Milestone {
     witnesses: Witnesses,
     /// Where the server was reached, if it was a lone one.
     address: Option<String>,
+    /// The members' tokens.
+    #[serde(default)]
+    members: Vec<u64>,
 }
 
 impl Milestone {
-    /// A folder that has been rebuilt since can't tell, so its ID must do.
-    fn is_passed_by(&self, report: &Report) -> bool {
+    /// Whether that folder has passed this point. One that has been rebuilt since may not know.
+    fn verdict_of(&self, report: &Report) -> Option<bool> {
         if report.database != Some(self.database) {
             let origin = report.origin.as_ref().filter(|it| it.database == self.database);
-            return origin
-                .zip(self.witnesses[0])
-                .is_some_and(|(origin, seen)| origin.covers(&seen));
+            return Some(origin.zip(self.witnesses[0]).is_some_and(|(it, seen)| it.covers(&seen)));
         }
-        let is_past = |seen: Witness| {
-            seen.incarnation < report.rebuilt_in
-                || report.history.contains(&seen, report.witness.progress)
-        };
-        report.seat.and_then(|seat| self.witnesses[seat]).is_none_or(is_past)
+        let seen = self.witnesses[report.seat?]?;
+        let is_past = report.history.contains(&seen, report.witness.progress);
+        (is_past || seen.incarnation >= report.rebuilt_in).then_some(is_past)
+    }
+
+    fn is_passed_by(&self, report: &Report) -> bool {
+        self.verdict_of(report) != Some(false)
     }
 }
 
 impl Storage {
     /// A point that covers all that storage has told this client.
     pub fn milestone(&self) -> Milestone {
+        let members = self.roster().view.members.iter().map(|it| it.token).collect();
         let (witnesses, known) = (self.link.witnesses(), self.link.known());
         let address = known.mirrors[0].reached_at.clone().filter(|_| known.seats.len() == 1);
-        Milestone { database: known.database, witnesses, address }
+        Milestone { database: known.database, witnesses, address, members }
     }
 
-    /// Whether `milestone` lies in this database's past, by the word of a majority.
+    /// Whether `milestone` is known to lie in this database's past, by most of the folders that can tell.
     pub async fn has_passed(&self, milestone: &Milestone) -> Result<bool, ConnectError> {
         let mirrors = self.link.mirrors();
         let mut reports = FuturesUnordered::from_iter((0..mirrors).map(|it| self.report_of(it)));
-        let mut counts = [0; 2];
-        while let Some(report) = reports.next().await {
-            let verdict = milestone.is_passed_by(&report?);
-            counts[usize::from(verdict)] += 1;
-            if counts[usize::from(verdict)] == quorum(mirrors) {
-                return Ok(verdict);
-            }
+        let (mut heard, mut balance) = (0, 0);
+        while (heard < quorum(mirrors) || balance == 0)
+            && let Some(report) = reports.next().await
+        {
+            heard += 1;
+            balance +=
+                milestone.verdict_of(&report?).map_or(0, |is_past| if is_past { 1 } else { -1 });
         }
-        Ok(false)
+        Ok(balance > 0 || balance == 0 && self.hears_a_member_of(milestone).await)
+    }
+
+    /// A life never goes over to a copy, or to older folders.
+    async fn hears_a_member_of(&self, milestone: &Milestone) -> bool {
+        // A mirror counts a silence only from its own start.
+        sleep(SILENCE).await;
+        let (contacts, view) = (self.contacts().await, self.roster().view);
+        let heard = contacts.iter().filter(|it| !it.closed && it.silent_for < SILENCE);
+        heard.filter_map(|it| view.member(it.life)).any(|it| milestone.members.contains(&it.token))
     }
 
     /// Whether another server goes on from `milestone`, where that was seen. This one was then

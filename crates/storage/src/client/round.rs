@@ -256,6 +256,11 @@ impl Round {
         self.include_all_seats();
     }
 
+    /// Leaves a seat out of the rest, since it has answered in an earlier round.
+    pub fn spare(&mut self, seat: usize) {
+        self.seats_asked |= 1 << seat;
+    }
+
     /// What has been asked of whom.
     pub fn requests(&self) -> impl Iterator<Item = (usize, &Request)> {
         self.questions.iter().map(|question| (question.seat, &*question.request))

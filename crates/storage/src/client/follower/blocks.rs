@@ -87,9 +87,8 @@ async fn read_part(fan: &Fan, range: Range<BlockId>) -> Result<Vec<Page>, Error>
     };
     let mut found = BTreeMap::from_iter(found);
     let mut round = fan.round();
-    for seat in seats.into_iter().filter(|&seat| seat != source) {
-        round.ask(seat, Request::Backup(ForBackup::RangeVersions(range.clone())));
-    }
+    round.spare(source);
+    round.ask_the_rest(Request::Backup(ForBackup::RangeVersions(range.clone())));
     round.until(|round| (round.answers().count() + 1 >= round.quorum()).then_some(())).await?;
     for (_, answer) in round.answers().filter(|_| !planted!("backup-reads-one-mirror")) {
         let Answer::RangeVersions(versions) = answer else { answer.mismatched() };
