@@ -3,9 +3,7 @@
 //! Those that take a relation take its name as text too, so that a bare literal needs no listing
 //! while the statement is planned.
 
-use baton_catalog::{OrSqlError, Relation};
-
-use baton_transactions::Tree;
+use baton_catalog::Relation;
 use baton_values::{FIRST_USER_OID, Oid, Result, Type, Value, parse_type};
 
 use super::privileges::column_given;
@@ -287,42 +285,5 @@ impl Source<'_> {
             "acldefault" => self.default_acl(text(), args[1].as_int() as Oid)?,
             _ => Value::Null,
         })
-    }
-
-    /// A primary key that orders its table takes no room of its own.
-    async fn size(&self, function: &str, object: &Value) -> Result<Option<i64>> {
-        let trees: Vec<Tree> = if function == "pg_database_size" {
-            let Some(database) = self.database_given(object)? else { return Ok(None) };
-            let visitor = self.env.access.visit(database.oid).await?;
-            visitor.set_viewpoint(self.env.access.viewpoint());
-            visitor.require_on_database(baton_catalog::Privileges::CONNECT)?;
-            let relations = visitor.all_relations(baton_transactions::Sight::Latest).await?;
-            relations
-                .iter()
-                .filter_map(super::listing::as_table)
-                .flat_map(|table| table.trees())
-                .collect()
-        } else {
-            let oid = self.relation_given(object)?;
-            match (self.listing.table(oid), self.listing.index(oid)) {
-                (Some(table), _) | (_, Some((table, _))) if table.partitioning.is_some() => {
-                    Vec::new()
-                }
-                (Some(table), _) if function == "pg_total_relation_size" => table.trees().collect(),
-                (Some(table), _) if function == "pg_indexes_size" => {
-                    table.trees().skip(1).collect()
-                }
-                (Some(table), _) => vec![table.tree],
-                (_, Some((table, index))) if index.tree != table.tree => vec![index.tree],
-                _ => return Ok(self.listing.owner(oid).map(|_| 0)),
-            }
-        };
-        let mut bytes = 0;
-        for tree in trees {
-            let size =
-                self.env.connection.interruptible(self.env.service.database.forest().size(tree));
-            bytes += size.await.or_sql()?.map_err(baton_transactions::Error::from).or_sql()?;
-        }
-        Ok(Some(bytes as i64))
     }
 }

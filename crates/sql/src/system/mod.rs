@@ -26,6 +26,7 @@ mod recoveries;
 mod relations;
 mod routines;
 mod samples;
+mod sizes;
 mod standard;
 mod table;
 mod triggers;

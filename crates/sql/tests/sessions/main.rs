@@ -63,6 +63,7 @@ mod shared_check;
 mod shared_locks;
 mod short_holds;
 mod shown_definitions;
+mod sizes;
 mod spilling;
 mod stale_replies;
 mod statement_costs;
