@@ -217,3 +217,30 @@ fn generated_values_are_computed_anew_beside_writers_once_a_lasting_lack_of_room
         assert_eq!(session.ask("SELECT sum(len) FROM t").await, "900006, SELECT 1");
     });
 }
+
+#[test]
+fn a_burst_of_notifications_closes_only_a_listener_that_leaves_it_unread() {
+    let _turn = LIMIT.lock();
+    let (heard, last_words) = baton_simhost::run(1, async {
+        let node = Cluster::with_large_journal().start_node(1).await;
+        let (mut sender, mut bystander) = (node.connect().await, node.connect().await);
+        let mut busy = node.connect().await;
+        bystander.run("LISTEN jobs").await;
+        busy.run("LISTEN burst").await;
+        busy.run("BEGIN").await;
+        sender.run("BEGIN; NOTIFY jobs, 'first'").await;
+        sender
+            .run("SELECT pg_notify('burst', lpad(n::text, 7000)) FROM generate_series(1, 99) n")
+            .await;
+        sender.run("NOTIFY jobs, 'last'").await;
+        baton_model::heap::set_limit(0);
+        sender.run("COMMIT").await;
+        let heard = bystander.next_reply().await;
+        baton_host::sleep(Duration::from_secs(1)).await;
+        baton_model::heap::set_limit(usize::MAX);
+        assert!(heard.starts_with("jobs(first)"), "{heard}");
+        (bystander.next_reply().await, busy.ask("COMMIT").await)
+    });
+    assert!(heard.starts_with("jobs(last)"), "{heard}");
+    assert!(last_words.contains("57P01"), "{last_words}");
+}

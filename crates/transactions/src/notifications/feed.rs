@@ -17,6 +17,7 @@ use crate::{Error, Result};
 
 /// It reads this often unasked, since a sender wakes only the members that it has heard of.
 const PERIOD: Duration = Duration::from_secs(1);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// A listener that leaves more than this unread has missed the rest.
 const MAX_UNREAD_BYTES: usize = 512 << 20;
 /// How many notifications are put into inboxes before the worker's other tasks have a turn.
@@ -79,10 +80,10 @@ impl Unread {
     }
 
     /// Puts these first. Any that it had among them then come a second time.
-    pub fn prepend(&mut self, earlier: Vec<Placed>) {
-        let later = std::mem::take(&mut self.queue);
-        self.bytes = 0;
-        earlier.into_iter().chain(later).for_each(|placed| self.push(placed));
+    pub fn prepend(&mut self, earlier: Self) {
+        if !self.has_missed {
+            std::mem::replace(self, earlier).queue.into_iter().for_each(|placed| self.push(placed));
+        }
     }
 
     pub fn miss(&mut self) {
@@ -145,43 +146,75 @@ impl Feed {
             inbox.waker.wake();
         }
     }
+
+    /// Makes one round after another, each of which is a call of `read`.
+    async fn run(&self, mut read: impl AsyncFnMut() -> Result<()>) -> Result<()> {
+        loop {
+            match self.read_to() {
+                Some(_) => _ = baton_host::timeout(PERIOD, self.wanted.notified()).await,
+                None => self.wanted.notified().await,
+            }
+            self.rounds.lock().started += 1;
+            while let Err(error) = read().await {
+                match error {
+                    Error::Outage | Error::DiskFull => baton_host::sleep(PAUSE_AFTER_FAILURE).await,
+                    Error::Evicted => return Err(error),
+                    _ => {
+                        tracing::warn!(%error, "could not read notifications, so their listeners must go");
+                        self.give_up();
+                        break;
+                    }
+                }
+            }
+            self.rounds.update(|rounds| rounds.finished = rounds.started);
+        }
+    }
 }
 
 impl NodeState {
     pub(crate) async fn feed_listeners(self: &Arc<Self>) -> Result<()> {
-        let feed = &self.notifications.feed;
-        loop {
-            match feed.read_to() {
-                Some(_) => _ = baton_host::timeout(PERIOD, feed.wanted.notified()).await,
-                None => feed.wanted.notified().await,
-            }
-            feed.rounds.lock().started += 1;
-            match self.read_for_listeners().await {
-                Ok(()) | Err(Error::Outage | Error::DiskFull) => {}
-                Err(Error::Evicted) => return Err(Error::Evicted),
-                Err(error) => {
-                    tracing::warn!(%error, "could not read notifications, so their listeners must go");
-                    feed.give_up();
-                }
-            }
-            feed.rounds.update(|rounds| rounds.finished = rounds.started);
-        }
+        let mut last = None;
+        self.notifications.feed.run(async || self.read_for_listeners(&mut last).await).await
     }
 
-    async fn read_for_listeners(self: &Arc<Self>) -> Result<()> {
+    /// `last` is the last that was delivered, so that a round which has failed halfway repeats none.
+    async fn read_for_listeners(self: &Arc<Self>, last: &mut Option<Position>) -> Result<()> {
         let feed = &self.notifications.feed;
         let Some(after) = feed.board.lock().read_to.clone() else { return Ok(()) };
         let (statement, mut delivered) = (self.own_statement(), 0);
-        for placed in rows::read(&statement, after.0).await? {
-            delivered += 1 + feed.deliver(&placed);
+        let deliver = async |placed: Placed| {
+            if Some(placed.0) > *last {
+                *last = Some(placed.0);
+                delivered += 1 + feed.deliver(&placed);
+            }
             if delivered >= DELIVERIES_PER_TURN {
                 delivered = 0;
                 baton_host::yield_now().await;
             }
-        }
+        };
+        rows::read(&statement, after.0, deliver).await?;
         if let Some(read_to) = &mut feed.board.lock().read_to {
             read_to.clone_from(statement.hold().snapshot.get().expect("it has read"));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::pin::pin;
+
+    use super::*;
+
+    #[test]
+    fn a_round_that_meets_an_outage_has_not_caught_up() {
+        baton_simhost::run(1, async {
+            let results = RefCell::new(vec![Ok(()), Err(Error::DiskFull), Err(Error::Outage)]);
+            let feed = Feed::default();
+            let running = feed.run(async || results.borrow_mut().pop().unwrap_or(Ok(())));
+            futures::future::select(pin!(feed.catch_up()), pin!(running)).await;
+            assert_eq!(results.take(), []);
+        });
     }
 }

@@ -8,8 +8,8 @@ use std::task::Waker;
 use baton_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::feed::{Feed, Inbox};
-use super::{Channel, Notification, Position, rows};
+use super::feed::{Feed, Inbox, Unread};
+use super::{Channel, Notification, Placed, Position, rows};
 use crate::{Connection, Error, Result};
 
 /// Each channel's name, with the snapshot after which its notifications count.
@@ -143,14 +143,15 @@ impl Listener {
         self.channels.replace(channels);
         self.next.set(next);
         let after = Timestamp(next.committed.0.saturating_sub(1));
-        match rows::read(&self.connection.node().own_statement(), after).await {
-            Ok(mut earlier) => {
-                let (channels, realm) = (self.channels.borrow(), self.connection.realm());
-                earlier.retain(|(_, it)| {
-                    it.channel.realm == realm && channels.contains_key(&it.channel.name)
-                });
-                self.inbox.unread.lock().prepend(earlier);
+        let (realm, mut earlier) = (self.connection.realm(), Unread::default());
+        let take = async |placed: Placed| {
+            let channel = &placed.1.channel;
+            if channel.realm == realm && self.channels.borrow().contains_key(&channel.name) {
+                earlier.push(placed);
             }
+        };
+        match rows::read(&self.connection.node().own_statement(), after, take).await {
+            Ok(()) => self.inbox.unread.lock().prepend(earlier),
             Err(error @ (Error::Evicted | Error::Outage)) => return Err(error),
             Err(_) => self.inbox.unread.lock().miss(),
         }

@@ -12,7 +12,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use baton_host::{planted, rare};
-use baton_model::{LifeId, Timestamp, heap};
+use baton_model::{LifeId, Timestamp};
 use futures::future::try_join_all;
 
 use super::{Notification, Placed, Position};
@@ -28,10 +28,9 @@ use crate::{
 /// The key of the mark. It lies before those of the first life.
 const TRIMMED: &[u8] = &[0];
 const FIRST_LIFE: LifeId = LifeId(1);
-/// The most that is read at once. Listeners that are further behind have missed it.
-const MAX_READ_BYTES: usize = 256 << 20;
-/// How many times more memory short notifications take than their encoding.
-const EXPANSION: usize = 8;
+/// A reader keeps this much of the newest rows that it lists for each member, and fetches the others again
+/// in their turn. The newest lie in a leaf that its writer keeps taking back.
+const KEPT_BYTES: usize = 64 << 10;
 
 fn key(life: LifeId, serial: u64, piece: u32) -> Vec<u8> {
     [&life.0.to_be_bytes()[..], &serial.to_be_bytes(), &piece.to_be_bytes()].concat()
@@ -40,6 +39,7 @@ fn key(life: LifeId, serial: u64, piece: u32) -> Vec<u8> {
 struct Piece {
     life: LifeId,
     serial: u64,
+    number: u32,
     floor: u64,
     committed: Timestamp,
     bytes: Vec<u8>,
@@ -53,6 +53,7 @@ impl Piece {
             Some(Self {
                 life: LifeId(u32::from_be_bytes(*life)),
                 serial: u64::from_be_bytes(*rest.first_chunk()?),
+                number: u32::from_be_bytes(*rest.last_chunk()?),
                 floor: u64::from_be_bytes(*floor),
                 committed: committed?,
                 bytes: bytes.to_vec(),
@@ -83,9 +84,64 @@ pub(super) async fn write(
     Ok(())
 }
 
-/// In order, those that the statement's snapshot shows and that committed `after` a time. They are
-/// durable. It fails with [`Error::SnapshotTooOld`] unless it can tell which those are.
-pub(super) async fn read(statement: &Statement, after: Timestamp) -> Result<Vec<Placed>> {
+/// One transaction's notifications, which have been found but not read.
+struct Batch {
+    life: LifeId,
+    serial: u64,
+    committed: Timestamp,
+    pieces: u32,
+    /// The last of the pieces, in falling order.
+    kept: Vec<Vec<u8>>,
+}
+
+impl Batch {
+    /// It holds little more than one notification at a time.
+    async fn read(self, statement: &Statement, take: &mut impl AsyncFnMut(Placed)) -> Result<()> {
+        let Self { life, serial, committed, pieces, mut kept } = self;
+        let unkept = pieces - kept.len() as u32;
+        let (from, to) = (key(life, serial, 0), key(life, serial, unkept));
+        let mut rows = scan(statement, from, to, Direction::Forward);
+        let (mut encoded, mut index) = (Vec::new(), 0);
+        for number in 0..pieces {
+            let bytes = if number < unkept {
+                let piece = rows.next().await?.map(Piece::of).transpose()?;
+                piece.filter(|piece| piece.number == number).map(|piece| piece.bytes)
+            } else {
+                kept.pop()
+            };
+            // A piece may have been trimmed since it was listed.
+            encoded.extend(bytes.ok_or(Error::SnapshotTooOld)?);
+            let mut rest = &encoded[..];
+            while let Some(notification) = take_first(&mut rest)? {
+                take((Position { committed, index }, Arc::new(notification))).await;
+                index += 1;
+                statement.transaction().connection().pace().await?;
+            }
+            encoded.drain(..encoded.len() - rest.len());
+        }
+        if encoded.is_empty() { Ok(()) } else { Err(Error::malformed("notification")) }
+    }
+}
+
+/// `None` if it goes on in the next piece.
+fn take_first(encoded: &mut &[u8]) -> Result<Option<Notification>> {
+    match postcard::take_from_bytes(encoded) {
+        Ok((notification, rest)) => {
+            *encoded = rest;
+            Ok(Some(notification))
+        }
+        Err(postcard::Error::DeserializeUnexpectedEnd) => Ok(None),
+        Err(_) => Err(Error::malformed("notification")),
+    }
+}
+
+/// Gives `take`, in order, those that the statement's snapshot shows and that committed `after` a time. They
+/// are durable. It fails with [`Error::SnapshotTooOld`] unless it can tell which those are.
+pub(super) async fn read(
+    statement: &Statement,
+    after: Timestamp,
+    mut take: impl AsyncFnMut(Placed),
+) -> Result<()> {
     let (connection, node) = (statement.transaction().connection(), statement.transaction().node());
     statement.snapshot().await?;
     // Each member has the last leaf of its own rows, so all are asked at once.
@@ -93,8 +149,8 @@ pub(super) async fn read(statement: &Statement, after: Timestamp) -> Result<Vec<
         Vec::from_iter(node.life.view().lives().chain([FIRST_LIFE, LifeId(u32::MAX)]));
     borders.sort_unstable();
     borders.dedup();
-    let parts = borders.windows(2).map(|lives| read_lives(statement, lives[0], lives[1], after));
-    let mut pieces = Vec::from_iter(try_join_all(parts).await?.into_iter().flatten().rev());
+    let parts = borders.windows(2).map(|lives| list(statement, lives[0], lives[1], after));
+    let mut batches = Vec::from_iter(try_join_all(parts).await?.into_iter().flatten().rev());
     if node.trimmed_up_to().await? > after && !planted!("notifications-trimmed-unnoticed") {
         rare!("notifications: a listener is behind the trimming");
         return Err(Error::SnapshotTooOld);
@@ -103,39 +159,35 @@ pub(super) async fn read(statement: &Statement, after: Timestamp) -> Result<Vec<
         connection.confirm().await?;
     }
     if !planted!("notifications-in-order-of-keys") {
-        pieces.sort_by_key(|piece| piece.committed);
+        batches.sort_by_key(|batch| batch.committed);
     }
-    let mut placed = Vec::new();
-    for pieces in pieces.chunk_by(|a, b| (a.life, a.serial) == (b.life, b.serial)) {
-        let encoded = Vec::from_iter(pieces.iter().flat_map(|piece| &piece.bytes).copied());
-        for (index, decoded) in baton_wire::decode_each(&encoded).enumerate() {
-            let notification = decoded.map_err(|_| Error::malformed("notification"))?;
-            placed
-                .push((Position { committed: pieces[0].committed, index }, Arc::new(notification)));
-            connection.pace().await?;
-        }
+    for batch in batches {
+        batch.read(statement, &mut take).await?;
     }
-    Ok(placed)
+    Ok(())
 }
 
-/// The new pieces of the lives from `first` up to `end`, in falling order of their keys.
-async fn read_lives(
+/// The new batches of the lives from `first` up to `end`, in falling order of their keys.
+async fn list(
     statement: &Statement,
     first: LifeId,
     end: LifeId,
     after: Timestamp,
-) -> Result<Vec<Piece>> {
+) -> Result<Vec<Batch>> {
     let before = |end| scan(statement, key(first, 0, 0), key(end, 0, 0), Direction::Backward);
-    let (mut rows, mut new, mut bytes, mut stop) = (before(end), Vec::new(), 0, None);
+    let (mut rows, mut new, mut bytes, mut stop) = (before(end), Vec::<Batch>::new(), 0, None);
     while let Some(piece) = rows.next().await?.map(Piece::of).transpose()? {
         let (life, serial) = (piece.life, piece.serial);
         stop = stop.filter(|(known, _)| *known == life);
         if piece.committed > after {
-            bytes += piece.bytes.len();
-            if bytes > MAX_READ_BYTES || !heap::has_room(EXPANSION * bytes) {
-                return Err(Error::OutOfMemory);
+            if new.last().is_none_or(|batch| (batch.life, batch.serial) != (life, serial)) {
+                let (committed, pieces) = (piece.committed, piece.number + 1);
+                new.push(Batch { life, serial, committed, pieces, kept: Vec::new() });
             }
-            new.push(piece);
+            bytes += piece.bytes.len();
+            if let Some(batch) = new.last_mut().filter(|_| bytes <= KEPT_BYTES) {
+                batch.kept.push(piece.bytes);
+            }
             continue;
         }
         let floor =
@@ -158,7 +210,7 @@ async fn read_lives(
 /// reader as of `after` is refused if any of these rows could be such a one.
 async fn require_exact_times(
     statement: &Statement,
-    falling: &[Piece],
+    falling: &[Batch],
     after: Timestamp,
 ) -> Result<()> {
     let (last, first) = (&falling[0], &falling[falling.len() - 1]);
