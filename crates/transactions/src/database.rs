@@ -72,6 +72,8 @@ pub struct Config {
     pub max_spans: usize,
     /// Leaves that a transaction fills before it starts to seal them.
     pub leaves_before_seals: usize,
+    /// So many leaves of a load, side by side, are worth passing over.
+    pub least_sealed_leaves: usize,
     /// Lock groups that a node has at one time. Further sharers each take a place in their cell.
     pub max_lock_groups: usize,
     /// Values in overflow that the sweeper keeps track of. The vacuum finds any more.
@@ -112,6 +114,7 @@ impl Default for Config {
             cached_verdicts: 1 << 16,
             max_spans: 1 << 17,
             leaves_before_seals: 2048,
+            least_sealed_leaves: 16,
             max_lock_groups: 1 << 14,
             max_values_to_free: 1 << 18,
             max_sequence_range: 1 << 16,
@@ -138,6 +141,7 @@ impl Config {
             cached_verdicts: 64,
             max_spans: 8,
             leaves_before_seals: 0,
+            least_sealed_leaves: 3,
             max_lock_groups: 8,
             max_values_to_free: 32,
             max_sequence_range: 8,

@@ -153,7 +153,9 @@ impl Connection {
         self.0.leaves.borrow_mut().fetching += 1;
         let _fetching = Fetching(self);
         let now = self.node().cache.seniority_now();
-        let mut pinning = pin!(self.pin_leaf(tree, key, known, blocks_others, now));
+        // A seal is left to the write, which may be its loader's. A pipeline's write must not have to wait.
+        let keeps_seal = !self.0.leaves.borrow().is_dashing();
+        let mut pinning = pin!(self.pin_leaf(tree, key, known, blocks_others, now, |_| keeps_seal));
         let (leaf, was_away) = match pinning.as_mut().now_or_never() {
             Some(leaf) => (leaf?, false),
             None => (self.interruptible(pinning).await??, true),
@@ -343,7 +345,8 @@ impl Statement {
         let connection = self.transaction().connection();
         let fetch = async |(tree, key): &(Tree, Vec<u8>)| {
             let known = connection.0.leaves.borrow().likely_leaf(*tree, key);
-            let leaf = connection.pin_leaf(*tree, key, known, true, Seniority::FIRST).await?;
+            let leaf =
+                connection.pin_leaf(*tree, key, known, true, Seniority::FIRST, |_| false).await?;
             connection.0.leaves.borrow_mut().keep_unless_wanted(*tree, &leaf);
             Ok::<_, crate::Error>(())
         };

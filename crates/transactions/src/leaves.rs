@@ -184,7 +184,7 @@ impl Leaves {
 impl Connection {
     /// Pins a key's leaf. One that is `known` is taken even if another node has asked for it, or a
     /// line would let only one waiter through each time that the leaf came by. `seniority` counts
-    /// only outside a pipeline.
+    /// only outside a pipeline. `is_own` is as for [`baton_tree::Forest::write_among`].
     pub(crate) async fn pin_leaf(
         &self,
         tree: Tree,
@@ -192,6 +192,7 @@ impl Connection {
         known: Option<BlockId>,
         blocks_others: bool,
         seniority: Seniority,
+        is_own: impl Fn(&[u8]) -> bool,
     ) -> Result<LeafMut<'_>> {
         let (forest, cache) = (self.node().forest(), &self.node().cache);
         if let Some(id) = known
@@ -208,7 +209,7 @@ impl Connection {
                 (false, false) => seniority,
             }
         };
-        let mut pinning = pin!(forest.write_as(tree, key, seniority));
+        let mut pinning = pin!(forest.write_among(tree, key, Some(seniority), is_own));
         if let Poll::Ready(leaf) = futures::poll!(&mut pinning) {
             return Ok(leaf?);
         }

@@ -366,7 +366,7 @@ impl Transaction {
         if let Written::NewRows(rows) = what {
             count = rows as u64;
             if !writes.is_small() {
-                writes.loading.note_rows(span.tree, rows, leaf);
+                writes.loading.note_rows(span.tree, rows, leaf, self.xid_if_assigned());
             }
         }
         if let Some(trees) = writes.count_more(count) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use baton_cache::{BlockMut, Cache, CacheError, Mode, Seniority};
+use baton_cache::{BlockMut, Cache, Mode, Seniority};
 use baton_model::waits::Cause;
 use baton_model::{BLOCK_HEADER, BlockId, HashMap, LifeId, Slot};
 use parking_lot::Mutex;
@@ -99,7 +99,7 @@ impl Forest {
 
     /// Pins the leaf that covers `key`.
     pub async fn write(&self, tree: Tree, key: &[u8]) -> Result<LeafMut<'_>> {
-        self.write_by(tree, key, async |id| self.cache().write(id).await).await
+        self.write_among(tree, key, None, |_| false).await
     }
 
     /// See [`Cache::write_as`].
@@ -109,18 +109,25 @@ impl Forest {
         key: &[u8],
         seniority: Seniority,
     ) -> Result<LeafMut<'_>> {
-        self.write_by(tree, key, async |id| self.cache().write_as(id, seniority).await).await
+        self.write_among(tree, key, Some(seniority), |_| false).await
     }
 
-    async fn write_by(
+    /// The same, but a leaf that lacks the key keeps its [seal](Self::seal) if `is_own` passes one of the
+    /// sealer's values. The caller may then add only such a value.
+    pub async fn write_among(
         &self,
         tree: Tree,
         key: &[u8],
-        pin: impl AsyncFn(BlockId) -> Result<BlockMut, CacheError>,
+        seniority: Option<Seniority>,
+        is_own: impl Fn(&[u8]) -> bool,
     ) -> Result<LeafMut<'_>> {
+        let pin = async |id| match seniority {
+            Some(seniority) => self.cache().write_as(id, seniority).await,
+            None => self.cache().write(id).await,
+        };
         let mut node = self.find(tree, 0, Target::At(key), pin).await?;
         if node.is_sealed() {
-            node = Box::pin(self.unseal(tree, key, node)).await?;
+            node = Box::pin(self.unseal(tree, key, node, is_own)).await?;
         }
         Ok(LeafMut { forest: self, tree, node })
     }
@@ -128,6 +135,12 @@ impl Forest {
     /// Pins a remembered leaf, if that takes no wait and it still covers `key`.
     pub fn try_write(&self, tree: Tree, leaf: BlockId, key: &[u8]) -> Option<LeafMut<'_>> {
         self.as_leaf(tree, self.cache().try_write(leaf)?, key)
+    }
+
+    /// Whether the leaf that covers `key` is here to be written.
+    pub fn holds_leaf(&self, tree: Tree, key: &[u8]) -> bool {
+        let block = self.guess_leaf(tree, key).and_then(|leaf| self.cache().try_write(leaf));
+        block.is_some_and(|it| Node(it).place(tree.id, 0, Target::At(key)) == Place::Here)
     }
 
     /// Takes a block that was pinned some other way, such as through a `Linger`, as the leaf that

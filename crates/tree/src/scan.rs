@@ -44,6 +44,8 @@ pub struct Scan {
     /// How many of the coming leaves have been asked for, and what lies beyond those.
     ahead: Option<(usize, Remainder)>,
     ring: ScanRing,
+    /// See [`Self::fix_end`].
+    last_leaf: Option<Leaf>,
 }
 
 /// What is left of a range: from `start` up to but not including `end`.
@@ -57,10 +59,20 @@ struct Remainder {
 
 impl Remainder {
     fn target(&self) -> Target<'_> {
-        match self.direction {
+        self.first_going(self.direction)
+    }
+
+    fn first_going(&self, direction: Direction) -> Target<'_> {
+        match direction {
             Direction::Forward => Target::At(&self.start),
             Direction::Backward => self.end.as_deref().map_or(Target::End, Target::Before),
         }
+    }
+
+    /// Whether all of it lies within a leaf that has no entry in it. The leaf must reach its far end.
+    fn is_gap_in(&self, last: &Leaf) -> bool {
+        last.place(last.tree(), 0, self.target()) == Place::Here
+            && last.position(&self.start) == self.end_in(last)
     }
 
     /// How many of a node's entries lie before the end.
@@ -109,6 +121,7 @@ impl Forest {
             leaves_read: 0,
             ahead: None,
             ring: ScanRing::default(),
+            last_leaf: None,
         }
     }
 }
@@ -119,6 +132,11 @@ impl Scan {
     pub async fn next(&mut self) -> Result<Option<(Leaf, Range<usize>)>> {
         if self.unread.is_empty {
             return Ok(None);
+        }
+        if let Some(last) = self.last_leaf.take_if(|last| self.unread.is_gap_in(last)) {
+            baton_host::rare!("tree-scan-ends-before-later-keys");
+            self.unread.is_empty = true;
+            return Ok(Some((last, 0..0)));
         }
         self.read_ahead();
         if let Some(sibling) = self.sibling.filter(|_| self.ahead.is_none()) {
@@ -138,6 +156,22 @@ impl Scan {
             self.forest.merge_later(self.tree, leaf.block().id(), &leaf);
         }
         Ok(Some((leaf, entries)))
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.unread.is_empty
+    }
+
+    /// Has the scan end at the last key that its range holds now. Beyond that key it gives only today's copy
+    /// of the last leaf, with no entries.
+    pub async fn fix_end(&mut self) {
+        let end = self.unread.first_going(match self.unread.direction {
+            Direction::Forward => Direction::Backward,
+            Direction::Backward => Direction::Forward,
+        });
+        let read = async |id| self.forest.cache().read(id).await;
+        // Whatever goes wrong will go wrong again if the scan gets that far.
+        self.last_leaf = self.forest.find(self.tree, 0, end, read).await.ok();
     }
 
     /// Call it with the leaf that was given last. If its parent is [sealed](Forest::seal), the scan goes on

@@ -1,22 +1,23 @@
 //! Seals, which let a scan pass over all the leaves of a parent once it has seen one of them.
 //!
-//! A large load leaves many leaves that no other reader can see anything in. The loader *seals* each parent
-//! that it has filled, and a seal is a bit in the parent and in each of its leaves.
+//! A large load leaves many leaves that no other reader can see anything in. The loader gives each long stretch
+//! of them a parent of its own, and *seals* that. A seal is a bit in the parent and in each of its leaves.
 //!
 //! Invariant: while a parent is sealed, every leaf in its range is sealed, has the same pruned mark, and holds
-//! only entries that passed its sealer's test. So the parent's seal is broken before any of those leaves is
-//! changed. A split hands the bit on, and a merge breaks the parent's seal as it notes the reshaping.
+//! only its sealer's entries. So the parent's seal is broken before any of those leaves is changed, except by
+//! the sealer's new entries. A split hands the bit on, and a merge breaks the parent's seal as it notes the
+//! reshaping.
 
-use std::ops::Deref;
+use std::ops::{Bound, Deref};
 
-use baton_cache::BlockMut;
+use baton_cache::{Block, BlockMut};
 use baton_host::{planted, rare};
 use baton_model::BlockId;
 
 use crate::descent::Guess;
 use crate::layout::get_u64;
 use crate::node::{Node, PRUNED, Place, Target};
-use crate::{Forest, Result, Tree};
+use crate::{Direction, Forest, KeySpan, Result, Tree};
 
 const SEALED: u64 = 1 << 63;
 /// In a parent, while its leaves are being sealed. A writer of one of them breaks this too.
@@ -30,6 +31,11 @@ impl<B: Deref<Target = [u8]>> Node<B> {
         self.seal() == SEALED
     }
 
+    /// Whether it has values, and all of them pass `test`.
+    pub fn holds_only(&self, test: impl Fn(&[u8]) -> bool) -> bool {
+        !self.is_empty() && (0..self.len()).all(|index| test(self.value(index)))
+    }
+
     #[inline]
     fn seal(&self) -> u64 {
         get_u64(&self.0, PRUNED) & SEAL_BITS
@@ -37,13 +43,14 @@ impl<B: Deref<Target = [u8]>> Node<B> {
 }
 
 impl Node<BlockMut> {
+    /// The block always gets a new version.
     fn set_seal(&mut self, seal: u64) {
-        set_seal(&mut self.0, seal);
+        if self.seal() == seal { self.0.renew() } else { set_seal(&mut self.0, seal) }
     }
 
     /// For a new right sibling.
     pub(crate) fn share_seal_with(&self, sibling: &mut BlockMut) {
-        if self.level() == 0 && self.is_sealed() && !planted!("seal-is-lost-in-a-split") {
+        if self.is_sealed() && !planted!("seal-is-lost-in-a-split") {
             set_seal(sibling, SEALED);
         }
     }
@@ -62,24 +69,81 @@ impl Forest {
         }
     }
 
-    /// Seals a parent if all the values in its leaves pass `test`, and nobody interferes.
-    pub async fn seal(&self, tree: Tree, id: BlockId, test: impl Fn(&[u8]) -> bool) -> Result<()> {
-        let mut parent = Node(self.cache().write(id).await?);
-        if !parent.is_in(tree.id) || parent.level() != 1 || parent.seal() != 0 {
+    /// Seals those of a parent's leaves whose values all pass `test`, if nobody interferes. Unless that is all
+    /// of them, it takes only stretches of `least` leaves or more, and cuts the parent at their ends.
+    pub async fn seal(
+        &self,
+        tree: Tree,
+        id: BlockId,
+        least: usize,
+        test: impl Fn(&[u8]) -> bool,
+    ) -> Result<()> {
+        for stretch in self.find_stretches(tree, id, least, &test).await? {
+            for fence in stretch.end.iter().chain([&stretch.start]) {
+                self.cut_at(tree, fence, 2).await?;
+            }
+            self.seal_parent(tree, stretch, &test).await?;
+        }
+        Ok(())
+    }
+
+    async fn find_stretches(
+        &self,
+        tree: Tree,
+        id: BlockId,
+        least: usize,
+        test: impl Fn(&[u8]) -> bool,
+    ) -> Result<Vec<KeySpan>> {
+        let parent = Node(self.cache().read(id).await?);
+        if !parent.is_in(tree.id) || parent.level() != 1 || parent.is_sealed() {
+            return Ok(Vec::new());
+        }
+        let end = parent.high().map_or(Bound::Unbounded, Bound::Excluded);
+        let mut leaves = self.scan(tree, (Bound::Included(parent.low()), end), Direction::Forward);
+        // Each child's pruned mark, if it is fit. So must be the leaves after it that the parent lacks.
+        let mut marks = Vec::with_capacity(parent.len());
+        while let Some((leaf, _)) = leaves.next().await? {
+            let mark = leaf.holds_only(&test).then(|| leaf.pruned());
+            let child = parent.entry_for(Target::At(leaf.low().max(parent.low())));
+            marks.resize(marks.len().max(child + 1), mark);
+            marks[child] = marks[child].filter(|&first| Some(first) == mark);
+            drop(leaf);
+            baton_host::yield_now().await;
+        }
+        let fence = |at| if at < parent.len() { Some(parent.full_key(at)) } else { parent.high() };
+        let (mut stretches, mut first) = (Vec::new(), 0);
+        for alike in marks.chunk_by(PartialEq::eq) {
+            if alike[0].is_some() && alike.len() >= least.min(parent.len()) {
+                let end = fence(first + alike.len()).map(Vec::from);
+                stretches.push(KeySpan { start: parent.full_key(first).into(), end });
+            }
+            first += alike.len();
+        }
+        Ok(stretches)
+    }
+
+    async fn seal_parent(
+        &self,
+        tree: Tree,
+        KeySpan { start, end }: KeySpan,
+        test: impl Fn(&[u8]) -> bool,
+    ) -> Result<()> {
+        let mut parent = self.pin(tree, 1, &start).await?;
+        if parent.is_sealed() || (parent.low(), parent.high()) != (&start[..], end.as_deref()) {
             return Ok(());
         }
-        let Some(end) = parent.high().map(<[u8]>::to_vec) else { return Ok(()) };
-        let (mut next, begun, mut mark) = (parent.low().to_vec(), parent.0.version().next(), None);
+        let (id, begun) = (parent.0.id(), parent.0.version().next());
         parent.set_seal(SEALING);
         drop(parent);
-        while next < end {
-            let mut leaf = self.pin(tree, 0, &next).await?;
-            // One that is sealed already may have a writer, who has found the parent unsealed.
-            let is_fit = !leaf.is_sealed()
-                && *mark.get_or_insert(leaf.pruned()) == leaf.pruned()
-                && (0..leaf.len()).all(|index| test(leaf.value(index)));
-            let Some(high) = leaf.high().filter(|_| is_fit) else { return Ok(()) };
-            high.clone_into(&mut next);
+        let (mut next, mut mark) = (Some(start), None);
+        while let Some(key) = next.filter(|key| end.as_ref().is_none_or(|end| key < end)) {
+            let mut leaf = self.pin(tree, 0, &key).await?;
+            if *mark.get_or_insert(leaf.pruned()) != leaf.pruned() || !leaf.holds_only(&test) {
+                return Ok(());
+            }
+            next = leaf.high().map(Vec::from);
+            // One that is sealed already may have a writer, who has found the parent unsealed. The new
+            // version has that writer look again.
             leaf.set_seal(SEALED);
             drop(leaf);
             baton_host::yield_now().await;
@@ -92,27 +156,68 @@ impl Forest {
         Ok(())
     }
 
+    /// The parent of the key's leaf, if this node has a lock on it.
+    fn current_parent(&self, tree: Tree, key: &[u8]) -> Option<Node<Block>> {
+        let parent = Node(self.cache().try_read(self.guess_parent(tree, key)?)?);
+        (parent.place(tree.id, 1, Target::At(key)) == Place::Here).then_some(parent)
+    }
+
+    fn is_broken_above(&self, tree: Tree, leaf: &Node<BlockMut>) -> bool {
+        self.current_parent(tree, leaf.low()).is_some_and(|it| it.seal() == 0)
+    }
+
     /// Unseals a pinned leaf if that takes no wait.
     #[cold]
     pub(crate) fn try_unseal(&self, tree: Tree, leaf: &mut Node<BlockMut>) -> bool {
-        let parent = self.guess_parent(tree, leaf.low()).and_then(|id| self.cache().try_read(id));
-        let is_broken = parent.map(Node).is_some_and(|parent| {
-            parent.place(tree.id, 1, Target::At(leaf.low())) == Place::Here && parent.seal() == 0
-        }) || planted!("seal-outlasts-a-write");
+        let is_broken = self.is_broken_above(tree, leaf) || planted!("seal-outlasts-a-write");
         if is_broken {
             leaf.set_seal(0);
         }
         is_broken
     }
 
-    /// Takes the pinned leaf of `key`, and gives that key's leaf back once it has no seal.
+    /// Whether one value of a sealed leaf passes `test`. A split may have left it none, and then a
+    /// sibling under the same seal speaks for it.
+    fn is_sealed_for(
+        &self,
+        tree: Tree,
+        leaf: &Node<BlockMut>,
+        test: impl Fn(&[u8]) -> bool,
+    ) -> bool {
+        if !leaf.is_empty() {
+            return test(leaf.value(0));
+        }
+        let sibling =
+            self.current_parent(tree, leaf.low()).filter(Node::is_sealed).and_then(|parent| {
+                let before = parent.position(leaf.low()).checked_sub(1)?;
+                let id = Some(parent.child(before)).filter(|&id| id != leaf.0.id())?;
+                self.cache()
+                    .try_read(id)
+                    .map(Node)
+                    .filter(|it| it.begins(tree.id, 0, parent.full_key(before)))
+            });
+        sibling.is_some_and(|it| !it.is_empty() && test(it.value(0)))
+    }
+
+    /// Takes the pinned leaf of `key`, and gives that key's leaf back once it has no seal, or may keep
+    /// it by the terms of [`Self::write_among`].
     pub(crate) async fn unseal(
         &self,
         tree: Tree,
         key: &[u8],
         mut leaf: Node<BlockMut>,
+        is_own: impl Fn(&[u8]) -> bool,
     ) -> Result<Node<BlockMut>> {
-        while leaf.is_sealed() && !self.try_unseal(tree, &mut leaf) {
+        while leaf.is_sealed() {
+            if leaf.get(key).is_none()
+                && self.is_sealed_for(tree, &leaf, &is_own)
+                && !self.is_broken_above(tree, &leaf)
+            {
+                rare!("tree-sealer-adds-to-a-sealed-leaf");
+                break;
+            } else if self.try_unseal(tree, &mut leaf) {
+                break;
+            }
             let seen = (leaf.0.id(), leaf.0.version());
             drop(leaf);
             let read = async |id| self.cache().read_shared(id).await;

@@ -239,6 +239,7 @@ fn divide_and_add(old: &mut Node<BlockMut>, new: &mut BlockMut, link: (&[u8], &[
 
     let fence = entries[cut].0.to_vec();
     frame_after(old, &fence).build(new, entries[cut..].iter().copied());
+    old.share_seal_with(new);
     old.cut(cut - usize::from(at < cut)..old.len());
     old.set_right(Some((new.id(), &fence)));
     if at < cut {

@@ -11,6 +11,7 @@ use baton_model::Timestamp;
 
 use crate::commit::writers::Writer;
 use crate::row::read::{Reader, Viewpoint};
+use crate::row::sealing::Walk;
 use crate::spans::Span;
 use crate::{Direction, Error, Result, Transaction};
 
@@ -21,9 +22,8 @@ impl Transaction {
         let at = connection.interruptible(self.node().pipeline.timestamp(writer)).await??;
         let mut reader = Reader::new(self, Viewpoint::others_as_of(at));
         for span in reads {
-            let mut scan = self.node().forest().scan(span.tree, span.bounds(), Direction::Forward);
-            while let Some((leaf, entries)) = connection.interruptible(scan.next()).await?? {
-                connection.pace().await?;
+            let mut walk = Walk::new(connection, &span, Direction::Forward);
+            while let Some((leaf, entries)) = walk.next(connection).await? {
                 self.check_mark(span.tree, leaf.pruned(), snapshot)?;
                 reader.study(&leaf, entries.clone()).await?;
                 for index in entries {
@@ -33,6 +33,7 @@ impl Transaction {
                         return Err(Error::ReadsChanged);
                     }
                 }
+                walk.leave(leaf, &mut reader).await?;
             }
         }
         Ok(())

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use crate::row::cell::{Author, Body, Kind, VERSION_OVERHEAD, Version};
 use crate::row::fit::max_inline;
 use crate::row::request::{Base, Edit, Expects, Request};
+use crate::row::sealing::is_only_of;
 use crate::spans::{Span, Written, successor};
 use crate::{Inserted, Isolation, Result, RowLock, Statement};
 
@@ -24,15 +25,15 @@ impl Statement {
     /// Whether a write of this key would have to wait for its leaf.
     pub fn lacks_leaf(&self, tree: Tree, key: &[u8]) -> bool {
         let (transaction, forest) = (self.transaction(), self.transaction().node().forest());
-        forest.guess_leaf(tree, key).is_none_or(|leaf| forest.try_write(tree, leaf, key).is_none())
-            && transaction.post_target(tree, key).is_none()
+        !forest.holds_leaf(tree, key) && transaction.post_target(tree, key).is_none()
     }
 
     /// Fetches the leaves of keys that are about to be written, side by side.
     pub async fn fetch_leaves(&self, keys: impl Iterator<Item = (Tree, &[u8])>) -> Result<()> {
         let connection = self.transaction().connection();
-        // Whatever goes wrong will go wrong again for the real write.
-        let fetch = async |(tree, key)| drop(connection.node().forest().write(tree, key).await);
+        let forest = connection.node().forest();
+        // Whatever goes wrong will go wrong again for the real write, which also sees to any seal.
+        let fetch = async |(tree, key)| drop(forest.write_among(tree, key, None, |_| true).await);
         let lacking = keys.filter(|&(tree, key)| self.lacks_leaf(tree, key));
         connection.interruptible(join_all(lacking.map(&fetch))).await.map(drop)
     }
@@ -126,7 +127,9 @@ impl Statement {
                     let coming = rows.iter().take(LEAVES_AT_ONCE).map(|&(key, _)| (tree, key));
                     Box::pin(self.fetch_leaves(coming)).await?;
                 }
-                let mut leaf = connection.interruptible(forest.write(tree, key)).await??;
+                let own = transaction.xid_if_assigned();
+                let pinning = forest.write_among(tree, key, None, is_only_of(own));
+                let mut leaf = connection.interruptible(pinning).await??;
                 transaction.check_running()?;
                 count = leaf.search(key).err().map_or(0, |index| leaf.insert_run(index, &run));
                 if let Some((last, _)) = rows[..count].last() {

@@ -7,6 +7,7 @@ use baton_model::Timestamp;
 use baton_tree::{Bounds, Leaf, Tree};
 
 use crate::row::read::Reader;
+use crate::row::sealing::Walk;
 use crate::spans::{Key, Span, successor};
 use crate::{Direction, Error, Result, Sight, Statement};
 
@@ -28,7 +29,7 @@ pub struct Scan {
     direction: Direction,
     /// What has not been read yet, apart from `leaf`.
     rest: Span,
-    leaves: baton_tree::Scan,
+    leaves: Walk,
     /// Made with the first leaf, since it may take a tick.
     reader: Option<Reader>,
     leaf: Option<Leaf>,
@@ -61,7 +62,7 @@ impl Statement {
         };
         let rest = Span::new(tree, &start, end);
         Scan {
-            leaves: self.transaction().node().forest().scan(tree, rest.bounds(), direction),
+            leaves: Walk::new(self.transaction().connection(), &rest, direction),
             statement: self.clone(),
             sight,
             direction,
@@ -172,13 +173,10 @@ impl Scan {
             self.statement.note_read(self.sight, || covered.clone());
             covered
         };
-        if let Some(leaf) = self.leaf.take().filter(|leaf| reader.is_blind_to_load(leaf))
-            && let Some(parent) =
-                connection.interruptible(Box::pin(self.leaves.pass_sealed(&leaf))).await??
+        if let Some(leaf) = self.leaf.take()
+            && let Some(parent) = self.leaves.leave(leaf, reader).await?
         {
             note_passed(&mut self.rest, &parent);
-            // To tidy this one leaf would only break the seal. Its loader's sweeper or the vacuum has all.
-            reader.saw_litter = false;
         }
         if reader.saw_litter {
             node.sweeper.sweep_soon(covered);
@@ -190,14 +188,12 @@ impl Scan {
         }
         reader.trim();
         loop {
-            connection.pace().await?;
-            let Some((leaf, entries)) = connection.interruptible(self.leaves.next()).await?? else {
+            let Some((leaf, entries)) = self.leaves.next(connection).await? else {
                 return Ok(false);
             };
             if !reader.accept(self.rest.tree, &leaf, entries.clone()).await? {
                 baton_host::rare!("latest-scan-reads-leaf-again");
-                self.leaves =
-                    node.forest().scan(self.rest.tree, self.rest.bounds(), self.direction);
+                self.leaves = Walk::new(connection, &self.rest, self.direction);
                 continue;
             }
             if is_first && let Some(index) = self.direction.take(&mut entries.clone()) {

@@ -18,6 +18,7 @@ use crate::row::cell::Spill;
 use crate::row::large::{LargeValues, Transfer};
 use crate::row::request::{Base, Edit, Request};
 use crate::row::requester::Requester;
+use crate::row::sealing::is_only_of;
 use crate::row::waiter::{Obstacle, Waiter};
 use crate::{Error, Found, Result, Transaction, Xid};
 
@@ -124,7 +125,9 @@ impl<'a> Attempt<'a> {
         let (connection, Request { tree, key, .. }) = (requester.connection(), requester.request);
         let known = self.leaf.or_else(|| requester.leaves().likely_leaf(tree, key));
         let blocks_others = waiter.has_turn() || requester.transaction.0.has_locked.get();
-        let pinning = connection.pin_leaf(tree, key, known, blocks_others, waiter.seniority);
+        let is_own = is_only_of(requester.transaction.xid_if_assigned());
+        let pinning =
+            connection.pin_leaf(tree, key, known, blocks_others, waiter.seniority, is_own);
         let leaf = connection.interruptible(requester.hold_during(pin!(pinning))).await??;
         self.leaf = Some(leaf.block().id());
         Ok(leaf)

@@ -38,18 +38,38 @@ async fn keys(client: &Client, last: u32) -> Vec<u32> {
     reading.await.unwrap()
 }
 
+/// How many blocks a client's node holds.
+fn held(client: &Client) -> Step<usize> {
+    client.call(async |connection| {
+        let cache = connection.database().forest().cache();
+        (0..9000).filter(|&id| cache.mode(baton_model::BlockId(id)).is_some()).count()
+    })
+}
+
+/// The same keys as [`load`], in no order.
+fn scatter(client: &Client, batch: usize) -> Step<Result<()>> {
+    client.run(async move |statement, tree| {
+        let (count, value) = (END / 10, row(0));
+        let mut keys = Vec::from_iter((1..count).map(|n| key(n * 1853 % count * 10)));
+        for keys in keys.chunks_mut(batch) {
+            keys.sort_unstable();
+            let rows = Vec::from_iter(keys.iter().map(|key| (&key[..], &value[..])));
+            let inserted = match rows[..] {
+                [(key, value)] => statement.insert(tree, key, value).await?,
+                _ => statement.insert_all(tree, &mut &rows[..]).await?,
+            };
+            assert_eq!(inserted, Inserted::Done);
+        }
+        Ok(())
+    })
+}
+
 #[test]
 fn a_reader_passes_over_a_load_that_is_open_or_dead() {
     baton_simhost::run(1, async {
         let cluster = Cluster::start(3).await;
         let [loader, near, far] = cluster.clients(ReadCommitted).await;
         load(&loader).await.unwrap();
-        let held = |client: &Client| {
-            client.call(async |connection| {
-                let cache = connection.database().forest().cache();
-                (0..2000).filter(|&id| cache.mode(baton_model::BlockId(id)).is_some()).count()
-            })
-        };
         assert!(held(&loader).await > 300);
         for reader in [near, far] {
             let before = held(&reader).await;
@@ -147,7 +167,10 @@ fn random_writes_among_loads_that_roll_back_or_die_are_all_seen() {
             for _ in 0..3 {
                 let [writer, reader, loader] = cluster.clients(ReadCommitted).await;
                 let loading = async {
-                    load(&loader).await.unwrap();
+                    match below(3) {
+                        0 => load(&loader).await.unwrap(),
+                        way => scatter(&loader, if way == 1 { 1 } else { 100 }).await.unwrap(),
+                    }
                     sleep(millis(below(50).into())).await;
                     if below(2) == 0 {
                         loader.rollback();
@@ -186,5 +209,89 @@ fn a_load_that_comes_row_by_row_is_sealed_too() {
         }
         assert_eq!(keys(&reader, END).await, [1, 2]);
         assert!(times_reached(PASSED) > 8);
+    });
+}
+
+#[test]
+fn a_serializable_commit_passes_over_a_load_unless_that_has_committed_first() {
+    for commits in [false, true] {
+        baton_simhost::run(1, async move {
+            let cluster = Cluster::start(3).await;
+            let [loader, payer] = cluster.clients(Serializable).await;
+            load(&loader).await.unwrap();
+            let before = held(&payer).await;
+            assert_eq!(keys(&payer, END).await, [1, 2]);
+            payer.set(1, 11).await.unwrap();
+            match commits {
+                true => _ = loader.commit().await.unwrap(),
+                false => loader.machine.kill(),
+            }
+            assert_eq!(payer.commit().await.is_err(), commits);
+            let fetched = held(&payer).await - before;
+            assert!(fetched < 120, "{fetched} blocks");
+        });
+    }
+}
+
+#[test]
+fn a_load_is_passed_over_in_whatever_order_it_came_and_between_old_keys() {
+    let among = Vec::from_iter((1_005..END).step_by(2_000));
+    for (batch, old) in [None, Some(1), Some(100)].into_iter().flat_map(|it| [(it, 0), (it, 15)]) {
+        let old = among[..old].to_vec();
+        baton_simhost::run(1, async move {
+            let cluster = Cluster::start(2).await;
+            let [loader, reader] = cluster.clients(ReadCommitted).await;
+            for &at in &old {
+                assert_eq!(loader.insert(at, 1).await, Ok(Inserted::Done));
+            }
+            loader.commit().await.unwrap();
+            batch.map_or_else(|| load(&loader), |batch| scatter(&loader, batch)).await.unwrap();
+            let (loaded, before) = (held(&loader).await, held(&reader).await);
+            assert_eq!(keys(&reader, END).await, [&[1, 2], &old[..]].concat());
+            let fetched = held(&reader).await - before;
+            assert!(fetched < loaded / 2, "{fetched} of {loaded}, by {batch:?} among {old:?}");
+        });
+    }
+}
+
+#[test]
+fn a_scan_ends_although_a_load_goes_on_ahead_of_it() {
+    catches(&["scan-follows-a-load"], async |cluster| {
+        let [loader, reader] = cluster.clients(ReadCommitted).await;
+        let (begun, has_begun) = futures::channel::oneshot::channel();
+        let (go, may_go) = futures::channel::oneshot::channel();
+        let (paused, has_paused) = futures::channel::oneshot::channel();
+        let (go_on, may_go_on) = futures::channel::oneshot::channel();
+        // The scan stops at this row, which has hundreds of new leaves before it.
+        assert_eq!(loader.insert(END - 105, 1).await, Ok(Inserted::Done));
+        loader.commit().await.unwrap();
+        let reading = reader.run(async move |statement, tree| {
+            let from = Included(key(2).to_vec());
+            let mut scan =
+                statement.scan(tree, from, Unbounded, Direction::Forward, Sight::Snapshot);
+            let mut took = Vec::new();
+            for (tell, hear) in [(begun, may_go), (paused, may_go_on)] {
+                let began = baton_host::now();
+                assert!(scan.next().await?.is_some());
+                took.push(began.elapsed());
+                tell.send(()).unwrap();
+                hear.await.unwrap();
+            }
+            let began = baton_host::now();
+            assert!(scan.next().await?.is_none());
+            Ok((took[1], began.elapsed()))
+        });
+        for (first, hear, tell) in [(10, has_begun, go), (END, has_paused, go_on)] {
+            hear.await.unwrap();
+            for at in (first..END + first / END * END).step_by(10) {
+                assert_eq!(loader.insert(at, 0).await, Ok(Inserted::Done));
+                if at % 100 == 0 {
+                    loader.commit().await.unwrap();
+                }
+            }
+            tell.send(()).unwrap();
+        }
+        let (to_the_row, beyond) = reading.await.unwrap();
+        assert!(beyond <= to_the_row / 50, "{beyond:?} after {to_the_row:?}");
     });
 }
