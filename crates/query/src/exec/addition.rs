@@ -1,8 +1,10 @@
 //! Makes an update as an addition, if its column is reservable or its pipeline has foreseen that.
 
 use baton_catalog::{OrSqlError, key_prefix};
-use baton_transactions::{Addition, Doubt, Exact, Ground, Offer, Refusal, Transaction};
-use baton_values::{Result, Value, check_row, encode_row};
+use baton_transactions::{
+    Addition, Doubt, Exact, Ground, Moment, Offer, Refusal, Side, Transaction,
+};
+use baton_values::{Result, Type, Value, check_row, encode_row};
 
 use super::Cx;
 use super::prefetch::{Place, places};
@@ -14,14 +16,46 @@ const MOST_LOOKS: usize = 4;
 /// The values that an addition sets take room in its row's cell. Each counts for at least a quarter of this.
 const MOST_SET_BYTES: usize = 64;
 
+fn sum(a: Exact, b: Exact) -> Option<Exact> {
+    let scale = a.scale.max(b.scale);
+    let scaled = |it: Exact| {
+        let places = scale.unwrap_or(0) - it.scale.unwrap_or(0);
+        it.coefficient.checked_mul(10_i64.checked_pow(places.into())?)
+    };
+    Some(Exact { coefficient: scaled(a)?.checked_add(scaled(b)?)?, scale })
+}
+
+/// The bound that a column needs for `column + part` to fit an integer type, if it needs any.
+fn room_for(part: Exact, ty: Type) -> Option<(Side, Exact)> {
+    let most = match ty {
+        Type::Int2 => i16::MAX.into(),
+        Type::Int4 => i32::MAX.into(),
+        Type::Int8 => i64::MAX,
+        _ => return None,
+    };
+    match part.coefficient {
+        0 => None,
+        part @ 1.. => Some((Side::AtMost, (most - part).into())),
+        part => Some((Side::AtLeast, (-most - 1 - part).into())),
+    }
+}
+
 /// `None` if a value is NULL, too long or an error. The ordinary update then deals with that.
 fn compute(additive: &Additive, eval: impl Fn(&Expr) -> Result<Value>) -> Option<Addition> {
     let (mut addition, exact) = (Addition::default(), |value| eval(value).ok()?.as_exact());
     for amount in &additive.amounts {
-        let value = exact(&amount.value)?;
-        let coefficient =
-            value.coefficient.checked_mul(if amount.is_subtracted { -1 } else { 1 })?;
-        addition.add(amount.column, Exact { coefficient, ..value });
+        let (mut total, mut ty) = (Exact::from(0), Type::Numeric);
+        for summand in &amount.summands {
+            // A sum may overflow on its way, although its end is in range.
+            if let Some((side, bound)) = room_for(total, ty) {
+                addition.require(amount.column, Moment::Before, side, bound);
+            }
+            let value = exact(&summand.value)?;
+            let coefficient =
+                value.coefficient.checked_mul(if summand.is_subtracted { -1 } else { 1 })?;
+            (total, ty) = (sum(total, Exact { coefficient, ..value })?, summand.ty);
+        }
+        addition.add(amount.column, total);
     }
     for bound in &additive.bounds {
         addition.require(bound.column, bound.moment, bound.side, exact(&bound.value)?);
@@ -57,6 +91,8 @@ pub(super) enum Look {
     Conditions,
     /// Those, and then its new values, which may raise the statement's error.
     Whole,
+    /// The table's checks, on the row as it is with the addition made.
+    Checks,
 }
 
 impl<'a> Cx<'a> {
@@ -66,16 +102,20 @@ impl<'a> Cx<'a> {
         self,
         change: &'a Change,
         key: &[u8],
+        eval: impl Fn(&Expr) -> Result<Value>,
         passes: impl AsyncFn(Look) -> Result<bool>,
     ) -> Result<Option<bool>> {
         let Some(additive) = &change.additive else { return Ok(None) };
         let (statement, tree) = (self.statement(), change.old.table.tree);
-        let addition = || compute(additive, |value| self.eval_now(value));
+        let addition = || compute(additive, &eval);
         let ground = if additive.is_reservable { Ground::Reservable } else { Ground::Tail };
         if let Some(offer) = statement.offer((tree, key), ground, addition)
-            && let decided @ Some(_) = Box::pin(decide(offer, passes)).await?
+            && let decided @ Some(_) = Box::pin(decide(offer, &passes)).await?
         {
             if decided == Some(true) {
+                if additive.runs_checks {
+                    passes(Look::Checks).await?;
+                }
                 self.run.env.count_usage(change.old.table.oid, crate::Usage::of_write(true, true));
             }
             return Ok(decided);

@@ -131,6 +131,15 @@ impl<'a> Cx<'a> {
             let failed = outcomes.find(|outcome| !matches!(outcome, Ok(Value::Bool(true))));
             Ok(failed.transpose()?.is_none())
         };
+        // Nothing can wait while the leaf is pinned. An error counts only if the row is found.
+        let mut ahead = Vec::new();
+        for (_, value) in change.assignments.iter().flatten().filter(|it| it.1.may_wait()) {
+            ahead.push((value, Box::pin(self.eval(value)).await));
+        }
+        let eval = |value: &Expr| match ahead.iter().find(|it| it.0.kind == value.kind) {
+            Some((_, known)) => known.clone(),
+            None => self.eval_now(value),
+        };
         let connection = self.statement().transaction().connection();
         let seen_before = connection.seen();
         let decide = |old: &[Value]| {
@@ -140,7 +149,7 @@ impl<'a> Cx<'a> {
             let Some(assignments) = &change.assignments else { return Ok(Edit::Delete) };
             let mut new = old.to_vec();
             for (column, value) in assignments {
-                new[*column] = self.eval_now(value)?;
+                new[*column] = eval(value)?;
             }
             Ok(Edit::Update(new))
         };
@@ -155,6 +164,9 @@ impl<'a> Cx<'a> {
             }
             match Box::pin(self.unlocked_version(&writer, change, &key)).await? {
                 Some(row) if look == Look::Conditions => passes(&row),
+                Some(mut row) if look == Look::Checks => {
+                    writer.complete(&mut row, true).map(|()| true)
+                }
                 Some(row) if let Edit::Update(mut new) = decide(&row)? => {
                     writer.complete(&mut new, true).map(|()| true)
                 }
@@ -163,7 +175,7 @@ impl<'a> Cx<'a> {
             }
         };
         let no_row = || self.statement().require_earlier_locks().or_sql();
-        match self.add(change, &key, &passes_unlocked).await? {
+        match self.add(change, &key, &eval, &passes_unlocked).await? {
             Some(true) => return self.emit().await,
             None if passes_unlocked(Look::Conditions).await? => {}
             _ => return no_row(),

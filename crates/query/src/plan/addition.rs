@@ -19,13 +19,24 @@ pub struct Additive {
     pub settings: Vec<(usize, Expr)>,
     /// One of its columns is, so it is an addition wherever it stands in its transaction.
     pub is_reservable: bool,
+    /// The row may break a check of its other columns, which must therefore be run once the addition keeps
+    /// those from changing. Only a reservable one does that.
+    pub runs_checks: bool,
 }
 
 #[derive(Clone, Debug)]
 pub struct Amount {
     pub column: usize,
+    /// In the order in which they are added.
+    pub summands: Vec<Summand>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Summand {
     pub value: Expr,
     pub is_subtracted: bool,
+    /// The type of the sum up to here.
+    pub ty: Type,
 }
 
 #[derive(Clone, Debug)]
@@ -42,15 +53,19 @@ impl Plan {
     pub fn find_addition(&mut self) -> bool {
         let writes = matches!(self.root.operator, Operator::Change(_) | Operator::Insert(_));
         let mut is_harmless = writes && self.subqueries.is_empty();
+        let mut asks_session = false;
         if is_harmless {
-            self.each_expr(&mut |expr| is_harmless &= is_built_in(expr));
+            self.each_expr(&mut |expr| {
+                is_harmless &= reads_no_table(expr);
+                asks_session |= !is_built_in(expr);
+            });
         }
         match &mut self.root.operator {
             Operator::Change(change) if is_harmless && self.outputs.is_empty() => {
                 change.additive = Additive::of(change, &self.root.inputs[0]);
-                change.additive.is_some()
+                change.additive.as_ref().is_some_and(|it| !it.runs_checks && !asks_session)
             }
-            Operator::Insert(insert) if is_harmless => {
+            Operator::Insert(insert) if is_harmless && !asks_session => {
                 let Insert { rules, values: _, on_conflict, xmax: _, may_batch: _ } = &**insert;
                 on_conflict.is_none()
                     && self.root.inputs[0].listed_rows().is_some()
@@ -64,17 +79,48 @@ impl Plan {
 
 /// Whether it reads nothing but its inputs, and is the same whenever in its transaction it is computed.
 fn is_built_in(expr: &Expr) -> bool {
+    !expr.any(&mut |part| !is_plain(part))
+}
+
+/// The same for one step of an expression.
+fn is_plain(part: &Expr) -> bool {
     use Op::*;
-    !expr.any(&mut |part| match &part.kind {
-        Kind::Const(_) | Kind::Param(_) | Kind::Slot(_) | Kind::Subject | Kind::Element => false,
+    match &part.kind {
+        Kind::Const(_) | Kind::Param(_) | Kind::Slot(_) | Kind::Subject | Kind::Element => true,
         Kind::Apply(Call(function), _) => {
-            function.volatility == Volatility::Volatile && function.name != "gen_random_uuid"
+            function.volatility != Volatility::Volatile || function.name == "gen_random_uuid"
         }
-        Kind::Apply(Cast(_) | Fit(..) | Compare(_) | And | Or | Not | IsNull | Is(_), _) => false,
-        Kind::Apply(Case | Coalesce | Greatest | Least | With | Array | Field(_), _) => false,
-        Kind::Apply(Quantified { .. } | InSet { .. }, _) => false,
-        _ => true,
-    })
+        Kind::Apply(Cast(_) | Fit(..) | Compare(_) | And | Or | Not | IsNull | Is(_), _) => true,
+        Kind::Apply(Case | Coalesce | Greatest | Least | With | Array | Field(_), _) => true,
+        Kind::Apply(Quantified { .. } | InSet { .. }, _) => true,
+        _ => false,
+    }
+}
+
+/// Whether it tells only of its session, and so reads no table.
+fn is_session_fact(part: &Expr) -> bool {
+    let Kind::Apply(Op::Session(function), _) = &part.kind else { return false };
+    matches!(
+        function.name,
+        "current_user"
+            | "session_user"
+            | "current_database"
+            | "current_schema"
+            | "current_setting"
+            | "pg_backend_pid"
+            | "inet_client_addr"
+    )
+}
+
+impl Expr {
+    /// Whether it follows from its parameters and from facts of its session.
+    pub fn is_fixed_in_session(&self) -> bool {
+        !self.reads(|_| true) && !self.is_volatile() && reads_no_table(self)
+    }
+}
+
+fn reads_no_table(expr: &Expr) -> bool {
+    !expr.any(&mut |part| !is_plain(part) && !is_session_fact(part))
 }
 
 fn are_built_in(rules: &Rules) -> bool {
@@ -141,12 +187,12 @@ impl Additive {
         let (mut additive, mut in_conditions, mut in_checks) = (Self::default(), vec![], vec![]);
         for &(at, ref value) in assignments.as_ref().filter(|_| *by_key && are_built_in(rules))? {
             let column = &table.columns[at];
-            if value.is_fixed() {
+            if value.is_fixed() || value.is_fixed_in_session() {
                 additive.settings.push((at, value.clone()));
                 continue;
             }
             let sum = unassigned(value, column);
-            additive.amounts.push(amount(sum, at, old.column(at))?);
+            additive.amounts.push(Amount { column: at, summands: summands(sum, old.column(at))? });
             additive.is_reservable |= column.reservable;
             let ends = exact_range(column.ty, column.typmod)?.into_iter();
             for (end, side) in ends.zip([Side::AtLeast, Side::AtMost]) {
@@ -170,17 +216,20 @@ impl Additive {
         let is_changed = |at: usize| assignments.iter().flatten().any(|it| it.0 == at);
         if table.columns_that_reach_out().any(is_changed)
             || rules.generated.iter().any(|(_, value)| value.reads(|slot| is_changed(slot.0)))
-            || table.checks.iter().any(|check| !check.validated)
         {
             return None;
         }
+        additive.runs_checks = table.checks.iter().any(|check| !check.validated);
         for (_, check) in &rules.checks {
-            (check.volatility() == Volatility::Immutable).then_some(())?;
-            // Any other has held for this row, and would hold again.
+            let is_immutable = check.volatility() == Volatility::Immutable;
+            // Any other that is immutable and validated has held for this row, and would hold again.
             if check.reads(|slot| is_changed(slot.0)) {
+                is_immutable.then_some(())?;
                 additive.require(check, &in_checks)?;
             }
+            additive.runs_checks |= !is_immutable;
         }
+        (additive.is_reservable || !additive.runs_checks).then_some(())?;
         conditions.iter().try_for_each(|condition| additive.require(condition, &in_conditions))?;
         Some(additive)
     }
@@ -212,15 +261,21 @@ impl Additive {
     }
 }
 
-/// Reads `column + value`, `value + column` or `column - value`.
-fn amount(sum: &Expr, column: usize, old: Slot) -> Option<Amount> {
-    let Kind::Apply(Op::Call(function), args) = &sum.kind else { return None };
-    let is_old = |operand| uncast(operand).as_slot() == Some(old);
-    let value = match (function.name, &args[..]) {
-        ("+" | "-", [left, value]) if is_old(left) => value,
-        ("+", [value, right]) if is_old(right) => value,
-        _ => return None,
-    };
-    let (is_subtracted, is_exact) = (function.name == "-", rank(function.result).is_some());
-    (is_exact && value.is_fixed()).then(|| Amount { column, value: value.clone(), is_subtracted })
+/// Reads `sum + value`, `value + sum` or `sum - value`, where `sum` is the column or another such.
+fn summands(sum: &Expr, old: Slot) -> Option<Vec<Summand>> {
+    let (mut rest, mut summands) = (sum, Vec::new());
+    while summands.is_empty() || rest.as_slot() != Some(old) {
+        let Kind::Apply(Op::Call(function), args) = &rest.kind else { return None };
+        let (inner, value) = match (function.name, &args[..]) {
+            ("+" | "-", [left, value]) if value.is_fixed() => (left, value),
+            ("+", [value, right]) if value.is_fixed() => (right, value),
+            _ => return None,
+        };
+        let (is_subtracted, ty) = (function.name == "-", function.result);
+        rank(ty)?;
+        summands.push(Summand { value: value.clone(), is_subtracted, ty });
+        rest = uncast(inner);
+    }
+    summands.reverse();
+    Some(summands)
 }

@@ -130,7 +130,11 @@ fn shows_its_plan(plan: &mut Plan) -> bool {
 /// Lets a planned change of one row visit its leaf just once.
 pub(crate) fn find_change_by_key(plan: &mut Plan) {
     if let Operator::Change(change) = &mut plan.root.operator {
-        let assigned = change.assignments.iter().flatten().map(|(_, value)| value);
+        let assignments = || change.assignments.iter().flatten();
+        let may_add = assignments().any(|it| change.old.table.columns[it.0].reservable);
+        let assigned = assignments()
+            .map(|(_, value)| value)
+            .filter(|it| !(may_add && it.is_fixed_in_session()));
         // What a statement's trigger does beforehand must not decide which row is found.
         change.by_key = plan.subqueries.is_empty()
             && change.rules.statement_triggers(Timing::Before).next().is_none()
