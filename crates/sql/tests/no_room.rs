@@ -239,7 +239,7 @@ fn a_burst_of_notifications_closes_only_a_listener_that_leaves_it_unread() {
         baton_host::sleep(Duration::from_secs(1)).await;
         baton_model::heap::set_limit(usize::MAX);
         assert!(heard.starts_with("jobs(first)"), "{heard}");
-        (bystander.next_reply().await, busy.ask("COMMIT").await)
+        (bystander.next_reply().await, busy.ask("COMMIT").await + &busy.answer().await)
     });
     assert!(heard.starts_with("jobs(last)"), "{heard}");
     assert!(last_words.contains("57P01"), "{last_words}");

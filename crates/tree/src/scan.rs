@@ -228,16 +228,23 @@ impl Scan {
         self.ahead = (asked > 0).then_some((asked, beyond));
     }
 
-    /// Asks for the coming parents, and for the one leaf that will be read of each that is sealed.
+    /// Asks for the coming parents, and for the one leaf that will be read of each that is sealed. Those
+    /// between have a few leaves each, too few for the usual read-ahead to get going.
     fn read_ahead_of_seals(&self) {
-        let cache = self.forest.cache();
+        let (cache, mut room) = (self.forest.cache(), 2 * LEAVES_AT_ONCE);
         for id in self.take_nodes(&mut self.unread.clone(), 1, PARENTS_AHEAD) {
             cache.prefetch(id, Mode::Shared);
-            let is_sealed = |it: &Leaf| it.is_in(self.tree.id) && it.level() == 1 && it.is_sealed();
-            if let Some(parent) = cache.try_read_hint(id).map(Node).filter(is_sealed)
-                && let Some(first) = self.unread.direction.take(&mut (0..parent.len()))
+            let is_parent = |it: &Leaf| it.is_in(self.tree.id) && it.level() == 1;
+            let Some(parent) = cache.try_read_hint(id).map(Node).filter(is_parent) else {
+                continue;
+            };
+            let more = if parent.is_sealed() { 0 } else { room.min(parent.len() - 1) };
+            room -= more;
+            let mut children = 0..parent.len();
+            for at in
+                std::iter::from_fn(|| self.unread.direction.take(&mut children)).take(1 + more)
             {
-                cache.prefetch(parent.child(first), Mode::Shared);
+                cache.prefetch(parent.child(at), Mode::Shared);
             }
         }
     }

@@ -38,12 +38,13 @@ async fn keys(client: &Client, last: u32) -> Vec<u32> {
     reading.await.unwrap()
 }
 
+fn count_held(cache: &baton_cache::Cache) -> usize {
+    (0..9000).filter(|&id| cache.mode(baton_model::BlockId(id)).is_some()).count()
+}
+
 /// How many blocks a client's node holds.
 fn held(client: &Client) -> Step<usize> {
-    client.call(async |connection| {
-        let cache = connection.database().forest().cache();
-        (0..9000).filter(|&id| cache.mode(baton_model::BlockId(id)).is_some()).count()
-    })
+    client.call(async |connection| count_held(connection.database().forest().cache()))
 }
 
 /// The same keys as [`load`], in no order.
@@ -223,7 +224,7 @@ fn a_serializable_commit_passes_over_a_load_unless_that_has_committed_first() {
             assert_eq!(keys(&payer, END).await, [1, 2]);
             payer.set(1, 11).await.unwrap();
             match commits {
-                true => _ = loader.commit().await.unwrap(),
+                true => loader.commit().await.unwrap(),
                 false => loader.machine.kill(),
             }
             assert_eq!(payer.commit().await.is_err(), commits);
@@ -263,23 +264,21 @@ fn a_scan_ends_although_a_load_goes_on_ahead_of_it() {
         let (paused, has_paused) = futures::channel::oneshot::channel();
         let (go_on, may_go_on) = futures::channel::oneshot::channel();
         // The scan stops at this row, which has hundreds of new leaves before it.
-        assert_eq!(loader.insert(END - 105, 1).await, Ok(Inserted::Done));
+        assert_eq!(loader.insert(END - 505, 1).await, Ok(Inserted::Done));
         loader.commit().await.unwrap();
         let reading = reader.run(async move |statement, tree| {
             let from = Included(key(2).to_vec());
             let mut scan =
                 statement.scan(tree, from, Unbounded, Direction::Forward, Sight::Snapshot);
-            let mut took = Vec::new();
+            let cache = statement.transaction().connection().database().forest().cache();
             for (tell, hear) in [(begun, may_go), (paused, may_go_on)] {
-                let began = baton_host::now();
                 assert!(scan.next().await?.is_some());
-                took.push(began.elapsed());
                 tell.send(()).unwrap();
                 hear.await.unwrap();
             }
-            let began = baton_host::now();
+            let before = count_held(cache);
             assert!(scan.next().await?.is_none());
-            Ok((took[1], began.elapsed()))
+            Ok(count_held(cache).saturating_sub(before))
         });
         for (first, hear, tell) in [(10, has_begun, go), (END, has_paused, go_on)] {
             hear.await.unwrap();
@@ -291,7 +290,7 @@ fn a_scan_ends_although_a_load_goes_on_ahead_of_it() {
             }
             tell.send(()).unwrap();
         }
-        let (to_the_row, beyond) = reading.await.unwrap();
-        assert!(beyond <= to_the_row / 50, "{beyond:?} after {to_the_row:?}");
+        let fetched = reading.await.unwrap();
+        assert!(fetched < 150, "{fetched} blocks");
     });
 }
