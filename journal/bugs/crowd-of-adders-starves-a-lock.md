@@ -6,8 +6,10 @@
 
 **How it showed:** With 1,200 sessions adding to one row, a `FOR UPDATE` waited up to 8 s.
 
-**Cause:** The locker's sign leaves the full cell, so posts are admitted again. By reading, there are two ways. An older adder whose turn has come takes down the signs of those behind it, and `NodeState::fold` drops signs for room.
+**Cause:** The locker's sign left the full cell, so posts were admitted again. An older adder whose turn had come took down the signs of those behind it, and `NodeState::fold` dropped them even when a spill had made room. In the line itself, a locker with no turn held back no later adder.
 
-**Fix:** Open. One attempt had an adder leave the signs up if it had waited for room. The case still failed, with 3,378 passers, so that was not kept. The sign should have room of its own, and stay for as long as any locker is in the line. Only the line's keeper knows that, so a turn would have to say it, which needs a level. A sign that stays after its locker has left would keep all adders in the line.
+**Fix:** An adder's turn now says whether a locker is in the line, in a field that the message already had. If so, the adder leaves the signs up, or puts one back. A locker that waits behind an adder holds back later ones, and a fold drops signs only as a last resort. An earlier attempt, in which an adder left the signs up if it had waited for room, still let 3,378 pass.
 
-**Test:** Its cases, in `tests/cases`.
+**Test:** `a_crowd_that_fills_a_cell_does_not_pass_a_waiting_lock` in `crates/sql/tests/sessions/additions/reservable.rs`.
+
+**Cost:** While a locker waits, additions queue in the line and fetch their leaf.

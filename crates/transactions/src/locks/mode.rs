@@ -99,6 +99,7 @@ impl Mode {
 impl Modes {
     pub const ALL: Self = Self(u16::MAX);
     pub const BACKFILL: Self = Self(1 << BACKFILL);
+    pub const ADDITION: Self = Self(1 << ADDITION);
 
     pub fn has(self, mode: Mode) -> bool {
         self.0 >> mode.0 & 1 == 1

@@ -1,5 +1,6 @@
 //! Additions to a reservable column, by transactions that are sent statement by statement.
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use super::*;
@@ -212,6 +213,35 @@ fn a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint() {
 }
 
 #[test]
+fn a_crowd_that_fills_a_cell_does_not_pass_a_waiting_lock() {
+    catches("line-lets-additions-pass-a-locker", async |mut stage| {
+        let (sessions, credit) =
+            (stage.blocks::<500>().await, &update("wide = wide + 1, rough = 1"));
+        let (made, is_over) = (RefCell::new(Vec::new()), Cell::new(false));
+        let crowd = Vec::from(sessions).into_iter().map(async |mut session| {
+            while !is_over.get() {
+                let sent = baton_host::now();
+                assert_eq!(session.ask(credit).await, "UPDATE 1");
+                made.borrow_mut().push(sent);
+                sleep(Duration::from_millis(600 + baton_host::random_u64() % 300)).await;
+                session.run("COMMIT; BEGIN").await;
+            }
+        });
+        let locking = async {
+            for _ in 0..2 {
+                sleep(Duration::from_secs(1)).await;
+                let asked = baton_host::now() + Duration::from_millis(200);
+                stage.keeper.run(&format!("BEGIN; {BALANCE} FOR UPDATE")).await;
+                assert_eq!(made.take().iter().filter(|&&sent| sent > asked).count(), 0);
+                stage.keeper.run("ROLLBACK").await;
+            }
+            is_over.set(true);
+        };
+        futures::join!(futures::future::join_all(crowd), locking);
+    });
+}
+
+#[test]
 fn a_lock_timeout_ends_a_wait_for_room_in_a_cell_that_keeps_moving() {
     story(async |mut stage| {
         let (sessions, credit) =
@@ -399,5 +429,50 @@ fn a_row_on_the_verge_of_overflow_keeps_its_additions() {
             let answer = a.ask(&format!("FETCH c; COMMIT; {read}")).await;
             assert_eq!(answer, "2, FETCH 1, COMMIT, 10, SELECT 1", "{id} bytes");
         }
+    });
+}
+
+#[test]
+fn sums_facts_of_the_session_and_unproven_checks_take_no_lock() {
+    for (change, set, answer) in [
+        ("ADD CHECK (id > 0) NOT VALID", "balance = balance + 5", "110.00|0"),
+        ("ADD CHECK (balance < 500) NOT VALID", "balance = balance + 5", "110.00|0"),
+        ("ADD CHECK (now() > '1970-01-02' OR id > 0)", "balance = balance + 5", "110.00|0"),
+        ("DROP free", "balance = 2 + (balance + 5) - 0.25, wide = wide + 5 - 1", "113.50|8"),
+        ("DROP free", "wide = wide + 1, unset = length(current_user)", "100.00|2"),
+    ] {
+        story(async move |mut stage| {
+            stage.keeper.run(&format!("ALTER TABLE account {change}")).await;
+            let mut sessions = stage.blocks::<2>().await;
+            for (sql, tag) in [(update(set), "UPDATE 1"), ("COMMIT".into(), "COMMIT")] {
+                for session in &mut sessions {
+                    assert_eq!(session.ask(&sql).await, tag, "{set} after {change}");
+                }
+            }
+            let row = stage.keeper.ask("SELECT balance, wide FROM account").await;
+            assert_eq!(row, format!("{answer}, SELECT 1"));
+        });
+    }
+}
+
+#[test]
+fn an_addition_fails_on_a_check_that_its_row_never_met_and_on_a_sum_that_overflows_halfway() {
+    story(async |mut stage| {
+        let keeper = &mut stage.keeper;
+        keeper.run(&format!("{DECLARE}; UPDATE account SET wide = 9223372036854775800")).await;
+        for (set, answer) in [
+            ("wide = wide + 8 - 8", "ERROR:  22003"),
+            ("wide = wide + 7 - 7", "UPDATE 1"),
+            ("small = small + 8::int2 - 8::int2", "ERROR:  22003"),
+            ("small = small + 8 - 8", "UPDATE 1"),
+        ] {
+            assert_eq!(keeper.ask(&update(set)).await, answer, "{set}");
+        }
+        keeper.run("ALTER TABLE account ADD CHECK (balance < 50) NOT VALID").await;
+        assert_eq!(keeper.ask(&add(-1)).await, "ERROR:  23514");
+        assert_eq!(keeper.ask(&add(-60)).await, "UPDATE 1");
+        keeper.run("ALTER TABLE account ADD CHECK (id > 1) NOT VALID").await;
+        assert_eq!(keeper.ask(&add(1)).await, "ERROR:  23514");
+        assert_eq!(keeper.ask(BALANCE).await, "40.00, SELECT 1");
     });
 }

@@ -12,6 +12,8 @@
 //! 6. Waking a pipeline takes longer than its hold. So while those of one node keep finding the lock
 //!    free, ever more of them have turns at once.
 //! 7. Where holds are long, rules 2 and 6 gain little and make the oldest wait. A *slow* line does without.
+//! 8. Additions don't wait for each other, so a stream of them could pass a locker for ever. They begin no
+//!    run while one waits, and a locker that waits behind an addition holds back the later ones.
 //!
 //! Waiters that are alike form a *class*, and the first of a class that is held back stands for the
 //! rest. So no event's work grows with the length of the line.
@@ -75,6 +77,7 @@ pub struct Turn {
     /// The line has other pipelines, which could use the lock while this waiter fetches its leaves.
     pub may_step_aside: bool,
     /// Holds are short, so a pipeline that finds the row free may have it without joining the line.
+    /// For an addition: no locker is in the line, so other additions need not join it.
     pub may_be_passed: bool,
     pub tempo: Tempo,
 }
@@ -169,6 +172,12 @@ impl Order {
         }
     }
 
+    /// Whether any waiter would keep additions out.
+    fn has_locker(&self) -> bool {
+        self.classes.iter().any(|class| class.want.mode.bars_additions())
+            && !planted!("line-lets-additions-pass-a-locker")
+    }
+
     pub fn len(&self) -> usize {
         self.places.len()
     }
@@ -238,7 +247,7 @@ impl Order {
         let gap = (now - std::mem::replace(&mut self.moved, now)).min(3 * SLOW);
         self.pace = (self.locks * self.pace + gap) / (self.locks + 1);
         self.locks = LOCKS_FOR_A_TEMPO.min(self.locks + 1);
-        if self.tempo() == Tempo::Slow {
+        if self.tempo() == Tempo::Slow || taker.mode == Mode::ADDITION && self.has_locker() {
             (self.run, self.window) = (None, 1);
         }
         self.leader = match self.leader {
@@ -297,9 +306,16 @@ impl Order {
             may_be_passed: self.is_for_row && (is_crowd || self.tempo() == Tempo::Brisk),
         };
         for place in due {
+            let is_adder = self.places[&place].1.mode == Mode::ADDITION;
+            let fresh =
+                if is_adder { Turn { may_be_passed: !self.has_locker(), ..fresh } } else { fresh };
+            let is_stale = |turn: &Turn| {
+                fresh.is_followed && !turn.is_followed
+                    || is_adder && fresh.may_be_passed != turn.may_be_passed
+            };
             match self.turns.iter_mut().find(|(other, _)| *other == place) {
                 None => tell(place, Some(self.turns.push_mut((place, fresh)).1)),
-                Some((_, turn)) if fresh.is_followed && !turn.is_followed => {
+                Some((_, turn)) if is_stale(turn) => {
                     *turn = Turn { after: turn.after, ..fresh };
                     tell(place, Some(*turn));
                 }
@@ -331,9 +347,14 @@ impl Order {
             };
             verdicts.held_by[class] = held_by;
             verdicts.turns.extend(held_by.is_none().then_some(place));
-            if (held_by.is_none() || !self.is_for_row)
-                && ahead.iter().all(|it| (it.0, it.1) != (class, bars))
-            {
+            let bars = match held_by.filter(|_| self.is_for_row) {
+                None => bars,
+                Some(first) if self.places[&first].1.mode == Mode::ADDITION => {
+                    bars.intersection(Modes::ADDITION)
+                }
+                Some(_) => continue,
+            };
+            if ahead.iter().all(|it| (it.0, it.1) != (class, bars)) {
                 ahead.push((class, bars, place));
             }
         }

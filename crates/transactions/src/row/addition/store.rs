@@ -112,6 +112,9 @@ impl NodeState {
                 if cell.versions.len() > 1 && !self.spill((tree, key), &mut cell, 0) {
                     return Ok(Some(Lack::VersionBlock));
                 }
+                cell.encode(&mut encoded);
+            }
+            if encoded.len() > max {
                 // Signs may have taken the room that was left for this, and only keep a line fair.
                 cell.lockers.retain(|locker| !locker.waiting);
                 cell.encode(&mut encoded);

@@ -5,6 +5,7 @@ use baton_tree::LeafMut;
 
 use crate::commit::knowledge::Standing;
 use crate::locks::line::Word;
+use crate::locks::line::order::Tempo;
 use crate::locks::mode::{Mode, Modes};
 use crate::row::cell::{Cell, Locker};
 use crate::row::fit::max_len;
@@ -165,20 +166,32 @@ impl<'a> Waiter<'a> {
     ) -> Result<Option<Next>> {
         self.follow_sign(who, cell);
         let Some(place) = &self.place else { return Ok(None) };
+        let mode = who.request.mode;
         match place.word() {
+            // Nobody waits to lock the row, so additions may be posted again.
+            Some(Word::Go(turn)) if mode == Mode::ADDITION && turn.may_be_passed => {
+                cell.lockers.retain(|it| !it.waiting);
+                cell.lockers.push(Locker::sign(place.line, Mode::ADDITION));
+                cell.let_pipelines_pass(turn.tempo == Tempo::Brisk);
+                Ok(None)
+            }
+            // An adder that had not yet heard of the locker may have taken its sign down.
+            Some(Word::Go(_))
+                if mode == Mode::ADDITION
+                    && !cell.signs().any(|sign| sign.mode.bars_additions())
+                    && !std::mem::replace(&mut self.has_restored_sign, true) =>
+            {
+                baton_host::rare!("line: an adder puts a locker's sign back");
+                let lack = self.put_up_sign(who, RowLock::Share.into(), leaf, cell, litter);
+                Ok(lack.or(Some(Next::Later)))
+            }
             Some(Word::Go(turn)) => {
-                // Nobody who waits to lock the row is ahead of it, so additions may be posted again. One
-                // that is behind puts its sign back when its turn comes.
-                if who.request.mode == Mode::ADDITION {
-                    cell.lockers.retain(|it| !it.waiting);
-                    cell.lockers.push(Locker::sign(place.line, Mode::ADDITION));
-                }
                 cell.let_pipelines_pass(turn.may_be_passed);
                 Ok(None)
             }
-            _ if who.request.wait == Wait::Block => {
-                Ok(self.put_up_sign(who, leaf, cell, litter).or(Some(Next::Wait(Obstacle::Queue))))
-            }
+            _ if who.request.wait == Wait::Block => Ok(self
+                .put_up_sign(who, mode, leaf, cell, litter)
+                .or(Some(Next::Wait(Obstacle::Queue)))),
             Some(Word::Wait) => decline(who).map(Some),
             _ => Ok(Some(Next::Wait(Obstacle::Queue))),
         }
@@ -199,7 +212,7 @@ impl<'a> Waiter<'a> {
             self.join(who, who.node.found_line(&who.request), passes);
         }
         self.turns_in_vain = self.turns_in_vain.saturating_add(self.has_turn().into());
-        let lack = self.put_up_sign(who, leaf, cell, litter);
+        let lack = self.put_up_sign(who, who.request.mode, leaf, cell, litter);
         lack.or_else(|| (!self.has_turn()).then_some(Next::Wait(Obstacle::Queue)))
     }
 
@@ -222,16 +235,17 @@ impl<'a> Waiter<'a> {
         }
     }
 
-    /// Stores the cell with a sign that stops all whom it conflicts with, or says what that takes. A cell
+    /// Stores the cell with a sign that stops all whom `mode` conflicts with, or says what that takes. A cell
     /// that is full goes without.
     fn put_up_sign(
         &self,
         who: &Requester<'_>,
+        mode: Mode,
         leaf: &mut LeafMut<'_>,
         cell: &mut Cell<'_>,
         litter: &Litter,
     ) -> Option<Next> {
-        let (node, Request { tree, key, mode, .. }) = (who.node, who.request);
+        let (node, Request { tree, key, .. }) = (who.node, who.request);
         let stops_passing = self.turns_in_vain >= MAX_TURNS_IN_VAIN
             && cell.signs().any(Locker::lets_pipelines_pass)
             && !baton_host::planted!("pipelines-pass-the-line-for-ever");

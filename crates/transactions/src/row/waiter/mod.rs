@@ -65,6 +65,8 @@ pub struct Waiter<'a> {
     steps_aside: u8,
     /// How often it has had its turn and found the row taken.
     turns_in_vain: u8,
+    /// It has put back the sign of a locker behind it.
+    has_restored_sign: bool,
     awaited: Awaited,
     /// The last holder that it has heard begin its commit.
     committer: Option<Xid>,
@@ -83,6 +85,7 @@ impl<'a> Waiter<'a> {
             spins: MAX_SPINS,
             steps_aside: 0,
             turns_in_vain: 0,
+            has_restored_sign: false,
             awaited: Awaited::default(),
             committer: None,
         }
