@@ -8,8 +8,9 @@
 
 **Cause:** `Cell::base` refuses a row in overflow, and `terms::balance` a missing field. `Additive::of` refuses the rest.
 
-**Fix:** Open. The planner could take sums of fixed terms and stable functions of the session. Rows in overflow and missing fields need new terms in the cell, and so a level. A `NOT VALID` check must be run on the row, which an addition never sees.
+**Fix:** The planner takes sums of fixed terms, with a bound for each partial sum that could overflow, and settings that come from the session. A check that the row may break is run just after the addition, which keeps the other columns from changing.
+An addition that is refused as unfit tries once more in its own leaf, and first brings its fields into the cell. An old row gets its defaults, once the columns are durably committed. A row in overflow gets an excerpt of those fields in its recipe. That is a new stored form, so such rows still take locks until `baton finalize`.
 
-**Test:** Its cases, in `tests/cases`.
+**Test:** `crates/sql/tests/sessions/additions/wide_rows.rs`, and the last two tests of `reservable.rs` beside it.
 
-**Cost:** None so far.
+**Cost:** An update of a reservable column that needs its lock after all first waits for its node's queued commits, and visits the leaf once more. An ordinary update of a row with an excerpt stores the whole row anew.

@@ -1,6 +1,6 @@
 //! Makes an update as an addition, if its column is reservable or its pipeline has foreseen that.
 
-use baton_catalog::{OrSqlError, key_prefix};
+use baton_catalog::{OrSqlError, Table, key_prefix};
 use baton_transactions::{
     Addition, Doubt, Exact, Ground, Moment, Offer, Refusal, Side, Transaction,
 };
@@ -110,7 +110,7 @@ impl<'a> Cx<'a> {
         let addition = || compute(additive, &eval);
         let ground = if additive.is_reservable { Ground::Reservable } else { Ground::Tail };
         if let Some(offer) = statement.offer((tree, key), ground, addition)
-            && let decided @ Some(_) = Box::pin(decide(offer, &passes)).await?
+            && let decided @ Some(_) = Box::pin(decide(offer, &change.old.table, &passes)).await?
         {
             if decided == Some(true) {
                 if additive.runs_checks {
@@ -125,7 +125,8 @@ impl<'a> Cx<'a> {
 }
 
 async fn decide(
-    offer: Offer<'_>,
+    mut offer: Offer<'_>,
+    table: &Table,
     passes: impl AsyncFn(Look) -> Result<bool>,
 ) -> Result<Option<bool>> {
     let (mut added, mut looks) = (offer.try_now().await.or_sql()?, 0);
@@ -149,6 +150,16 @@ async fn decide(
                 }
                 looks += 1;
                 offer.try_now().await.or_sql()?
+            }
+            Err(Refusal::Unfit)
+                if offer.ground == Ground::Reservable && offer.defaults.is_none() =>
+            {
+                let (columns, mut defaults) = (table.columns.iter(), Vec::new());
+                encode_row(
+                    columns.map(|it| if it.dropped { &Value::Null } else { &it.missing }),
+                    &mut defaults,
+                );
+                Box::pin(offer.try_with_defaults(defaults)).await.or_sql()?
             }
             Err(Refusal::Hopeless | Refusal::Unfit) => break,
             // The transaction that it would wait for may have passed the tail's earlier updates too.

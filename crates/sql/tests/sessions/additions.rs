@@ -5,6 +5,7 @@ mod meetings;
 mod reservable;
 mod rules;
 mod waits;
+mod wide_rows;
 
 use std::time::Duration;
 

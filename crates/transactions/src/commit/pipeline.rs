@@ -210,6 +210,11 @@ impl Pipeline {
         dependency.ticket.max(stamped.unwrap_or_default())
     }
 
+    /// Stands for every commit that this life has queued.
+    pub fn all_queued(&self) -> Dependency {
+        Dependency { ticket: self.queue.lock().issued, ..Dependency::default() }
+    }
+
     pub fn is_settled(&self, dependency: Dependency) -> bool {
         let ticket = self.last_ticket(dependency);
         ticket == Ticket(0) || *self.durable.lock() >= ticket

@@ -12,6 +12,7 @@ use futures::FutureExt;
 use super::Posted;
 use crate::commit::knowledge::LATEST;
 use crate::commit::pipeline::Dependency;
+use crate::database::system;
 use crate::locks::deadlock::Awaited;
 use crate::locks::mode::Mode;
 use crate::row::request::{Base, Edit, Expects, Request};
@@ -42,6 +43,8 @@ pub struct Offer<'a> {
     pub key: &'a [u8],
     pub addition: Addition,
     pub ground: Ground,
+    /// See [`Self::try_with_defaults`].
+    pub defaults: Option<Vec<u8>>,
 }
 
 /// The waits of one addition whose bounds are in doubt.
@@ -59,6 +62,7 @@ impl Offer<'_> {
         self.statement.take_place();
         // A holder adds to whichever row has the key.
         while !self.statement.has_waited_for(tree, key)
+            && self.defaults.is_none()
             && (self.ground == Ground::Reservable || transaction.has_time_to_post(tree, key))
             && let Some(target) = node.addition_target(tree, key)
         {
@@ -91,6 +95,23 @@ impl Offer<'_> {
             return Ok(Err(refusal));
         }
         self.write(Wait::Later).await
+    }
+
+    /// Tries again after [`Refusal::Unfit`]. From now on it fetches the leaf, and brings the fields that it
+    /// needs into the cell. `defaults` is a row of the values that columns have in rows older than they are.
+    pub async fn try_with_defaults(&mut self, mut defaults: Vec<u8>) -> Result<Added> {
+        let transaction = self.statement.transaction();
+        // Those go into a committed version, so the columns must be there to stay.
+        if transaction.0.writes.borrow().spans.0.iter().any(|span| span.tree == system::ROOT)
+            && !baton_host::planted!("row-takes-an-uncommitted-default")
+        {
+            defaults.clear();
+        }
+        let pipeline = &transaction.node().pipeline;
+        let durable = transaction.node().life.until_ended(pipeline.settle(pipeline.all_queued()));
+        transaction.connection().interruptible(durable).await??;
+        self.defaults = Some(defaults);
+        self.try_now().await
     }
 
     /// Fetches the leaf, and waits for its turn. It is still an addition then, so those who have queued
@@ -154,7 +175,7 @@ impl Offer<'_> {
         let why = Refusal::Barred.into();
         let add = |base: Option<Base<'_>>| {
             statement.reach(aim, tree, key, base.is_some_and(|base| base.changed))?;
-            Ok::<_, Error>(Edit::Add(&self.addition, &why))
+            Ok::<_, Error>(Edit::Add(&self.addition, self.defaults.as_deref(), &why))
         };
         Ok(match self.statement.transaction().write(request, add).await? {
             Found::Row(()) => self.count(),

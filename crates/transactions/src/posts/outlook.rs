@@ -132,7 +132,7 @@ impl Statement {
             route.add_row(tree, key, Usage::Add);
             route.course();
         }
-        Some(Offer { statement: self, tree, key, addition, ground })
+        Some(Offer { statement: self, tree, key, addition, ground, defaults: None })
     }
 
     /// Call this before an update answers that it has found no row. That is a read, and counts only under

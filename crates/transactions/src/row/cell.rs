@@ -15,7 +15,7 @@
 //! Numbers with no size given are LEB128. A stamp takes the place of the ID, so it logs 9 bytes.
 //!
 //! Invariant: a version below a stamped one is stamped, and only the newest writer can be open. In a
-//! cell with additions, the newest version is stamped, live and whole.
+//! cell with additions, the newest version is stamped and live, and is whole or has an excerpt.
 
 use std::borrow::Cow;
 use std::ops::Range;

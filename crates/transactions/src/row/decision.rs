@@ -11,8 +11,6 @@
 //! 3. [`Cell::holders`] lists the locks that may be in its way.
 //! 4. [`Cell::add_lock`], [`Cell::add_version`] or [`Cell::restore`] makes the change.
 
-use std::borrow::Cow;
-
 use smallvec::SmallVec;
 
 use crate::commit::knowledge::{LATEST, Standing};
@@ -242,7 +240,7 @@ impl<'c> Cell<'c> {
         &mut self,
         Locker { xid, step, .. }: Locker,
         kind: Kind,
-        value: Cow<'c, [u8]>,
+        body: Body<'c>,
         boundaries: &Boundaries,
         litter: &mut Litter,
     ) -> Option<Shelved> {
@@ -262,7 +260,7 @@ impl<'c> Cell<'c> {
             until: self.versions[0].step,
             version: self.remove(1).into_owned(),
         });
-        self.push(Version { kind, author: Author::Intent(xid), step, body: Body::Whole(value) });
+        self.push(Version { kind, author: Author::Intent(xid), step, body });
         shelved
     }
 

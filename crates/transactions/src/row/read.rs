@@ -52,11 +52,15 @@ impl<'a> Picked<'a> {
         Picked { kind: version.kind, at: version.stamp(), body }
     }
 
-    fn row_mut(&mut self) -> Result<&mut Vec<u8>> {
-        match &mut self.body {
-            Body::Whole(row) => Ok(row.to_mut()),
-            _ => Err(Error::malformed("row")),
+    /// Changes the row, or its excerpt.
+    fn edit(&mut self, change: impl FnOnce(&mut Vec<u8>) -> Result<()>) -> Result<()> {
+        if let Body::Whole(row) = &mut self.body {
+            return change(row.to_mut());
         }
+        let mut excerpt = self.body.at_hand().ok_or_else(|| Error::malformed("row"))?.to_vec();
+        change(&mut excerpt)?;
+        self.body = self.body.with_at_hand(excerpt);
+        Ok(())
     }
 
     pub async fn value(self, node: &NodeState, tree: Tree) -> Result<Cow<'a, [u8]>> {
@@ -280,7 +284,7 @@ impl Reader {
             baton_host::rare!("addition: a reader needs its slip");
             self.depend_on(Dependency { at: arrears.at, ..Dependency::default() });
             picked.at = picked.at.max(Some(arrears.at));
-            arrears.add_to(picked.row_mut()?)?;
+            picked.edit(|row| arrears.add_to(row))?;
         }
         if !cell.additions.is_empty() {
             Box::pin(self.add_pending(&cell, &mut picked)).await?;
@@ -316,7 +320,7 @@ impl Reader {
                 _ => continue,
             };
             self.depend_on(standing.dependency());
-            cell.apply(addition, as_of, picked.row_mut()?)?;
+            picked.edit(|row| cell.apply(addition, as_of, row))?;
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! A *recipe* lies in the cell, and spells a value as a run of parts. Each starts with twice its
 //! length, plus one if it is stored. Then come its bytes, or else the ID of a value in overflow and
 //! an offset in that. So an update logs what it changed, and not the megabyte beside it.
+//! From level 2 on, the parts may come after a byte 1 and an [excerpt] with its length.
 //!
 //! A version refers only to values that it stored itself, or that the version below it refers to.
 //! So those that share a value are neighbours, and once a cell has lost a value it never regains it.
@@ -14,10 +15,13 @@ use baton_tree::{Limits, OverflowId, Tree};
 use memchr::memmem;
 
 use crate::database::NodeState;
+use crate::row::addition::excerpt;
 use crate::row::cell::{Body, shared};
-use crate::row::fields::{Input, put_number};
+use crate::row::fields::{Input, put_bytes, put_number};
 use crate::{Error, Result, Transaction};
 
+/// No part begins like this, since none is empty.
+const EXCERPT: u8 = 1;
 /// Shorter runs of equal bytes are not looked for.
 const ANCHOR: usize = 32;
 const MAX_MATCHES: usize = 16;
@@ -62,8 +66,15 @@ impl<'a> Part<'a> {
     }
 }
 
+/// A recipe's excerpt, if it has one, and its parts.
+fn split(recipe: &[u8]) -> (Option<&[u8]>, Input<'_>) {
+    let mut rest = Input(recipe);
+    let excerpt = rest.byte().filter(|&first| first == EXCERPT).and_then(|_| rest.bytes());
+    (excerpt, if excerpt.is_some() { rest } else { Input(recipe) })
+}
+
 pub fn is_well_formed(recipe: &[u8]) -> bool {
-    let mut input = Input(recipe);
+    let (_, mut input) = split(recipe);
     std::iter::from_fn(|| (!input.0.is_empty()).then(|| Part::parse(&mut input)))
         .all(|part| part.is_some())
 }
@@ -87,11 +98,31 @@ fn encode(parts: &[Part<'_>]) -> Vec<u8> {
 }
 
 impl Body<'_> {
+    /// The row, or the excerpt of one that lies in overflow.
+    pub fn at_hand(&self) -> Option<&[u8]> {
+        match self {
+            Self::Whole(row) => Some(row),
+            Self::Recipe(recipe) => split(recipe).0,
+            Self::Overflow(_) | Self::Delta { .. } => None,
+        }
+    }
+
+    /// The same with another [`Self::at_hand`].
+    pub fn with_at_hand(&self, row: Vec<u8>) -> Body<'static> {
+        if matches!(self, Self::Whole(_) | Self::Delta { .. }) {
+            return Body::Whole(row.into());
+        }
+        let mut recipe = vec![EXCERPT];
+        put_bytes(&mut recipe, &row);
+        recipe.extend(encode(&Vec::from_iter(self.parts())));
+        Body::Recipe(recipe.into())
+    }
+
     /// None, if the value lies in the cell.
     pub fn parts(&self) -> impl Iterator<Item = Part<'_>> {
         let (whole, mut recipe) = match self {
             Self::Overflow(id) => (Some(Part::whole(*id)), Input(&[])),
-            Self::Recipe(recipe) => (None, Input(recipe)),
+            Self::Recipe(recipe) => (None, split(recipe).1),
             Self::Whole(_) | Self::Delta { .. } => (None, Input(&[])),
         };
         whole.into_iter().chain(std::iter::from_fn(move || Part::parse(&mut recipe)))
@@ -100,11 +131,11 @@ impl Body<'_> {
 
 /// The longest recipe. It can't be moved out of its cell, so three must fit there, a committed one
 /// and two of a writer's, beside a few lockers and a pointer to older versions.
-fn max_recipe(limits: Limits, key: &[u8]) -> usize {
+pub fn max_recipe(limits: Limits, key: &[u8]) -> usize {
     const OTHER_ITEMS: usize = 72;
     const VERSION: usize = 14;
     let third = limits.cell.saturating_sub(key.len() + OTHER_ITEMS) / 3;
-    third.saturating_sub(VERSION).min(limits.cell / 6)
+    third.saturating_sub(VERSION)
 }
 
 /// Runs of `new` that `old` has too, in order, each with its start in `old`.
@@ -200,9 +231,11 @@ impl Transaction {
         base: Option<&(Body<'static>, Vec<u8>)>,
         own: &mut Vec<OverflowId>,
     ) -> Result<Body<'static>> {
+        // An excerpt moves the bytes after it, so they no longer lie where their parts say.
+        let base = base.filter(|(body, _)| body.at_hand().is_none());
+        let limits = self.node().forest().limits();
         let mut parts = base.map(|(body, old)| plan(body, old, value)).unwrap_or_default();
-        let Some(moved) = to_be_stored(&parts, max_recipe(self.node().forest().limits(), key))
-        else {
+        let Some(moved) = to_be_stored(&parts, max_recipe(limits, key).min(limits.cell / 6)) else {
             let id = self.put_overflow(tree, key, value).await?;
             own.push(id);
             return Ok(Body::Overflow(id));
@@ -221,9 +254,9 @@ impl Transaction {
 impl NodeState {
     /// The value of a body that has parts. `None` if any of them has been freed.
     pub async fn read_big_value(&self, tree: Tree, body: &Body<'_>) -> Result<Option<Vec<u8>>> {
-        let len = body.parts().map(|part| part.len()).sum();
+        let len: usize = body.parts().map(|part| part.len()).sum();
         Error::unless_room_for(len)?;
-        let mut value = Vec::with_capacity(len);
+        let mut value = Vec::with_capacity(len + body.at_hand().map_or(0, <[u8]>::len));
         for part in body.parts() {
             match part {
                 Part::Bytes(bytes) => value.extend_from_slice(&bytes),
@@ -232,7 +265,12 @@ impl NodeState {
                 }
             }
         }
-        Ok((value.len() == len).then_some(value))
+        if value.len() != len {
+            return Ok(None);
+        } else if let Some(fields) = body.at_hand() {
+            excerpt::lay_over(fields, &mut value).ok_or_else(|| Error::malformed("row"))?;
+        }
+        Ok(Some(value))
     }
 }
 

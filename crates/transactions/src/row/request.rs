@@ -105,7 +105,8 @@ pub enum Edit<'v> {
     /// Put this version from the shelf in place of the transaction's own.
     Restore(Version<'static>),
     /// Make this addition. If it is refused, the answer is [`crate::Found::Skipped`], and the cell says why.
-    Add(&'v Addition, &'v std::cell::Cell<Refusal>),
+    /// The second part is as [`crate::Offer::try_with_defaults`] says.
+    Add(&'v Addition, Option<&'v [u8]>, &'v std::cell::Cell<Refusal>),
     /// Turn the transaction's additions into versions.
     Absorb,
 }

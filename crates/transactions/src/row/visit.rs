@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use baton_model::Level;
 use baton_tree::LeafMut;
 
 use crate::commit::knowledge::Standing;
 use crate::leaves::Touch;
 use crate::row::addition::store::{Admission, Lack};
 use crate::row::addition::{Addition, Refusal};
-use crate::row::cell::{Cell, Kind, Locker, Version};
+use crate::row::cell::{Body, Cell, Kind, Locker, Version};
 use crate::row::decision::{Decision, Finding, Live};
 use crate::row::large::Transfer;
 use crate::row::request::{Base, Edit, Expects, Origin, Request};
@@ -136,7 +137,14 @@ impl Attempt<'_> {
                     }
                     return Ok(next);
                 }
-                Edit::Add(addition, why) => {
+                Edit::Add(addition, defaults, why) => {
+                    let level = || self.requester.node.life.view().level;
+                    if let Some(defaults) =
+                        defaults.filter(|_| large.is_none() || level() >= Level::SECOND)
+                        && cell.bring_in(addition, value, defaults).and(large).is_some()
+                    {
+                        baton_host::observe!("written-at", Level::SECOND.0.into());
+                    }
                     return Ok(self.add(leaf, (cell, litter), addition, why)?);
                 }
                 edit => return Ok(self.apply(leaf, cell, litter, edit, false)?),
@@ -278,16 +286,12 @@ impl Attempt<'_> {
             Edit::Later | Edit::Leave | Edit::Add(..) => unreachable!("nothing is applied"),
             Edit::Lock if is_grouped => {}
             Edit::Lock => cell.add_lock(locker),
-            Edit::Write(kind, value) => write(&mut cell, &mut litter, locker, kind, value)?,
+            Edit::Write(kind, value) => {
+                write(&mut cell, &mut litter, locker, kind, Body::Whole(value))?
+            }
             Edit::Absorb => {
                 for (step, row) in cell.take_own_additions()? {
-                    write(
-                        &mut cell,
-                        &mut litter,
-                        Locker { step, ..locker },
-                        Kind::Update,
-                        row.into(),
-                    )?;
+                    write(&mut cell, &mut litter, Locker { step, ..locker }, Kind::Update, row)?;
                 }
             }
             Edit::Restore(version) => {

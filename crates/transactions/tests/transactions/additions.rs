@@ -27,7 +27,14 @@ impl Client {
             let (mut addition, key) = (Addition::default(), key(HOT));
             addition.add(0, amount.into());
             floor.inspect(|&floor| addition.require(0, Moment::After, Side::AtLeast, floor.into()));
-            let offer = Offer { statement, tree, key: &key, addition, ground: Ground::Reservable };
+            let offer = Offer {
+                statement,
+                tree,
+                key: &key,
+                addition,
+                ground: Ground::Reservable,
+                defaults: None,
+            };
             match offer.try_now().await? {
                 Err(Refusal::Barred) => offer.make_in_turn().await,
                 added => Ok(added),

@@ -14,6 +14,7 @@
 
 pub mod absorbed;
 mod escrow;
+pub mod excerpt;
 pub mod folding;
 pub mod settings;
 pub mod store;
@@ -137,14 +138,9 @@ fn add_terms(terms: &[u8], row: &mut Vec<u8>) -> Result<()> {
 }
 
 impl<'c> Cell<'c> {
-    /// The row that additions go on top of.
+    /// The row that additions go on top of, or its [excerpt].
     fn base(&self) -> Option<&[u8]> {
-        match self.versions.first()? {
-            Version { kind, author: Author::Stamp(_), body: Body::Whole(row), .. } => {
-                kind.is_live().then_some(row)
-            }
-            _ => None,
-        }
+        self.versions.first().filter(|it| it.stamp().is_some() && it.kind.is_live())?.body.at_hand()
     }
 
     fn copy_base(&self) -> Result<Vec<u8>> {
@@ -298,7 +294,7 @@ impl<'c> Cell<'c> {
             }
         }
         self.prune_winners();
-        let (author, body) = (Author::Stamp(until), Body::Whole(row.into()));
+        let (author, body) = (Author::Stamp(until), self.versions[0].body.with_at_hand(row));
         self.push(Version { kind: Kind::Update, author, step: Step(0), body });
         Ok(())
     }
@@ -311,11 +307,13 @@ impl<'c> Cell<'c> {
 
     /// Takes out the additions, which must all be those of a transaction that now has the row's lock.
     /// Returns the row after each, for it to write as versions.
-    pub fn take_own_additions(&mut self) -> Result<Vec<(Step, Vec<u8>)>> {
+    pub fn take_own_additions(&mut self) -> Result<Vec<(Step, Body<'static>)>> {
         let (mut row, mut own) = (self.copy_base()?, std::mem::take(&mut self.additions));
         own.sort_by_key(|addition| addition.step);
-        let rows =
-            own.iter().map(|it| self.apply(it, LATEST, &mut row).map(|()| (it.step, row.clone())));
+        let rows = own.iter().map(|it| {
+            self.apply(it, LATEST, &mut row)
+                .map(|()| (it.step, self.versions[0].body.with_at_hand(row.clone())))
+        });
         let rows = rows.collect();
         self.winners.clear();
         rows

@@ -7,6 +7,7 @@ use crate::commit::knowledge::Standing;
 use crate::database::NodeState;
 use crate::row::cell::{Cell, Step};
 use crate::row::fit::{LOCKER_LEN, ROOM_TO_FOLD, max_len};
+use crate::row::recipe::max_recipe;
 use crate::row::tidy::Litter;
 use crate::{Result, Xid};
 
@@ -58,6 +59,10 @@ impl NodeState {
         let before = cell.additions.len();
         if let Err(refusal) = cell.admit(by, addition, standing) {
             return Admission::Refused(refusal);
+        } else if cell.additions.len() > before
+            && cell.longest_recipe() > max_recipe(self.forest().limits(), key)
+        {
+            return Admission::Refused(Refusal::Unfit);
         }
         // Each member needs room for a group of key-share locks.
         let max = max_len(self.forest().limits(), key, false);

@@ -99,6 +99,13 @@ fn take_term<'t>(terms: &mut &'t [u8]) -> Option<(usize, u8, &'t [u8])> {
     Some((head >> 4, head as u8 & 15, &input.0[..input.0.len() - terms.len()]))
 }
 
+/// Each term's column, and the length of its field.
+pub fn lengths(mut terms: &[u8]) -> impl Iterator<Item = (usize, usize)> {
+    std::iter::from_fn(move || {
+        take_term(&mut terms).map(|(column, _, field)| (column, field.len()))
+    })
+}
+
 /// Each setting's column, and its whole term.
 pub fn settings(mut terms: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
     std::iter::from_fn(move || {

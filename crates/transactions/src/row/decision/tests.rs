@@ -151,8 +151,13 @@ fn a_cell_keeps_two_versions_of_one_transaction() {
     let mut write = || {
         let locker = Locker::holder(OWN, boundaries.open(), RowLock::NoKeyUpdate.into());
         let value = b"new"[..].into();
-        let shelved =
-            cell.add_version(locker, Kind::Update, value, &boundaries, &mut Litter::default());
+        let shelved = cell.add_version(
+            locker,
+            Kind::Update,
+            Body::Whole(value),
+            &boundaries,
+            &mut Litter::default(),
+        );
         shelved.map(|it| (it.version.step, it.until))
     };
     assert_eq!([write(), write(), write()], [None, None, Some((Step(1), Step(2)))]);
