@@ -9,7 +9,7 @@
 **Cause:** `certify` passed no seals. A scan had no end but the tree's, which the loader kept moving. A parent was sealed only once an ascending load had left it, and only if it had no other key at all.
 
 **Fix:** Scans and `certify` share one `Walk`, which passes seals. After 16 leaves that are too new for it, it reads its range's last leaf, and ends at that one's last key.
-A loader's own inserts and splits now keep a seal, so a parent can be sealed while it is still being filled, in any order. Between old keys, the loader cuts the parent around each stretch of 16 leaves of its own. No format changes, and a node of 0.7.0 reads and breaks these seals as it does its own.
+A loader's own inserts and splits now keep a seal, so a parent can be sealed while it is still being filled, in any order. Between old keys, the loader cuts the parent around each stretch of 16 leaves of its own, and no merge undoes that while the seal lasts. No format changes, and a node of 0.7.0 reads and breaks these seals as it does its own.
 
 **What is left:** A scan still reads the leaves around each old key, so one that returns very many rows reads most of a load that lies among them, as it would in PostgreSQL. Another transaction's write breaks the seal of one parent. A living loader seals that again as it grows, but a dead one's stays open until the vacuum comes.
 

@@ -15,6 +15,7 @@ A post carries its sender's `lock_timeout`, which now ends a wait for room at th
 
 The reserve takes 6% of the places from first additions. Joining additions across a savepoint would take none, but escrow would then have to count every sum that a rollback could leave.
 
-**What is left:** The oldest has room for about ten further additions, or fewer if they set columns. If it needs more while all others wait, one of them gets `40P01`.
+**What is left:** The oldest has room for about ten further additions, or fewer if they set columns. If it needs more while all others wait, one of them gets `40P01`. `a_crowd_that_fills_a_cell_can_add_to_it_after_many_savepoints` shows that, and is expected to fail.
+A cure would keep a transaction's earlier additions in its memory, and only their sum in the cell. A rollback would then need room to put one back, and an earlier setting could no longer tell whether another's had overwritten it.
 
 **Tests:** sessions `additions::reservable::a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint` and `a_lock_timeout_ends_a_wait_for_room_in_a_cell_that_keeps_moving`.

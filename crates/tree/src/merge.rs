@@ -152,6 +152,13 @@ fn absorb(left: &mut Node<BlockMut>, right: &Node<BlockMut>) {
 /// A bare node goes if it can. Otherwise the result must have room to spare, or the next insert
 /// would undo the merge.
 fn is_worth_merging(left: &Node<BlockMut>, right: &Node<BlockMut>) -> bool {
+    // The parents between a load's sealed ones are small on purpose.
+    if left.level() > 0
+        && (left.is_sealed() || right.is_sealed())
+        && !baton_host::planted!("merge-breaks-a-neighbours-seal")
+    {
+        return false;
+    }
     let room = left.limits().room;
     // The fence between them is stored twice. It stays only as an inner entry's key.
     let saved = right.low().len() * if left.level() == 0 { 2 } else { 1 };

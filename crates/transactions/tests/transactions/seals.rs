@@ -38,13 +38,12 @@ async fn keys(client: &Client, last: u32) -> Vec<u32> {
     reading.await.unwrap()
 }
 
-fn count_held(cache: &baton_cache::Cache) -> usize {
-    (0..9000).filter(|&id| cache.mode(baton_model::BlockId(id)).is_some()).count()
-}
-
 /// How many blocks a client's node holds.
 fn held(client: &Client) -> Step<usize> {
-    client.call(async |connection| count_held(connection.database().forest().cache()))
+    client.call(async |connection| {
+        let cache = connection.database().forest().cache();
+        (0..9000).filter(|&id| cache.mode(baton_model::BlockId(id)).is_some()).count()
+    })
 }
 
 /// The same keys as [`load`], in no order.
@@ -267,18 +266,20 @@ fn a_scan_ends_although_a_load_goes_on_ahead_of_it() {
         assert_eq!(loader.insert(END - 505, 1).await, Ok(Inserted::Done));
         loader.commit().await.unwrap();
         let reading = reader.run(async move |statement, tree| {
-            let from = Included(key(2).to_vec());
+            let from = Included(key(3).to_vec());
             let mut scan =
                 statement.scan(tree, from, Unbounded, Direction::Forward, Sight::Snapshot);
-            let cache = statement.transaction().connection().database().forest().cache();
-            for (tell, hear) in [(begun, may_go), (paused, may_go_on)] {
-                assert!(scan.next().await?.is_some());
-                tell.send(()).unwrap();
-                hear.await.unwrap();
-            }
-            let before = count_held(cache);
+            statement.get(tree, &key(1), Sight::Snapshot).await?;
+            begun.send(()).unwrap();
+            may_go.await.unwrap();
+            let began = baton_host::now();
+            assert!(scan.next().await?.is_some());
+            let to_the_row = began.elapsed();
+            paused.send(()).unwrap();
+            may_go_on.await.unwrap();
+            let began = baton_host::now();
             assert!(scan.next().await?.is_none());
-            Ok(count_held(cache).saturating_sub(before))
+            Ok((to_the_row, began.elapsed()))
         });
         for (first, hear, tell) in [(10, has_begun, go), (END, has_paused, go_on)] {
             hear.await.unwrap();
@@ -290,7 +291,49 @@ fn a_scan_ends_although_a_load_goes_on_ahead_of_it() {
             }
             tell.send(()).unwrap();
         }
-        let fetched = reading.await.unwrap();
-        assert!(fetched < 150, "{fetched} blocks");
+        let (to_the_row, beyond) = reading.await.unwrap();
+        assert!(beyond <= to_the_row / 5, "{beyond:?} after {to_the_row:?}");
     });
+}
+
+#[test]
+fn merges_around_old_keys_leave_the_seals_beside_them_alone() {
+    catches(&["merge-breaks-a-neighbours-seal"], async |cluster| {
+        let [loader, writer, reader] = cluster.clients(ReadCommitted).await;
+        let old = Vec::from_iter((1_000..END).filter(|at| at % 10 > 0 && at % 1_000 < 30));
+        for &at in &old {
+            assert_eq!(writer.insert(at, 1).await, Ok(Inserted::Done));
+        }
+        writer.commit().await.unwrap();
+        load(&loader).await.unwrap();
+        assert_eq!(keys(&reader, END).await[2..], old);
+        let passed = times_reached(PASSED);
+        for &at in &old {
+            assert_eq!(writer.delete(at).await, WRITTEN);
+        }
+        writer.commit().await.unwrap();
+        sleep(millis(5_000)).await;
+        assert_eq!(keys(&reader, END).await, [1, 2]);
+        assert!(passed > 10);
+        assert_eq!(times_reached(PASSED), 2 * passed);
+    });
+}
+
+#[test]
+fn of_two_loads_in_one_range_only_the_committed_one_is_seen() {
+    for seed in seeds(4) {
+        baton_simhost::run(seed, async move {
+            let cluster = Cluster::start(3).await;
+            let [loser, winner, reader] = cluster.clients(ReadCommitted).await;
+            let won = Vec::from_iter((10..END).filter(|at| at % 10 > 0 && at % 3_000 < 200));
+            let losing = if seed % 2 == 0 { load(&loser) } else { scatter(&loser, 1) };
+            for &at in &won {
+                assert_eq!(winner.insert(at, 0).await, Ok(Inserted::Done));
+            }
+            losing.await.unwrap();
+            assert_eq!(keys(&reader, END).await, [1, 2]);
+            winner.commit().await.unwrap();
+            assert_eq!(keys(&reader, END).await, [&[1, 2], &won[..]].concat());
+        });
+    }
 }

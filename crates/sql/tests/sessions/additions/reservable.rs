@@ -212,6 +212,13 @@ fn a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint() {
     story(async |stage| crowd_adds_again(stage, "SAVEPOINT s", 4).await);
 }
 
+/// Expected to fail: see journal/bugs/second-additions-wait-for-room.md.
+#[test]
+#[should_panic(expected = "40P01")]
+fn a_crowd_that_fills_a_cell_can_add_to_it_after_many_savepoints() {
+    story(async |stage| crowd_adds_again(stage, "SAVEPOINT s", 20).await);
+}
+
 #[test]
 fn a_crowd_that_fills_a_cell_does_not_pass_a_waiting_lock() {
     catches("line-lets-additions-pass-a-locker", async |mut stage| {
