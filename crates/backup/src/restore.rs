@@ -87,12 +87,20 @@ impl Backup {
         let last_life =
             last_life.skip_for_restore(baton_host::random_u64()).ok_or(Error::OutOfLives)?;
         let mut seeds = Seeds::create(seeding.clone(), block_size, WRITES_IN_FLIGHT).await?;
+        let mut end = BlockId(0);
         let write = async |mut pages: Vec<Page>| {
+            let last = pages.iter().rfind(|page| page.id < baton_storage::map::FIRST_OF_THE_LIVES);
+            end = last.map_or(end, |page| page.id.next());
             // A block that was never written reads as zeros too, and no log here needs its version.
             pages.retain(|page| page.body().iter().any(|&byte| byte != 0));
             Ok(seeds.write(pages).await?)
         };
-        let rebuilt = self.rebuild_some(|blocks| seeding.wants(blocks), progress, write).await;
+        let mut rebuilt = self.rebuild_some(|blocks| seeding.wants(blocks), progress, write).await;
+        if rebuilt.is_ok()
+            && let Err(error) = seeds.reserve_below(end).await
+        {
+            rebuilt = Err(error.into());
+        }
         match rebuilt {
             Ok(_) => drop(seeds.finish(last_life, clock, self.manifest.level()).await?),
             Err(_) => seeds.discard().await,

@@ -112,7 +112,7 @@ impl Cache {
         sorted.sort_unstable();
         let (&last, earlier) = sorted.split_last().expect("no blocks need no wait");
         for patience in (1..MOST_PATIENCE).chain(std::iter::repeat(MOST_PATIENCE)) {
-            self.make_room(last).await?;
+            self.make_room(last, Mode::Exclusive).await?;
             let (mut lingers, terms) =
                 (Vec::new(), Terms { patience, stops_eviction: true, ..Linger::BRIEF });
             for &id in earlier {
@@ -198,7 +198,8 @@ impl Cache {
         seniority: Option<Seniority>,
     ) -> Result<Option<Copy>, CacheError> {
         if room == Room::Needed {
-            self.make_room(id).await?;
+            let is_read = matches!(want, Want::Hint | Want::Look | Want::Share);
+            self.make_room(id, if is_read { Mode::Shared } else { Mode::Exclusive }).await?;
         }
         let seniority = seniority.unwrap_or_else(|| self.least_seniority());
         let ticket = self.latch_block(id, |shard| {

@@ -15,7 +15,7 @@ use baton_model::{BlockId, Evicted};
 use tokio::sync::Notify;
 
 use crate::buckets::Counted;
-use crate::{Cache, CacheError, Config};
+use crate::{Cache, CacheError, Config, Mode};
 
 /// What a frame costs beyond its block.
 pub(crate) const FRAME_BYTES: usize = 256;
@@ -24,7 +24,8 @@ const LONGEST_DEARTH: usize = 20;
 /// The least time for one lap of the hand, while there is room below the ceiling.
 const SLOW_LAP: Duration = Duration::from_millis(500);
 const BUCKETS_PER_TURN: usize = 16;
-/// A full disk or an outage may leave every frame dirty. So that reads go on, they may then take this many more.
+/// A full disk or an outage may leave every frame dirty. Writers may then take this many more, and
+/// readers as many again, so that reads go on whatever has been written.
 const OVERDRAFT: usize = 256;
 
 pub(crate) struct Occupancy {
@@ -95,16 +96,18 @@ impl Occupancy {
 }
 
 impl Cache {
-    /// Waits until the block has a frame, or there is room for one.
-    pub(crate) async fn make_room(&self, id: BlockId) -> Result<(), CacheError> {
+    /// Waits until the block has a frame, or there is room for one to be used in this mode.
+    pub(crate) async fn make_room(&self, id: BlockId, mode: Mode) -> Result<(), CacheError> {
         let occupancy = &self.0.occupancy;
+        let is_reader = mode == Mode::Shared && !baton_host::planted!("drops-fill-the-cache");
+        let limit = occupancy.ceiling + if is_reader { 2 * OVERDRAFT } else { OVERDRAFT };
         while occupancy.is_full() && !self.latch_block(id, |shard| shard.bucket.has_frame(id)) {
             let room = occupancy.room.notified();
             if self.0.life.is_ended() {
                 return Err(Evicted.into());
             }
             if (self.is_disk_full() || self.0.life.storage().has_outage())
-                && occupancy.frames() < occupancy.ceiling + OVERDRAFT
+                && occupancy.frames() < limit
             {
                 rare!("a full disk overdraws the cache");
                 occupancy.room.notify_one();
@@ -113,7 +116,7 @@ impl Cache {
             if occupancy.is_full() {
                 rare!("a user waits for room in the cache");
                 if baton_host::timeout(Duration::from_millis(500), room).await.is_err()
-                    && occupancy.frames() >= occupancy.ceiling + OVERDRAFT
+                    && occupancy.frames() >= limit
                 {
                     self.refuse_if_blocks_are_stuck()?;
                 }

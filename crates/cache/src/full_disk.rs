@@ -25,7 +25,7 @@ impl Cache {
     }
 
     /// Fails once checkpoints have had their time to make room on a full disk.
-    pub(crate) fn refuse_on_full_disk(&self) -> Result<(), CacheError> {
+    pub fn refuse_on_full_disk(&self) -> Result<(), CacheError> {
         let since = self.full_since().filter(|since| since.elapsed() > TIME_TO_MAKE_ROOM);
         since.map_or(Ok(()), |_| Err(CacheError::DiskFull))
     }

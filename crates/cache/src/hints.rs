@@ -35,7 +35,7 @@ impl Cache {
     /// Makes [`Self::try_read_hint`] give a copy that is at most about a round trip old.
     pub async fn renew_hint(&self, id: BlockId) -> Result<(), CacheError> {
         if self.mode(id).is_none() {
-            self.make_room(id).await?;
+            self.make_room(id, crate::Mode::Shared).await?;
             let (renewal, is_new) = {
                 let mut renewals = self.0.renewals.0.lock();
                 let is_new = !renewals.contains_key(&id);

@@ -34,7 +34,7 @@ impl Cache {
     }
 
     async fn lock_all(&self, ids: &[BlockId]) -> Result<(), CacheError> {
-        self.make_room(ids[0]).await?;
+        self.make_room(ids[0], crate::Mode::Exclusive).await?;
         for &id in ids {
             self.latch_block(id, |shard| {
                 shard.bucket.wait(id, Want::Lock, self.least_seniority(), None)

@@ -82,11 +82,14 @@ impl Cluster {
         // One that has been drained needs no replacement, and naming it is an error.
         let is_in_map =
             |old: &String| self.observer().map().is_some_and(|map| map.at_address(old).is_some());
-        let config = BlockServerConfig {
+        let mut config = BlockServerConfig {
             zone: format!("zone{}", server.zone),
             replaces: server.replaces.map(address_of).filter(is_in_map),
             ..BlockServerConfig::tiny("/data", address_of(server.machine), root, secret())
         };
+        if self.scenario.fills_disks {
+            config.ballast_bytes = 16 << 20;
+        }
         let error = match BlockServer::start(config).await {
             Ok(running) => {
                 server.is_admitted.set(true);

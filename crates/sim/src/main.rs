@@ -28,6 +28,9 @@ struct Options {
     /// Spreads each seed's database over block servers, and adds their faults.
     #[arg(long)]
     block_servers: bool,
+    /// After the faults, fills storage's disks under the SQL workload, and frees them by SQL.
+    #[arg(long)]
+    full_disks: bool,
     #[arg(long, default_value_t = baton_host::cores())]
     threads: usize,
     /// Switches on a planted bug, which should make seeds fail.
@@ -62,6 +65,7 @@ fn main() -> ExitCode {
         seeds: first..first + options.count,
         storage_servers: options.storage_servers,
         is_spread: options.block_servers,
+        fills_disks: options.full_disks,
         bug: options.plant,
         threads: options.threads,
         most_failures: options.failures,

@@ -37,6 +37,10 @@ pub fn storage_config(cluster: &Cluster, machine: Machine, set: Vec<String>) -> 
     if cluster.scenario.short_append_queue {
         config.queued_append_bytes = 1 << 10;
     }
+    if cluster.scenario.fills_disks {
+        // The ballast is in proportion to a segment, and must be so to the clients' appends too.
+        config.segment_size = config.segment_size.max(4 << 20);
+    }
     config.mirrors = set;
     config.dependencies = baton_log::Append::dependencies;
     config.clock_reserve = cluster.scenario.clock_reserve;

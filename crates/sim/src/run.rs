@@ -133,6 +133,9 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
     if cluster.scenario.has_impatience {
         sql::stop_long_transactions(cluster).await?;
     }
+    if cluster.scenario.fills_disks && cluster.scenario.stack == Stack::Sql {
+        sql::fill_and_free_disks(cluster).await?;
+    }
     cluster.pace.stop();
     step("finishing the clients' transactions", join_all(clients)).await?;
     if let Some(archive) = archive {

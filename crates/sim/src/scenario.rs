@@ -116,6 +116,8 @@ pub struct Scenario {
     pub has_listeners: bool,
     pub has_lodgers: bool,
     pub has_archive: bool,
+    /// Once the faults have healed, storage's disks fill up under the clients, and are freed by SQL.
+    pub fills_disks: bool,
     pub has_partitions: bool,
     /// The operator has the next release, and so does every machine that is added.
     pub upgrades: bool,
@@ -189,6 +191,7 @@ impl Scenario {
             has_listeners: false,
             has_lodgers: false,
             has_archive: false,
+            fills_disks: false,
             has_partitions: false,
             tiny_transaction_limits: !(seed / 2).is_multiple_of(4),
             weather: if outages { Weather::Outages } else { Weather::Storm },
@@ -234,6 +237,7 @@ impl Scenario {
             has_listeners: false,
             has_lodgers: false,
             has_archive: false,
+            fills_disks: false,
             has_partitions: false,
             tiny_transaction_limits: false,
             weather: Weather::Storm,

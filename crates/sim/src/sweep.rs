@@ -27,6 +27,8 @@ pub struct Sweep {
     pub storage_servers: Option<usize>,
     /// Gives every seed block servers.
     pub is_spread: bool,
+    /// See [`Scenario::fills_disks`].
+    pub fills_disks: bool,
     pub bug: Option<String>,
     pub threads: usize,
     /// No more seeds are started after this many have failed.
@@ -52,6 +54,7 @@ impl Sweep {
             seeds,
             storage_servers: None,
             is_spread: false,
+            fills_disks: false,
             bug: None,
             threads: baton_host::cores().min(8),
             most_failures: 1,
@@ -83,6 +86,7 @@ impl Sweep {
 
     pub fn scenario(&self, seed: u64) -> Scenario {
         let scenario = Scenario::draw(self.stack, seed).with_workload(self.workload);
+        let scenario = Scenario { fills_disks: self.fills_disks, ..scenario };
         if self.is_spread { scenario.spread() } else { scenario }.with_bug(self.bug.as_deref())
     }
 
@@ -104,7 +108,8 @@ impl Sweep {
         let workload =
             workload.map_or(String::new(), |it| format!(" --workload {}", it.get_name()));
         let spread = if self.is_spread { " --block-servers" } else { "" };
-        let options = format!("--seed {seed}{stack}{workload}{spread}{bug}");
+        let full = if self.fills_disks { " --full-disks" } else { "" };
+        let options = format!("--seed {seed}{stack}{workload}{spread}{full}{bug}");
         format!("cargo run --profile sim -p baton-sim -- {options} --log info")
     }
 }

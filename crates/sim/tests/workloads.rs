@@ -175,3 +175,27 @@ fn a_restore_with_later_commits_is_noticed() {
     });
     assert!(is_caught);
 }
+
+#[test]
+fn full_disks_can_be_freed_under_every_workload() {
+    std::thread::scope(|scope| {
+        for (seed, &workload) in (0..).zip(<Workload as clap::ValueEnum>::value_variants()) {
+            let sweep =
+                Sweep { workload, fills_disks: true, ..Sweep::new(Stack::Sql, seed..seed + 1) };
+            scope.spawn(move || passes(&Sweep { is_spread: workload == Workload::Usual, ..sweep }));
+        }
+    });
+}
+
+#[test]
+fn a_full_disk_that_refuses_a_way_out_is_caught() {
+    for bug in ["deletes-get-no-room", "drops-get-no-room"] {
+        let sweep =
+            Sweep { fills_disks: true, bug: Some(bug.into()), ..Sweep::new(Stack::Sql, 0..4) };
+        let failures = sweep.run(|_, _, _| {}).failures;
+        assert!(
+            failures.values().any(|it| it.checker == Checker::Availability),
+            "{bug} went unnoticed"
+        );
+    }
+}

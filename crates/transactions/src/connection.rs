@@ -23,7 +23,9 @@ use crate::replies::Debts;
 use crate::rivals::Rivals;
 use crate::sequences::cached::ComingRange;
 use crate::session::{ConnectionHandle, Session, SessionId};
-use crate::{AdvisoryKey, AdvisoryMode, Database, Error, Isolation, Result, Transaction, Xid};
+use crate::{
+    AdvisoryKey, AdvisoryMode, Database, Error, Isolation, Need, Result, Transaction, Xid,
+};
 
 /// How many operations a connection runs before it lets its worker's other tasks have a turn.
 const OPERATIONS_PER_TURN: u32 = 128;
@@ -73,6 +75,10 @@ pub struct State {
     /// The work that is being polled is stopped by nothing but an eviction.
     is_shielded: Cell<bool>,
     pub is_spared: Cell<bool>,
+    /// See [`Connection::declare_need`].
+    pub need: Cell<Need>,
+    /// The serial number at which its need was last vital.
+    pub last_vital: Cell<u64>,
     pub debts: Debts,
     /// How many operations it has run since its worker's other tasks had a turn.
     pub operations: Cell<u32>,
@@ -118,6 +124,8 @@ impl Connection {
             deadline: Cell::new(None),
             is_shielded: Cell::new(false),
             is_spared: Cell::new(false),
+            need: Cell::new(Need::Growth),
+            last_vital: Cell::new(0),
             operations: Cell::new(0),
         }))
     }

@@ -19,8 +19,8 @@ use crate::row::read::{Reader, Viewpoint};
 use crate::row::request::{Base, Edit, Expects, Origin, Request};
 use crate::spans::Span;
 use crate::{
-    Approach, Change, Current, Duplicate, Error, Found, Inserted, Isolation, Locked, Result, Row,
-    RowLock, Sight, Transaction, Wait,
+    Approach, Change, Current, Duplicate, Error, Found, Inserted, Isolation, Locked, Need, Result,
+    Row, RowLock, Sight, Transaction, Wait,
 };
 
 /// A point of view within a transaction. Clones share it, and it may outlive later statements, as
@@ -60,6 +60,8 @@ struct State {
     nested: NestedSteps,
     /// Whether the transaction keeps the versions of its own rows that this step shows.
     is_boundary: Cell<bool>,
+    /// What its locks and changes of rows are for.
+    need: Cell<Need>,
 }
 
 impl State {
@@ -117,6 +119,7 @@ impl Transaction {
             has_met_newer,
             nested,
             is_boundary: Cell::new(true),
+            need: Cell::new(Need::Growth),
         };
         Statement(Rc::new(state), Tenure::Own)
     }
@@ -417,6 +420,7 @@ impl Statement {
                 && !baton_host::planted!("waiter-takes-a-new-row"))
             .then(|| self.hold()),
             fresh_from: (sight != Sight::Latest).then_some(self.0.step),
+            need: self.0.need.get(),
             ..Request::new(tree, key, Expects::Row, lock)
         };
         self.note_read(sight, || Span::point(tree, key));
@@ -499,6 +503,11 @@ impl Statement {
             Found::AlreadyWritten(step) => Found::AlreadyWritten(step),
             Found::Skipped => Found::Skipped,
         })
+    }
+
+    /// Says that it locks rows in order to delete some, so that a full disk lets it.
+    pub fn note_deletion(&self) {
+        self.0.need.set(Need::Deletion);
     }
 
     /// Inserts or overwrites the latest version.

@@ -62,6 +62,8 @@ pub struct State {
     pub outlook: RefCell<Outlook>,
     pub(crate) notifying: Cell<Option<Unfinished>>,
     logged: Tally,
+    /// It has passed the wait that new writers have on a full disk.
+    has_begun_writing: Cell<bool>,
     /// Kept at serializable only.
     reads: RefCell<Spans>,
     fresh_reads: RefCell<Spans>,
@@ -163,6 +165,7 @@ impl Transaction {
             outlook: RefCell::default(),
             notifying: Cell::new(None),
             logged: Tally::default(),
+            has_begun_writing: Cell::new(false),
             reads: RefCell::default(),
             fresh_reads: RefCell::default(),
             trees: RefCell::default(),
@@ -178,6 +181,8 @@ impl Transaction {
         let writer = connection.node().writers.begin_holder(connection.0.session.id);
         let holder = Self::new(connection, Isolation::ReadCommitted);
         holder.0.writer.get_or_init(|| writer);
+        // Readers need holders too, so a full disk doesn't keep one waiting.
+        holder.0.has_begun_writing.set(true);
         holder
     }
 
@@ -225,8 +230,13 @@ impl Transaction {
             return Ok(writer);
         }
         self.check_running()?;
-        if self.node().life.storage().is_disk_full() {
-            return Err(Error::DiskFull);
+        // An ID by itself takes next to no room, so only a lasting lack refuses it. Its first write waits.
+        let cache = &self.node().cache;
+        if cache.is_disk_full() {
+            if baton_host::planted!("a-passing-lack-of-room-refuses-ids") {
+                return Err(Error::DiskFull);
+            }
+            cache.refuse_on_full_disk()?;
         }
         let writer = self.connection().take_writer();
         if self.connection().0.leaves.borrow().is_dashing() {
@@ -332,9 +342,10 @@ impl Transaction {
         let (connection, cache) = (self.connection(), &self.node().cache);
         connection.pace().await?;
         let is_bulk = || !self.0.writes.borrow().is_small() || !self.0.loaded.borrow().is_empty();
-        if cache.is_disk_full() && (self.0.writer.get().is_none() || is_bulk()) {
+        if cache.is_disk_full() && (!self.0.has_begun_writing.get() || is_bulk()) {
             Box::pin(connection.interruptible(cache.wait_for_disk())).await??;
         }
+        self.0.has_begun_writing.set(true);
         if let Some(turn) = cache.charge(&self.0.logged, bytes) {
             Box::pin(connection.interruptible(cache.wait_for_turn(turn))).await??;
         }

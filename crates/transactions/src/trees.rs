@@ -65,11 +65,13 @@ impl Births {
 impl Transaction {
     /// The tree is destroyed unless this transaction commits.
     pub async fn create_tree(&self) -> Result<Tree> {
+        self.pace_writes(0).await?;
         let (node, creator) = (self.node(), self.xid()?.0.to_le_bytes());
+        let forest = self.forest_for(OWNED_TREES, crate::Need::Growth);
         // It goes on if the statement is stopped, so that no tree is left that nobody knows of.
         let ((sender, created), this) = (oneshot::channel(), self.clone());
         node.life.spawn(async move {
-            let created = this.node().forest().create_tree(&creator).await;
+            let created = forest.create_tree(&creator).await;
             match (&created, this.check_running()) {
                 (Ok(tree), Ok(())) => this.0.trees.borrow_mut().push(*tree),
                 (Ok(tree), Err(_)) => this.node().sweeper.check_tree(*tree),

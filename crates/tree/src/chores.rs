@@ -34,6 +34,8 @@ const FELLERS: usize = 8;
 const SPLITTERS_TURN: Duration = Duration::from_millis(500);
 const MERGE_PAUSE: Duration = Duration::from_millis(1);
 const FULL_DISK_PAUSE: Duration = Duration::from_millis(100);
+/// How often a node that has been refused new blocks asks again by itself.
+const ROOM_PAUSE: Duration = Duration::from_secs(1);
 /// How long a dropped tree that could not be read is left, before it is tried again.
 const UNREADABLE_PAUSE: Duration = Duration::from_secs(10);
 
@@ -266,9 +268,24 @@ impl Forest {
 
     async fn keep_stocked(&self) -> Result<()> {
         loop {
-            carry_on(self.0.space.refill().await)?;
-            self.0.space.running_low().await;
+            let space = &self.0.space;
+            carry_on(space.refill().await)?;
+            if space.lacks_room() {
+                baton_host::sleep(ROOM_PAUSE).await;
+            } else {
+                space.running_low().await;
+            }
         }
+    }
+
+    /// A long chore calls this between its steps, with no block pinned. While storage can't take
+    /// blocks, it would otherwise fill the cache with dirty ones.
+    pub(crate) async fn pace_chore(&self) -> Result<()> {
+        baton_host::yield_now().await;
+        if self.cache().is_disk_full() && !baton_host::planted!("drops-fill-the-cache") {
+            self.cache().wait_for_disk().await?;
+        }
+        Ok(())
     }
 
     async fn sweep_after_views(&self) -> Result<()> {

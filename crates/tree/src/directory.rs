@@ -108,7 +108,7 @@ impl Forest {
             if leaf == owner.root {
                 return Err(TreeError::Dropped(owner.id));
             }
-            let pinned = self.0.space.pin_with_fresh([leaf, owner.root], true).await?;
+            let pinned = self.0.space.pin_with_fresh([leaf, owner.root], self.need()).await?;
             let Some(([leaf, owner_root], mut fresh)) = pinned else { continue };
             let owner_root = Node(owner_root);
             if !owner_root.is_in(owner.id) {
@@ -166,7 +166,7 @@ impl Forest {
         let mut parentless: Option<(Vec<BlockId>, Option<Vec<u8>>)> = None;
         let mut progress = Progress::of("freeing a dropped table or index");
         loop {
-            baton_host::yield_now().await;
+            self.pace_chore().await?;
             if let Some(next) = in_doubt.take() {
                 self.find_position(tree, next).await?;
             }
@@ -249,7 +249,7 @@ impl Forest {
         let first_leaf = |stump: &[u8]| position(tree, stump).and(get_link(stump, BELOW));
         let mut fetching = self.fetching_ahead(expected.iter().copied(), Mode::Exclusive);
         loop {
-            baton_host::yield_now().await;
+            self.pace_chore().await?;
             fetching.next();
             let Some(id) = first_leaf(&self.cache().write(tree.root).await?) else {
                 return Ok(false);

@@ -13,7 +13,7 @@ use crate::descent::{Guess, Shortcuts};
 use crate::edit::Frame;
 use crate::layout::{FORMAT, Kind, Limits, POOL};
 use crate::node::{Node, Place, Target};
-use crate::space::{Pool, Space};
+use crate::space::{Need, Pool, Space};
 use crate::{Bounds, Leaf, LeafMut, Result, Tree, TreeError, TreeId};
 
 /// A unique number is a life's, and then a serial number of this many bits.
@@ -21,7 +21,7 @@ pub const SERIAL_BITS: u32 = 40;
 
 /// The trees of one database, as one life uses them. Clones share it.
 #[derive(Clone)]
-pub struct Forest(pub(crate) Arc<Shared>);
+pub struct Forest(pub(crate) Arc<Shared>, Need);
 
 pub struct Shared {
     pub cache: Cache,
@@ -39,7 +39,7 @@ impl Forest {
     /// Opens the database's trees, and formats a new database. The caller then runs
     /// [`Self::maintain`] for as long as the life lasts.
     pub async fn open(cache: Cache, life: LifeId, slot: Slot) -> Result<Self> {
-        let forest = Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             life,
             space: Space::new(cache.clone(), slot),
             chores: Chores::default(),
@@ -48,7 +48,8 @@ impl Forest {
             limits: Limits::of(cache.body_size()),
             serial: AtomicU64::new(0),
             cache,
-        }));
+        });
+        let forest = Self(shared, Need::Growth);
         if !Kind::Pool.is(&forest.cache().read(POOL).await?) {
             forest.format().await?;
         }
@@ -80,6 +81,20 @@ impl Forest {
 
     pub fn cache(&self) -> &Cache {
         &self.0.cache
+    }
+
+    /// A handle whose new blocks are for this need. Those of the first handle are for growth.
+    pub fn for_need(&self, need: Need) -> Self {
+        Self(self.0.clone(), need)
+    }
+
+    pub(crate) fn need(&self) -> Need {
+        self.1
+    }
+
+    /// Whether this node is out of free blocks, or nearly, and storage refuses it more.
+    pub fn lacks_room(&self) -> bool {
+        self.0.space.lacks_room()
     }
 
     /// The tree that a block was lately a node of, and its level there, where leaves have 0.

@@ -6,16 +6,19 @@
 //! whose blocks it locks ahead of need, so that a split waits for no other node (rule 23).
 //!
 //! The high-water mark rises only over blocks that storage has reserved room for. So a full disk
-//! refuses what needs a new block, and freed blocks are a way out. Dropping or truncating a table
-//! may itself need a few, so the system trees and new trees are *urgent*, and may overdraw.
+//! refuses what needs a new block, and freed blocks are a way out. Freeing them may itself take
+//! some, so every claim states its [`Need`]. Growth leaves the last blocks of a reserve alone, and
+//! freed blocks make up that number first. The other needs take those, and then storage's ballast.
 //!
 //! The pool is a high-water mark and a chain of *trunks*. Every move between lists changes the
 //! pool block, which is how the checker knows that it has seen the lists at one moment.
 
 use std::collections::VecDeque;
 use std::ops::{Deref, Range};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use baton_cache::{BlockMut, Cache, CacheError, Mode};
+use baton_host::planted;
 use baton_model::{BlockId, HashSet, Slot};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -29,8 +32,20 @@ use crate::{Lost, Result, TreeError};
 
 pub const DISK_FULL: TreeError = TreeError::Cache(CacheError::DiskFull);
 pub const OUTAGE: TreeError = TreeError::Cache(CacheError::Outage);
-/// How many blocks an urgent need takes from a full disk at a time.
+/// How many blocks are taken from the ballast at a time.
 const OVERDRAFT: usize = 2;
+
+/// What a new block is for, which decides how much of a full disk's last room it may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// It gets none.
+    Growth,
+    /// A row gets longer when it is marked as deleted. Any number of rows may be, and a rollback then
+    /// frees nothing, so this leaves some room for what is vital.
+    Deletion,
+    /// Dropping or truncating, or the few records without which a node could not serve.
+    Vital,
+}
 
 /// The pool block.
 pub struct Pool<B>(pub B);
@@ -145,6 +160,7 @@ pub struct Space {
     /// Held by whoever refills. Storage has room for the blocks below this one.
     refilling: tokio::sync::Mutex<u64>,
     running_low: Notify,
+    lacks_room: AtomicBool,
 }
 
 /// Which blocks of the reserve to try next. It keeps this node's threads from choosing the same
@@ -159,10 +175,21 @@ struct Stock {
     target: usize,
 }
 
+impl Stock {
+    /// The reserve's blocks that are neither ready nor claimed, from its end.
+    fn idle(&self, reserve: &List<BlockMut>) -> Vec<BlockId> {
+        let ready: HashSet<_> = self.ready.iter().copied().collect();
+        let idle = reserve.ids().rev().filter(|id| !ready.contains(id));
+        idle.filter(|id| !self.claimed.contains(id) && !self.unreadable.contains(id)).collect()
+    }
+}
+
 /// A block of the stock that one task means to use. Unless it is spent, it goes back.
 struct Claim<'s> {
     space: &'s Space,
     id: BlockId,
+    /// It is one of those that growth leaves alone.
+    is_kept: bool,
     spent: bool,
 }
 
@@ -170,7 +197,7 @@ impl Drop for Claim<'_> {
     fn drop(&mut self) {
         let mut stock = self.space.stock.lock();
         stock.claimed.remove(&self.id);
-        if !self.spent {
+        if !self.spent && !self.is_kept {
             stock.ready.push_front(self.id);
         }
     }
@@ -206,19 +233,36 @@ impl Space {
         let target = list_capacity(cache.body_size()).div_ceil(64).max(2);
         let (ready, claimed, unreadable) = Default::default();
         let stock = Stock { ready, claimed, unreadable, target };
-        let (refilling, running_low) = Default::default();
-        Self { cache, reserve: reserve_of(slot), stock: Mutex::new(stock), refilling, running_low }
+        let (reserve, stock) = (reserve_of(slot), Mutex::new(stock));
+        let (refilling, running_low, lacks_room) = Default::default();
+        Self { cache, reserve, stock, refilling, running_low, lacks_room }
+    }
+
+    /// Whether the last refill found too few free blocks, and storage had no room for more.
+    pub fn lacks_room(&self) -> bool {
+        self.lacks_room.load(Relaxed)
+    }
+
+    /// How many blocks of the reserve a need must leave for greater ones.
+    fn kept_from(&self, need: Need) -> usize {
+        let capacity = list_capacity(self.cache.body_size());
+        match need {
+            _ if planted!("growth-takes-the-last-free-blocks") => 0,
+            Need::Growth => capacity / 8,
+            Need::Deletion => capacity / 16,
+            Need::Vital => 0,
+        }
     }
 
     /// Pins `ids` together with `N` free blocks. `None` means that the caller should start over.
     pub async fn pin_with_fresh<const M: usize, const N: usize>(
         &self,
         ids: [BlockId; M],
-        is_urgent: bool,
+        need: Need,
     ) -> Result<Option<([BlockMut; M], Fresh<'_, N>)>> {
         let mut claims = Vec::with_capacity(N);
         for _ in 0..N {
-            claims.push(self.claim(is_urgent).await?);
+            claims.push(self.claim(need).await?);
         }
         if claims.iter().any(|claim| ids.contains(&claim.id)) {
             // Only a stale choice, on either side, names one block twice.
@@ -345,19 +389,41 @@ impl Space {
     pub async fn refill(&self) -> Result<()> {
         let mut has_room_below = self.refilling.lock().await;
         while !self.restock(&List(self.cache.write(self.reserve).await?)) {
-            self.draw(&mut has_room_below, false).await?;
+            let drawn = self.draw(&mut has_room_below, Need::Growth).await;
+            self.lacks_room.fetch_or(drawn == Err(DISK_FULL), Relaxed);
+            drawn?;
         }
+        self.lacks_room.store(false, Relaxed);
         Ok(())
     }
 
-    async fn overdraw(&self) -> Result<()> {
+    /// Claims a block that growth can't have, and that never joins the stock.
+    async fn overdraw(&self, need: Need) -> Result<Claim<'_>> {
         baton_host::rare!("tree-overdraws-a-full-disk");
-        self.draw(&mut *self.refilling.lock().await, true).await?;
-        self.restock(&List(self.cache.write(self.reserve).await?));
-        Ok(())
+        let mut has_room_below = self.refilling.lock().await;
+        loop {
+            {
+                let reserve = List(self.cache.write(self.reserve).await?);
+                let mut stock = self.stock.lock();
+                let idle = stock.idle(&reserve);
+                if idle.len() > self.kept_from(need) {
+                    stock.claimed.insert(idle[0]);
+                    return Ok(Claim { space: self, id: idle[0], is_kept: true, spent: false });
+                }
+            }
+            self.draw(&mut has_room_below, need).await?;
+            baton_host::yield_now().await;
+        }
     }
 
-    async fn claim(&self, is_urgent: bool) -> Result<Claim<'_>> {
+    async fn claim(&self, need: Need) -> Result<Claim<'_>> {
+        let need = match need {
+            Need::Growth if planted!("growth-takes-the-ballast") => Need::Vital,
+            Need::Deletion if planted!("deletes-get-no-room") => Need::Growth,
+            Need::Deletion if planted!("deletes-take-the-last-room") => Need::Vital,
+            Need::Vital if planted!("drops-get-no-room") => Need::Growth,
+            need => need,
+        };
         loop {
             {
                 let mut stock = self.stock.lock();
@@ -366,13 +432,13 @@ impl Space {
                     if stock.ready.len() <= stock.target / 2 {
                         self.running_low.notify_one();
                     }
-                    return Ok(Claim { space: self, id, spent: false });
+                    return Ok(Claim { space: self, id, is_kept: false, spent: false });
                 }
                 stock.target = (stock.target * 2).min(list_capacity(self.cache.body_size()) / 4);
             }
             match self.refill().await {
                 Err(DISK_FULL | OUTAGE) if !self.stock.lock().ready.is_empty() => {}
-                Err(DISK_FULL) if is_urgent => self.overdraw().await?,
+                Err(DISK_FULL) if need > Need::Growth => return self.overdraw(need).await,
                 result => result?,
             }
             if self.stock.lock().ready.is_empty() {
@@ -385,10 +451,9 @@ impl Space {
     /// Readies more of the reserve's blocks, and says whether that is all there is to do.
     fn restock(&self, reserve: &List<BlockMut>) -> bool {
         let mut stock = self.stock.lock();
-        let ready: HashSet<_> = stock.ready.iter().copied().collect();
-        let idle = reserve.ids().rev().filter(|id| !ready.contains(id));
-        let idle = idle.filter(|id| !stock.claimed.contains(id) && !stock.unreadable.contains(id));
-        let mut added: Vec<_> = idle.take(stock.target.saturating_sub(ready.len())).collect();
+        let mut added = stock.idle(reserve);
+        let spare = added.len().saturating_sub(self.kept_from(Need::Growth));
+        added.truncate(spare.min(stock.target.saturating_sub(stock.ready.len())));
         // In order, so that a load lays its leaves out in order.
         added.sort_unstable();
         stock.ready.extend(&added);
@@ -399,16 +464,24 @@ impl Space {
     }
 
     /// Moves a batch of blocks from the pool to the reserve, unless it is overtaken.
-    async fn draw(&self, has_room_below: &mut u64, is_urgent: bool) -> Result<()> {
+    async fn draw(&self, has_room_below: &mut u64, need: Need) -> Result<()> {
         let (listed, high_water) = {
             let pool = Pool(self.cache.write(POOL).await?);
             (pool.first_trunk(), pool.high_water())
         };
         let first = listed.filter(|trunk| self.is_readable(trunk));
         if first.is_none() && high_water >= *has_room_below {
-            let count = if is_urgent { OVERDRAFT } else { list_capacity(self.cache.body_size()) };
+            // The margin is room that a deletion asks for and doesn't use, so that any node still
+            // finds it for a vital need.
+            let capacity = list_capacity(self.cache.body_size());
+            let (count, margin) = match need {
+                Need::Growth => (capacity, 0),
+                Need::Deletion => (OVERDRAFT, capacity / 2),
+                Need::Vital => (OVERDRAFT, 0),
+            };
             let end = high_water + count as u64;
-            self.cache.reserve(BlockId(high_water)..BlockId(end), is_urgent).await?;
+            let blocks = BlockId(high_water)..BlockId(end + margin as u64);
+            self.cache.reserve(blocks, need > Need::Growth).await?;
             *has_room_below = end;
         }
         let ids: Vec<_> = [POOL, self.reserve].into_iter().chain(first).collect();

@@ -13,7 +13,7 @@ use futures::FutureExt;
 
 use crate::edit::{Frame, common};
 use crate::node::{CELL_OVERHEAD, FENCES, Node, Place, Target};
-use crate::{Forest, Result, Tree};
+use crate::{Forest, Need, Result, Tree};
 
 /// No tree grows past this. With two children for each inner node it would have more blocks than
 /// any disk, but an earlier release may have left one that is taller, and a level is one byte.
@@ -112,7 +112,7 @@ impl Forest {
         cut: impl Fn(&mut Node<BlockMut>, &mut BlockMut),
     ) -> Result<Option<Link>> {
         let Some(([old], mut fresh)) =
-            self.0.space.pin_with_fresh::<1, 1>([id], tree.is_fixed()).await?
+            self.0.space.pin_with_fresh::<1, 1>([id], self.need()).await?
         else {
             return Ok(None);
         };
@@ -190,7 +190,10 @@ impl Forest {
                 let cut = |old: &mut Node<BlockMut>, new: &mut BlockMut| {
                     divide_and_add(old, new, (low, &value));
                 };
-                if let Some(link) = self.split(tree, level + 1, id, low, still_needed, cut).await? {
+                // A child that its parent doesn't list can't be merged, and so would never be freed.
+                let vital = self.for_need(Need::Vital);
+                if let Some(link) = vital.split(tree, level + 1, id, low, still_needed, cut).await?
+                {
                     self.post_soon(link);
                 }
             }

@@ -14,10 +14,10 @@ use crate::faults::seeds;
 use crate::stage::{HOLD_BYTES, Stage, server_config, start_mirror};
 
 /// Holds the logs, and copies none.
-struct Laggard(Follower, Wanted);
+pub struct Laggard(pub Follower, pub Wanted);
 
 impl Laggard {
-    async fn begin(stage: &Stage) -> Self {
+    pub async fn begin(stage: &Stage) -> Self {
         let address = server_config(stage.mirrors[0], &[]).listen;
         let follower = Storage::connect(&address, &secret()).await.unwrap().follow();
         let wanted = follower.begin().await.unwrap();
@@ -47,7 +47,7 @@ fn journal_bytes(stage: &Stage) -> u64 {
     segments(stage).iter().map(|(_, size)| size).sum()
 }
 
-async fn until_journal_has(stage: &Stage, bytes: u64) {
+pub async fn until_journal_has(stage: &Stage, bytes: u64) {
     while journal_bytes(stage) < bytes {
         sleep(millis(10..20)).await;
     }

@@ -6,6 +6,7 @@ mod books;
 mod bucket;
 mod epochs;
 mod faults;
+mod full_disks;
 mod increments;
 mod new_mirrors;
 mod shares;

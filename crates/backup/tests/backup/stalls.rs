@@ -11,7 +11,7 @@ use baton_storage::{Server, ServerError};
 
 use crate::stage::{FOLDER, HOLD_BYTES, Stage, server_config};
 
-fn journal_bytes(mirror: Machine) -> u64 {
+pub fn journal_bytes(mirror: Machine) -> u64 {
     let files = mirror.disk().files().into_iter();
     files.filter(|(path, _)| path.starts_with(format!("{FOLDER}/journal"))).map(|(_, n)| n).sum()
 }

@@ -64,6 +64,9 @@ impl Execution {
             if prepared.only_calls {
                 statement.forgo_rows();
             }
+            if prepared.command == crate::Command::Delete {
+                statement.note_deletion();
+            }
             let transaction = statement.transaction();
             let is_for_one_row = prepared.is_for_one_row
                 && transaction.isolation() == Isolation::ReadCommitted

@@ -2,6 +2,7 @@
 
 mod code;
 mod connection;
+mod full_disks;
 mod impatience;
 mod listeners;
 mod lodgers;
@@ -32,6 +33,7 @@ use statement::{SCHEMA, SCRATCH, TABLES};
 
 pub use connection::PASSWORD;
 pub use connection::{Failure, Query};
+pub(crate) use full_disks::fill_and_free_disks;
 pub(crate) use impatience::stop_long_transactions;
 pub(crate) use listeners::listener;
 pub(crate) use lodgers::{copy_databases, keep_notes};

@@ -21,7 +21,7 @@ use crate::scenario::Weather;
 /// The forms in which a fault or a rival may reach a client.
 const RETRYABLE: [&str; 4] = ["40001", "40P01", "57P01", "57P03"];
 const DAMAGED: &str = "XX001";
-const DISK_FULL: &str = "53100";
+pub(super) const DISK_FULL: &str = "53100";
 
 /// What a driver or a pool does around a transaction, within the application's one call.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -47,7 +47,7 @@ use baton_catalog::{
     Header, Named, ObjectClass, Privileges, Relation, Schema, Table, to_sql_error,
 };
 use baton_syntax::{Alteration, Ddl, Grant, GrantTarget, Kind, Name};
-use baton_transactions::{CommitError, Error, Isolation, Sight, TableLock, Wait};
+use baton_transactions::{CommitError, Error, Isolation, Need, Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
 use crate::environment::Environment;
@@ -61,6 +61,7 @@ type Env = Rc<Environment>;
 /// Returns the command's tag. Only the query of a `CREATE TABLE AS` can use the call's parameters.
 pub(crate) async fn run(env: &Env, ddl: &Ddl, call: Call<'_>) -> Result<String> {
     let tag = tag(ddl);
+    let _need = tag.starts_with("DROP").then(|| env.connection.declare_need(Need::Vital));
 
     match ddl {
         Ddl::CreateTable(create) => {

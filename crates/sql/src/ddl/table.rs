@@ -210,6 +210,7 @@ pub(super) async fn truncate(
         |timing| baton_query::fire_truncate_triggers(&**env, &tables, timing, env.statement());
     fire(baton_catalog::Timing::Before).await?;
     for table in &tables {
+        let _need = env.connection.declare_need(baton_transactions::Need::Vital);
         // A trigger may have changed what it can of a table in use, such as its privileges.
         let table = env.access.table(table.oid, TableLock::AccessExclusive).await?;
         let mut draft = Draft::of(env, &table);

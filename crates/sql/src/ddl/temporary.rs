@@ -66,6 +66,7 @@ pub(super) async fn set_on_commit(env: &Env, table: &Table, action: OnCommit) ->
 
 /// Drops all that is in it, and whatever depends on that.
 pub(crate) async fn discard(env: &Env) -> Result<()> {
+    let _need = env.connection.declare_need(baton_transactions::Need::Vital);
     match own(env) {
         Some(own) => Box::pin(Dropping::silently().contents(env, own.schema)).await,
         None => Ok(()),
@@ -80,6 +81,7 @@ pub(crate) async fn prepare_commit(env: &Env) -> Result<()> {
     if let Some(own) = own(env) {
         let mut emptied_at_commit = Vec::new();
         for &oid in &own.dropped_at_commit {
+            let _need = env.connection.declare_need(baton_transactions::Need::Vital);
             Dropping::silently().remove(env, oid).await?;
         }
         for &oid in &own.emptied_at_commit {

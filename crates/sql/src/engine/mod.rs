@@ -207,6 +207,7 @@ impl Engine {
             (password::verifier(password).await, self.admit().await?.0.begin());
         let timeouts = Timeouts { lock: Some(RESET_WAIT), ..Timeouts::default() };
         access.transaction().connection().set_timeouts(timeouts);
+        let _need = access.transaction().connection().declare_need(baton_transactions::Need::Vital);
         access.refresh().await?;
         let mut name = String::new();
         let reset = |directory: &mut Directory| {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use baton_catalog::{Due, UpgradeStep};
 use baton_model::Level;
+use baton_transactions::Need;
 use baton_values::{Result, SqlState};
 
 use super::{Engine, OpenDatabase, Service, commit};
@@ -108,6 +109,7 @@ impl Service {
         work: impl AsyncFnOnce(&Rc<Environment>) -> Result<()>,
     ) -> Result<()> {
         let env = Session::unlisted(engine, self.clone(), database);
+        let _need = env.connection.declare_need(Need::Vital);
         env.begin();
         env.start_statement().await?;
         Box::pin(work(&env)).await.inspect_err(|_| env.transaction().rollback())?;
@@ -121,8 +123,13 @@ impl Service {
         pauses: &mut Pauses,
     ) -> Result<()> {
         let mut attempt = async |has_room| {
-            self.transact(engine, async |env| upgrade::take_step(env, due, has_room, pauses).await)
-                .await
+            self.transact(engine, async |env| {
+                // A step may rebuild a whole index, unless it is told that there is no room.
+                let _need =
+                    env.connection.declare_need(if has_room { Need::Growth } else { Need::Vital });
+                upgrade::take_step(env, due, has_room, pauses).await
+            })
+            .await
         };
         match attempt(true).await {
             Err(error) if error.state == SqlState::DISK_FULL => attempt(false).await,

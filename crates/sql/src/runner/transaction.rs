@@ -555,6 +555,7 @@ impl Block {
         if env.has_touched_temporaries() {
             Box::pin(crate::ddl::temporary::prepare_commit(&self.env)).await?;
         }
+        let _need = env.transaction().declare_need_to_finish();
         env.access.finish_changes().await
     }
 }

@@ -42,8 +42,12 @@ impl Cluster {
 
     /// Its journal is in proportion to the nodes' appends, as a shipped one is.
     pub fn with_large_journal() -> Self {
+        Self::with_large_journal_and(baton_cache::Config::default())
+    }
+
+    pub fn with_large_journal_and(cache: baton_cache::Config) -> Self {
         let adjust = |tiny| ServerConfig { segment_size: 4 << 20, ..tiny };
-        Self(baton_testbed::Cluster::with_storage(8192, baton_cache::Config::default(), adjust))
+        Self(baton_testbed::Cluster::with_storage(8192, cache, adjust))
     }
 
     /// With its only block server. Its nodes cache 4 MiB.

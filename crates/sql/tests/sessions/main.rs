@@ -32,6 +32,7 @@ mod hot_rows;
 mod index_builds;
 mod interruptions;
 mod inverted;
+mod last_room;
 mod leaving_partitions;
 mod lives;
 mod metering;

@@ -1,13 +1,19 @@
 //! Answers a backup's requests.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use baton_host::planted;
 use baton_model::{Levels, LifeId, Lsn};
 
 use super::service::Service;
 use crate::Error;
 use crate::hold::{Account, Accounts, Wanted};
 use crate::protocol::{Answer, ForBackup};
+
+/// How long a backup may keep the same segment from a full disk. One that is keeping up moves on ten
+/// times a second, and new writers wait 3 s before they fail.
+const TIME_TO_MOVE_ON: Duration = Duration::from_secs(1);
 
 impl Service {
     /// The sender supports these `levels`.
@@ -93,21 +99,56 @@ impl Service {
 
     /// Ends the holds that are due to lapse, and frees what they kept.
     pub fn review_holds(self: &Arc<Self>, limit: u64) {
-        let is_disk_full = self.health.is_disk_full();
-        let is_too_much = is_disk_full || self.logs.held_bytes() > limit;
+        let is_too_much = self.logs.held_bytes() > limit
+            || self.health.is_disk_full() && planted!("a-passing-lack-of-room-ends-holds");
         // A mirror that is called in sync must be fit to go on, and its next pass frees the logs anyway.
-        let has_dropped_own =
-            is_too_much && self.has_fallen_behind() && self.holds.lock().drop_unstored();
+        let has_dropped_own = (is_too_much || self.health.is_disk_full())
+            && self.has_fallen_behind()
+            && self.holds.lock().drop_unstored();
         let has_lapsed = {
             let mut holds = self.holds.lock();
-            holds.lapse(is_disk_full) || is_too_much && holds.lapse_furthest_behind()
+            holds.lapse() || is_too_much && holds.lapse_furthest_behind()
         };
         if has_lapsed {
-            baton_host::observe!("hold-lapsed", self.health.folder);
-            tracing::warn!(is_too_much, "no longer keeping logs for a backup that has stalled");
+            self.report_lapse(is_too_much);
         }
-        if has_lapsed || has_dropped_own {
-            self.save_soon();
+        // A backup that has moved on frees its segments only with a save.
+        if has_lapsed || has_dropped_own || self.are_holds_in_the_way(Duration::ZERO) {
+            let service = self.clone();
+            baton_host::spawn(async move {
+                service.save().await;
+                service.end_holds_in_the_way().await;
+            });
         }
+    }
+
+    /// Whether the disk lacks room that backups have kept for this long. One used segment stays with
+    /// the journal in any case, so new blocks gain only from a second.
+    fn are_holds_in_the_way(&self, time: Duration) -> bool {
+        let segments = self.logs.segments_held_for(time);
+        segments > 0 && self.health.is_disk_full()
+            || segments > 1
+                && self.health.refuses_new_blocks()
+                && !planted!("holds-keep-blocks-out")
+    }
+
+    /// Ends the holds that keep a full disk's room and aren't moving on, and frees what they kept.
+    pub async fn end_holds_in_the_way(self: &Arc<Self>) {
+        // Only the save after one hold's end shows whether another is in the way too.
+        let _alone = self.ending_holds.lock().await;
+        while self.are_holds_in_the_way(TIME_TO_MOVE_ON) {
+            self.save_apart().await;
+            if !self.are_holds_in_the_way(TIME_TO_MOVE_ON)
+                || !self.holds.lock().lapse_furthest_behind()
+            {
+                break;
+            }
+            self.report_lapse(true);
+        }
+    }
+
+    fn report_lapse(&self, is_too_much: bool) {
+        baton_host::observe!("hold-lapsed", self.health.folder);
+        tracing::warn!(is_too_much, "no longer keeping logs for a backup that has stalled");
     }
 }

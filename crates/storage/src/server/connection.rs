@@ -215,7 +215,10 @@ impl Connection {
                 }
             }
             Request::Reserve { blocks, is_urgent } => self.later(replier, async move |service| {
-                let make_room = async || service.logs.drop_spare_segments().await;
+                let make_room = async || {
+                    service.end_holds_in_the_way().await;
+                    service.logs.drop_spare_segments().await;
+                };
                 service.blocks.reserve(blocks, is_urgent, make_room).await.map(|()| Answer::Done)
             }),
             request => self.for_anyone(request, replier),

@@ -139,8 +139,8 @@ pub struct Health {
     pub ballast: Arc<Ballast>,
     writers_without_room: AtomicUsize,
     pub fullness_changed: Notify,
-    /// The last reservation found no room.
-    is_tight: AtomicBool,
+    /// The bytes that a reservation has asked for in vain, until the disk is found to have them.
+    lacking: AtomicU64,
     /// Some of the ballast has been given up since the last attempt to restore it.
     gave_ballast: AtomicBool,
     failure: Mutex<Option<ServerError>>,
@@ -158,7 +158,7 @@ impl Health {
             ballast: Arc::new(ballast),
             writers_without_room: AtomicUsize::new(0),
             fullness_changed: Notify::new(),
-            is_tight: AtomicBool::new(false),
+            lacking: AtomicU64::new(0),
             gave_ballast: AtomicBool::new(false),
             failure: Mutex::default(),
             failed: Notify::new(),
@@ -179,22 +179,40 @@ impl Health {
 
     /// Whether the disk has so little room that nothing should be kept spare.
     pub fn is_tight(&self) -> bool {
-        self.is_tight.load(SeqCst) || !self.ballast.is_whole()
+        self.refuses_new_blocks() || !self.ballast.is_whole()
     }
 
-    /// Returns what was set before.
-    pub fn set_tight(&self, is_tight: bool) -> bool {
-        self.is_tight.swap(is_tight, SeqCst)
+    pub fn refuses_new_blocks(&self) -> bool {
+        self.lacking.load(SeqCst) > 0
     }
 
-    /// Call it now and then. It takes no room that a writer is about to use.
-    pub fn restore_ballast(&self) {
-        let is_wanted = self.gave_ballast.swap(false, SeqCst) || self.is_disk_full();
-        if !is_wanted && !self.ballast.is_whole() {
-            let ballast = self.ballast.clone();
-            // The next call tries again, and the next write meets any failure of the disk.
-            drop(baton_host::blocking(move || drop(ballast.restore())));
+    /// Notes that a reservation of this size has found no room.
+    pub fn note_lack(&self, bytes: u64) {
+        if self.lacking.fetch_max(bytes, SeqCst) == 0 {
+            tracing::error!("the disk is full: refusing whatever needs new blocks");
         }
+    }
+
+    /// Call it now and then. It restores the ballast, and finds out whether new blocks would fit again.
+    /// It takes no room that a writer is about to use.
+    pub fn look_for_room(self: &Arc<Self>) {
+        let is_wanted = self.gave_ballast.swap(false, SeqCst) || self.is_disk_full();
+        if is_wanted || !self.is_tight() {
+            return;
+        }
+        let this = self.clone();
+        // The next call tries again, and the next write meets any failure of the disk.
+        drop(baton_host::blocking(move || match this.lacking.load(SeqCst) {
+            0 => drop(this.ballast.restore()),
+            bytes => {
+                if this.ballast.look_for_room(bytes).is_ok()
+                    && !baton_host::planted!("storage-never-looks-for-room")
+                    && this.lacking.swap(0, SeqCst) > 0
+                {
+                    tracing::info!("the disk has room for new blocks again");
+                }
+            }
+        }));
     }
 
     async fn give_ballast(&self) -> bool {

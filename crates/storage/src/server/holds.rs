@@ -1,8 +1,8 @@
 //! The *holds* of running backups, which keep logs from being dropped until they are copied.
 //!
 //! A hold only delays the dropping. Nodes trim and retire as ever, and recovery reads no more. It
-//! lapses when its backup falls silent, when it keeps too much, or when the disk is full. The backup
-//! then finds a gap and fails, and the database loses nothing.
+//! lapses when its backup falls silent, when it keeps too much, or when it is in a full disk's way.
+//! The backup then finds a gap and fails, and the database loses nothing.
 //!
 //! A mirror also has a hold of its own, on the logs that its blocks may still be behind on. That
 //! lapses for lack of room too, but only once the mirror is no longer in sync.
@@ -75,16 +75,16 @@ impl Holds {
         self.holds.remove(&id);
     }
 
-    /// Ends the backups' holds that have not been renewed, or all on a full disk. Says whether any ended.
-    pub fn lapse(&mut self, is_disk_full: bool) -> bool {
-        let lapses = |_: &u64, hold: &mut Hold| is_disk_full || hold.renewed.elapsed() > LEASE;
+    /// Ends the backups' holds that have not been renewed. Says whether any ended.
+    pub fn lapse(&mut self) -> bool {
+        let lapses = |_: &u64, hold: &mut Hold| hold.renewed.elapsed() > LEASE;
         self.holds.extract_if(OWN + 1.., lapses).count() > 0
     }
 
     /// Ends the backup's hold that keeps the most, if there is one. The others may be keeping up.
     pub fn lapse_furthest_behind(&mut self) -> bool {
         if baton_host::planted!("holds-lapse-together") {
-            return self.lapse(true);
+            return self.holds.extract_if(OWN + 1.., |_, _| true).count() > 0;
         }
         let behind = self.holds.range(OWN + 1..).min_by_key(|(_, hold)| hold.wanted.progress());
         behind.map(|(&id, _)| id).inspect(|&id| self.release(id)).is_some()

@@ -281,7 +281,7 @@ async fn listen(listener: TcpListener, service: Arc<Service>, secret: Secret) {
 }
 
 /// Waits until a beat is due, and sends it.
-async fn next_beat(clients: &Mutex<Clients>, health: &Health) {
+async fn next_beat(clients: &Mutex<Clients>, health: &Arc<Health>) {
     // The journal has little room left when it reports a full disk, so nodes hear at once.
     let announce = async {
         loop {
@@ -291,7 +291,7 @@ async fn next_beat(clients: &Mutex<Clients>, health: &Health) {
     };
     let _ = baton_host::timeout(BEAT, announce).await;
     clients.lock().beat(health.is_disk_full());
-    health.restore_ballast();
+    health.look_for_room();
 }
 
 async fn beat(service: Arc<Service>, hold_bytes: u64) {

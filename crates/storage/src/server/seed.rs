@@ -4,6 +4,7 @@
 //! meanwhile. It is that of a server on its own, which two empty mirrors can join, or of a block server.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -20,7 +21,7 @@ use super::file::{File, sync_folder};
 use super::mirror::Place;
 use super::slices::Identity;
 use crate::agreement::Decree;
-use crate::map::{Map, ServerId};
+use crate::map::{FIRST_OF_THE_LIVES, Map, ServerId, SliceSet};
 use crate::seats::MAX_MIRRORS;
 
 const UNFINISHED: &str = "restore-unfinished";
@@ -36,6 +37,8 @@ pub struct Seed {
     in_flight: VecDeque<LocalBoxFuture<'static, Written>>,
     max_in_flight: usize,
     blocks: u64,
+    /// Each of the folder's blocks before this one is written, or has room.
+    has_room_below: BlockId,
 }
 
 impl Seed {
@@ -58,17 +61,24 @@ impl Seed {
         server: ServerId,
     ) -> Result<Self, ServerError> {
         let identity = Identity { folder: map.server(server).folder, extent_size: map.extent_size };
-        Self::begin(dir, block_size, max_in_flight, Some(identity)).await
+        let slices = map.slices_where(|team| team.involves(server));
+        Self::begin(dir, block_size, max_in_flight, Some((identity, slices))).await
     }
 
     async fn begin(
         dir: PathBuf,
         block_size: usize,
         max_in_flight: usize,
-        identity: Option<Identity>,
+        server: Option<(Identity, SliceSet)>,
     ) -> Result<Self, ServerError> {
-        let folder = Arc::new(blocking(move || Folder::create(dir, block_size, identity)).await?);
-        Ok(Self { folder, in_flight: VecDeque::new(), max_in_flight, blocks: 0 })
+        let folder = Arc::new(blocking(move || Folder::create(dir, block_size, server)).await?);
+        Ok(Self {
+            folder,
+            in_flight: VecDeque::new(),
+            max_in_flight,
+            blocks: 0,
+            has_room_below: BlockId(0),
+        })
     }
 
     /// Starts to make a batch of pages and write it, on another thread. The pages must be in order
@@ -147,18 +157,40 @@ impl Seed {
         while self.in_flight.len() > count {
             let written = self.in_flight.pop_front().expect("a batch is in flight").await?;
             self.blocks += written.len() as u64;
+            let gaps = Vec::from_iter(written.iter().filter_map(|&(id, _)| self.gap_before(id)));
             let folder = self.folder.clone();
-            blocking(move || folder.table.lock().extend(&written)).await?;
+            blocking(move || {
+                folder.reserve(&gaps)?;
+                folder.table.lock().extend(&written)
+            })
+            .await?;
         }
         Ok(())
+    }
+
+    /// Gives room to the blocks between the last one written and `end` too. No more may be written.
+    pub(super) async fn reserve_below(&mut self, end: BlockId) -> Result<(), ServerError> {
+        self.wait_for_all_but(0).await?;
+        let (gap, folder) = (self.gap_before(end), self.folder.clone());
+        blocking(move || folder.reserve(gap.as_slice())).await
+    }
+
+    /// Moves past this block, and returns those that were left out before it. They are free, and nodes
+    /// take it that a free block has its room.
+    fn gap_before(&mut self, id: BlockId) -> Option<Range<BlockId>> {
+        if id >= FIRST_OF_THE_LIVES || baton_host::planted!("restored-free-blocks-have-no-room") {
+            return None;
+        }
+        Some(std::mem::replace(&mut self.has_room_below, id.next())..id).filter(|it| !it.is_empty())
     }
 }
 
 /// Every call blocks.
 struct Folder {
     dir: PathBuf,
-    /// Set for a block server.
+    /// These two are set for a block server.
     identity: Option<Identity>,
+    slices: Option<SliceSet>,
     files: BlockFiles,
     table: Mutex<FirstTable>,
     _lock: disk::File,
@@ -168,13 +200,14 @@ impl Folder {
     fn create(
         dir: PathBuf,
         block_size: usize,
-        identity: Option<Identity>,
+        server: Option<(Identity, SliceSet)>,
     ) -> Result<Self, ServerError> {
+        let (identity, slices) = server.unzip();
         let lock = Seed::mark(&dir)?;
         remove_block_files(&dir)?;
         let files = BlockFiles::open(&dir, block_size, identity.map(|it| it.extent_size), 0)?;
         let table = Mutex::new(FirstTable::create(&dir)?);
-        Ok(Self { dir, identity, files, table, _lock: lock })
+        Ok(Self { dir, identity, slices, files, table, _lock: lock })
     }
 
     /// Durably.
@@ -186,6 +219,17 @@ impl Folder {
             extents[0].file.sync()?;
         }
         Ok(pages.iter().map(|page| (page.id, page.version)).collect())
+    }
+
+    /// Durably, and only for those of the blocks that belong here.
+    fn reserve(&self, gaps: &[Range<BlockId>]) -> Result<(), ServerError> {
+        let belongs = |id| match (self.identity, &self.slices) {
+            (Some(it), Some(slices)) => {
+                it.extent_size.slice_of(id).is_some_and(|it| slices.contains(it))
+            }
+            _ => true,
+        };
+        self.files.allocate_durably(gaps, belongs)
     }
 
     fn finish(

@@ -101,6 +101,12 @@ impl Seeds {
         Ok(())
     }
 
+    /// Call it after the last write, with the end of the blocks that the database has handed out.
+    pub async fn reserve_below(&mut self, end: BlockId) -> Result<(), ServerError> {
+        let all = self.seeds.values_mut().map(|seed| seed.reserve_below(end));
+        join_all(all).await.into_iter().collect()
+    }
+
     pub async fn discard(self) {
         join_all(self.seeds.into_values().map(Seed::discard)).await;
     }

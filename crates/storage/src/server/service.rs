@@ -51,6 +51,7 @@ pub struct Service {
     /// Held by the first of the requests that wait for the clock's ceiling.
     pub clock_queue: tokio::sync::Mutex<()>,
     pub holds: Mutex<Holds>,
+    pub ending_holds: tokio::sync::Mutex<()>,
     /// What the next save writes, once the parts above have been copied into it.
     pub record: Mutex<Record>,
     /// The whole set, this mirror included.
@@ -131,6 +132,7 @@ impl Service {
             logs: Arc::new(logs),
             blocks: Arc::new(blocks),
             clients: Mutex::default(),
+            ending_holds: tokio::sync::Mutex::default(),
             fence,
             clock: Mutex::new(Clock::new(record.ceiling, config.clock_reserve)),
             clock_queue: Default::default(),

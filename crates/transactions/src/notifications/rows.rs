@@ -243,7 +243,10 @@ impl NodeState {
                 return Ok(());
             }
             drop(leaf);
-            self.forest().make_room(NOTIFICATIONS, TRIMMED, cell.len()).await?;
+            self.forest()
+                .for_need(crate::Need::Vital)
+                .make_room(NOTIFICATIONS, TRIMMED, cell.len())
+                .await?;
         }
     }
 

@@ -14,9 +14,9 @@ use baton_model::{BlockId, Timestamp};
 use baton_tree::{Tree, TreeId};
 use tokio::sync::Notify;
 
-use crate::Result;
 use crate::database::NodeState;
 use crate::watched::Watched;
+use crate::{Error, Result};
 
 /// A tree holds this many times the ring.
 const RINGS_PER_TREE: usize = 4;
@@ -91,7 +91,15 @@ impl NodeState {
         let (Annex { stock, wanted }, mut count) = (&self.history.annex, 0);
         while count < RINGS_PER_TREE * self.config.ring_blocks && self.is_ring_full() {
             if stock.lock().spare.len() < self.config.spare_blocks {
-                let slab = self.forest().add_slab(tree, count as u32).await?;
+                let slab =
+                    match self.forest().add_slab(tree, count as u32).await.map_err(Error::from) {
+                        // The tree stays open, since each new one would take more of the little that is freed.
+                        Err(Error::DiskFull) => {
+                            sleep(PATIENCE).await;
+                            continue;
+                        }
+                        slab => slab?,
+                    };
                 stock.update(|stock| {
                     stock.spare.push_back((slab, tree.id));
                     stock.is_stalled = false;

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use baton_model::Timestamp;
-use baton_tree::Tree;
+use baton_tree::{Need, Tree};
 
 use crate::Wait;
 use crate::database::system;
@@ -43,6 +43,8 @@ pub struct Request<'k> {
     pub passes: Modes,
     /// If given, it finishes a write of this earlier step.
     pub step: Option<Step>,
+    /// What a split of its leaf would be for.
+    pub need: Need,
 }
 
 impl<'k> Request<'k> {
@@ -60,6 +62,8 @@ impl<'k> Request<'k> {
             overrides,
             passes,
             step: None,
+            // Readers lock tables too.
+            need: if tree == system::TABLE_LOCKS { Need::Vital } else { Need::Growth },
         }
     }
 

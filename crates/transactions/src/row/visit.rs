@@ -267,6 +267,10 @@ impl Attempt<'_> {
     ) -> Result<Next> {
         let (transaction, locker) = (self.requester.transaction, self.requester.locker()?);
         let Request { tree, key, expects, .. } = self.requester.request;
+        if matches!(edit, Edit::Write(Kind::Delete, _) | Edit::Restore(_)) {
+            let need = &mut self.requester.request.need;
+            *need = baton_tree::Need::Deletion.max(*need);
+        }
         let is_lock = matches!(edit, Edit::Lock);
         let (is_newcomer, lockers) =
             (is_lock && !self.requester.has_a_lock(&cell), cell.lockers.len());

@@ -136,7 +136,7 @@ impl<'a> Attempt<'a> {
     /// Gets what a visit lacked. Returns the answer if no more visits are needed.
     async fn follow(&mut self, next: Next) -> Result<Option<Found<()>>> {
         let (node, connection) = (self.requester.node, self.requester.connection());
-        let Request { tree, key, .. } = self.requester.request;
+        let Request { tree, key, need, .. } = self.requester.request;
         self.waiter.note_unfinished(&next);
         if self.requester.needs_snapshot {
             self.requester.hold_to_row().await?;
@@ -173,7 +173,8 @@ impl<'a> Attempt<'a> {
             Next::Later => {}
             Next::Transfer(transfer) => self.values.transfer(key, transfer).await?,
             Next::Split(len) => {
-                connection.interruptible(node.forest().make_room(tree, key, len)).await??
+                let forest = self.requester.transaction.forest_for(tree, need);
+                connection.interruptible(forest.make_room(tree, key, len)).await??
             }
             Next::ReadyHistory => connection.interruptible(node.ready_history()).await??,
         }

@@ -143,7 +143,10 @@ impl NodeState {
             let is_stored = leaf.put(&key, &stored).is_ok();
             let end = leaf.finish();
             if !is_stored {
-                self.forest().make_room(SEQUENCES, &key, stored.len()).await?;
+                self.forest()
+                    .for_need(crate::Need::Vital)
+                    .make_room(SEQUENCES, &key, stored.len())
+                    .await?;
                 continue;
             }
             if !baton_host::planted!("rule-22-sequence-range-not-durable") {

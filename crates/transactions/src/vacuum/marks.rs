@@ -60,7 +60,10 @@ impl NodeState {
             let mark = async {
                 let is_new = !made.lock().contains(&tree);
                 if is_new && self.is_large(tree).await? {
-                    self.forest().put(SEQUENCES, &key(self.id, tree.id), &[]).await?;
+                    self.forest()
+                        .for_need(crate::Need::Vital)
+                        .put(SEQUENCES, &key(self.id, tree.id), &[])
+                        .await?;
                     made.lock().insert(tree);
                 }
                 Ok(())
@@ -97,7 +100,10 @@ impl NodeState {
         let (view, due) = (self.life.view(), due.0.to_be_bytes());
         for (life, tree) in self.stored_marks().await? {
             if life == self.id || view.fences(life) {
-                self.forest().put(SEQUENCES, &key(ORDER, tree), &due).await?;
+                self.forest()
+                    .for_need(crate::Need::Vital)
+                    .put(SEQUENCES, &key(ORDER, tree), &due)
+                    .await?;
             }
             if view.fences(life) {
                 self.forest().remove(SEQUENCES, &key(life, tree)).await?;

@@ -199,7 +199,10 @@ impl NodeState {
                 return Ok(true);
             }
             drop(leaf);
-            self.forest().make_room(system::SEQUENCES, PASS_KEY, new.len()).await?;
+            self.forest()
+                .for_need(crate::Need::Vital)
+                .make_room(system::SEQUENCES, PASS_KEY, new.len())
+                .await?;
         }
     }
 }

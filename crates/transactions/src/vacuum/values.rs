@@ -25,8 +25,8 @@ impl Transaction {
         self.pace_writes(value.len()).await?;
         let (node, note) = (self.node(), [&self.xid()?.0.to_le_bytes(), key].concat());
         node.sweeper.marks.note([tree]);
-        let storing =
-            self.connection().interruptible(node.forest().put_overflow(tree, &note, value));
+        let forest = self.forest_for(tree, crate::Need::Growth);
+        let storing = self.connection().interruptible(forest.put_overflow(tree, &note, value));
         storing.await.and_then(|stored| Ok(stored?)).inspect_err(|_| node.vacuum.ask())
     }
 }

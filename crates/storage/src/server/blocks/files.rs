@@ -177,6 +177,47 @@ impl BlockFiles {
         self.runs(blocks).try_for_each(allocate)
     }
 
+    /// The same, with a sync, for each run of them whose first block is chosen.
+    pub fn allocate_durably(
+        &self,
+        ranges: &[Range<BlockId>],
+        is_chosen: impl Fn(BlockId) -> bool,
+    ) -> Result<(), ServerError> {
+        let runs = ranges.iter().flat_map(|blocks| self.runs(blocks.clone()));
+        let mut numbers = std::collections::BTreeSet::new();
+        for (first, count) in runs.filter(|&(first, _)| is_chosen(first)) {
+            let address = self.address_to_write(first)?;
+            self.allocate_at(address, count)?;
+            numbers.insert(address / self.blocks_per_file);
+        }
+        numbers.into_iter().try_for_each(|it| self.locate(it * self.blocks_per_file)?.0.sync())
+    }
+
+    /// How much room a reservation like this one may take.
+    pub fn bytes_to_reserve(&self, blocks: &Range<BlockId>) -> u64 {
+        let unit = self.places.as_ref().map_or(1, |places| places.size.0);
+        blocks.end.0.saturating_sub(blocks.start.0).next_multiple_of(unit) * self.block_size as u64
+    }
+
+    /// Whether some places are vacant, and enough for those of these blocks that have none.
+    pub fn has_vacancies_for(&self, blocks: &Range<BlockId>) -> bool {
+        let unplaced =
+            self.runs(blocks.clone()).filter(|&(first, _)| self.address(first).is_none());
+        self.places.as_ref().is_some_and(|places| places.vacant() >= unplaced.count().max(1))
+    }
+
+    /// Whether the files reach over these blocks already.
+    pub fn has_room_for(&self, blocks: &Range<BlockId>) -> Result<bool, ServerError> {
+        for (first, count) in self.runs(blocks.clone()) {
+            let Some(address) = self.address(first) else { return Ok(false) };
+            let (file, offset) = self.locate(address)?;
+            if file.size()? < offset + count * self.block_size as u64 {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     fn allocate_at(&self, address: u64, count: u64) -> Result<(), ServerError> {
         let (file, offset) = self.locate(address)?;
         file.allocate(offset, count * self.block_size as u64, &self.writers)

@@ -60,6 +60,11 @@ impl Places {
         self.of_extents.read().len() as u64
     }
 
+    /// How many places have been freed, and not given out again.
+    pub fn vacant(&self) -> usize {
+        self.vacancies.lock().freed.len()
+    }
+
     /// The first extent from `from` on that has a place.
     pub fn next(&self, from: u64) -> Option<u64> {
         self.of_extents.read().range(from..).next().map(|(&extent, _)| extent)

@@ -6,12 +6,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use baton_host::{blocking, rare};
+use baton_host::{blocking, planted, rare};
 use baton_model::BlockId;
 
 use super::Blocks;
 use crate::Error;
 use crate::server::ServerError;
+use crate::server::ballast::Share;
 
 impl Blocks {
     /// An urgent request, which may be what frees space, can have the first half of the ballast.
@@ -28,13 +29,9 @@ impl Blocks {
         let mut result = attempt().await;
         if result.as_ref().is_err_and(ServerError::is_disk_full) {
             rare!("storage-has-no-room-to-reserve");
-            if !self.health.set_tight(true) {
-                tracing::error!("the disk is full: refusing whatever needs new blocks");
-            }
+            self.health.note_lack(self.files.bytes_to_reserve(&blocks));
             make_room().await;
             result = attempt().await;
-        } else if !is_urgent && self.health.set_tight(false) {
-            tracing::info!("the disk has room for new blocks again");
         }
         match result {
             Ok(()) => Ok(()),
@@ -50,12 +47,19 @@ impl Blocks {
         let ballast = &self.health.ballast;
         // A tiny database is spared most of this, since dropping its tables would free little.
         ballast.keep_also(self.staging.changes.growth_to_come()?.min(4 * self.disk_use()));
-        if !is_urgent {
-            ballast.restore()?;
+        let mut share = if is_urgent { Share::Half } else { Share::Nothing };
+        if self.files.has_vacancies_for(&blocks) && !planted!("freed-places-need-room") {
+            // They cost nothing, but a full XFS refuses even the room that a file has already.
+            share = Share::Half;
+        } else if !is_urgent
+            || !self.files.has_room_for(&blocks)? && !planted!("urgent-blocks-take-any-room")
+        {
+            // Room on the disk may be what the ballast has given up for another write.
+            ballast.restore_all_but(share)?;
         }
         loop {
             match self.files.allocate(blocks.clone()) {
-                Err(error) if is_urgent && error.is_disk_full() && ballast.has_some_to_spare() => {
+                Err(error) if error.is_disk_full() && ballast.can_spare(share) => {
                     ballast.give()?;
                 }
                 result => return result,

@@ -65,6 +65,8 @@ struct State {
     needed: u64,
     /// How much of the extent only backups want, as of the last save.
     held_bytes: u64,
+    /// The segments that only backups keep, likewise, and since when they have kept the first.
+    held_segments: Option<(std::ops::Range<u64>, baton_host::Instant)>,
     backlog: Option<Arc<Backlog>>,
     pause: Option<pause::Pause>,
 }
@@ -110,6 +112,7 @@ impl Logs {
             recorded_limit: 0,
             needed: 0,
             held_bytes: 0,
+            held_segments: None,
             backlog: Backlog::of(record, end),
             pause: None,
         };

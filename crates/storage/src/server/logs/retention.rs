@@ -107,6 +107,10 @@ impl Logs {
         }
         state.held_bytes = unheld.journal - kept.journal;
         let needed = state.with_held(unheld, &holds.without_backups());
+        let [first, end] = [kept.journal, needed.journal].map(|at| at / self.journal.segment_size);
+        let earlier = state.held_segments.take().filter(|(held, _)| held.start == first);
+        let since = earlier.map_or_else(baton_host::now, |(_, since)| since);
+        state.held_segments = (first < end).then_some((first..end, since));
         let is_long = needed.journal - kept.journal > self.journal.segment_size;
         if state.backlog.is_some() || is_long && !planted!("storage-starts-with-its-backlog") {
             Retention { indexed, read_at_start: needed, backlog: Some(kept) }
@@ -117,6 +121,12 @@ impl Logs {
 
     pub fn held_bytes(&self) -> u64 {
         self.state.lock().held_bytes
+    }
+
+    /// How many segments only backups keep, or 0 unless they have kept the first for this long.
+    pub fn segments_held_for(&self, time: std::time::Duration) -> u64 {
+        let held = self.state.lock().held_segments.clone();
+        held.filter(|(_, since)| since.elapsed() >= time).map_or(0, |(it, _)| it.end - it.start)
     }
 
     /// Drops what the saved record no longer needs.

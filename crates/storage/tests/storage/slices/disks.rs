@@ -27,6 +27,78 @@ fn a_full_disk_refuses_new_extents_and_goes_on_storing_the_rest() {
     });
 }
 
+fn extent(number: u64) -> std::ops::Range<BlockId> {
+    BlockId(number * EXTENT)..BlockId((number + 1) * EXTENT)
+}
+
+fn ballast(holder: &Holder) -> u64 {
+    let files = holder.machine.disk().files();
+    files.iter().find(|(path, _)| path.ends_with("ballast")).unwrap().1
+}
+
+#[test]
+fn a_server_finds_by_itself_that_it_has_room_again() {
+    tell(&["storage-never-looks-for-room"], async || {
+        let stage = Stage::start(1, 1).await;
+        let disk = stage.holders[0].machine.disk();
+        let is_full = || stage.holders[0].figures().unwrap().condition.is_disk_full;
+        disk.set_room(Some(0));
+        assert_eq!(stage.session.reserve(extent(2), false).await, Err(Error::DiskFull));
+        pause(3000).await;
+        assert!(is_full());
+        disk.set_room(None);
+        pause(3000).await;
+        assert!(!is_full());
+    });
+}
+
+#[test]
+fn urgent_requests_get_no_room_that_the_ballasts_second_half_lacks() {
+    tell(&["urgent-blocks-take-any-room"], async || {
+        let stage = Stage::start(1, 1).await;
+        let (holder, disk) = (&stage.holders[0], stage.holders[0].machine.disk());
+        stage.write(1..2).await;
+        let (whole, mut next) = (ballast(holder), 1 << 20);
+        disk.set_room(Some(0));
+        while stage.session.reserve(extent(next), true).await.is_ok() {
+            next += 1;
+        }
+        assert_eq!(ballast(holder), whole - (256 << 10));
+
+        holder.stop();
+        disk.lose(&Path::new(FOLDER).join("ballast"));
+        // That is less than a piece of the ballast, as is left when a write has had one.
+        disk.set_room(Some(12 << 10));
+        holder.restart();
+        stage.assert_reads(1).await;
+        assert_eq!(stage.session.reserve(extent(next), true).await, Err(Error::DiskFull));
+        assert_eq!(stage.session.reserve(extent(next - 1), true).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_full_server_takes_slices_back_into_the_places_that_they_left() {
+    tell(&["freed-places-need-room"], async || {
+        let mut stage = Stage::start(1, 1).await;
+        stage.write(1..2).await;
+        stage.holders[0].machine.disk().set_room(Some(0));
+        let whole = ballast(&stage.holders[0]);
+        for number in 0..20 {
+            assert_eq!(stage.session.reserve(extent((1 << 20) + number), true).await, Ok(()));
+        }
+        assert!(ballast(&stage.holders[0]) < whole);
+        let second = stage.add();
+        second.restart();
+        pause(3000).await;
+        stage.settle().await;
+        pause(3000).await;
+        stage.drain(&second).await;
+        stage.settle().await;
+        second.stop();
+        stage.assert_reads(1).await;
+    });
+}
+
 #[test]
 fn a_newcomer_without_room_waits_and_serves_what_it_has() {
     tell(&[], async || {
