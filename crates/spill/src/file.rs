@@ -35,17 +35,26 @@ pub(crate) struct SpillDisk {
     pub crew: Crew<TRANSFERS>,
     /// The file that new pages go to, and where its last page ends.
     newest: Mutex<(Weak<SpillFile>, u64)>,
+    /// Those of all files that have yet to be closed.
+    handles: Mutex<Vec<Weak<Handle>>>,
 }
 
 struct SpillFile {
     disk: Arc<SpillDisk>,
     key: LessSafeKey,
-    handle: Handle,
-    freed: UnboundedSender<Range<u64>>,
+    handle: Arc<Handle>,
+    has_freed: UnboundedSender<()>,
 }
 
-/// The first write opens the file, since a worker may not. Only threads that may block lock this.
-type Handle = Arc<Mutex<Option<disk::File>>>;
+#[derive(Default)]
+struct Handle {
+    /// The first write opens it, since a worker may not. Only threads that may block lock this.
+    file: Mutex<Option<disk::File>>,
+    /// The dropped pages whose room nobody has begun to give back.
+    freed: Mutex<Vec<Range<u64>>>,
+    /// The room that the file system would not take back. It is locked while room is given back.
+    dead: Mutex<u64>,
+}
 
 /// The place of one page.
 pub(crate) struct Extent {
@@ -61,9 +70,9 @@ fn room_for(length: usize) -> u64 {
 
 impl SpillDisk {
     pub fn new(directory: PathBuf, limit: u64) -> Self {
-        let (used, written, crew, newest) = Default::default();
+        let (used, written, crew, newest, handles) = Default::default();
         let span = (limit / FILE_SHARE).clamp(SHORTEST_FILE, LONGEST_FILE).into();
-        Self { directory, limit, span, used, written, crew, newest }
+        Self { directory, limit, span, used, written, crew, newest, handles }
     }
 
     pub fn allocate(self: &Arc<Self>, bytes: usize) -> Result<Extent> {
@@ -105,39 +114,56 @@ impl SpillFile {
         let mut key = [0; 16];
         baton_host::fill_random(&mut key);
         let key = UnboundKey::new(&AES_128_GCM, &key).expect("the key has the right length");
-        let (handle, (freed, ranges)) = (Handle::default(), unbounded_channel());
-        baton_host::spawn(give_back(disk.clone(), handle.clone(), ranges));
-        Self { disk, key: LessSafeKey::new(key), handle, freed }
+        let (handle, (has_freed, calls)) = (Arc::<Handle>::default(), unbounded_channel());
+        disk.handles.lock().retain(|it| it.strong_count() > 0);
+        disk.handles.lock().push(Arc::downgrade(&handle));
+        baton_host::spawn(keep_giving_back(disk.clone(), handle.clone(), calls));
+        Self { disk, key: LessSafeKey::new(key), handle, has_freed }
     }
 
     fn open(&self) -> io::Result<disk::File> {
-        match &mut *self.handle.lock() {
+        match &mut *self.handle.file.lock() {
             Some(file) => Ok(file.clone()),
             unopened => Ok(unopened.insert(disk::open_unnamed(&self.disk.directory)?).clone()),
         }
     }
 }
 
-/// Frees the room of dropped pages, and at last closes the file. Both may block.
-async fn give_back(disk: Arc<SpillDisk>, handle: Handle, mut freed: UnboundedReceiver<Range<u64>>) {
-    let (mut ranges, mut dead) = (Vec::new(), 0);
-    while freed.recv_many(&mut ranges, usize::MAX).await > 0 && !freed.is_closed() {
-        let (handle, mut ranges) = (handle.clone(), std::mem::take(&mut ranges));
-        let kept = baton_host::blocking(move || {
-            let Some(file) = handle.lock().clone() else { return 0 };
-            ranges.sort_unstable_by_key(|range| range.start);
-            let keep = |stretch: &[Range<u64>]| {
-                let (start, end) = (stretch[0].start, stretch[stretch.len() - 1].end);
-                file.deallocate(start, end - start).map_or(end - start, |()| 0)
-            };
-            ranges.chunk_by(|one, next| one.end == next.start).map(keep).sum()
-        })
-        .await;
+impl Handle {
+    /// Frees the room of the pages that have been dropped. It blocks.
+    fn give_back(&self, disk: &SpillDisk) {
+        let mut dead = self.dead.lock();
+        let mut ranges = std::mem::take(&mut *self.freed.lock());
+        let Some(file) = self.file.lock().clone() else { return };
+        ranges.sort_unstable_by_key(|range| range.start);
+        let keep = |stretch: &[Range<u64>]| {
+            let (start, end) = (stretch[0].start, stretch[stretch.len() - 1].end);
+            file.deallocate(start, end - start).map_or(end - start, |()| 0)
+        };
+        let kept = ranges.chunk_by(|one, next| one.end == next.start).map(keep).sum();
         disk.used.fetch_add(kept, Relaxed);
-        dead += kept;
+        *dead += kept;
     }
-    baton_host::blocking(move || drop(handle.lock().take())).await;
-    disk.used.fetch_sub(dead, Relaxed);
+
+    /// It blocks.
+    fn close(&self, disk: &SpillDisk) {
+        let dead = self.dead.lock();
+        drop(self.file.lock().take());
+        disk.used.fetch_sub(*dead, Relaxed);
+    }
+}
+
+/// Frees the room of dropped pages, and at last closes the file.
+async fn keep_giving_back(
+    disk: Arc<SpillDisk>,
+    handle: Arc<Handle>,
+    mut calls: UnboundedReceiver<()>,
+) {
+    while calls.recv_many(&mut Vec::new(), usize::MAX).await > 0 && !calls.is_closed() {
+        let (disk, handle) = (disk.clone(), handle.clone());
+        baton_host::blocking(move || handle.give_back(&disk)).await;
+    }
+    baton_host::blocking(move || handle.close(&disk)).await;
 }
 
 impl Extent {
@@ -157,7 +183,14 @@ impl Extent {
         sealed.extend_from_slice(page);
         let done = file.key.seal_in_place_append_tag(self.nonce(), Aad::empty(), &mut sealed);
         done.expect("a page is far shorter than the cipher allows");
-        let written = file.open().and_then(|handle| handle.write_at(&sealed, self.offset));
+        let write = || file.open().and_then(|handle| handle.write_at(&sealed, self.offset));
+        let mut written = write();
+        if written.is_err() && !baton_host::planted!("spills-outrun-the-freeing") {
+            // The room that it lacks may be that of pages which have just been dropped.
+            let handles = file.disk.handles.lock().clone();
+            handles.iter().filter_map(Weak::upgrade).for_each(|it| it.give_back(&file.disk));
+            written = write();
+        }
         if written.as_ref().is_err_and(|error| error.kind() == ErrorKind::FileTooLarge) {
             file.disk.span.fetch_min(self.offset.max(SHORTEST_FILE), Relaxed);
         }
@@ -182,6 +215,28 @@ impl Drop for Extent {
     fn drop(&mut self) {
         let room = room_for(self.length);
         self.file.disk.used.fetch_sub(room, Relaxed);
-        let _process_is_ending = self.file.freed.send(self.offset..self.offset + room);
+        self.file.handle.freed.lock().push(self.offset..self.offset + room);
+        let _process_is_ending = self.file.has_freed.send(());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_gets_the_room_of_one_that_has_just_been_dropped() {
+        for planted in [None, Some("spills-outrun-the-freeing".to_owned())] {
+            let should_fit = planted.is_none();
+            let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };
+            baton_simhost::run_with(config, async move {
+                let (disk, page) = (Arc::new(SpillDisk::new("/".into(), 1 << 30)), [1; 30_000]);
+                baton_simhost::Machine::current().disk().set_room(Some(40_000));
+                let [first, second] = [(); 2].map(|()| disk.allocate(page.len()).unwrap());
+                first.write(&page).unwrap();
+                drop(first);
+                assert_eq!(second.write(&page).is_ok(), should_fit);
+            });
+        }
     }
 }
