@@ -235,6 +235,7 @@ fn each_read_of_a_volatile_body_sees_what_was_committed_before_it() {
         let schema = "CREATE TABLE t (k int PRIMARY KEY, n int); CREATE TABLE gate (k int); CREATE SEQUENCE done;
             INSERT INTO t SELECT generate_series(1, 11), 0";
         writer.run(schema).await;
+        let mut sum = 0;
         for (hold, wait) in [
             ("", "PERFORM FROM t WHERE k = 11 FOR SHARE"),
             ("", "FOR r IN SELECT FROM t ORDER BY k FOR SHARE LOOP PERFORM FROM t; END LOOP"),
@@ -243,20 +244,30 @@ fn each_read_of_a_volatile_body_sees_what_was_committed_before_it() {
             ("SELECT pg_advisory_xact_lock(1)", "PERFORM pg_advisory_xact_lock(1)"),
         ] {
             let sql = format!(
-                "CREATE OR REPLACE FUNCTION growth() RETURNS int LANGUAGE plpgsql AS $$
+                "CREATE OR REPLACE FUNCTION growth() RETURNS text LANGUAGE plpgsql AS $$
                 DECLARE r record; before int := sum(n) FROM t;
-                BEGIN {wait}; RETURN sum(n) - before FROM t; END $$"
+                BEGIN {wait}; RETURN before || ' ' || sum(n) FROM t; END $$"
             );
             writer.run(&sql).await;
-            reader
-                .run("SELECT nextval('done'); SELECT growth(); SELECT setval('done', 1, false)")
-                .await;
-            writer.run(&format!("BEGIN; UPDATE t SET n = n + 1 WHERE k = 11; {hold}")).await;
-            reader.send([query("SELECT growth()")]);
-            sleep(Duration::from_millis(3)).await;
-            writer.run("COMMIT").await;
-            writer.run("SELECT nextval('done')").await;
-            assert_eq!(reader.answer().await, "1, SELECT 1", "a stale read after {wait}");
+            // A round shows nothing if the commit overtakes the first read too.
+            for round in 0.. {
+                assert!(round < 5, "the first read always comes late");
+                reader
+                    .run("SELECT nextval('done'); SELECT growth(); SELECT setval('done', 1, false)")
+                    .await;
+                writer.run(&format!("BEGIN; UPDATE t SET n = n + 1 WHERE k = 11; {hold}")).await;
+                reader.send([query("SELECT growth()")]);
+                sleep(Duration::from_millis(3)).await;
+                writer.run("COMMIT").await;
+                writer.run("SELECT nextval('done')").await;
+                sum += 1;
+                let answer = reader.answer().await;
+                if answer != format!("{sum} {sum}, SELECT 1") {
+                    let grown = format!("{} {sum}, SELECT 1", sum - 1);
+                    assert_eq!(answer, grown, "a stale read after {wait}");
+                    break;
+                }
+            }
         }
     });
 }
