@@ -14,5 +14,5 @@ restores still fit in 24 bits. A shorter skip for overrides would have made them
 
 **Test:** backup `epochs::a_restore_lies_above_the_lives_of_an_epoch_that_began_after_its_backup`, and the tests in `crates/model/src/ids.rs`.
 
-**Still open:** Three or more overrides after the backup, or one in a database that has been restored three times. A backup can't know what came after it, so only
-wider IDs would end that. `a_restore_clears_any_number_of_overrides` is expected to fail.
+**Still open:** Three or more overrides after the backup, or one in a database that has been restored three times. A backup can't know what came after it, and about 170
+overrides reach every life there is. So no ID is left that a restore could both keep for itself and call aborted for good, and only wider IDs would end that. The error is no wrong answer. `a_restore_clears_any_number_of_overrides` is expected to fail.

@@ -61,6 +61,8 @@ pub enum Workload {
     Upgrade,
     /// An archive runs through the faults, and is then restored to the times of some commits.
     Archived,
+    /// The same, while each write sends a notification and some clients listen.
+    ArchivedNotifications,
 }
 
 /// The block servers that a database starts with.
@@ -282,6 +284,9 @@ impl Scenario {
             Workload::Lodgers => Self { has_lodgers: true, ..self.with_proxy_and_no_disaster() },
             Workload::Archived => {
                 Self { has_archive: self.stack == Stack::Sql, ends_in_disaster: false, ..self }
+            }
+            Workload::ArchivedNotifications => {
+                self.with_workload(Workload::Notifications).with_workload(Workload::Archived)
             }
             Workload::Partitions => Self {
                 has_partitions: true,

@@ -157,6 +157,11 @@ fn a_message_or_a_record_above_the_views_level_is_noticed() {
 }
 
 #[test]
+fn a_restore_lacks_no_commit_that_listeners_heard_before_one_that_it_has() {
+    all_pass(Stack::Sql, Workload::ArchivedNotifications, 4);
+}
+
+#[test]
 fn an_archive_restores_to_the_second_that_is_asked_for() {
     all_pass(Stack::Sql, Workload::Archived, 4);
     passes(&Sweep {

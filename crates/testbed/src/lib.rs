@@ -88,7 +88,16 @@ impl Cluster {
         config: Config,
         adjust: impl FnOnce(ServerConfig) -> ServerConfig + 'static,
     ) -> Self {
-        let machine = Machine::new("storage");
+        Self::on(Machine::new("storage"), block_size, config, adjust)
+    }
+
+    /// Starts storage on whatever the machine's disk holds.
+    pub fn on(
+        machine: Machine,
+        block_size: usize,
+        config: Config,
+        adjust: impl FnOnce(ServerConfig) -> ServerConfig + 'static,
+    ) -> Self {
         machine.start(2, async move {
             let listen = machine.address(PORT).to_string();
             serve(adjust(ServerConfig::tiny("/data", listen, secret(), block_size))).await;

@@ -11,6 +11,7 @@ use baton_tree::{Forest, Tree};
 use parking_lot::Mutex;
 
 use crate::commit::horizon::Horizon;
+use crate::commit::outcomes;
 use crate::commit::pipeline::Pipeline;
 use crate::commit::writers::Writers;
 use crate::errands::Errands;
@@ -259,6 +260,7 @@ impl Database {
     /// Call this before the life starts, and [`Self::open`] after.
     pub fn start(life: &Arc<Life>, cache: &Cache, config: Config) -> Self {
         assert!(cache.body_size() >= MIN_BODY_SIZE, "blocks must have at least 512 bytes");
+        let first_xid = Xid::new(life.id(), outcomes::first_serial(cache.body_size()));
         let node = Arc::new(NodeState {
             id: life.id(),
             life: life.clone(),
@@ -282,7 +284,7 @@ impl Database {
             strong_locks: StrongLocks::default(),
             sweeper: Sweeper::new(&config),
             vacuum: Vacuum::default(),
-            writers: Writers::new(life.id(), config.cached_verdicts),
+            writers: Writers::new(first_xid, config.cached_verdicts),
             forest: OnceLock::new(),
             is_open: Watched::new(false),
             serial: AtomicU64::new(0),

@@ -60,7 +60,7 @@ pub struct State {
     pub writes: RefCell<Writes>,
     pub posts: RefCell<Posts>,
     pub outlook: RefCell<Outlook>,
-    pub(crate) notifying: Cell<Option<Unfinished>>,
+    pub(crate) notifying: RefCell<Option<Unfinished>>,
     logged: Tally,
     /// It has passed the wait that new writers have on a full disk.
     has_begun_writing: Cell<bool>,
@@ -163,7 +163,7 @@ impl Transaction {
             writes: RefCell::default(),
             posts: RefCell::default(),
             outlook: RefCell::default(),
-            notifying: Cell::new(None),
+            notifying: RefCell::new(None),
             logged: Tally::default(),
             has_begun_writing: Cell::new(false),
             reads: RefCell::default(),
@@ -533,6 +533,11 @@ impl Transaction {
             && !baton_host::planted!("rule-24-commit-before-a-posts-answer")
         {
             Box::pin(self.await_posts()).await?;
+        }
+        if self.0.notifying.borrow().is_some()
+            && !baton_host::planted!("notifications-durable-in-any-order")
+        {
+            Box::pin(self.lock_order_of_notifications()).await?;
         }
         let reads = self.0.reads.take().0;
         if !reads.is_empty()

@@ -1,7 +1,7 @@
 //! A restored database holds the commits of one moment, whole, and nothing else.
 
 use super::{Checker, Verdict, require};
-use crate::history::{AttemptId, History, Restored, Write};
+use crate::history::{AttemptId, History, Register, Restored, Write};
 
 pub fn each_holds_one_moment(history: &History) -> Verdict {
     history.restores.iter().try_for_each(|restored| holds_one_moment(history, restored))
@@ -28,5 +28,15 @@ fn holds_one_moment(history: &History, Restored { within, registers }: &Restored
         }
     }
     require!(Checker::Restore, moment.start <= moment.end, "it is of no moment in {within:?}");
+    let has = |heard: &Register| registers[heard.key as usize].version >= heard.version;
+    for pair in history.heard.iter().flat_map(|heard| heard.windows(2)) {
+        require!(
+            Checker::Restore,
+            has(&pair[0]) || !has(&pair[1]),
+            "it has {} and lacks {}, which a listener heard first",
+            pair[1].writer,
+            pair[0].writer
+        );
+    }
     Ok(())
 }

@@ -135,8 +135,9 @@ fn the_leader_of_a_queue_fetches_the_leaves_of_a_new_row_side_by_side() {
             holder.run(&format!("CREATE INDEX ON entry ({column})")).await;
         }
         payer.run(ENTER).await;
-        let mut took = Vec::new();
-        for is_followed in [false, true] {
+        // Now and then a message takes as long as all the fetches in turn, so the best of three counts.
+        let mut took = [Duration::MAX; 2];
+        for is_followed in [false, true].repeat(3) {
             holder.run(&format!("BEGIN; {}", add(1, 1))).await;
             payer.start_waiting(&format!("BEGIN; {}", add(1, 1))).await;
             if is_followed {
@@ -148,8 +149,12 @@ fn the_leader_of_a_queue_fetches_the_leaves_of_a_new_row_side_by_side() {
             // The node times the insert, since its reply also waits for storage (rule 17).
             let seconds = "extract(epoch FROM clock_timestamp() - statement_timestamp())";
             let answer = payer.ask(&format!("{ENTER}; SELECT {seconds}")).await;
-            took.push(Duration::from_secs_f64(answer.split(", ").nth(1).unwrap().parse().unwrap()));
+            let time = Duration::from_secs_f64(answer.split(", ").nth(1).unwrap().parse().unwrap());
+            took[usize::from(is_followed)] = time.min(took[usize::from(is_followed)]);
             payer.run("COMMIT").await;
+            if is_followed {
+                follower.answer().await;
+            }
         }
         assert!(2 * took[1] < took[0], "{took:?}");
     });

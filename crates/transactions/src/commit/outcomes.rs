@@ -35,6 +35,18 @@ pub fn address(life: LifeId, number: u64) -> BlockId {
     BlockId((1 << 56) + u64::from(life.0) * BLOCKS_PER_LIFE + number)
 }
 
+/// The serial number at which a new life begins: the first of a random outcome block.
+///
+/// Copies, restores and rolled-back folders can't hear of each other, and so may give one number to
+/// several lives. This keeps their IDs apart. Each still has three quarters of the serial numbers.
+pub fn first_serial(body_size: usize) -> u64 {
+    if baton_host::planted!("lives-count-from-zero") {
+        return 0;
+    }
+    let (ids, groups) = Place::capacity(body_size);
+    baton_host::random_u64() % (BLOCKS_PER_LIFE / 4) * groups * ids as u64
+}
+
 /// A transaction's outcome, which never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
@@ -56,12 +68,16 @@ struct Place {
 }
 
 impl Place {
-    fn of(xid: Xid, body_size: usize) -> Self {
+    /// The IDs in a group, and the groups in a block.
+    fn capacity(body_size: usize) -> (usize, u64) {
         let ids = (body_size - TIMESTAMPS) / 64 * 8;
-        let group_len = BITS + ids / 8;
-        let groups = (body_size / group_len) as u64;
+        (ids, (body_size / (BITS + ids / 8)) as u64)
+    }
+
+    fn of(xid: Xid, body_size: usize) -> Self {
+        let (ids, groups) = Self::capacity(body_size);
         let (number, index) = (xid.serial() / ids as u64, xid.serial() % ids as u64);
-        let group = (number % groups) as usize * group_len;
+        let group = (number % groups) as usize * (BITS + ids / 8);
         Self { block: number / groups, group, first: Xid(xid.0 - index), index: index as usize }
     }
 
@@ -131,8 +147,9 @@ pub struct Recorder<'n> {
 
 impl<'n> Recorder<'n> {
     pub fn new(node: &'n NodeState) -> Self {
-        let mut recorder = Self { node, open: BTreeMap::new(), asked: 0 };
-        recorder.lock_ahead(0);
+        let first = Place::of(node.writers.first, node.cache.body_size()).block;
+        let mut recorder = Self { node, open: BTreeMap::new(), asked: first };
+        recorder.lock_ahead(first);
         recorder
     }
 

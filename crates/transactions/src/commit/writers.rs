@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use baton_model::{HashMap, LifeId, Timestamp};
+use baton_model::{HashMap, Timestamp};
 use parking_lot::Mutex;
 
 use crate::Xid;
@@ -93,7 +93,8 @@ impl Writer {
 }
 
 pub struct Writers {
-    life: LifeId,
+    /// This life's first ID. The lower ones are never issued, and count as aborted.
+    pub first: Xid,
     /// Held until the new writer is listed, so that an issued ID that isn't listed has ended.
     next_serial: Mutex<u64>,
     shards: Vec<Mutex<Shard>>,
@@ -114,11 +115,15 @@ impl Shard {
 }
 
 impl Writers {
-    pub fn new(life: LifeId, cached_verdicts: usize) -> Self {
+    pub fn new(first: Xid, cached_verdicts: usize) -> Self {
         let verdicts = vec![None; cached_verdicts.div_ceil(SHARDS as usize)];
         let shard =
             |_| Mutex::new(Shard { active: HashMap::default(), verdicts: verdicts.clone() });
-        Self { life, next_serial: Mutex::new(0), shards: (0..SHARDS).map(shard).collect() }
+        Self {
+            first,
+            next_serial: Mutex::new(first.serial()),
+            shards: (0..SHARDS).map(shard).collect(),
+        }
     }
 
     fn shard(&self, xid: Xid) -> parking_lot::MutexGuard<'_, Shard> {
@@ -139,13 +144,13 @@ impl Writers {
         let holders = OnceLock::new();
         let mut writer = Arc::new(Writer { xid: Xid(0), session, is_holder, holders, progress });
         let mut next = self.next_serial.lock();
-        Arc::get_mut(&mut writer).expect("not shared yet").xid = Xid::new(self.life, *next);
+        Arc::get_mut(&mut writer).expect("not shared yet").xid = Xid::new(self.first.life(), *next);
         self.shard(writer.xid).active.insert(writer.xid, writer.clone());
         *next += 1;
         writer
     }
 
-    /// How many IDs this life has issued.
+    /// The serial number of this life's next ID.
     pub fn issued(&self) -> u64 {
         *self.next_serial.lock()
     }

@@ -110,6 +110,15 @@ impl Transaction {
         }
     }
 
+    /// Takes the lock that a realm's notifying commits pass on, before each gets its timestamp. They
+    /// so become durable in the order in which listeners hear them, and no backup has only a later one.
+    /// Its key is too short to be a client's. Whoever holds it waits for no other lock.
+    pub(crate) async fn lock_order_of_notifications(&self) -> Result<()> {
+        let key = self.connection().realm().to_be_bytes();
+        let request = Request::new(ADVISORY_LOCKS, &key, Expects::Anything, RowLock::Update);
+        self.write(request, |_| Ok::<_, Error>(Edit::Lock)).await.map(drop)
+    }
+
     async fn lock_key(&self, key: AdvisoryKey, mode: AdvisoryMode, wait: Wait) -> Result<bool> {
         let lock = match mode {
             AdvisoryMode::Shared => RowLock::Share,

@@ -10,6 +10,8 @@ use baton_transactions::*;
 
 use crate::harness::*;
 
+const IDS_PER_OUTCOME_BLOCK: u64 = 21 * 56;
+
 /// Starts a commit of 1 → 11.
 async fn start_commit(client: &Client) -> (Xid, Step<Result<(), CommitError>>) {
     assert_eq!(client.set(1, 11).await, WRITTEN);
@@ -25,6 +27,61 @@ async fn hold_commit(cluster: &Cluster, client: &Client) -> (Xid, Step<Result<()
     link.hold();
     sleep(millis(60)).await;
     started
+}
+
+#[test]
+fn a_life_that_has_the_number_of_a_lost_one_does_not_answer_for_its_transactions() {
+    catches(&["lives-count-from-zero"], async |mut cluster| {
+        let mut histories = Vec::new();
+        cluster.nodes.iter().for_each(|node| node.machine.kill());
+        let (storage, config) = (cluster.bed.storage, cluster.bed.config.clone());
+        let snapshot = storage.disk().image();
+        for _ in 0..2 {
+            storage.kill();
+            storage.disk().restore(snapshot.clone());
+            cluster.bed = baton_testbed::Cluster::on(storage, BLOCK_SIZE, config.clone(), |it| it);
+            cluster.cold_start().await;
+            let (client, mut committed) = (cluster.client(0).await, Vec::new());
+            for node in 0..30 {
+                let (xid, commit) = start_commit(&cluster.client(node).await).await;
+                assert_eq!(commit.await, Ok(()));
+                committed.push(xid);
+            }
+            histories.push((client, committed));
+        }
+        let [(_, lost), (client, kept)] = &histories[..] else { unreachable!() };
+        assert!(lost.iter().any(|xid| xid.life() == kept[0].life()));
+        for &xid in lost {
+            let outcome = client.outcome(xid).await;
+            assert!(matches!(outcome, Ok(Status::Aborted) | Err(Error::FutureXid(_))));
+        }
+    });
+}
+
+/// Otherwise a backup's cut could fall between the two.
+#[test]
+fn a_notifying_commit_is_not_durable_before_one_that_listeners_hear_first() {
+    catches(&["notifications-durable-in-any-order"], async |cluster| {
+        let [a, b] = cluster.clients(ReadCommitted).await;
+        for client in [&a, &b] {
+            let notify = client.run(async |statement, _| {
+                let channel = Channel { realm: 0, name: "jobs".into() };
+                let notification = Notification { channel, payload: String::new(), sender: 0 };
+                statement.transaction().notify(&[&notification]).await
+            });
+            notify.await.unwrap();
+        }
+        sleep(millis(50)).await;
+        let link = a.machine.link_to(cluster.bed.storage);
+        link.reverse().set_delay(Delay::micros(30_000, 30_000));
+        let (xid, first) = (a.transaction().xid().unwrap(), a.commit());
+        // The answer waits from the moment at which the commit asks for its timestamp.
+        while timeout(millis(5), b.status(xid)).await.is_ok() {}
+        link.hold();
+        let second = b.commit().blocks().await;
+        link.heal();
+        assert_eq!((first.await, second.await), (Ok(()), Ok(())));
+    });
 }
 
 #[test]
@@ -228,12 +285,15 @@ fn a_bystander_commits_at_once_while_another_node_is_silent() {
         cluster.config.spare_blocks = 256;
         cluster.cold_start().await;
         sleep(millis(1000)).await;
-        let relies_on_another = |Node { life, .. }: &Node| {
-            let outcome_block = BlockId((1 << 56) + (u64::from(life.id().0) << 24) + 1);
+        let clients = cluster.clients::<3>(ReadCommitted).await;
+        let relies_on_another = |(Node { life, .. }, client): (&Node, &Client)| {
+            let first = client.transaction().xid().unwrap().serial() / IDS_PER_OUTCOME_BLOCK;
+            client.rollback();
+            let outcome_block = BlockId((1 << 56) + (u64::from(life.id().0) << 24) + first + 1);
             life.view().assignment(outcome_block.bucket(baton_testbed::BUCKETS)).master != life.id()
         };
-        let client =
-            cluster.client(cluster.nodes.iter().position(relies_on_another).unwrap()).await;
+        let chosen = cluster.nodes.iter().zip(&clients).position(relies_on_another);
+        let client = &clients[chosen.unwrap()];
         assert_eq!(client.add(1, 1).await, WRITTEN);
         client.commit().await.unwrap();
         let others = cluster.nodes.iter().filter(|node| node.machine != client.machine);
