@@ -75,6 +75,7 @@ pub async fn add_base(
     let time = moment.latest;
     writer.look_around().await?;
     writer.record(&[Entry::new(moment, cut, storage)]).await?;
+    base.require_no_loss()?;
     let objects = base.block_objects().chain(base.change_objects());
     let own = objects.filter(|(name, _)| name.starts_with(&base.id));
     Ok((time, own.map(|(_, length)| length).sum()))
@@ -189,6 +190,10 @@ impl Stream<'_> {
                         first_run = self.open_run.get();
                     }
                     tracing::info!(base = base.id, stream = self.id, first_run, "copied a base");
+                    if let Err(error) = base.require_no_loss() {
+                        tracing::warn!(%error, "the base lacks a block");
+                        self.health.base_failure.replace(Some(error.to_string()));
+                    }
                     self.base.replace(Some((base.id, first_run)));
                     retry = BASE_RETRY;
                     sleep(period).await;

@@ -45,6 +45,10 @@ impl Unsorted {
         Ok(())
     }
 
+    pub fn blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.index.iter().map(|&(block, ..)| block)
+    }
+
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
         self.encoded.len() + size_of_val(&self.index[..])

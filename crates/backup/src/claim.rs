@@ -31,6 +31,11 @@ pub async fn stake(store: &Store, claimant: &str) -> Result<()> {
     require_no_other().await
 }
 
+/// For a claimant that has failed. If it has written nothing else, the place is empty again.
+pub async fn withdraw(store: &Store, claimant: &str) {
+    store.try_delete(&format!("{FOLDER}/{claimant}")).await;
+}
+
 /// The database whose archive this is, if it is one.
 pub async fn owner(store: &Store) -> Result<Option<u64>> {
     let Some(label) = store.get_first(LABEL).await? else { return Ok(None) };

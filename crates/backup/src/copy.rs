@@ -9,6 +9,8 @@ use std::ops::Range;
 use baton_host::planted;
 use baton_model::{BlockId, Page, checksum};
 use baton_storage::Follower;
+use baton_storage::map::FIRST_OF_THE_LIVES;
+use baton_tree::blocks_named_by;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,9 @@ pub struct Object {
     pub length: u64,
     pub start: BlockId,
     pub digest: u32,
+    /// The blocks that its own name, and that were not stored when the backup began.
+    #[serde(skip)]
+    pub unstored: Vec<BlockId>,
 }
 
 #[derive(Clone, Copy)]
@@ -38,6 +43,8 @@ pub struct Copy<'a> {
     pub sizes: Sizes,
     pub block_size: usize,
     pub earlier: Option<&'a Manifest>,
+    /// Covers all that was stored when the backup began, in order.
+    pub occupied: &'a [Range<BlockId>],
 }
 
 impl Copy<'_> {
@@ -65,15 +72,24 @@ impl Copy<'_> {
         }
         let versions = pages.iter().flat_map(|page| [page.id.0, page.version.0]);
         let digest = checksum(&Vec::from_iter(versions.flat_map(u64::to_le_bytes)));
-        let start = part[0].start;
+        let (start, unstored) = (part[0].start, self.unstored_blocks_named_by(&pages));
         if let Some((name, length)) = self.unchanged(start, digest, &pages).await {
-            return Ok(Object { name, length, start, digest });
+            return Ok(Object { name, length, start, digest, unstored });
         }
         let (label, block_size, frame_bytes) =
             (name.clone(), self.block_size, self.sizes.frame_bytes);
         let object = baton_host::blocking(move || encode(&label, pages, block_size, frame_bytes));
         let length = self.store.put(&name, object.await).await?;
-        Ok(Object { name, length, start, digest })
+        Ok(Object { name, length, start, digest, unstored })
+    }
+
+    fn unstored_blocks_named_by(&self, pages: &[Page]) -> Vec<BlockId> {
+        let is_stored = |id: &BlockId| {
+            let range = self.occupied.get(self.occupied.partition_point(|it| it.end <= *id));
+            range.is_some_and(|range| range.contains(id))
+        };
+        let of_trees = pages.iter().filter(|page| page.id < FIRST_OF_THE_LIVES);
+        of_trees.flat_map(|page| blocks_named_by(page.body())).filter(|id| !is_stored(id)).collect()
     }
 
     /// The earlier backup's object, if it holds just these pages. It is read back, since it may have

@@ -48,9 +48,13 @@ pub enum Error {
     )]
     OtherDatabase(String),
     #[error(
-        "{0} belongs to another copy of this database's folders; check --storage, or give this one a place of its own"
+        "{0} belongs to another copy of this database's folders, or to their last address; check --storage, or give this one a place of its own"
     )]
     OtherCopy(String),
+    #[error(
+        "the backup has all that storage holds, but storage has lost block {0}, which is in use; run `baton check`, and keep your earlier backups"
+    )]
+    LostBlock(baton_model::BlockId),
     #[error(
         "two writers of the archive disagree on what the database held at {0}, so one had a wrong \
          clock or a copy of the database; give a --time at which only the right one ran"

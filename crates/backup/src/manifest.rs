@@ -39,6 +39,9 @@ pub struct Manifest {
     pub digests: Vec<u32>,
     /// The length of each object of changes. Each is in order of block, then version.
     pub changes: Vec<u64>,
+    /// A block that another names, and that is neither stored nor in the logs. Only its taker knows.
+    #[serde(skip)]
+    pub(crate) lost: Option<BlockId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +75,11 @@ pub fn new_id() -> String {
 }
 
 impl Manifest {
+    /// Call this once the backup is finished, which is then worth keeping all the same.
+    pub(crate) fn require_no_loss(&self) -> Result<()> {
+        self.lost.map_or(Ok(()), |block| Err(Error::LostBlock(block)))
+    }
+
     pub fn level(&self) -> Level {
         self.level.unwrap_or(Level::FIRST)
     }

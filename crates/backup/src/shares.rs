@@ -53,6 +53,11 @@ impl Plan {
         format!("{}/progress/{share:04}", self.id)
     }
 
+    /// The record of its objects' [`Object::unstored`], which comes first. Release 0.7 wrote none.
+    fn unstored(&self, share: usize) -> String {
+        format!("{}/unstored/{share:04}", self.id)
+    }
+
     /// The record of a finished share's objects.
     fn result(&self, share: usize) -> String {
         format!("{}/results/{share:04}", self.id)
@@ -63,11 +68,10 @@ impl Plan {
 pub async fn lead(
     copy: &Copy<'_>,
     database: u64,
-    occupied: Vec<Range<BlockId>>,
     shares: usize,
     progress: Progress<'_>,
 ) -> Result<Vec<Object>> {
-    let (store, total) = (copy.store, copy.bytes(&occupied));
+    let (store, total, occupied) = (copy.store, copy.bytes(copy.occupied), copy.occupied.to_vec());
     let (id, hold) = (copy.id.into(), copy.follower.hold_id());
     let plan = Plan { id, database, hold, sizes: copy.sizes, occupied, shares };
     store.put_record(PLAN, &plan).await?;
@@ -82,7 +86,12 @@ pub async fn lead(
         let watch = pin!(async {
             let mut last = None;
             loop {
-                if let Some(objects) = store.get_record(&plan.result(share)).await? {
+                if let Some(mut objects) =
+                    store.get_record::<Vec<Object>>(&plan.result(share)).await?
+                {
+                    let all: Vec<_> =
+                        store.get_record(&plan.unstored(share)).await?.unwrap_or_default();
+                    objects.iter_mut().zip(all).for_each(|(it, unstored)| it.unstored = unstored);
                     return Ok(objects);
                 }
                 let bytes = store.get_record(&plan.progress(share)).await?;
@@ -130,7 +139,15 @@ pub async fn copy_share(
     if !follower.finds_hold(plan.hold).await? && !planted!("share-is-taken-from-a-copy") {
         return Err(Error::NoLeader(store.place()));
     }
-    let copy = Copy { follower, store, id, sizes: plan.sizes, block_size, earlier: None };
+    let copy = Copy {
+        follower,
+        store,
+        id,
+        sizes: plan.sizes,
+        block_size,
+        earlier: None,
+        occupied: &plan.occupied,
+    };
     let done = Cell::new(0);
     let advance = |bytes, total| {
         done.set(bytes);
@@ -145,6 +162,8 @@ pub async fn copy_share(
     let (Either::Left((objects, _)) | Either::Right((objects, _))) =
         select(pin!(copy.all(parts, &advance)), report).await;
     let objects = objects?;
+    let unstored = Vec::from_iter(objects.iter().map(|object| &object.unstored));
+    store.put_record(&plan.unstored(share), &unstored).await?;
     store.put_record(&plan.result(share), &objects).await?;
     Ok(objects.iter().map(|object| object.length).sum())
 }

@@ -152,6 +152,11 @@ impl Store {
             .map(|_| length)
     }
 
+    /// It is not repeated, since a command needs no right to delete.
+    pub(crate) async fn try_delete(&self, name: &str) {
+        let _or_it_stays = self.probe.delete(&name.into()).await;
+    }
+
     /// Repeats a request that fails. `object_store` does so only for some answers of a bucket.
     async fn persist<T, F: Future<Output = object_store::Result<T>>>(
         &self,

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{Task, planted, spawn_task};
-use baton_model::{LifeId, Lsn};
+use baton_model::{HashSet, LifeId, Lsn};
+use baton_storage::map::ExtentSize;
 use baton_storage::{Cut, End, Follower, MAX_LOG_READ, Wanted};
 use futures::future::{Either, Shared, select};
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
@@ -37,6 +38,8 @@ pub struct Tail<'a> {
     unsorted: Unsorted,
     uploading: VecDeque<Upload>,
     uploaded: Vec<u64>,
+    /// The extents that the closed runs change.
+    changed: HashSet<u64>,
     /// How many pieces of the open run have been uploaded by themselves.
     pub pieces: usize,
 }
@@ -51,8 +54,19 @@ impl<'a> Tail<'a> {
     ) -> Result<Self> {
         let (wanted, unsorted) =
             (follower.begin().await?, Unsorted::with_capacity(sizes.run_bytes));
-        let (uploading, uploaded) = Default::default();
-        Ok(Self { follower, store, id, sizes, wanted, unsorted, uploading, uploaded, pieces: 0 })
+        let (uploading, uploaded, changed) = Default::default();
+        Ok(Self {
+            follower,
+            store,
+            id,
+            sizes,
+            wanted,
+            unsorted,
+            uploading,
+            uploaded,
+            changed,
+            pieces: 0,
+        })
     }
 
     /// Copies the logs as they grow, until `is_enough` is set.
@@ -79,8 +93,8 @@ impl<'a> Tail<'a> {
         Ok(())
     }
 
-    /// Copies the logs up to a cut. Returns it, and the length of each run.
-    pub async fn finish(mut self) -> Result<(Cut, Vec<u64>)> {
+    /// Copies the logs up to a cut. Returns it, the length of each run, and the extents that they change.
+    pub async fn finish(mut self) -> Result<(Cut, Vec<u64>, HashSet<u64>)> {
         let cut = self.follower.cut(&self.wanted).await?;
         self.copy_up_to(&cut).await?;
         self.follower.release().await?;
@@ -90,7 +104,7 @@ impl<'a> Tail<'a> {
         for upload in self.uploading {
             self.uploaded.push(upload.await?);
         }
-        Ok((cut, self.uploaded))
+        Ok((cut, self.uploaded, self.changed))
     }
 
     /// Tries for a cut, and goes on. Once the uploads have ended, the closed runs and the open one's
@@ -176,6 +190,7 @@ impl<'a> Tail<'a> {
     fn close_run(&mut self) {
         let run =
             std::mem::replace(&mut self.unsorted, Unsorted::with_capacity(self.sizes.run_bytes));
+        self.changed.extend(run.blocks().map(|block| ExtentSize::STANDARD.extent_of(block)));
         self.uploading.push_back(self.upload(changes_name(self.id, self.runs()), run));
         self.pieces = 0;
     }

@@ -5,7 +5,8 @@ use std::cell::Cell;
 use baton_host::rare;
 use baton_storage::map::ExtentSize;
 use baton_storage::{Cut, Follower, Storage};
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{FusedFuture, try_join_all};
 
 use crate::copy::{Copy, divide};
 use crate::manifest::{self, new_id};
@@ -60,9 +61,13 @@ pub async fn take_in_shares(
     }
     let id = new_id();
     let job = Job { storage, store, sizes, shares, earlier: None, claimant: Some(&id), progress };
-    let (manifest, _) = job.run().await?;
+    let outcome = job.run().await;
+    if outcome.is_err() {
+        claim::withdraw(store, &id).await;
+    }
+    let (manifest, _) = outcome?;
     store.put(manifest::NAME, manifest.encode()).await?;
-    Ok(manifest)
+    manifest.require_no_loss().map(|()| manifest)
 }
 
 #[derive(Clone, Copy)]
@@ -97,20 +102,28 @@ impl Job<'_> {
         let Self { storage, store, sizes, shares, earlier, claimant, progress } = self;
         let (id, block_size, is_copied) = (new_id(), storage.block_size(), Cell::new(false));
         let mut tail = Tail::start(follower, store, &id, sizes).await?;
-        let copy = Copy { follower, store, id: &id, sizes, block_size, earlier };
         let copy = async {
             // A block that is first stored later is left to the logs.
-            let occupied = follower.occupied().await?;
+            let occupied = &follower.occupied().await?;
+            let copy = Copy { follower, store, id: &id, sizes, block_size, earlier, occupied };
             let objects = match shares {
-                0 => copy.all(divide(&occupied, sizes.part_blocks), progress).await,
-                _ => shares::lead(&copy, storage.database(), occupied, shares, progress).await,
+                0 => copy.all(divide(occupied, sizes.part_blocks), progress).await,
+                _ => shares::lead(&copy, storage.database(), shares, progress).await,
             };
             objects.inspect(|_| is_copied.set(true))
         };
-        let stake = try_join_all(claimant.map(|it| claim::stake(store, it)));
-        let (objects, (), _) = futures::try_join!(copy, tail.follow(&is_copied), stake)?;
+        let mut stake = try_join_all(claimant.map(|it| claim::stake(store, it))).fuse();
+        let copied = futures::try_join!(copy, tail.follow(&is_copied), &mut stake);
+        // A claim that is still on its way could not be withdrawn.
+        if !stake.is_terminated() {
+            let _has_failed_anyway = stake.await;
+        }
+        let (objects, (), _) = copied?;
 
-        let (cut, changes) = tail.finish().await?;
+        let (cut, changes, changed) = tail.finish().await?;
+        let unstored = objects.iter().flat_map(|object| &object.unstored).copied();
+        let lost =
+            unstored.filter(|&id| !changed.contains(&ExtentSize::STANDARD.extent_of(id))).min();
         let is_scattered = objects.iter().any(|object| !object.name.starts_with(&id));
         let manifest = Manifest {
             id,
@@ -124,6 +137,7 @@ impl Job<'_> {
             digests: objects.iter().map(|object| object.digest).collect(),
             names: objects.into_iter().filter(|_| is_scattered).map(|object| object.name).collect(),
             changes,
+            lost,
         };
         Ok((manifest, cut))
     }

@@ -1,7 +1,8 @@
 //! Keeps an archive to one history, though the copies of a database's folders have its ID.
 //!
 //! A *writer* is one command that adds moments. It is let in only if its storage goes on from the
-//! archive's last moment. A fresh copy may do that too. So each writer also announces itself, and
+//! archive's last moment, at the same address. A fresh copy may come before any moment.
+//! So each writer also announces itself, and
 //! asks its own storage about all that come after it. It *ousts* those of another history: they stop,
 //! and their moments no longer count.
 
@@ -41,7 +42,7 @@ impl<'a> Writer<'a> {
         let (id, mut known) = (new_id(), store.names(WRITERS).await?);
         if let Some(last) = search::Ends::read(store).await?.newest()
             && let Some(milestone) = &last.milestone
-            && (!storage.has_passed(milestone).await? || storage.has_rival_at(milestone).await?)
+            && !(storage.has_passed(milestone).await? && storage.is_still_at(milestone).await?)
         {
             return Err(Error::OtherCopy(store.place()));
         }

@@ -17,7 +17,7 @@ use baton_model::{BlockId, Damage};
 
 use crate::node::{Node, Place, Target};
 use crate::split::Link;
-use crate::{Forest, Result, Tree, TreeError};
+use crate::{Forest, Result, Tree};
 
 /// How far the quick way goes to the right, and how many of those blocks it may have to fetch.
 const MOST_STEPS: usize = 64;
@@ -237,7 +237,9 @@ impl Forest {
         'descend: loop {
             let root = Node(self.cache().read_shared(tree.root).await?);
             if !root.is_in(tree.id) {
-                return Err(TreeError::Dropped(tree.id));
+                let version = root.0.version();
+                drop(root);
+                return Err(Box::pin(self.without_root(tree, version)).await);
             }
             let (mut id, mut at) = (tree.root, root.level());
             // The pointer just followed, as the block that held it and that block's version.

@@ -36,7 +36,7 @@ pub struct Entry {
 }
 
 impl Entry {
-    fn decode(key: &[u8], value: &[u8]) -> Self {
+    pub(crate) fn decode(key: &[u8], value: &[u8]) -> Self {
         let id = TreeId(u64::from_be_bytes(key.try_into().expect("a tree ID")));
         let tree = Tree { id, root: BlockId(get_u64(value, 0)) };
         Self { tree, dropped: value[DROPPED] != 0, note: value[NOTE..].to_vec() }

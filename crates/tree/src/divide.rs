@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::node::{Node, Target};
-use crate::{Forest, Result, Tree, TreeError};
+use crate::{Forest, Result, Tree};
 
 /// How many pieces a job is divided into, as long as they are neither tiny nor huge.
 pub const PIECES: usize = 64;
@@ -37,7 +37,9 @@ impl Forest {
         let read = async |id| self.cache().read(id).await;
         let root = Node(read(tree.root).await?);
         if !root.is_in(tree.id) {
-            return Err(TreeError::Dropped(tree.id));
+            let version = root.0.version();
+            drop(root);
+            return Err(Box::pin(self.without_root(tree, version)).await);
         }
         let (mut fences, mut next) = (vec![Vec::new()], (root.level() >= 2).then(Vec::new));
         drop(root);

@@ -13,6 +13,7 @@
 //! 3. Every block below the high-water mark is in one tree or on one free list. A block changes
 //!    whenever it moves between the two.
 
+mod blanks;
 mod check;
 mod chores;
 mod descent;
@@ -43,6 +44,7 @@ use baton_cache::CacheError;
 use baton_model::BlockId;
 use serde::{Deserialize, Serialize};
 
+pub use blanks::blocks_named_by;
 pub use check::{Check, CheckPiece, CheckedBlocks, Problem, Report};
 pub use divide::KeySpan;
 pub use edit::Full;

@@ -3,7 +3,7 @@
 use baton_model::BlockId;
 
 use crate::node::{Node, Target};
-use crate::{Forest, KeySpan, Result, Tree, TreeError};
+use crate::{Forest, KeySpan, Result, Tree};
 
 /// How many children of an inner node a guess looks at.
 const CHILDREN_TRIED: usize = 16;
@@ -22,7 +22,9 @@ impl Forest {
         let read = async |id| self.cache().read(id).await;
         let root = Node(read(tree.root).await?);
         if !root.is_in(tree.id) {
-            return Err(TreeError::Dropped(tree.id));
+            let version = root.0.version();
+            drop(root);
+            return Err(Box::pin(self.without_root(tree, version)).await);
         }
         let (mut picked, mut nodes) = (vec![KeySpan::default()], 1.0);
         for level in (1..=root.level()).rev() {

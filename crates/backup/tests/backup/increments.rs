@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use baton_backup::Error;
+use baton_backup::{Backup, Error, Store};
 use baton_host::sleep;
+use baton_storage::Storage;
 
 use crate::archive::{Chosen, catches};
 use crate::stage::{SIZES, Stage};
@@ -50,4 +51,36 @@ async fn story(_: u64) {
 fn a_later_backup_stores_only_what_has_changed_or_rotted() {
     baton_simhost::run(1, story(1));
     catches(story, "backup-trusts-digests", &["fails its checksum"]);
+}
+
+#[test]
+fn a_backup_reports_a_block_that_a_tree_names_and_storage_lacks() {
+    baton_simhost::run(1, async {
+        let cluster = baton_testbed::Cluster::new(512, baton_cache::Config::default());
+        let node = cluster.start_node(0, |_, _| ()).await;
+        let work = node.machine.call(async move {
+            let (life, cache, lost) = (node.life, node.cache, baton_model::BlockId(1 << 20));
+            let forest = baton_tree::Forest::open(cache.clone(), life.id(), life.member().slot);
+            let forest = forest.await.unwrap();
+            baton_host::spawn(forest.clone().maintain());
+            let tree = forest.create_tree(b"").await.unwrap();
+            let storage = Storage::connect(&cluster.storage_address(), &baton_testbed::secret())
+                .await
+                .unwrap();
+            let store =
+                Store::new("memory".into(), std::sync::Arc::new(crate::bucket::Bucket::default()));
+            baton_backup::add_base(&storage, &store, SIZES, &|_, _| ()).await.unwrap();
+            {
+                let mut root = cache.write(tree.root).await.unwrap();
+                let child = baton_tree::blocks_named_by(&root)[0].0.to_le_bytes();
+                let at = root.windows(8).rposition(|it| it == child).unwrap();
+                root.put(at, &lost.0.to_le_bytes());
+            }
+            cache.checkpoint().await.unwrap();
+            let added = baton_backup::add_base(&storage, &store, SIZES, &|_, _| ()).await;
+            assert!(matches!(added, Err(Error::LostBlock(block)) if block == lost));
+            Backup::open(store).await.unwrap().verify(&|_, _| ()).await.unwrap();
+        });
+        work.await.unwrap();
+    });
 }

@@ -218,7 +218,7 @@ fn of_two_databases_that_take_one_place_at_once_at_most_one_succeeds() {
 }
 
 #[test]
-fn a_copy_of_the_folder_adds_nothing_to_the_increments_of_a_running_original() {
+fn a_copy_of_the_folder_adds_nothing_to_the_increments_of_the_original() {
     baton_simhost::run(1, async {
         let stage = quiet_stage().await;
         let nightly = Writer::of(stage.mirrors[0], &stage).await;
@@ -231,17 +231,25 @@ fn a_copy_of_the_folder_adds_nothing_to_the_increments_of_a_running_original() {
         nightly.add().await.unwrap().unwrap();
         stage.mirrors[0].kill();
         assert_says(intruder.add().await.unwrap().unwrap_err(), "another copy");
-        // A folder that has moved is no copy.
-        Writer::of(start_copy(&stage).await, &stage).await.add().await.unwrap().unwrap();
+        // This one has all that the place holds, and the original can't object.
+        let complete = Writer::of(start_copy(&stage).await, &stage).await;
+        assert_says(complete.add().await.unwrap().unwrap_err(), "another copy");
+        start_mirror(stage.mirrors[0], &[]);
+        sleep(SECOND).await;
+        Writer::of(stage.mirrors[0], &stage).await.add().await.unwrap().unwrap();
         judge_last(&stage, done).await;
     });
 }
 
 async fn unseen_original(_: u64) {
     let stage = quiet_stage().await;
-    let archive = Writer::archiving(stage.mirrors[0], &stage).await;
-    // The copy then has all that the place shows of the original.
+    // The place then has no moment that would give the copy away.
+    let archive = Writer::of(stage.mirrors[0], &stage).await;
+    archive.bucket.stalls_manifests.store(true, Relaxed);
+    drop(archive.archive());
+    sleep(SECOND).await;
     archive.machine.pause();
+    archive.bucket.stalls_manifests.store(false, Relaxed);
     sleep(SECOND).await;
     let copy = start_copy(&stage).await;
     let intruder = Writer::of(copy, &stage).await;
@@ -297,5 +305,20 @@ fn a_backup_that_storage_refuses_leaves_its_place_free() {
             take().await.unwrap();
         };
         writer.machine.call(story).await.unwrap();
+    });
+}
+
+#[test]
+fn a_backup_that_fails_withdraws_its_claim() {
+    baton_simhost::run(1, async {
+        let stage = Stage::start(1).await;
+        stage.bucket.is_stalled.store(true, Relaxed);
+        let storage = stage.connect().await;
+        let backup = stage.back_up(&storage, |_, _| ());
+        sleep(Duration::from_millis(500)).await;
+        stage.bucket.insert("claims/rival", b"rival").await;
+        stage.bucket.is_stalled.store(false, Relaxed);
+        assert!(matches!(backup.await, Some(Err(Error::NotEmpty(_)))));
+        assert_eq!(stage.bucket.names("claims").await, ["claims/rival"]);
     });
 }

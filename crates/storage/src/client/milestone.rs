@@ -81,10 +81,10 @@ impl Storage {
         heard.filter_map(|it| view.member(it.life)).any(|it| milestone.members.contains(&it.token))
     }
 
-    /// Whether another server goes on from `milestone`, where that was seen. This one was then
-    /// copied from it, and has not moved.
-    pub async fn has_rival_at(&self, milestone: &Milestone) -> Result<bool, ConnectError> {
-        let Some(address) = &milestone.address else { return Ok(false) };
+    /// Whether this is the server at which `milestone` was seen. One that has started elsewhere since may
+    /// have been moved or copied. Nothing can tell which, since a move is a copy whose original stays down.
+    pub async fn is_still_at(&self, milestone: &Milestone) -> Result<bool, ConnectError> {
+        let Some(address) = &milestone.address else { return Ok(true) };
         // Ours is asked first, so that its run is known there even after a restart.
         let ours = match self.link.mirrors() {
             1 => Some(self.report_of(0).await?.witness),
@@ -94,11 +94,12 @@ impl Storage {
             Some(ours) => it.history.has_run(&ours),
             None => it.database == Some(self.link.known().database),
         };
-        Ok(self
-            .link
-            .survey(address)
-            .await
-            .is_ok_and(|it| milestone.is_passed_by(&it) && !is_ours(&it)))
+        Ok(ours.zip(milestone.witnesses[0]).is_some_and(|(now, then)| now.run == then.run)
+            || match self.link.survey(address).await {
+                Ok(report) => is_ours(&report),
+                Err(_) if ours.is_some() => self.milestone().address == milestone.address,
+                Err(_) => self.link.known().seats.iter().any(|seat| seat.address == *address),
+            })
     }
 
     /// What the seat's holder says of itself, once it votes.

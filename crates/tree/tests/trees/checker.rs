@@ -84,3 +84,14 @@ fn a_block_both_used_and_free() {
 fn a_block_listed_twice() {
     notices("more than once", Victim::Reserve, |reserve, _| reserve.copy_within(16..24, 24));
 }
+
+#[test]
+fn a_listed_tree_whose_root_was_never_written_is_damaged_and_not_dropped() {
+    with_tree(512, async |forest, tree| {
+        let blank = baton_tree::Tree { root: BlockId(1 << 20), ..tree };
+        let error = async || forest.read(blank, b"").await.map(drop).unwrap_err().to_string();
+        assert!(error().await.contains("has been lost"));
+        forest.drop_tree(tree).await.unwrap();
+        assert!(error().await.contains("has been dropped"));
+    });
+}

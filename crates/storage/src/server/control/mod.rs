@@ -14,7 +14,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use baton_format::{Malformed, Stores};
-use baton_host::disk::{ALIGNMENT, AlignedBuffer};
+use baton_host::disk::{self, ALIGNMENT, AlignedBuffer};
 use baton_host::planted;
 use baton_model::{BlockId, Level, Levels, LifeId, Lsn};
 use futures::future::join;
@@ -227,6 +227,16 @@ impl ControlFiles {
         // The count never runs ahead of both copies, and a change of view waits for no further sync.
         join(replace(&self.copies[1], &frame), replace(&self.saves, &Arc::new(count))).await;
     }
+}
+
+/// Whether opening the folder would convert it. It writes nothing, and blocks.
+pub fn has_earlier_format(folder: &Path) -> bool {
+    let format =
+        |name| frame::unseal(&disk::read(&folder.join(name)).ok()?).ok()?.1.first().copied();
+    ["control.0", "control.1"]
+        .into_iter()
+        .filter_map(format)
+        .any(|it| legacy::FORMATS.contains(&it))
 }
 
 fn decode(path: &Path, payload: &[u8], levels: Levels) -> Result<Record, ServerError> {
