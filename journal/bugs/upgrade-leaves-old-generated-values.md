@@ -15,12 +15,14 @@ called valid though old rows failed it, and so its dump did not load.
 If the new values would break a constraint, or a row refers to an old one, the table's rows stay as they are, and the log names the table and the cause. 0.5.0 also left them
 if a foreign key merely could refer to the column. The update now runs as if every such key said `RESTRICT`.
 
-**Still open.** No fix is left for the rest that takes nothing from the owner. Where two rows come to share a key, or one fails a check, a row or the constraint would have to go.
+**No statement gets such a value,** before the check or after a refusal. The binder puts the expression in the column's place. Where a foreign key may refer to the column, a wrong value gives `55000`, since the right one would silently lose the row's children. A trigger's `OLD` still has the stored value.
+
+What is stored can't be mended without taking something from the owner. Where two rows come to share a key, or one fails a check, a row or the constraint would have to go.
 Where a child refers to the old value, `NO ACTION` forbids the update, and `SET NULL` or `SET DEFAULT` would erase which parent it had. `CASCADE` would rewrite values that the
 application stored, in a table whose own indexes may not have been mended yet. A parent whose triggers are disabled is left too, since nothing looks for its children.
 
 **Test.** `tests/cli/leftovers.rs`: those about generated values and keys, and `a_check_that_old_rows_now_fail_is_not_valid`.
-`a_generated_value_that_a_foreign_key_refers_to_is_computed_anew` is expected to fail.
+Also sql `upgrade::no_statement_gets_an_earlier_releases_generated_value`.
 
 **Cost.** The first start reads each such table once for its generated columns and once for each suspect check, before any node serves. In a check, a `CASE` counts only if its
 operand has a parenthesis, and a zone only if it is `MSK` or `SGT` or may come from a column.

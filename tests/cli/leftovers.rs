@@ -67,12 +67,12 @@ fn generated_values_of_an_earlier_meaning_are_computed_anew() {
 }
 
 #[test]
-fn a_generated_value_stays_if_its_new_one_would_break_a_key() {
+fn a_generated_value_that_a_constraint_keeps_stored_is_not_served() {
     after_either_release("duplicate", |client| {
-        for table in ["code", "coded", "orphan"] {
-            assert_eq!(answer(client, &format!("SELECT code FROM {table}")), "3\n", "{table}");
-        }
-        assert_eq!(answer(client, "SELECT code FROM clash ORDER BY code"), "1\n3\n");
+        assert_eq!(answer(client, "SELECT code FROM code"), "ERROR:  55000\n");
+        assert_eq!(answer(client, "SELECT code FROM coded"), "3\n");
+        assert_eq!(answer(client, "SELECT code FROM orphan"), "1\n");
+        assert_eq!(answer(client, "SELECT code FROM clash ORDER BY code"), "1\n1\n");
     });
 }
 
@@ -83,7 +83,7 @@ fn a_generated_key_is_computed_anew_unless_a_row_refers_to_its_old_value() {
     assert_eq!(answer(&mut client, "TABLE of_free"), "3|5\n");
     for parent in ["cascading", "unwatched"] {
         let family = format!("SELECT code FROM {parent} JOIN of_{parent} USING (code)");
-        assert_eq!(answer(&mut client, &family), "3\n", "{parent}");
+        assert_eq!(answer(&mut client, &family), "ERROR:  55000\n", "{parent}");
     }
 }
 
@@ -99,12 +99,13 @@ fn every_index_and_generated_column_is_checked_whatever_its_expression() {
     }
 }
 
-/// Expected to fail: only its owner can say what is to become of the rows that refer to it.
+/// Only its owner can say what is to become of the rows that refer to it.
 #[test]
-#[should_panic(expected = "it is out of date")]
-fn a_generated_value_that_a_foreign_key_refers_to_is_computed_anew() {
+fn a_generated_value_that_a_foreign_key_refers_to_is_refused_until_it_is_mended() {
     let (_cluster, mut client) = open_with_duplicate("duplicate-4");
-    assert_eq!(answer(&mut client, "SELECT code FROM code"), "1\n", "it is out of date");
+    assert_eq!(answer(&mut client, "SELECT code FROM code"), "ERROR:  55000\n");
+    client.batch_execute("DELETE FROM orphan; UPDATE code SET code = DEFAULT").unwrap();
+    assert_eq!(answer(&mut client, "SELECT code FROM code"), "1\n");
 }
 
 /// A dump then adds it after the rows.

@@ -72,6 +72,7 @@ impl Access {
         let mut readable = table.clone();
         for (at, index) in table.indexes.iter().enumerate() {
             if index.may_be_stale()
+                || index.computed_by == crate::Semantics::MIXED
                 || index.complete_since.is_some_and(|since| !self.may_rely_on(since))
             {
                 Arc::make_mut(&mut readable).indexes[at].state = IndexState::Building;

@@ -11,7 +11,7 @@ use baton_values::ErrorCause::{Refusal, Statement, Unsupported};
 use baton_values::{Oid, Result, SqlState};
 use serde::{Deserialize, Serialize};
 
-use crate::ddl::upgrade::{functions, generated, leftovers};
+use crate::ddl::upgrade::{functions, generated, leftovers, modifiers};
 use crate::environment::Environment;
 use crate::{Engine, Session};
 
@@ -177,6 +177,7 @@ async fn check_table(
             }));
             problems.extend(functions::describe_untranslated(&table));
             problems.extend(generated::describe_stale(env, &table).await?);
+            problems.extend(modifiers::describe_unfitted(env, &table).await?);
             problems.extend(leftovers::describe(env, &table).await?);
             Ok(problems)
         }

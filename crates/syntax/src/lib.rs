@@ -72,6 +72,17 @@ pub fn query(sql: &str) -> Result<ast::Query> {
     Parser::new(sql)?.whole(Parser::query_or_change)
 }
 
+/// Whether `sql` may call a function, or use an operator, whose name passes `test`. It need not parse.
+pub fn may_call(sql: &str, test: impl Fn(&str) -> bool) -> bool {
+    let is_call = |pair: &[lexer::Token]| match pair[0].kind {
+        lexer::Kind::Operator => true,
+        lexer::Kind::Word(_) | lexer::Kind::QuotedName => pair[1].bare() == "(",
+        _ => false,
+    };
+    lexer::tokenize(sql)
+        .map_or(true, |tokens| tokens.windows(2).any(|pair| is_call(pair) && test(&pair[0].text)))
+}
+
 /// An expression's text without the parentheses and comments around all of it.
 pub fn without_parentheses(sql: &str) -> Result<&str> {
     let mut parser = Parser::new(sql)?;

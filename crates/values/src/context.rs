@@ -22,6 +22,11 @@ pub trait Context {
         IntervalStyle::default()
     }
 
+    /// Whether [transcendental](crate::is_transcendental) functions must agree with release 0.7's.
+    fn uses_c_library(&self) -> bool {
+        false
+    }
+
     fn enum_type(&self, _oid: Oid) -> Option<Arc<EnumType>> {
         None
     }

@@ -123,6 +123,8 @@ pub const LOCAL_TIME_BOUND: &str = "local time bound";
 /// The name of `(pattern, is_upper)`, which gives a text beyond which none is `LIKE` the pattern. It is
 /// NULL if the pattern doesn't begin with a fixed character.
 pub const LIKE_BOUND: &str = "like bound";
+/// The name of `(is_current, column)`, which fails unless a generated key is up to date.
+pub const REQUIRE_CURRENT: &str = "require current";
 /// The function behind each column of `json_to_record`. It takes an object, a key, a NULL of
 /// the column's type, and that type's modifier.
 pub const RECORD_FIELD: &str = "record field";

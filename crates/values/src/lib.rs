@@ -45,9 +45,10 @@ pub use error::{ErrorCause, ErrorFields, Result, SqlError};
 pub use extensions::{EXTENSIONS, Extension};
 pub use function::{
     Accumulator, Aggregate, BuiltIn, Comparison, Function, FunctionKind, LIKE_BOUND,
-    LOCAL_TIME_BOUND, RECORD_FIELD, Rows, SET_ELEMENT, SetFunction, Volatility,
+    LOCAL_TIME_BOUND, RECORD_FIELD, REQUIRE_CURRENT, Rows, SET_ELEMENT, SetFunction, Volatility,
     built_in_signatures, function_kind,
 };
+pub use functions::transcendental::is_transcendental;
 pub use json::Jsonb;
 pub use like_records::LikeRecords;
 pub use limits::{

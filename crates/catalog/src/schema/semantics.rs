@@ -11,6 +11,8 @@ impl Semantics {
     /// A release raises this if an immutable function, an operator, a cast or a type's input may give
     /// another result than before.
     pub const CURRENT: Self = Self(1);
+    /// Those of 0.7 and 0.8 together, in a unique index amid a roll. It takes keys, and only 0.7 reads it.
+    pub const MIXED: Self = Self(u32::MAX);
 
     /// What a new index or column records.
     pub fn of_new_values() -> Self {

@@ -89,6 +89,7 @@ impl Binder<'_, '_> {
             None => self.scan(&row, &change.table, alias.as_ref(), Vec::new())?,
         };
         let item = self.target_item(&row, alias.clone(), *span);
+        let item = self.with_current_values(item, &row)?;
         self.add_item(item)?;
         let mut node = self.from(Some(scan), others)?;
         let mut is_lateral = false;
@@ -111,6 +112,7 @@ impl Binder<'_, '_> {
         let mut columns = Vec::new();
         if !returning.is_empty() {
             let written = self.target_item(&rules.row, change.alias.clone(), change.span);
+            let written = self.with_current_values(written, &rules.row)?;
             let found = std::mem::replace(&mut self.level().items[0], written);
             columns = self.returning(returning)?;
             self.level().items[0] = found;

@@ -233,6 +233,7 @@ pub(super) fn fit(expr: Expr, typmod: Typmod, context: CastContext) -> Expr {
     match expr.ty {
         Type::Record => expr,
         _ if typmod == NO_TYPMOD || typmod == expr.typmod => expr.with_typmod(typmod),
+        _ if baton_host::planted!("values-are-not-fitted") => expr.with_typmod(typmod),
         ty => Expr::apply(Op::Fit(ty, typmod, context), vec![expr], ty).with_typmod(typmod),
     }
 }

@@ -170,7 +170,7 @@ impl Binder<'_, '_> {
                 let policies = self.visibility(self.role, &row, PolicyCommand::Select)?;
                 (
                     self.scan(&row, written, alias.map(|alias| &alias.name), policies)?,
-                    table_item(&row, None),
+                    self.with_current_values_if_found(table_item(&row, None), &row)?,
                 )
             }
         };

@@ -200,6 +200,9 @@ impl Binder<'_, '_> {
         let mut update = None;
         if !assignments.is_empty() {
             self.require(Privileges::UPDATE, &Relation::Table(table.clone()))?;
+            let stored = self.level().items.pop().expect("it has just been added");
+            let current = self.with_current_values(stored, &existing)?;
+            self.level().items.push(current);
             // The table may be called `excluded` too, until a name is ambiguous.
             let excluded = self.target_item(&rules.row, insert.alias.clone(), insert.span);
             self.level().items.push(Item {

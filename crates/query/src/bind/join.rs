@@ -97,7 +97,7 @@ impl Binder<'_, '_> {
                 left = self.make_nullable(left, first..middle);
             }
             if kept.left {
-                self.rerunning.extend(super::merging::rerunning_values(&left, &mut right));
+                self.has_reruns |= super::merging::propose_reruns(&left, &mut right, &[]);
                 right = self.make_nullable(right, middle..end);
             }
             left = match (kept.left, kept.right) {

@@ -1,9 +1,9 @@
 //! Tells the subqueries in `FROM` that PostgreSQL merges into the query around them from those
 //! that it keeps apart. That shows in how often a volatile one runs, and in what a re-check computes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use baton_values::{Result, SqlError};
+use baton_values::Type;
 
 use super::{Binder, Bound};
 use crate::plan::{Expr, JoinKind, Kind, Node, Op, Operator, Plan, Slot, Subquery};
@@ -41,49 +41,48 @@ impl Binder<'_, '_> {
     }
 }
 
-/// The values of the `outer` row that the `optional` side of a left join lists above a volatile
-/// subquery which doesn't name that row. If one is used, PostgreSQL computes it where it scans or joins
-/// that subquery, and so runs the subquery again for each outer row. Baton has no such operator.
-pub(super) fn rerunning_values(outer: &Node, optional: &mut Node) -> Vec<Slot> {
-    let mut listed = Vec::new();
-    would_run_once(outer, optional, &mut listed);
-    listed
-}
-
-/// Whether `node` has such a subquery. The values that are above one go to `listed`.
-fn would_run_once(outer: &Node, node: &mut Node, listed: &mut Vec<Slot>) -> bool {
+/// The optional side of a left join may list values of the `outer` row above a volatile subquery which
+/// doesn't name that row. If one is used, PostgreSQL computes it where it scans or joins that subquery, and
+/// so runs the subquery again for each outer row.
+///
+/// This tells each such subquery within `node` of the values above it, and says whether there is one.
+pub(super) fn propose_reruns(outer: &Node, node: &mut Node, above: &[(Slot, Slot)]) -> bool {
+    let mut above = above.to_vec();
     match &node.operator {
-        Operator::Derived(derived) => {
-            return !derived.is_function
-                && node.is_volatile()
+        Operator::Derived(derived) if !derived.is_function && !above.is_empty() => {
+            let runs_once = node.is_volatile()
                 && !node.outer_slots().into_iter().any(|slot| outer.defines(slot));
+            if let (Operator::Derived(derived), true) = (&mut node.operator, runs_once) {
+                derived.listed_above.extend(above);
+            }
+            return runs_once;
         }
-        Operator::Extend(_) | Operator::Filter(_) | Operator::Join(_) => {}
+        Operator::Extend(values) => {
+            for (slot, value) in values.iter().filter(|(_, it)| outer.feeds(it) && !node.feeds(it))
+            {
+                value.each_slot(|read| above.extend(outer.defines(read).then_some((*slot, read))));
+            }
+        }
+        Operator::Filter(_) | Operator::Join(_) => {}
         _ => return false,
     }
     let mut is_found = false;
     for input in &mut node.inputs {
-        is_found |= crate::with_stack(|| would_run_once(outer, input, listed));
-    }
-    if let (Operator::Extend(values), true) = (&node.operator, is_found) {
-        let is_outer = |value: &Expr| outer.feeds(value) && !node.feeds(value);
-        listed.extend(values.iter().filter(|(_, it)| is_outer(it)).map(|(slot, _)| *slot));
+        is_found |= crate::with_stack(|| propose_reruns(outer, input, &above));
     }
     is_found
 }
 
-/// Refuses a plan that uses one of the [`rerunning_values`].
-pub(super) fn refuse_reruns(plan: &mut Plan, values: &[Slot]) -> Result<()> {
-    let mut is_used = false;
-    if !values.is_empty() {
-        plan.each_expr(&mut |expr| is_used |= expr.reads(|slot| values.contains(&slot)));
-    }
-    if is_used {
-        return Err(SqlError::unsupported(
-            "a LEFT JOIN LATERAL that lists the outer row above a volatile subquery which doesn't name it",
-        ));
-    }
-    Ok(())
+/// Has each of those subqueries name the outer row, if the plan uses a value above it.
+pub(super) fn decide_reruns(plan: &mut Plan) {
+    let mut used = BTreeSet::new();
+    plan.each_expr(&mut |expr| expr.each_slot(|slot| _ = used.insert(slot)));
+    plan.each_operator(&mut |operator| {
+        if let Operator::Derived(derived) = operator {
+            let listed = derived.listed_above.drain(..).filter(|(value, _)| used.contains(value));
+            derived.named.extend(listed.map(|(_, read)| Expr::slot(read, Type::Any)));
+        }
+    });
 }
 
 /// The references of a lateral subquery to the items before it.

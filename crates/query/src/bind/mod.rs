@@ -13,6 +13,7 @@ mod domains;
 mod expr;
 mod from;
 mod function_item;
+mod generated;
 mod insert;
 mod join;
 mod json;
@@ -84,8 +85,8 @@ pub(crate) struct Binder<'a, 'e> {
     policy_rows: Vec<crate::plan::TableSlots>,
     /// The rows that scans find in partitions.
     partition_rows: Vec<crate::plan::TableSlots>,
-    /// See [`merging::rerunning_values`].
-    rerunning: Vec<crate::plan::Slot>,
+    /// Whether [`merging::propose_reruns`] has proposed any.
+    has_reruns: bool,
     ctes: usize,
     /// The CTEs of subqueries that are to join the statement's own.
     moved_ctes: Vec<with::Definition>,
@@ -143,7 +144,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             views: Vec::new(),
             policy_rows: Vec::new(),
             partition_rows: Vec::new(),
-            rerunning: Vec::new(),
+            has_reruns: false,
             ctes: 0,
             moved_ctes: Vec::new(),
             depth: 0,
@@ -209,7 +210,9 @@ impl<'a, 'e> Binder<'a, 'e> {
             slots: self.slots.len(),
             sets: 0,
         };
-        merging::refuse_reruns(&mut plan, &self.rerunning)?;
+        if self.has_reruns {
+            merging::decide_reruns(&mut plan);
+        }
         if !parameters.is_empty() {
             check_all_typed(&mut plan)?;
         }

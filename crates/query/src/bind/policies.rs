@@ -173,6 +173,7 @@ impl Binder<'_, '_> {
         self.policy_rows.push(row.clone());
         let bound = self.in_stored_text(|binder| {
             let item = binder.own_item(table_item(row, None));
+            let item = binder.with_current_values(item, row)?;
             binder.add_item(item)?;
             binder.level().place = Place::Clause("policy expressions");
             binder.boolean(expr, "POLICY")

@@ -280,6 +280,8 @@ pub struct Derived {
     pub is_function: bool,
     /// If it is volatile, the outer slots that its text names, which keep it dependent on their rows.
     pub named: Vec<Expr>,
+    /// For the binder: values above it, each with an outer slot that it is to name if that value is used.
+    pub listed_above: Vec<(Slot, Slot)>,
     /// Set if it is volatile. A condition may then move into it only if the outer slots that the
     /// condition reads come before this one, and so stay the same while its query runs.
     pub pushdown_below: Option<Slot>,

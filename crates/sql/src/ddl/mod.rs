@@ -195,6 +195,7 @@ async fn alter(
 
 /// Ends one step of a statement that takes several transactions.
 async fn commit_and_begin(env: &Env) -> Result<()> {
+    upgrade::code::doubt_new(env).await?;
     env.access.finish_changes().await?;
     let committed = env.transaction().commit().await;
     env.access.set_transaction(Some(env.connection.begin(Isolation::ReadCommitted)));

@@ -192,6 +192,9 @@ impl Draft<'_> {
         purpose: Purpose,
         retypes: &[&Retype<'_>],
     ) -> Result<Expression> {
+        if baton_host::planted!("retype-writes-no-casts") {
+            return self.bind(sql, purpose, None).await;
+        }
         let change = |retype: &&Retype| Cast { from: retype.before.ty, to: retype.to.ty };
         let mut retypes: Vec<_> = retypes.iter().filter(|it| it.to.ty != it.before.ty).collect();
         let changes: Vec<_> = retypes.iter().copied().map(change).collect();

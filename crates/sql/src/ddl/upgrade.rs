@@ -12,6 +12,9 @@ pub(crate) mod functions;
 pub(crate) mod generated;
 mod indexes;
 pub(crate) mod leftovers;
+pub(crate) mod modifiers;
+mod named_rows;
+mod padding;
 mod suspects;
 
 use std::sync::Arc;

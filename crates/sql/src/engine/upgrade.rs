@@ -1,6 +1,7 @@
 //! Runs the upgrade of an earlier release's definitions when a life starts, and that of its rows
 //! while the life serves.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,9 +66,23 @@ impl Service {
         Ok(())
     }
 
+    /// Whether nodes of release 0.7 may run beside this one, which is of a later release.
+    pub(crate) fn is_amid_roll(&self) -> bool {
+        self.life.view().level < Level::SECOND && self.life.member().levels.supports(Level::SECOND)
+    }
+
     async fn doubt_code(self: &Arc<Self>, engine: &Arc<Engine>) -> Result<()> {
-        let doubted = self.for_each_suspect(engine, code::doubt).await;
-        self.for_each_suspect(engine, code::outwait_readers).await.and(doubted)
+        let doubted = RefCell::new(Vec::new());
+        let doubt = async |env: &Rc<Environment>, suspect| {
+            doubted.borrow_mut().push((env.database.clone(), suspect));
+            code::doubt(env, suspect).await
+        };
+        let mut outcome = self.for_each_suspect(engine, doubt).await;
+        for (database, suspect) in doubted.take() {
+            let wait = async |env: &Rc<Environment>| code::outwait_users(env, suspect).await;
+            outcome = self.transact_in(engine, database, wait).await.and(outcome);
+        }
+        outcome
     }
 
     /// Each gets a transaction in its database, and no failure keeps the others from their turn.
@@ -183,13 +198,15 @@ async fn check_late_tables(engine: Arc<Engine>, service: Arc<Service>) {
 async fn check_code(engine: Arc<Engine>, service: Arc<Service>, mut outcome: Result<()>) {
     let (mut pause, longest) = RETRY_PAUSES;
     loop {
+        // The pause gives the other members time to hear of a new level too.
+        let is_raised = service.life.view().level >= Level::SECOND;
         if let Err(error) = &outcome {
             tracing::warn!(cause = error.message, "the upgrade could not check an index");
             pause = longest.min(2 * pause);
         }
         baton_host::sleep(pause).await;
-        if service.life.view().level < Level::SECOND {
-            if outcome.is_err() {
+        if !is_raised {
+            if service.is_amid_roll() {
                 outcome = Box::pin(service.doubt_code(&engine)).await;
             }
         } else if service.begin().has_checked_code().await.is_ok_and(|is_done| is_done) {

@@ -371,6 +371,10 @@ impl Context for Environment {
         baton_host::random_u64()
     }
 
+    fn uses_c_library(&self) -> bool {
+        self.service.life.view().level < baton_model::Level::SECOND
+    }
+
     fn enum_type(&self, oid: Oid) -> Option<Arc<EnumType>> {
         Some(self.access.directory().enum_type(oid)?.definition.clone())
     }

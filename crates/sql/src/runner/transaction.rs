@@ -556,6 +556,7 @@ impl Block {
             Box::pin(crate::ddl::temporary::prepare_commit(&self.env)).await?;
         }
         let _need = env.transaction().declare_need_to_finish();
+        crate::ddl::upgrade::code::doubt_new(&self.env).await?;
         env.access.finish_changes().await
     }
 }

@@ -126,13 +126,16 @@ SELECT count(*), count(DISTINCT d) FROM queues o, LATERAL (SELECT d FROM users u
 -- PostgreSQL draws for each user here, but once if the listed outer column goes unused.
 SELECT count(DISTINCT l.id), count(DISTINCT n) FROM users u
   LEFT JOIN LATERAL (SELECT u.id, n FROM (SELECT nextval('invoice') AS n) s) l ON true;
--- => ERROR:  0A000
+-- => 200|200
+SELECT count(*), count(DISTINCT n) FROM users u
+  LEFT JOIN LATERAL (SELECT u.id, n FROM (SELECT nextval('invoice') AS n) s) l ON true;
+-- => 200|1
 SELECT count(DISTINCT l.id) = count(DISTINCT n) FROM users u
   LEFT JOIN LATERAL (SELECT u.id, n FROM (SELECT nextval('invoice') AS n, u.id AS own) s) l ON true;
 -- => t
 SELECT count(DISTINCT l.id), count(DISTINCT n) FROM users u
   LEFT JOIN LATERAL (SELECT u.id, n FROM queues, (SELECT nextval('invoice') AS n) s) l ON true;
--- => ERROR:  0A000
+-- => 200|200
 -- A batch within a joined EXISTS is taken as if before the first write, unless the outer row decides whether it is needed.
 CREATE TABLE team (id int PRIMARY KEY);
 INSERT INTO team VALUES (1), (2), (3);

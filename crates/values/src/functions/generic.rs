@@ -54,7 +54,18 @@ fn senders(r: &mut Registry) {
     }
 }
 
+fn require_current(c: &Call<'_>) -> Result<bool> {
+    if c.args[0].is_true() {
+        return Ok(true);
+    }
+    let message = format!("a value of generated column \"{}\" is out of date", c.str(1));
+    Err(sql_error!(OBJECT_NOT_IN_PREREQUISITE_STATE, "{message}")
+        .with_detail("An earlier release computed it, and other rows may refer to it.")
+        .with_hint("Update the rows that `baton check` names with SET column = DEFAULT."))
+}
+
 pub fn register(r: &mut Registry) {
+    r.add(crate::REQUIRE_CURRENT, &[Type::Bool, Type::Text], Type::Bool, require_current);
     casts(r);
     senders(r);
     r.lacks("timestamptz", &[Type::Date, Type::Time]);

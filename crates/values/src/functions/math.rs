@@ -2,6 +2,7 @@
 
 use std::f64::consts::PI;
 
+use super::transcendental::Versions;
 use crate::Type::{Float8, Int4, Int8};
 use crate::error::out_of_range;
 use crate::number::{fit_float, fit_integer};
@@ -10,60 +11,70 @@ use crate::registry::{Call, Registry};
 use crate::{Numeric, Result, SqlError, Type, Value, sql_error};
 
 const N: Type = Type::Numeric;
+const POWER: Versions<fn(f64, f64) -> f64> = Versions(f64::powf, pxfm::f_pow);
+const ANGLE: Versions<fn(f64, f64) -> f64> = Versions(f64::atan2, pxfm::f_atan2);
 
 fn float_sign(value: f64) -> i32 {
     value.partial_cmp(&0.0).map_or(0, |ordering| ordering as i32)
 }
 
-fn float_power(base: f64, exponent: f64) -> Result<f64> {
+fn float_power(c: &Call<'_>) -> Result<f64> {
+    let (base, exponent) = (c.float(0), c.float(1));
     if !base.is_nan() && !exponent.is_nan() {
         check_power(float_sign(base), exponent < 0.0, exponent.floor() == exponent)?;
     }
     let extreme = base.is_infinite() || exponent.is_infinite() || base == 0.0;
-    fit_float(base.powf(exponent), Float8, extreme, extreme)
+    fit_float(POWER.of(c.cx)(base, exponent), Float8, extreme, extreme)
 }
 
 fn floats(r: &mut Registry) {
-    type Plain = fn(f64) -> f64;
-    let total: [(_, Plain); 11] = [
-        ("round", f64::round_ties_even),
-        ("trunc", f64::trunc),
-        ("floor", f64::floor),
-        ("ceil", f64::ceil),
-        ("ceiling", f64::ceil),
-        ("sign", |x| float_sign(x).into()),
-        ("atan", f64::atan),
-        ("sinh", f64::sinh),
-        ("cosh", f64::cosh),
-        ("tanh", f64::tanh),
-        ("cot", |x| 1.0 / x.tan()),
+    let exact = <Versions>::exact;
+    let total: [(_, Versions); 11] = [
+        ("round", exact(f64::round_ties_even)),
+        ("trunc", exact(f64::trunc)),
+        ("floor", exact(f64::floor)),
+        ("ceil", exact(f64::ceil)),
+        ("ceiling", exact(f64::ceil)),
+        ("sign", exact(|x| float_sign(x).into())),
+        ("atan", Versions(f64::atan, pxfm::f_atan)),
+        ("sinh", Versions(f64::sinh, pxfm::f_sinh)),
+        ("cosh", Versions(f64::cosh, pxfm::f_cosh)),
+        ("tanh", Versions(f64::tanh, pxfm::f_tanh)),
+        ("cot", Versions(|x| 1.0 / x.tan(), |x| 1.0 / pxfm::f_tan(x))),
     ];
-    let partial: [(_, Plain); 5] = [
-        ("sin", f64::sin),
-        ("cos", f64::cos),
-        ("tan", f64::tan),
-        ("asin", f64::asin),
-        ("acos", f64::acos),
+    let partial: [(_, Versions); 5] = [
+        ("sin", Versions(f64::sin, pxfm::f_sin)),
+        ("cos", Versions(f64::cos, pxfm::f_cos)),
+        ("tan", Versions(f64::tan, pxfm::f_tan)),
+        ("asin", Versions(f64::asin, pxfm::f_asin)),
+        ("acos", Versions(f64::acos, pxfm::f_acos)),
     ];
     for (name, apply) in total.into_iter().chain(partial) {
-        r.add(name, &[Float8], Float8, move |c| match apply(c.float(0)) {
+        r.add(name, &[Float8], Float8, move |c| match apply.of(c.cx)(c.float(0)) {
             result if result.is_nan() && !c.float(0).is_nan() => Err(out_of_range("input is")),
             result => Ok(result),
         });
     }
-    let scaling: [(_, Plain); 3] =
-        [("exp", f64::exp), ("degrees", |x| x / (PI / 180.0)), ("radians", |x| x * (PI / 180.0))];
+    let scaling: [(_, Versions); 3] = [
+        ("exp", Versions(f64::exp, pxfm::f_exp)),
+        ("degrees", exact(|x| x / (PI / 180.0))),
+        ("radians", exact(|x| x * (PI / 180.0))),
+    ];
     for (name, apply) in scaling {
         r.add(name, &[Float8], Float8, move |c| {
             let extreme = c.float(0).is_infinite() || c.float(0) == 0.0;
-            fit_float(apply(c.float(0)), Float8, extreme, extreme)
+            fit_float(apply.of(c.cx)(c.float(0)), Float8, extreme, extreme)
         });
     }
-    let logarithms: [(_, Plain); 3] = [("ln", f64::ln), ("log", f64::log10), ("log10", f64::log10)];
+    let logarithms: [(_, Versions); 3] = [
+        ("ln", Versions(f64::ln, pxfm::f_log)),
+        ("log", Versions(f64::log10, pxfm::f_log10)),
+        ("log10", Versions(f64::log10, pxfm::f_log10)),
+    ];
     for (name, apply) in logarithms {
         r.add(name, &[Float8], Float8, move |c| match c.float(0) {
             x if x.is_nan() => Ok(x),
-            x => check_logarithm(float_sign(x)).map(|()| apply(x)),
+            x => check_logarithm(float_sign(x)).map(|()| apply.of(c.cx)(x)),
         });
     }
     for name in ["sqrt", "|/"] {
@@ -71,7 +82,7 @@ fn floats(r: &mut Registry) {
             if c.float(0) < 0.0 { Err(negative_root()) } else { Ok(c.float(0).sqrt()) }
         });
     }
-    r.add("atan2", &[Float8; 2], Float8, |c| Ok(c.float(0).atan2(c.float(1))));
+    r.add("atan2", &[Float8; 2], Float8, |c| Ok(ANGLE.of(c.cx)(c.float(0), c.float(1))));
     r.add("pi", &[], Float8, |_| Ok(PI));
     r.add("random", &[], Float8, |c| Ok((c.cx.random_u64() >> 12) as f64 / (1u64 << 52) as f64))
         .volatile();
@@ -193,7 +204,7 @@ pub fn register(r: &mut Registry) {
     floats(r);
     numerics(r);
     for name in ["^", "power", "pow"] {
-        r.add(name, &[Float8; 2], Float8, |c| float_power(c.float(0), c.float(1)));
+        r.add(name, &[Float8; 2], Float8, float_power);
         r.add(name, &[N, N], N, |c| c.numeric(0).power(c.numeric(1)));
     }
     for (name, apply) in [("gcd", gcd as fn(&Numeric, &Numeric) -> _), ("lcm", lcm)] {

@@ -22,6 +22,7 @@ mod printing;
 mod series;
 mod statistics;
 mod strings;
+pub(crate) mod transcendental;
 
 use crate::Type;
 use crate::registry::Registry;

@@ -116,7 +116,7 @@ impl Numeric {
 
     fn ln_estimate(&self) -> f64 {
         let leading = self.with_digits(|digits| format!("0.{}", &digits[..digits.len().min(17)]));
-        leading.parse::<f64>().expect("digits").ln() + f64::from(self.magnitude()) * LN_10
+        pxfm::f_log(leading.parse().expect("digits")) + f64::from(self.magnitude()) * LN_10
     }
 
     /// About the power of ten of the logarithm's first digit.
@@ -125,7 +125,7 @@ impl Numeric {
         Ok(match distance {
             _ if distance.is_zero() => 0,
             _ if distance <= Numeric::new(1, 1) => distance.magnitude() - 1,
-            _ => self.ln_estimate().abs().log10() as i32,
+            _ => pxfm::f_log10(self.ln_estimate().abs()) as i32,
         })
     }
 

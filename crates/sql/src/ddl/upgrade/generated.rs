@@ -1,25 +1,22 @@
 //! Brings generated columns into line with what their expressions mean now. A dump holds none of their
 //! values, so loading it would otherwise give other ones.
 //!
-//! The upgrade does this beside the clients, who see the stored values until it commits. If it fails for a
+//! The upgrade does this beside the clients, whose statements compute the values until it commits. If it fails for a
 //! cause that may pass, the oldest member goes on trying. If a constraint refuses a new value,
 //! or a row refers to an old one, only the owner can decide, and `baton check` names the rows.
 //! Meanwhile a unique index that reads such a column takes no new key.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use baton_catalog::{Index, Semantics, Table};
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Result, SqlError, SqlState, Value, quote_ident, sql_error, to_text};
+use baton_values::{Result, SqlError, SqlState, Value, sql_error};
 
+use super::named_rows::NamedRows;
 use super::{Pauses, may_pass};
 use crate::ddl::Draft;
 use crate::environment::Environment;
-
-/// For each column, the check names this many rows, and shows this many characters of each value.
-const ROWS_NAMED: usize = 100;
-const CHARACTERS_SHOWN: usize = 64;
 
 /// Whether another try could succeed though no row has been changed.
 fn is_worth_retrying(error: &SqlError) -> bool {
@@ -35,9 +32,11 @@ impl Draft<'_> {
     ) -> Result<bool> {
         self.env.access.by_oid(self.table.oid, TableLock::RowExclusive, Wait::Block).await?;
         let outcome = self.persist(pauses, async |draft| draft.regenerate(has_room).await).await?;
-        if outcome.is_err() && self.table.stale_keys().next().is_some() {
+        let is_refused = outcome.as_ref().is_err_and(|it| it.state.code().starts_with("23"));
+        if is_refused || outcome.is_err() && self.table.stale_keys().next().is_some() {
             // The fault may lie with a column that is no key.
-            let _or_all_stay = self.attempt(async |it| it.note_current_columns().await).await?;
+            let note = async |it: &mut Self| it.note_current_columns(is_refused).await;
+            let _or_all_stay = self.attempt(note).await?;
         }
         match outcome {
             Err(error) if error.state == SqlState::DISK_FULL && has_room => Err(error),
@@ -75,26 +74,30 @@ impl Draft<'_> {
         self.save().await.map(|()| rows)
     }
 
-    /// Reads the table, and changes no row.
-    async fn note_current_columns(&mut self) -> Result<()> {
+    /// Reads the table, and changes no row. If it `doubts_the_rest`, those count as out of date from now on.
+    async fn note_current_columns(&mut self, doubts_the_rest: bool) -> Result<()> {
         let (env, mut stale) = (self.env, BTreeSet::new());
         let note = |column, _: &[Value]| _ = stale.insert(column);
         baton_query::find_stale(&**env, &self.snapshot(), env.statement(), note).await?;
-        let columns = self.table.columns.iter_mut().enumerate();
-        for (_, column) in columns.filter(|(at, _)| !stale.contains(at)) {
-            column.computed_by = Semantics::CURRENT;
+        for (at, column) in self.table.columns.iter_mut().enumerate() {
+            if !stale.contains(&at) {
+                column.computed_by = Semantics::CURRENT;
+            } else if doubts_the_rest {
+                column.computed_by = Semantics::UNRECORDED;
+            }
         }
         self.save().await
     }
 
-    /// For an index that is about to be built. If it is unique, it must be given the right values.
+    /// For an index that is about to be built. Queries use it only once its columns are known to be right,
+    /// and if it is unique, it must be given the right values.
     pub(in crate::ddl) async fn require_current_values(&mut self, index: &Index) -> Result<()> {
-        if !self.table.is_stale_key(index)
+        if !index.columns_used.iter().any(|&at| self.table.columns[at].may_be_stale())
             || baton_host::planted!("stale-indexes") && self.env.access.needs_upgrade().await?
         {
             return Ok(());
         }
-        Box::pin(self.note_current_columns()).await?;
+        Box::pin(self.note_current_columns(false)).await?;
         if self.table.is_stale_key(index) { Err(index.stale_key_error()) } else { Ok(()) }
     }
 
@@ -124,14 +127,8 @@ pub(crate) async fn describe_stale(env: &Environment, table: &Arc<Table>) -> Res
     if !table.columns.iter().any(|column| column.is_generated()) {
         return Ok(Vec::new());
     }
-    let mut stale = BTreeMap::<usize, (u64, Vec<String>)>::new();
-    let note = |column, row: &[Value]| {
-        let (count, names) = stale.entry(column).or_default();
-        *count += 1;
-        if names.len() < ROWS_NAMED {
-            names.push(name_row(env, table, row));
-        }
-    };
+    let mut stale = NamedRows::default();
+    let note = |column, row: &[Value]| stale.add(env, table, column, row);
     match baton_query::find_stale(env, table, env.statement(), note).await {
         Err(error) if !is_worth_retrying(&error) => {
             let (table, cause) = (&table.name, &error.message);
@@ -141,36 +138,8 @@ pub(crate) async fn describe_stale(env: &Environment, table: &Arc<Table>) -> Res
         }
         outcome => outcome?,
     }
-    let describe = |(column, (count, names)): (usize, (u64, Vec<String>))| {
-        let rows = match count {
-            1 => "1 row".to_owned(),
-            _ if count == names.len() as u64 => format!("{count} rows"),
-            _ => format!("{count} rows, starting with"),
-        };
-        format!(
-            "generated column {} of table {} differs from its expression in {rows}: {}",
-            table.columns[column].name,
-            table.name,
-            names.join(", ")
-        )
-    };
-    Ok(stale.into_iter().map(describe).collect())
-}
-
-/// As `(a, b)=(1, 2)`, by the primary key, or else by all columns.
-fn name_row(env: &Environment, table: &Table, row: &[Value]) -> String {
-    let key = table.primary_key().and_then(Index::key_columns);
-    let columns = key.unwrap_or_else(|| table.live_columns().map(|(at, _)| at).collect());
-    let spell = |&at: &usize| {
-        let column = &table.columns[at];
-        let text =
-            if row[at].is_null() { "null".into() } else { to_text(env, column.ty, &row[at]) };
-        // A line break in a value would split the report's line.
-        let shown =
-            text.chars().take(CHARACTERS_SHOWN).map(|c| if c.is_control() { ' ' } else { c });
-        let rest = if text.chars().nth(CHARACTERS_SHOWN).is_some() { "..." } else { "" };
-        (quote_ident(&column.name), shown.chain(rest.chars()).collect::<String>())
-    };
-    let (names, values): (Vec<_>, Vec<_>) = columns.iter().map(spell).unzip();
-    format!("({})=({})", names.join(", "), values.join(", "))
+    Ok(stale.describe(|at| {
+        let (column, table) = (&table.columns[at].name, &table.name);
+        format!("generated column {column} of table {table} differs from its expression")
+    }))
 }

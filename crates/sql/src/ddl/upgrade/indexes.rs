@@ -27,13 +27,7 @@ impl Draft<'_> {
         let mend = async |draft: &mut Self| {
             draft.table.indexes[at].state = IndexState::Ready;
             match draft.index_agrees(at).await? {
-                true => {
-                    let checked_at = draft.env.statement().snapshot().await.or_sql()?;
-                    let index = &mut draft.table.indexes[at];
-                    (index.computed_by, index.complete_since) =
-                        (Semantics::CURRENT, Some(checked_at));
-                    draft.save().await
-                }
+                true => draft.note_agreement(at).await,
                 false => draft.mend_index(at, has_room).await,
             }
         };
@@ -57,7 +51,22 @@ impl Draft<'_> {
         self.save().await
     }
 
-    pub(super) async fn index_agrees(&self, at: usize) -> Result<bool> {
+    pub(super) async fn note_agreement(&mut self, at: usize) -> Result<()> {
+        let checked_at = self.env.statement().snapshot().await.or_sql()?;
+        let index = &mut self.table.indexes[at];
+        (index.computed_by, index.complete_since) = (Semantics::CURRENT, Some(checked_at));
+        self.save().await
+    }
+
+    async fn index_agrees(&self, at: usize) -> Result<bool> {
+        match self.compare_index(at).await {
+            // The trouble may be the index's own, which a rebuild ends.
+            Err(error) if error.state != SqlState::ADMIN_SHUTDOWN => Ok(false),
+            outcome => outcome,
+        }
+    }
+
+    pub(super) async fn compare_index(&self, at: usize) -> Result<bool> {
         let mut alone = self.table.clone();
         for (other, _) in self.table.secondary_indexes().filter(|(other, _)| *other != at) {
             alone.indexes[other].state = IndexState::Abandoned;
@@ -70,8 +79,6 @@ impl Draft<'_> {
                 {
                     continue;
                 }
-                // The trouble may be the index's own, which a rebuild ends.
-                Err(error) if error.state != SqlState::ADMIN_SHUTDOWN => Ok(false),
                 problems => Ok(problems?.is_empty()),
             };
         }

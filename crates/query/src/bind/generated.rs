@@ -1,0 +1,80 @@
+//! Keeps an earlier release's generated values from statements. Until the upgrade has brought such a column
+//! up to date, its name stands for its expression. A key that other rows may refer to fails instead where it is
+//! wrong, since either value would mislead.
+
+use baton_transactions::TableLock;
+use baton_values::{Function, REQUIRE_CURRENT, Result, Type};
+
+use super::Binder;
+use super::scope::Item;
+use crate::Purpose;
+use crate::plan::{Expr, Op, TableSlots};
+
+impl Binder<'_, '_> {
+    /// For the `item` of a stored row.
+    pub(super) fn with_current_values(&mut self, item: Item, row: &TableSlots) -> Result<Item> {
+        self.computing(item, row, |value| value)
+    }
+
+    /// The same in a `FROM`, where an outer join may make the row up.
+    pub(super) fn with_current_values_if_found(
+        &mut self,
+        item: Item,
+        row: &TableSlots,
+    ) -> Result<Item> {
+        self.computing(item, row, |value| {
+            let (is_found, ty) =
+                (Expr::slot(row.key(), Type::Bytea).into_not_null_test(), value.ty);
+            Expr::apply(Op::Case, vec![is_found, value, Expr::null(ty)], ty)
+        })
+    }
+
+    fn computing(
+        &mut self,
+        mut item: Item,
+        row: &TableSlots,
+        guard: impl Fn(Expr) -> Expr,
+    ) -> Result<Item> {
+        let table = &row.table;
+        // A definition depends on the column itself.
+        if self.is_recording()
+            || self.is_noting()
+            || !table.columns.iter().any(|it| it.is_generated())
+        {
+            return Ok(item);
+        }
+        let mut holders = self.partitions_of(table, TableLock::AccessShare)?;
+        holders.push(table.clone());
+        for output in &mut item.columns {
+            let Some(at) = output.expr.as_slot().and_then(|slot| row.position(slot)) else {
+                continue;
+            };
+            if holders.iter().any(|it| it.columns.get(at).is_some_and(|it| it.may_be_stale())) {
+                match self.current_value(row, at) {
+                    Ok(value) => output.expr.kind = guard(value).kind,
+                    // Text that no longer binds has no meaning but what is stored.
+                    Err(error) if ["0A", "22", "42"].contains(&&error.state.code()[..2]) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(item)
+    }
+
+    fn current_value(&mut self, row: &TableSlots, at: usize) -> Result<Expr> {
+        let (table, column) = (&row.table, &row.table.columns[at]);
+        let Some(sql) = column.expression().filter(|_| column.is_generated()) else {
+            return Ok(row.expr(at));
+        };
+        let value = self.stored_expr(Some(row), sql, Purpose::Generated)?;
+        let value = self.assign(value, column.declared(), &column.name)?;
+        if table.referenced_by.is_empty() || !table.is_key_column(at) {
+            return Ok(value);
+        }
+        let require = Function::scalar(REQUIRE_CURRENT, &[Type::Bool, Type::Text])?;
+        let name = Expr::constant(column.name.as_str(), Type::Text);
+        let test =
+            Expr::test(Op::Call(require.into()), [self.not_distinct(row.expr(at), value)?, name]);
+        Ok(Expr::apply(Op::Case, vec![test, row.expr(at), Expr::null(column.ty)], column.ty))
+    }
+}

@@ -1,0 +1,17 @@
+# The upgrade from 0.7.0 trusted what changed code had stored
+
+**Found by:** the tester of `rolls`, and the fix of [lost domains](value-forgets-its-domain.md).
+
+**Cases:** `rolls/upgrade-trusts-a-changed-index`, `rolls/upgrade-lets-a-generated-key-repeat`, `rolls/upgrade-keeps-a-failing-check`, `rolls/outage-in-a-roll-closes-a-unique-index`
+
+**How it showed:** Queries missed rows, a payment was booked twice, and a dump loaded no rows. A brief outage closed a sound unique index.
+
+**Cause:** The guard listed what had changed, and its list was short. It looked only at indexes, only as a node started, and let queries read a unique one that agreed with its rows. Any error counted as a disagreement.
+
+**Fix:** It now spares only routines that work with built-in types alone, and after `baton finalize` it checks every index on a routine. It then also computes generated columns anew and tests checks. New nodes don't read a unique one either, though it still takes keys. A new node hides an index in the transaction that builds it, and looks for others each second. An error of the comparison is no verdict.
+
+**Test:** In sql `upgrade`: `an_index_that_is_built_amid_a_roll_is_not_read_until_the_level_is_raised`, `every_index_on_code_is_checked_once_the_level_is_raised`, `generated_values_and_checks_follow_their_code_once_the_level_is_raised` and `a_unique_index_that_cannot_be_compared_amid_a_roll_goes_on_taking_keys`.
+
+**Cost:** More indexes go unused during the roll, and more tables are read after it.
+
+**Still open:** During the roll, a unique index can take one value twice if the releases give it different keys, and a node of 0.7.0 can miss it. Hiding the index by a `complete_since` that no snapshot reaches was tried, and the real 0.7.0 answered its look-ups with `40001`. Only refusing all its new keys, or keeping 0.7.0's evaluator, would prevent that. An index that an old node builds is read for about a second. Domains' checks are not tested again.
