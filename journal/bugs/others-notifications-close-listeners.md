@@ -1,8 +1,8 @@
 # A burst of notifications closes other channels' listeners
 
-**Found by:** the testers of `replies`, `reported` and `strain`.
+**Found by:** the testers of `outages`, `replies`, `reported` and `strain`.
 
-**Cases:** `strain/burst-ends-unrelated-listeners`, `reported/others-notifications-end-a-listener`, `replies/others-notifications-close-a-listener`
+**Cases:** `strain/burst-ends-unrelated-listeners`, `reported/others-notifications-end-a-listener`, `replies/others-notifications-close-a-listener`, `outages/outage-hides-a-notification`
 
 **How it showed:** One transaction sent 56 MB to a channel that nobody heard, and every listener of the cluster got `57P01`.
 
