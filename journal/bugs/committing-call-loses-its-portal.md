@@ -1,4 +1,4 @@
-# Open: a procedure that commits loses its own portal
+# A procedure that commits loses its own portal
 
 **Found by.** The tester of the clients.
 
@@ -6,8 +6,10 @@
 
 **How it showed.** A `CALL` that commits, and was read with a row limit of 1, got `34000` at its second `Execute`. Its work after the `COMMIT` was then rolled back.
 
-**Cause,** read and not proved. `Block::commit` closes all portals, and so the one that is running.
+**Cause.** The end of a transaction closed all portals, and so the one that was running.
 
-**Fix:** Open. A procedure's `COMMIT` must spare the running portal, and so must its `ROLLBACK`.
+**Fix.** A procedure's `COMMIT` or `ROLLBACK` spares the running portal.
 
-**Test:** Its cases, in `tests/cases`.
+**Test.** sql `portals::the_portal_of_a_call_outlasts_the_transactions_that_its_procedure_ends`.
+
+**Cost.** None.

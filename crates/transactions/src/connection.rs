@@ -273,9 +273,9 @@ impl Connection {
         self.node().writers.abort(&self.reserve());
     }
 
-    /// Call this when a transaction has failed. Its client may take an ID that is still unused for that
-    /// transaction's, or for the next one's. One answer is true of both only if the next one fails too, so
-    /// it does, unless the client first asks for a new ID.
+    /// Call this when a transaction has failed or been given up. Its client may take an ID that is still
+    /// unused for that transaction's, or for the next one's. One answer is true of both only if the next
+    /// one fails too, so it does, unless the client first asks for a new ID.
     pub fn void_shown_xid(&self) {
         if self.has_shown_next_xid() {
             self.node().writers.abort(&self.reserve());

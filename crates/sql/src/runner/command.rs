@@ -97,6 +97,10 @@ impl Runner {
             }
             Command::Reset(None) => {
                 env.session.settings.borrow_mut().reset_all(&env.access.directory())?;
+                // Some pools send no more than this before they lend the session to another client.
+                if !env.frames.are_any_open() {
+                    env.connection.void_shown_xid();
+                }
                 "RESET"
             }
             Command::Show(name) => {
@@ -277,7 +281,7 @@ impl Runner {
             plan = make_plan().await?;
         }
         // As in PostgreSQL, only a query that changes nothing shares its arguments' point of view.
-        if is_outdated || plan.prepared.writes() {
+        if is_outdated || plan.prepared.changes_rows() {
             statement = env.statement();
         } else if values.iter().any(Expression::may_read_tables) {
             // It has no shortcuts, since an argument may have written rows or opened a cursor.

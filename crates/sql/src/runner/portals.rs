@@ -133,6 +133,10 @@ impl Portals {
         self.portals.borrow_mut().clear();
     }
 
+    pub(super) fn close_portals_not_running(&self) {
+        self.portals.borrow_mut().retain(|_, portal| matches!(portal.progress, Progress::Failed));
+    }
+
     pub(super) fn close_cursors_not_held(&self) {
         self.cursors.borrow_mut().retain(|_, cursor| cursor.is_held());
     }

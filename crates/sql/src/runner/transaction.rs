@@ -307,7 +307,7 @@ impl Block {
                 self.env.start_clock();
                 caller.expect_data();
             }
-            if self.status() == Failed {
+            if self.status() == Failed || self.is_open() && !modes.read_only {
                 self.env.connection.void_shown_xid();
             }
             self.roll_back();
@@ -470,7 +470,7 @@ impl Block {
 
     /// The same, uncounted, for one that has only fetched blocks.
     pub fn forget_transaction(&self) {
-        self.portals.close_portals();
+        self.close_portals();
         self.portals.close_cursors_not_held();
         let Some(open) = self.open.take() else { return };
         self.env.transaction().rollback();
@@ -480,10 +480,18 @@ impl Block {
         settings.end_transaction();
     }
 
+    /// That of a `CALL` outlasts the transactions which its procedure ends.
+    fn close_portals(&self) {
+        match self.steps.get() {
+            Steps::Forbidden => self.portals.close_portals(),
+            Steps::Possible | Steps::Asked => self.portals.close_portals_not_running(),
+        }
+    }
+
     /// Commits the open transaction, if any, or else rolls it back. The status must already be what
     /// it will be afterwards, whether the commit succeeds or not.
     pub async fn commit(&self, caller: &mut impl Caller) -> Outcome {
-        self.portals.close_portals();
+        self.close_portals();
         if !self.is_open() {
             return Ok(());
         }

@@ -93,3 +93,36 @@ fn an_errand_that_its_own_node_runs_again_keeps_its_id() {
         assert_eq!(outcome(&mut stage.home, &id).await, "committed");
     });
 }
+
+#[test]
+fn nor_does_one_that_its_client_or_its_pool_gives_up() {
+    with_session(async |session| {
+        session.run("CREATE TABLE entry (id int)").await;
+        for ending in ["BEGIN; TABLE entry; ROLLBACK", "TABLE entry; ROLLBACK", "RESET ALL"] {
+            let abandoned = next_id(session).await;
+            session.run(ending).await;
+            assert_eq!(session.ask(WRITE).await, "ERROR:  40001", "{ending}");
+            session.run(WRITE).await;
+            assert_eq!(outcome(session, &abandoned).await, "aborted", "{ending}");
+
+            next_id(session).await;
+            session.run(ending).await;
+            let id = next_id(session).await;
+            session.run(WRITE).await;
+            assert_eq!(outcome(session, &id).await, "committed", "{ending}");
+        }
+    });
+}
+
+#[test]
+fn an_id_outlasts_what_can_have_been_no_attempt_to_write() {
+    with_session(async |session| {
+        session.run("CREATE TABLE entry (id int)").await;
+        for between in ["TABLE entry", "ROLLBACK", "BEGIN READ ONLY; TABLE entry; ROLLBACK"] {
+            let id = next_id(session).await;
+            session.run(between).await;
+            session.run(WRITE).await;
+            assert_eq!(outcome(session, &id).await, "committed", "{between}");
+        }
+    });
+}

@@ -125,3 +125,23 @@ fn an_execute_that_only_reads_may_be_longer_than_a_portal_keeps() {
         assert_eq!(session.answer().await, "x, xx");
     });
 }
+
+#[test]
+fn the_portal_of_a_call_outlasts_the_transactions_that_its_procedure_ends() {
+    for (ending, stored) in [("COMMIT", "1, 2, SELECT 2"), ("ROLLBACK", "2, SELECT 1")] {
+        with_session(async move |session| {
+            let setup = format!(
+                "CREATE TABLE entry (id int); CREATE PROCEDURE pay(INOUT n int) LANGUAGE plpgsql
+                AS 'BEGIN INSERT INTO entry VALUES (1); {ending}; INSERT INTO entry VALUES (2); END'"
+            );
+            session.run(&setup).await;
+            let call = [parse("", "CALL pay(7)"), bind("p", "", &[])];
+            let read = [execute("p", 1), execute("p", 1), Sync];
+            let replies = session.exchange(call.into_iter().chain(read)).await.join(", ");
+            assert!(replies.contains("CALL") && !replies.contains("ERROR"), "{replies}");
+            let replies = session.exchange([execute("p", 1), Sync]).await.join(", ");
+            assert!(replies.contains("34000"), "{replies}");
+            assert_eq!(session.ask("TABLE entry").await, stored);
+        });
+    }
+}
