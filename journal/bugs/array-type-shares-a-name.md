@@ -6,8 +6,10 @@
 
 **How it showed.** With the tables `users` and `_users`, `pg_type` has two rows called `_users`.
 
-**Cause.** An array type's name is always its element's behind one underscore.
+**Cause.** An array type's name was always its element's behind one underscore.
 
-**Fix.** Open. Add underscores until the name is free, also among other arrays. The binder and `regtype` must then find it by that name.
+**Fix.** It gets as many underscores as make it unique, and the binder and `regtype` find it by that name. The names are not stored, so unlike PostgreSQL's they don't depend on the order in which the types were made.
 
-**Test.** Its cases, in `tests/cases`.
+**Test.** sql `scripts::composite_types`.
+
+**Cost.** A look-up for each array in `pg_type`.

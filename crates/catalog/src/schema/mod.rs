@@ -1,5 +1,6 @@
 //! The definitions of schema objects. The module `store` says how they are stored.
 
+mod array_names;
 mod collation;
 mod database;
 mod directory;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 
 use baton_values::{Oid, Type};
 
+pub use array_names::{array_name, element_name};
 pub use collation::Collation;
 pub use database::{DEFAULT_TEMPLATE, Database, FIRST_DATABASE, FIRST_DATABASE_NAME};
 pub use directory::{

@@ -54,12 +54,13 @@ impl Binder<'_, '_> {
     }
 
     fn users_type(&mut self, name: &Name) -> Result<Option<Declared>> {
-        match (self.type_named(name.clone())?, name.name.strip_prefix('_')) {
-            (None, Some(element)) => {
-                let element = self.type_named(Name { name: element.to_owned(), ..name.clone() })?;
-                element.map(declared_array).transpose()
-            }
-            (found, _) => Ok(found),
+        let mut find = |own: &str| self.type_named(Name { name: own.to_owned(), ..name.clone() });
+        if let Some(found) = find(&name.name)? {
+            return Ok(Some(found));
+        }
+        match baton_catalog::element_name(&name.name, |own| find(own).map(|it| it.is_some()))? {
+            Some(element) => find(element)?.map(declared_array).transpose(),
+            None => Ok(None),
         }
     }
 

@@ -69,7 +69,7 @@ impl<'a> Names<'a> {
         Some((header.schema, &header.name))
     }
 
-    fn find_type(&self, schemas: &[Oid], name: &str) -> Option<Oid> {
+    pub(super) fn find_type(&self, schemas: &[Oid], name: &str) -> Option<Oid> {
         schemas.iter().find_map(|&schema| {
             let row_type = || {
                 let relation = self.listing?.relation(self.listing?.find(&[schema], name)?)?;
@@ -182,7 +182,12 @@ impl<'a> Names<'a> {
         let element = text.trim_end().strip_suffix("[]");
         let name = self.name(element.unwrap_or(text))?;
         let find = |own: &str| self.find_type(&self.schemas_for(&name), own);
-        let array = || Some(find(name.name.strip_prefix('_').filter(|_| element.is_none())?)? + 1);
+        let array = || {
+            let Ok(own) = baton_catalog::element_name(&name.name, |own| {
+                Ok::<_, std::convert::Infallible>(find(own).is_some())
+            });
+            Some(find(own.filter(|_| element.is_none())?)? + 1)
+        };
         Ok(find(&name.name).map(|oid| oid + Oid::from(element.is_some())).or_else(array))
     }
 

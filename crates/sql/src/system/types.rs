@@ -152,7 +152,8 @@ impl Source<'_> {
         match (Type::from_oid(oid).unwrap_or(Type::Unknown), self.names.users_type(oid)) {
             (Type::Array(element), _) => {
                 let (schema, name) = self.type_name(element);
-                (schema, format!("_{name}"))
+                let is_type = |name: &str| self.names.find_type(&[schema], name).is_some();
+                (schema, baton_catalog::array_name(&name, is_type))
             }
             (_, Some((schema, name))) => (schema, name.into()),
             (built_in, None) => (PG_CATALOG, built_in.name().into()),

@@ -239,3 +239,14 @@ DROP TABLE entry CASCADE;
 SELECT *, to_regproc('entries') FROM history;
 -- => 1|NULL
 DROP TYPE IF EXISTS leg, nothing, amount;
+
+-- An array type gives way to a type or a table of its name, and to the arrays before it.
+CREATE TABLE twin (id int);
+CREATE TABLE _twin (id int);
+CREATE TYPE ___twin AS ENUM ('old');
+SELECT e.typname, a.typname, a.typname::text::regtype FROM pg_type e JOIN pg_type a ON a.oid = e.typarray WHERE e.typname ~ '^_*twin$' ORDER BY length(e.typname);
+-- => twin|__twin|twin[]
+-- => _twin|____twin|_twin[]
+-- => ___twin|_____twin|___twin[]
+SELECT pg_typeof(NULL::__twin), pg_typeof(NULL::____twin), pg_typeof(NULL::_twin), to_regtype('______twin');
+-- => twin[]|_twin[]|_twin|NULL
