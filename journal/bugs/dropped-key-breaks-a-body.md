@@ -1,4 +1,4 @@
-# Open: dropping a primary key breaks a body that groups by it
+# Dropping a primary key breaks a body that groups by it
 
 **Found by.** The tester of `repairs`.
 
@@ -6,8 +6,10 @@
 
 **How it showed.** The key was dropped with no error, and each call of the `BEGIN ATOMIC` function then got `42803`. PostgreSQL refuses the drop with `2BP01`.
 
-**Cause,** read and not proved. `Draft::drop_index` binds only views and [policies](dropped-key-breaks-a-policy.md) again.
+**Cause.** `Draft::drop_index` looked only at views and [policies](dropped-key-breaks-a-policy.md).
 
-**Fix:** Open. It must also bind the stored statements of each routine that reads the table, with no check of privileges.
+**Fix.** It also binds the bodies that read the table. One that groups by the key, or names the constraint in `ON CONFLICT`, depends on it.
 
-**Test:** Its cases, in `tests/cases`, and sql `open_differences::a_body_that_groups_by_a_primary_key_depends_on_it`.
+**Test.** sql `scripts::standard_bodies`.
+
+**Cost.** Dropping a key lists the routines.

@@ -8,6 +8,10 @@
 
 **Cause.** A merged subquery's columns are computed for each of its rows, below joins and guards.
 
-**Fix.** Open. Write such a column out where it is read. That must spare volatile columns, those that an outer join may null, and those that a subquery or a re-check reads, and must bound the growth of nested views.
+**Fix.** A pass of the planner writes such a column out where it is read, also from a `WITH` query that is read once.
 
-**Test.** Its cases, in `tests/cases`.
+A column is still computed for each row of its subquery if it has a subquery or over 100 parts, if a subquery or a `LATERAL` reads it, or if an outer join may null it and it is not strict. One statement grows by at most 10,000 parts.
+
+**Test.** sql `scripts::query_computed_columns`, whose answers are PostgreSQL's.
+
+**Cost.** As in PostgreSQL, a column that is used twice, or above a join that multiplies its rows, is computed each time.

@@ -8,6 +8,8 @@
 
 **Cause.** Arbiters are chosen when the statement is bound, with no values.
 
-**Fix.** Open. Keep the candidates in the plan, and test their predicates against each run's values.
+**Fix.** The plan keeps the indexes that the parameters might make arbiters, and each run tests their predicates with its values. PostgreSQL fails once it turns to a generic plan, and Baton does not.
 
-**Test.** Its cases, in `tests/cases`.
+**Test.** sql `upserts::the_value_of_a_parameter_decides_which_partial_index_is_the_arbiter`.
+
+**Cost.** One proof for each such index in each run.

@@ -7,11 +7,14 @@ Of five rows, PostgreSQL 15 locked one under each of three settings of its plann
 
 **Cause.** `Materialize`, and the array of an `ANY`, read their whole input when its first row is needed.
 
-**Fix.** In a statement that writes nothing, a semi-join without an equality reads such a subquery as a `WITH` query, which runs only as far as its furthest reader. That is done after planning, since no condition moves into a `WITH`.
+**Fix.** Wherever PostgreSQL can't hash, a search reads such a subquery row by row and stops at the one that decides. That covers `EXISTS`, `ANY`, `ALL` and a correlated `IN`, in any place and in writes too. The input stays suspended for the next outer row.
+An earlier fix moved the subquery into a `WITH`, which the select list and `RETURNING` can't see.
 
-Still open: `ALL`, an `ANY` that is not a whole condition or whose left side has a subquery or a volatile call, a subquery that reads a `WITH` query, and a search in a statement that writes. These lock and draw more than PostgreSQL.
-The first ones need a search with three outcomes. In a write, a subquery that is read late meets the statement's own changes, which decides which rows a batch takes.
+Two shapes still read to the end, because nothing lasts long enough to keep their input: a subquery that reads a correlated `WITH` query, and one within another searched subquery that runs more than once.
 
-**Test.** sql `scripts::query_rescans` and `rechecks::subqueries::a_search_that_cannot_be_hashed_locks_no_row_beyond_its_match`. For what is open, `a_comparison_with_all_locks_no_row_beyond_the_one_that_decides` is expected to fail.
+**After a wait,** a row passes if one row of its `EXISTS` matches both its old and its new version. PostgreSQL tries only the match that its plan met first, so it gives the same result when that row comes first in its table. Only a subquery with its own `ORDER BY` rules that order out.
+The row that Baton then changes does satisfy the statement's condition, so this stays a listed difference.
 
-**Cost.** None.
+**Test.** sql `scripts::query_rescans`, whose answers are PostgreSQL's, `rechecks::subqueries::a_search_that_cannot_be_hashed_locks_no_row_beyond_its_match` and `a_comparison_with_all_locks_no_row_beyond_the_one_that_decides`.
+
+**Cost.** An `ANY` or `ALL` over such a subquery goes through kept rows, which is slower than through an array.

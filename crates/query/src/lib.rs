@@ -18,7 +18,7 @@ mod prepared;
 mod speller;
 mod variants;
 
-pub use bind::stored::bodies::define_statement;
+pub use bind::stored::bodies::{define_statement, uses_of_key};
 pub use bind::variables::{Variable, Variables, no_such_field, unassigned_record};
 pub use bind::{Polymorphs, resolve_type};
 pub use code::{CallTypes, Firing, Invocation, Set};

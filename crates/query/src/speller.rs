@@ -275,6 +275,9 @@ impl<'a> Speller<'a> {
                     }
                     format!("pg_catalog.{name}")
                 }
+                Rewrite::Field(name) => {
+                    format!("({}).{}", spelling.of(bytes.clone()), quote_ident(name))
+                }
                 Rewrite::Argument(ty) => self.cast(spelling.of(bytes.clone()), *ty),
                 Rewrite::Variadic(ty) => {
                     let array = format!("ARRAY[{}]", spelling.of(bytes.clone()));

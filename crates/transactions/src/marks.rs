@@ -10,9 +10,15 @@
 //! In the last two the statements are new ones, and the first run's marks are *due* to them. A mark goes
 //! to the statement that has its place in the transaction, since a later one must see the row that has
 //! taken the key. It lapses once that place has passed, even if the statement there came to no row.
+//!
+//! An errand's second run starts after the change that the first one waited for. If its earlier statements
+//! have seen that change, no later one may act as if it had begun before it. So a mark is followed only by a
+//! run with the same *past*, which is a digest of what those statements took and gave. Any other run fails
+//! if it comes to a new row at the mark's key.
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +47,8 @@ pub struct RowMark {
     at: Timestamp,
     /// How many of the transaction's statements had set out for rows before this one.
     place: u64,
+    /// See [`Transaction::add_to_past`].
+    past: u64,
     /// The unique key by which the statement's scan found the row, if any.
     name: Option<Vec<u8>>,
     /// The statement got the row as it had been, so its wait has shown it nothing.
@@ -59,8 +67,10 @@ struct Kept {
 pub struct Marks {
     kept: VecDeque<Kept>,
     next_place: u64,
-    /// The place of the tail's first statement, once that has begun.
-    tail_from: Option<u64>,
+    past: u64,
+    has_taken_over: bool,
+    /// The place and the past of the tail's first statement, once that has begun.
+    tail_from: Option<(u64, u64)>,
     has_lost_track: bool,
 }
 
@@ -134,13 +144,18 @@ impl Marks {
         }
     }
 
+    /// Whether a new row at the key of this due mark may be the right one for the present run.
+    fn is_in_doubt(&self, mark: &RowMark) -> bool {
+        mark.was_unchanged || mark.past != self.past
+    }
+
     pub fn begin_tail(&mut self) {
-        self.tail_from = Some(self.next_place);
+        self.tail_from = Some((self.next_place, self.past));
     }
 
     /// Makes the marks of the tail's statements due.
     pub fn rewind_tail(&mut self) {
-        self.next_place = self.tail_from.take().expect("a tail has begun");
+        (self.next_place, self.past) = self.tail_from.take().expect("a tail has begun");
         for kept in self.kept.iter_mut().filter(|it| it.mark.place >= self.next_place) {
             kept.statement = None;
         }
@@ -156,7 +171,8 @@ impl Transaction {
             return;
         }
         let (place, name) = (marks.place_of(seeker), seeker.name_of(tree, key));
-        let mark = RowMark { tree, key: key.into(), at, place, name, was_unchanged: false };
+        let past = marks.past;
+        let mark = RowMark { tree, key: key.into(), at, place, past, name, was_unchanged: false };
         if marks.kept.len() >= MOST_MARKS {
             marks.kept.pop_front();
         }
@@ -175,6 +191,21 @@ impl Transaction {
     /// Whether it is an errand, or runs one that had waited for rows when it was declined.
     pub fn needs_rows_names(&self) -> bool {
         self.connection().is_errand() || self.has_marks()
+    }
+
+    /// Call it with each statement's parameters, rows and count.
+    pub fn add_to_past(&self, seen: impl Hash) {
+        let mut marks = self.0.marks.borrow_mut();
+        if marks.has_taken_over || self.connection().is_errand() {
+            let mut hasher = DefaultHasher::new();
+            (marks.past, seen).hash(&mut hasher);
+            marks.past = hasher.finish();
+        }
+    }
+
+    /// Call it for a statement that acts on rows which it doesn't give. Its two runs then count as different.
+    pub fn obscure_past(&self) {
+        self.add_to_past(self.connection().is_errand());
     }
 
     /// For an errand, whether it has waited for any row.
@@ -212,7 +243,9 @@ impl Transaction {
             let horizon = self.node().pipeline.hold_horizon_at(mark.at);
             Kept { mark, horizon, statement: None }
         };
-        self.0.marks.borrow_mut().kept.extend(marks.into_iter().map(due));
+        let mut own = self.0.marks.borrow_mut();
+        own.has_taken_over = !marks.is_empty();
+        own.kept.extend(marks.into_iter().map(due));
     }
 }
 
@@ -240,7 +273,7 @@ impl Statement {
         wait: Wait,
     ) -> Result<Aim> {
         let (transaction, seeker) = (self.transaction(), self.hold().seeker);
-        let (at, was_unchanged) = {
+        let (at, is_in_doubt) = {
             let mut marks = transaction.0.marks.borrow_mut();
             if matches!(wait, Wait::Block | Wait::Later) {
                 marks.place_of(seeker);
@@ -251,14 +284,15 @@ impl Statement {
             let Some(due) = marks.due(seeker, tree).find(|it| it.mark.key == key) else {
                 return Ok(Aim::Unmarked);
             };
-            (due.mark.at, due.mark.was_unchanged)
+            let mark = due.mark.clone();
+            (mark.at, marks.is_in_doubt(&mark))
         };
         baton_host::rare!("mark: it is due to a statement that is run again");
         // A statement of many rows may be meant for the new row too. So may one whose row was replaced
         // only between its runs, by somebody whom the first run's earlier locks had kept out.
         let is_for_one_row = sight == Sight::ByKey || seeker.name_of(tree, key).is_some();
         let has_own_snapshot = transaction.isolation() != Isolation::ReadCommitted;
-        if was_unchanged || !is_for_one_row || has_own_snapshot {
+        if is_in_doubt || !is_for_one_row || has_own_snapshot {
             let look = Request {
                 wait: Wait::Later,
                 snapshot: Some(at),
@@ -303,11 +337,11 @@ impl Statement {
             return Ok(true);
         }
         marks.borrow_mut().claim(seeker, tree, &mark.key);
-        let (mut at, mut sight) = (mark.key, Sight::MovedAt(mark.at));
+        let (mut at, mut sight) = (mark.key.clone(), Sight::MovedAt(mark.at));
         while at != key {
             match self.lock(tree, &at, Approach { sight, ..approach }).await? {
                 Found::Moved(to, then) => (at, sight) = (to, then),
-                _ if mark.was_unchanged => return Err(Error::ConcurrentUpdate),
+                _ if marks.borrow().is_in_doubt(&mark) => return Err(Error::ConcurrentUpdate),
                 _ => return Ok(false),
             }
         }

@@ -417,3 +417,28 @@ fn a_block_of_code_runs_again_only_if_it_has_committed_nothing() {
         }
     });
 }
+
+#[test]
+fn a_second_run_after_a_wait_on_a_lost_node_is_wholly_a_later_request() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        let at = client.node().await;
+        let mut holder = stage.direct_to((at + 1) % 3).await;
+        for sql in [
+            "CREATE TABLE bill (id int PRIMARY KEY, owed int); INSERT INTO bill VALUES (7, 10)",
+            "BEGIN; DELETE FROM bill; INSERT INTO bill VALUES (7, 20)",
+        ] {
+            assert!(!holder.ask(&query(sql)).await.contains('E'));
+        }
+        let pay = "INSERT INTO paid SELECT owed FROM bill; UPDATE bill SET owed = 0 WHERE id = 7";
+        client.send(&query(&format!("{pay}; SELECT pg_sleep(1)"))).await;
+        millis(200).await;
+        holder.ask(&query("COMMIT")).await;
+        millis(200).await;
+        stage.nodes[at].machine.kill();
+        assert_eq!(client.replies().await.split(' ').filter(|it| *it == "C").count(), 3);
+        // The first run had read 10 and changed nothing. Neither shows.
+        assert_eq!(stage.invoices().await, "20");
+        assert_eq!(holder.value("SELECT owed FROM bill").await, "0");
+    });
+}

@@ -39,6 +39,13 @@ pub(super) fn returns_set(name: &str) -> bool {
     function_kind(name) == Some(FunctionKind::Set) || SESSION_SETS.contains(&name)
 }
 
+/// Whether it makes JSON or text of a row that it is given, and so passes on none of its fields.
+fn renders_rows(name: &str) -> bool {
+    let makes_json = name.contains("json") && !name.contains("populate");
+    (makes_json || ["concat", "concat_ws", "format"].contains(&name))
+        && function_kind(name).is_some()
+}
+
 /// A built-in function's name, without its schema.
 pub(super) fn function_name(name: &Name) -> Result<&str> {
     match name.qualifier() {
@@ -49,6 +56,9 @@ pub(super) fn function_name(name: &Name) -> Result<&str> {
 
 impl Binder<'_, '_> {
     pub(super) fn function(&mut self, call: &Call) -> Result<Expr> {
+        if self.takes_rows_apart && renders_rows(&call.name.name) {
+            return self.taking_rows_apart(false, |it| it.function(call));
+        }
         let args = match self.callee(call)? {
             Callee::Routine(routine) => return self.routine_in_expression(routine),
             Callee::BuiltIn(args) => args,
@@ -151,8 +161,30 @@ impl Binder<'_, '_> {
                 let (call, row) = self.set_call(name, args)?;
                 Ok(self.set_in_expression(call, &row))
             }
+            (_, [row]) if let Some(field) = self.called_column(name, call, row)? => Ok(field),
             _ => self.scalar_or_cast(name, args),
         }
+    }
+
+    /// In stored text, `column(row)` goes by the names that the text knows, as `(row).column` does.
+    fn called_column(&mut self, name: &str, call: &Call, row: &Expr) -> Result<Option<Expr>> {
+        let is_such = self.stored.is_some()
+            && matches!(row.kind, Kind::Apply(Op::WholeRow(_), _))
+            && matches!(call.args[0].unnested(), ast::Expr::Column(_) | ast::Expr::Star(..))
+            && Type::BUILT_IN.iter().all(|ty| ty.name() != name)
+            && self.lacks_function(name, row);
+        if !is_such {
+            return Ok(None);
+        }
+        let row = self.taken_apart(&call.args[0])?;
+        self.note_called_field(&row, call);
+        // A check from release 0.7 or earlier has no record of the name.
+        Ok(self.field(&row, name).ok())
+    }
+
+    fn lacks_function(&self, name: &str, arg: &Expr) -> bool {
+        function_kind(name).is_none() && self.env.functions(name).is_empty()
+            || arg.ty.is_row() && Function::scalar(name, &[arg.ty]).is_err()
     }
 
     /// COALESCE, TRIM and the like.
@@ -210,8 +242,7 @@ impl Binder<'_, '_> {
         }
         // Where no function fits, `column(row)` is another way to write `row.column`.
         if let [arg] = &args[..]
-            && (function_kind(name).is_none() && self.env.functions(name).is_empty()
-                || arg.ty.is_row() && Function::scalar(name, &[arg.ty]).is_err())
+            && self.lacks_function(name, arg)
             && let Ok(field) = self.field(arg, name)
         {
             return Ok(field);

@@ -54,7 +54,7 @@ impl Binder<'_, '_> {
             ast::Expr::Access(root, path)
                 if let [path @ .., ast::Access::AllFields] = &path[..] =>
             {
-                let record = self.access(root, path)?;
+                let record = self.taking_rows_apart(true, |it| it.access(root, path))?;
                 let fields = self.fields(&record)?;
                 self.note_all_fields(&record);
                 fields
@@ -259,7 +259,9 @@ impl Binder<'_, '_> {
 
     /// Subscripts and fields.
     fn access(&mut self, root: &ast::Expr, path: &[ast::Access]) -> Result<Expr> {
-        let mut value = self.taken_apart(root)?;
+        let names_field = path.iter().any(|it| matches!(it, ast::Access::Field(_)));
+        let mut value =
+            self.taking_rows_apart(names_field || self.takes_rows_apart, |it| it.expr(root))?;
         self.deepen(path.len())?;
         self.depth -= path.len();
         let mut in_array = false;

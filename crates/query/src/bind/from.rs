@@ -167,6 +167,7 @@ impl Binder<'_, '_> {
             Relation::View(view) => self.view(view)?,
             Relation::Table(table) => {
                 let row = self.table_slots(table);
+                self.note_scanned(&row);
                 let policies = self.visibility(self.role, &row, PolicyCommand::Select)?;
                 (
                     self.scan(&row, written, alias.map(|alias| &alias.name), policies)?,
@@ -215,6 +216,7 @@ impl Binder<'_, '_> {
             let info = &mut self.slots[slot.0];
             (info.depth, info.source) = (depth, Source::Input);
         }
+        self.merged.extend(values.iter().map(|(slot, _)| *slot).filter(|_| is_merged));
         let node = bound.node.extend(values);
         let node = if is_merged { node } else { node.derived(Derived::default()) };
         Ok((node, Item::new(None, bound.columns)))

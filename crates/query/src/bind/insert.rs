@@ -10,7 +10,8 @@ use super::scope::{Item, Source};
 use super::select::expand;
 use super::{Binder, Bound, Place};
 use crate::plan::{
-    ConflictUpdate, Expr, IndexExprs, Insert, Node, OnConflict, Operator, Rules, TableSlots,
+    Arbiters, ConflictUpdate, Expr, Implication, IndexExprs, Insert, Kind, Node, OnConflict,
+    Operator, Rules, TableSlots,
 };
 use crate::planner::{fold, implies};
 
@@ -40,7 +41,7 @@ impl Columns<'_> {
     }
 }
 
-pub(super) fn no_arbiter() -> SqlError {
+pub(crate) fn no_arbiter() -> SqlError {
     sql_error!(
         INVALID_COLUMN_REFERENCE,
         "there is no unique or exclusion constraint matching the ON CONFLICT specification"
@@ -163,6 +164,7 @@ impl Binder<'_, '_> {
         let item = self.target_item(&existing, insert.alias.clone(), insert.span);
         self.add_item(item)?;
         let unique = (0..table.indexes.len()).filter(|at| table.indexes[*at].is_unique());
+        let mut candidates = Vec::new();
         let arbiters: Vec<_> = match arbiter {
             None if assignments.is_empty() => unique.clone().collect(),
             None => {
@@ -171,13 +173,15 @@ impl Binder<'_, '_> {
                     "ON CONFLICT DO UPDATE requires inference specification or constraint name"
                 ));
             }
-            Some(Arbiter::Constraint(name)) => {
+            Some(Arbiter::Constraint(ast::Ident { name, span })) => {
                 // Whether there is a conflict tells of the values in the constraint's columns.
                 self.require(Privileges::SELECT, &Relation::Table(table.clone()))?;
                 let is_named = |at: &usize| {
                     table.indexes[*at].is_constraint() && table.indexes[*at].name == **name
                 };
-                self.note_key(unique.clone().find(is_named).map(|at| &table.indexes[at]));
+                if let Some(at) = unique.clone().find(is_named) {
+                    self.note_named_key(*span, &table.indexes[at]);
+                }
                 let table = &table.name;
                 vec![unique.clone().find(is_named).ok_or_else(|| {
                     sql_error!(
@@ -187,16 +191,23 @@ impl Binder<'_, '_> {
                 })?]
             }
             Some(Arbiter::Index { keys, predicate }) => {
-                self.infer_arbiters(&existing, keys, predicate.as_ref())?
+                self.infer_arbiters(&existing, keys, predicate.as_ref(), &mut candidates)?
             }
         };
         // Around a concurrent rebuild's swap, another upsert may take the twin for its arbiter.
         let is_twin = |at: usize, of: &usize| table.indexes[at].is_twin_of(&table.indexes[*of]);
-        let arbiters: Vec<_> =
-            unique.filter(|at| arbiters.iter().any(|of| is_twin(*at, of))).collect();
-        let in_partition =
-            |it: &Rules| arbiters_in(&it.row.table, table, &arbiters, arbiter.as_ref());
-        let in_partitions = rules.partitions.iter().map(in_partition).collect::<Result<_>>()?;
+        let complete = |chosen: &[usize]| -> Result<Arbiters> {
+            let own = Vec::from_iter(
+                unique.clone().filter(|at| chosen.iter().any(|of| is_twin(*at, of))),
+            );
+            let in_partition =
+                |it: &Rules| arbiters_in(&it.row.table, table, &own, arbiter.as_ref());
+            let in_partitions = rules.partitions.iter().map(in_partition).collect::<Result<_>>()?;
+            Ok(Arbiters { own, in_partitions })
+        };
+        let arbiters = complete(&arbiters)?;
+        let undecided = candidates.into_iter().map(|(at, test)| Ok((complete(&[at])?, test)));
+        let undecided = undecided.collect::<Result<_>>()?;
         let mut update = None;
         if !assignments.is_empty() {
             self.require(Privileges::UPDATE, &Relation::Table(table.clone()))?;
@@ -216,15 +227,17 @@ impl Binder<'_, '_> {
         }
         self.require_select(&[&existing, &rules.row])?;
         self.level().items.clear();
-        Ok(OnConflict { arbiters, in_partitions, update })
+        Ok(OnConflict { arbiters, undecided, update })
     }
 
-    /// The unique indexes on just these keys whose predicates the given one implies.
+    /// The unique indexes on just these keys whose predicates the given one implies. Those for which that
+    /// depends on parameters go to `candidates`.
     fn infer_arbiters(
         &mut self,
         row: &TableSlots,
         keys: &[ast::Expr],
         predicate: Option<&ast::Expr>,
+        candidates: &mut Vec<(usize, Implication)>,
     ) -> Result<Vec<usize>> {
         let mut computed = self.computed_indexes(row)?;
         let place = Place::Schema("index expressions");
@@ -236,7 +249,7 @@ impl Binder<'_, '_> {
         }
         let within =
             |some: &[Expr], all: &[Expr]| some.iter().all(|a| all.iter().any(|b| a.same_as(b)));
-        let fits = |at: &usize| {
+        let predicate_if_fit = |at: &usize| {
             let index = &row.table.indexes[*at];
             let (parts, predicate) = match computed.iter().find(|exprs| exprs.index == *at) {
                 Some(exprs) => (exprs.parts.clone(), &exprs.predicate[..]),
@@ -245,15 +258,27 @@ impl Binder<'_, '_> {
                     &[][..],
                 ),
             };
-            index.is_unique()
+            let fits = index.is_unique()
                 && matches!(index.state, IndexState::Ready | IndexState::Doubted)
                 && within(&parts, &keys)
-                && within(&keys, &parts)
-                && predicate.iter().all(|term| implies(&given, term))
+                && within(&keys, &parts);
+            fits.then_some(predicate)
         };
-        let arbiters: Vec<_> = (0..row.table.indexes.len()).filter(fits).collect();
+        let has_parameter =
+            given.iter().any(|it| it.any(&mut |it| matches!(it.kind, Kind::Param(_))));
+        let mut arbiters = Vec::new();
+        for at in 0..row.table.indexes.len() {
+            let Some(needed) = predicate_if_fit(&at) else { continue };
+            if needed.iter().all(|term| implies(&given, term)) {
+                arbiters.push(at);
+            } else if has_parameter {
+                candidates
+                    .push((at, Implication { given: given.clone(), needed: needed.to_vec() }));
+            }
+        }
         // A dump makes a routine before the index that its body needs.
-        if arbiters.is_empty() && !self.is_recording() && !self.is_noting() {
+        if arbiters.is_empty() && candidates.is_empty() && !self.is_recording() && !self.is_noting()
+        {
             return Err(no_arbiter());
         }
         Ok(arbiters)

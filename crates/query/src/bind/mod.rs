@@ -47,6 +47,7 @@ use baton_transactions::TableLock;
 use baton_values::meter::spend;
 use baton_values::{NO_TYPMOD, Oid, Result, SqlError, Text, Type, sql_error};
 
+pub(crate) use insert::no_arbiter;
 pub(crate) use lookups::{Lookups, run};
 pub use polymorphs::Polymorphs;
 use scope::{Level, Place, SlotInfo};
@@ -87,6 +88,8 @@ pub(crate) struct Binder<'a, 'e> {
     partition_rows: Vec<crate::plan::TableSlots>,
     /// Whether [`merging::propose_reruns`] has proposed any.
     has_reruns: bool,
+    /// See [`Plan::merged`].
+    merged: Vec<crate::plan::Slot>,
     ctes: usize,
     /// The CTEs of subqueries that are to join the statement's own.
     moved_ctes: Vec<with::Definition>,
@@ -145,6 +148,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             policy_rows: Vec::new(),
             partition_rows: Vec::new(),
             has_reruns: false,
+            merged: Vec::new(),
             ctes: 0,
             moved_ctes: Vec::new(),
             depth: 0,
@@ -205,6 +209,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             root: bound.node,
             outputs: bound.columns.into_iter().map(|output| output.expr).collect(),
             subqueries: std::mem::take(&mut self.subqueries),
+            merged: std::mem::take(&mut self.merged),
             joined: Vec::new(),
             earlier: Vec::new(),
             slots: self.slots.len(),

@@ -35,8 +35,16 @@ impl Binder<'_, '_> {
             column.not_null &= tables.iter().all(|table| table.columns[at].not_null);
         }
         scan.partitions = Some(Box::new(Partitions { tables, ..Partitions::default() }));
-        self.partition_rows.push(scan.row.clone());
+        self.note_scanned(&scan.row);
         Ok(())
+    }
+
+    /// Call it before anything reads the `tableoid` of a row that a scan gives.
+    pub(super) fn note_scanned(&mut self, row: &TableSlots) {
+        let is_known = self.partition_rows.last().is_some_and(|it| it.first == row.first);
+        if row.table.partitioning.is_some() && !is_known {
+            self.partition_rows.push(row.clone());
+        }
     }
 
     /// The parent's row type, if this is that of a partition whose rows convert to it.

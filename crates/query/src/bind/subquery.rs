@@ -69,7 +69,7 @@ impl Binder<'_, '_> {
         let is_correlated = outer.iter().any(|slot| self.slots[slot.0].is_of_row());
         let volatile = is_correlated && (node.is_volatile() || output.is_volatile());
         let id = SubqueryId(self.subqueries.len());
-        let used = SubqueryUse { id, outer, known_as: Vec::new(), volatile };
+        let used = SubqueryUse { id, outer, known_as: Vec::new(), volatile, is_searched: false };
         let used = Expr::new(Kind::Subquery(Box::new(used)), output.ty)
             .collated(output.collation.implicit());
         let used = match kind {
@@ -143,6 +143,7 @@ impl Binder<'_, '_> {
             [left, right].map(|mut side| if rows { self.row(side) } else { side.swap_remove(0) });
         if is_membership {
             let set = self.add_joinable(SubqueryKind::Set { rows }, node, right);
+            let set = if all { searched(set) } else { set };
             return Ok(Expr::test(Op::InSet { rows }, [left, set]).negated_if(all));
         }
         let subject = Expr::new(Kind::Subject, left.ty).with_typmod(left.typmod);
@@ -157,8 +158,15 @@ impl Binder<'_, '_> {
         };
         let test = self.argument(test, Type::Bool, "ANY or ALL")?;
         let array = self.add_joinable(SubqueryKind::Array, node, right);
-        Ok(Expr::test(Op::Quantified { all }, [left, array, test]))
+        Ok(Expr::test(Op::Quantified { all }, [left, searched(array), test]))
     }
+}
+
+fn searched(mut subquery: Expr) -> Expr {
+    if let Kind::Subquery(used) = &mut subquery.kind {
+        used.is_searched = true;
+    }
+    subquery
 }
 
 /// Whether its last filter has its own `WHERE`, over some `FROM`.

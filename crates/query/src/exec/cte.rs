@@ -9,13 +9,19 @@ use futures::future::{LocalBoxFuture, ready};
 
 use super::Cx;
 use super::relay::Stream;
+use super::search::Searches;
 use super::table::Seen;
-use crate::plan::{Combine, Cte, CteId, CteScan, Node, Slot};
+use crate::plan::{Combine, Cte, CteId, CteScan, Node, Operator, Slot};
 
 /// The CTEs that are in sight, as a chain from the innermost outward.
 pub(super) trait Scope {
-    fn find(&self, id: CteId) -> &dyn Scope;
-    /// Those that the innermost has so far.
+    fn find(&self, id: CteId) -> &dyn CteRows;
+    /// Runs a lazy `Materialize`, if there are [`Searches`] in the chain to keep its input.
+    fn read_lazily<'s>(&'s self, node: &'s Node) -> Option<LocalBoxFuture<'s, Result<()>>>;
+}
+
+pub(super) trait CteRows {
+    /// Those that it has so far.
     fn rows(&self) -> &RefCell<Spool>;
     /// Adds one to them, if it has any more.
     fn extend(&self) -> LocalBoxFuture<'_, Result<bool>>;
@@ -30,10 +36,16 @@ struct Materialized<'a> {
 }
 
 impl Scope for Materialized<'_> {
-    fn find(&self, id: CteId) -> &dyn Scope {
+    fn find(&self, id: CteId) -> &dyn CteRows {
         if id == self.cte.id { self } else { self.outer.scope().find(id) }
     }
 
+    fn read_lazily<'s>(&'s self, node: &'s Node) -> Option<LocalBoxFuture<'s, Result<()>>> {
+        self.outer.ctes?.read_lazily(node)
+    }
+}
+
+impl CteRows for Materialized<'_> {
     fn rows(&self) -> &RefCell<Spool> {
         &self.rows
     }
@@ -63,10 +75,16 @@ struct LastRound<'a> {
 }
 
 impl Scope for LastRound<'_> {
-    fn find(&self, id: CteId) -> &dyn Scope {
+    fn find(&self, id: CteId) -> &dyn CteRows {
         if id == self.id { self } else { self.outer.scope().find(id) }
     }
 
+    fn read_lazily<'s>(&'s self, node: &'s Node) -> Option<LocalBoxFuture<'s, Result<()>>> {
+        self.outer.ctes?.read_lazily(node)
+    }
+}
+
+impl CteRows for LastRound<'_> {
     fn rows(&self) -> &RefCell<Spool> {
         &self.rows
     }
@@ -77,7 +95,7 @@ impl Scope for LastRound<'_> {
 }
 
 impl<'a> Cx<'a> {
-    fn scope(self) -> &'a dyn Scope {
+    pub(super) fn scope(self) -> &'a dyn Scope {
         self.ctes.expect("a CTE is read only within its WITH")
     }
 
@@ -107,7 +125,14 @@ impl<'a> Cx<'a> {
         };
         let stream = Cell::new(Some(self.open(&inputs[0])));
         let scope = Materialized { outer: self, cte, stream, rows: RefCell::default() };
-        Box::pin(Cx { ctes: Some(&scope), ..self }.with(generation, later, &inputs[1..])).await?;
+        let inner = Cx { ctes: Some(&scope), ..self };
+        // The statement's own `WITH` starts only once, so searches that read it can be kept here.
+        let searches = Searches::new(inner);
+        let is_outermost = self.run.root.is_some_and(
+            |root| matches!(root.operator, Operator::With { generation: it, .. } if it == generation),
+        );
+        let inner = if is_outermost { searches.context() } else { inner };
+        Box::pin(inner.with(generation, later, &inputs[1..])).await?;
         if let Some(mut unread) = scope.stream.take().filter(|_| cte.writes) {
             // Its RETURNING may fail, or draw from a sequence.
             let mut row = Vec::new();

@@ -313,6 +313,11 @@ impl<'v> Inputs<'v> {
                 let subject = &self.eval(&args[0], progress)?;
                 Inputs { subject, ..*self }.eval(&args[1], progress)?
             }
+            Op::Quantified { .. } | Op::InSet { .. } if matches!(&args[1].kind, Kind::Subquery(used) if used.is_searched) =>
+            {
+                let value = self.eval(&args[0], progress)?;
+                return progress.wait_for(expr, vec![value]);
+            }
             Op::Quantified { all } => {
                 let (subject, array) =
                     (&self.eval(&args[0], progress)?, self.borrow(&args[1], progress)?);
@@ -376,7 +381,7 @@ impl<'v> Inputs<'v> {
 }
 
 /// SQL's IN: true on a match, else NULL if a NULL keeps a match from being ruled out.
-fn is_in_set(value: &Value, set: &[Value], rows: bool) -> Value {
+pub(super) fn is_in_set(value: &Value, set: &[Value], rows: bool) -> Value {
     let (whole, doubtful) = set.split_at(set.partition_point(|item| !has_null(item, rows)));
     let doubtful = match has_null(value, rows) {
         true => set,

@@ -16,6 +16,7 @@ use futures::future::LocalBoxFuture;
 
 use super::Run;
 use super::relay::Relay;
+use super::search::Searches;
 use crate::explain::{self, Measurements};
 use crate::plan::{Expr, Plan};
 use crate::{Environment, Prepared};
@@ -143,7 +144,13 @@ impl Outlet {
         (prepared, plan): (&Prepared, &Plan),
         sends_rows: bool,
     ) -> Result<()> {
-        let cx = run.context();
+        let searches = Searches::new(run.context());
+        let cx = searches.context();
+        let transaction = cx.statement().transaction();
+        transaction.add_to_past(&run.parameters);
+        if prepared.acts_on_reads {
+            transaction.obscure_past();
+        }
         // What commits while the statement waits before its first read must not show in that read.
         if prepared.reads_rows && !run.is_for_one_row {
             cx.statement().snapshot().await.or_sql()?;
@@ -154,6 +161,7 @@ impl Outlet {
             let mut row = self.row.take();
             row.reserve_exact(plan.outputs.len());
             cx.eval_all(&plan.outputs, &mut row).await?;
+            transaction.add_to_past(&row);
             if sends_rows && prepared.changes_rows {
                 held.push(run.env, &row).await?;
                 row.clear();
@@ -162,6 +170,7 @@ impl Outlet {
                 self.send(row).await;
             }
         }
+        transaction.add_to_past(self.count.get());
         if !run.pending.is_empty() {
             Box::pin(cx.settle_pending()).await?;
         }

@@ -1,19 +1,53 @@
 //! INSERT, with ON CONFLICT.
 
+use std::borrow::Cow;
+
 use baton_catalog::{Edit, Modified, to_sql_error};
 use baton_transactions::{Error, RowLock, Sight};
+use baton_values::meter::metered;
 use baton_values::{Result, Value, sql_error};
 
 use super::Cx;
 use super::write::updated;
 use super::writer::{Batch, Writer, written_by_code};
-use crate::plan::{ConflictUpdate, Expr, Insert, Node, OnConflict};
+use crate::bind::no_arbiter;
+use crate::plan::{Arbiters, ConflictUpdate, Expr, Implication, Insert, Kind, Node, OnConflict};
+use crate::planner::{fold, implies};
 
 /// A statement that has inserted this many rows inserts the rest in batches.
 const ONE_BY_ONE: usize = 32;
 
+fn fill_in(expr: &mut Expr, parameters: &[Value]) {
+    match expr.kind {
+        Kind::Param(at) => expr.kind = Expr::constant(parameters[at].clone(), expr.ty).kind,
+        _ => expr.args_mut().iter_mut().for_each(|arg| fill_in(arg, parameters)),
+    }
+}
+
 impl<'a> Cx<'a> {
+    fn arbiters(self, on_conflict: &'a OnConflict) -> Result<Cow<'a, Arbiters>> {
+        let mut arbiters = Cow::Borrowed(&on_conflict.arbiters);
+        for (more, Implication { given, needed }) in &on_conflict.undecided {
+            let holds = metered(|| {
+                let mut given = given.clone();
+                for condition in &mut given {
+                    fill_in(condition, &self.run.parameters);
+                    fold(self.run.env, condition)?;
+                }
+                Result::<_>::Ok(needed.iter().all(|term| implies(&given, term)))
+            })?;
+            if holds {
+                arbiters.to_mut().add(more);
+            }
+        }
+        if arbiters.own.is_empty() && !on_conflict.undecided.is_empty() {
+            return Err(no_arbiter());
+        }
+        Ok(arbiters)
+    }
+
     pub(super) async fn insert(self, input: &'a Node, insert: &'a Insert) -> Result<()> {
+        let arbiters = insert.on_conflict.as_ref().map(|it| self.arbiters(it)).transpose()?;
         let writer = Writer::new(self, &insert.rules);
         let (mut rows, mut row) = (self.open(input), Vec::with_capacity(insert.values.len()));
         for _ in 0..if insert.may_batch { ONE_BY_ONE } else { usize::MAX } {
@@ -28,9 +62,10 @@ impl<'a> Cx<'a> {
             if !writer.admit(&mut row).await? {
                 continue;
             }
-            let on_conflict = insert.on_conflict.as_ref().map(|it| {
-                (it, &routed.as_ref().map_or(&it.arbiters, |(at, _)| &it.in_partitions[*at])[..])
-            });
+            let on_conflict =
+                insert.on_conflict.as_ref().zip(arbiters.as_ref()).map(|(it, all)| {
+                    (it, &routed.as_ref().map_or(&all.own, |(at, _)| &all.in_partitions[*at])[..])
+                });
             match on_conflict.filter(|(_, arbiters)| !arbiters.is_empty()) {
                 None => writer.insert(&row).await?,
                 Some(on_conflict) => {

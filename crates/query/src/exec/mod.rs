@@ -40,6 +40,7 @@ mod race;
 mod regenerate;
 mod relay;
 mod scan;
+mod search;
 mod settle;
 mod simple;
 mod sort;
@@ -96,6 +97,7 @@ pub(crate) struct Run<'a> {
     /// `None` for an expression that reads no table.
     statement: Option<Statement>,
     parameters: Vec<Value>,
+    root: Option<&'a Node>,
     subqueries: &'a [Subquery],
     earlier: &'a [(Slot, Slot)],
     frame: RefCell<Vec<Value>>,
@@ -151,6 +153,7 @@ impl<'a> Run<'a> {
             env,
             statement: None,
             parameters: Vec::new(),
+            root: None,
             subqueries: &[],
             earlier: &[],
             frame: RefCell::default(),
@@ -195,6 +198,7 @@ impl<'a> Run<'a> {
         Self {
             statement: Some(statement),
             parameters,
+            root: Some(&plan.root),
             subqueries: &plan.subqueries,
             earlier: &plan.earlier,
             frame: RefCell::new(vec![Value::Null; plan.slots]),
@@ -276,7 +280,9 @@ impl<'a> Cx<'a> {
                 None => self.extend(&inputs[0], &[], wanted).boxed_local(),
             },
             Operator::Materialize(materialize) => {
-                self.materialize(&inputs[0], materialize).boxed_local()
+                let lazy =
+                    self.ctes.filter(|_| materialize.is_lazy).and_then(|it| it.read_lazily(node));
+                lazy.unwrap_or_else(|| self.materialize(&inputs[0], materialize).boxed_local())
             }
             Operator::Lock(targets) if self.run.is_for_one_row => {
                 self.lock_by_key(&targets[0], &inputs[0]).boxed_local()

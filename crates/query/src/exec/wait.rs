@@ -113,7 +113,12 @@ impl<'a> Cx<'a> {
                 Kind::Apply(Op::Constrain(rules), parts) => {
                     Box::pin(self.constrain(rules, &parts[1..], args[0].clone())).await?
                 }
-                Kind::Subquery(used) => Box::pin(self.subquery(used)).await?,
+                Kind::Subquery(used) => Box::pin(self.subquery(used, None)).await?,
+                Kind::Apply(Op::Quantified { .. } | Op::InSet { .. }, parts)
+                    if let Kind::Subquery(used) = &parts[1].kind =>
+                {
+                    Box::pin(self.subquery(used, Some((part, &args[0])))).await?
+                }
                 other => unreachable!("{other:?} doesn't wait"),
             };
             progress.known.push((part, value));
@@ -145,7 +150,12 @@ impl<'a> Cx<'a> {
         Ok(true)
     }
 
-    async fn subquery(self, used: &'a SubqueryUse) -> Result<Value> {
+    /// With `sought`, a comparison and its left value, it gives the result of that comparison.
+    async fn subquery(
+        self,
+        used: &'a SubqueryUse,
+        sought: Option<(&Expr, &Value)>,
+    ) -> Result<Value> {
         let Subquery { kind, node, output, .. } = &self.run.subqueries[used.id.0];
         self.run.results.borrow_mut()[used.id.0] = None;
         let (mut outer, mut displaced) = (Vec::new(), Vec::new());
@@ -154,6 +164,11 @@ impl<'a> Cx<'a> {
         self.restore(&used.known_as, &outer);
         let (mut rows, mut memory, mut items) =
             (self.open(node), Reservation::default(), Vec::new());
+        if let Some(sought) = sought {
+            let result = self.compare_until_decided(sought, rows, output).await?;
+            self.restore(&used.known_as, &displaced);
+            return Ok(result);
+        }
         let value = loop {
             match (kind, rows.next().await?) {
                 (SubqueryKind::Exists, found) => break Value::Bool(found),

@@ -172,6 +172,9 @@ pub struct SubqueryUse {
     pub known_as: Vec<Slot>,
     /// No result of it may be used twice. One that is not correlated runs once, whatever it calls.
     pub volatile: bool,
+    /// The `ANY`, `ALL` or `IN` around it reads it row by row, and stops at the one that decides. The binder
+    /// sets this where PostgreSQL can't hash, and the first pass keeps it only where the difference shows.
+    pub is_searched: bool,
 }
 
 /// A value that equals another only if nothing can tell them apart, unlike `1.0` and `1.00`.

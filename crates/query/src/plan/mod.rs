@@ -33,6 +33,8 @@ pub struct Plan {
     pub outputs: Vec<Expr>,
     /// A subquery comes before those that contain it.
     pub subqueries: Vec<Subquery>,
+    /// The computed columns of the subqueries in `FROM` that PostgreSQL merges into their queries.
+    pub merged: Vec<Slot>,
     /// The subqueries that the planner has made joins of. Only a re-check still runs them.
     pub joined: Vec<SubqueryId>,
     /// Slots that a re-check reads, each with the one that keeps its value from before the wait.
@@ -47,6 +49,17 @@ impl Plan {
     pub fn has(&self, mut test: impl FnMut(&Operator) -> bool) -> bool {
         let mut trees = self.subqueries.iter().map(|subquery| &subquery.node).chain([&self.root]);
         trees.any(|tree| tree.any(&mut |node| test(&node.operator)))
+    }
+
+    pub fn scans_more_than_it_changes(&self) -> bool {
+        let mut targets = Vec::new();
+        self.has(|operator| {
+            if let Operator::Change(change) = operator {
+                targets.push(change.old.first);
+            }
+            false
+        });
+        self.has(|it| matches!(it, Operator::Scan(scan) if !targets.contains(&scan.row.first)))
     }
 
     pub fn each_operator(&mut self, visit: &mut dyn FnMut(&mut Operator)) {

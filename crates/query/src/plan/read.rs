@@ -289,7 +289,7 @@ pub struct Derived {
     pub run: Option<Slot>,
 }
 
-/// Reads its whole input once, and gives the same rows each time from then on.
+/// Reads its input once, and gives the same rows each time from then on.
 #[derive(Clone, Debug)]
 pub struct Materialize {
     /// The copies that the planner makes of a tree share their rows by this slot, which holds nothing.
@@ -300,7 +300,7 @@ pub struct Materialize {
     pub keys: Vec<Expr>,
     /// See [`Derived::pushdown_below`].
     pub pushdown_below: Slot,
-    /// Its input is to be read only as far as it is needed, so the last pass makes a [`Cte`] of it.
+    /// Its input is to be read only as far as it is needed. See `planner::lazy`.
     pub is_lazy: bool,
 }
 

@@ -97,12 +97,38 @@ pub struct Insert {
     pub may_batch: bool,
 }
 
+/// The unique indexes whose conflicts are handled.
 #[derive(Clone, Debug)]
-pub struct OnConflict {
-    /// The unique indexes whose conflicts are handled, as positions in `Table::indexes`.
-    pub arbiters: Vec<usize>,
+pub struct Arbiters {
+    /// Positions in `Table::indexes`, in order.
+    pub own: Vec<usize>,
     /// The same for each of [`Rules::partitions`].
     pub in_partitions: Vec<Vec<usize>>,
+}
+
+impl Arbiters {
+    pub fn add(&mut self, more: &Self) {
+        let in_partitions = self.in_partitions.iter_mut().zip(&more.in_partitions);
+        for (positions, more) in in_partitions.chain([(&mut self.own, &more.own)]) {
+            positions.extend(more);
+            positions.sort_unstable();
+            positions.dedup();
+        }
+    }
+}
+
+/// Holds in a run whose parameters make the `given` conditions imply a partial index's `needed` ones.
+#[derive(Clone, Debug)]
+pub struct Implication {
+    pub given: Vec<Expr>,
+    pub needed: Vec<Expr>,
+}
+
+#[derive(Clone, Debug)]
+pub struct OnConflict {
+    pub arbiters: Arbiters,
+    /// Those that join them in some runs.
+    pub undecided: Vec<(Arbiters, Implication)>,
     /// `None` for `DO NOTHING`.
     pub update: Option<ConflictUpdate>,
 }

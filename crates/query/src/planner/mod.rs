@@ -3,9 +3,9 @@
 //! Where it [knows](Known) no sizes, the planner takes the choice whose worst case is mild: an index
 //! wherever one applies, and otherwise a hash join, which finds its smaller input as it runs.
 //!
-//! The first pass (`rescan`) settles how often each volatile subquery runs. The second (`prune`)
-//! folds constants and drops what nothing reads. The third moves conditions down to the scans, and
-//! picks their indexes (`path`) and the joins (`join`).
+//! The first pass (`rescan`) settles how often each volatile subquery runs. The second (`merge`)
+//! writes plain subqueries' columns out. The third (`prune`) folds constants and drops what nothing
+//! reads. The fourth moves conditions down to the scans, and picks their indexes (`path`) and the joins (`join`).
 
 mod batch;
 mod correlated;
@@ -22,6 +22,7 @@ mod known;
 mod lateral;
 mod lazy;
 mod matched;
+mod merge;
 mod path;
 mod prune;
 mod push;
@@ -77,6 +78,7 @@ pub(crate) fn plan(context: &dyn Context, known: &mut Known, plan: &mut Plan) ->
             conditions.iter_mut().for_each(|condition| known.settle_switches(condition));
         }
     });
+    merge::merge(plan);
     prune::prune(context, plan)?;
     if !known.tables.is_empty()
         && let Some(reads) = unread::count_reads(plan)
@@ -100,7 +102,7 @@ pub(crate) fn plan(context: &dyn Context, known: &mut Known, plan: &mut Plan) ->
         "the executor would pass over a scan's policies"
     );
     unread::drop_served_columns(plan);
-    lazy::hoist(plan);
+    lazy::unmark_dependents(plan);
     let mut sets = 0;
     plan.each_expr(&mut |expr| fold::fix_sets(expr, &mut sets));
     plan.sets = sets;

@@ -1,5 +1,4 @@
-//! Folds constants, puts CTEs that are read once in their readers' places, and
-//! drops the columns, values and subqueries that nothing reads.
+//! Folds constants, and drops the columns, values and subqueries that nothing reads.
 //!
 //! A slot is read only above, or to the right of, the operator that writes it. So one walk from
 //! the top and the right knows all the readers of a slot by the time it meets the writer.
@@ -14,12 +13,11 @@ struct Pruner<'a> {
     context: &'a dyn Context,
     is_read: Vec<bool>,
     is_used: Vec<bool>,
-    inlined: Vec<(Cte, Node)>,
 }
 
 pub(super) fn prune(context: &dyn Context, plan: &mut Plan) -> Result<()> {
     let (is_read, is_used) = (vec![false; plan.slots], vec![false; plan.subqueries.len()]);
-    let mut pruner = Pruner { context, is_read, is_used, inlined: Vec::new() };
+    let mut pruner = Pruner { context, is_read, is_used };
     plan.outputs.iter_mut().try_for_each(|output| pruner.expr(output))?;
     pruner.node(&mut plan.root)?;
     for (at, subquery) in plan.subqueries.iter_mut().enumerate().rev() {
@@ -116,24 +114,6 @@ impl Pruner<'_> {
                 }
                 if window.calls.is_empty() {
                     *node = node.inputs.swap_remove(0);
-                    return Ok(true);
-                }
-            }
-            Operator::With { ctes, .. } => {
-                for at in (0..ctes.len()).rev() {
-                    if ctes[at].inline {
-                        self.inlined.push((ctes.remove(at), node.inputs.remove(at)));
-                    }
-                }
-                if ctes.is_empty() {
-                    *node = node.inputs.swap_remove(0);
-                    return Ok(true);
-                }
-            }
-            Operator::CteScan(scan) => {
-                if let Some(at) = self.inlined.iter().position(|(cte, _)| cte.id == scan.id) {
-                    let (cte, query) = self.inlined.swap_remove(at);
-                    *node = query.extend(scan.slots.iter().copied().zip(cte.outputs).collect());
                     return Ok(true);
                 }
             }

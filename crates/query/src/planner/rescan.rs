@@ -10,10 +10,10 @@
 //! 2. Any other subquery in `FROM` runs once for each run of its query.
 //! 3. Any other function in `FROM`, `WITH` query or subquery in an expression runs once for each
 //!    row of the outer query that it names, and once for the statement if it names none.
-//! 4. What an `EXISTS` that is joined to a write's rows computes without them, it computes as if
+//! 4. What an `EXISTS` that an equality joins to a write's rows computes without them, it computes as if
 //!    before the first write, since that is when PostgreSQL hashes it.
-//! 5. In a statement that writes nothing, a semi-join with no equality to hash reads such a subquery
-//!    only as far as it needs. See [`lazy`].
+//! 5. An `EXISTS`, an `ANY` or an `ALL` that PostgreSQL can't hash reads such a subquery only as far as
+//!    it needs. See [`lazy`].
 //!
 //! Baton doesn't merge those subqueries, and runs them in a loop instead. So wherever a loop would
 //! run something more often than the rules say, this pass puts a [`Materialize`] above it. It runs
@@ -56,6 +56,7 @@ struct Position {
 #[derive(Clone)]
 struct Reuse {
     is_volatile: bool,
+    is_searched: bool,
     /// Its result holds only while these [`Derived::run`] slots stay the same.
     runs: Vec<Slot>,
 }
@@ -77,12 +78,12 @@ struct Rescans<'a> {
     locked: BTreeMap<Slot, BTreeSet<Slot>>,
     /// See [`LockTarget::frozen`].
     frozen: BTreeSet<Slot>,
-    only_reads: bool,
+    volatile_ctes: Vec<CteId>,
 }
 
 pub(super) fn decide_rescans(plan: &mut Plan) {
     let mut rescans = Rescans {
-        only_reads: !plan.has(|operator| operator.rules().is_some()),
+        volatile_ctes: Vec::new(),
         decided: vec![None; plan.subqueries.len()],
         subqueries: &mut plan.subqueries,
         first_added: Slot(plan.slots),
@@ -327,10 +328,14 @@ impl Rescans<'_> {
         }
         self.enter_unmarked(query, &mut cte.outputs, false);
         let widest = self.widest_query(&named);
+        let is_volatile = query.is_volatile() || cte.outputs.iter().any(Expr::is_volatile);
+        if is_volatile || self.reads_volatile_cte(query) {
+            self.volatile_ctes.push(cte.id);
+        }
         // Another `WITH` query that it reads may give other rows each time.
         if self.repeats_within(widest)
             && !named.iter().any(|slot| self.generations.contains(slot))
-            && (query.is_volatile() || cte.outputs.iter().any(Expr::is_volatile))
+            && is_volatile
         {
             let mut values = Vec::new();
             for output in &mut cte.outputs {
@@ -340,6 +345,10 @@ impl Rescans<'_> {
             *query = query.take().extend(values);
             self.materialize(query, widest);
         }
+    }
+
+    fn reads_volatile_cte(&self, node: &Node) -> bool {
+        node.any(&mut |it| matches!(&it.operator, Operator::CteScan(it) if self.volatile_ctes.contains(&it.id)))
     }
 
     /// Makes `node` run once for each run of a query.
@@ -365,9 +374,6 @@ impl Rescans<'_> {
         if self.subqueries.is_empty() {
             return;
         }
-        if is_condition && self.only_reads {
-            self.search_for_any(expr);
-        }
         let (op, args) = match &mut expr.kind {
             Kind::Subquery(used) => return self.subquery(used, is_condition),
             Kind::Apply(op, args) => (op, args),
@@ -384,39 +390,12 @@ impl Rescans<'_> {
         })
     }
 
-    /// Makes an `EXISTS` of a volatile `value op ANY (subquery)` that PostgreSQL joins, for rule 5.
-    fn search_for_any(&mut self, condition: &mut Expr) {
-        if let Kind::Apply(Op::Quantified { all: false }, args) = &mut condition.kind
-            && let [value, Expr { kind: Kind::Subquery(used), .. }, test] = &mut args[..]
-            && self.decided[used.id.0].is_none()
-            && !used.outer.iter().any(|slot| self.is_own_row(*slot))
-            && value.reads(|slot| self.is_own_row(slot))
-            && !(value.may_wait() || value.is_volatile())
-            && let Subquery { may_join: true, node, output, .. } = &mut self.subqueries[used.id.0]
-            && (node.is_volatile() || output.is_volatile())
-        {
-            let slot = self.new_slot();
-            let Subquery { kind, node, output, .. } = &mut self.subqueries[used.id.0];
-            let element = std::mem::replace(output, Expr::constant(true, Type::Bool));
-            lazy::read_element_from(slot, test);
-            value.each_slot(|slot| used.outer.push(slot));
-            let link = Expr::test(Op::With, [value.take(), test.take()]);
-            *node = node
-                .take()
-                .extend(vec![(slot, element)])
-                .derived(Derived::default())
-                .filter(vec![link]);
-            (*kind, used.volatile) = (SubqueryKind::Exists, true);
-            *condition = Expr::new(Kind::Subquery(used.clone()), Type::Bool);
-        }
-    }
-
     fn subquery(&mut self, used: &mut SubqueryUse, is_condition: bool) {
-        let Reuse { is_volatile, runs } = match self.decided[used.id.0].clone() {
+        let Reuse { is_volatile, is_searched, runs } = match self.decided[used.id.0].clone() {
             Some(reuse) => reuse,
             None => self.decide(used, is_condition),
         };
-        used.volatile = is_volatile;
+        (used.volatile, used.is_searched) = (is_volatile, is_searched);
         used.outer.extend(runs);
     }
 
@@ -424,6 +403,7 @@ impl Rescans<'_> {
         let Subquery { kind, node, output, may_join, .. } = &mut self.subqueries[used.id.0];
         let (mut node, mut output) = (node.take(), output.take());
         let is_search = *kind == SubqueryKind::Exists && *may_join;
+        let is_set = matches!(kind, SubqueryKind::Set { .. });
         if is_search {
             simplify_search(&mut node);
         }
@@ -434,10 +414,9 @@ impl Rescans<'_> {
                 &mut node,
                 Position { is_repeated: true, is_searched: true, ..Position::default() },
             );
-            if may_join && self.queries[self.innermost()].changes_rows {
+            let is_lazy = lazy::mark_unless_hashed(&mut node, |slot| used.outer.contains(&slot));
+            if !is_lazy && may_join && self.queries[self.innermost()].changes_rows {
                 self.precede_writes(&mut node, &used.outer);
-            } else if self.only_reads {
-                lazy::mark_unless_hashed(&mut node, |slot| used.outer.contains(&slot));
             }
         } else {
             self.enter_unmarked(&mut node, std::slice::from_mut(&mut output), names_row);
@@ -448,6 +427,15 @@ impl Rescans<'_> {
             is_volatile = false;
             runs.extend(self.run_of(self.widest_query(&used.outer)));
         }
+        let is_searched = (used.is_searched || is_set && names_row)
+            && (node.is_volatile() || output.is_volatile() || self.reads_volatile_cte(&node));
+        if is_searched && !names_row {
+            let slot = self.new_slot();
+            let element = Expr::slot(slot, output.ty);
+            node = node.extend(vec![(slot, std::mem::replace(&mut output, element))]);
+            self.materialize(&mut node, self.widest_query(&used.outer));
+            lazy::mark(&mut node);
+        }
         if self.queries.iter().any(|query| query.run.is_some()) {
             let read = node.outer_slots();
             let is_read = |run: &Slot| read.contains(run) || output.reads(|slot| slot == *run);
@@ -455,7 +443,7 @@ impl Rescans<'_> {
         }
         let subquery = &mut self.subqueries[used.id.0];
         (subquery.node, subquery.output) = (node, output);
-        self.decided[used.id.0].insert(Reuse { is_volatile, runs }).clone()
+        self.decided[used.id.0].insert(Reuse { is_volatile, is_searched, runs }).clone()
     }
 
     /// Applies rule 4 to the locks in `node` whose runs don't depend on the `outer` slots.

@@ -41,6 +41,8 @@ pub(crate) struct Notes {
     pub expanded: Vec<Range<usize>>,
     /// The indexes of the constraints that it relies on.
     pub keys: BTreeSet<Oid>,
+    /// The names of constraints, each with its index.
+    pub key_names: BTreeMap<usize, (Range<usize>, Oid)>,
     /// Whether it gives several records a common type.
     pub mixes_records: bool,
     /// A routine that it calls, and that no text could call now with these arguments.
@@ -140,6 +142,8 @@ pub(crate) enum Rewrite {
         name: Text,
         rivals: Vec<Oid>,
     },
+    /// A row, of which this field is taken.
+    Field(Text),
     /// An argument that is converted to this type.
     Argument(Declared),
     /// The arguments of a variadic parameter, and its type if an array of them would have another.
@@ -182,7 +186,7 @@ impl Notes {
     pub fn rewrite(&mut self, bytes: Range<usize>, rewrite: Rewrite) {
         // Of two for the same stretch, the later is put around the earlier.
         let turn = match rewrite {
-            Rewrite::Argument(_) | Rewrite::Target(_) => 1,
+            Rewrite::Argument(_) | Rewrite::Target(_) | Rewrite::Field(_) => 1,
             Rewrite::Variadic(_) => 2,
             Rewrite::Named { .. } | Rewrite::Function(_) => 3,
             _ => 0,

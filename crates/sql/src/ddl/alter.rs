@@ -205,7 +205,9 @@ impl Draft<'_> {
                 let key = self.table.foreign_keys.iter_mut().find(|key| key.name == *name);
                 key.map(|key| key.deferral = *deferral).ok_or(error)
             }
-            TableChange::RenameConstraint { from, to } => self.rename_constraint(from, to),
+            TableChange::RenameConstraint { from, to } => {
+                Box::pin(self.rename_constraint(from, to)).await
+            }
             TableChange::SwitchTriggers(which, enabled) => {
                 Box::pin(self.switch_triggers(which, *enabled)).await
             }
@@ -226,10 +228,16 @@ impl Draft<'_> {
         sql_error!(DUPLICATE_COLUMN, "column \"{name}\" of relation \"{table}\" already exists")
     }
 
-    fn rename_constraint(&mut self, from: &str, to: &str) -> Result<()> {
+    async fn rename_constraint(&mut self, from: &str, to: &str) -> Result<()> {
         self.require_no_trigger_named(from)?;
         if has_constraint(&self.table, from) {
             self.require_free_constraint_name(to)?;
+        }
+        if let Some(key) =
+            self.table.indexes.iter().find(|it| it.is_constraint() && it.name == from)
+        {
+            super::routine::standard::follow_key_rename(self.env, self.table.oid, key.oid, to)
+                .await?;
         }
         let (missing, table) = (self.no_constraint(from), &mut self.table);
         let keys = table.indexes.iter_mut().filter(|it| it.is_constraint()).map(|it| &mut it.name);

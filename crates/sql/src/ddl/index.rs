@@ -228,6 +228,9 @@ impl Draft<'_> {
     pub(super) async fn drop_index(&mut self, oid: Oid, dropping: &Dropping) -> Result<()> {
         let (env, table) = (self.env, self.table.oid);
         self.saved_around(dropping.foreign_keys_to(env, table, Some(oid))).await?;
+        if self.table.indexes.iter().any(|index| index.oid == oid && index.is_constraint()) {
+            self.saved_around(dropping.routines_of_key(env, table, oid)).await?;
+        }
         let old = self.snapshot();
         let Some(index) = self.table.indexes.extract_if(.., |index| index.oid == oid).next() else {
             return Ok(());

@@ -27,7 +27,14 @@ pub(super) async fn relation(env: &Env, named: Named, how: &Alteration) -> Resul
         (Named::Index(table, at), Alteration::Rename(name)) => {
             let mut draft = Draft::of(env, &table);
             let is_free = match table.indexes[at].is_constraint() {
-                true => draft.require_free_constraint_name(name),
+                true => {
+                    let key = table.indexes[at].oid;
+                    Box::pin(super::routine::standard::follow_key_rename(
+                        env, table.oid, key, name,
+                    ))
+                    .await?;
+                    draft.require_free_constraint_name(name)
+                }
                 false => Ok(()),
             };
             draft.table.indexes[at].name.clone_from(name);

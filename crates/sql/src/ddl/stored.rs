@@ -180,3 +180,18 @@ pub(super) fn cast_operands(sql: &mut StoredSql, casts: Vec<(Range<usize>, Type)
         }
     }
 }
+
+/// Replaces a stretch that has no mark.
+pub(super) fn replace_text(sql: &mut StoredSql, bytes: Range<usize>, text: &str) {
+    let binding = Arc::make_mut(sql.binding.as_mut().expect("it has just been bound"));
+    let moved = |at: usize| if at < bytes.end { at } else { at - bytes.len() + text.len() };
+    for Mark { bytes, meaning } in &mut binding.marks {
+        *bytes = moved(bytes.start)..moved(bytes.end);
+        if let Meaning::Implied(it) = meaning {
+            for starts in [&mut it.expanded, &mut it.needed_whole, &mut it.targets] {
+                *starts = starts.iter().copied().map(moved).collect();
+            }
+        }
+    }
+    sql.text.replace_range(bytes, text);
+}

@@ -208,3 +208,68 @@ SELECT (SELECT count(*) FROM rung r WHERE r.n <= o.n AND r.n < ANY (SELECT n FRO
 -- => 1|36
 -- => 2|38
 -- => 3|40
+
+-- So does a comparison with ALL or ANY wherever it stands, unless PostgreSQL hashes it.
+ALTER SEQUENCE pulls RESTART;
+SELECT concat(n >= ALL (SELECT n FROM pulled), ' at ', currval('pulls')) FROM rung LIMIT 3;
+-- => f at 2
+-- => f at 3
+-- => f at 4
+SELECT concat(n <> ALL (SELECT n FROM pulled), ' at ', currval('pulls')) FROM rung LIMIT 2;
+-- => f at 5
+-- => f at 6
+SELECT concat((n, 1) <> ALL (SELECT n, nullif(n, 2) FROM pulled), ' at ', currval('pulls')) FROM rung LIMIT 3;
+-- => f at 7
+-- =>  at 15
+-- => t at 15
+SELECT concat(n NOT IN (SELECT n FROM pulled), ' at ', currval('pulls')) FROM rung LIMIT 1;
+-- => f at 24
+SELECT n, currval('pulls') FROM rung WHERE n = 0 OR n < ANY (SELECT n FROM pulled) LIMIT 2;
+-- => 1|26
+-- => 2|27
+SELECT n, currval('pulls') FROM rung r WHERE (SELECT r.n + 1) < ANY (SELECT n FROM pulled) OR n = 0 LIMIT 2;
+-- => 1|30
+-- => 2|31
+SELECT concat(5 * n < ANY (SELECT nullif(n, 1) FROM pulled), ' at ', currval('pulls')) FROM rung LIMIT 2;
+-- => t at 37
+-- =>  at 40
+SELECT NULL > ALL (SELECT n FROM pulled WHERE d < 0), 0 > ALL (SELECT nextval('pulls') FROM rung), currval('pulls');
+-- => t|f|50
+SELECT concat(n + 1 IN (SELECT n + 0 * nextval('pulls') FROM rung WHERE n >= r.n), ' at ', currval('pulls')) FROM rung r LIMIT 2;
+-- => t at 52
+-- => t at 54
+SELECT (SELECT count(*) FILTER (WHERE r.n >= ALL (SELECT n FROM pulled WHERE n >= o.n)) FROM rung r WHERE r.n <= o.n), currval('pulls')
+FROM rung o LIMIT 3;
+-- => 0|56
+-- => 0|58
+-- => 0|60
+SELECT concat(n >= ALL (SELECT n FROM pulled p WHERE NOT p.n >= ALL (SELECT n FROM pulled)), ' at ', currval('pulls')) FROM rung LIMIT 2;
+-- => f at 65
+-- => f at 67
+-- It may read a WITH query, or be one's only reader.
+WITH w AS MATERIALIZED (TABLE rung)
+SELECT n, currval('pulls') FROM rung r WHERE EXISTS (SELECT FROM (SELECT n, nextval('pulls') FROM w) p WHERE p.n > r.n) LIMIT 2;
+-- => 1|69
+-- => 2|70
+WITH w AS MATERIALIZED (TABLE rung)
+SELECT n, currval('pulls') FROM rung r
+WHERE EXISTS (SELECT FROM (SELECT n, nextval('pulls') FROM rung WHERE n > (SELECT min(n) FROM w)) p WHERE p.n > r.n) LIMIT 2;
+-- => 1|71
+-- => 2|72
+WITH w AS (SELECT n, nextval('pulls') FROM rung) SELECT concat(n >= ALL (SELECT n FROM w), ' at ', currval('pulls')) FROM rung LIMIT 2;
+-- => f at 74
+-- => f at 75
+-- A statement that writes does the same.
+CREATE TABLE step AS SELECT n, 0::bigint AS d FROM rung WHERE n < 5;
+-- => SELECT 4
+UPDATE step s SET d = currval('pulls') WHERE n < 3 AND EXISTS (SELECT FROM pulled p WHERE p.n > s.n) RETURNING *;
+-- => 1|77
+-- => 2|78
+-- => UPDATE 2
+UPDATE step SET d = currval('pulls') WHERE n < 3 AND n < ANY (SELECT n FROM pulled) RETURNING *;
+-- => 1|80
+-- => 2|81
+-- => UPDATE 2
+INSERT INTO step VALUES (5, 0) RETURNING n > ALL (SELECT n FROM pulled), currval('pulls');
+-- => f|86
+-- => INSERT 0 1

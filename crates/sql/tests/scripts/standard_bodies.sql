@@ -100,3 +100,28 @@ SELECT label(3);
 -- => +++
 DROP FUNCTION label;
 DROP SCHEMA bank CASCADE;
+
+-- A body follows the rename of a constraint that it names.
+CREATE TABLE once (id int CONSTRAINT first_name UNIQUE, note text);
+CREATE FUNCTION put_once(n int) RETURNS text BEGIN ATOMIC
+  INSERT INTO once VALUES (n, 'new') ON CONFLICT ON CONSTRAINT first_name DO UPDATE SET note = (SELECT 'seen' || count(*) + n FROM once o) RETURNING note; END;
+ALTER TABLE once RENAME CONSTRAINT first_name TO "Second, longer name";
+SELECT put_once(1);
+-- => new
+ALTER INDEX "Second, longer name" RENAME TO third;
+ALTER TABLE once ADD CONSTRAINT first_name UNIQUE (note);
+SELECT put_once(1);
+-- => seen2
+-- One that groups by a primary key depends on it.
+CREATE TABLE grouped (k int PRIMARY KEY, n int);
+CREATE FUNCTION by_key() RETURNS int BEGIN ATOMIC SELECT n FROM grouped GROUP BY k; END;
+CREATE FUNCTION by_nothing() RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM grouped; END;
+CREATE FUNCTION by_inference() RETURNS void BEGIN ATOMIC INSERT INTO grouped VALUES (1) ON CONFLICT (k) DO NOTHING; END;
+ALTER TABLE grouped DROP CONSTRAINT grouped_pkey;
+-- => ERROR:  2BP01
+ALTER TABLE once DROP CONSTRAINT third;
+-- => ERROR:  2BP01
+DROP FUNCTION by_key;
+ALTER TABLE grouped DROP CONSTRAINT grouped_pkey;
+SELECT by_nothing();
+-- => 0

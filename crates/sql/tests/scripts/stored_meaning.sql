@@ -172,3 +172,23 @@ TABLE is_reviewed;
 -- => f
 SELECT "Review"('done');
 -- => ERROR:  42883
+
+-- A rename changes the keys of a whole row as JSON, whatever is then taken from that.
+CREATE TABLE keyed (x int, CHECK ((to_jsonb(keyed))['x'] IS DISTINCT FROM '0'));
+CREATE VIEW keyed_keys AS SELECT (jsonb_each(to_jsonb(keyed))).key FROM keyed;
+ALTER TABLE keyed RENAME x TO y;
+INSERT INTO keyed VALUES (0);
+-- => INSERT 0 1
+TABLE keyed_keys;
+-- => y
+-- A column that is called as a function stays the same column.
+CREATE TABLE called (x int, z int, CHECK (x(called) > 0));
+CREATE VIEW called_x AS SELECT x(called) FROM called;
+ALTER TABLE called RENAME x TO count;
+ALTER TABLE called RENAME z TO x;
+INSERT INTO called VALUES (1, 0);
+-- => INSERT 0 1
+INSERT INTO called VALUES (0, 1);
+-- => ERROR:  23514
+TABLE called_x;
+-- => 1

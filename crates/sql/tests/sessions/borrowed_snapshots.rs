@@ -381,3 +381,60 @@ fn a_cursor_shows_the_catalog_as_it_was_at_its_opening() {
         assert_eq!(reader.ask("FETCH ALL viewed").await, "x_old, FETCH 1");
     });
 }
+
+#[test]
+fn a_policy_takes_tableoid_from_the_partition_in_which_the_row_was_found() {
+    with_three(async |[reader, admin, _]| {
+        admin
+            .run(
+                "CREATE TABLE ledger (month int PRIMARY KEY, amount int) PARTITION BY LIST (month);
+                CREATE TABLE rest PARTITION OF ledger DEFAULT;
+                CREATE TABLE january (LIKE ledger INCLUDING ALL);
+                INSERT INTO ledger VALUES (1, 10), (2, 20);
+                CREATE ROLE clerk; GRANT ALL ON ledger TO clerk;
+                ALTER TABLE ledger ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY open ON ledger USING (tableoid = 'rest'::regclass)",
+            )
+            .await;
+        reader.run("SET ROLE clerk").await;
+        reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+        admin
+            .run(
+                "DELETE FROM rest WHERE month = 1;
+                ALTER TABLE ledger ATTACH PARTITION january FOR VALUES IN (1)",
+            )
+            .await;
+        for (sql, answer) in [
+            ("SELECT sum(amount) FROM ledger", "30, SELECT 1"),
+            ("SELECT count(*) FROM ledger a JOIN ledger b USING (amount)", "2, SELECT 1"),
+            ("UPDATE ledger SET amount = 21 WHERE amount = 20", "UPDATE 1"),
+            ("DELETE FROM ledger", "ERROR:  40001"),
+        ] {
+            assert_eq!(reader.ask(sql).await, answer, "{sql}");
+        }
+    });
+}
+
+#[test]
+fn an_execute_that_locks_rows_does_not_see_what_its_arguments_wrote() {
+    with_three(async |[session, ..]| {
+        session
+            .run(
+                "CREATE TABLE entry (id int PRIMARY KEY, amount int);
+                INSERT INTO entry VALUES (1, 10), (2, 20);
+                CREATE FUNCTION put(int) RETURNS int LANGUAGE sql AS
+                'INSERT INTO entry VALUES ($1, 0) ON CONFLICT (id) DO UPDATE SET amount = 0 RETURNING id';
+                PREPARE up_to AS SELECT id FROM entry WHERE id <= $1 FOR UPDATE;
+                PREPARE one AS SELECT id FROM entry WHERE id = $1 FOR UPDATE",
+            )
+            .await;
+        for (sql, answer) in [
+            ("EXECUTE up_to(put(3))", "1, 2, SELECT 2"),
+            ("EXECUTE one(put(4))", "SELECT 0"),
+            ("EXECUTE up_to(put(2))", "1, SELECT 1"),
+            ("EXECUTE one(put(5) - 1)", "4, SELECT 1"),
+        ] {
+            assert_eq!(session.ask(sql).await, answer, "{sql}");
+        }
+    });
+}

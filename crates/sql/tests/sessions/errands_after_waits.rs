@@ -101,3 +101,33 @@ fn a_later_statement_sees_the_row_that_has_got_the_key() {
         });
     }
 }
+
+#[test]
+fn a_second_run_that_has_seen_the_new_row_does_not_miss_it() {
+    const REPLACE: &str = "DELETE FROM invoice; INSERT INTO invoice VALUES (7, 7, 1)";
+    const PASS_ON: &str = "UPDATE invoice SET number = 8; INSERT INTO invoice VALUES (17, 7, 1)";
+    const BY_NUMBER: &str = "UPDATE invoice SET paid = 5 WHERE number = 7";
+    // Each adds 100 if it has seen the new row, which the update must then find too.
+    let beginnings = [
+        "IF (SELECT sum(paid) FROM invoice) = 0 THEN PERFORM FROM invoice WHERE number = 7 FOR UPDATE;
+        ELSE INSERT INTO invoice VALUES (1, 1, 100); END IF",
+        "INSERT INTO invoice SELECT 1, 1, 100 * sum(paid) FROM invoice",
+        "DECLARE seen int; BEGIN SELECT sum(paid) INTO seen FROM invoice;
+        INSERT INTO invoice VALUES (1, 1, 100 * seen); END",
+    ];
+    let mut wrong = Vec::new();
+    for (change, update) in [
+        (REPLACE, "UPDATE invoice SET paid = 5 WHERE id = 7"),
+        (REPLACE, BY_NUMBER),
+        (PASS_ON, BY_NUMBER),
+    ] {
+        for beginning in beginnings {
+            let body = format!("{beginning}; {update}");
+            let paid = baton_simhost::run(1, async move { paid_after(change, &body).await });
+            if !["1, SELECT 1", "105, SELECT 1"].contains(&&*paid) {
+                wrong.push((change, beginning, update, paid));
+            }
+        }
+    }
+    assert_eq!(wrong, []);
+}

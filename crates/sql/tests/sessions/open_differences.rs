@@ -51,11 +51,3 @@ fn a_rollback_to_a_savepoint_takes_no_time_however_much_it_undoes() {
         assert_eq!(session.ask("ROLLBACK TO s").await, "ROLLBACK", "{OPEN}");
     });
 }
-
-#[test]
-#[should_panic(expected = "it still differs")]
-fn a_body_that_groups_by_a_primary_key_depends_on_it() {
-    let setup = "CREATE TABLE t (k int PRIMARY KEY, n int);
-        CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT n FROM t GROUP BY k; END";
-    check(setup, "ALTER TABLE t DROP CONSTRAINT t_pkey", "ERROR:  2BP01");
-}

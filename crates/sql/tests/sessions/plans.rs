@@ -177,7 +177,11 @@ fn an_equality_without_an_index_is_hashed() {
     check(&[
         (
             "SELECT (SELECT sum(n) FROM account a, LATERAL (SELECT a.id + o.id n FROM (SELECT id, random() FROM ledger) l WHERE l.id = a.id) s) FROM account o",
-            "Seq Scan on account o, SubPlan 1, Aggregate, Nested Loop, Seq Scan on account a, Automatic Index, Materialize, Seq Scan on ledger",
+            "Seq Scan on account o, SubPlan 1, Aggregate, Adaptive Join, Materialize, Seq Scan on ledger, Seq Scan on account a, account_pkey",
+        ),
+        (
+            "SELECT (SELECT sum((SELECT n)) FROM account a, LATERAL (SELECT a.id + o.id n FROM (SELECT id, random() FROM ledger) l WHERE l.id = a.id) s) FROM account o",
+            "Seq Scan on account o, SubPlan 2, Aggregate, Nested Loop, Seq Scan on account a, Automatic Index, Materialize, Seq Scan on ledger",
         ),
         (
             "SELECT EXISTS (SELECT FROM ledger WHERE amount = a.id) FROM account a",

@@ -211,6 +211,7 @@ fn an_expression_follows_its_own_table_and_its_columns() {
     // `@` is the row. Each holds for (2, 1), and not for (1, 2).
     let conditions = [
         "(@).a > (@).b",
+        "a(@) > b(@.*)",
         "(@.*).a > (coalesce(@)).b",
         "(@.*)::text LIKE '(2,%'",
         "@::text LIKE '(2,%'",

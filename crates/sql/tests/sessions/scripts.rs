@@ -135,7 +135,7 @@ macro_rules! scripts {
 
 mod when_every_row_spills {
     scripts!(0 =>
-        calls, char_order, code_commits, composite_types, cursors, foreign_key_checks, query_edges,
+        calls, char_order, code_commits, composite_types, cursors, foreign_key_checks, query_computed_columns, query_edges,
         query_evaluation, query_foreign_keys, query_grouping, query_joins,
         query_subqueries, query_windows, query_writes, trigger_firing
     );
@@ -189,6 +189,7 @@ scripts!(
     query_subqueries,
     query_windows,
     query_writes,
+    query_computed_columns,
     query_edges,
     queued_events,
     retyped_meaning,

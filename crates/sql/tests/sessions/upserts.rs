@@ -49,3 +49,27 @@ fn an_upsert_that_loses_a_race_keeps_no_key() {
         assert!(node.check_indexes().await.is_empty());
     });
 }
+
+#[test]
+fn the_value_of_a_parameter_decides_which_partial_index_is_the_arbiter() {
+    with_session(async |session| {
+        let setup = "CREATE TABLE hold (card int, state text, amount int);
+            CREATE UNIQUE INDEX ON hold (card) WHERE state = 'open';
+            CREATE UNIQUE INDEX ON hold (card) WHERE state = 'late'";
+        session.run(setup).await;
+        let upsert = "INSERT INTO hold VALUES (7, $1, 5) ON CONFLICT (card) WHERE state = $2
+            DO UPDATE SET amount = hold.amount + 5";
+        session.exchange([parse("put", upsert), baton_sql::Request::Sync]).await;
+        for (values, answer) in [
+            (["open", "open"], "INSERT 0 1"),
+            (["open", "open"], "INSERT 0 1"),
+            (["late", "late"], "INSERT 0 1"),
+            (["open", "late"], "ERROR:  23505"),
+            (["paid", "paid"], "ERROR:  42P10"),
+        ] {
+            session.send([bind("", "put", &values), execute("", 0), baton_sql::Request::Sync]);
+            assert_eq!(session.answer().await, answer, "{values:?}");
+        }
+        assert_eq!(session.ask("SELECT amount FROM hold ORDER BY 1").await, "5, 10, SELECT 2");
+    });
+}

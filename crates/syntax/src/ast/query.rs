@@ -218,7 +218,7 @@ pub struct OnConflict {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Arbiter {
     Index { keys: Vec<Expr>, predicate: Option<Expr> },
-    Constraint(Text),
+    Constraint(super::Ident),
 }
 
 /// `UPDATE` or `DELETE`.

@@ -40,7 +40,8 @@ impl Parser<'_> {
             let keys = self.list_in_parens(Self::arbiter_key)?;
             Some(Arbiter::Index { keys, predicate: self.after("WHERE", Self::expression)? })
         } else {
-            self.after("ON CONSTRAINT", Self::ident)?.map(Arbiter::Constraint)
+            let name = |it: &mut Self| Ok(Ident { span: it.peek(0).span, name: it.ident()? });
+            self.after("ON CONSTRAINT", name)?.map(Arbiter::Constraint)
         };
         self.expect("DO")?;
         if self.take("NOTHING") {

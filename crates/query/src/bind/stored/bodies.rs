@@ -56,7 +56,28 @@ pub async fn define_statement(
     run(Lookups::without_privileges(env).with_variables(&inputs), bind).await
 }
 
+/// If a statement of the routine relies on the constraint with this index, the places that name it, in order.
+pub async fn uses_of_key(
+    env: &dyn Environment,
+    routine: &Routine,
+    sql: &StoredSql,
+    index: baton_values::Oid,
+) -> Result<Option<Vec<std::ops::Range<usize>>>> {
+    let (query, inputs) = (baton_syntax::query(&sql.text)?, Inputs(routine));
+    let bind = |binder: &mut Binder| binder.take_notes(sql, |it| it.statement(&query, &[]));
+    let notes = run(Lookups::without_privileges(env).with_variables(&inputs), bind).await?;
+    let names = notes.key_names.into_values().filter(|it| it.1 == index).map(|it| it.0);
+    Ok(notes.keys.contains(&index).then(|| names.collect()))
+}
+
 impl Binder<'_, '_> {
+    pub(in crate::bind) fn note_named_key(&mut self, name: Span, index: &baton_catalog::Index) {
+        self.note_key(Some(index));
+        if let Some(notes) = self.notes() {
+            notes.key_names.insert(name.bytes().start, (name.bytes(), index.oid));
+        }
+    }
+
     /// Binds a statement as it was recorded, if it was.
     pub(crate) fn parsed(
         &mut self,

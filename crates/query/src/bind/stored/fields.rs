@@ -13,8 +13,17 @@ use crate::speller::notes::{Field, FunctionItem, Rewrite};
 impl Binder<'_, '_> {
     /// Binds a value whose fields are about to be named.
     pub(in crate::bind) fn taken_apart(&mut self, record: &ast::Expr) -> Result<Expr> {
-        let outer = std::mem::replace(&mut self.takes_rows_apart, true);
-        let bound = self.expr(record);
+        self.taking_rows_apart(true, |it| it.expr(record))
+    }
+
+    /// A whole row that is taken apart has the columns that the text knows. Any other has today's.
+    pub(in crate::bind) fn taking_rows_apart<T>(
+        &mut self,
+        is_so: bool,
+        bind: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let outer = std::mem::replace(&mut self.takes_rows_apart, is_so);
+        let bound = bind(self);
         self.takes_rows_apart = outer;
         bound
     }

@@ -70,7 +70,7 @@ impl Binder<'_, '_> {
         })
     }
 
-    fn take_notes<T>(
+    pub(super) fn take_notes<T>(
         &mut self,
         sql: &StoredSql,
         bind: impl FnOnce(&mut Self) -> Result<T>,

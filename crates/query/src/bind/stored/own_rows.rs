@@ -78,17 +78,30 @@ impl Binder<'_, '_> {
 
     /// Notes the name of a field, if the record is one of those rows.
     pub(in crate::bind) fn note_own_field(&mut self, record: &Expr, field: &ast::Ident) {
-        let renamed = |item: &Item| {
-            let column = item.columns.iter().find(|it| it.name == field.name)?;
-            let names = item.columns.iter().map(|it| &it.name);
-            let is_its_row = self.shape_of(record)?.iter().map(|(name, _)| name).eq(names)
-                && record.reads(|slot| item.slots.contains(&slot.0));
-            name_now(item, column).filter(|now| is_its_row && *now != field.name)
-        };
-        let now = self.own_items().filter(|_| record.ty == Type::Record).find_map(renamed);
+        let now = self.renamed_field(record, &field.name);
         if let (Some(notes), Some(now)) = (self.notes(), now) {
             notes.rewrite(field.span.bytes(), Rewrite::Name(quote_ident(&now)));
         }
+    }
+
+    /// Has `column(row)` spelled as `((row).column)`. The column's new name may be a function's too.
+    pub(in crate::bind) fn note_called_field(&mut self, record: &Expr, call: &ast::Call) {
+        let now = self.renamed_field(record, &call.name.name);
+        if let (Some(notes), Some(now)) = (self.notes(), now) {
+            notes.rewrite(call.span.bytes(), Rewrite::Name(String::new()));
+            notes.rewrite(call.arg_spans[0].bytes(), Rewrite::Field(now));
+        }
+    }
+
+    fn renamed_field(&self, record: &Expr, name: &str) -> Option<Text> {
+        let renamed = |item: &Item| {
+            let column = item.columns.iter().find(|it| it.name == name)?;
+            let names = item.columns.iter().map(|it| &it.name);
+            let is_its_row = self.shape_of(record)?.iter().map(|(name, _)| name).eq(names)
+                && record.reads(|slot| item.slots.contains(&slot.0));
+            name_now(item, column).filter(|now| is_its_row && *now != name)
+        };
+        self.own_items().filter(|_| record.ty == Type::Record).find_map(renamed)
     }
 }
 

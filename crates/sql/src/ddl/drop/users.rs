@@ -83,6 +83,14 @@ impl Dropping {
         Ok(())
     }
 
+    /// Drops the routines whose bodies rely on a constraint which the table's saved definition still has.
+    pub async fn routines_of_key(&self, env: &Env, table: Oid, index: Oid) -> Result<()> {
+        for (user, _) in routine::standard::users_of_key(env, table, index).await? {
+            Box::pin(self.dependent_routine(env, user.oid, |_| true)).await?;
+        }
+        Ok(())
+    }
+
     /// Drops the policies that group by a primary key which the table's saved definition has lost.
     pub async fn policies_of_key(&self, env: &Env, keyed: Oid) -> Result<()> {
         let reads = |policy: &&Policy| policy_needs(policy, keyed);

@@ -1,12 +1,14 @@
 //! `RETURN` and `BEGIN ATOMIC`: bodies that are bound when they are made, as a view's query is.
 
+use std::ops::Range;
+
 use baton_catalog::{Column, Language, Relation, Routine, StandardBody, StoredSql};
 use baton_syntax::code::Body;
 use baton_syntax::{Statement, ast};
 use baton_transactions::Sight;
-use baton_values::{Category, Result, SqlError, sql_error};
+use baton_values::{Category, Oid, Result, SqlError, quote_ident, sql_error};
 
-use crate::ddl::{Env, stored};
+use crate::ddl::{Env, stored, view};
 
 /// `routine` is complete but for this.
 pub(super) async fn body(
@@ -81,4 +83,40 @@ pub async fn require_consent_to_column(
         sql.changes(table) && (sql.reads(table, column) || names.any(|it| it == name))
     };
     require_consent(env, &format!("naming a column \"{name}\""), forbids).await
+}
+
+/// A routine whose body relies on a constraint, with the places in each statement that name it.
+type KeyUser = (Routine, Vec<Vec<Range<usize>>>);
+
+/// The routines whose bodies name the constraint with this index, or group by it. Their names are held.
+pub async fn users_of_key(env: &Env, table: Oid, index: Oid) -> Result<Vec<KeyUser>> {
+    let reads = |sql: &StoredSql| sql.sources().any(|it| it.oid == table);
+    let (routines, mut users) = (env.access.list(Sight::Latest).await?.routines, Vec::new());
+    for listed in routines.iter().filter(|it| it.statements().iter().any(reads)) {
+        let Some(routine) = super::held(env, listed.oid).await? else { continue };
+        let mut uses = Vec::new();
+        for sql in routine.statements() {
+            let found = baton_query::uses_of_key(&**env, &routine, sql, index).await;
+            uses.push(view::unless_broken(found)?.flatten());
+        }
+        if uses.iter().any(Option::is_some) {
+            users.push((routine, uses.into_iter().map(Option::unwrap_or_default).collect()));
+        }
+    }
+    Ok(users)
+}
+
+/// Writes a constraint's new name into the bodies that have its old one, which is still the saved one.
+pub async fn follow_key_rename(env: &Env, table: Oid, index: Oid, to: &str) -> Result<()> {
+    for (old, uses) in users_of_key(env, table, index).await? {
+        let mut new = old.clone();
+        let statements = new.standard_body.iter_mut().flat_map(|body| &mut body.statements);
+        for (sql, names) in statements.zip(uses) {
+            names.into_iter().rev().for_each(|at| stored::replace_text(sql, at, &quote_ident(to)));
+        }
+        if new.statements() != old.statements() {
+            env.access.save_routine(Some(&old), new).await?;
+        }
+    }
+    Ok(())
 }

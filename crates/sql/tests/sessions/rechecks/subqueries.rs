@@ -176,15 +176,12 @@ fn a_search_that_cannot_be_hashed_locks_no_row_beyond_its_match() {
     }
 }
 
-/// Expected to fail: only a semi-join stops early. See `journal/bugs/volatile-subquery-is-read-to-its-end.md`.
 #[test]
-#[should_panic(expected = "it locked them all")]
 fn a_comparison_with_all_locks_no_row_beyond_the_one_that_decides() {
     baton_simhost::run(1, async {
         let [mut a, mut b, _] = super::sessions().await;
         a.run("BEGIN; SELECT v > ALL (SELECT v FROM u FOR UPDATE) FROM t LIMIT 1").await;
         let free = b.ask("SELECT v FROM u FOR UPDATE SKIP LOCKED").await;
-        assert_ne!(free, "SELECT 0", "it locked them all");
         assert_eq!(free, "11, 20, SELECT 2");
     });
 }

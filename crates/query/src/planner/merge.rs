@@ -1,0 +1,173 @@
+//! Puts CTEs that are read once in their readers' places, and writes the computed columns of merged
+//! subqueries out where they are used, as PostgreSQL does. A column then raises no error for a row that a
+//! join or a guard keeps from it.
+//!
+//! Where a column can't be written out, its slot is still read, and so is still computed below.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::plan::*;
+
+/// Nested views that each use a column twice would double a statement at each level.
+const MOST_PARTS_ADDED: usize = 10_000;
+
+/// The columns that may be computed from a node's row at any time, each with its number of parts.
+type Columns = BTreeMap<Slot, (Expr, usize)>;
+
+struct Merger {
+    /// See [`Plan::merged`].
+    merged: BTreeSet<Slot>,
+    inlined: Vec<(Cte, Node)>,
+    parts_left: usize,
+}
+
+pub(super) fn merge(plan: &mut Plan) {
+    let merged = plan.merged.drain(..).collect();
+    let mut merger = Merger { merged, inlined: Vec::new(), parts_left: MOST_PARTS_ADDED };
+    merger.query(&mut plan.root, &mut plan.outputs);
+    for Subquery { node, output, .. } in plan.subqueries.iter_mut().rev() {
+        merger.query(node, std::slice::from_mut(output));
+    }
+}
+
+impl Merger {
+    fn query(&mut self, node: &mut Node, outputs: &mut [Expr]) {
+        let columns = self.node(node);
+        outputs.iter_mut().for_each(|output| self.write_out(output, &columns));
+    }
+
+    fn node(&mut self, node: &mut Node) -> Columns {
+        while self.inline(node) {}
+        crate::with_stack(|| self.operator(node))
+    }
+
+    /// True if `node` has been replaced by another.
+    fn inline(&mut self, node: &mut Node) -> bool {
+        match &mut node.operator {
+            Operator::With { ctes, .. } => {
+                for at in (0..ctes.len()).rev() {
+                    if ctes[at].inline {
+                        self.inlined.push((ctes.remove(at), node.inputs.remove(at)));
+                    }
+                }
+                if ctes.is_empty() {
+                    *node = node.inputs.swap_remove(0);
+                    return true;
+                }
+            }
+            Operator::CteScan(scan) => {
+                if let Some(at) = self.inlined.iter().position(|(cte, _)| cte.id == scan.id) {
+                    let (cte, query) = self.inlined.swap_remove(at);
+                    self.merged.extend(&scan.slots);
+                    *node = query.extend(scan.slots.iter().copied().zip(cte.outputs).collect());
+                    return true;
+                }
+            }
+            _ => {}
+        }
+        false
+    }
+
+    fn operator(&mut self, node: &mut Node) -> Columns {
+        let (main, mut columns) = (node.main_input(), Columns::new());
+        for (at, input) in node.inputs.iter_mut().enumerate() {
+            match &mut node.operator {
+                Operator::Combine(combine) => self.query(input, &mut combine.sources[at]),
+                Operator::With { ctes, .. } if Some(at) != main => {
+                    self.query(input, &mut ctes[at].outputs)
+                }
+                Operator::Join(join)
+                    if join.kind == JoinKind::Full || join.kind == JoinKind::Left && at == 1 =>
+                {
+                    let own = self.node(input).into_iter();
+                    columns.extend(own.filter(|(_, (value, _))| is_null_without(input, value)));
+                }
+                _ if columns.is_empty() => columns = self.node(input),
+                _ => columns.extend(self.node(input)),
+            }
+        }
+        if let Operator::Extend(values) = &mut node.operator {
+            for (slot, value) in values {
+                self.write_out(value, &columns);
+                if self.merged.contains(slot)
+                    && let Some(parts) = size_if_movable(value)
+                {
+                    columns.insert(*slot, (value.clone(), parts));
+                }
+            }
+            return columns;
+        }
+        if columns.is_empty() {
+            return columns;
+        }
+        node.operator.each_expr(&mut |expr| self.write_out(expr, &columns));
+        match node.operator {
+            Operator::Filter(_)
+            | Operator::Join(_)
+            | Operator::Sort(_)
+            | Operator::Window(_)
+            | Operator::Distinct { .. }
+            | Operator::Limit(_)
+            | Operator::Expand { .. }
+            | Operator::With { .. } => return columns,
+            Operator::Aggregate { .. } => take_over_keys(node, &columns),
+            _ => {}
+        }
+        Columns::new()
+    }
+
+    fn write_out(&mut self, expr: &mut Expr, columns: &Columns) {
+        match expr.as_slot().and_then(|slot| columns.get(&slot)) {
+            _ if columns.is_empty() => {}
+            Some((value, parts)) if *parts <= self.parts_left => {
+                self.parts_left -= parts;
+                expr.kind = value.kind.clone();
+            }
+            _ => expr.args_mut().iter_mut().for_each(|arg| self.write_out(arg, columns)),
+        }
+    }
+}
+
+/// How many parts a value has, if it is computed from a row, and may as well be computed elsewhere.
+fn size_if_movable(value: &Expr) -> Option<usize> {
+    /// This also bounds how much deeper an expression gets.
+    const MOST_PARTS: usize = 100;
+    let mut parts = 0;
+    let stays = value.any(&mut |part| {
+        parts += 1;
+        parts > MOST_PARTS || matches!(part.kind, Kind::Subquery(_))
+    });
+    let is_computed = value.as_slot().is_none() && value.reads(|_| true);
+    (!stays && is_computed && !value.is_volatile()).then_some(parts)
+}
+
+/// Whether `value` comes to NULL, with no error, where an outer join has made up the row of `side`.
+fn is_null_without(side: &Node, value: &Expr) -> bool {
+    match &value.kind {
+        Kind::Slot(slot) => side.defines(*slot),
+        Kind::Apply(op, args) => {
+            (op.is_strict_call() || matches!(op, Op::Cast(_) | Op::Fit(..) | Op::Compare(_)))
+                && value.reads(|_| true)
+                && args.iter().all(|arg| arg.is_fixed() || is_null_without(side, arg))
+        }
+        _ => false,
+    }
+}
+
+/// A key that was a plain column fills that column's slot. Only one of the two may compute it.
+fn take_over_keys(aggregate: &mut Node, columns: &Columns) {
+    let mut read = BTreeSet::new();
+    aggregate.each_expr(&mut |expr| expr.each_slot(|slot| _ = read.insert(slot)));
+    let Operator::Aggregate { keys, .. } = &mut aggregate.operator else { return };
+    let mut taken = BTreeSet::new();
+    for (slot, key) in keys.iter_mut().filter(|(slot, _)| columns.contains_key(slot)) {
+        if read.contains(slot) { key.kind = Kind::Slot(*slot) } else { _ = taken.insert(*slot) }
+    }
+    let mut nodes = Vec::from_iter(&mut aggregate.inputs);
+    while let Some(Node { operator, inputs }) = nodes.pop() {
+        if let Operator::Extend(values) = operator {
+            values.retain(|(slot, _)| !taken.contains(slot));
+        }
+        nodes.extend(inputs);
+    }
+}

@@ -1,0 +1,41 @@
+-- A computed column of a plain view, subquery or WITH query is computed only where the query uses it.
+CREATE TABLE invoice (id int PRIMARY KEY, total int, quantity int, reference text);
+INSERT INTO invoice VALUES (1, 10, 2, '7'), (2, 10, 0, 'n/a'), (3, 9, 3, '8');
+-- => INSERT 0 3
+CREATE VIEW price AS SELECT id, quantity, total / quantity AS unit, reference::int AS number, coalesce(total, 0) AS sure FROM invoice;
+CREATE VIEW doubled AS SELECT id, quantity, unit + unit AS unit FROM price;
+SELECT id, CASE WHEN quantity <> 0 THEN unit END FROM doubled ORDER BY quantity;
+-- => 2|NULL
+-- => 1|10
+-- => 3|6
+SELECT sum(unit) FILTER (WHERE quantity <> 0) FROM price;
+-- => 8
+SELECT sum(unit) FILTER (WHERE quantity <> 0) OVER (ORDER BY id) FROM price;
+-- => 5
+-- => 5
+-- => 8
+WITH p AS (SELECT id, quantity, total / quantity AS unit FROM invoice) SELECT id, CASE WHEN quantity <> 0 THEN unit > 4 END FROM p ORDER BY id;
+-- => 1|t
+-- => 2|NULL
+-- => 3|f
+SELECT sum(unit) FROM price;
+-- => ERROR:  22012
+-- A join keeps a row's error away, whatever its plan.
+CREATE TABLE paid (invoice int);
+INSERT INTO invoice SELECT i, 10, 2, '1' FROM generate_series(4, 2000) i;
+-- => INSERT 0 1997
+INSERT INTO paid SELECT id FROM invoice WHERE id <> 2 UNION ALL SELECT 0;
+-- => INSERT 0 2000
+SELECT sum(unit), sum(number) FROM paid JOIN price ON price.id + 0 = paid.invoice;
+-- => 9993|2012
+SELECT sum(unit), count(unit), count(sure), count(*) FROM paid LEFT JOIN price ON price.id + 0 = paid.invoice;
+-- => 9993|1999|1999|2000
+SELECT unit, count(*) FROM paid JOIN price ON price.id + 0 = paid.invoice GROUP BY unit ORDER BY unit;
+-- => 3|1
+-- => 5|1998
+SELECT DISTINCT unit FROM paid JOIN price ON price.id + 0 = paid.invoice ORDER BY unit;
+-- => 3
+-- => 5
+-- An outer join nulls a column, even if that comes from its other side.
+SELECT next, one FROM paid LEFT JOIN LATERAL (SELECT paid.invoice + 1 AS next, 0 + 1 AS one FROM price WHERE id = paid.invoice) p ON true WHERE invoice = 0;
+-- => NULL|NULL
