@@ -2,11 +2,13 @@
 
 **Found by:** the reading of the known limits.
 
-**How it shows:** A `ROLLBACK TO` with much to undo gets `57014`. Its whole transaction is lost unless it is sent again. PostgreSQL's takes no time.
+**How it showed:** A `ROLLBACK TO` with much to undo got `57014`. Its whole transaction was lost unless it was sent again. PostgreSQL's takes no time.
 
 **Cause:** The rollback removes each write from its leaf, and the reply waits for that.
 
-**Fix:** Open. The reply could go at once, while the next statement waits for the undo under its own timeout. Every way to read, write or commit would have to wait so.
-Merely lifting the timeout would let a silent storage service hold the client without bound.
+**Fix:** Past its timeout, a `ROLLBACK TO` goes on waiting for as long as the undo makes progress. A cancel still stops it, and so does silent storage.
+Replying at once would be wrong, since a `NOWAIT` of another session could then meet a lock that its holder had been told was gone.
 
-**Test:** sessions `open_differences::a_rollback_to_a_savepoint_takes_no_time_however_much_it_undoes`, which is expected to fail.
+**Test:** sessions `timeouts::a_rollback_to_a_savepoint_meets_no_timeout_however_much_it_undoes`.
+
+**Cost:** Such a statement can take longer than `statement_timeout`.

@@ -56,6 +56,8 @@ pub struct State {
     pub absorbed: RefCell<Absorbed>,
     pub moves: RefCell<Moves>,
     pub marks: RefCell<Marks>,
+    /// See [`Transaction::undo_progress`].
+    undone: Cell<u64>,
     pub skipping: RefCell<Skipping>,
     pub writes: RefCell<Writes>,
     pub posts: RefCell<Posts>,
@@ -159,6 +161,7 @@ impl Transaction {
             absorbed: RefCell::default(),
             moves: RefCell::default(),
             marks: RefCell::default(),
+            undone: Cell::new(0),
             skipping: RefCell::default(),
             writes: RefCell::default(),
             posts: RefCell::default(),
@@ -449,11 +452,17 @@ impl Transaction {
         Ok(())
     }
 
+    /// Grows with each leaf or row that a rollback to a savepoint has been through.
+    pub fn undo_progress(&self) -> u64 {
+        self.0.undone.get()
+    }
+
     /// Brings back each shelved version that `step` sees in one change, so that the row is never
     /// without its lock. The version stays on the shelf, for a cursor whose copy of the leaf lacks it.
     async fn restore_from_shelf(&self, step: Step) -> Result<()> {
         let keys = self.0.shelf.borrow().keys();
         for (tree, key) in keys {
+            self.0.undone.update(|count| count + 1);
             self.0.shelf.borrow_mut().remove_from(tree, &key, step);
             let Some(version) = self.0.shelf.borrow().get(tree, &key, step) else { continue };
             if !self.has_own_version_before(tree, &key, step).await? {
@@ -500,6 +509,7 @@ impl Transaction {
             let mut scan = node.forest().scan(span.tree, span.bounds(), Direction::Forward);
             while let Some((leaf, _)) = scan.next().await? {
                 node.revise_copy(leaf, &span, &logged, undo).await?;
+                self.0.undone.update(|count| count + 1);
             }
         }
         self.0.writes.borrow_mut().spans.0.retain_mut(|span| {

@@ -54,6 +54,7 @@ pub struct Schema {
     pub oid: Oid,
     pub name: String,
     pub owner: Oid,
+    /// That of `pg_catalog` also has `SELECT`, for those who were granted it on all of its tables.
     pub acl: Acl,
     pub comment: Option<String>,
 }
@@ -217,7 +218,12 @@ impl Directory {
     }
 
     pub fn allows_on(&self, role: Oid, wanted: Privileges, relation: &Header) -> bool {
+        let on_system_tables = || {
+            self.schema(PG_CATALOG)
+                .is_some_and(|it| self.allows(role, wanted, relation.owner, &it.acl))
+        };
         self.allows(role, wanted, relation.owner, &relation.acl)
+            || relation.schema == PG_CATALOG && wanted == Privileges::SELECT && on_system_tables()
     }
 
     /// Memberships form no cycle: `GRANT` refuses to close one.

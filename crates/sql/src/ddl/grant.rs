@@ -1,8 +1,10 @@
 //! `GRANT` and `REVOKE`. Only an object's owner may do either.
 
 use baton_catalog::{
-    Acl, DefaultPrivileges, Named, PUBLIC_ROLE, Privileges, Relation, RoleChange, Routine,
+    Acl, DefaultPrivileges, Named, PG_CATALOG, PUBLIC_ROLE, Privileges, Relation, RoleChange,
+    Routine,
 };
+use baton_model::Level;
 use baton_syntax::{Grant, GrantTarget};
 use baton_transactions::{Sight, TableLock};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
@@ -36,15 +38,19 @@ impl Parties {
             | GrantTarget::Future { schemas, .. } => {
                 for name in schemas {
                     let schema = directory.schema_named(name).ok_or_else(|| no_schema(name))?;
+                    parties.schemas.push(schema.oid);
+                    let has_grant = |role: &Oid| schema.acl.of(*role).contains(Privileges::SELECT);
+                    let undoes_grant = parties.covers_system_tables(env, &grant.target)
+                        && parties.grantees.iter().all(has_grant);
                     // Nearly all of those are open to everybody, so a grant is let pass.
                     if grant.revoke
+                        && !undoes_grant
                         && baton_catalog::Schema::is_system(schema.oid)
                         && !matches!(grant.target, GrantTarget::Future { .. })
                     {
                         let what = "revoking privileges on built-in objects";
                         return Err(baton_values::SqlError::unsupported(what));
                     }
-                    parties.schemas.push(schema.oid);
                 }
             }
             GrantTarget::Schemas(names) => {
@@ -82,8 +88,24 @@ impl Parties {
             GrantTarget::Routines(_) | GrantTarget::RoutinesIn { .. } => {
                 self.routines(env, target).await.map(drop)
             }
-            _ => self.relations(env, target).await.map(drop),
+            _ => {
+                self.relations(env, target).await?;
+                if self.covers_system_tables(env, target) {
+                    resolve::hold(env, [PG_CATALOG]).await?;
+                    resolve::lock_directory_if_superuser(env).await?;
+                }
+                Ok(())
+            }
         }
+    }
+
+    /// They store no privileges, so their schema keeps the right to read them all. Release 0.7 would
+    /// show that as the schema's own, which `pg_dump` can't read.
+    fn covers_system_tables(&self, env: &Env, target: &GrantTarget) -> bool {
+        matches!(target, GrantTarget::AllIn { sequences: false, .. })
+            && self.schemas.contains(&PG_CATALOG)
+            && env.access.directory().is_superuser(env.access.role())
+            && env.service.life.view().level >= Level::SECOND
     }
 
     /// Holds the names of the routines whose privileges change.
@@ -159,6 +181,16 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
                 let header = relation.header_mut();
                 apply(grant, grantees, all, header.owner, &mut header.acl)?;
                 env.access.save(relation).await?;
+            }
+            if parties.covers_system_tables(env, &grant.target)
+                && grant.privileges.is_none_or(|it| it.contains(Privileges::SELECT))
+            {
+                directory::change_schema(env, "pg_catalog", |it| {
+                    it.acl.change(it.owner, grantees, Privileges::SELECT, grant.revoke);
+                    // A revoke from everybody is refused, so nothing could take this back.
+                    it.acl.revoke(PUBLIC_ROLE, Privileges::SELECT);
+                })
+                .await?;
             }
         }
         GrantTarget::Routines(_) | GrantTarget::RoutinesIn { .. } => {

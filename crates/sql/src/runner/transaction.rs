@@ -41,6 +41,15 @@ pub(crate) struct Block {
 
 type Undoing = LocalBoxFuture<'static, Result<(), Error>>;
 
+/// When a wait for a rollback to a savepoint ends, unless a cancel comes first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum GiveUp {
+    AtTimeout,
+    /// Past the timeout, as soon as the rollback makes no progress. PostgreSQL's takes no time, so
+    /// applications choose their timeouts without regard to it.
+    WhenStalled,
+}
+
 struct Open {
     began: Instant,
     has_run_statement: bool,
@@ -358,7 +367,7 @@ impl Block {
         }
         let at = self.find_savepoint(name)?;
         self.env.start_clock();
-        if let Err(error) = self.roll_back_to(at).await {
+        if let Err(error) = self.roll_back_to(at, GiveUp::WhenStalled).await {
             let mut loss = self.loss.borrow_mut();
             (loss.error, loss.stopped_at) = (Some(error.clone()), Some(at));
             return Err(error);
@@ -370,11 +379,11 @@ impl Block {
 
     /// After a cancel or a timeout the undo goes on. If it fails otherwise, the whole transaction
     /// is rolled back.
-    async fn roll_back_to(&self, at: usize) -> Result<()> {
-        self.finish_undo().await?;
+    async fn roll_back_to(&self, at: usize, give_up: GiveUp) -> Result<()> {
+        self.finish_undo(give_up).await?;
         self.open().savepoints.release(at + 1);
         let undo = self.start_undo(self.open().savepoints.get(at));
-        self.await_undo(undo).await
+        self.await_undo(undo, give_up).await
     }
 
     /// One that has no name, and lasts no longer than the running statement.
@@ -386,7 +395,11 @@ impl Block {
     /// Rolls back to such a savepoint. If this fails, so must the running statement.
     pub async fn undo_since(&self, savepoint: &Savepoint) -> Result<()> {
         let undo = self.start_undo(savepoint);
-        if self.is_open() { self.await_undo(undo).await } else { undo.await.or_sql() }
+        if self.is_open() {
+            self.await_undo(undo, GiveUp::AtTimeout).await
+        } else {
+            undo.await.or_sql()
+        }
     }
 
     fn start_undo(&self, savepoint: &Savepoint) -> Undoing {
@@ -394,17 +407,28 @@ impl Block {
         savepoint.roll_back(&self.env).boxed_local()
     }
 
-    async fn await_undo(&self, mut undo: Undoing) -> Result<()> {
+    async fn await_undo(&self, mut undo: Undoing, give_up: GiveUp) -> Result<()> {
         if let Some(undone) = undo.as_mut().now_or_never() {
             return undone.map_err(|error| self.lose_transaction(error));
         }
         self.open().undo = Some(baton_host::spawn_task(undo));
-        self.finish_undo().await
+        self.finish_undo(give_up).await
     }
 
-    async fn finish_undo(&self) -> Result<()> {
+    async fn finish_undo(&self, give_up: GiveUp) -> Result<()> {
         let Some(mut undo) = self.open().undo.take() else { return Ok(()) };
-        match self.env.with_grace(&mut undo).await {
+        let transaction = self.env.transaction();
+        let waited = loop {
+            let before = transaction.undo_progress();
+            match self.env.with_grace(&mut undo).await {
+                Err(_)
+                    if give_up == GiveUp::WhenStalled
+                        && transaction.undo_progress() > before
+                        && matches!(self.env.connection.check(), Err(Error::StatementTimeout)) => {}
+                waited => break waited,
+            }
+        };
+        match waited {
             Ok(undone) => undone.map_err(|error| self.lose_transaction(error)),
             Err(stopped) => {
                 self.open().undo = Some(undo);
@@ -446,7 +470,7 @@ impl Block {
         let is_undoing = self.open.borrow().as_ref().is_some_and(|open| open.undo.is_some());
         match self.last_savepoint().filter(|_| !self.has_failed_undo()) {
             Some(_) if is_undoing => {}
-            Some(last) => undone = self.roll_back_to(last).await,
+            Some(last) => undone = self.roll_back_to(last, GiveUp::AtTimeout).await,
             None => self.fail_whole_transaction(),
         }
         self.fail();

@@ -86,7 +86,9 @@ impl Source<'_> {
     }
 
     pub(super) fn schema_acl(&self, schema: &Schema) -> Option<Value> {
-        self.acl(schema.owner, Privileges::ALL_ON_SCHEMA, &schema.acl, Acl::default())
+        let mut own = schema.acl.clone();
+        schema.acl.grants().iter().for_each(|(role, _)| own.revoke(*role, Privileges::SELECT));
+        self.acl(schema.owner, Privileges::ALL_ON_SCHEMA, &own, Acl::default())
     }
 
     pub(super) fn routine_acl(&self, routine: &Header) -> Option<Value> {
@@ -238,7 +240,11 @@ impl Source<'_> {
                     Err(sql_error!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", relation.name))?;
                 }
                 let all = if is_sequence { all_on(relation) } else { Privileges::ALL_ON_TABLE };
-                granted(all, relation.owner, &relation.acl)
+                let mut acl = relation.acl.clone();
+                if directory.allows_on(role, Privileges::SELECT, relation) {
+                    acl.grant(role, Privileges::SELECT);
+                }
+                granted(all, relation.owner, &acl)
             }
         };
         answer.map(Some)

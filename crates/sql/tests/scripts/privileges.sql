@@ -373,3 +373,25 @@ SELECT * FROM over_read FOR UPDATE;
 RESET ROLE;
 DROP SCHEMA locking CASCADE;
 DROP ROLE view_locker, view_maker;
+
+-- A grant on all system tables opens the one that is closed, if its owner makes it.
+RESET SESSION AUTHORIZATION;
+RESET ROLE;
+CREATE ROLE onlooker;
+SET ROLE onlooker;
+SELECT count(*) > 0 FROM pg_authid;
+-- => ERROR:  42501
+RESET ROLE;
+GRANT SELECT ON ALL TABLES IN SCHEMA pg_catalog TO onlooker;
+SET ROLE onlooker;
+SELECT count(*) > 0, has_table_privilege('pg_authid', 'SELECT') FROM pg_authid;
+-- => t|t
+SELECT count(*) FROM pg_namespace WHERE nspacl::text LIKE '%onlooker%';
+-- => 0
+RESET ROLE;
+DROP ROLE onlooker;
+-- => ERROR:  2BP01
+REVOKE ALL ON ALL TABLES IN SCHEMA pg_catalog FROM onlooker;
+SELECT has_table_privilege('onlooker', 'pg_authid', 'SELECT');
+-- => f
+DROP ROLE onlooker;

@@ -123,3 +123,24 @@ fn a_timeout_behind_a_commit_leaves_the_commit_its_answer() {
         assert_eq!(session.ask("TABLE t").await, "1, SELECT 1");
     });
 }
+
+#[test]
+fn a_rollback_to_a_savepoint_meets_no_timeout_however_much_it_undoes() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
+        let (mut session, mut other) = (nodes[0].connect().await, nodes[1].connect().await);
+        session.run("CREATE TABLE t (k int PRIMARY KEY, n int, v text)").await;
+        session
+            .run("INSERT INTO t SELECT k, 0, repeat('x', 1000) FROM generate_series(1, 30000) k")
+            .await;
+        session.run("BEGIN; SAVEPOINT s").await;
+        session.run("UPDATE t SET n = 1 WHERE k % 2 = 0").await;
+        // The undo has to fetch each leaf back.
+        other.run("UPDATE t SET n = 2 WHERE k % 2 = 1").await;
+        session.run("SET statement_timeout = 1").await;
+        assert_eq!(session.ask("ROLLBACK TO s").await, "ROLLBACK");
+        session.run("SET statement_timeout = 0; COMMIT").await;
+        assert_eq!(session.ask("SELECT sum(n) FROM t").await, "30000, SELECT 1");
+    });
+}
