@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use baton_host::sleep;
 use baton_model::Lsn;
+use baton_simhost::Machine;
 use baton_simhost::random::millis;
 use baton_storage::{End, Follower, MAX_LOG_READ, Storage, Wanted};
 use baton_testbed::secret;
@@ -38,13 +39,15 @@ impl Laggard {
     }
 }
 
-fn segments(stage: &Stage) -> Vec<(PathBuf, u64)> {
-    let files = stage.mirrors[0].disk().files().into_iter();
+fn segments(mirror: Machine) -> Vec<(PathBuf, u64)> {
+    let files = mirror.disk().files().into_iter();
     files.filter(|(path, _)| path.iter().any(|part| part == "journal")).collect()
 }
 
+/// The longest journal. A hold that is not renewed may have reached only a majority.
 fn journal_bytes(stage: &Stage) -> u64 {
-    segments(stage).iter().map(|(_, size)| size).sum()
+    let bytes = |&mirror| segments(mirror).iter().map(|(_, size)| size).sum();
+    stage.mirrors.iter().map(bytes).max().unwrap()
 }
 
 pub async fn until_journal_has(stage: &Stage, bytes: u64) {
@@ -89,7 +92,7 @@ async fn unreadable_backlog(_: u64) {
     let stage = Stage::start(1).await;
     let (_laggard, disk) = (Laggard::begin(&stage).await, stage.mirrors[0].disk());
     until_journal_has(&stage, HOLD_BYTES / 2).await;
-    let segments = segments(&stage);
+    let segments = segments(stage.mirrors[0]);
     disk.spoil_sector(&segments[segments.len() / 2].0, 0);
     restart_storage(&stage).await;
     assert_eq!(disk.failed_reads(), 0);
