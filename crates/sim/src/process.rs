@@ -153,6 +153,8 @@ pub fn cache_config(scenario: &Scenario) -> baton_cache::Config {
         uncached_locks: scenario.lock_limit,
         horizon: scenario.checkpoint_horizon,
         log_bytes: scenario.log_limit,
+        // A log that doesn't fit is read many times over, and each time in at least 16 pieces.
+        read_bytes: if scenario.log_limit == 1 << 20 { 64 << 10 } else { 1 << 10 },
         ..baton_cache::Config::tiny(scenario.block_size, scenario.cache_blocks)
     }
 }

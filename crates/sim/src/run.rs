@@ -150,22 +150,26 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
 async fn commit_after_healing(cluster: &Cluster) -> Verdict {
     let limit = if cluster.scenario.is_starved() { LONGEST_SCRIPT } else { PATIENCE };
     let (pace, count, deadline) = (&cluster.pace, cluster.scenario.commits, now() + limit);
-    commit_until(cluster, pace.commits() + MIXED_COMMITS, deadline).await?;
+    commit_until(cluster, pace.commits() + MIXED_COMMITS, deadline, true).await?;
     pace.orderly.set(true);
     let calm_since = now();
     let again = one_in(4).then(|| (pace.commits() + count, now() + limit));
-    commit_until(cluster, count, deadline).await?;
-    if let Some((target, deadline)) = again {
-        commit_until(cluster, target, deadline).await?;
+    for (target, deadline) in [(count, deadline)].into_iter().chain(again) {
+        commit_until(cluster, target, deadline, cluster.scenario.allows_the_pace()).await?;
     }
-    if cluster.scenario.has_impatience && !cluster.scenario.is_starved() {
+    if !cluster.scenario.is_starved() {
         cluster.history().calms.push(calm_since..now());
     }
     Ok(())
 }
 
-/// Keeps the clients of a healthy cluster running flat out. It may neither stall nor be late.
-async fn commit_until(cluster: &Cluster, target: usize, deadline: Instant) -> Verdict {
+/// Keeps the clients of a healthy cluster running flat out. It may not stall, nor be late if the target `is_due`.
+async fn commit_until(
+    cluster: &Cluster,
+    target: usize,
+    deadline: Instant,
+    is_due: bool,
+) -> Verdict {
     let pace = &cluster.pace;
     let mut latest = (pace.commits(), now());
     while latest.0 < target {
@@ -174,7 +178,10 @@ async fn commit_until(cluster: &Cluster, target: usize, deadline: Instant) -> Ve
             latest = (pace.commits(), now());
         }
         require!(Checker::Progress, latest.1.elapsed() <= LONGEST_STALL, "commits have stopped");
-        require!(Checker::Progress, now() <= deadline, "commits crawl: {} of {target}", latest.0);
+        if now() > deadline {
+            require!(Checker::Progress, !is_due, "commits crawl: {} of {target}", latest.0);
+            return Ok(());
+        }
     }
     tracing::info!(target, spare = ?(deadline - now()), "the commits are done");
     Ok(())

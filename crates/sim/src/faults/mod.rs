@@ -68,7 +68,8 @@ const OF_BLOCK_SERVERS: &[Fault] = faults![
     crash_block_servers: 3, crash_zone: 2, cut_from_block_servers: 2, crash_ahead_of_writes: 3,
     add_block_server: 2, drain_block_server: 2, copy_block_server: 2,
 ];
-const BLOCK_SERVER_OUTAGES: &[Fault] = faults![zone_outage: 6, slice_outage: 6];
+const BLOCK_SERVER_OUTAGES: &[Fault] =
+    faults![zone_outage: 6, slice_outage: 6, slice_and_node_outage: 6];
 const OF_PROXIES: &[Fault] = faults![
     restart_proxy: 2, pause_proxy: 1, cut_proxy_from_node: 3, reset_proxy_connections: 5,
 ];

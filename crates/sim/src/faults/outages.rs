@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_host::{now, sleep};
-use baton_simhost::random::{below, one_in, pick};
+use baton_simhost::random::{below, millis, one_in, pick};
 use baton_simhost::{Link, Machine};
 
 use super::network::links_between;
@@ -34,8 +34,24 @@ impl Injector {
 
     /// Some slices may be without a majority, which is no node's fault.
     pub async fn slice_outage(&self) {
+        self.lose_slices_and(&[]).await;
+    }
+
+    /// The dead nodes' logs can't be replayed meanwhile.
+    pub async fn slice_and_node_outage(&self) {
+        self.lose_slices_and(&self.a_minority()).await;
+    }
+
+    async fn lose_slices_and(&self, victims: &[usize]) {
         let (lives, servers) = (self.settled_lives().await, self.cluster.block_servers());
         self.take_out(&[], 0, &at_least_one_of(servers)).await;
+        for &victim in victims {
+            self.cluster.pace.hurry(self.rush);
+            sleep(millis(0..2000)).await;
+            crash(self.cluster.machine(victim));
+        }
+        let survivors = (0..lives.len()).filter(|node| !victims.contains(node));
+        let lives = Vec::from_iter(survivors.map(|node| lives[node]));
         for _ in 0..2 {
             self.cluster.pace.hurry(self.rush);
             sleep(LONGEST_STALL).await;
