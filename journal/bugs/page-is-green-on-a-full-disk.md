@@ -1,4 +1,4 @@
-# Nothing but a log shows that a disk is full
+# Nothing but a log showed that a disk is full
 
 **Found by:** the tester of `upgrades`.
 
@@ -6,8 +6,8 @@
 
 **How it showed:** While inserts got `53100`, the cluster page was green and `baton status` said `in sync`.
 
-**Cause:** Read: a replica's report has neither its free room nor whether it refuses new blocks.
+**Cause:** No report said that storage refuses new blocks.
 
-**Fix:** Open. Report both, in the page, the status and the metrics.
+**Fix:** Each node reports that, for the page's headline and as `baton_storage_full`. `baton status` asks only storage, whose report keeps its form, so it names only full block servers.
 
-**Test:** Its cases, in `tests/cases`.
+**Test:** `test_a_full_disk_is_named_until_there_is_room`.

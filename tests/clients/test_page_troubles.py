@@ -3,9 +3,14 @@
 import os
 import re
 import signal
+import subprocess
+import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
+import psycopg
+import pytest
 from playwright.sync_api import Page, expect
 
 from browser import open_page, page_key
@@ -80,6 +85,31 @@ def test_the_figures_are_those_of_the_present_work(page: Page) -> None:
         eventually(lambda: node.answers(sleep, "") and bool(near.match(times.inner_text())))
         assert node.psql("SELECT query FROM pg_stat_statements WHERE query ~ '^SET app'") != ""
         assert node.psql("SELECT query FROM pg_stat_statements WHERE query ~ 'acme'") == ""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a small disk")
+def test_a_full_disk_is_named_until_there_is_room(
+    page: Page, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "none", tmp_path], check=True)
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    insert = "INSERT INTO t SELECT repeat(md5(n::text), 30) FROM generate_series(1, 2000) n"
+    try:
+        with baton_up() as (node, *_), psycopg.connect(node.url(), autocommit=True) as session:
+            session.execute("CREATE TABLE t (memo text)")
+            open_page(page, node)
+
+            def is_named() -> bool:
+                with suppress(psycopg.errors.DiskFull):
+                    session.execute(insert)
+                return "storage's disk is full" in page.locator("#summary").inner_text()
+
+            eventually(is_named)
+            assert "baton_storage_full 1" in page.request.get(f"{page.url}metrics").text()
+            subprocess.run(["mount", "-o", "remount,size=1g", tmp_path], check=True)
+            expect(page.locator("#summary.good")).to_be_visible()
+    finally:
+        subprocess.run(["umount", "--lazy", tmp_path], check=True)
 
 
 def test_a_gateways_error_is_not_taken_for_a_wrong_key(page: Page) -> None:

@@ -206,6 +206,7 @@ function show(cluster) {
   if (waiting) troubles.push(`${count(waiting)} waiting over 3 s for locks`);
   if (unretired.length) troubles.push("recovering");
   if (behind) troubles.push(`${behind} of ${storage.length} storage servers not in sync`);
+  if (nodes.some((node) => node.supplement?.lacks_room)) troubles.push("storage's disk is full");
   if (blocks) troubles.push(...troublesOfBlocks(blocks));
   for (const { address, uptime_s } of restarted)
     troubles.push(`storage at ${address} started ${duration(uptime_s)} ago`);

@@ -30,6 +30,8 @@ export interface Supplement {
   absences: Absence[];
   /** The sum of the times that each element of the report's `latency` counts. */
   latency_micros: number[];
+  /** Whether storage refuses it new blocks. */
+  lacks_room: boolean;
 }
 
 /** A life that its node gave up by itself. */

@@ -45,12 +45,13 @@ pub(crate) struct Report {
 pub(crate) struct Supplement {
     absences: VecDeque<Absence>,
     latency_micros: [u64; 32],
+    lacks_room: bool,
 }
 
 impl Supplement {
     pub fn of(state: &State, report: &Report) -> Self {
         let absences = state.changes.lock().absences.clone();
-        Self { absences, latency_micros: report.sql.latency_micros }
+        Self { absences, latency_micros: report.sql.latency_micros, lacks_room: state.lacks_room() }
     }
 }
 

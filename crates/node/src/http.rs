@@ -158,6 +158,7 @@ impl Server {
         let started = baton_host::now();
         let text = metrics::render(
             &Report::of(&self.state),
+            self.state.lacks_room(),
             &self.state.engine.waits(),
             &mirrors,
             spread.as_ref(),

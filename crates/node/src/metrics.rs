@@ -15,12 +15,14 @@ const SLOW: Duration = Duration::from_millis(64);
 
 pub(crate) fn render(
     report: &Report,
+    lacks_room: bool,
     waits: &Waits,
     mirrors: &[Mirror],
     spread: Option<&Spread>,
 ) -> String {
     let mut text = Exposition::default();
     figures(&mut text, report);
+    text.figure("storage_full", "1 while storage refuses this node new blocks", lacks_room.into());
     workers(&mut text);
     storage(&mut text, mirrors);
     spread.inspect(|spread| block_servers(&mut text, spread));

@@ -140,6 +140,10 @@ impl State {
             && !self.sickness().is_some_and(Sickness::stops_commits)
     }
 
+    pub fn lacks_room(&self) -> bool {
+        self.current().is_some_and(|it| it.database.lacks_room())
+    }
+
     pub fn sickness(&self) -> Option<Sickness> {
         self.membership.get()?.sickness()
     }

@@ -335,6 +335,11 @@ impl Database {
         self.0.forest()
     }
 
+    /// Whether work that needs new blocks is refused. It may be asked before the database is open.
+    pub fn lacks_room(&self) -> bool {
+        self.0.forest.get().is_some_and(Forest::lacks_room)
+    }
+
     /// The one tree that always exists, for the catalog.
     pub fn root_tree(&self) -> Tree {
         system::ROOT
