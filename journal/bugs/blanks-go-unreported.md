@@ -2,7 +2,7 @@
 
 **Found by:** the fix of [that move](move-turns-damage-into-blanks.md).
 
-**Cases:** `stored/blanks-of-0.7-go-unreported`
+**Cases:** `rolls/blanks-of-0.7-go-unreported`
 
 **How it showed:** A table gave `40001` as if it had been dropped, and a backup succeeded without it.
 
