@@ -49,6 +49,13 @@ pub struct Options {
 /// What buffers and the threads for the disk take during bulk loads on three nodes, as measured.
 pub const BUFFERS: memory::Need = memory::Need { resident: 138 << 20, stacks: 96 << 20 };
 
+/// For all connections together. [`BUFFERS`] has room for the least.
+pub fn buffer_bytes(cache_bytes: usize, threads: usize) -> usize {
+    let spare = memory::spare(cache_bytes as u64, threads)
+        .saturating_sub(BUFFERS.resident + BUFFERS.stacks);
+    (spare as usize / 4).min(cache_bytes).clamp(16 << 20, 1 << 30)
+}
+
 pub fn default_cache() -> u64 {
     (memory::available() / 8).min(6 << 30)
 }
@@ -73,6 +80,7 @@ pub fn run(options: Options) -> Result<()> {
         accept_older: options.accept_older,
         cache_bytes: bytes / 3 * 2,
         log_memory: bytes / 3,
+        buffer_bytes: buffer_bytes(bytes, threads),
         queued_block_bytes: usual.queued_block_bytes.min(bytes / 8),
         open_files: usual.open_files.max(machine::most_files().saturating_sub(OTHER_FILES)),
         queued_append_bytes: usual.queued_append_bytes.min(bytes / 4),

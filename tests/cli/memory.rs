@@ -218,9 +218,7 @@ fn a_small_storage_server_stays_within_the_container_that_it_asks_for() {
     assert!(peak < 205, "{peak} MiB");
 }
 
-/// Expected to fail: each node's connections have buffers, and no budget covers those of all.
 #[test]
-#[should_panic(expected = "storage took more than it asks for")]
 fn many_loading_nodes_leave_storage_within_the_ulimit_that_it_asks_for() {
     // How far the loads overlap is a matter of luck.
     for _ in 0..5 {

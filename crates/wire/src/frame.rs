@@ -17,6 +17,8 @@ use crate::cipher::Cipher;
 /// The most bytes of a message that one frame holds.
 pub const MAX_FRAME: usize = 64 << 20;
 pub(crate) const HEADER: usize = 4;
+/// By default, a buffer that frames have grown past this shrinks again once they have been used.
+pub(crate) const KEPT_SIZE: usize = 4 << 20;
 /// The bit of a header which says that the message goes on in the next frame.
 const CONTINUES: u32 = 1 << 31;
 

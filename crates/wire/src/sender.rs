@@ -6,7 +6,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use baton_host::{Instant, TcpStream};
@@ -14,10 +14,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Notify;
 
-use crate::frame::{Guard, encode};
-
-/// A buffer that has grown past this is freed once it is written.
-const KEPT_CAPACITY: usize = 4 << 20;
+use crate::frame::{Guard, KEPT_SIZE, encode};
 
 /// Messages go out in the order of the calls. They are dropped once the connection has closed, which
 /// the [`crate::Receiver`] reports. Callers that can outrun the network wait on [`Self::drained`].
@@ -29,6 +26,7 @@ struct Shared {
     outbox: Mutex<Outbox>,
     written: Notify,
     received: AtomicU64,
+    kept_size: AtomicUsize,
 }
 
 struct Outbox {
@@ -68,6 +66,7 @@ impl Sender {
             outbox: Mutex::new(outbox),
             written: Notify::new(),
             received: AtomicU64::new(0),
+            kept_size: AtomicUsize::new(KEPT_SIZE),
         }))
     }
 
@@ -89,6 +88,11 @@ impl Sender {
     /// Waits until the backlog is at most `limit`, or the connection has closed.
     pub async fn drained(&self, limit: usize) {
         baton_host::until_true(&self.0.written, || self.backlog() <= limit).await;
+    }
+
+    /// Has its two buffers shrink to this size together, whenever they have been written.
+    pub fn keep_at_most(&self, bytes: usize) {
+        self.0.kept_size.store(bytes / 2, Relaxed);
     }
 
     /// Has messages that follow a write within `pace` wait for the rest of it, and go together. It
@@ -193,7 +197,7 @@ impl Sender {
     fn exchange(&self, batch: &mut Vec<u8>) -> bool {
         let written = batch.len();
         batch.clear();
-        batch.shrink_to(KEPT_CAPACITY);
+        batch.shrink_to(self.0.kept_size.load(Relaxed));
         let mut outbox = self.0.outbox.lock();
         outbox.backlog = outbox.backlog.saturating_sub(written);
         let has_more = !outbox.waiting.is_empty();

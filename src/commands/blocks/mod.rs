@@ -57,6 +57,7 @@ pub fn run(options: Options) -> Result<()> {
         replaces: options.replaces,
         copy_rate: options.copy_rate.unwrap_or(usual.copy_rate),
         cache_bytes,
+        buffer_bytes: storage::buffer_bytes(cache_bytes, threads),
         free_bytes,
         ..usual
     };

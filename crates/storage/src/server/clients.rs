@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use baton_host::Instant;
 use baton_host::observe;
@@ -10,6 +10,7 @@ use baton_model::LifeId;
 use baton_wire::Sender;
 use tokio::sync::oneshot;
 
+use super::buffers::{Account, Buffers, Promise};
 use super::health::Health;
 use super::mirror::Place;
 use crate::agreement::Decree;
@@ -18,28 +19,29 @@ use crate::protocol::{Answer, Greeting, Purpose, SILENT_BEATS, ToClient};
 use crate::seats::{Incarnation, Seats};
 use crate::{Contact, Error, Joiner};
 
-/// A client that leaves this much unread is not listened to until it catches up.
-const MAX_BACKLOG: usize = 32 << 20;
-
-/// The sending side of one connection.
+/// One connection.
 pub struct Client {
     pub id: u64,
     pub purpose: Purpose,
     pub sender: Sender,
     pub health: Arc<Health>,
-    /// Whether the server reads from it, and is not held up by a full queue.
-    pub is_listened_to: AtomicBool,
+    pub account: Arc<Account>,
 }
 
 impl Client {
-    pub fn send(&self, message: &ToClient) {
-        self.sender.send(&(self.health.progress(), message));
+    pub fn new(
+        id: u64,
+        purpose: Purpose,
+        sender: Sender,
+        health: Arc<Health>,
+        buffers: &Arc<Buffers>,
+    ) -> Arc<Self> {
+        let account = Account::open(buffers, purpose);
+        Arc::new(Self { id, purpose, sender, health, account })
     }
 
-    pub async fn until_it_reads(&self) {
-        if self.sender.backlog() > MAX_BACKLOG {
-            self.sender.drained(MAX_BACKLOG / 2).await;
-        }
+    pub fn send(&self, message: &ToClient) {
+        self.sender.send(&(self.health.progress(), message));
     }
 
     fn tell_if_fenced(&self, decree: &Decree) {
@@ -56,6 +58,7 @@ pub enum Replier {
     Client {
         client: Arc<Client>,
         call: u64,
+        _room: Promise,
     },
     /// A task of this server.
     Own(oneshot::Sender<Result<Answer, Error>>),
@@ -64,7 +67,7 @@ pub enum Replier {
 impl Replier {
     pub fn reply(self, result: Result<Answer, Error>) {
         match self {
-            Self::Client { client, call } => client.send(&ToClient::Answer(call, result)),
+            Self::Client { client, call, .. } => client.send(&ToClient::Answer(call, result)),
             Self::Own(task) => drop(task.send(result)),
         }
     }
@@ -241,7 +244,8 @@ impl Clients {
     pub fn beat(&mut self, disk_full: bool) {
         for Connection { client, silent_beats, received, .. } in self.connections.values_mut() {
             let before = std::mem::replace(received, client.sender.received());
-            let hears_nothing = before == *received && client.is_listened_to.load(Relaxed);
+            let hears_nothing = before == *received && client.account.is_listened_to.load(Relaxed);
+            client.account.settle(&client.sender);
             client.send(&ToClient::Beat { disk_full, hears_nothing });
             if client.purpose == Purpose::Membership {
                 *silent_beats += 1;

@@ -1,7 +1,6 @@
 //! Serves one connection. A request that needs no disk is answered on the thread that read it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_model::{Levels, LifeId, Page, Version};
@@ -14,8 +13,8 @@ use super::clock::Clock;
 use super::service::Service;
 use crate::Error;
 use crate::protocol::{
-    Answer, MAX_APPEND, MAX_LOG_READ, MAX_RESERVED, MAX_TICKS, MAX_VERSIONS, MAX_WRITE, Request,
-    ToServer,
+    Answer, ForBackup, MAX_APPEND, MAX_LOG_READ, MAX_RANGE, MAX_RESERVED, MAX_TICKS, MAX_VERSIONS,
+    MAX_WRITE, Request, ToServer,
 };
 use crate::seats::MAX_MIRRORS;
 
@@ -34,15 +33,18 @@ pub struct Connection {
 impl Connection {
     pub async fn serve(&self, mut receiver: Receiver) {
         let Self { service, client, .. } = self;
-        while let Ok(message) = receiver.recv::<ToServer>().await {
-            client.is_listened_to.store(false, Relaxed);
+        while let Some((message, _room)) =
+            client.account.next_message(&client.sender, &mut receiver).await
+        {
             match message {
                 ToServer::Heartbeat(life) => service.clients.lock().heartbeat(client.id, life),
                 ToServer::Join(joiner) => service.clients.lock().asks_to_join(client.id, joiner),
                 ToServer::Vouch(voucher) => service.take_voucher(voucher),
                 ToServer::Call(call, request) | ToServer::Stamped(call, _, request) => {
                     let request = self.take_witnesses(request);
-                    let replier = Replier::Client { client: client.clone(), call };
+                    let _room =
+                        client.account.promise(Self::answer_size(&request, &service.blocks));
+                    let replier = Replier::Client { client: client.clone(), call, _room };
                     match client.purpose.life() {
                         _ if !Self::is_within_limits(&request, &service.blocks) => {
                             refuse(replier, "it is past a limit")
@@ -56,8 +58,6 @@ impl Connection {
                     }
                 }
             }
-            client.until_it_reads().await;
-            client.is_listened_to.store(true, Relaxed);
         }
     }
 
@@ -84,6 +84,24 @@ impl Connection {
             Request::WriteBlocks(pages, _) => fit(pages),
             Request::Relay(relay) => fit(&relay.pages) && relay.onward.len() < MAX_MIRRORS,
             _ => true,
+        }
+    }
+
+    /// About how much the answer takes, if that is far more than the request. A fetch in bulk takes
+    /// nothing while it waits for its turn, and the pace of copying bounds those under way.
+    pub fn answer_size(request: &Request, blocks: &Blocks) -> usize {
+        match request {
+            Request::ReadBlock(_) | Request::Backup(ForBackup::ReadBlock(_)) => blocks.block_size(),
+            Request::FetchBlocks(ids) => ids.len() * blocks.block_size(),
+            Request::ScanBlocks(_) => SCAN_STEP as usize * blocks.block_size(),
+            Request::Backup(ForBackup::ReadRange(range) | ForBackup::RangeVersions(range)) => {
+                range.end.0.saturating_sub(range.start.0).min(MAX_RANGE) as usize
+                    * blocks.block_size()
+            }
+            Request::ReadLog(_, range) | Request::Backup(ForBackup::ReadHeld(_, range)) => {
+                range.end.0.saturating_sub(range.start.0).min(MAX_LOG_READ) as usize
+            }
+            _ => 0,
         }
     }
 

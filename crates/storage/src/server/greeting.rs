@@ -72,13 +72,7 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
         Err(refusal) => return turn_away(&sender, receiver, refusal).await,
     };
 
-    let client = Arc::new(Client {
-        id,
-        purpose,
-        sender,
-        health: service.health.clone(),
-        is_listened_to: true.into(),
-    });
+    let client = Client::new(id, purpose, sender, service.health.clone(), &service.buffers);
     baton_host::spawn_on(worker_for(purpose, id), move || async move {
         if service.clients.lock().welcome(&client, &service.history) {
             Connection { service: service.clone(), client, levels: receiver.levels }

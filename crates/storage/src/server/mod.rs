@@ -7,6 +7,7 @@ mod amending;
 mod backup;
 mod ballast;
 mod blocks;
+mod buffers;
 mod check_ins;
 mod clients;
 mod clock;
@@ -80,6 +81,8 @@ pub struct ServerConfig {
     pub cache_bytes: usize,
     /// Memory for the newest appends, so that recovery need not read them from disk.
     pub log_memory: usize,
+    /// Memory for the requests and answers of all connections together.
+    pub buffer_bytes: usize,
     /// While this many bytes of appends wait for the disk, no more are read.
     pub queued_append_bytes: usize,
     /// The same for block writes.
@@ -110,6 +113,7 @@ impl ServerConfig {
             segment_size: SEGMENT_SIZE,
             cache_bytes: 4 << 30,
             log_memory: 2 << 30,
+            buffer_bytes: 1 << 30,
             queued_append_bytes: 64 << 20,
             queued_block_bytes: 32 << 20,
             open_files: blocks::FEW_OPEN_FILES,
@@ -132,6 +136,7 @@ impl ServerConfig {
             segment_size: 32 * ALIGNMENT as u64,
             cache_bytes: 16 * block_size,
             log_memory: 8 << 10,
+            buffer_bytes: 256 << 10,
             queued_block_bytes: 0,
             clock_reserve: 512,
             scrub_pause: Duration::from_millis(5),

@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use super::amending::Amendments;
 use super::ballast::Ballast;
 use super::blocks::{Blocks, Settings};
+use super::buffers::Buffers;
 use super::check_ins::CheckIns;
 use super::clients::Clients;
 use super::clock::Clock;
@@ -46,6 +47,7 @@ pub struct Service {
     pub logs: Arc<Logs>,
     pub blocks: Arc<Blocks>,
     pub clients: Mutex<Clients>,
+    pub buffers: Arc<Buffers>,
     pub fence: Fence,
     pub clock: Mutex<Clock>,
     /// Held by the first of the requests that wait for the clock's ceiling.
@@ -133,6 +135,7 @@ impl Service {
             blocks: Arc::new(blocks),
             clients: Mutex::default(),
             ending_holds: tokio::sync::Mutex::default(),
+            buffers: Buffers::new(config.buffer_bytes),
             fence,
             clock: Mutex::new(Clock::new(record.ceiling, config.clock_reserve)),
             clock_queue: Default::default(),

@@ -16,7 +16,8 @@ use crate::Error;
 use crate::protocol::{Answer, MAX_APPEND};
 use crate::server::clients::Replier;
 
-/// How many appends of one life, and how many bytes, may wait behind a gap.
+/// How many appends of one life, and how many bytes of all lives, may wait behind gaps. A server whose
+/// queue may be longer allows that many bytes.
 const MAX_EARLY: usize = 256;
 const MAX_EARLY_BYTES: usize = MAX_APPEND;
 
@@ -37,11 +38,13 @@ impl Intake {
         Self { accepted, ..Self::default() }
     }
 
-    fn keep_aside(&mut self, at: Lsn, bytes: Bytes) {
+    fn early_bytes(&self) -> usize {
+        self.early.values().map(Bytes::len).sum()
+    }
+
+    fn keep_aside(&mut self, at: Lsn, bytes: Bytes, room: usize) {
         self.early.insert(at, bytes);
-        while self.early.len() > MAX_EARLY
-            || self.early.values().map(Bytes::len).sum::<usize>() > MAX_EARLY_BYTES
-        {
+        while self.early.len() > MAX_EARLY || self.early_bytes() > room {
             let (at, bytes) = self.early.pop_first().expect("there are too many");
             let end = Lsn(at.0 + bytes.len() as u64);
             let waiters = self.waiters.extract_if(.., |(awaited, _)| *awaited == end);
@@ -82,7 +85,10 @@ impl Logs {
         }
         if is_early {
             let opens_gap = intake.early.is_empty();
-            intake.keep_aside(at, bytes);
+            let others = intakes.iter().filter(|(other, _)| **other != life);
+            let taken = others.map(|(_, intake)| intake.early_bytes()).sum();
+            let room = MAX_EARLY_BYTES.max(self.max_queued).saturating_sub(taken).min(MAX_APPEND);
+            intakes.get_mut(&life).expect("it was just found").keep_aside(at, bytes, room);
             return opens_gap;
         } else if at < intake.accepted {
             rare!("storage-append-repeated");

@@ -67,6 +67,8 @@ pub struct BlockServerConfig {
     pub secret: Secret,
     /// Memory for the table of versions and recently used blocks.
     pub cache_bytes: usize,
+    /// Memory for the requests and answers of all connections together.
+    pub buffer_bytes: usize,
     /// While this many blocks of the nodes' writes are under way, no more are read.
     pub writes_in_flight: usize,
     /// For a new folder: how many batches may be staged, and how many the list of writes holds.
@@ -97,6 +99,7 @@ impl BlockServerConfig {
             replaces: None,
             secret,
             cache_bytes: 1 << 30,
+            buffer_bytes: 1 << 30,
             writes_in_flight: 8192,
             slots: 32,
             listed_batches: 1 << 15,
@@ -116,6 +119,7 @@ impl BlockServerConfig {
     ) -> Self {
         Self {
             cache_bytes: 16 << 10,
+            buffer_bytes: 256 << 10,
             writes_in_flight: 512,
             slots: 6,
             listed_batches: 64,

@@ -22,6 +22,7 @@ use crate::history::Witness;
 use crate::map::{Map, ServerId, SliceSet};
 use crate::protocol::{BEAT, Purpose};
 use crate::seats::Incarnation;
+use crate::server::buffers::Buffers;
 use crate::server::clients::Clients;
 use crate::server::{ServerError, next_beat};
 use crate::{Condition, Frontier};
@@ -45,6 +46,7 @@ pub struct Service {
     /// The same, for the nodes' writes, which must not hold up copying.
     pub relays: Servers,
     pub clients: Mutex<Clients>,
+    pub buffers: Arc<Buffers>,
     /// A permit for each block of the nodes' writes. It serves those who wait in turn.
     pub room_to_write: Arc<Semaphore>,
     /// One for each read from disk.
@@ -112,6 +114,7 @@ impl Service {
             relays: Servers::new(Some(0), &liaison.link, Purpose::Copying).paced(),
             root,
             clients: Mutex::new(Clients::of_block_server(incarnation)),
+            buffers: Buffers::new(config.buffer_bytes),
             room_to_write: Arc::new(Semaphore::new(config.writes_in_flight)),
             room_to_read: Arc::new(Semaphore::new(READS_IN_FLIGHT)),
             cursors: Mutex::new(cursors),

@@ -58,7 +58,7 @@ async fn accept(service: Arc<Service>, caller: (TcpStream, Stranger), id: u64) {
         _ => return turn_away(&sender, receiver, Some(Refusal::NotSeated)).await,
     };
     let health = service.store.folder.health.clone();
-    let client = Arc::new(Client { id, purpose, sender, health, is_listened_to: true.into() });
+    let client = Client::new(id, purpose, sender, health, &service.buffers);
     baton_host::spawn_on(id as usize % baton_host::workers(), move || async move {
         service.clients.lock().welcome(&client, &service.store.folder.history);
         Arc::new(Connection { service: service.clone(), client }).serve(receiver).await;
@@ -109,15 +109,13 @@ impl Scope {
 
 impl Connection {
     async fn serve(self: Arc<Self>, mut receiver: Receiver) {
-        while let Ok(message) = receiver.recv::<ToServer>().await {
-            self.client.is_listened_to.store(false, Relaxed);
+        let Client { account, sender, .. } = &*self.client;
+        while let Some((message, _room)) = account.next_message(sender, &mut receiver).await {
             match message {
                 ToServer::Stamped(call, stamp, request) => self.take(call, stamp, request).await,
                 ToServer::Call(call, _) => self.reply(call, Err(invalid("it has no stamp"))),
                 _ => {}
             }
-            self.client.until_it_reads().await;
-            self.client.is_listened_to.store(true, Relaxed);
         }
     }
 
@@ -154,7 +152,8 @@ impl Connection {
                 self.reply(call, self.check_generations(stamp, &scope).and(answer))
             }
             _ => {
-                let this = self.clone();
+                let size = connection::Connection::answer_size(&request, &store.blocks);
+                let (this, promise) = (self.clone(), self.client.account.promise(size));
                 baton_host::spawn(async move {
                     let answer = match at_hand {
                         Some(answer) => answer,
@@ -166,6 +165,7 @@ impl Connection {
                     let verdict = this.check_generations(stamp, &scope);
                     let is_unchecked = planted!("slices-test-the-generation-once");
                     this.reply(call, if is_unchecked { answer } else { verdict.and(answer) });
+                    drop(promise);
                 });
             }
         }
