@@ -74,15 +74,21 @@ pub struct Inherited {
 impl PartitionBound {
     pub fn contains(&self, value: &Value) -> bool {
         match value {
-            Value::Null => self.values.contains(value),
+            Value::Null => self.counted_values().any(Value::is_null),
             _ => self.meets(Included(value), Included(value)),
         }
+    }
+
+    /// A list may be so long that a search of it should end the turn.
+    fn counted_values(&self) -> impl Iterator<Item = &Value> {
+        baton_values::meter::spend(self.values.len());
+        self.values.iter()
     }
 
     /// Whether it may hold a value within these limits, other than NULL.
     pub fn meets(&self, low: Bound<&Value>, high: Bound<&Value>) -> bool {
         if !self.values.is_empty() {
-            return self.values.iter().any(|it| !it.is_null() && (low, high).contains(it));
+            return self.counted_values().any(|it| !it.is_null() && (low, high).contains(it));
         }
         let ends_later = match (low, &self.to) {
             (Included(low) | Excluded(low), Some(to)) => low < to,
@@ -98,7 +104,11 @@ impl PartitionBound {
                 from.as_ref().map_or(Unbounded, Included),
                 to.as_ref().map_or(Unbounded, Excluded),
             ),
-            false => values.iter().any(|value| self.contains(value)),
+            false if self.values.is_empty() => values.iter().any(|value| self.contains(value)),
+            false => {
+                let own = std::collections::BTreeSet::from_iter(&self.values);
+                values.iter().any(|value| own.contains(value))
+            }
         }
     }
 }

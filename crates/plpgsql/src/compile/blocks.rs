@@ -58,6 +58,7 @@ impl<H: Host> Compiler<'_, H> {
             self.exit(0);
             let mut conditions = Vec::new();
             for condition in &handler.conditions {
+                self.host.pace().await?;
                 match condition {
                     Condition::Named(name) if name == "others" => conditions.push(None),
                     _ => conditions.extend(states(condition)?.into_iter().map(Some)),

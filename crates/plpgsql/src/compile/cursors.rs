@@ -20,6 +20,7 @@ impl<H: Host> Compiler<'_, H> {
         let (scope, mut arguments) = (self.scope, Vec::new());
         self.add_name(Entry::Start(Some(name.clone())));
         for (name, ty) in declared {
+            self.host.pace().await?;
             let ty = self.variable_type(name, ty).await?;
             arguments.push(self.declare(name, ty)?);
         }
@@ -73,6 +74,7 @@ impl<H: Host> Compiler<'_, H> {
         let mut values = vec![None; arguments.len()];
         for (mut at, (name, value)) in given.iter().enumerate() {
             if let Some(name) = name {
+                baton_values::meter::spend(arguments.len());
                 match arguments.iter().position(|&slot| variables[slot].name == *name) {
                     Some(named) => at = named,
                     None => return fails(&format!("there is no argument named \"{name}\"")),

@@ -1,6 +1,7 @@
 //! Loops, and the ways out of them.
 
 use baton_syntax::plpgsql::{self as tree, Sql, Step, Turns};
+use baton_values::meter::metered;
 use baton_values::{Result, SqlError, Text, Type, Value};
 
 use super::{Compiler, Exit};
@@ -47,11 +48,11 @@ impl<H: Host> Compiler<'_, H> {
             }
             Turns::Rows { into, source } => {
                 self.run(source, Purpose::Loop);
-                self.destination(into)?
+                metered(|| self.destination(into))?
             }
             Turns::Cursor { variable, cursor, arguments } => {
                 let cursor = self.cursor(std::slice::from_ref(cursor))?;
-                self.open_declared(cursor, arguments)?;
+                metered(|| self.open_declared(cursor, arguments))?;
                 self.emit(Op::StartFetching(cursor));
                 Destination::Row(self.declare(variable, Type::Record)?)
             }
@@ -61,7 +62,7 @@ impl<H: Host> Compiler<'_, H> {
                 }
                 self.evaluate(array);
                 self.emit(Op::StartElements);
-                self.destination(into)?
+                metered(|| self.destination(into))?
             }
         }))
     }

@@ -34,7 +34,7 @@ impl<H: Host> Compiler<'_, H> {
                 Action::Loop { label, turns, steps } => {
                     Box::pin(self.repetition(label, turns, steps)).await?;
                 }
-                simple => self.simple_step(simple)?,
+                simple => metered(|| self.simple_step(simple))?,
             }
         }
         (self.line, self.activity) = outer;
@@ -54,6 +54,7 @@ impl<H: Host> Compiler<'_, H> {
             self.emit(Op::StoreSubject(slot));
         }
         for (condition, steps) in branches {
+            self.host.pace().await?;
             let skip = match subject {
                 Some(_) => {
                     let list = condition.0.replacen("SELECT ", "", 1);

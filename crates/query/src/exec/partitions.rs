@@ -54,7 +54,11 @@ impl<'a> Cx<'a> {
         let keys = &partitions.keys;
         if let Some(wanted) = keys.equal.first() {
             let values = self.matching(wanted).await?;
-            let mut chosen = Vec::from_iter(values.iter().filter_map(|key| by.route(key)));
+            let mut chosen = Vec::new();
+            for key in values.iter() {
+                self.step().await?;
+                chosen.extend(by.route(key));
+            }
             chosen.sort_unstable();
             chosen.dedup();
             return Ok(chosen);

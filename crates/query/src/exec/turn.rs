@@ -15,12 +15,16 @@ use baton_values::meter;
 
 const FAIR: Duration = Duration::from_millis(2);
 const LONG: Duration = Duration::from_millis(20);
+/// The most by which a costly way back to a session's work lengthens its turn.
+const MOST_EXTRA: Duration = Duration::from_millis(50);
 /// A rest lasts for this many skipped polls, which is several looks at the sockets. One that went by
 /// the clock could pass while the thread has no core.
 const REST: u32 = 1000;
 
 thread_local! {
     static REST_LEFT: Cell<u32> = const { Cell::new(0) };
+    /// How long this turn took to get back to where the last one ended.
+    static WAY_BACK: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// Runs a session.
@@ -31,6 +35,7 @@ pub async fn taking_turns<T>(mut session: Pin<&mut impl Future<Output = T>>) -> 
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
+        WAY_BACK.take();
         let start = baton_host::now();
         let polled = meter::turn(start, || session.as_mut().poll(cx));
         if start.elapsed() > LONG {
@@ -43,7 +48,12 @@ pub async fn taking_turns<T>(mut session: Pin<&mut impl Future<Output = T>>) -> 
 
 /// Call this between a session's requests and statements, which may be cheap but without end.
 pub async fn end_long_turn() {
-    if meter::is_turn_long() || meter::turn_length() > FAIR {
+    // Each poll goes down through all calls that are under way. If that counted, a deep recursion
+    // would do one step in a turn.
+    let way_back = WAY_BACK.get();
+    let fair = way_back + FAIR + MOST_EXTRA.min(2 * way_back);
+    if meter::is_turn_long() || meter::turn_length() > fair {
         baton_host::yield_now().await;
+        WAY_BACK.set(meter::turn_length());
     }
 }

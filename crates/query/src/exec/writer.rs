@@ -356,10 +356,15 @@ impl<'a> Writer<'a> {
     /// Inserts the rows of a batch, which is much faster than one by one, and returns them.
     pub async fn insert_all(&self, batch: &mut Batch) -> Result<Vec<Vec<Value>>, Refused> {
         let Batch { rows, .. } = std::mem::take(batch);
-        let by = self.table.partitioning.as_ref();
-        let partition = |row: &Vec<Value>| by.map(|by| by.route(&row[by.column]));
-        let mut done = 0;
-        for run in rows.chunk_by(|a, b| partition(a) == partition(b)) {
+        let mut partitions = Vec::new();
+        if let Some(by) = &self.table.partitioning {
+            for (row, values) in rows.iter().enumerate() {
+                self.cx.step().await.map_err(|error| Refused { row, error })?;
+                partitions.push(by.route(&values[by.column]));
+            }
+        }
+        let (mut done, mut pairs) = (0, partitions.windows(2));
+        for run in rows.chunk_by(|_, _| pairs.next().is_none_or(|pair| pair[0] == pair[1])) {
             let routed = self.route(&run[0]).map_err(|error| Refused { row: done, error })?;
             let written = routed.as_ref().map_or(self, |(_, to)| to).insert_run(run).await;
             written.map_err(|Refused { row, error }| Refused { row: done + row, error })?;

@@ -160,8 +160,7 @@ impl Host for Frame {
         if paces > MOST_SMALL_PACES {
             check_room(1 << 20)?;
         }
-        baton_query::end_long_turn().await;
-        env.connection.pace().await.or_sql()
+        env.pace().await
     }
 
     async fn declared_type(&self, ty: &DeclaredType) -> Result<Declared> {

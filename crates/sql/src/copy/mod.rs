@@ -338,7 +338,7 @@ impl Import<'_> {
     }
 
     async fn parse_long(&self, at: usize, field: &[u8]) -> Result<Value> {
-        baton_query::end_long_turn().await;
+        self.env.pace().await?;
         let ty = self.table.columns[at].ty;
         // A string is only copied, and another copy for the thread would cost as much.
         let is_string = matches!(ty, Type::Text | Type::Varchar | Type::Bytea);

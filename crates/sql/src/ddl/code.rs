@@ -46,6 +46,7 @@ pub(super) async fn run(env: &Env, code: &Code) -> Result<()> {
         }
         Code::DropDomains { names, if_exists, cascade } => {
             for name in names {
+                env.pace().await?;
                 domain::require_domain(env, name).await?;
             }
             Box::pin(super::drop::run(env, baton_syntax::Kind::Type, names, *if_exists, *cascade))

@@ -1,12 +1,13 @@
 //! `DROP`, and what depends on what.
 
+mod chain;
 mod users;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use baton_catalog::{Index, Listed, Named, OrSqlError, Relation, Schema, Table, View};
+use baton_catalog::{Index, Listed, Named, Relation, Schema, Table, View};
 use baton_model::HashSet;
 use baton_syntax::{Kind, Name};
 use baton_transactions::{Sight, TableLock, Wait};
@@ -19,8 +20,10 @@ use super::{
 };
 
 const LOCK: TableLock = TableLock::AccessExclusive;
-/// How many removals may be within each other. Views add none, however long their chain is.
+/// How many removals may be within each other. The links of a [`chain`] add none.
 const MAX_DEPTH: usize = 16;
+/// From this depth on, a removal first takes the chain of its dependents apart.
+const CHAIN_DEPTH: usize = 4;
 
 pub(super) async fn run(
     env: &Env,
@@ -32,6 +35,7 @@ pub(super) async fn run(
     // A name that is looked up after a drop could mean another object, further along the search path.
     let (mut found, mut types) = (Vec::new(), Vec::new());
     for name in names {
+        env.pace().await?;
         let dropping = Dropping::new(format!("{} {}", kind.noun(), name.name), cascade);
         let outcome = match kind {
             Kind::Schema => dropping.schema(env, &name.name).await?,
@@ -62,6 +66,7 @@ pub(super) async fn run(
     });
     let listed = Rc::new(HashSet::from_iter(listed.chain(types.iter().map(|(oid, _)| *oid))));
     for (oid, dropping) in types {
+        env.pace().await?;
         Dropping { listed: listed.clone(), ..dropping }.directory_type(env, oid).await?;
     }
     let survey = Rc::new(OnceCell::new());
@@ -71,6 +76,7 @@ pub(super) async fn run(
             .set(take_survey(env, None, |it| listed.contains(&it.oid) || goes_too(it)).await?);
     }
     for (named, dropping) in found {
+        env.pace().await?;
         let dropping = Dropping { listed: listed.clone(), survey: survey.clone(), ..dropping };
         match named {
             Named::Relation(relation) => dropping.remove(env, relation.oid).await?,
@@ -174,10 +180,12 @@ async fn take_survey(
 ) -> Result<Survey> {
     let (mut locked, listed) = (HashSet::default(), env.access.list(Sight::Latest).await?);
     for relation in listed.relations.iter().filter(|it| is_to_go(it)) {
+        env.pace().await?;
         env.access.by_oid(relation.oid, LOCK, Wait::Block).await?;
         locked.insert(relation.oid);
     }
     for listed in listed.routines.iter().filter(|it| Some(it.schema) == schema) {
+        env.pace().await?;
         super::routine::held(env, listed.oid).await?;
         env.access.seize_routine(listed.oid).await?;
         locked.insert(listed.oid);
@@ -217,8 +225,8 @@ impl Dropping {
     }
 
     /// For a statement that drops all of these objects.
-    pub fn among(self, listed: impl Iterator<Item = Oid>) -> Self {
-        Self { listed: Rc::new(listed.collect()), ..self }
+    pub fn among(self, listed: &Rc<HashSet<Oid>>) -> Self {
+        Self { listed: listed.clone(), ..self }
     }
 
     /// Lists that have every dependent of a locked object.
@@ -296,21 +304,31 @@ impl Dropping {
 
     /// Drops a relation that is to go in any case, with what depends on it.
     pub async fn remove(&self, env: &Env, oid: Oid) -> Result<()> {
-        self.nested(async {
+        self.nested(env, oid, async {
             Box::pin(self.remove_views(env, oid)).await?;
             Box::pin(self.remove_itself(env, oid)).await
         })
         .await
     }
 
-    async fn nested(&self, removal: impl Future<Output = Result<()>>) -> Result<()> {
+    async fn nested(
+        &self,
+        env: &Env,
+        oid: Oid,
+        removal: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let depth = self.depth.replace(self.depth.get() + 1);
         if depth == MAX_DEPTH {
             let message = format!("the objects that depend on {} nest too deeply", self.subject);
             let error = sql_error!(STATEMENT_TOO_COMPLEX, "{message}");
             return Err(error.with_hint("Drop the last ones of the chain first."));
         }
-        let mut removal = Box::pin(removal);
+        let mut removal = Box::pin(async {
+            if depth >= CHAIN_DEPTH {
+                Box::pin(self.chain_behind(env, oid)).await?;
+            }
+            removal.await
+        });
         std::future::poll_fn(|cx| baton_query::with_stack(|| removal.as_mut().poll(cx))).await?;
         self.depth.set(depth);
         Ok(())
@@ -332,14 +350,14 @@ impl Dropping {
                     views.insert(view.oid, view);
                 }
             }
-            env.connection.pace().await.or_sql()?;
+            env.pace().await?;
         }
         for view in views.values() {
             env.access.remove(view).await?;
         }
         for &view in views.keys() {
             self.users_of(env, view).await?;
-            env.connection.pace().await.or_sql()?;
+            env.pace().await?;
         }
         Ok(())
     }
@@ -432,7 +450,7 @@ impl Dropping {
         if !env.access.directory().has(oid) || !self.begun.borrow_mut().insert(oid) {
             return Ok(());
         }
-        self.nested(self.users_of(env, oid)).await?;
+        self.nested(env, oid, self.users_of(env, oid)).await?;
         types::remove(env, oid).await
     }
 

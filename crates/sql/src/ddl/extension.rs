@@ -20,6 +20,7 @@ pub(super) async fn run(env: &Env, command: &ExtensionCommand) -> Result<()> {
         ExtensionCommand::Alter(name, change) => alter(env, name, change).await,
         ExtensionCommand::Drop { names, if_exists, cascade } => {
             for name in names {
+                env.pace().await?;
                 match resolve::seized(env, || Ok(owned(env, name)?.map(|it| it.oid))).await? {
                     Some(oid) => {
                         remove(env, oid, &Dropping::new(format!("extension {name}"), *cascade))

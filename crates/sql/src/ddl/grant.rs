@@ -67,6 +67,10 @@ impl Parties {
                 parties.creators.push(creator);
             }
         }
+        for list in [&mut parties.grantees, &mut parties.creators, &mut parties.schemas] {
+            let mut seen = baton_model::HashSet::default();
+            list.retain(|oid| seen.insert(*oid));
+        }
         Ok(parties)
     }
 
@@ -81,6 +85,7 @@ impl Parties {
             GrantTarget::Future { .. } => resolve::lock_directory_if_superuser(env).await,
             GrantTarget::Databases(names) => {
                 for name in names {
+                    env.pace().await?;
                     database::to_change(env, name).await?;
                 }
                 Ok(())
@@ -114,6 +119,7 @@ impl Parties {
         match target {
             GrantTarget::Routines(signatures) => {
                 for signature in signatures {
+                    env.pace().await?;
                     routines.push(Box::pin(routine::owned(env, signature)).await?);
                 }
             }
@@ -139,6 +145,7 @@ impl Parties {
         match target {
             GrantTarget::Relations(names) => {
                 for name in names {
+                    env.pace().await?;
                     match find_owned(env, name, LOCK).await?.ok_or_else(|| no_relation(name))? {
                         Named::Relation(Relation::Composite(_)) => {
                             return Err(super::wrong_kind(name, baton_syntax::Kind::Table));
@@ -174,6 +181,7 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
     match &grant.target {
         GrantTarget::Relations(_) | GrantTarget::AllIn { .. } => {
             for mut relation in parties.relations(env, &grant.target).await? {
+                env.pace().await?;
                 let all = match relation {
                     Relation::Sequence(_) => Privileges::ALL_ON_SEQUENCE,
                     _ => Privileges::ALL_ON_TABLE,
@@ -195,6 +203,7 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
         }
         GrantTarget::Routines(_) | GrantTarget::RoutinesIn { .. } => {
             for old in parties.routines(env, &grant.target).await? {
+                env.pace().await?;
                 let mut new = old.clone();
                 apply(grant, grantees, Privileges::EXECUTE, old.owner, &mut new.header.acl)?;
                 env.access.save_routine(Some(&old), new).await?;
@@ -202,6 +211,7 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
         }
         GrantTarget::Schemas(names) => {
             for name in names {
+                env.pace().await?;
                 let mut applied = Ok(());
                 directory::change_schema(env, name, |it| {
                     applied =
@@ -215,6 +225,7 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
             let scopes: Vec<_> = parties.schemas.iter().copied().map(Some).collect();
             for &creator in &parties.creators {
                 for &schema in if scopes.is_empty() { &[None] } else { &scopes[..] } {
+                    env.pace().await?;
                     let acl = schema.map_or_else(|| class.initial_acl(), |_| Acl::default());
                     let oid = env.access.new_oid().await?;
                     let blank = DefaultPrivileges { oid, creator, schema, class: *class, acl };
@@ -224,6 +235,7 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
         }
         GrantTarget::Databases(names) => {
             for name in names {
+                env.pace().await?;
                 let mut it = database::to_change(env, name).await?;
                 apply(grant, grantees, Privileges::ALL_ON_DATABASE, it.owner, &mut it.acl)?;
                 database::save(env, it).await?;

@@ -56,7 +56,7 @@ impl Draft<'_> {
                 None => access.name_is_taken(table.schema, &name).await?,
             }
         {
-            baton_query::end_long_turn().await;
+            self.env.pace().await?;
             attempt += 1;
             name = compose(&table.name, &columns, &format!("{label}{attempt}"));
         }

@@ -91,6 +91,7 @@ fn role_mut(directory: &mut Directory, oid: Oid) -> Result<&mut Role> {
 async fn set_options(env: &Env, oid: Oid, name: &str, options: &[RoleOption]) -> Result<()> {
     require_stored(oid)?;
     for option in options {
+        env.pace().await?;
         match option {
             RoleOption::Password(password) => {
                 let verifier = verifier(password.as_deref().unwrap_or_default()).await?;
@@ -147,6 +148,7 @@ pub(super) async fn set_memberships(
     for (group_name, member) in
         groups.iter().flat_map(|group| members.iter().map(move |it| (group, it)))
     {
+        env.pace().await?;
         let (group, member) = (resolve(env, group_name)?, resolve(env, member)?);
         require_stored(group).and(require_stored(member))?;
         let change = |directory: &mut Directory| {

@@ -24,6 +24,7 @@ pub(super) async fn create(env: &Env, create: &CreateTable, call: Call<'_>) -> R
     }
     let mut found = Vec::new();
     for like in &create.likes {
+        env.pace().await?;
         found.push(super::like::Model::find(env, like).await?);
     }
     let mut parent = None;
@@ -87,6 +88,7 @@ pub(super) async fn create(env: &Env, create: &CreateTable, call: Call<'_>) -> R
         Box::pin(draft.copy_constraints(model)).await?;
     }
     for (at, constraint) in constraints.iter().enumerate() {
+        env.pace().await?;
         if !constraints[..at].iter().any(|earlier| repeats(constraint, earlier)) {
             draft.add_constraint(constraint, super::constraint::Contents::New).await?;
         }
@@ -169,6 +171,7 @@ pub(super) async fn truncate(
 ) -> Result<()> {
     let mut tables = Vec::<Arc<Table>>::new();
     for name in names {
+        env.pace().await?;
         let table =
             granted_table(env, name, Privileges::TRUNCATE, TableLock::AccessExclusive).await?;
         if name.only && table.partitioning.is_some() {

@@ -12,6 +12,7 @@ pub(crate) async fn vacuum_full(env: &Env, names: &[Name]) -> Result<()> {
     env.access.refresh().await?;
     let mut oids = Vec::new();
     for name in names {
+        env.pace().await?;
         // A system table stores nothing.
         let schemas = env.access.schemas_for(name.qualifier())?;
         let mut system = env.access.catalog().virtual_tables().iter();
@@ -30,6 +31,7 @@ pub(crate) async fn vacuum_full(env: &Env, names: &[Name]) -> Result<()> {
     }
     let mut has_rewritten = false;
     for oid in oids {
+        env.pace().await?;
         super::commit_and_begin(env).await?;
         // Even waiting for the lock holds up the table's users, so the right to it comes first.
         if own_table(env, env.access.peek_at(oid).await?).is_some()

@@ -111,6 +111,13 @@ pub(crate) fn wall_clock() -> i64 {
 }
 
 impl Environment {
+    /// Call it in each round of a loop whose length a client decides. It ends a long turn, and fails
+    /// if the statement has been cancelled or has run out of time.
+    pub async fn pace(&self) -> Result<()> {
+        baton_query::end_long_turn().await;
+        self.connection.pace().await.or_sql()
+    }
+
     pub fn new(
         session: SessionState,
         local: Local,

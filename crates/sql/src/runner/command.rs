@@ -423,7 +423,7 @@ async fn lock(env: &Environment, name: &Name, mode: TableLock, wait: Wait) -> Re
         if let Relation::View(view) = relation
             && seen.insert(view.oid)
         {
-            baton_query::end_long_turn().await;
+            env.pace().await?;
             for &source in &view.sources {
                 if let Some(relation) = env.access.peek_at(source).await? {
                     require(

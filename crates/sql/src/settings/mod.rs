@@ -25,7 +25,7 @@ pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration, join_values
 pub(crate) use routines::{is_role, refuse_change_of_role};
 
 /// Bounds what a session can keep in settings of its own invention.
-const MAX_SETTINGS: usize = 1000;
+pub(crate) const MAX_SETTINGS: usize = 1000;
 /// For the names and values of all of a session's settings.
 const MAX_BYTES: usize = 16 << 20;
 /// For the value of a setting that Baton itself reads.

@@ -13,7 +13,7 @@ impl Source<'_> {
         self.each_table().flat_map(|it| it.security.policies.iter().map(move |policy| (it, policy)))
     }
 
-    pub(super) async fn policies(&self, out: &mut Output) {
+    pub(super) async fn policies(&self, out: &mut Output) -> baton_values::Result<()> {
         for (table, policy) in self.each_policy() {
             let command = match policy.command {
                 PolicyCommand::All => "*",
@@ -22,7 +22,7 @@ impl Source<'_> {
                 PolicyCommand::Update => "w",
                 PolicyCommand::Delete => "d",
             };
-            baton_query::end_long_turn().await;
+            self.env.pace().await?;
             let [using, check] = [&policy.using, &policy.check]
                 .map(|sql| self.tree(|| self.policy_text(table, sql.as_ref())));
             row!(out, oid = policy.oid, polname = &policy.name, polrelid = table.oid);
@@ -30,13 +30,14 @@ impl Source<'_> {
             set!(out, polroles = array(policy.roles.iter().copied()));
             set!(out, polqual = using, polwithcheck = check);
         }
+        Ok(())
     }
 
-    pub(super) async fn policy_summaries(&self, out: &mut Output) {
+    pub(super) async fn policy_summaries(&self, out: &mut Output) -> baton_values::Result<()> {
         for (table, policy) in self.each_policy() {
             let roles = policy.roles.iter().map(|it| self.names.role(*it).unwrap_or("public"));
             let kind = if policy.is_permissive { "PERMISSIVE" } else { "RESTRICTIVE" };
-            baton_query::end_long_turn().await;
+            self.env.pace().await?;
             let [using, check] = [&policy.using, &policy.check]
                 .map(|sql| self.policy_text(table, sql.as_ref()).as_deref().map(enclosed));
             row!(out, schemaname = self.names.schema(table.schema), tablename = &table.name);
@@ -44,6 +45,7 @@ impl Source<'_> {
             set!(out, roles = array(std::collections::BTreeSet::from_iter(roles)));
             set!(out, qual = using, with_check = check);
         }
+        Ok(())
     }
 
     fn policy_text(&self, table: &Table, sql: Option<&StoredSql>) -> Option<String> {

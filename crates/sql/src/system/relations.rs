@@ -337,7 +337,7 @@ impl Source<'_> {
         for view in self.each_view() {
             row!(out, schemaname = self.names.schema(view.schema), viewname = &view.name);
             set!(out, viewowner = self.names.role(view.owner), definition = self.view_text(view)?);
-            baton_query::end_long_turn().await;
+            self.env.pace().await?;
         }
         Ok(())
     }

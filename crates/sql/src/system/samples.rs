@@ -28,7 +28,7 @@ impl Source<'_> {
                 set!(out, inherited = table.partitioning.is_some());
                 self.describe_column((table, at), found, statistics.survey.rows, out);
             }
-            baton_query::end_long_turn().await;
+            self.env.pace().await?;
         }
         Ok(())
     }

@@ -88,7 +88,7 @@ impl Source<'_> {
                 out,
                 view_definition = self.is_own(view).then(|| self.view_text(view)).transpose()?
             );
-            baton_query::end_long_turn().await;
+            self.env.pace().await?;
         }
         Ok(())
     }

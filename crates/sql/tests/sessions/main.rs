@@ -35,6 +35,7 @@ mod inverted;
 mod last_room;
 mod leaving_partitions;
 mod lives;
+mod long_lists;
 mod metering;
 mod migrations;
 mod next_ids;

@@ -7,7 +7,7 @@ use baton_sql::Request;
 
 use crate::harness::{Cluster, bind, execute, parse, with_session};
 
-fn list(length: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
+pub fn list(length: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
     Vec::from_iter((0..length).map(item)).join(separator)
 }
 

@@ -109,7 +109,8 @@ impl Reader<'_> {
     }
 
     fn is_cursor(&self, name: &str) -> bool {
-        self.declared.iter().rfind(|(declared, _)| declared == name).is_some_and(|it| it.1)
+        let mut all = self.declared.iter().inspect(|_| baton_values::meter::spend(1));
+        all.rfind(|(declared, _)| declared == name).is_some_and(|it| it.1)
     }
 
     pub(super) fn scroll(&mut self) -> Option<bool> {

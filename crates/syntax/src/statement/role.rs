@@ -90,6 +90,7 @@ impl Parser<'_> {
                 ("PASSWORD NULL", RoleOption::Password(None)),
             ]);
             let lacking = ["NOCREATEROLE", "NOREPLICATION"];
+            baton_values::meter::spend(options.len());
             // A superuser has these anyway, and `pg_dumpall` lists them.
             let is_superuser = options.iter().any(|it| matches!(it, RoleOption::Superuser(true)));
             let implied = ["CREATEROLE", "REPLICATION"].into_iter().filter(|_| is_superuser);

@@ -2,7 +2,7 @@
 //! sequence: columns, defaults, checks, indexes, triggers, policies, views, routines and domains.
 
 use baton_catalog::{
-    Column, ColumnDefault, Domain, OrSqlError, Policy, Relation, Routine, StoredSql, Table, Trigger,
+    Column, ColumnDefault, Domain, Policy, Relation, Routine, StoredSql, Table, Trigger,
 };
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result};
@@ -14,7 +14,7 @@ fn draws(column: &Column, object: Oid) -> bool {
     matches!(column.default, Some(ColumnDefault::Sequence { sequence, .. }) if sequence == object)
 }
 
-fn is_of(column: &Column, object: Oid) -> bool {
+pub(super) fn is_of(column: &Column, object: Oid) -> bool {
     column.declared().object() == Some(object)
 }
 
@@ -46,6 +46,7 @@ impl Dropping {
 
     /// The caller has locked the object, so that it gets no new users.
     pub(super) async fn users_of(&self, env: &Env, object: Oid) -> Result<()> {
+        env.pace().await?;
         let uses = |it: &Relation| {
             it.row_columns().into_iter().flatten().any(|it| draws(it, object) || is_of(it, object))
                 || it.triggers().iter().any(|trigger| trigger.function == object)
@@ -235,8 +236,8 @@ impl Dropping {
         let Some(found) = routine::held(env, oid).await? else { return Ok(()) };
         self.begun.borrow_mut().insert(oid);
         env.access.seize_routine(oid).await?;
-        env.connection.pace().await.or_sql()?;
-        self.nested(self.users_of(env, oid)).await?;
+        env.pace().await?;
+        self.nested(env, oid, self.users_of(env, oid)).await?;
         Box::pin(crate::ddl::events::define::drop_users(env, oid, self)).await?;
         env.access.remove_routine(&found).await
     }

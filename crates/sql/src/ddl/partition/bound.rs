@@ -25,12 +25,13 @@ pub(super) async fn compute(
         (BoundSpec::Default, _) if by.default_partition().is_none() => return Ok(None),
         (BoundSpec::Default, _) => return invalid("conflicts with the existing default partition"),
         (BoundSpec::List(texts), Strategy::List) => {
+            let mut seen = std::collections::BTreeSet::new();
             for text in texts {
                 let value = value(text).await?;
-                if !bound.values.contains(&value) {
+                if seen.insert(value.clone()) {
                     bound.values.push(value);
                 }
-                baton_query::end_long_turn().await;
+                parent.env.pace().await?;
             }
         }
         (BoundSpec::Range(from, to), Strategy::Range) => {
@@ -52,8 +53,11 @@ pub(super) async fn compute(
             ));
         }
     }
-    if by.bounds().iter().any(|other| other.overlaps(&bound)) {
-        return invalid("would overlap another partition");
+    for other in by.bounds() {
+        parent.env.pace().await?;
+        if other.overlaps(&bound) {
+            return invalid("would overlap another partition");
+        }
     }
     Ok(Some(bound))
 }

@@ -13,6 +13,7 @@ use baton_values::{Category, Result, SqlError, Type, Volatility, sql_error};
 use crate::ddl::column::pinned_type;
 use crate::ddl::{Env, defaults, no_relation, stored};
 use crate::environment::Environment;
+use crate::settings::MAX_SETTINGS;
 
 const MAX_ARGUMENTS: usize = 100;
 const MAX_RESULT_COLUMNS: usize = 1600;
@@ -98,7 +99,7 @@ pub(super) async fn routine(env: &Env, header: Header, create: &CreateRoutine) -
         extension: None,
         standard_body: None,
     };
-    apply_options(env, &mut routine, &create.options)?;
+    apply_options(env, &mut routine, &create.options).await?;
     check_pseudo_types(&routine)?;
     routine.standard_body = Box::pin(super::standard::body(env, &routine, written)).await?;
     Ok(routine)
@@ -255,7 +256,7 @@ fn check_pseudo_types(routine: &Routine) -> Result<()> {
     }
 }
 
-pub(super) fn apply_options(
+pub(super) async fn apply_options(
     env: &Env,
     routine: &mut Routine,
     options: &[RoutineOption],
@@ -266,15 +267,16 @@ pub(super) fn apply_options(
         _ => Err(sql_error!(INVALID_PARAMETER_VALUE, "{word} must be positive")),
     };
     for option in options {
+        env.pace().await?;
         match option {
             SecurityDefiner(is_on) => routine.security_definer = *is_on,
-            Set(name, values) => put_setting(routine, defaults::check(env, name, values)?),
-            Reset(Some(name)) => put_setting(routine, defaults::check(env, name, &[])?),
+            Set(name, values) => put_setting(routine, defaults::check(env, name, values)?)?,
+            Reset(Some(name)) => put_setting(routine, defaults::check(env, name, &[])?)?,
             Reset(None) => routine.settings.clear(),
             SetFromCurrent(name) => {
                 let (name, _) = defaults::check(env, name, &[])?;
                 let value = env.session.settings.borrow().get(&name)?.1.to_owned();
-                put_setting(routine, (name, Some(value)));
+                put_setting(routine, (name, Some(value)))?;
             }
             _ if routine.is_procedure => {
                 return Err(invalid("invalid attribute in procedure definition"));
@@ -312,8 +314,14 @@ pub(super) fn apply_options(
 }
 
 /// A setting keeps its place in the list. One without a value leaves it.
-fn put_setting(routine: &mut Routine, (name, value): (String, Option<String>)) {
+fn put_setting(routine: &mut Routine, (name, value): (String, Option<String>)) -> Result<()> {
     let at = routine.settings.iter().position(|(other, _)| *other == name);
     let place = at.map_or(routine.settings.len()..routine.settings.len(), |at| at..at + 1);
     routine.settings.splice(place, value.map(|value| (name, value)));
+    // No session could call it.
+    if routine.settings.len() > MAX_SETTINGS && at.is_none() {
+        let message = format!("a routine may have at most {MAX_SETTINGS} settings");
+        return Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"));
+    }
+    Ok(())
 }

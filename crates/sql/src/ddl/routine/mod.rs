@@ -81,7 +81,7 @@ pub(super) async fn set_options(
 ) -> Result<()> {
     let old = owned(env, signature).await?;
     let mut new = old.clone();
-    define::apply_options(env, &mut new, options)?;
+    define::apply_options(env, &mut new, options).await?;
     env.access.save_routine(Some(&old), new).await
 }
 
@@ -126,15 +126,18 @@ pub(super) async fn drop(
     let may = |it: &Routine| require_right_to_drop(env, it.schema, it.owner, it.kind(), &it.name);
     let mut found = Vec::new();
     for signature in signatures {
+        env.pace().await?;
         match find::allowed(env, signature, may).await? {
             Ok(routine) => found.push(routine),
             Err(missing) => skip_or_fail(env, if_exists, missing)?,
         }
     }
+    let listed = std::rc::Rc::new(found.iter().map(|it| it.oid).collect());
     for routine in &found {
+        env.pace().await?;
         super::extension::require_no_member(env, routine)?;
         let dropping = Dropping::new(described(env, routine), cascade);
-        dropping.among(found.iter().map(|it| it.oid)).routine(env, routine.oid).await?;
+        dropping.among(&listed).routine(env, routine.oid).await?;
     }
     Ok(())
 }

@@ -39,6 +39,7 @@ pub(super) async fn alter(env: &Env, name: &Name, how: &Alteration) -> Result<()
     match how {
         Alteration::Fields(changes) => {
             for change in changes {
+                env.pace().await?;
                 let columns = changed_fields(env, &composite, change).await?;
                 composite = Box::pin(set_fields(env, composite, columns)).await?;
             }

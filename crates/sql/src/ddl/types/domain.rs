@@ -52,8 +52,10 @@ pub async fn create(env: &Env, create: &CreateDomain) -> Result<()> {
     if let Some(text) = &create.default {
         domain.default = default(env, base, text).await?;
     }
+    let mut numbers = 0..;
     for check in &create.checks {
-        add_check(env, &mut domain, check, true).await?;
+        env.pace().await?;
+        add_check(env, &mut domain, check, true, &mut numbers).await?;
     }
     env.access.set_domain(domain.oid, Some(domain)).await
 }
@@ -71,17 +73,18 @@ async fn default(env: &Env, base: Declared, text: &str) -> Result<Option<StoredS
     Ok((!is_null).then_some(sql))
 }
 
+/// An unnamed check takes the first of `numbers` that gives a free name.
 async fn add_check(
     env: &Env,
     domain: &mut Domain,
     check: &DomainCheck,
     validated: bool,
+    numbers: &mut std::ops::RangeFrom<usize>,
 ) -> Result<Check> {
-    let is_taken = |name: &String| domain.checks.iter().any(|other| other.name == *name);
-    let labels =
-        ["check".to_owned()].into_iter().chain((1..).map(|number| format!("check{number}")));
-    let mut free =
-        labels.map(|label| naming::compose(&domain.name, "", &label)).filter(|it| !is_taken(it));
+    let labels = numbers.map(|it| if it == 0 { "check".to_owned() } else { format!("check{it}") });
+    let mut free = labels
+        .map(|label| naming::compose(&domain.name, "", &label))
+        .filter(|it| !has_check(domain, it));
     let name = check.name.clone().or_else(|| free.next()).expect("the numbers never end");
     require_free_name(domain, &name)?;
     let sql = Expression::define_domain_check(&**env, domain.base, &check.condition).await?;
@@ -94,8 +97,12 @@ async fn add_check(
     Ok(check)
 }
 
+fn has_check(domain: &Domain, name: &str) -> bool {
+    domain.checks.binary_search_by(|check| check.name.as_str().cmp(name)).is_ok()
+}
+
 fn require_free_name(domain: &Domain, name: &str) -> Result<()> {
-    if domain.checks.iter().any(|check| check.name == name) {
+    if has_check(domain, name) {
         let domain = &domain.name;
         return Err(sql_error!(
             DUPLICATE_OBJECT,
@@ -139,7 +146,7 @@ pub async fn alter(env: &Env, name: &Name, change: &DomainChange) -> Result<()> 
             domain.not_null = *is_required;
         }
         DomainChange::AddCheck { check, not_valid } => {
-            let check = add_check(env, &mut domain, check, !not_valid).await?;
+            let check = add_check(env, &mut domain, check, !not_valid, &mut (0..)).await?;
             if check.validated {
                 Box::pin(verify(env, &domain, Some(&check))).await?;
             }
