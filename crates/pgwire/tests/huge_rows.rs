@@ -113,14 +113,44 @@ fn a_stored_value_is_gathered_by_the_worker_over_many_turns_and_decoded_elsewher
     });
 }
 
-/// Expected to fail: a row that is written or locked is decoded and encoded by its worker.
 #[test]
-#[should_panic(expected = "the worker has copied it whole")]
-fn an_update_beside_a_huge_value_only_gathers_it() {
-    let (errors, copies) = with_node(async |address| {
+fn a_write_or_a_lock_of_a_huge_row_only_gathers_it() {
+    with_node(async |address| {
         store_a_huge_value(address).await;
-        run(address, "UPDATE t SET n = 7 WHERE id = 1").await
+        let columns = Vec::from_iter((0..COLUMNS).map(|at| format!("c{at}")));
+        let table = format!(
+            "CREATE TABLE w ({} text); INSERT INTO w DEFAULT VALUES",
+            columns.join(" text, ")
+        );
+        assert!(run(address, &table).await.0.is_empty());
+        let wide =
+            format!("SELECT {} FROM repeat('a', {VALUE_BYTES}) x", ["x"; COLUMNS].join(", "));
+        // A row is gathered over many turns, whether it is read or inserted.
+        for (sql, gathered) in [
+            ("UPDATE t SET n = 7 WHERE id = 1", 1),
+            ("DO 'BEGIN PERFORM FROM t WHERE id = 1 FOR UPDATE; END'", 2),
+            ("INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING", 1),
+            ("DELETE FROM t WHERE id = 1", 1),
+            (&format!("UPDATE w SET ({}) = ({wide})", columns.join(", ")), 0),
+            (&format!("INSERT INTO w {wide}"), 1),
+        ] {
+            assert_eq!(run(address, sql).await, (vec![], gathered), "{sql}");
+        }
     });
-    assert!(errors.is_empty());
-    assert!(copies <= 1, "the worker has copied it whole");
+}
+
+#[test]
+fn the_buffer_of_a_huge_message_is_not_copied_as_it_fills() {
+    with_node(async |address| {
+        let (done, answer) = futures::channel::oneshot::channel();
+        COPIES.set(0);
+        baton_host::spawn_thread("client", async move || {
+            // Outside a `COPY`, its data is read and ignored.
+            let bytes = [raw::message(b'd', &vec![0; 5 * ROW_BYTES]), raw::sync()].concat();
+            let mut client = Raw::session(address).await;
+            client.send(&bytes).await;
+            done.send(client.receive().await.unwrap().0).unwrap();
+        });
+        assert_eq!((answer.await.unwrap(), COPIES.get()), (b'Z', 1));
+    });
 }

@@ -15,6 +15,7 @@ use crate::marks::{Aim, Seeker};
 use crate::nested::NestedSteps;
 use crate::row::cell::{Kind, Step};
 use crate::row::identity::Hold;
+use crate::row::large::{Kept, copy_in_turns};
 use crate::row::read::{Reader, Viewpoint};
 use crate::row::request::{Base, Edit, Expects, Origin, Request};
 use crate::spans::Span;
@@ -293,14 +294,14 @@ impl Statement {
             Isolation::ReadCommitted => None,
             _ => Some(transaction.take_snapshot().await?.0),
         };
-        let duplicate_of = |Base { value, origin, .. }: Base<'_>| Duplicate {
-            value: value.to_vec(),
-            already_written: matches!(origin, Origin::Own(step) if step >= self.0.step),
-            after_snapshot: origin.is_after(snapshot),
+        let huge = match value.filter(|it| it.len() >= crate::HUGE_VALUE) {
+            Some(value) => Some(Box::pin(copy_in_turns(value)).await),
+            None => None,
         };
+        let value = huge.as_ref().map(|it| &it[..]).or(value);
         let mut duplicate = None;
         let mut decide = |base: Option<Base<'_>>| {
-            duplicate = base.map(duplicate_of);
+            duplicate = base.map(|it| (Kept::of(it.value, it.huge), it.origin));
             let value = value.filter(|_| base.is_none());
             Ok::<_, Error>(value.map_or(Edit::Leave, |it| Edit::Write(Kind::Insert, it.into())))
         };
@@ -310,6 +311,7 @@ impl Statement {
             && !baton_host::planted!("key-retaken-under-a-snapshot");
         let mut request = Request {
             snapshot: snapshot.or(self.fresh_snapshot()).filter(|_| is_checked),
+            huge: huge.as_ref(),
             ..Request::new(tree, key, Expects::NoRow, RowLock::Update)
         };
         let (node, mut is_posted) = (transaction.node(), false);
@@ -323,13 +325,18 @@ impl Statement {
             self.0.has_met_newer.set(true);
             request.snapshot = None;
         }
-        let Some(duplicate) = duplicate else {
+        let Some((other, origin)) = duplicate else {
             value.inspect(|_| node.end_visit(visit));
             transaction.note_fresh_read(|| Span::point(tree, key));
             if value.is_some() && !transaction.0.moves.borrow().is_empty() {
                 Box::pin(transaction.note_arrival(tree, key)).await?;
             }
             return transaction.seal_behind(tree, key).await.map(|()| Inserted::Done);
+        };
+        let duplicate = Duplicate {
+            value: other.into_vec(),
+            already_written: matches!(origin, Origin::Own(step) if step >= self.0.step),
+            after_snapshot: origin.is_after(snapshot),
         };
         // No serial order shows a transaction that a key is free and then that it is taken.
         if duplicate.after_snapshot && transaction.has_read(tree, key) {
@@ -426,13 +433,14 @@ impl Statement {
         self.note_read(sight, || Span::point(tree, key));
         let mut left_for = None;
         let edit = |base: Option<Base<'_>>| {
-            let Base { value, changed, origin, is_repeat, lacks_additions } =
+            let Base { value, huge, changed, origin, is_repeat, lacks_additions } =
                 base.expect("a row was expected");
             if is_marked {
                 self.reach(aim, tree, key, changed)?;
             }
             let is_own = matches!(origin, Origin::Own(_));
-            let change = decide(Current { value, changed, is_repeat, is_own, lacks_additions })?;
+            let change =
+                decide(Current { value, huge, changed, is_repeat, is_own, lacks_additions })?;
             if self.0.is_fresh && !matches!(change, Change::Later | Change::Leave | Change::Lock) {
                 // It may find a row that is too new for its transaction, but not change it.
                 if origin.is_after(self.transaction().snapshot_if_taken()) {
@@ -477,13 +485,14 @@ impl Statement {
 
     pub async fn lock(&self, tree: Tree, key: &[u8], approach: Approach) -> Result<Found<Locked>> {
         let mut locked = None;
-        let decide = |Current { value, changed, lacks_additions, .. }: Current<'_>| {
-            locked = Some((Locked { value: value.to_vec(), changed }, lacks_additions));
+        let decide = |Current { value, huge, changed, lacks_additions, .. }: Current<'_>| {
+            locked = Some((Kept::of(value, huge), changed, lacks_additions));
             Ok::<_, Error>(Change::Lock)
         };
         Ok(match self.change(tree, key, approach, decide).await? {
             Found::Row(()) => {
-                let (mut locked, lacks_additions) = locked.expect("the row was shown");
+                let (value, changed, lacks_additions) = locked.expect("the row was shown");
+                let mut locked = Locked { value: value.into_vec(), changed };
                 // A key-share lock takes no notice of other updates, so it shows the snapshot's row.
                 let has_snapshot = self.snapshot_for_write(approach.sight).await?.is_some();
                 if approach.lock == RowLock::KeyShare && has_snapshot && !locked.changed {

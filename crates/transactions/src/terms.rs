@@ -66,6 +66,8 @@ pub struct Row {
 #[derive(Clone, Copy, Debug)]
 pub struct Current<'a> {
     pub value: &'a [u8],
+    /// Its owner, if it has [`crate::HUGE_VALUE`] bytes or more, which is too much to copy in a turn.
+    pub huge: Option<&'a std::sync::Arc<Vec<u8>>>,
     /// It is not the version that the snapshot shows, so check the statement's condition again.
     /// Above read committed this is never set: the operation fails instead.
     pub changed: bool,
@@ -80,8 +82,7 @@ pub struct Current<'a> {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// Let the worker's other tasks run, and ask again. Only for a value of [`crate::HUGE_VALUE`]
-    /// bytes or more, and never for a repeat.
+    /// End this poll, and ask again. Only for an old or new value of [`crate::HUGE_VALUE`] bytes or more.
     Later,
     /// Neither change nor lock the row.
     Leave,

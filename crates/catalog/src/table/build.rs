@@ -129,7 +129,8 @@ impl<'a> TreeBuilder<'a> {
         let entry = &mut self.entry;
         match self.index {
             None => {
-                (entry.key, entry.value) = (self.rows.new_key(row)?, layout::encode(table, row))
+                (entry.key, entry.value) =
+                    (self.rows.new_key(row)?, layout::encode_any(table, row).await)
             }
             Some(at) if table.indexes[at].is_inverted() => {
                 for entry in inverted::entries(table, at, (key, row), self.expressions)? {

@@ -104,14 +104,47 @@ pub(super) fn is_huge(bytes: &[u8]) -> bool {
 /// [`decode_into`] on another thread. Copying a huge row into fresh memory can take seconds.
 pub(super) async fn decode_apart(
     table: &Table,
-    bytes: Vec<u8>,
+    bytes: impl Into<std::sync::Arc<Vec<u8>>>,
     wanted: Wanted,
     row: &mut [Value],
 ) -> Result<()> {
-    let (table, mut decoded) = (table.clone(), row.to_vec());
+    let (table, bytes, mut decoded) = (table.clone(), bytes.into(), row.to_vec());
     let decode = move || decode_into(&table, &bytes, wanted, &mut decoded).map(|()| decoded);
     row.swap_with_slice(&mut baton_host::blocking(decode).await?);
     Ok(())
+}
+
+/// Whether a row should go through [`encode_apart`].
+#[inline]
+pub(super) fn will_be_huge(row: &[Value]) -> bool {
+    row.iter().map(Value::memory_size).sum::<usize>() >= HUGE_VALUE
+}
+
+/// [`encode`] on another thread.
+pub(super) async fn encode_apart(table: &Table, row: &[Value]) -> Vec<u8> {
+    let (table, row) = (table.clone(), row.to_vec());
+    baton_host::blocking(move || encode(&table, &row)).await
+}
+
+/// [`encode`], on another thread if the row is huge.
+#[inline]
+pub(super) async fn encode_any(table: &Table, row: &[Value]) -> Vec<u8> {
+    if will_be_huge(row) { Box::pin(encode_apart(table, row)).await } else { encode(table, row) }
+}
+
+/// [`decode`], on another thread if the row is huge.
+#[inline]
+pub(super) async fn decode_any(
+    table: &Table,
+    bytes: Vec<u8>,
+    wanted: Wanted,
+) -> Result<Vec<Value>> {
+    if !is_huge(&bytes) {
+        return decode(table, &bytes, wanted);
+    }
+    let mut row = vec![Value::Null; table.columns.len()];
+    Box::pin(decode_apart(table, bytes, wanted, &mut row)).await?;
+    Ok(row)
 }
 
 /// The entry of a row in `table.indexes[at]`, unless the index is partial and leaves it out.

@@ -9,6 +9,7 @@ mod backfill;
 mod backlog;
 mod build;
 mod bulk;
+mod huge;
 mod inverted;
 mod layout;
 mod long;
@@ -164,12 +165,7 @@ impl<'a> Rows<'a> {
     ) -> Result<Option<Vec<Value>>> {
         let found = self.statement.get(self.table.tree, key, sight).await.or_sql()?;
         let Some(found) = found else { return Ok(None) };
-        if !layout::is_huge(&found.value) {
-            return layout::decode(self.table, &found.value, wanted).map(Some);
-        }
-        let mut row = vec![Value::Null; self.table.columns.len()];
-        Box::pin(layout::decode_apart(self.table, found.value, wanted, &mut row)).await?;
-        Ok(Some(row))
+        layout::decode_any(self.table, found.value, wanted).await.map(Some)
     }
 
     /// The rows that an update by this statement could have built on instead, if commits that are
@@ -221,7 +217,7 @@ impl<'a> Rows<'a> {
             };
             match found {
                 Found::Row(locked) => {
-                    let row = layout::decode(self.table, &locked.value, Wanted::ALL)?;
+                    let row = layout::decode_any(self.table, locked.value, Wanted::ALL).await?;
                     return Ok(Ok(LockedRow { key, row, changed: locked.changed || moved }));
                 }
                 Found::Moved(to, sight) => (key, moved, approach.sight) = (to.into(), true, sight),

@@ -3,9 +3,7 @@
 //! Defaults, NOT NULL, CHECK and foreign keys are the caller's business. After an error, part of
 //! a row may have been written, so the statement must be rolled back.
 
-use baton_transactions::{
-    Approach, Change, ComingRange, Duplicate, Found, HUGE_VALUE, Inserted, Sight, Tree,
-};
+use baton_transactions::{Approach, Change, ComingRange, Duplicate, Found, Inserted, Sight, Tree};
 use baton_values::{Result, SqlError, Value, sql_error};
 
 use super::backlog::Upkeep;
@@ -130,7 +128,7 @@ impl Rows<'_> {
         }
         // Invariant: every insert takes its keys in the order of `Table::trees`. Two statements that store
         // the same row would otherwise each wait for a key that the other has taken.
-        let own = Entry { key: key.clone(), value: layout::encode(table, row) };
+        let own = Entry { key: key.clone(), value: layout::encode_any(table, row).await };
         let mut entries = vec![(None, table.tree, own)];
         for (at, index) in table.secondary_indexes().filter(|(_, index)| index.is_unique()) {
             let entry = layout::entry(table, at, &key, row, expressions)?;
@@ -228,21 +226,13 @@ impl Rows<'_> {
         let table = self.table;
         let (mut key, mut moved) = (RowKey::from_slice(key), false);
         let (mut outcome, mut new_key) = (Modified::Kept, None);
-        // A huge row is decoded in one turn, and encoded in the next.
-        let mut huge = None;
+        let codec = super::huge::Codec::new(table);
         loop {
             let found = self.statement.change(table.tree, &key, approach, |current| {
-                let old = match huge.as_ref().filter(|_| current.is_repeat) {
-                    Some(decoded) => Vec::clone(decoded),
-                    None => layout::decode(table, current.value, Wanted::ALL)?,
-                };
-                if !current.is_repeat {
-                    huge = None;
-                    if current.value.len() >= HUGE_VALUE {
-                        huge = Some(old);
-                        return Ok(Change::Later);
-                    }
+                if let Some(new) = codec.encoded_for(current) {
+                    return Ok(Change::Put(new));
                 }
+                let Some(old) = codec.decode(current)? else { return Ok(Change::Later) };
                 let change;
                 new_key = None;
                 (change, outcome) = match decide(&old, current.changed || moved)? {
@@ -252,7 +242,7 @@ impl Rows<'_> {
                     Edit::Depart => (Change::Move(self.nowhere()), Modified::Deleted { old }),
                     Edit::Update(new) => {
                         new_key = self.changed_key(&old, &new)?;
-                        let put = || Change::Put(layout::encode(table, &new));
+                        let put = || codec.put(current, &new);
                         (
                             new_key.clone().map_or_else(put, Change::Move),
                             Modified::Updated { old, new, was_own: current.is_own },
@@ -261,7 +251,8 @@ impl Rows<'_> {
                 };
                 Ok::<_, Failure>(change)
             });
-            match found.await.map_err(|failure| failure.0)? {
+            let found = codec.drive(std::pin::pin!(found)).await;
+            match found.map_err(|failure| failure.0)? {
                 Found::Row(()) => break,
                 Found::Moved(to, sight) => (key, moved, approach.sight) = (to.into(), true, sight),
                 Found::AlreadyWritten(step) if self.statement.is_nested(step) => {
@@ -402,14 +393,7 @@ impl Rows<'_> {
         row: &[Value],
         expressions: &dyn IndexExpressions,
     ) -> Result<()> {
-        let is_huge = row.iter().map(Value::memory_size).sum::<usize>() >= HUGE_VALUE;
-        if is_huge {
-            baton_host::yield_now().await;
-        }
-        let value = layout::encode(self.table, row);
-        if is_huge {
-            baton_host::yield_now().await;
-        }
+        let value = layout::encode_any(self.table, row).await;
         match self.statement.insert(self.table.tree, key, &value).await.or_sql()? {
             Inserted::Done => Ok(()),
             Inserted::Duplicate(_) => Err(self.duplicate(self.clustered_at(), row, expressions)),

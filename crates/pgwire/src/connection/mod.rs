@@ -28,6 +28,7 @@ const LARGEST_READ: usize = 64 << 10;
 const IDLE_OUTPUT: usize = 16 << 10;
 /// The most that is written in one turn, to a client that reads as fast as it is sent to.
 const WRITTEN_PER_TURN: usize = 4 << 20;
+const READ_PER_TURN: usize = 4 << 20;
 /// The most replies that are copied to share a write.
 const HELD_BYTES: usize = 2 << 10;
 /// The most messages that the session gets at once.
@@ -284,8 +285,9 @@ impl Connection {
                 None => decode::session_limit(kind),
             };
             let frame = decode::frame(&mut self.input, limit).and_then(|frame| {
-                // The buffer of an unfinished message doubles as it fills.
-                baton_values::check_room(if frame.is_some() { 0 } else { self.input.len() })?;
+                if frame.is_none() {
+                    make_room(&mut self.input, limit)?;
+                }
                 Ok(frame)
             });
             let taken = match frame {
@@ -315,6 +317,23 @@ impl Connection {
     }
 }
 
+/// The buffer of an unfinished message doubles as it fills, until that would copy too much for one
+/// turn. Then it gets all the room that the message needs.
+fn make_room(
+    input: &mut BytesMut,
+    limit: impl FnOnce(u8) -> Result<usize, SqlError>,
+) -> Result<(), SqlError> {
+    if input.len() < READ_PER_TURN {
+        return baton_values::check_room(input.len());
+    }
+    let whole = decode::header(input, limit)?.map_or(0, |(_, len)| len + LARGEST_READ);
+    if input.capacity() < whole {
+        baton_values::check_room(whole)?;
+        input.reserve(whole - input.len());
+    }
+    Ok(())
+}
+
 /// Writes at least one byte.
 fn poll_write(
     stream: &mut Box<dyn Stream>,
@@ -331,7 +350,7 @@ impl Client for Connection {
         cx: &mut Context<'_>,
         into: &mut Requests,
     ) -> Poll<Result<(), Disconnected>> {
-        let before = into.len();
+        let (before, received) = (into.len(), self.received);
         while !self.ended {
             self.decode_into(into);
             if self.proxied.is_some() {
@@ -341,6 +360,10 @@ impl Client for Connection {
             if !self.receiving {
                 self.batches += 1;
                 return Poll::Ready(Ok(()));
+            }
+            if self.received - received >= READ_PER_TURN as u64 {
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
             }
             self.ended = self.ended || ready!(self.poll_fill(cx)).is_err();
         }

@@ -158,7 +158,7 @@ pub(crate) async fn call(env: &Environment, name: &str, args: &[Value]) -> Resul
     if name.ends_with("_size") {
         source.size(name, &args[0]).await.map(Value::from)
     } else if name.starts_with("has_") || name == "pg_has_role" {
-        source.has_privilege(name, args).map(Value::from)
+        baton_values::meter::metered(|| source.has_privilege(name, args)).map(Value::from)
     } else {
         let described = source.describe(name, args)?;
         source.refuse_hidden(source.hidden.get())?;

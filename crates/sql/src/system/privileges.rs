@@ -22,7 +22,10 @@ pub fn all_on(relation: &Relation) -> Privileges {
 /// The names in a list such as `select, update`, each with whether it adds `WITH GRANT OPTION`.
 fn asked(list: &str) -> impl Iterator<Item = (String, bool)> {
     list.split(',').map(|name| {
-        let name = name.trim().to_ascii_uppercase();
+        baton_values::meter::spend_bytes(1024 + name.len());
+        // No privilege has a name of this length, and the error repeats it.
+        let name = name.trim();
+        let name = name[..name.floor_char_boundary(1024)].to_ascii_uppercase();
         match name.strip_suffix(" WITH GRANT OPTION") {
             Some(name) => (name.to_owned(), true),
             None => (name, false),

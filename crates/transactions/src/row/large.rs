@@ -24,7 +24,9 @@ pub enum Transfer {
 pub struct LargeValues<'a> {
     transaction: &'a Transaction,
     tree: Tree,
-    fetched: Option<(Body<'static>, Vec<u8>)>,
+    /// As [`crate::row::request::Request::huge`].
+    offered: Option<Arc<Vec<u8>>>,
+    fetched: Option<(Body<'static>, Arc<Vec<u8>>)>,
     /// The caller has been shown that one.
     has_shown: bool,
     /// What the caller made of it, if that is too large to make again.
@@ -59,9 +61,9 @@ impl Drop for LargeValues<'_> {
 }
 
 impl<'a> LargeValues<'a> {
-    pub fn new(transaction: &'a Transaction, tree: Tree) -> Self {
+    pub fn new(transaction: &'a Transaction, tree: Tree, offered: Option<Arc<Vec<u8>>>) -> Self {
         let (fetched, has_shown, decided, missing, stored) = Default::default();
-        Self { transaction, tree, fetched, has_shown, decided, missing, stored }
+        Self { transaction, tree, offered, fetched, has_shown, decided, missing, stored }
     }
 
     /// The fetch that must come before [`Self::show`], if any.
@@ -70,15 +72,20 @@ impl<'a> LargeValues<'a> {
         (!is_here).then(|| Transfer::Fetch(body.clone().into_owned()))
     }
 
-    /// The value of a version, and whether it is a large one that the caller was shown last time.
-    pub fn show<'s>(&'s mut self, body: Option<&'s Body<'_>>) -> (&'s [u8], bool) {
+    /// The value of a version, its owner if it is huge, and whether it is a large one that the caller
+    /// was shown last time.
+    pub fn show<'s>(
+        &'s mut self,
+        body: Option<&'s Body<'_>>,
+    ) -> (&'s [u8], Option<&'s Arc<Vec<u8>>>, bool) {
         let had_shown = std::mem::take(&mut self.has_shown);
         match body {
-            None => (&[], false),
-            Some(Body::Whole(value)) => (value, false),
+            None => (&[], None, false),
+            Some(Body::Whole(value)) => (value, None, false),
             Some(_) => {
                 self.has_shown = true;
-                (&self.fetched.as_ref().expect("it has been fetched").1, had_shown)
+                let value = &self.fetched.as_ref().expect("it has been fetched").1;
+                (value, Some(value).filter(|it| it.len() >= HUGE_VALUE), had_shown)
             }
         }
     }
@@ -120,7 +127,11 @@ impl<'a> LargeValues<'a> {
         };
         match self.stored.iter().filter(suits).find_map(|stored| stored.body.clone()) {
             Some(body) => cell.move_to_overflow(index, body),
-            None => return Some(Transfer::Store(value.into_owned().into(), shares)),
+            None => {
+                let offered = self.offered.clone().filter(|it| std::ptr::eq(&it[..], &*value));
+                let value = offered.unwrap_or_else(|| value.into_owned().into());
+                return Some(Transfer::Store(value, shares));
+            }
         }
         None
     }
@@ -142,7 +153,7 @@ impl<'a> LargeValues<'a> {
                 if value.is_none() && self.missing.replace(body.clone()).as_ref() == Some(&body) {
                     return Err(Error::Damaged("a row's value is missing from overflow".into()));
                 }
-                self.fetched = value.map(|value| (body, value));
+                self.fetched = value.map(|value| (body, value.into()));
             }
             Transfer::Store(value, shares) => {
                 let new = self.stored.push_mut(Stored { value, body: None, shares, own: vec![] });
@@ -157,7 +168,37 @@ impl<'a> LargeValues<'a> {
     /// Whether the next visit may copy a huge value, and so should have a turn of its own.
     pub fn has_huge(&self) -> bool {
         let (stored, fetched) = (self.stored.iter(), self.fetched.iter());
-        let mut values = stored.map(|it| &*it.value).chain(fetched.map(|(_, value)| value));
+        let mut values = stored.map(|it| &it.value).chain(fetched.map(|(_, value)| value));
         values.any(|value| value.len() >= HUGE_VALUE)
     }
+}
+
+/// A value that a visit has shown, kept for after the write.
+pub enum Kept {
+    Copied(Vec<u8>),
+    Huge(Arc<Vec<u8>>),
+}
+
+impl Kept {
+    pub fn of(value: &[u8], huge: Option<&Arc<Vec<u8>>>) -> Self {
+        huge.map_or_else(|| Self::Copied(value.to_vec()), |it| Self::Huge(it.clone()))
+    }
+
+    /// Once the write has ended, this copies nothing.
+    pub fn into_vec(self) -> Vec<u8> {
+        match self {
+            Self::Copied(value) => value,
+            Self::Huge(value) => Arc::unwrap_or_clone(value),
+        }
+    }
+}
+
+/// Copying a huge value into fresh memory can take seconds.
+pub async fn copy_in_turns(value: &[u8]) -> Arc<Vec<u8>> {
+    let mut copy = Vec::with_capacity(value.len());
+    for piece in value.chunks(4 << 20) {
+        copy.extend_from_slice(piece);
+        baton_host::yield_now().await;
+    }
+    copy.into()
 }

@@ -10,7 +10,7 @@ pub mod fit;
 mod held;
 pub mod history;
 pub mod identity;
-mod large;
+pub mod large;
 pub mod moves;
 pub mod own;
 pub mod read;

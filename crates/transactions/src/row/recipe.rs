@@ -10,6 +10,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
 use baton_tree::{Limits, OverflowId, Tree};
 use memchr::memmem;
@@ -171,9 +172,9 @@ fn common_prefix(a: &[u8], b: &[u8]) -> usize {
 }
 
 /// Spells `new` with as much as it can of the stored parts of `base`, whose value is `old`.
-fn plan<'n>(base: &Body<'_>, old: &[u8], new: &'n [u8]) -> Vec<Part<'n>> {
+fn plan<'n>(base: &Body<'_>, runs: Vec<(Range<usize>, usize)>, new: &'n [u8]) -> Vec<Part<'n>> {
     let (mut parts, mut done) = (Vec::new(), 0);
-    for (run, from) in matches(old, new) {
+    for (run, from) in runs {
         let mut end = 0;
         for part in base.parts() {
             let start = end;
@@ -227,14 +228,21 @@ impl Transaction {
     pub(crate) async fn store_big_value(
         &self,
         (tree, key): (Tree, &[u8]),
-        value: &[u8],
-        base: Option<&(Body<'static>, Vec<u8>)>,
+        value: &Arc<Vec<u8>>,
+        base: Option<&(Body<'static>, Arc<Vec<u8>>)>,
         own: &mut Vec<OverflowId>,
     ) -> Result<Body<'static>> {
         // An excerpt moves the bytes after it, so they no longer lie where their parts say.
         let base = base.filter(|(body, _)| body.at_hand().is_none());
         let limits = self.node().forest().limits();
-        let mut parts = base.map(|(body, old)| plan(body, old, value)).unwrap_or_default();
+        let mut parts = match base {
+            Some((body, old)) if old.len().max(value.len()) >= crate::HUGE_VALUE => {
+                let (old, new) = (old.clone(), value.clone());
+                plan(body, baton_host::blocking(move || matches(&old, &new)).await, value)
+            }
+            Some((body, old)) => plan(body, matches(old, value), value),
+            None => Vec::new(),
+        };
         let Some(moved) = to_be_stored(&parts, max_recipe(limits, key).min(limits.cell / 6)) else {
             let id = self.put_overflow(tree, key, value).await?;
             own.push(id);
@@ -280,6 +288,10 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    fn plan<'n>(base: &Body<'_>, old: &[u8], new: &'n [u8]) -> Vec<Part<'n>> {
+        super::plan(base, matches(old, new), new)
+    }
 
     fn stored(value: &[u8]) -> Body<'static> {
         let mut id = [0; OverflowId::ENCODED_LEN];

@@ -1,6 +1,7 @@
 //! What a write asks for, what it is shown of its row, and what it may do to that.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use baton_model::Timestamp;
 use baton_tree::{Need, Tree};
@@ -43,6 +44,8 @@ pub struct Request<'k> {
     pub passes: Modes,
     /// If given, it finishes a write of this earlier step.
     pub step: Option<Step>,
+    /// The owner of a huge value that the write borrows, which spares it a copy.
+    pub huge: Option<&'k Arc<Vec<u8>>>,
     /// What a split of its leaf would be for.
     pub need: Need,
 }
@@ -62,6 +65,7 @@ impl<'k> Request<'k> {
             overrides,
             passes,
             step: None,
+            huge: None,
             // Readers lock tables too.
             need: if tree == system::TABLE_LOCKS { Need::Vital } else { Need::Growth },
         }
@@ -77,6 +81,8 @@ impl<'k> Request<'k> {
 #[derive(Clone, Copy, Debug)]
 pub struct Base<'a> {
     pub value: &'a [u8],
+    /// As [`crate::Current::huge`].
+    pub huge: Option<&'a Arc<Vec<u8>>>,
     pub origin: Origin,
     /// It differs from what the request's snapshot shows, in a way that the lock mode cares about.
     pub changed: bool,

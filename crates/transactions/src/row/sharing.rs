@@ -196,8 +196,14 @@ impl Requester<'_> {
             group.seen_on.get_or_init(|| decision.dependency);
         }
         let lacks_additions = !cell.additions.is_empty();
-        let edit =
-            decide(Some(Base { value, origin, changed, is_repeat: false, lacks_additions }))?;
+        let edit = decide(Some(Base {
+            value,
+            huge: None,
+            origin,
+            changed,
+            is_repeat: false,
+            lacks_additions,
+        }))?;
         Ok(matches!(edit, Edit::Lock) && self.join_group(&cell)?)
     }
 }

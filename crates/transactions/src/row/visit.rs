@@ -114,10 +114,11 @@ impl Attempt<'_> {
                 let edit = Edit::Write(kind, recalled.insert(value)[..].into());
                 return Ok(self.apply(leaf, cell, litter, edit, true)?);
             }
-            let (value, is_repeat) = self.values.show(body.as_ref());
+            let (value, huge, is_repeat) = self.values.show(body.as_ref());
             let lacks_additions = !cell.additions.is_empty();
             let base = live.map(|Live { origin, changed, .. }| Base {
                 value,
+                huge,
                 origin,
                 changed,
                 is_repeat,

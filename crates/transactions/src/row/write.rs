@@ -83,7 +83,7 @@ impl Transaction {
             leaf: if skips { requester.begin_skipping() } else { None },
             requester,
             waiter: Waiter::new(node),
-            values: LargeValues::new(self, request.tree),
+            values: LargeValues::new(self, request.tree, request.huge.cloned()),
             unread_rekeys: None,
             folder: None,
         };
@@ -170,7 +170,7 @@ impl<'a> Attempt<'a> {
                     self.waiter.wait(&mut self.requester, Obstacle::Room(adder)).await?;
                 }
             }
-            Next::Later => {}
+            Next::Later => baton_host::yield_now().await,
             Next::Transfer(transfer) => self.values.transfer(key, transfer).await?,
             Next::Split(len) => {
                 let forest = self.requester.transaction.forest_for(tree, need);
