@@ -106,3 +106,32 @@ fn the_tests_that_hold_the_guarantees_exist() {
     let missing: Vec<_> = tests.iter().filter(|name| !functions.contains(**name)).collect();
     assert!(!tests.is_empty() && missing.is_empty(), "{missing:#?}");
 }
+
+/// A loop over any of them could hold a worker until its node is evicted.
+#[test]
+fn every_list_of_the_syntax_tree_is_tried_at_scale() {
+    let tried = fs::read_to_string(format!("{ROOT}/crates/compare/src/scale_lists.txt")).unwrap();
+    let tried = tried.lines().filter_map(|line| line.strip_prefix("#   "));
+    let tried = BTreeSet::from_iter(tried.flat_map(str::split_whitespace).map(str::to_owned));
+    let parts =
+        ["ast", "statement", "plpgsql/tree.rs"].map(|it| format!("{ROOT}/crates/syntax/src/{it}"));
+    let word = |text: &str| {
+        text.split(|c: char| !c.is_alphanumeric() && c != '_').next().unwrap().to_owned()
+    };
+    let (mut lists, mut owner) = (BTreeSet::new(), None);
+    for (_, text) in files("rs").iter().filter(|it| parts.iter().any(|part| it.0.starts_with(part)))
+    {
+        for line in text.lines() {
+            if let Some(rest) = line.strip_prefix("pub struct ").or(line.strip_prefix("pub enum "))
+            {
+                owner = line.ends_with('{').then(|| word(rest));
+            } else if line == "}" {
+                owner = None;
+            } else if let Some(owner) = owner.as_ref().filter(|_| line.contains("Vec<")) {
+                lists.insert(format!("{owner}.{}", word(line.trim().trim_start_matches("pub "))));
+            }
+        }
+    }
+    let odd = Vec::from_iter(lists.symmetric_difference(&tried));
+    assert!(odd.is_empty(), "scale_lists.txt and the syntax tree differ in {odd:?}");
+}

@@ -17,5 +17,4 @@ buffer in which the row was gathered, and a read decodes a row of 16 MiB or more
 
 **Cost:** A round trip to another thread for each such row that is read.
 
-**Still open:** A row that is inserted, updated or locked is still copied whole by its worker, [once in a turn](huge-row-evicts-node.md), as are a huge message that arrives and a row whose key
-is over 1,624 bytes. With hundreds of MB on a starved core, that can pass the 2 s. `an_update_beside_a_huge_value_only_gathers_it` is expected to fail.
+Writes, locks and arriving messages [had the same fault](huge-write-evicts-a-busy-node.md).

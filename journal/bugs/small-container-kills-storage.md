@@ -1,4 +1,4 @@
-# Partly fixed: a storage server in a small container started, and a bulk load had it killed
+# A storage server in a small container started, and a bulk load had it killed
 
 **Found by** the fixer of [small limits](too-many-threads-abort.md).
 
@@ -21,7 +21,4 @@ A real cgroup needs root, so only the case has one.
 
 **Cost.** A server with the default options needs a container of 208 MiB, or a `ulimit -d` of about 360 MiB, even if it does only light work. With less than 1 GiB it touches fresh pages more often.
 
-**Still open.** The need grows with the number of nodes that load at once, and no budget covers that. Twelve took about 400 MiB of `ulimit -d`, where the server asks for 341.
-Since [the queue of block writes was fitted to the cache](../storage-pace.md), 12 took 316 MiB, 24 took 335, 32 took 358 and 374, and 40 took 367 to 387. Twelve now pass the limit only now and then, so the test has 32.
-Cli `memory::many_loading_nodes_leave_storage_within_the_ulimit_that_it_asks_for` shows it, and is expected to fail. The connections' buffers are the likeliest cause.
-No small bound exists: a connection reads a whole request, of up to 16 MiB, before it waits for room in a queue, and keeps up to 4 MiB each way afterwards.
+The need also [grew with the number of nodes](connections-outgrow-storage.md).

@@ -1,4 +1,4 @@
-# A chain of temporary functions is never dropped
+# A chain of temporary functions was never dropped
 
 **Found by:** the tester of `strain`.
 
@@ -8,6 +8,9 @@
 
 **Cause:** `temporary::discard` meets the limit of 16 on a cascade, and is tried again for ever.
 
-**Fix:** Open. Drop a schema's contents from a work list, without recursion.
+**Fix:** From a depth of four, a removal follows its dependent views, routines, domains and columns with a work list, and drops them from the far end (`ddl/drop/chain.rs`).
+Links through a partition, an owned sequence, a generated column or a primary key still recurse, and count against the limit.
 
-**Test:** Its cases, in `tests/cases`.
+**Test:** `long_lists::a_long_chain_of_dependents_is_dropped_whole`.
+
+**Cost:** A long chain's lists are searched twice.

@@ -94,6 +94,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_costly_way_back_does_not_use_up_the_turn() {
+        baton_host::run(1, async {
+            let mut steps = pin!(async {
+                for _ in 0..100 {
+                    end_long_turn().await;
+                }
+            });
+            let mut turns = 0;
+            let deep = poll_fn(|cx| {
+                turns += 1;
+                while meter::turn_length() <= FAIR {}
+                steps.as_mut().poll(cx)
+            });
+            taking_turns(pin!(deep)).await;
+            assert!(turns < 50, "{turns}");
+        });
+    }
+
+    #[test]
     fn a_modest_session_does_not_wait_for_a_heavy_turn_before_each_of_its_own() {
         baton_host::run(1, async {
             let heavy_turns = Rc::new(Cell::new(0));

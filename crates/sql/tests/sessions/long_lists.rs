@@ -90,3 +90,13 @@ fn a_long_chain_of_dependents_is_dropped_whole() {
         });
     }
 }
+
+#[test]
+fn a_huge_list_of_privileges_is_refused() {
+    with_session(async |session| {
+        let ask =
+            |n| format!("SELECT has_schema_privilege('public', repeat('usage,', {n}) || 'usage')");
+        assert_eq!(session.ask(&ask(100)).await, "t, SELECT 1");
+        assert_eq!(session.ask(&ask(10_000_000)).await, "ERROR:  54000");
+    });
+}
