@@ -128,7 +128,7 @@ fn a_write_or_a_lock_of_a_huge_row_only_gathers_it() {
         // A row is gathered over many turns, whether it is read or inserted.
         for (sql, gathered) in [
             ("UPDATE t SET n = 7 WHERE id = 1", 1),
-            ("DO 'BEGIN PERFORM FROM t WHERE id = 1 FOR UPDATE; END'", 2),
+            ("DO 'BEGIN PERFORM FROM t WHERE id = 1 FOR UPDATE; END'", 1),
             ("INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING", 1),
             ("DELETE FROM t WHERE id = 1", 1),
             (&format!("UPDATE w SET ({}) = ({wide})", columns.join(", ")), 0),

@@ -136,7 +136,6 @@ impl ServerConfig {
             segment_size: 32 * ALIGNMENT as u64,
             cache_bytes: 16 * block_size,
             log_memory: 8 << 10,
-            buffer_bytes: 256 << 10,
             queued_block_bytes: 0,
             clock_reserve: 512,
             scrub_pause: Duration::from_millis(5),

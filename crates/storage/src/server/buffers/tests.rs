@@ -1,3 +1,5 @@
+//! Many connections on a small budget.
+
 use std::time::Duration;
 
 use baton_host::timeout;
@@ -61,9 +63,10 @@ fn clients_that_read_nothing_are_owed_no_more_than_the_budget_and_hold_up_nobody
         }
         for (account, (sender, _), _) in &all[1..] {
             for _ in 0..1000 {
-                if timeout(A_WHILE, account.room_for_answers(sender)).await.is_ok() {
-                    sender.send_encoded(&[0; 8192]);
+                if timeout(A_WHILE, account.room_for_answers(sender)).await.is_err() {
+                    break;
                 }
+                sender.send_encoded(&[0; 8192]);
             }
         }
         let owed = all.iter().map(|(_, (sender, _), _)| sender.backlog()).sum();
