@@ -223,3 +223,10 @@ SELECT CASE (a, b) WHEN (1, 2) THEN 'two' WHEN (1, NULL::int) THEN 'null' ELSE '
 -- => other
 SELECT CASE (a, (SELECT b)) WHEN (a, b) THEN 'same' END FROM (VALUES (NULL::int, NULL::int)) s (a, b);
 -- => same
+-- These are glibc's last bits, which are not the nearest.
+SELECT sinh(-2), sinh(0.625), cosh(7), tanh(0.125), log(11), log(0.75::float8);
+-- => -3.626860407847019|0.666492264456616|548.317035155212|0.1243530017715962|1.041392685158225|-0.12493873660829993
+SELECT count(*) FROM generate_series(-307, 308) n WHERE log(('1e' || n)::float8) <> n;
+-- => 0
+SELECT sinh('-0'), tanh('-inf'), tanh('nan'), cosh(710.4) < cosh(711), log('inf'::float8);
+-- => -0|-1|NaN|t|Infinity

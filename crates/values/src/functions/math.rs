@@ -2,7 +2,7 @@
 
 use std::f64::consts::PI;
 
-use super::transcendental::Versions;
+use super::transcendental::{self, Versions};
 use crate::Type::{Float8, Int4, Int8};
 use crate::error::out_of_range;
 use crate::number::{fit_float, fit_integer};
@@ -37,9 +37,9 @@ fn floats(r: &mut Registry) {
         ("ceiling", exact(f64::ceil)),
         ("sign", exact(|x| float_sign(x).into())),
         ("atan", Versions(f64::atan, pxfm::f_atan)),
-        ("sinh", Versions(f64::sinh, pxfm::f_sinh)),
-        ("cosh", Versions(f64::cosh, pxfm::f_cosh)),
-        ("tanh", Versions(f64::tanh, pxfm::f_tanh)),
+        ("sinh", Versions(f64::sinh, transcendental::sinh)),
+        ("cosh", Versions(f64::cosh, transcendental::cosh)),
+        ("tanh", Versions(f64::tanh, transcendental::tanh)),
         ("cot", Versions(|x| 1.0 / x.tan(), |x| 1.0 / pxfm::f_tan(x))),
     ];
     let partial: [(_, Versions); 5] = [
@@ -68,8 +68,8 @@ fn floats(r: &mut Registry) {
     }
     let logarithms: [(_, Versions); 3] = [
         ("ln", Versions(f64::ln, pxfm::f_log)),
-        ("log", Versions(f64::log10, pxfm::f_log10)),
-        ("log10", Versions(f64::log10, pxfm::f_log10)),
+        ("log", Versions(f64::log10, transcendental::log10)),
+        ("log10", Versions(f64::log10, transcendental::log10)),
     ];
     for (name, apply) in logarithms {
         r.add(name, &[Float8], Float8, move |c| match c.float(0) {

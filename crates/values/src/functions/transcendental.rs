@@ -1,7 +1,15 @@
 //! The functions of floats whose last bit differs between C libraries.
 //!
-//! Here they are correctly rounded, and so the same on every node. Release 0.7 took them from the C library,
-//! and so does a cluster that may still have its nodes: see [`Context::uses_c_library`].
+//! Here they are the same on every node, and nearly always as glibc has them, and so PostgreSQL. Most are correctly
+//! rounded. The four that glibc derives from others are derived by the same identities, which round alike.
+//!
+//! Release 0.7 took them from the C library, and so does a cluster that may still have its nodes: see
+//! [`Context::uses_c_library`].
+
+use std::f64::consts::{LN_2, LOG10_E};
+
+use libm::expm1;
+use pxfm::{f_exp, f_log};
 
 use crate::Context;
 
@@ -13,7 +21,7 @@ pub fn is_transcendental(name: &str) -> bool {
     names.split(' ').any(|it| it == name)
 }
 
-/// A function as the C library has it, and correctly rounded.
+/// A function as the C library has it, and as every node can compute it.
 #[derive(Clone, Copy)]
 pub(super) struct Versions<F = Unary>(pub F, pub F);
 
@@ -26,4 +34,59 @@ impl<F: Copy> Versions<F> {
     pub fn of(self, cx: &dyn Context) -> F {
         if cx.uses_c_library() { self.0 } else { self.1 }
     }
+}
+
+/// From here on, `exp(-x)` is lost in the rounding of `exp(x)`.
+const LARGE: f64 = 22.0;
+
+/// It is finite a little beyond where `exp` is.
+fn half_exp(x: f64) -> f64 {
+    match f_exp(x) {
+        f64::INFINITY => f_exp(x / 2.0) / 2.0 * f_exp(x / 2.0),
+        whole => whole / 2.0,
+    }
+}
+
+pub(super) fn sinh(x: f64) -> f64 {
+    let magnitude = match (x.abs(), expm1(x.abs())) {
+        (..3.725290298461914e-9, _) => x,
+        (..1.0, gain) => (2.0 * gain - gain * gain / (gain + 1.0)) / 2.0,
+        (..LARGE, gain) => (gain + gain / (gain + 1.0)) / 2.0,
+        (size, _) => half_exp(size),
+    };
+    magnitude.copysign(x)
+}
+
+pub(super) fn cosh(x: f64) -> f64 {
+    let size = x.abs();
+    if size < LN_2 / 2.0 {
+        let gain = expm1(size);
+        1.0 + gain * gain / (2.0 * (1.0 + gain))
+    } else if size < LARGE {
+        let power = f_exp(size);
+        power / 2.0 + 0.5 / power
+    } else {
+        half_exp(size)
+    }
+}
+
+pub(super) fn tanh(x: f64) -> f64 {
+    let magnitude = if x.abs() < 1.0 {
+        let loss = expm1(-2.0 * x.abs());
+        -loss / (loss + 2.0)
+    } else {
+        1.0 - 2.0 / (expm1(2.0 * x.abs()) + 2.0)
+    };
+    magnitude.copysign(x)
+}
+
+/// For a positive `x`.
+pub(super) fn log10(x: f64) -> f64 {
+    /// The logarithm of 2 as a sum, whose first part is so short that its multiples are exact.
+    const OF_TWO: [f64; 2] = [0.30102999566361177, 3.694239077158931e-13];
+    let (fraction, twos) = match libm::frexp(x) {
+        (fraction, twos @ 1..) => (2.0 * fraction, f64::from(twos - 1)),
+        (fraction, twos) => (fraction, f64::from(twos)),
+    };
+    twos * OF_TWO[1] + LOG10_E * f_log(fraction) + twos * OF_TWO[0]
 }
