@@ -3,7 +3,11 @@
 //! wrote `format-3/`, that of 388f378 (0.3.0) `format-4/`, that of d6201bc (0.4.0) `format-5/`, that
 //! of a20f037 (0.5.0) `format-6/`, and that of 234857e (0.6.0) `release-0.6.0/` and `definitions/`.
 
-use crate::harness::{Cluster, eventually};
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::process::Command;
+
+use crate::harness::{Cluster, Process, baton, eventually, output};
 use crate::upgrade::{GUARD_PORT, Release, answer, hold_ports, open};
 
 const RELEASES: [Release; 5] = [
@@ -36,6 +40,28 @@ fn one_server_and_three_mirrors_open_whole_and_the_one_grows() {
             assert_eq!(answer(&mut cluster.connect(0), "SELECT lower('ÉA')"), "Éa\n");
         }
     }
+}
+
+#[test]
+fn a_mirror_leaves_its_folder_as_it_is_beside_one_of_an_earlier_protocol() {
+    /// Where a hello has its protocol's version.
+    const VERSION: usize = 16;
+    let _ports = hold_ports();
+    let [used, spare] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    [&used, &spare].iter().for_each(|folder| RELEASES[3].unpack(3, folder.path()));
+    let addresses = [1, 2, 3].map(|number| format!("127.0.0.1:{}", GUARD_PORT + number));
+    let earlier = TcpListener::bind(&addresses[1]).unwrap();
+    let words =
+        format!("storage --listen {} --mirrors {} --dir", addresses[0], addresses.join(","));
+    let mirror = Process::start(baton(&words).arg(used.path().join("0")));
+    earlier.set_nonblocking(true).unwrap();
+    let (mut stream, _) = eventually("a greeting", || earlier.accept().ok());
+    let mut hello = [0; 53];
+    stream.read_exact(&mut hello).unwrap();
+    hello[VERSION] -= 1;
+    stream.write_all(&hello).unwrap();
+    assert_eq!(mirror.wait().code(), Some(1));
+    output(Command::new("diff").arg("-r").args([used.path(), spare.path()]));
 }
 
 #[test]

@@ -209,12 +209,14 @@ fn generated_values_are_computed_anew_beside_writers_once_a_lasting_lack_of_room
         baton_host::sleep(Duration::from_secs(300)).await;
         baton_model::heap::set_limit(usize::MAX);
         let (mut session, mut writer) = (second.connect().await, second.connect().await);
-        assert_eq!(session.ask("SELECT count(len) FROM t").await, "0, SELECT 1");
+        // Statements compute the values, so only the check tells what is stored.
+        assert!(second.check_indexes().await[0].contains("differs from its expression in 2 rows"));
         writer.run("BEGIN; UPDATE t SET n = 2 WHERE id = 2").await;
         baton_host::sleep(Duration::from_secs(60)).await;
         writer.run("COMMIT").await;
         baton_host::sleep(Duration::from_secs(1)).await;
         assert_eq!(session.ask("SELECT sum(len) FROM t").await, "900006, SELECT 1");
+        assert_eq!(second.check_indexes().await, [""; 0]);
     });
 }
 
