@@ -10,6 +10,6 @@
 
 **Fix:** It reads each table that has a column of such a domain or of a composite type, and names the rows that fitting would change or refuse.
 
-**Test:** sql `upgrade::the_check_names_values_that_exceed_their_domain`.
+**Test:** sql `rolls::the_check_names_values_that_exceed_their_domain`.
 
 **Cost:** One more reading of those tables.

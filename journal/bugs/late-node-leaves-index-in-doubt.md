@@ -10,6 +10,6 @@
 
 **Fix.** Once the checks are noted as done, no node doubts an index, and each checks those that are still in doubt.
 
-**Test.** sql `upgrade::a_node_that_starts_amid_the_check_of_code_leaves_no_index_in_doubt`.
+**Test.** sql `rolls::a_node_that_starts_amid_the_check_of_code_leaves_no_index_in_doubt`.
 
 **Cost.** Each node lists the definitions once more.

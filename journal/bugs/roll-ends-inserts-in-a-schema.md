@@ -10,6 +10,6 @@
 
 **Fix.** If a name is not found, the check goes on with the schemas of the table and of the index's functions at the end of the path. A function that needs other settings of its sessions must still get them as defaults of the database or the owner.
 
-**Test.** sql `upgrade::a_unique_index_whose_code_needs_its_schema_on_the_path_takes_keys_throughout_a_roll`.
+**Test.** sql `rolls::a_unique_index_whose_code_needs_its_schema_on_the_path_takes_keys_throughout_a_roll`.
 
 **Cost.** None.

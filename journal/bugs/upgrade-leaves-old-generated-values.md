@@ -22,7 +22,7 @@ Where a child refers to the old value, `NO ACTION` forbids the update, and `SET 
 application stored, in a table whose own indexes may not have been mended yet. A parent whose triggers are disabled is left too, since nothing looks for its children.
 
 **Test.** `tests/cli/leftovers.rs`: those about generated values and keys, and `a_check_that_old_rows_now_fail_is_not_valid`.
-Also sql `upgrade::no_statement_gets_an_earlier_releases_generated_value`.
+Also sql `rolls::no_statement_gets_an_earlier_releases_generated_value`.
 
 **Cost.** The first start reads each such table once for its generated columns and once for each suspect check, before any node serves. In a check, a `CASE` counts only if its
 operand has a parenthesis, and a zone only if it is `MSK` or `SGT` or may come from a column.

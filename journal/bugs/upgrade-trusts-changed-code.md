@@ -8,9 +8,9 @@
 
 **Cause:** The guard listed what had changed, and its list was short. It looked only at indexes, only as a node started, and let queries read a unique one that agreed with its rows. Any error counted as a disagreement.
 
-**Fix:** It now spares only routines that work with built-in types alone, and after `baton finalize` it checks every index on a routine. It then also computes generated columns anew and tests checks. New nodes don't read a unique one either, though it still takes keys. A new node hides an index in the transaction that builds it, and looks for others each second. An error of the comparison is no verdict.
+**Fix:** It now spares only routines that work with built-in types alone, and after `baton finalize` it checks every index on a routine. It then also [compares generated keys](finalize-overwrites-generated-values.md) and tests checks. New nodes don't read a unique one either, though it still takes keys. A new node hides an index in the transaction that builds it, and looks for others each second. An error of the comparison is no verdict.
 
-**Test:** In sql `upgrade`: `an_index_that_is_built_amid_a_roll_is_not_read_until_the_level_is_raised`, `every_index_on_code_is_checked_once_the_level_is_raised`, `generated_values_and_checks_follow_their_code_once_the_level_is_raised` and `a_unique_index_that_cannot_be_compared_amid_a_roll_goes_on_taking_keys`.
+**Test:** In sql `rolls`: `an_index_that_is_built_amid_a_roll_is_not_read_until_the_level_is_raised`, `every_index_on_code_is_checked_once_the_level_is_raised`, `generated_keys_and_checks_are_compared_with_their_code_once_the_level_is_raised` and `a_unique_index_that_cannot_be_compared_amid_a_roll_goes_on_taking_keys`.
 
 **Cost:** More indexes go unused during the roll, and more tables are read after it.
 

@@ -10,6 +10,6 @@
 
 **Fix.** They all carry the domain. A value that has its domain is not checked again, nor is a missing row. Since a body may now compute otherwise, `ddl/upgrade/code.rs` guards the indexes on such code during an upgrade from 0.7.
 
-**Test.** sql `scripts::declared_types`, `declared_types::a_plan_follows_the_domains_of_a_records_fields` and `upgrade::an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_raised`. The comparison's `code` nests such expressions at random.
+**Test.** sql `scripts::declared_types`, `declared_types::a_plan_follows_the_domains_of_a_records_fields` and `rolls::an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_raised`. The comparison's `code` nests such expressions at random.
 
 **Cost.** Queries do without a guarded index until the upgrade is finalized.

@@ -70,7 +70,8 @@ impl Table {
     }
 
     pub fn is_stale_key(&self, index: &Index) -> bool {
-        index.is_unique() && index.columns_used.iter().any(|&at| self.columns[at].may_be_stale())
+        let mut columns = index.columns_used.iter().map(|&at| &self.columns[at]);
+        index.is_unique() && columns.any(|it| it.may_be_stale() || it.is_in_doubt())
     }
 
     /// Fails if a new row could take the key that an old one should have.

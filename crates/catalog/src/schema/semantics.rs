@@ -12,6 +12,7 @@ impl Semantics {
     /// another result than before.
     pub const CURRENT: Self = Self(1);
     /// Those of 0.7 and 0.8 together, in a unique index amid a roll. It takes keys, and only 0.7 reads it.
+    /// For a column, see [`crate::Column::is_in_doubt`].
     pub const MIXED: Self = Self(u32::MAX);
 
     /// What a new index or column records.

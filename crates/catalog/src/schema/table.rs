@@ -325,6 +325,12 @@ impl Column {
     pub fn may_be_stale(&self) -> bool {
         self.is_generated() && self.computed_by.is_outdated()
     }
+
+    /// Whether it is a generated key that may differ from what its routine gives now. Its values are served
+    /// as they are, but its unique indexes take no new key until its owner has vouched for them.
+    pub fn is_in_doubt(&self) -> bool {
+        self.computed_by == Semantics::MIXED && self.is_generated()
+    }
 }
 
 impl IndexKind {

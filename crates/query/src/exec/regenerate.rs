@@ -14,7 +14,7 @@ use crate::bind::{self, Binder, Lookups};
 use crate::plan::Rules;
 
 /// Updates the rows that store another generated value than they would get now, under the table's
-/// constraints, and says how many there were.
+/// constraints, and says how many there were. The `kept` columns stay as they are.
 ///
 /// It fails if a row refers to an old value. The key's action could take that row's value away, which
 /// only its owner may decide.
@@ -22,9 +22,14 @@ pub async fn regenerate(
     env: &dyn Environment,
     table: &Arc<Table>,
     statement: Statement,
+    kept: &[usize],
     may_update: impl Fn(usize) -> Result<()>,
 ) -> Result<u64> {
-    let (rules, mut rows) = rules_and_rows(env, table, &statement).await?;
+    let (mut rules, mut rows) = rules_and_rows(env, table, &statement).await?;
+    rules.generated.retain(|(column, _)| !kept.contains(column));
+    if rules.generated.is_empty() {
+        return Ok(0);
+    }
     let run = Run { statement: Some(statement), changes_old_rows: true, ..Run::bare(env) };
     let (cx, mut count) = (run.context(), 0);
     let writer = Writer::new(cx, &rules);

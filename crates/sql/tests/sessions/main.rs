@@ -58,6 +58,7 @@ mod rechecks;
 mod remade_definitions;
 mod rights;
 mod roles;
+mod rolls;
 mod row_security;
 mod scripts;
 mod settings;

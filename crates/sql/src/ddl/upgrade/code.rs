@@ -6,7 +6,7 @@
 //! 2. A unique one goes on taking keys unless it disagrees with its rows, since its table needs it.
 //!    Release 0.7 reads any index that takes keys.
 //! 3. Once no earlier node can write, each is [checked](check), and rebuilt if need be. So is any other index
-//!    that calls a routine. Generated values are then computed anew, and rows tested against checks.
+//!    that calls a routine. [Generated values](super::generated) are then checked, and rows tested against checks.
 
 use std::sync::Arc;
 
@@ -160,7 +160,7 @@ pub(crate) async fn suspects(env: &Env) -> Result<Vec<Suspect>> {
         }
         let generated = table.live_columns().filter(|(_, it)| it.is_generated());
         let reach = code.reach(env, generated.filter_map(|(_, it)| it.expression())).await?;
-        // What a varying function once gave could not be had again.
+        // That a varying function now gives another value says nothing.
         if reach.may_have_changed && !reach.may_vary {
             found.push((table.oid, Part::GeneratedColumns));
         }

@@ -5,11 +5,14 @@
 //! cause that may pass, the oldest member goes on trying. If a constraint refuses a new value,
 //! or a row refers to an old one, only the owner can decide, and `baton check` names the rows.
 //! Meanwhile a unique index that reads such a column takes no new key.
+//!
+//! A column that calls a routine is never computed anew. Its owner may have replaced that routine, which leaves no
+//! trace. The old rows' values are then right, and could not be had again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use baton_catalog::{Index, Semantics, Table};
+use baton_catalog::{Index, Language, Semantics, Table};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Result, SqlError, SqlState, Value, sql_error};
 
@@ -31,7 +34,11 @@ impl Draft<'_> {
         pauses: &mut Pauses,
     ) -> Result<bool> {
         self.env.access.by_oid(self.table.oid, TableLock::RowExclusive, Wait::Block).await?;
-        let outcome = self.persist(pauses, async |draft| draft.regenerate(has_room).await).await?;
+        let kept = &self.columns_on_routines().await?;
+        let outcome = match self.persist(pauses, async |it| it.compare_keys(kept).await).await? {
+            Ok(()) => self.persist(pauses, async |it| it.regenerate(kept, has_room).await).await?,
+            Err(error) => Err(error),
+        };
         let is_refused = outcome.as_ref().is_err_and(|it| it.state.code().starts_with("23"));
         if is_refused || outcome.is_err() && self.table.stale_keys().next().is_some() {
             // The fault may lie with a column that is no key.
@@ -55,9 +62,56 @@ impl Draft<'_> {
         }
     }
 
+    /// It leaves out those that statements compute already, whose stored values count for nothing.
+    async fn columns_on_routines(&self) -> Result<Vec<usize>> {
+        let (columns, mut found) = (self.table.live_columns(), Vec::new());
+        for (at, column) in columns.filter(|(_, it)| it.is_generated() && !it.may_be_stale()) {
+            for oid in column.expression().into_iter().flat_map(|sql| sql.objects()) {
+                let routine = self.env.access.find_routine(oid).await?;
+                found.extend(routine.filter(|it| it.language != Language::C).map(|_| at));
+            }
+        }
+        Ok(found)
+    }
+
+    fn is_in_unique_index(&self, column: usize) -> bool {
+        self.table.indexes.iter().any(|it| it.is_unique() && it.columns_used.contains(&column))
+    }
+
+    /// Leaves those of the `kept` columns in doubt that are keys, and differ from their expressions.
+    async fn compare_keys(&mut self, kept: &[usize]) -> Result<()> {
+        let keys = Vec::from_iter(kept.iter().copied().filter(|&at| self.is_in_unique_index(at)));
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let stale = self.stale_columns().await?;
+        for at in keys {
+            self.table.columns[at].computed_by = if stale.contains(&at) {
+                tracing::warn!(
+                    table = self.table.name,
+                    column = self.table.columns[at].name,
+                    "a generated key differs from what its routine gives now, so its index takes no \
+                     new key until REINDEX. Unless you have replaced that routine, first update the \
+                     rows that `baton check` names with SET column = DEFAULT"
+                );
+                Semantics::MIXED
+            } else {
+                Semantics::CURRENT
+            };
+        }
+        self.save().await
+    }
+
+    async fn stale_columns(&self) -> Result<BTreeSet<usize>> {
+        let (env, mut stale) = (self.env, BTreeSet::new());
+        let note = |column, _: &[Value]| _ = stale.insert(column);
+        baton_query::find_stale(&**env, &self.snapshot(), env.statement(), note).await?;
+        Ok(stale)
+    }
+
     /// Says how many rows it has updated. Any other writer computes all of a row's generated values anew,
     /// so no row can become stale behind the scan.
-    async fn regenerate(&mut self, has_room: bool) -> Result<u64> {
+    async fn regenerate(&mut self, kept: &[usize], has_room: bool) -> Result<u64> {
         let (env, table) = (self.env, self.snapshot());
         // Nothing looks for the children of a parent whose triggers are disabled.
         let may_update = |column| match has_room {
@@ -69,17 +123,19 @@ impl Draft<'_> {
         };
         // Deferred checks would wait in memory, one for each row.
         env.deferred.set(&**env, None, false).await?;
-        let rows = baton_query::regenerate(&**env, &table, env.statement(), may_update).await?;
-        self.table.columns.iter_mut().for_each(|column| column.computed_by = Semantics::CURRENT);
+        let rows =
+            baton_query::regenerate(&**env, &table, env.statement(), kept, may_update).await?;
+        for column in self.table.columns.iter_mut().filter(|it| !it.is_in_doubt()) {
+            column.computed_by = Semantics::CURRENT;
+        }
         self.save().await.map(|()| rows)
     }
 
     /// Reads the table, and changes no row. If it `doubts_the_rest`, those count as out of date from now on.
     async fn note_current_columns(&mut self, doubts_the_rest: bool) -> Result<()> {
-        let (env, mut stale) = (self.env, BTreeSet::new());
-        let note = |column, _: &[Value]| _ = stale.insert(column);
-        baton_query::find_stale(&**env, &self.snapshot(), env.statement(), note).await?;
-        for (at, column) in self.table.columns.iter_mut().enumerate() {
+        let (kept, stale) = (self.columns_on_routines().await?, self.stale_columns().await?);
+        let columns = self.table.columns.iter_mut().enumerate();
+        for (at, column) in columns.filter(|(at, _)| !kept.contains(at)) {
             if !stale.contains(&at) {
                 column.computed_by = Semantics::CURRENT;
             } else if doubts_the_rest {
@@ -90,8 +146,14 @@ impl Draft<'_> {
     }
 
     /// For an index that is about to be built. Queries use it only once its columns are known to be right,
-    /// and if it is unique, it must be given the right values.
+    /// and if it is unique, it must be given the right values. Whoever builds it vouches for those in doubt.
     pub(in crate::ddl) async fn require_current_values(&mut self, index: &Index) -> Result<()> {
+        for &at in index.columns_used.iter().filter(|_| index.is_unique()) {
+            if self.table.columns[at].is_in_doubt() {
+                self.table.columns[at].computed_by = Semantics::CURRENT;
+                self.save().await?;
+            }
+        }
         if !index.columns_used.iter().any(|&at| self.table.columns[at].may_be_stale())
             || baton_host::planted!("stale-indexes") && self.env.access.needs_upgrade().await?
         {

@@ -1,0 +1,15 @@
+# `baton finalize` overwrote right generated values
+
+**Found by:** the tester of `repairs`.
+
+**Cases:** `repairs/upgrade-overwrites-old-fees`
+
+**How it showed:** Under 0.7.0, a fee's function was replaced by one with twice the rate, and old payments kept their fees, as in PostgreSQL. After `baton finalize`, all 20,000 had doubled.
+
+**Cause:** [The upgrade](upgrade-trusts-changed-code.md) took each value that differed from its expression for one that 0.7.0 had computed wrongly.
+
+**Fix:** A column that calls a routine is never computed anew. The catalog keeps neither a routine's earlier bodies nor whether it had any, so only the owner can tell which values are wrong. `baton check` names those that differ. If a unique index reads them, it could take a duplicate, so it refuses new keys until `REINDEX`.
+
+**Test:** sql `rolls::raising_the_level_keeps_the_generated_values_of_a_replaced_function`.
+
+**Cost:** A value that a routine computed wrongly under 0.7.0 is served until its owner updates it. A unique key whose routine was replaced needs one `REINDEX`.

@@ -1,0 +1,13 @@
+# Some groupings fail while a generated column awaits its check
+
+**Found by:** the tester of `repairs`.
+
+**Cases:** `repairs/upgrade-refuses-a-grouping`
+
+**How it showed:** Just after an upgrade from 0.6.0, `SELECT (SELECT ... g) FROM t GROUP BY g` got `42803`.
+
+**Cause:** Until the check, the column's name [stands for its expression](upgrade-leaves-old-generated-values.md). A subquery can take only plain columns from a group. By the code, grouping by a generated primary key doesn't free the other columns either.
+
+**Fix:** Open. The computed value needs a slot of its own above the scan. The error ends with the check, and loses nothing.
+
+**Test:** sql `upgrade::a_subquery_reads_a_grouped_generated_column_before_its_check`, which is expected to fail.
