@@ -48,6 +48,7 @@ pub struct Prepared {
     pub(crate) variants: Option<Box<Variants>>,
     pub(crate) explain: Option<Explain>,
     pub(crate) changes_rows: bool,
+    pub(crate) deletes_rows: bool,
     pub(crate) locks_rows: bool,
     /// Whether it calls a user's routine, or has a trigger to fire.
     pub(crate) runs_code: bool,
@@ -124,6 +125,8 @@ pub(crate) async fn prepare_with(
     let runs = explain.is_none_or(|options| options.analyze);
     let changes_rows =
         runs && plan.has(|op| matches!(op, Operator::Insert(_) | Operator::Change(_)));
+    let deletes_rows =
+        plan.has(|op| matches!(op, Operator::Change(it) if it.assignments.is_none()));
     let locks_rows = runs && plan.has(|op| matches!(op, Operator::Lock(_)));
     let names_relations = plan.names_relations();
     let reads_system_tables =
@@ -182,6 +185,7 @@ pub(crate) async fn prepare_with(
         variants,
         explain,
         changes_rows,
+        deletes_rows,
         locks_rows,
         runs_code,
         notifies,

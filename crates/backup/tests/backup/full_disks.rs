@@ -1,12 +1,15 @@
 //! Backups of a database whose disk is full, and a restored one whose disk fills up.
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::sleep;
 use baton_model::BlockId;
 use baton_simhost::random::millis;
 use baton_simhost::{Machine, run};
-use baton_storage::End;
+use baton_storage::map::{ExtentSize, Map};
+use baton_storage::{End, Part, Seeding};
 
 use crate::archive::catches;
 use crate::backlogs::{Laggard, until_journal_has};
@@ -64,13 +67,16 @@ fn the_log_that_stalled_followers_hold_gives_way_to_new_blocks() {
 }
 
 /// Blocks that were used and freed, both among the others and after them.
-async fn restored_free_blocks(_: u64) {
-    let (stage, machine) = (Stage::start(1).await, Machine::new("restored"));
+const FREED: Range<u64> = 1000..1400;
+
+/// Also returns the size of a block.
+async fn back_up_free_blocks() -> (Stage, u64) {
+    let stage = Stage::start(1).await;
     stage.books.close();
-    let (node, ids) = (stage.nodes.borrow()[0].clone(), 1000..1400);
-    let (cache, used) = (node.cache.clone(), ids.clone());
+    let node = stage.nodes.borrow()[0].clone();
+    let cache = node.cache.clone();
     let use_and_free = node.machine.call(async move {
-        for id in used {
+        for id in FREED {
             for byte in [1, u8::from(id == 1200)] {
                 cache.write(BlockId(id)).await.unwrap().put(0, &[byte]);
             }
@@ -79,14 +85,18 @@ async fn restored_free_blocks(_: u64) {
     use_and_free.await.unwrap();
     stage.raise_once().await;
     stage.back_up(&stage.connect().await, |_, _| ()).await.unwrap().unwrap();
+    (stage, (node.cache.body_size() + baton_model::BLOCK_HEADER) as u64)
+}
+
+async fn restored_free_blocks(_: u64) {
+    let ((stage, size), machine) = (back_up_free_blocks().await, Machine::new("restored"));
     stage.restore(machine).await.unwrap().unwrap();
     machine.disk().set_full(true);
     machine.start(1, std::future::pending());
-    let size = (node.cache.body_size() + baton_model::BLOCK_HEADER) as u64;
     let has_room = machine.call(async move {
         let path = format!("{FOLDER}/blocks/0000000000000000");
         let file = baton_host::disk::open(path.as_ref(), Default::default()).unwrap();
-        file.allocate(ids.start * size, (ids.end - ids.start) * size).is_ok()
+        file.allocate(FREED.start * size, (FREED.end - FREED.start) * size).is_ok()
     });
     assert!(has_room.await.unwrap(), "they have no room");
 }
@@ -95,4 +105,20 @@ async fn restored_free_blocks(_: u64) {
 fn a_restore_gives_free_blocks_their_room() {
     run(1, restored_free_blocks(1));
     catches(restored_free_blocks, "restored-free-blocks-have-no-room", &["no room"]);
+}
+
+#[test]
+fn a_restore_onto_block_servers_gives_each_block_its_room_only_once() {
+    run(1, async {
+        let ((stage, size), machine) = (back_up_free_blocks().await, Machine::new("restored"));
+        let map = Map::seeded(7 << 32, 1, 2, ExtentSize(8));
+        let servers =
+            map.present().map(|it| (Part::BlockServer(it), format!("/server{}", it.0).into()));
+        let folders = servers.chain([(Part::Root, FOLDER.into())]).collect();
+        let seeding = Seeding { map: Some(Arc::new(map)), folders };
+        stage.restore_to(machine, seeding).await.unwrap().unwrap();
+        let mut files = machine.disk().files();
+        files.retain(|(path, _)| path.ends_with("blocks/0000000000000000"));
+        assert_eq!(files.iter().map(|(_, bytes)| bytes / size).sum::<u64>(), FREED.end);
+    });
 }

@@ -7,8 +7,9 @@ use std::time::Duration;
 use baton_backup::Error;
 use baton_host::{now, sleep};
 use baton_simhost::{Machine, on_observation, run};
-use baton_storage::{Server, ServerError};
+use baton_storage::{End, Server, ServerError};
 
+use crate::backlogs::Laggard;
 use crate::stage::{FOLDER, HOLD_BYTES, Stage, server_config};
 
 pub fn journal_bytes(mirror: Machine) -> u64 {
@@ -62,6 +63,28 @@ fn a_stalled_backup_of_an_idle_cluster_is_given_up_after_its_lease() {
         let stage = Stage::start(1).await;
         let held_for = stall(&stage, || stage.books.close()).await;
         assert!((29..32).contains(&held_for.as_secs()), "{held_for:?}");
+    });
+}
+
+/// Expected to fail: the limit counts the journal's bytes, and each group of commits fills whole pages there.
+#[test]
+#[should_panic(expected = "the hold has lapsed with only")]
+fn a_hold_keeps_as_much_log_as_its_limit_though_commits_are_small() {
+    run(1, async {
+        let stage = Stage::start(1).await;
+        let Laggard(follower, wanted) = Laggard::begin(&stage).await;
+        let has_lapsed = Rc::new(Cell::new(false));
+        let (lapse, mut held) = (has_lapsed.clone(), 0);
+        on_observation(move |name, _| lapse.set(lapse.get() || name == "hold-lapsed"));
+        while !has_lapsed.get() {
+            let length = |(life, End::AtLeast(end) | End::Final(end))| {
+                end.0.saturating_sub(wanted.from.get(&life).map_or(0, |from| from.0))
+            };
+            let Ok(ends) = follower.hold(&wanted).await else { break };
+            held = ends.into_iter().map(length).sum();
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(held > HOLD_BYTES * 9 / 10, "the hold has lapsed with only {held} bytes");
     });
 }
 

@@ -65,7 +65,7 @@ impl Execution {
             if prepared.only_calls {
                 statement.forgo_rows();
             }
-            if prepared.command == crate::Command::Delete {
+            if prepared.deletes_rows {
                 statement.note_deletion();
             }
             let transaction = statement.transaction();

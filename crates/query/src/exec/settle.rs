@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use baton_catalog::{Events, OrSqlError, ReferentialAction, Relation, Table};
 use baton_spill::Bookmark;
-use baton_transactions::{Statement, TableLock, Wait};
+use baton_transactions::{Need, Statement, TableLock, Wait};
 use baton_values::{Oid, Result, Value};
 
 use super::link::{Link, Side};
@@ -221,7 +221,8 @@ impl<'a> Settler<'a> {
             SetDefault | SetDefaultIn(_) => set(&|_| "DEFAULT".to_owned()),
         };
         let parameters = if action == Cascade { &values[..] } else { &values[..width] };
-        self.on_children(&child, &link, parameters, [&change, ""]).await?;
+        let need = if is_update { Need::Growth } else { Need::Deletion };
+        self.on_children(&child, &link, parameters, [&change, ""], need).await?;
         // The default may be the very key that was lost.
         match action {
             SetDefault | SetDefaultIn(_) => self.check(&child, &link, side, &values).await,
@@ -256,7 +257,7 @@ impl<'a> Settler<'a> {
         lost: &[Value],
     ) -> Result<()> {
         let first = ["SELECT 1 FROM child", "LIMIT 1 FOR KEY SHARE"];
-        if self.on_children(child, link, lost, first).await? {
+        if self.on_children(child, link, lost, first, Need::Growth).await? {
             return Err(link.violation(lost, Side::Parent));
         }
         Ok(())
@@ -271,6 +272,7 @@ impl<'a> Settler<'a> {
         link: &Link<'_>,
         parameters: &[Value],
         [head, tail]: [&str; 2],
+        need: Need,
     ) -> Result<bool> {
         self.env.permit_write(child.oid)?;
         let purpose = (link.key.oid, head.to_owned());
@@ -307,6 +309,11 @@ impl<'a> Settler<'a> {
             }
         };
         let statement = self.search.insert(statement.or_sql()?).clone();
+        if prepared.deletes_rows {
+            statement.note_deletion();
+        }
+        let connection = statement.transaction().connection();
+        let _need = (!prepared.runs_code).then(|| connection.declare_need(need));
         let run = Run::new(self.env, &prepared.plan, parameters.to_vec(), statement);
         child.with_partitions().for_each(|oid| self.pending.hold(self.env, oid));
         let run = Run { pending: self.pending.clone(), ..run };

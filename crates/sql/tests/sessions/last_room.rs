@@ -83,6 +83,76 @@ fn narrow_rows_can_be_deleted_though_their_leaves_are_full() {
 }
 
 #[test]
+fn a_delete_within_a_query_can_lock_its_rows() {
+    tell(&[], async |cluster, _, session| {
+        session.run(NARROW).await;
+        session.run("INSERT INTO narrow SELECT generate_series(1, 9000)").await;
+        fill(cluster, session).await;
+        let purge = "WITH batch AS (SELECT id FROM narrow FOR UPDATE SKIP LOCKED),
+            gone AS (DELETE FROM narrow WHERE id IN (TABLE batch) RETURNING id) SELECT count(*) FROM gone";
+        assert_eq!(session.ask(purge).await, "9000, SELECT 1");
+    });
+}
+
+#[test]
+fn a_delete_can_set_the_references_to_its_rows_to_null() {
+    tell(&[], async |cluster, _, session| {
+        session.run(NARROW).await;
+        let rows = "CREATE TABLE child (id int REFERENCES narrow ON DELETE SET NULL); CREATE INDEX ON child (id);
+            INSERT INTO narrow SELECT generate_series(1, 3000); INSERT INTO child TABLE narrow";
+        session.run(rows).await;
+        fill(cluster, session).await;
+        assert_eq!(session.ask("DELETE FROM narrow").await, "DELETE 3000");
+    });
+}
+
+#[test]
+fn a_delete_can_cascade_to_rows_that_a_trigger_locks() {
+    tell(&[], async |cluster, _, session| {
+        session.run(NARROW).await;
+        let rows = "CREATE TABLE child (id int REFERENCES narrow ON DELETE CASCADE);
+            CREATE FUNCTION allow() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN old; END';
+            CREATE TRIGGER allow BEFORE DELETE ON child FOR EACH ROW EXECUTE FUNCTION allow();
+            INSERT INTO narrow VALUES (1); INSERT INTO child SELECT 1 FROM generate_series(1, 9000)";
+        session.run(rows).await;
+        fill(cluster, session).await;
+        assert_eq!(session.ask("DELETE FROM narrow").await, "DELETE 1");
+    });
+}
+
+async fn create_days(session: &mut Connection) {
+    session.run("CREATE TABLE days (day int PRIMARY KEY, n int) PARTITION BY LIST (day)").await;
+    for day in 0..365 {
+        session.run(&format!("CREATE TABLE d{day} PARTITION OF days FOR VALUES IN ({day})")).await;
+    }
+}
+
+/// Expected to fail: it needs a new block for each table and index, and deletes leave only about 500.
+#[test]
+#[should_panic(expected = "the truncation is refused")]
+fn a_delete_that_is_too_large_leaves_room_to_truncate_many_partitions() {
+    tell(&[], async |cluster, _, session| {
+        create_days(session).await;
+        session.run(&format!("{NARROW}; CREATE INDEX ON days (n)")).await;
+        session.run("INSERT INTO narrow SELECT generate_series(1, 600000)").await;
+        fill(cluster, session).await;
+        assert_eq!(session.ask("DELETE FROM narrow").await, REFUSED);
+        assert_ne!(session.ask("TRUNCATE days").await, REFUSED, "the truncation is refused");
+    });
+}
+
+#[test]
+fn partitions_can_be_detached_in_order_to_be_dropped() {
+    tell(&[], async |cluster, _, session| {
+        create_days(session).await;
+        fill(cluster, session).await;
+        for (day, how) in (0..40).zip(["", "CONCURRENTLY"].iter().cycle()) {
+            session.run(&format!("ALTER TABLE days DETACH PARTITION d{day} {how}")).await;
+        }
+    });
+}
+
+#[test]
 fn a_delete_that_is_too_large_leaves_room_to_truncate_and_to_delete_less() {
     tell(&["deletes-take-the-last-room"], async |cluster, _, session| {
         session.run(NARROW).await;

@@ -39,6 +39,8 @@ pub struct Seed {
     blocks: u64,
     /// Each of the folder's blocks before this one is written, or has room.
     has_room_below: BlockId,
+    /// No block from here on gets room unless it is written.
+    room_ends: BlockId,
 }
 
 impl Seed {
@@ -78,7 +80,13 @@ impl Seed {
             max_in_flight,
             blocks: 0,
             has_room_below: BlockId(0),
+            room_ends: FIRST_OF_THE_LIVES,
         })
+    }
+
+    /// Leaves the blocks that this map spreads to the block servers.
+    pub(super) fn into_root_of(self, map: &Map) -> Self {
+        Self { room_ends: map.extent_size.blocks_of(0).end, ..self }
     }
 
     /// Starts to make a batch of pages and write it, on another thread. The pages must be in order
@@ -181,7 +189,8 @@ impl Seed {
         if id >= FIRST_OF_THE_LIVES || baton_host::planted!("restored-free-blocks-have-no-room") {
             return None;
         }
-        Some(std::mem::replace(&mut self.has_room_below, id.next())..id).filter(|it| !it.is_empty())
+        let start = std::mem::replace(&mut self.has_room_below, id.next());
+        Some(start..id.min(self.room_ends)).filter(|it| !it.is_empty())
     }
 }
 

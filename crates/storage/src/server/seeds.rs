@@ -70,7 +70,10 @@ impl Seeds {
                 (Part::BlockServer(server), Some(map)) => {
                     Seed::of_block_server(dir, block_size, share, map, server).await?
                 }
-                _ => Seed::create(dir, block_size, share).await?,
+                (Part::Root, Some(map)) => {
+                    Seed::create(dir, block_size, share).await?.into_root_of(map)
+                }
+                (_, None) => Seed::create(dir, block_size, share).await?,
             };
             seeds.insert(part, seed);
         }

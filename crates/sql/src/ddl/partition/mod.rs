@@ -11,7 +11,7 @@ use baton_catalog::{
     Strategy, Table,
 };
 use baton_syntax::{BoundSpec, Constraint, ConstraintKind, Detaching, Kind, Name, PartitionChange};
-use baton_transactions::{TableLock, Wait};
+use baton_transactions::{Need, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, Type, Value, sql_error};
 
 pub(super) use inherit::pass_on;
@@ -56,6 +56,8 @@ pub(super) async fn change(
             Draft::of(env, &table).join(&parent, bound).await
         }
         (PartitionChange::Detach(name, how), Named::Relation(Relation::Table(parent))) => {
+            // It is the usual step before a drop.
+            let _need = env.connection.declare_need(Need::Vital);
             detach(env, &parent, name, *how).await
         }
         (PartitionChange::AttachIndex(name), Named::Index(parent, origin)) => {
