@@ -150,12 +150,13 @@ pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
 async fn commit_after_healing(cluster: &Cluster) -> Verdict {
     let limit = if cluster.scenario.is_starved() { LONGEST_SCRIPT } else { PATIENCE };
     let (pace, count, deadline) = (&cluster.pace, cluster.scenario.commits, now() + limit);
-    commit_until(cluster, pace.commits() + MIXED_COMMITS, deadline, true).await?;
+    commit_until(cluster, pace.commits() + MIXED_COMMITS, deadline).await?;
     pace.orderly.set(true);
     let calm_since = now();
     let again = one_in(4).then(|| (pace.commits() + count, now() + limit));
+    let grace = if cluster.scenario.allows_the_pace() { Duration::ZERO } else { 3 * limit };
     for (target, deadline) in [(count, deadline)].into_iter().chain(again) {
-        commit_until(cluster, target, deadline, cluster.scenario.allows_the_pace()).await?;
+        commit_until(cluster, target, deadline + grace).await?;
     }
     if !cluster.scenario.is_starved() {
         cluster.history().calms.push(calm_since..now());
@@ -163,13 +164,8 @@ async fn commit_after_healing(cluster: &Cluster) -> Verdict {
     Ok(())
 }
 
-/// Keeps the clients of a healthy cluster running flat out. It may not stall, nor be late if the target `is_due`.
-async fn commit_until(
-    cluster: &Cluster,
-    target: usize,
-    deadline: Instant,
-    is_due: bool,
-) -> Verdict {
+/// Keeps the clients of a healthy cluster running flat out. It may neither stall nor be late.
+async fn commit_until(cluster: &Cluster, target: usize, deadline: Instant) -> Verdict {
     let pace = &cluster.pace;
     let mut latest = (pace.commits(), now());
     while latest.0 < target {
@@ -178,10 +174,7 @@ async fn commit_until(
             latest = (pace.commits(), now());
         }
         require!(Checker::Progress, latest.1.elapsed() <= LONGEST_STALL, "commits have stopped");
-        if now() > deadline {
-            require!(Checker::Progress, !is_due, "commits crawl: {} of {target}", latest.0);
-            return Ok(());
-        }
+        require!(Checker::Progress, now() <= deadline, "commits crawl: {} of {target}", latest.0);
     }
     tracing::info!(target, spare = ?(deadline - now()), "the commits are done");
     Ok(())

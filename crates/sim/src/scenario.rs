@@ -260,7 +260,7 @@ impl Scenario {
     }
 
     /// Whether hot rows can take the run's commits in their time. They can't if nearly every block must first
-    /// evict another, or if triggers hold them across the slowest round trips. Only each wait is bounded then.
+    /// evict another, or if triggers hold them across the slowest round trips. They get four times as long then.
     pub(crate) fn allows_the_pace(&self) -> bool {
         let thrashes = self.stack == Stack::Sql && !self.cache_overdraws && self.cache_blocks <= 16;
         self.is_starved() || !(thrashes || self.has_code && is_slow(&self.host))
