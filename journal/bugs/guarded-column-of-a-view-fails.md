@@ -10,7 +10,7 @@
 
 **Fix.** A pass of the planner writes such a column out where it is read, also from a `WITH` query that is read once.
 
-A column is still computed for each row of its subquery if it has a subquery or over 100 parts, if a subquery or a `LATERAL` reads it, or if an outer join may null it and it is not strict. One statement grows by at most 10,000 parts.
+A column is still computed for each row of its subquery if it has a subquery or over 100 parts, if a subquery or a `LATERAL` reads it, or if an outer join may null it and it is not strict. So it is for [most conditions on a view that has a join or a subquery](condition-passes-a-views-guard.md). One statement grows by at most 10,000 parts.
 
 **Test.** sql `scripts::query_computed_columns`, whose answers are PostgreSQL's.
 

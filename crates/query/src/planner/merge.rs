@@ -4,6 +4,7 @@
 //!
 //! Where a column can't be written out, its slot is still read, and so is still computed below.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::plan::*;
@@ -11,8 +12,36 @@ use crate::plan::*;
 /// Nested views that each use a column twice would double a statement at each level.
 const MOST_PARTS_ADDED: usize = 10_000;
 
-/// The columns that may be computed from a node's row at any time, each with its number of parts.
-type Columns = BTreeMap<Slot, (Expr, usize)>;
+/// The columns that may be computed from a node's row at any time.
+type Columns = BTreeMap<Slot, Column>;
+
+struct Column {
+    value: Expr,
+    parts: usize,
+    /// See [`has_late_guard`].
+    has_late_guard: bool,
+}
+
+/// Where a column is read.
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    Value,
+    /// The planner moves this down, perhaps past a guard in the column's own subquery.
+    Condition,
+    /// Within a `CASE` in a condition, which may be a guard itself.
+    Choice,
+}
+
+impl Column {
+    fn suits(&self, place: Place) -> bool {
+        match place {
+            Place::Value => true,
+            Place::Condition => !self.has_late_guard,
+            // The planner takes a short one down with its condition in any case.
+            Place::Choice => !self.has_late_guard || self.value.is_cheap_to_repeat(),
+        }
+    }
+}
 
 struct Merger {
     /// See [`Plan::merged`].
@@ -33,7 +62,7 @@ pub(super) fn merge(plan: &mut Plan) {
 impl Merger {
     fn query(&mut self, node: &mut Node, outputs: &mut [Expr]) {
         let columns = self.node(node);
-        outputs.iter_mut().for_each(|output| self.write_out(output, &columns));
+        outputs.iter_mut().for_each(|output| self.write_out(output, &columns, Place::Value));
     }
 
     fn node(&mut self, node: &mut Node) -> Columns {
@@ -80,19 +109,23 @@ impl Merger {
                     if join.kind == JoinKind::Full || join.kind == JoinKind::Left && at == 1 =>
                 {
                     let own = self.node(input).into_iter();
-                    columns.extend(own.filter(|(_, (value, _))| is_null_without(input, value)));
+                    columns.extend(own.filter(|(_, it)| is_null_without(input, &it.value)));
                 }
                 _ if columns.is_empty() => columns = self.node(input),
                 _ => columns.extend(self.node(input)),
             }
         }
         if let Operator::Extend(values) = &mut node.operator {
+            let is_guarded = LazyCell::new(|| has_late_guard(&node.inputs[0]));
             for (slot, value) in values {
-                self.write_out(value, &columns);
+                self.write_out(value, &columns, Place::Value);
                 if self.merged.contains(slot)
                     && let Some(parts) = size_if_movable(value)
                 {
-                    columns.insert(*slot, (value.clone(), parts));
+                    columns.insert(
+                        *slot,
+                        Column { value: value.clone(), parts, has_late_guard: *is_guarded },
+                    );
                 }
             }
             return columns;
@@ -100,7 +133,11 @@ impl Merger {
         if columns.is_empty() {
             return columns;
         }
-        node.operator.each_expr(&mut |expr| self.write_out(expr, &columns));
+        let place = match node.operator {
+            Operator::Filter(_) | Operator::Join(_) => Place::Condition,
+            _ => Place::Value,
+        };
+        node.operator.each_expr(&mut |expr| self.write_out(expr, &columns, place));
         match node.operator {
             Operator::Filter(_)
             | Operator::Join(_)
@@ -116,16 +153,31 @@ impl Merger {
         Columns::new()
     }
 
-    fn write_out(&mut self, expr: &mut Expr, columns: &Columns) {
+    fn write_out(&mut self, expr: &mut Expr, columns: &Columns, mut place: Place) {
+        if place == Place::Condition && matches!(expr.kind, Kind::Apply(Op::Case, _)) {
+            place = Place::Choice;
+        }
         match expr.as_slot().and_then(|slot| columns.get(&slot)) {
             _ if columns.is_empty() => {}
-            Some((value, parts)) if *parts <= self.parts_left => {
-                self.parts_left -= parts;
-                expr.kind = value.kind.clone();
+            Some(column) if column.parts <= self.parts_left && column.suits(place) => {
+                self.parts_left -= column.parts;
+                expr.kind = column.value.kind.clone();
             }
-            _ => expr.args_mut().iter_mut().for_each(|arg| self.write_out(arg, columns)),
+            _ => expr.args_mut().iter_mut().for_each(|arg| self.write_out(arg, columns, place)),
         }
     }
+}
+
+/// Whether `node` may drop a row only after a condition from above has been tested on it.
+fn has_late_guard(node: &Node) -> bool {
+    node.any(&mut |it| match &it.operator {
+        Operator::Join(_) => true,
+        Operator::Filter(conditions) => {
+            conditions.iter().any(Expr::may_wait)
+                || !matches!(it.inputs[0].operator, Operator::Scan(_))
+        }
+        _ => false,
+    })
 }
 
 /// How many parts a value has, if it is computed from a row, and may as well be computed elsewhere.

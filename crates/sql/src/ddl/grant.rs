@@ -5,8 +5,8 @@ use baton_catalog::{
     Routine,
 };
 use baton_model::Level;
-use baton_syntax::{Grant, GrantTarget};
-use baton_transactions::{Sight, TableLock};
+use baton_syntax::{Grant, GrantTarget, Name};
+use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
 use super::{
@@ -39,18 +39,15 @@ impl Parties {
                 for name in schemas {
                     let schema = directory.schema_named(name).ok_or_else(|| no_schema(name))?;
                     parties.schemas.push(schema.oid);
-                    let has_grant = |role: &Oid| schema.acl.of(*role).contains(Privileges::SELECT);
-                    let undoes_grant = parties.covers_system_tables(env, &grant.target)
-                        && parties.grantees.iter().all(has_grant);
-                    // Nearly all of those are open to everybody, so a grant is let pass.
-                    if grant.revoke
-                        && !undoes_grant
-                        && baton_catalog::Schema::is_system(schema.oid)
-                        && !matches!(grant.target, GrantTarget::Future { .. })
-                    {
-                        let what = "revoking privileges on built-in objects";
-                        return Err(baton_values::SqlError::unsupported(what));
-                    }
+                }
+                // Nearly all of those are open to everybody, so a grant is let pass.
+                if grant.revoke
+                    && parties.schemas.iter().copied().any(baton_catalog::Schema::is_system)
+                    && !matches!(grant.target, GrantTarget::Future { .. })
+                    && (!parties.covers_system_tables(env, &grant.target)
+                        || parties.grantees.contains(&PUBLIC_ROLE))
+                {
+                    return Err(SqlError::unsupported("revoking privileges on built-in objects"));
                 }
             }
             GrantTarget::Schemas(names) => {
@@ -75,7 +72,8 @@ impl Parties {
     }
 
     /// Takes every lock that the statement needs, since a role may be renamed during any wait.
-    async fn lock(&self, env: &Env, target: &GrantTarget) -> Result<()> {
+    async fn lock(&self, env: &Env, grant: &Grant) -> Result<()> {
+        let target = &grant.target;
         resolve::pin(env, [&self.grantees[..], &self.creators, &self.schemas].concat()).await?;
         match target {
             GrantTarget::Schemas(_) => {
@@ -94,8 +92,8 @@ impl Parties {
                 self.routines(env, target).await.map(drop)
             }
             _ => {
-                self.relations(env, target).await?;
-                if self.covers_system_tables(env, target) {
+                self.relations(env, grant).await?;
+                if self.covers_authid(env, grant).await? {
                     resolve::hold(env, [PG_CATALOG]).await?;
                     resolve::lock_directory_if_superuser(env).await?;
                 }
@@ -104,13 +102,22 @@ impl Parties {
         }
     }
 
-    /// They store no privileges, so their schema keeps the right to read them all. Release 0.7 would
-    /// show that as the schema's own, which `pg_dump` can't read.
     fn covers_system_tables(&self, env: &Env, target: &GrantTarget) -> bool {
         matches!(target, GrantTarget::AllIn { sequences: false, .. })
             && self.schemas.contains(&PG_CATALOG)
-            && env.access.directory().is_superuser(env.access.role())
-            && env.service.life.view().level >= Level::SECOND
+            && may_change_system_tables(env)
+    }
+
+    /// That is the only system table which is not open to everybody.
+    async fn covers_authid(&self, env: &Env, grant: &Grant) -> Result<bool> {
+        if let GrantTarget::Relations(names) = &grant.target {
+            for name in names {
+                if closes_authid(env, grant, name).await? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(self.covers_system_tables(env, &grant.target))
     }
 
     /// Holds the names of the routines whose privileges change.
@@ -140,12 +147,15 @@ impl Parties {
     }
 
     /// Locks the relations whose privileges change.
-    async fn relations(&self, env: &Env, target: &GrantTarget) -> Result<Vec<Relation>> {
+    async fn relations(&self, env: &Env, grant: &Grant) -> Result<Vec<Relation>> {
         let mut relations = Vec::new();
-        match target {
+        match &grant.target {
             GrantTarget::Relations(names) => {
                 for name in names {
                     env.pace().await?;
+                    if closes_authid(env, grant, name).await? {
+                        continue;
+                    }
                     match find_owned(env, name, LOCK).await?.ok_or_else(|| no_relation(name))? {
                         Named::Relation(Relation::Composite(_)) => {
                             return Err(super::wrong_kind(name, baton_syntax::Kind::Table));
@@ -171,16 +181,31 @@ impl Parties {
     }
 }
 
+/// They store no privileges, so their schema keeps the right to read them all. Release 0.7 would
+/// show that as the schema's own, which `pg_dump` can't read.
+fn may_change_system_tables(env: &Env) -> bool {
+    env.access.directory().is_superuser(env.access.role())
+        && env.service.life.view().level >= Level::SECOND
+}
+
+async fn closes_authid(env: &Env, grant: &Grant, name: &Name) -> Result<bool> {
+    if !(grant.revoke && name.name == "pg_authid" && may_change_system_tables(env)) {
+        return Ok(false);
+    }
+    let named = env.access.find(name.qualifier(), &name.name, LOCK, Wait::Block).await?;
+    Ok(matches!(named, Some(Named::Relation(Relation::Virtual(_)))))
+}
+
 pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
     if let GrantTarget::Roles(groups) = &grant.target {
         return role::set_memberships(env, groups, &grant.grantees, !grant.revoke).await;
     }
-    let lock = async |parties: &Parties| parties.lock(env, &grant.target).await;
+    let lock = async |parties: &Parties| parties.lock(env, grant).await;
     let parties = resolve::locked(env, || Parties::find(env, grant), lock).await?;
     let grantees = &parties.grantees;
     match &grant.target {
         GrantTarget::Relations(_) | GrantTarget::AllIn { .. } => {
-            for mut relation in parties.relations(env, &grant.target).await? {
+            for mut relation in parties.relations(env, grant).await? {
                 env.pace().await?;
                 let all = match relation {
                     Relation::Sequence(_) => Privileges::ALL_ON_SEQUENCE,
@@ -190,7 +215,7 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
                 apply(grant, grantees, all, header.owner, &mut header.acl)?;
                 env.access.save(relation).await?;
             }
-            if parties.covers_system_tables(env, &grant.target)
+            if parties.covers_authid(env, grant).await?
                 && grant.privileges.is_none_or(|it| it.contains(Privileges::SELECT))
             {
                 directory::change_schema(env, "pg_catalog", |it| {

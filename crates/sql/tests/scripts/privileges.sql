@@ -395,3 +395,22 @@ REVOKE ALL ON ALL TABLES IN SCHEMA pg_catalog FROM onlooker;
 SELECT has_table_privilege('onlooker', 'pg_authid', 'SELECT');
 -- => f
 DROP ROLE onlooker;
+-- Any revoke that covers that table closes it again.
+CREATE ROLE monitor;
+CREATE ROLE bystander;
+GRANT SELECT ON ALL TABLES IN SCHEMA information_schema, pg_catalog TO monitor;
+REVOKE UPDATE ON pg_authid FROM monitor;
+SET ROLE bystander;
+REVOKE SELECT ON pg_authid FROM monitor;
+-- => ERROR:  42501
+RESET ROLE;
+SELECT has_table_privilege('monitor', 'pg_authid', 'SELECT');
+-- => t
+REVOKE SELECT ON pg_authid FROM monitor;
+SELECT has_table_privilege('monitor', 'pg_authid', 'SELECT');
+-- => f
+GRANT SELECT ON ALL TABLES IN SCHEMA information_schema, pg_catalog TO monitor;
+REVOKE SELECT ON ALL TABLES IN SCHEMA information_schema, pg_catalog FROM monitor, bystander;
+SELECT has_table_privilege('monitor', 'pg_authid', 'SELECT');
+-- => f
+DROP ROLE monitor, bystander;

@@ -39,3 +39,16 @@ SELECT DISTINCT unit FROM paid JOIN price ON price.id + 0 = paid.invoice ORDER B
 -- An outer join nulls a column, even if that comes from its other side.
 SELECT next, one FROM paid LEFT JOIN LATERAL (SELECT paid.invoice + 1 AS next, 0 + 1 AS one FROM price WHERE id = paid.invoice) p ON true WHERE invoice = 0;
 -- => NULL|NULL
+-- A condition on a long column doesn't take it past a guard within its own view.
+CREATE TABLE pack (size int PRIMARY KEY, sold bool);
+INSERT INTO pack VALUES (0, false), (2, false), (3, true);
+-- => INSERT 0 3
+CREATE VIEW gross_by_subquery AS SELECT round((total * 100.0 + id * 2 - 1) / quantity * 1.2, 2) AS gross FROM invoice WHERE quantity = (SELECT max(size) FROM pack);
+SELECT gross FROM gross_by_subquery WHERE gross > 1;
+-- => 362.00
+SELECT more FROM (SELECT gross + 1 AS more FROM gross_by_subquery) g WHERE CASE WHEN more > 1 THEN true END;
+-- => 363.00
+SELECT gross FROM (SELECT round((total * 100.0 + id * 2 - 1) / quantity * 1.2, 2) AS gross FROM invoice JOIN pack ON size = quantity WHERE sold AND size = 3) g WHERE gross > 1;
+-- => 362.00
+SELECT id FROM (SELECT id, sold, total / quantity AS unit FROM invoice JOIN pack ON size = quantity) p WHERE CASE WHEN sold THEN unit > 1 END;
+-- => 3

@@ -131,3 +131,35 @@ fn a_second_run_that_has_seen_the_new_row_does_not_miss_it() {
     }
     assert_eq!(wrong, []);
 }
+
+/// Expected to fail. See `journal/bugs/second-run-misses-a-row-it-saw.md`.
+#[test]
+#[should_panic(expected = "it missed the new row")]
+fn a_second_run_that_follows_a_reader_of_the_new_row_does_not_miss_it() {
+    baton_simhost::run(1, async {
+        let Stage { mut origin, mut home, home_node, .. } = Stage::new().await;
+        let mut third = home_node.connect().await;
+        home.run(INVOICES).await;
+        home.run("CREATE TABLE tally (id int PRIMARY KEY, n int); INSERT INTO tally VALUES (1, 0)")
+            .await;
+        let steps = [
+            "UPDATE tally SET n = n * 100 WHERE id = 1",
+            "UPDATE invoice SET paid = 5 WHERE id = 7",
+            HAND_BACK,
+        ];
+        origin.exchange(steps.map(|it| parse("", it)).into_iter().chain([Request::Sync])).await;
+        home.run("BEGIN; DELETE FROM invoice; INSERT INTO invoice VALUES (7, 7, 1)").await;
+        origin.send([vec![bind("", "pay", &["0"]), execute("", 0)], pipeline(&steps)].concat());
+        sleep(Duration::from_millis(200)).await;
+        third
+            .start_waiting(
+                "SELECT FROM tally FOR UPDATE; UPDATE tally SET n = (SELECT paid FROM invoice)",
+            )
+            .await;
+        home.run("COMMIT").await;
+        third.answer().await;
+        origin.answer().await;
+        let outcome = home.ask("SELECT n, paid FROM tally, invoice").await;
+        assert_ne!(outcome, "100|1, SELECT 1", "it missed the new row");
+    });
+}
