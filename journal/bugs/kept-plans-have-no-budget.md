@@ -1,4 +1,4 @@
-# Kept plans and definitions can abort a node
+# Kept plans and definitions could abort a node
 
 **Found by:** the tester of `strain`.
 
@@ -6,8 +6,12 @@
 
 **How it showed:** A node ran out of memory, with no `53200` first, after thousands of distinct queries on a wide table, or after 1,350 wide tables had been made and dropped.
 
-**Cause:** Read: `PlanCache`, `Bodies` and a session's prepared statements are bounded by their texts, though a short text can have a plan of 400 kB. `Definitions` counts entries, and keeps a dropped table until somebody looks it up.
+**Cause:** `PlanCache`, `Bodies` and a session's prepared statements are bounded by their texts, though a short text can have a plan of 400 kB. `Definitions` counts entries, and keeps a dropped table until somebody looks it up.
 
-**Fix:** Open. Charge them in bytes to one budget for the node, and empty the caches before any work is refused. More checks for room would only turn the abort into a lasting `53200`.
+**Fix:** Plans and definitions are weighed by the allocator. All caches share one budget, and are emptied when that is spent or before work is refused. A session's statements, cursors, savepoints and settings count in bytes, and get `53200` on a full node.
 
-**Test:** Its cases, in `tests/cases`.
+The new test found one more abort: the clean-up after 500 temporary tables of 1,500 columns listed them all. Such a list is now refused, which leaves [the catalog locked](large-functions-lock-out-the-catalog.md) on that node.
+
+**Test:** `tests/clients/test_budgets.py`. Each kind but the settings and the temporary tables was seen to fail without the fix. The sessions' tests were also run once with the caches emptied at every use, which changed no answer.
+
+**Cost:** A node whose plans and definitions pass the caches' budget plans again. Not measured.

@@ -1,13 +1,15 @@
-# Routines' variables and stacks can abort a node
+# Routines' variables and stacks could abort a node
 
 **Found by:** the tester of `strain`.
 
 **Cases:** `strain/variables-abort-node`, `strain/recursion-stacks-abort-node`
 
-**How it showed:** So did 200 sessions that each filled 150 variables with 60 kB, and six endless recursions on a node of 256 MiB.
+**How it showed:** A node aborted under 200 sessions that each filled 150 variables with 60 kB, and one of 256 MiB under six endless recursions.
 
-**Cause:** Read: no value under 256 KiB is refused, and a routine looks at the heap only after 256 steps. Each worker may also map 32 MiB of stack that nothing counts, and `stacker::grow` panics if that fails.
+**Cause:** No value under 256 KiB is refused, and a routine looks at the heap only after 256 steps. Each worker may also map 32 MiB of stack that nothing counts, and `stacker::grow` panics if that fails.
 
-**Fix:** Open. Have variables and stack segments hold a share of the node's budget.
+**Fix:** On a full heap, each step of a routine checks what its variables hold. A segment of stack counts as heap before it is mapped.
 
-**Test:** Its cases, in `tests/cases`.
+**Test:** `test_nor_does_what_many_routines_hold_at_once`.
+
+**Cost:** Two loads for each step of a routine. Not measured.

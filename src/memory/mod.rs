@@ -10,13 +10,12 @@ mod outliver;
 mod thread_cache;
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::cell::Cell;
 use std::ffi::c_long;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use baton_model::heap;
+use baton_model::heap::{self, count_allocation as count};
 use rustix::mm::{Advice, madvise};
 use rustix::process::{Resource, getrlimit};
 
@@ -28,21 +27,8 @@ struct Counted;
 #[global_allocator]
 static ALLOCATOR: Counted = Counted;
 
-/// Each thread reports in steps of this size, so that threads seldom touch the shared count.
-const COUNT_STEP: usize = 512 << 10;
 /// What a node may use beyond its cache before it refuses large work.
 const WORK_BYTES: usize = 2 << 30;
-
-#[inline]
-fn count(bytes: isize) {
-    thread_local!(static UNREPORTED: Cell<isize> = const { Cell::new(0) });
-    UNREPORTED.with(|unreported| {
-        unreported.update(|sum| sum + bytes);
-        if unreported.get().unsigned_abs() > COUNT_STEP {
-            heap::count(unreported.take());
-        }
-    });
-}
 
 // SAFETY: every call is passed on unchanged, and counting neither allocates nor unwinds.
 #[allow(unsafe_code)]
@@ -237,7 +223,7 @@ pub fn for_work(cache_bytes: usize) -> usize {
 
 /// Prepares the heap for a cache that will grow to `cache_bytes`. Call it before any thread starts.
 pub fn prepare(cache_bytes: usize) {
-    heap::set_limit(cache_bytes + for_work(cache_bytes));
+    heap::set_budget(cache_bytes, for_work(cache_bytes));
     set_purge_delay(NEVER);
     if !arenas::grow_by_pages() {
         fault_in_ahead(cache_bytes);

@@ -8,7 +8,7 @@
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
-use baton_model::{HashMap, Timestamp};
+use baton_model::{HashMap, Timestamp, heap};
 use baton_transactions::{SchemaVersion, Sight, TableLock, Transaction, Wait};
 use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, RowType, SqlError, sql_error};
 
@@ -65,7 +65,7 @@ pub struct Access {
     pub(crate) directory: RefCell<(Option<SchemaVersion>, Arc<Directory>)>,
     /// Set once the transaction has changed a definition.
     pub(crate) generation: Cell<Option<u64>>,
-    pub(crate) private: RefCell<Definitions>,
+    pub(crate) private: heap::Cached<Definitions>,
     /// What has been looked up since [`Access::start_recording`].
     pub(crate) recording: RefCell<Option<Recording>>,
     /// What has been changed within [`Access::watching`].
@@ -87,7 +87,7 @@ impl Access {
             actor: Cell::default(),
             directory: RefCell::default(),
             generation: Cell::default(),
-            private: RefCell::default(),
+            private: heap::Cached::default(),
             recording: RefCell::default(),
             watched: RefCell::default(),
             row_types: RefCell::default(),
@@ -105,7 +105,7 @@ impl Access {
     pub fn set_transaction(&self, transaction: Option<Transaction>) {
         self.transaction.replace(transaction);
         if self.generation.take().is_some() {
-            self.private.take();
+            self.private.empty();
             self.directory.borrow_mut().0 = None;
         }
     }
@@ -477,7 +477,7 @@ impl Access {
     /// Forgets what the transaction has cached, because it has changed a definition.
     pub(crate) fn changed(&self) {
         self.generation.set(Some(self.catalog.next_generation()));
-        self.private.take();
+        self.private.empty();
         self.directory.borrow_mut().0 = None;
     }
 
@@ -520,18 +520,16 @@ impl Access {
 
     pub(crate) fn cached<T>(&self, read: impl FnOnce(&Definitions) -> T) -> T {
         match self.has_own_cache() {
-            true => read(&self.private.borrow()),
+            true => read(&self.private.lock()),
             false => read(&self.catalog.committed.read()),
         }
     }
 
     pub(crate) fn remember<T>(&self, write: impl FnOnce(&mut Definitions) -> T) {
-        if self.has_own_cache() {
-            write(&mut self.private.borrow_mut());
-        } else {
-            let mut cache = self.catalog.committed.write();
-            cache.make_room();
-            write(&mut cache);
-        }
+        let (_replaced, bytes) = heap::weigh(|| match self.has_own_cache() {
+            true => write(&mut self.private.lock()),
+            false => write(&mut self.catalog.committed.write()),
+        });
+        heap::make_room_in_caches(bytes);
     }
 }

@@ -3,19 +3,17 @@
 //! Nothing here is ever invalidated from outside. Each entry remembers the schema version of its
 //! table lock, and whoever takes that lock compares. So DDL sends no broadcast, and a statement
 //! depends on no node and no block but those of the tables that it names (rule 23).
+//! The entries of dropped objects go when [all caches](heap::Cache) are emptied.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
-use baton_model::{HashMap, Timestamp};
+use baton_model::{HashMap, Timestamp, heap};
 use baton_transactions::SchemaVersion;
 use baton_values::Oid;
 use parking_lot::RwLock;
 
 use crate::{Directory, Relation, Relations, Routine, VirtualTable};
-
-/// Entries of dropped relations are never asked for again, so a full cache starts afresh.
-const MAX_ENTRIES: usize = 100_000;
 
 /// That of one database.
 pub struct Catalog {
@@ -67,20 +65,30 @@ pub(crate) struct Definitions {
     pub overloads: HashMap<Vec<u8>, (SchemaVersion, Vec<Arc<Routine>>)>,
 }
 
-impl Definitions {
-    pub fn make_room(&mut self) {
-        let Self { directory: _, relations, names, routines, overloads } = self;
-        let sizes = [relations.len(), names.len(), routines.len(), overloads.len()];
-        if sizes.iter().any(|size| *size >= MAX_ENTRIES) {
-            *self = Self::default();
-        }
+/// Reads a definition that will be cached.
+pub(crate) async fn for_cache<T>(read: impl Future<Output = T>) -> T {
+    let (definition, bytes) = heap::weighed(Box::pin(read).as_mut()).await;
+    heap::make_room_in_caches(bytes);
+    definition
+}
+
+impl heap::Cache for Catalog {
+    /// The tables whose statistics are kept fresh stay, since prepared statements would not load them again.
+    fn empty(&self) {
+        let watched = self.statistics.watched.lock().clone();
+        let _listed = self.listed.write().take();
+        let mut committed = self.committed.write();
+        let mut old = std::mem::take(&mut *committed);
+        committed.directory = old.directory.take();
+        committed.relations.extend(watched.iter().filter_map(|it| old.relations.remove_entry(it)));
+        drop(committed);
     }
 }
 
 impl Catalog {
     pub fn new(database: Oid, virtual_tables: Vec<Arc<VirtualTable>>) -> Arc<Self> {
         let (committed, listed, generations, has_unchecked, met_unchecked) = Default::default();
-        Arc::new(Self {
+        heap::register(Self {
             database,
             committed,
             listed,

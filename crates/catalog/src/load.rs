@@ -7,14 +7,14 @@ use baton_transactions::{SchemaVersion, Sight};
 use baton_values::{Oid, Result};
 
 use crate::access::NEVER;
-use crate::cache::Cached;
+use crate::cache::{Cached, for_cache};
 use crate::store::{self, Store};
 use crate::{Access, OrSqlError, Relation};
 
 impl Access {
     pub(crate) async fn load(&self, oid: Oid, version: SchemaVersion) -> Result<Option<Relation>> {
         let transaction = self.transaction();
-        let Some((mut relation, committed)) = self.read_dated(oid).await? else {
+        let Some((mut relation, committed)) = for_cache(self.read_dated(oid)).await? else {
             self.remember(|cache| cache.relations.remove(&oid));
             return Ok(None);
         };

@@ -13,6 +13,7 @@ use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Postgres, Result, sql_error};
 use siphasher::sip::SipHasher13;
 
+use crate::cache::for_cache;
 use crate::store::{overloads_key, routine_key};
 use crate::{Access, Definition, Privileges, Routine, Schema};
 
@@ -75,7 +76,8 @@ impl Access {
         }
         let mut routines = Vec::new();
         for oid in Box::pin(self.store().get::<Vec<Oid>>(&key)).await?.unwrap_or_default() {
-            let routine = Box::pin(self.store().get::<Routine>(&routine_key(oid))).await?;
+            let routine =
+                Box::pin(for_cache(self.store().get::<Routine>(&routine_key(oid)))).await?;
             routines.extend(routine.map(Arc::new));
         }
         // A commit between those reads may have dropped a routine and made another in its place.
@@ -105,7 +107,7 @@ impl Access {
             Some((cached, routine)) if cached == version => return Ok(Some(routine)),
             _ => {}
         }
-        let routine = Box::pin(self.store().get(&routine_key(oid))).await?.map(Arc::new);
+        let routine = Box::pin(for_cache(self.store().get(&routine_key(oid)))).await?.map(Arc::new);
         self.remember(|cache| match routine.clone() {
             Some(routine) => cache.routines.insert(oid, (version, routine)),
             None => cache.routines.remove(&oid),

@@ -93,7 +93,7 @@ impl Access {
     /// Says whose temporary schema it is to see, if that has one. The next refresh reads its record.
     pub fn see_temporary_of(&self, session: Option<u64>) {
         if self.temporary_of.replace(session) != session {
-            self.private.take();
+            self.private.empty();
         }
         self.directory.borrow_mut().0 = None;
     }

@@ -25,6 +25,16 @@ pub fn check_room(bytes: usize) -> Result<()> {
         .with_detail(format!("This node has no room for {bytes} more bytes.")))
 }
 
+/// Fails if a session's `things` take `bytes` in all, and the node has no room for it to keep them.
+#[inline]
+pub fn check_kept(bytes: usize, things: &str) -> Result<()> {
+    if heap::may_keep(bytes) {
+        return Ok(());
+    }
+    Err(sql_error!(OUT_OF_MEMORY, "out of memory")
+        .with_detail(format!("This node has no room for a session's {bytes} bytes of {things}.")))
+}
+
 /// Checks a row before it is encoded. Its values may share their memory, and their copies won't.
 /// Gives its size.
 #[inline]

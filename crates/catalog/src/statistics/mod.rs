@@ -15,7 +15,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use baton_model::HashMap;
 use baton_transactions::{Database, Sight, TableLock, Wait};
 use baton_values::{Oid, Result};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 pub use column::ColumnStatistics;
 
@@ -55,6 +55,8 @@ pub struct TableStatistics {
 #[derive(Default)]
 pub(crate) struct KnownStatistics {
     tables: RwLock<HashMap<Oid, Arc<TableStatistics>>>,
+    /// What [`Catalog::tables_to_watch`] last gave, with their partitions.
+    pub(crate) watched: Mutex<Vec<Oid>>,
     changes: AtomicU64,
 }
 
@@ -111,9 +113,12 @@ impl Catalog {
             let leaves = table.with_partitions().filter_map(guess).reduce(|a, b| a + b)?;
             let earlier = known.get(&table.oid).filter(|it| it.survey.is_of(table));
             let most = earlier.map_or(leaves, |it| it.survey.leaves.max(leaves));
-            (most >= FEWEST_LEAVES && !table.is_temporary()).then_some((table.oid, leaves))
+            (most >= FEWEST_LEAVES && !table.is_temporary()).then_some((table, leaves))
         });
-        sized.collect()
+        let sized = Vec::from_iter(sized);
+        *self.statistics.watched.lock() =
+            sized.iter().flat_map(|(table, _)| table.with_partitions()).collect();
+        sized.iter().map(|(table, leaves)| (table.oid, *leaves)).collect()
     }
 
     fn adopt(&self, statistics: TableStatistics) -> Arc<TableStatistics> {

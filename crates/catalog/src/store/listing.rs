@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 
-use baton_model::Timestamp;
+use baton_model::{Timestamp, heap};
 use baton_transactions::{Approach, Change, Current, Direction, Error, RowLock, Sight, Wait};
-use baton_values::{Oid, Result};
+use baton_values::{Oid, Result, check_kept};
 use parking_lot::Mutex;
 
 use super::{ROUTINE_PREFIX, STAMP_PREFIX, Store, decode, relation_key, stamp_key};
@@ -80,13 +80,16 @@ impl Store {
         &self,
         ListedRoutines(shared): &ListedRoutines,
     ) -> Result<Vec<Arc<Routine>>> {
-        let mut routines = Vec::new();
+        let (mut routines, mut bytes) = (Vec::new(), 0);
         let mut scan = self.scan(&[ROUTINE_PREFIX], Direction::Forward, Sight::Snapshot);
         while let Some(entry) = scan.next().await.or_sql()? {
             let version = entry.committed.map(|date| (last_oid(entry.key), date));
             let routine = match version.and_then(|it| shared.lock().get(&it)?.upgrade()) {
                 Some(same) => same,
-                None => Arc::new(decode(entry.value)?),
+                None => {
+                    count(&mut bytes, entry.value)?;
+                    Arc::new(decode(entry.value)?)
+                }
             };
             shared.lock().extend(version.map(|it| (it, Arc::downgrade(&routine))));
             routines.push(routine);
@@ -103,13 +106,14 @@ impl Store {
     ) -> Result<()> {
         let [first, last] = [*oids.start(), *oids.end()].map(relation_key);
         let mut scan = self.scan_between(&first, &last, Direction::Forward, Sight::Snapshot);
-        let mut shelves = BTreeMap::<_, Shelf>::new();
+        let (mut shelves, mut bytes) = (BTreeMap::<_, Shelf>::new(), 0);
         while let Some(entry) = scan.next().await.or_sql()? {
             let (oid, date) = (last_oid(entry.key), entry.committed);
             let relation = match known.dated(oid).filter(|it| it.1 == date && date.is_some()) {
                 Some((same, _)) => same.clone(),
                 None => {
                     baton_host::rare!("catalog: a listed relation is decoded");
+                    count(&mut bytes, entry.value)?;
                     decode(entry.value)?
                 }
             };
@@ -119,6 +123,12 @@ impl Store {
         listed.shelves.extend(shelves.into_iter().map(|(first, shelf)| (first, Arc::new(shelf))));
         Ok(())
     }
+}
+
+/// Drops need a list too, so one is refused only where the node would soon run out of memory.
+fn count(listed: &mut usize, definition: &[u8]) -> Result<()> {
+    *listed += definition.len();
+    if heap::is_overdrawn() { check_kept(*listed, "listed definitions") } else { Ok(()) }
 }
 
 fn last_oid(key: &[u8]) -> Oid {

@@ -22,9 +22,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_catalog::Declared;
+use baton_model::heap;
 use baton_query::Set;
 use baton_values::meter::is_turn_long;
-use baton_values::{Oid, Result, SqlError, Type, Value};
+use baton_values::{Oid, Result, SqlError, Type, Value, check_kept};
 
 pub use commits::prepare_to_end;
 pub(crate) use loops::Loop;
@@ -155,7 +156,7 @@ impl<H: Host> Machine<H> {
             if outcome.is_ok() && !self.position.former_types.borrow().is_empty() {
                 outcome = Box::pin(self.refit_rows(host, program, false)).await;
             }
-            if let Err(error) = outcome {
+            if let Err(error) = outcome.and_then(|()| self.require_room()) {
                 Box::pin(self.handle(host, program, error)).await?;
             }
         }
@@ -186,7 +187,11 @@ impl<H: Host> Machine<H> {
                     self.next = to;
                     continue;
                 }
-                Op::Store(target) => self.store_now(host, program, target)?,
+                Op::Store(target) => {
+                    let is_stored = self.store_now(host, program, target)?;
+                    self.require_room()?;
+                    is_stored
+                }
                 Op::Turn { into, done } => self.count_now(into, *done),
                 Op::Return => return Ok(Pause::Returns),
                 op => self.step_now(host, program, op)?,
@@ -258,6 +263,15 @@ impl<H: Host> Machine<H> {
         }
         self.follow_epoch(host);
         Ok(())
+    }
+
+    /// No small value is refused when it is made, but those that variables keep add up.
+    #[inline]
+    fn require_room(&self) -> Result<()> {
+        match heap::is_full() {
+            true => check_kept(self.values.iter().map(Value::memory_size).sum(), "variables"),
+            false => Ok(()),
+        }
     }
 
     fn follow_epoch(&mut self, host: &H) {

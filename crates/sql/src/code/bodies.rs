@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use baton_catalog::{Actor, Dependencies, Language, Routine, Viewpoint};
-use baton_model::HashMap;
+use baton_model::{HashMap, heap};
 use baton_plpgsql::{Compiled, Machine, Program, Signature};
 use baton_query::CallTypes;
 use baton_syntax::plpgsql::Conflicts;
@@ -118,11 +118,12 @@ impl Frame {
             return Ok(body);
         }
         access.start_recording(self.reads_at());
-        let program = Box::pin(self.compile(routine, types)).await;
+        let (program, bytes) = heap::weighed(Box::pin(self.compile(routine, types)).as_mut()).await;
         let dependencies = access.finish_recording();
         let (routine, types, compiled) =
             (routine.clone(), types.clone(), Compiled::new(program?).into());
         let body = Arc::new(Body { routine, types, setting, dependencies, compiled });
+        heap::make_room_in_caches(bytes);
         env.plans().bodies.add(body.clone());
         Ok(body)
     }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use baton_catalog::{Access, Catalog, Directory, FIRST_DATABASE, FIRST_DATABASE_NAME};
+use baton_model::heap::Cached;
 use baton_transactions::Isolation;
 use baton_values::{Oid, SqlError, sql_error};
-use parking_lot::Mutex;
 
 use super::Service;
 use crate::runner::PlanCache;
@@ -17,18 +17,14 @@ pub(crate) struct OpenDatabase {
     pub name: String,
     pub catalog: Arc<Catalog>,
     /// The last one that a session made of committed definitions.
-    pub listing: Mutex<Option<Arc<Listing>>>,
-    plans: Box<[WorkersPlans]>,
+    pub listing: Cached<Option<Arc<Listing>>>,
+    plans: Box<[Cached<PlanCache>]>,
 }
-
-#[derive(Default)]
-#[repr(align(128))]
-struct WorkersPlans(Mutex<PlanCache>);
 
 impl OpenDatabase {
     /// This worker's.
-    pub fn plans(&self) -> &Mutex<PlanCache> {
-        &self.plans[baton_host::worker()].0
+    pub fn plans(&self) -> &Cached<PlanCache> {
+        &self.plans[baton_host::worker()]
     }
 
     pub fn is(&self, oid: Oid, name: &str) -> bool {
@@ -50,12 +46,12 @@ impl Service {
             FIRST_DATABASE => self.catalog.clone(),
             _ => Catalog::new(oid, system::definitions()),
         };
-        let plans = (0..baton_host::workers()).map(|_| WorkersPlans::default()).collect();
+        let plans = (0..baton_host::workers()).map(|_| Cached::default()).collect();
         let new = Arc::new(OpenDatabase {
             oid,
             name: name.to_owned(),
             catalog,
-            listing: Mutex::default(),
+            listing: Cached::default(),
             plans,
         });
         open.push(new.clone());

@@ -3,9 +3,10 @@
 use std::cell::Cell;
 
 use baton_catalog::OrSqlError;
+use baton_model::heap::Cached;
 use baton_transactions::TableLock;
 use baton_values::Result;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 
 use super::Environment;
 use crate::runner::PlanCache;
@@ -18,7 +19,7 @@ pub(crate) struct Temporaries {
     /// Whether it will have any, once that is known for the commit that is under way.
     prepared: Cell<Option<bool>>,
     /// Its plans hold for no other session, and would only push theirs out.
-    plans: Mutex<PlanCache>,
+    plans: Cached<PlanCache>,
 }
 
 impl Temporaries {
@@ -55,7 +56,7 @@ impl Environment {
         self.temporaries.prepared.take();
         if self.access.may_see_temporary() && !self.temporaries.exist() {
             self.access.see_temporary_of(None);
-            *self.temporaries.plans.lock() = PlanCache::default();
+            self.temporaries.plans.empty();
         }
     }
 

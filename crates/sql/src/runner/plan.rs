@@ -4,13 +4,14 @@
 //! each worker keeps the texts that it has seen, parsed and planned. A shared plan is checked
 //! against the catalog like any other, which covers the role and the search path too.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::{Dependencies, Relation};
 use baton_host::Instant;
-use baton_model::{HashMap, Timestamp};
+use baton_model::{HashMap, Timestamp, heap};
 use baton_query::{Execution, Variables};
 use baton_syntax::{Command, Ddl, Outline, Query, Statement};
 use baton_values::meter::metered;
@@ -24,6 +25,8 @@ use crate::environment::{Consulted, Environment};
 /// A worker forgets all its texts when they add up to more than this.
 const CACHE_BYTES: usize = 256 << 10;
 const LONGEST_CACHED: usize = 16 << 10;
+/// A guess, for a tree that was parsed as a part of another.
+const TREE_BYTES_PER_BYTE: usize = 16;
 const GROUNDED_FOR: Duration = Duration::from_secs(10);
 const WITHHELD: &str = "-- it may hold a password";
 
@@ -41,6 +44,8 @@ pub(crate) struct Plan {
     /// if its parameters kept the types of an earlier plan.
     pub is_portable: bool,
     pub footprint: Footprint,
+    /// About how much memory it takes.
+    pub bytes: usize,
 }
 
 impl Plan {
@@ -61,6 +66,7 @@ impl Plan {
     ) -> Result<Arc<Self>> {
         let prepare = || baton_query::prepare_in_body(env, query, variables);
         let plan = Self::record(env, query, snapshot, prepare).await?;
+        heap::make_room_in_caches(plan.bytes);
         Ok(Arc::new(Self { is_portable: plan.consulted == Consulted::Nothing, ..plan }))
     }
 
@@ -77,17 +83,18 @@ impl Plan {
         prepare: impl Fn() -> F,
     ) -> Result<Self> {
         env.access.refresh().await?;
-        let (prepared, dependencies) = loop {
+        let (prepared, dependencies, bytes) = loop {
             let had_names = env.has_listing();
             env.consulted.take();
             env.access.start_recording(snapshot);
-            let prepared = prepare().await;
+            let (prepared, bytes) = heap::weighed(pin!(prepare())).await;
             let dependencies = env.access.finish_recording();
             if had_names || env.consulted.get() != Consulted::RelationNames {
-                break (prepared?, dependencies);
+                break (prepared?, dependencies, bytes);
             }
             env.listing().await?;
         };
+        baton_values::check_room(bytes)?;
         let names_relations = query.mentions_regclass
             || prepared.names_relations()
             || dependencies.field_types().any(Type::names_listed_objects)
@@ -112,6 +119,7 @@ impl Plan {
             shape,
             is_portable: false,
             footprint: Footprint::default(),
+            bytes,
         })
     }
 
@@ -268,6 +276,8 @@ pub(crate) struct Source {
     pub statement: Option<Arc<Statement>>,
     /// The text of the query, if `PREPARE` made it.
     pub(super) query_text: Option<Box<str>>,
+    /// About how much memory `statement` takes.
+    pub(super) bytes: usize,
     /// The last plan that any session may use.
     shared: Mutex<Option<Arc<Plan>>>,
     /// When a home last said that it could not run this.
@@ -277,7 +287,7 @@ pub(crate) struct Source {
 impl Source {
     fn new(text: Arc<str>, declared: Vec<Option<Type>>, statement: Option<Arc<Statement>>) -> Self {
         let (outline, shared, grounded) = Default::default();
-        Self { text, outline, declared, statement, query_text: None, shared, grounded }
+        Self { text, outline, declared, statement, query_text: None, bytes: 0, shared, grounded }
     }
 
     /// What `PREPARE` makes. Others see it by its name.
@@ -289,7 +299,13 @@ impl Source {
     ) -> Self {
         let shown = format!("EXECUTE {}", quote_ident(name)).into();
         let outline = Outline::of(text).unwrap_or_default();
-        Self { query_text: Some(text.into()), outline, ..Self::new(shown, declared, Some(query)) }
+        let bytes = text.len() * TREE_BYTES_PER_BYTE;
+        Self {
+            query_text: Some(text.into()),
+            outline,
+            bytes,
+            ..Self::new(shown, declared, Some(query))
+        }
     }
 
     /// The text that `statement` was parsed from, unless that has been withheld.
@@ -357,6 +373,7 @@ impl Source {
         {
             return Ok(other);
         }
+        heap::make_room_in_caches(plan.bytes);
         let plan = Arc::new(plan);
         *self.shared.lock() = plan.is_portable.then(|| plan.clone());
         Ok(plan)
@@ -379,13 +396,25 @@ impl PlanCache {
         self.sources.get(text)?.iter().find(declared).cloned()
     }
 
+    fn add(&mut self, source: Arc<Source>) {
+        let size = source.text.len() + source.declared.len() + 64;
+        if self.bytes + size > CACHE_BYTES {
+            (self.sources, self.bytes) = Default::default();
+        }
+        self.bytes += size;
+        self.sources.entry(source.text.clone()).or_default().push(source);
+    }
+}
+
+impl Environment {
     /// Parses what a `Parse` message holds, unless that has been done.
-    pub fn source(&mut self, database: &str, text: &str, oids: &[u32]) -> Result<Arc<Source>> {
-        if let Some(source) = self.find(text, oids) {
+    pub fn source(&self, text: &str, oids: &[u32]) -> Result<Arc<Source>> {
+        if let Some(source) = self.plans().find(text, oids) {
             return Ok(source);
         }
-        let (mut statements, mut outlines) =
-            metered(|| baton_syntax::parse_with_outlines(database, text))?;
+        let parse = || baton_syntax::parse_with_outlines(&self.database.name, text);
+        let (parsed, bytes) = heap::weigh(|| metered(parse));
+        let (mut statements, mut outlines) = parsed?;
         if statements.len() > 1 {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(sql_error!(SYNTAX_ERROR, "{message}"));
@@ -402,22 +431,12 @@ impl PlanCache {
         // DDL is seldom repeated, and texts that are withheld all look alike.
         let is_kept = text != WITHHELD && !matches!(statement.as_deref(), Some(Statement::Ddl(_)));
         let outline = outlines.pop().unwrap_or_default();
-        let source = Arc::new(Source { outline, ..Source::new(text.into(), declared, statement) });
+        let source =
+            Arc::new(Source { outline, bytes, ..Source::new(text.into(), declared, statement) });
         if text.len() <= LONGEST_CACHED && is_kept && !oids.contains(&Type::Unknown.oid()) {
-            let size = text.len() + oids.len() + 64;
-            if self.bytes + size > CACHE_BYTES {
-                (self.sources, self.bytes) = Default::default();
-            }
-            self.bytes += size;
-            self.sources.entry(source.text.clone()).or_default().push(source.clone());
+            heap::make_room_in_caches(bytes);
+            self.plans().add(source.clone());
         }
         Ok(source)
-    }
-}
-
-impl Environment {
-    /// See [`PlanCache::source`].
-    pub fn source(&self, text: &str, oids: &[u32]) -> Result<Arc<Source>> {
-        self.plans().source(&self.database.name, text, oids)
     }
 }

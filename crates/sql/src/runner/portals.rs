@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use baton_model::HashMap;
+use baton_model::{HashMap, heap};
 use baton_query::Execution;
-use baton_values::{Oid, Result, SqlError, Value, sql_error};
+use baton_values::{Oid, Result, SqlError, Value, check_kept, sql_error};
 
 use super::cursor::Cursor;
 use super::names::{ByName, check_count};
@@ -17,6 +17,8 @@ use crate::environment::Environment;
 
 /// The most that the portal of a statement that has ended keeps of rows that the client has yet to ask for.
 pub(crate) const MAX_KEPT_BYTES: usize = 64 << 20;
+/// What a query may keep in parameters and rows without having asked for room.
+const BYTES_PER_RUN: usize = 64 << 10;
 
 /// A cursor is taken out while it is read, and a portal's progress is.
 #[derive(Default)]
@@ -53,7 +55,14 @@ impl Portals {
             let name = name.escape_ascii();
             return Err(sql_error!(DUPLICATE_CURSOR, "cursor \"{name}\" already exists"));
         }
-        check_count(self.portals.borrow().len() + self.cursors.borrow().len(), "cursors")
+        let (portals, cursors) = (self.portals.borrow(), self.cursors.borrow());
+        check_count(portals.len() + cursors.len(), "cursors")?;
+        if !heap::is_full() {
+            return Ok(());
+        }
+        let plans = portals.values().map(|it| it.statement.bytes());
+        let plans = plans.chain(cursors.values().map(|it| it.plan.bytes));
+        check_kept(plans.map(|plan| plan + BYTES_PER_RUN).sum(), "cursors")
     }
 
     /// Its statement, and the formats of its results.

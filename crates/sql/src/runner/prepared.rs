@@ -1,11 +1,12 @@
 //! Prepared statements, whether `Parse` or `PREPARE` made them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_catalog::Declared;
 use baton_syntax::{Explain, Query, Statement};
-use baton_values::{FIRST_USER_OID, Result, Type, sql_error};
+use baton_values::{FIRST_USER_OID, Result, Type, check_kept, sql_error};
 
 use super::{Plan, Source};
 use crate::environment::Environment;
@@ -15,6 +16,16 @@ pub(crate) struct Prepared {
     /// Fixed when the statement is prepared, even if it is planned again.
     pub types: Vec<Type>,
     plan: Option<RefCell<Arc<Plan>>>,
+    /// Once it has a name: the bytes of all its session's statements that have one.
+    total: Option<Rc<Cell<usize>>>,
+}
+
+impl Drop for Prepared {
+    fn drop(&mut self) {
+        if let Some(total) = &self.total {
+            total.update(|bytes| bytes - self.bytes());
+        }
+    }
 }
 
 impl Prepared {
@@ -35,12 +46,29 @@ impl Prepared {
     }
 
     pub(super) fn planned(plan: Arc<Plan>, source: Arc<Source>) -> Self {
-        Self { source, types: plan.prepared.parameters().to_vec(), plan: Some(plan.into()) }
+        Self {
+            source,
+            types: plan.prepared.parameters().to_vec(),
+            plan: Some(plan.into()),
+            total: None,
+        }
     }
 
     fn unplanned(source: Arc<Source>) -> Self {
         let types = source.declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
-        Self { source, types, plan: None }
+        Self { source, types, plan: None, total: None }
+    }
+
+    /// About how much memory it keeps in use.
+    pub(super) fn bytes(&self) -> usize {
+        self.source.bytes + self.plan.as_ref().map_or(0, |plan| plan.borrow().bytes)
+    }
+
+    /// Counts it in `total` for as long as it lives. Fails if the node has no room for so much.
+    pub(super) fn count_in(&mut self, total: &Rc<Cell<usize>>) -> Result<()> {
+        raise(total, total.get() + self.bytes())?;
+        self.total = Some(total.clone());
+        Ok(())
     }
 
     pub fn is_query(&self) -> bool {
@@ -78,9 +106,20 @@ impl Prepared {
 
     async fn replan(&self, env: &Environment, last: &Plan) -> Result<Arc<Plan>> {
         let plan = plan_again(env, &self.source, &self.types, last.result_type()).await?;
-        self.plan.as_ref().expect("it was planned").replace(plan.clone());
+        let kept = self.plan.as_ref().expect("it was planned");
+        if let Some(total) = &self.total {
+            let before = kept.borrow().bytes;
+            let bytes = total.get() - before + plan.bytes;
+            // A full node goes on running the statements that it has, unless DDL has made them far larger.
+            if plan.bytes > 2 * before { raise(total, bytes)? } else { total.set(bytes) }
+        }
+        kept.replace(plan.clone());
         Ok(plan)
     }
+}
+
+fn raise(total: &Cell<usize>, bytes: usize) -> Result<()> {
+    check_kept(bytes, "prepared statements").map(|()| total.set(bytes))
 }
 
 /// `ty`, or the plan's domain over it if that still exists.

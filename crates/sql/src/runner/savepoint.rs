@@ -40,6 +40,7 @@ impl Savepoints {
         }
         // Each may come to keep a copy of the settings.
         baton_values::check_room(self.len().min(128) << 13)?;
+        baton_values::check_kept(self.len() << 13, "savepoints")?;
         self.0.push((name.to_owned(), Savepoint::new(env, epoch)));
         Ok(())
     }

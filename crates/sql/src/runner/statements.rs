@@ -24,6 +24,8 @@ use crate::settings::Values;
 #[derive(Default)]
 pub(crate) struct PreparedStatements {
     awake: RefCell<ByName<Rc<Prepared>>>,
+    /// What those of them take that have a name.
+    bytes: Rc<Cell<usize>>,
     /// Encoded definitions, whose names are not among those that are awake.
     dormant: RefCell<ByName<Bytes>>,
     /// The names whose meaning has changed, if anybody asks for them.
@@ -76,15 +78,16 @@ impl PreparedStatements {
         self.dormant.borrow().len() > 0
     }
 
-    pub fn add(&self, caller: &mut impl Caller, name: &[u8], prepared: Prepared) -> Result<()> {
+    pub fn add(&self, caller: &mut impl Caller, name: &[u8], mut prepared: Prepared) -> Result<()> {
         if self.find(name).is_some() || self.is_dormant(name) {
             let message = format!("prepared statement \"{}\" already exists", name.escape_ascii());
             return Err(sql_error!(DUPLICATE_PREPARED_STATEMENT, "{message}"));
         }
-        check_count(
-            self.awake.borrow().len() + self.dormant.borrow().len(),
-            "prepared statements",
-        )?;
+        let count = self.awake.borrow().len() + self.dormant.borrow().len();
+        check_count(count, "prepared statements")?;
+        if !name.is_empty() {
+            prepared.count_in(&self.bytes)?;
+        }
         self.put(name, Some(Kept::Awake(Rc::new(prepared))));
         caller.note_undo(name, Undo::Statement(None));
         Ok(())
@@ -169,9 +172,13 @@ impl PreparedStatements {
     }
 
     /// It is still the same statement, so this counts as no change.
-    fn wake_as(&self, name: &[u8], prepared: Prepared) {
+    fn wake_as(&self, name: &[u8], mut prepared: Prepared) -> Result<()> {
+        if !name.is_empty() {
+            prepared.count_in(&self.bytes)?;
+        }
         self.dormant.borrow_mut().remove(name);
         self.awake.borrow_mut().insert(name, Rc::new(prepared));
+        Ok(())
     }
 }
 
@@ -242,7 +249,7 @@ impl Runner {
         let Some(encoded) = statements.dormant.borrow().get(name).cloned() else { return Ok(None) };
         let waking = Waking::parse(&self.env, name, &encoded)?;
         let Some(prepared) = waking.without_planning() else { return Ok(Some(waking)) };
-        statements.wake_as(name, prepared);
+        statements.wake_as(name, prepared)?;
         Ok(None)
     }
 
@@ -260,7 +267,7 @@ impl Runner {
                 Some(reading) => reading.repeat(&self.env, planning).await?,
                 None => planning.await?,
             };
-            self.env.session.statements.wake_as(name, Prepared::planned(plan, source));
+            self.env.session.statements.wake_as(name, Prepared::planned(plan, source))?;
         }
         Ok(())
     }

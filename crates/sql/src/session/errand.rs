@@ -216,8 +216,8 @@ impl Conversation<'_> {
         for (at, request) in self.link.requests.iter().enumerate() {
             match request {
                 Request::Parse { statement, sql, param_types } if statement.is_empty() => {
-                    let plans = self.runner.env.plans();
-                    let source = plans.find(str::from_utf8(sql).ok()?, param_types)?;
+                    let source =
+                        self.runner.env.plans().find(str::from_utf8(sql).ok()?, param_types)?;
                     let is_followed_by_its_bind = matches!(
                         self.link.requests.get(at + 1)?,
                         Request::Bind(bind) if bind.statement.is_empty()

@@ -147,6 +147,9 @@ fn require_right_to_connect(env: &Environment, role: &Role) -> Result<()> {
 
 /// As in PostgreSQL, the limit is for new sessions only.
 async fn require_room(env: &Environment, role: &Role) -> Result<()> {
+    if baton_model::heap::is_overdrawn() && !role.superuser {
+        return Err(sql_error!(OUT_OF_MEMORY, "this node has no memory for another session"));
+    }
     let directory = env.access.directory();
     let Database { oid, name, connection_limit, .. } =
         directory.own_database().expect("the session is in it");

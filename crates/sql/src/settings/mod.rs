@@ -172,6 +172,7 @@ impl Values {
             format!("a session's settings may have at most {MAX_BYTES} bytes in all")
         } else {
             // A value is copied a few times, and kept. Many small ones add up.
+            baton_values::check_kept(bytes, "settings")?;
             return baton_values::check_room(bytes + 3 * value.len());
         };
         Err(sql_error!(PROGRAM_LIMIT_EXCEEDED, "{message}"))

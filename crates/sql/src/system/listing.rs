@@ -9,10 +9,10 @@ use baton_catalog::{
     Schema, Sequence, StoredSql, Table, Trigger, View,
 };
 use baton_model::HashMap;
+use baton_model::heap::Cached;
 use baton_syntax::{Name, read_name};
 use baton_transactions::Sight;
 use baton_values::{Oid, Result, Type, Value, quote_ident, sql_error};
-use parking_lot::Mutex;
 
 use super::lookup::Lookup;
 use super::names::missing;
@@ -102,7 +102,7 @@ impl Listing {
     pub async fn read_now(
         access: &Access,
         sight: Sight,
-        shared: &Mutex<Option<Arc<Self>>>,
+        shared: &Cached<Option<Arc<Self>>>,
     ) -> Result<Arc<Self>> {
         let mut attempts = 0;
         loop {
