@@ -33,6 +33,8 @@ pub(crate) struct SpillDisk {
     pub used: AtomicU64,
     pub written: AtomicU64,
     pub crew: Crew<TRANSFERS>,
+    /// Gives back the room of all files.
+    cleaner: Crew<1>,
     /// The file that new pages go to, and where its last page ends.
     newest: Mutex<(Weak<SpillFile>, u64)>,
     /// Those of all files that have yet to be closed.
@@ -70,9 +72,9 @@ fn room_for(length: usize) -> u64 {
 
 impl SpillDisk {
     pub fn new(directory: PathBuf, limit: u64) -> Self {
-        let (used, written, crew, newest, handles) = Default::default();
+        let (used, written, crew, cleaner, newest, handles) = Default::default();
         let span = (limit / FILE_SHARE).clamp(SHORTEST_FILE, LONGEST_FILE).into();
-        Self { directory, limit, span, used, written, crew, newest, handles }
+        Self { directory, limit, span, used, written, crew, cleaner, newest, handles }
     }
 
     pub fn allocate(self: &Arc<Self>, bytes: usize) -> Result<Extent> {
@@ -159,11 +161,12 @@ async fn keep_giving_back(
     handle: Arc<Handle>,
     mut calls: UnboundedReceiver<()>,
 ) {
+    let cleaner = disk.cleaner.clone();
     while calls.recv_many(&mut Vec::new(), usize::MAX).await > 0 && !calls.is_closed() {
         let (disk, handle) = (disk.clone(), handle.clone());
-        baton_host::blocking(move || handle.give_back(&disk)).await;
+        cleaner.run(move || handle.give_back(&disk)).await;
     }
-    baton_host::blocking(move || handle.close(&disk)).await;
+    cleaner.run(move || handle.close(&disk)).await;
 }
 
 impl Extent {

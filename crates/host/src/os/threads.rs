@@ -1,13 +1,14 @@
 //! The threads of a process, and the loop that each runs.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::future::Future;
 use std::pin::pin;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use futures::future::{LocalBoxFuture, select};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{mpsc, watch};
 use tokio::task::LocalSet;
 
@@ -22,6 +23,15 @@ struct Process {
     threads: Mutex<Vec<JoinHandle<()>>>,
     /// One pool for all loops. With one each, every loop would keep its own peak of idle threads.
     blocking: tokio::runtime::Handle,
+    calls: Mutex<Calls>,
+}
+
+/// The pool starts a thread whenever none is idle, though others may be starting whose calls have been taken.
+#[derive(Default)]
+struct Calls {
+    waiting: VecDeque<Box<dyn FnOnce() + Send>>,
+    /// The threads that are on their way, which are never fewer.
+    summoned: usize,
 }
 
 thread_local! {
@@ -53,6 +63,7 @@ pub fn run<T>(workers: usize, main: impl Future<Output = T>) -> T {
         .expect("a pool without a thread needs nothing from the operating system");
     let process = Arc::new(Process {
         blocking: pool.handle().clone(),
+        calls: Mutex::default(),
         inboxes,
         progress: (0..workers).map(|_| Arc::default()).collect(),
         stopping: watch::Sender::new(false),
@@ -153,9 +164,20 @@ pub fn spawn_on(worker: usize, job: Job) {
 
 pub fn blocking(work: Box<dyn FnOnce() + Send>) {
     let process = process();
+    let mut calls = process.calls.lock();
+    calls.waiting.push_back(work);
+    if calls.waiting.len() <= calls.summoned {
+        return;
+    }
+    calls.summoned += 1;
+    drop(calls);
     process.blocking.clone().spawn_blocking(move || {
-        PROCESS.set(Some(process));
-        work();
+        PROCESS.set(Some(process.clone()));
+        let mut calls = process.calls.lock();
+        calls.summoned -= 1;
+        while let Some(call) = calls.waiting.pop_front() {
+            MutexGuard::unlocked(&mut calls, call);
+        }
     });
 }
 
