@@ -10,8 +10,8 @@
 
 **Fix:** Plans and definitions are weighed by the allocator. All caches share one budget, and are emptied when that is spent or before work is refused. A session's statements, cursors, savepoints and settings count in bytes, and get `53200` on a full node.
 
-The new test found one more abort: the clean-up after 500 temporary tables of 1,500 columns listed them all. Such a list is now refused, which leaves [the catalog locked](large-functions-lock-out-the-catalog.md) on that node.
+The new test found one more abort: each clean-up of wide temporary tables made its own list of all tables. They now share one. A list that doesn't fit is refused, which leaves [the catalog locked](large-functions-lock-out-the-catalog.md) on that node.
 
-**Test:** `tests/clients/test_budgets.py`. Each kind but the settings and the temporary tables was seen to fail without the fix. The sessions' tests were also run once with the caches emptied at every use, which changed no answer.
+**Test:** `tests/clients/test_budgets.py`. Each kind but the settings was seen to fail without the fix. The sessions' tests were also run once with the caches emptied at every use, which changed no answer.
 
-**Cost:** A node whose plans and definitions pass the caches' budget plans again. Not measured.
+**Cost:** A node whose plans and definitions pass the caches' budget plans again, and its sessions no longer share the plans that they had. On a node of 256 MiB under DDL, a tester's 40 sessions with 100 prepared joins each got `53200` where they had not before.

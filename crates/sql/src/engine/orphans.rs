@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use baton_catalog::{OrSqlError, Temporary};
 use baton_host::{planted, rare, sleep};
-use baton_transactions::{TableLock, Timeouts, Wait};
+use baton_transactions::{Sight, TableLock, Timeouts, Wait};
 use baton_values::Result;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 
 use super::peers::ended_lives;
 use super::{Engine, Service, Which};
@@ -27,12 +27,12 @@ const RETRY_PAUSE: Duration = Duration::from_secs(5);
 const LOCK_WAIT: Duration = Duration::from_secs(1);
 
 /// Thousands of sessions may end together, and each clean-up takes a session's memory and a list of
-/// the definitions. So only a few run at once.
-pub(super) struct Turns(Semaphore);
+/// the definitions. So only a few run at once, and one at a time brings the list that they share up to date.
+pub(super) struct Turns(Semaphore, Mutex<()>);
 
 impl Default for Turns {
     fn default() -> Self {
-        Self(Semaphore::new(4))
+        Self(Semaphore::new(4), Mutex::default())
     }
 }
 
@@ -110,6 +110,10 @@ impl Service {
             let Some(schema) = env.access.directory().temporary.as_ref().map(|it| it.schema) else {
                 return Ok(());
             };
+            {
+                let _alone = self.clean_ups.1.lock().await;
+                env.access.list(Sight::Latest).await?;
+            }
             // Having taken the schema for its own, `Access` would lock it only weakly.
             let (lock, mode) = (env.access.lock_of(schema), TableLock::AccessExclusive);
             env.transaction().lock_table(lock, mode, Wait::Block).await.or_sql()?;
