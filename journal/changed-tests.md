@@ -432,3 +432,15 @@ A model that had not written the change read each of these.
 | pgwire's flood with no echo | 18 MiB, where it sent 6. | As strict | An honest proxy may repeat 8 MiB. |
 | `standing::a_lost_block_...`, `belongings::temporary_tables_...` | `ROLLBACK TO` succeeds, and the client vanishes within a statement. | As strict | The `COMMIT` still gets `40001`, and another test has the idle client. |
 | `tests/levels` | Fields that serde skips don't count. Some encoders are recorded anew. | As strict | Their bytes are the same. |
+| The simulator's pace | Each wait after healing is bounded in all unstarved runs. Those that thrash, or have triggers on the slowest links, get 120 s for their commits. | Stricter in the first, and looser by need in the second | The reader found that those runs had no pace left, and gave them this one. |
+| The simulator's `read_bytes` | Runs with logs of 1 MiB read 64 KiB at a time. | Rightly changed | Slices stay under test, and two thirds of the seeds keep 1 KiB. |
+| `backlogs::a_backlog_outlasts_...` | It watches the longest journal. | As strict, and its last check stricter | A mirror need not have the hold. |
+| `the_log_that_a_stalled_archive_holds_...` | It runs the old limit too, and no hold may lapse before its journal passes the limit. | Stricter than in 0.7.0, and weaker than at first | [The gap](bugs/hold-counts-padding.md) has an expected failure. |
+| `frames::each_read_of_a_volatile_body_...` | A round is repeated if both reads come after the commit. | As strict | A stale read fails at once. |
+| `hot_rows::the_leader_of_a_queue_fetches_...` | It compares the best of three on each side. | Acceptable | It would miss a fault that shows in only some rounds. |
+| `faults::a_bystander_commits_at_once...`, `seals::random_writes_among_loads...` | One follows the random first ID, and the other has scattered loads too. | As strict | Their assertions are the same. |
+| Three of cli `leftovers`, `upgrade::an_index_on_code_that_has_changed...` | They require the right generated value or `55000`, where they required the stale one. | As strict | A referenced key is still mended only by its owner. |
+| `writers::a_copy_of_the_folder_...`, `unseen_original` | A whole copy of a stopped server is refused. | Stricter, and as strict | The planted bug is still caught. |
+| `query_rescans.sql`, `plans::an_equality_without_an_index_is_hashed` | Answers replace `0A000`, and a twin keeps the old plan. | Stricter, and as strict | PostgreSQL gives those answers. |
+| The case `unused-id-passes-on` | Its copy retries the write after `40001`. | The case was wrong | To pass it, a client that keeps its ID would have to read `aborted` for a stored write. |
+| The page's percentiles | They follow the new estimate. | As strict | The reader computed them too. |

@@ -109,3 +109,15 @@ def test_the_catalog_can_be_read_beside_more_definitions_than_fit(tmp_path: Path
         for n in range(500):
             assert is_served(session, f"CREATE TABLE t{n} (LIKE wide)")
         session.execute("SELECT count(*) FROM pg_class")
+
+
+@pytest.mark.xfail(strict=False, raises=psycopg.OperationalError, reason="it can abort the node")
+def test_the_end_of_more_temporary_tables_than_fit_stops_no_node(tmp_path: Path) -> None:
+    with small_node(tmp_path) as node, psycopg.connect(node.url(), autocommit=True) as bystander:
+        with ExitStack() as stack:
+            for _ in range(20):
+                session = stack.enter_context(psycopg.connect(node.url(), autocommit=True))
+                for n in range(25):
+                    if is_served(session, f"CREATE TEMP TABLE t{n} (LIKE wide)"):
+                        is_served(session, f"TABLE t{n}")
+        bystander.execute("SELECT pg_sleep(12)")
