@@ -100,3 +100,29 @@ fn a_huge_list_of_privileges_is_refused() {
         assert_eq!(session.ask(&ask(10_000_000)).await, "ERROR:  54000");
     });
 }
+
+/// Expected to fail: the view and the column are each taken for the other's dependent, without end.
+#[test]
+#[should_panic(expected = "54001")]
+fn a_circle_of_a_view_and_a_column_is_dropped() {
+    with_session(async |session| {
+        let circle = "CREATE DOMAIN d int; CREATE TABLE t (z int, a d);
+            CREATE VIEW v AS SELECT a::int FROM t; CREATE TABLE u (z int, b v);
+            CREATE OR REPLACE VIEW v AS SELECT a::int FROM t, u WHERE b IS NULL";
+        session.run(circle).await;
+        session.run("DROP DOMAIN d CASCADE").await;
+    });
+}
+
+/// Expected to fail: the drop still asks that the function be immutable.
+#[test]
+#[should_panic(expected = "42P17")]
+fn a_generated_column_goes_with_a_function_that_has_become_volatile() {
+    with_session(async |session| {
+        let objects = "CREATE FUNCTION f() RETURNS int IMMUTABLE RETURN 1;
+            CREATE TABLE t (z int CHECK (z > f()), a int GENERATED ALWAYS AS (f()) STORED);
+            CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 2";
+        assert!(!session.ask(objects).await.contains("ERROR"));
+        session.run("DROP FUNCTION f CASCADE").await;
+    });
+}
