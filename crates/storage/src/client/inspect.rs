@@ -15,6 +15,12 @@ use crate::{Error, Mirror, MirrorState, Verification};
 
 /// A mirror that says nothing for this long counts as unreachable.
 pub(super) const PATIENCE: Duration = Duration::from_secs(1);
+/// A server that takes this long to read one step's blocks is left unchecked.
+const SLOWEST_STEP: Duration = Duration::from_secs(30);
+/// The same where it has the only copy. Its disk may be retrying bad sectors, which must be listed.
+const SLOWEST_SOLE_STEP: Duration = Duration::from_secs(600);
+/// How often a server that is checking its logs must show that its disk still answers.
+const PROBE_PERIOD: Duration = Duration::from_secs(5);
 
 impl Storage {
     /// Each mirror's own account of itself. A set that is growing is followed by those of the given
@@ -72,7 +78,7 @@ impl Storage {
         let verify = async |id: ServerId| {
             let tell = |percent| tell(MAX_MIRRORS + usize::from(id.0), percent);
             let ask = async |request| servers.ask(id, request).await;
-            let scanning = scan(Request::ScanBlocks(BlockId(0)), ask, tell);
+            let scanning = scan(Request::ScanBlocks(BlockId(0)), map.copies == 1, ask, tell);
             match select(pin!(scanning), pin!(until_lost(|| servers.is_connected(id)))).await {
                 Either::Left((found, _)) => found.map(Some),
                 Either::Right(_) => Ok(None).inspect(|_| tell(None)),
@@ -95,6 +101,7 @@ impl Storage {
         let verify = async |seat: usize| match select(
             pin!(scan(
                 Request::VerifyLogs,
+                is_alone,
                 async |it| self.fan.ask(seat, it).await,
                 |it| tell(seat, it)
             )),
@@ -155,12 +162,20 @@ impl Verification {
 /// Checks one server, beginning with `request`. `tell` gets the percentage, and none at the end.
 async fn scan(
     mut request: Request,
+    has_only_copy: bool,
     ask: impl AsyncFn(Request) -> Result<Answer, Error>,
     tell: impl Fn(Option<u8>),
 ) -> Result<Verification, Error> {
+    let patience = if has_only_copy { SLOWEST_SOLE_STEP } else { SLOWEST_STEP };
     let mut found = Verification::default();
     loop {
-        request = match ask(request).await? {
+        let Some(answer) = unless_hung(request, patience, &ask).await else {
+            let seconds = patience.as_secs();
+            found.problems.push(format!("a read of its disk has had no answer for {seconds} s, so the rest of it is unchecked"));
+            tell(None);
+            return Ok(found);
+        };
+        request = match answer? {
             Answer::LogDamage(damage) => {
                 found.problems.extend(damage);
                 Request::ScanBlocks(BlockId(0))
@@ -182,6 +197,28 @@ async fn scan(
             }
             other => other.mismatched(),
         };
+    }
+}
+
+/// The logs are checked in one step of any length. So for them, the limit is on reads of blocks beside it.
+async fn unless_hung(
+    request: Request,
+    patience: Duration,
+    ask: &impl AsyncFn(Request) -> Result<Answer, Error>,
+) -> Option<Result<Answer, Error>> {
+    let step = async |request| baton_host::timeout(patience, ask(request)).await.ok();
+    if !matches!(request, Request::VerifyLogs) {
+        return step(request).await;
+    }
+    let until_hung = async {
+        baton_host::sleep(PROBE_PERIOD).await;
+        while step(Request::ScanBlocks(BlockId(0))).await.is_some() {
+            baton_host::sleep(PROBE_PERIOD).await;
+        }
+    };
+    match select(pin!(ask(request)), pin!(until_hung)).await {
+        Either::Left((answer, _)) => Some(answer),
+        Either::Right(_) => None,
     }
 }
 

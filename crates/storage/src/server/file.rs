@@ -12,6 +12,8 @@ use super::ServerError;
 pub const LOCK: &str = "lock";
 /// Writing in pieces of this size lets log syncs in between them.
 const PIECE: usize = 256 << 10;
+/// A sector of these bytes is neither blank nor sound.
+const NOISE: u8 = 0xA5;
 
 /// Every call blocks.
 #[derive(Clone)]
@@ -44,9 +46,24 @@ impl File {
         self.file.read_at(buffer, offset).map(drop).map_err(ServerError::io(&self.path))
     }
 
+    /// Reads frames whose loss can be made up for. A page that fails twice is given as noise, so that
+    /// a bad sector costs no more than a damaged one.
+    pub fn read_or_noise(&self, buffer: &mut [u8], offset: u64) {
+        if self.read(buffer, offset).is_ok() {
+            return;
+        }
+        for (page, offset) in buffer.chunks_mut(ALIGNMENT).zip((offset..).step_by(ALIGNMENT)) {
+            if let Err(error) = self.read(page, offset) {
+                tracing::warn!(%error, offset, "a page that cannot be read counts as damaged");
+                page.fill(NOISE);
+            }
+        }
+    }
+
+    /// See [`Self::read_or_noise`].
     pub fn read_all(&self) -> Result<AlignedBuffer, ServerError> {
         let mut bytes = AlignedBuffer::zeroed((self.size()? as usize).next_multiple_of(ALIGNMENT));
-        self.read(&mut bytes, 0)?;
+        self.read_or_noise(&mut bytes, 0);
         Ok(bytes)
     }
 

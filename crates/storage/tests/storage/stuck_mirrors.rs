@@ -197,3 +197,51 @@ fn a_move_that_was_given_up_does_not_displace_the_mirror_that_was_started_instea
         timeout(A_WHILE, in_sync(&storage)).await.expect("the set is undisturbed");
     });
 }
+
+#[test]
+fn a_check_names_a_mirror_whose_disk_hangs_and_ends() {
+    baton_simhost::run(3, async {
+        let (Set([_, _, c]), storage) = Set::start().await;
+        admit(&storage).await.write_blocks(vec![page(1, 1)]).await.unwrap();
+        pause(1000).await;
+        c.machine.disk().set_delay(Some(Delay::micros(900_000_000, 900_000_000)));
+        let found = timeout(Duration::from_secs(60), storage.verify()).await.unwrap().unwrap();
+        assert!(matches!(&found.problems[..], [one] if one.contains("unchecked")), "{found:?}");
+        assert_eq!(found.blocks, 1);
+    });
+}
+
+#[test]
+fn two_mirrors_are_in_sync_while_the_disk_of_the_third_hangs() {
+    for seed in 0..4 {
+        baton_simhost::run(seed, async {
+            let (Set([_, _, c]), storage) = Set::start().await;
+            let session = admit(&storage).await;
+            pause(1000).await;
+            session.write_blocks(vec![page(1, 1)]).await.unwrap();
+            // It has stored the block, and the others have yet to ask what it has written.
+            pause(30).await;
+            c.machine.disk().set_delay(Some(Delay::micros(900_000_000, 900_000_000)));
+            pause(8000).await;
+            assert_eq!(states(&storage).await[..2], [MirrorState::InSync; 2]);
+        });
+    }
+}
+
+#[test]
+fn a_bad_sector_in_a_file_that_has_a_spare_keeps_no_mirror_from_starting() {
+    for name in ["control.0", "control.1", "saves"] {
+        baton_simhost::run(3, async move {
+            let (Set([a, ..]), storage) = Set::start().await;
+            admit(&storage).await.write_blocks(vec![page(1, 1)]).await.unwrap();
+            a.machine.kill();
+            let mut files = a.machine.disk().files().into_iter();
+            let (path, _) = files.find(|(path, _)| path.ends_with(name)).unwrap();
+            a.machine.disk().spoil_sector(&path, 0);
+            a.restart();
+            pause(8000).await;
+            assert!(a.machine.disk().failed_reads() > 0);
+            assert_eq!(states(&storage).await, [MirrorState::InSync; 3], "{name}");
+        });
+    }
+}

@@ -85,7 +85,7 @@ impl Table {
         let pages = table.file.size()? as usize / ALIGNMENT;
         for first in (0..pages).step_by(PAGES_AT_ONCE) {
             let mut bytes = AlignedBuffer::zeroed(PAGES_AT_ONCE.min(pages - first) * ALIGNMENT);
-            table.file.read(&mut bytes, (first * ALIGNMENT) as u64)?;
+            table.file.read_or_noise(&mut bytes, (first * ALIGNMENT) as u64);
             bytes.chunks(ALIGNMENT).for_each(|page| entries.load(TablePage::decode(page)));
         }
         drop(entries);

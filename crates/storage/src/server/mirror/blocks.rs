@@ -60,7 +60,10 @@ impl Service {
 
     async fn copy_changes(self: &Arc<Self>, fan: &Fan, seat: usize) -> Result<Changes, Error> {
         let cursor = self.record.lock().cursors[seat];
-        let changes = match fan.ask(seat, Request::Changes(cursor)).await? {
+        self.mirroring.asked_at.lock()[seat] = Some(baton_host::now());
+        let answer = fan.ask(seat, Request::Changes(cursor)).await;
+        self.mirroring.asked_at.lock()[seat] = None;
+        let changes = match answer? {
             Answer::Changes(changes) => *changes,
             other => other.mismatched(),
         };

@@ -94,6 +94,8 @@ pub struct Mirroring {
     is_inconsistent: AtomicBool,
     /// The other mirrors that are not whole, and so have nothing for this one to copy.
     refusing: [AtomicBool; MAX_MIRRORS],
+    /// Since when each other mirror has owed this one its list of writes, which it reads from its disk.
+    asked_at: Mutex<[Option<Instant>; MAX_MIRRORS]>,
     vouchers: Mutex<vouching::Vouchers>,
     /// Counts the times that it had to give up its seat, and take it afresh.
     unseatings: AtomicU64,
@@ -302,6 +304,12 @@ impl Service {
         let Mirroring { logs, blocks, refusing, .. } = &self.mirroring;
         let mut others = self.others();
         others.retain(|&seat| self.agreement.lanes()[seat].is_connected());
+        // One whose disk hangs is as good as absent, provided that there is another to compare with.
+        let asked_at = *self.mirroring.asked_at.lock();
+        let answers = |&seat: &usize| asked_at[seat].is_none_or(|at| at.elapsed() <= FRESH);
+        if others.iter().any(|seat| answers(seat) && !refusing[*seat].load(SeqCst)) {
+            others.retain(answers);
+        }
         let is_fresh = |&seat: &usize| {
             logs.is_fresh(seat) && blocks.is_fresh(seat) || refusing[seat].load(SeqCst)
         };
