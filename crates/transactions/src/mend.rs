@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use baton_cache::{Block, Cache, CacheError};
 use baton_model::BlockId;
-use baton_tree::{Lost, TreeError};
+use baton_tree::Lost;
 
 use crate::database::NodeState;
 use crate::scratch::is_scratch;
@@ -30,14 +30,22 @@ impl Database {
         cache.checkpoint().await?;
         if !lost.is_empty() {
             self.0.audit_trees().await?;
-            match self.forest().reclaim(lost).await {
+            match self.overwrite(lost).await {
                 Ok(freed) => mended.extend(freed),
                 // A tree that is in use has damage, which a check reports.
-                Err(TreeError::Cache(CacheError::Damaged(_))) => {}
-                Err(error) => return Err(error.into()),
+                Err(Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
             }
         }
         Ok(mended)
+    }
+
+    /// Receipts and notifications are passing state, and can be given up. No other tree's entries can.
+    async fn overwrite(&self, lost: Lost) -> Result<Vec<BlockId>> {
+        self.0.drop_lost_notifications(&lost).await?;
+        self.0.drop_lost_receipts(&lost).await?;
+        self.0.audit_trees().await?;
+        Ok(self.forest().reclaim(lost).await?)
     }
 }
 

@@ -29,6 +29,7 @@ mod node;
 mod overflow;
 mod packed;
 mod progress;
+mod rebuild;
 mod reclaim;
 mod run;
 mod salvage;

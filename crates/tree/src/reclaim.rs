@@ -5,9 +5,10 @@
 //! was a dropped tree's. It is taken off the free lists, and then retired. A crash leaves it to be found
 //! again.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use baton_cache::{BlockMut, Cache, CacheError};
+use baton_cache::{Block, BlockMut, Cache, CacheError};
 use baton_model::{BlockId, Version};
 
 use crate::layout::{FIRST_ALLOCATED, Kind, retire};
@@ -26,7 +27,8 @@ impl Forest {
         self.finish_drops().await?;
         let listed = self.entries().await?.into_iter().map(|entry| entry.tree);
         for tree in Tree::all_fixed().chain(listed) {
-            match self.strike_blocks_of(tree, &mut lost).await {
+            let read = async |id| self.cache().read(id).await;
+            match self.strike_blocks_of(tree, &mut lost, read).await {
                 Ok(()) | Err(TreeError::Dropped(_)) => {}
                 Err(error) => return Err(error),
             }
@@ -46,9 +48,29 @@ impl Forest {
         Ok(overwritten)
     }
 
+    /// Whether a walk over a tree ends at one of the `lost` blocks. It fails on any other damage.
+    pub async fn has_any(&self, tree: Tree, lost: &Lost) -> Result<bool> {
+        let last = Cell::new(tree.root);
+        let read = async |id| {
+            last.set(id);
+            self.cache().read(id).await
+        };
+        match self.strike_blocks_of(tree, &mut Lost::new(), read).await {
+            Err(TreeError::Cache(CacheError::Damaged(_))) if lost.contains_key(&last.get()) => {
+                Ok(true)
+            }
+            Ok(()) | Err(TreeError::Dropped(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Reads every block of a tree. A disk may give back one that was lost, so none counts as unused.
-    async fn strike_blocks_of(&self, tree: Tree, lost: &mut Lost) -> Result<()> {
-        let read = async |id| self.cache().read(id).await;
+    async fn strike_blocks_of(
+        &self,
+        tree: Tree,
+        lost: &mut Lost,
+        read: impl AsyncFn(BlockId) -> Result<Block, CacheError> + Copy,
+    ) -> Result<()> {
         let root = Node(read(tree.root).await?);
         if !root.is_in(tree.id) {
             return Err(TreeError::Dropped(tree.id));

@@ -359,3 +359,56 @@ fn commits_that_follow_the_loss_of_their_block_of_times_keep_their_life_and_thei
         });
     }
 }
+
+#[test]
+fn each_lost_block_of_notifications_is_built_anew() {
+    const TREE: [u8; 8] = 14u64.to_le_bytes();
+    for victim in 0..5 {
+        tell_once(Scenario::story(Stack::Sql, 2, 0), async move |stage| {
+            let count = stage.scenario.block_size / 20;
+            let notify = format!(
+                "SELECT pg_notify('c', repeat('n', 99) || g) FROM generate_series(1, {count}) g"
+            );
+            run(stage, 0, &notify).await;
+            millis(5000).await;
+            let stored = flushed(stage).await;
+            let mut nodes = stored.iter().filter(|it| it.body[0] == NODE && it.body[8..16] == TREE);
+            let victim = nodes.nth(victim).unwrap();
+            lose(stage, &[victim]).await;
+            assert_eq!(stage.mend(0).await.unwrap(), [victim.id]);
+            run(stage, 1, &notify).await;
+            assert_eq!(stage.problems().await, [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn lost_receipts_are_given_up_and_only_earlier_lives_outcomes_are_unknown() {
+    tell_once(Scenario { proxies: 1, ..Scenario::story(Stack::Sql, 1, 0) }, async |stage| {
+        let die_in_a_transaction = async || {
+            let mut session = connect(stage, 0).await;
+            session.query(&Query::new("BEGIN"), &[]).await.unwrap();
+            let id = session.query(&Query::new("SELECT pg_current_xact_id()::text"), &[]).await;
+            cold_start(stage).await;
+            let id = &id.unwrap()[0][0];
+            Query::new(format!("SELECT outcome('{id}')"))
+        };
+        let function = "CREATE FUNCTION outcome(id xid8) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+            RETURN baton_outcome(id); EXCEPTION WHEN OTHERS THEN RETURN SQLSTATE; END $$";
+        run(stage, 0, function).await;
+        fill(stage, 0, "kept", 1).await;
+        let earlier = die_in_a_transaction().await;
+        run(stage, 1, "UPDATE kept SET s = '' RETURNING reverse('ylper tpek a')").await;
+        millis(5000).await;
+        let stored = flushed(stage).await;
+        let victim =
+            stored.iter().find(|it| it.is_allocated(NODE) && it.has("a kept reply")).unwrap();
+        lose(stage, &[victim]).await;
+        assert_eq!(stage.mend(0).await.unwrap(), [victim.id]);
+        assert_eq!(stage.problems().await, [""; 0]);
+        let later = die_in_a_transaction().await;
+        let mut session = connect(stage, 0).await;
+        assert_eq!(session.query(&later, &[]).await.unwrap(), [["aborted"]]);
+        assert_eq!(session.query(&earlier, &[]).await.unwrap(), [["XX001"]]);
+    });
+}

@@ -200,6 +200,9 @@ impl Connection {
         if report == Report::Ended(Verdict::Aborted) && node.life.view().fences(xid.life()) {
             self.interruptible(Box::pin(node.honour_receipts(xid.life()))).await??;
             report = self.interruptible(node.inquire(xid, inquiry)).await??;
+            if report == Report::Ended(Verdict::Aborted) {
+                self.interruptible(Box::pin(node.require_all_receipts(xid))).await??;
+            }
         }
         Ok(match report {
             // It only holds a lock, and will never commit.

@@ -16,6 +16,7 @@
 
 pub mod home;
 pub mod hub_share;
+mod lost_receipts;
 pub mod origin;
 pub mod placement;
 pub mod post_homes;

@@ -205,7 +205,7 @@ impl NodeState {
         Ok(None)
     }
 
-    async fn receipt_trees(self: &Arc<Self>) -> Result<Vec<(LifeId, Tree)>> {
+    pub(super) async fn receipt_trees(self: &Arc<Self>) -> Result<Vec<(LifeId, Tree)>> {
         let (all, mut trees) = (|| Bound::Unbounded, Vec::new());
         let mut rows = self.own_statement().scan(
             RECEIPT_TREES,
@@ -343,20 +343,34 @@ impl NodeState {
         Ok(false)
     }
 
-    /// Drops the trees of dead homes, once no origin and no session needs them.
+    /// Drops the trees of dead homes, once no origin and no session needs them. One that is damaged
+    /// keeps no other.
     pub(crate) async fn drop_old_receipts(self: &Arc<Self>) -> Result<()> {
+        let mut outcome = Ok(());
         for (home, tree) in self.receipt_trees().await? {
-            if self.life.view().fences(home) && !self.keep_for_sessions(home, tree).await? {
-                self.ask_all(Question::FinishErrandsTo(home)).await?;
-                self.honour(tree, LifeId(0), self.life.view().last_life).await?;
-                let statement = self.own_statement();
-                if statement.delete(RECEIPT_TREES, &home.0.to_be_bytes()).await? {
-                    baton_host::rare!("errand: a dead home's receipts are dropped");
-                    statement.transaction().drop_tree(tree).await?;
-                }
-                commit(&statement).await?;
+            match self.drop_receipts_if_old(home, tree).await {
+                damaged @ Err(Error::Damaged(_)) => outcome = damaged,
+                other => other?,
             }
         }
+        outcome
+    }
+
+    async fn drop_receipts_if_old(self: &Arc<Self>, home: LifeId, tree: Tree) -> Result<()> {
+        if self.life.view().fences(home) && !self.keep_for_sessions(home, tree).await? {
+            self.ask_all(Question::FinishErrandsTo(home)).await?;
+            self.honour(tree, LifeId(0), self.life.view().last_life).await?;
+            self.drop_receipts(home, tree).await?;
+        }
         Ok(())
+    }
+
+    pub(super) async fn drop_receipts(self: &Arc<Self>, home: LifeId, tree: Tree) -> Result<()> {
+        let statement = self.own_statement();
+        if statement.delete(RECEIPT_TREES, &home.0.to_be_bytes()).await? {
+            baton_host::rare!("errand: a dead home's receipts are dropped");
+            statement.transaction().drop_tree(tree).await?;
+        }
+        commit(&statement).await
     }
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use baton_host::{planted, rare};
 use baton_model::{LifeId, Timestamp};
+use baton_tree::Lost;
 use futures::future::try_join_all;
 
 use super::{Notification, Placed, Position};
@@ -248,6 +249,19 @@ impl NodeState {
                 .make_room(NOTIFICATIONS, TRIMMED, cell.len())
                 .await?;
         }
+    }
+
+    /// Gives up the rows in `lost` blocks. They count as trimmed, so a listener that has not read up
+    /// to now is told that it has missed some.
+    pub(crate) async fn drop_lost_notifications(&self, lost: &Lost) -> Result<()> {
+        if self.forest().has_any(NOTIFICATIONS, lost).await? {
+            let outline = self.forest().outline(NOTIFICATIONS, lost).await?;
+            // That search is long. A time from before it might lower the mark.
+            let (now, mut cell) = (self.pipeline.snapshot().await?.0, Vec::new());
+            encode_loaded_row(&now.0.to_be_bytes(), &mut cell);
+            self.forest().rebuild(NOTIFICATIONS, outline, lost, (TRIMMED, &cell)).await?;
+        }
+        Ok(())
     }
 
     /// Removes this life's rows that had committed by `due`. The oldest member takes the dead lives'
