@@ -30,10 +30,14 @@ impl NodeState {
                 continue;
             }
             self.ask_all(Question::FinishErrandsTo(home)).await?;
-            let view = self.life.view();
+            let (view, logged) = (self.life.view(), baton_cache::Tally::default());
+            // Each restore has used up about 100,000 lives.
             for origin in (1..=view.last_life.0).map(LifeId) {
                 if origin != home && view.fences(origin) {
-                    self.forest().put(SEQUENCES, &mark(origin), &[]).await?;
+                    let key = mark(origin);
+                    self.cache.pace(&logged, key.len()).await?;
+                    self.forest().put(SEQUENCES, &key, &[]).await?;
+                    baton_host::yield_now().await;
                 }
             }
             tracing::warn!(%home, "a dead life's receipts are damaged, and are given up");

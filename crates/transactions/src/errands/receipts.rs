@@ -230,7 +230,7 @@ impl NodeState {
         loop {
             match rows.next().await {
                 Ok(Some(row)) => promised.extend(parse(row.value)?.1),
-                // Whoever dropped it had honoured them all.
+                // Whoever dropped it had honoured them all, or marked their origins (`lost_receipts`).
                 Ok(None) | Err(Error::TreeDropped) => break,
                 Err(error) => return Err(error),
             }
