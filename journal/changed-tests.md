@@ -444,3 +444,5 @@ A model that had not written the change read each of these.
 | `query_rescans.sql`, `plans::an_equality_without_an_index_is_hashed` | Answers replace `0A000`, and a twin keeps the old plan. | Stricter, and as strict | PostgreSQL gives those answers. |
 | The case `unused-id-passes-on` | Its copy retries the write after `40001`. | The case was wrong | To pass it, a client that keeps its ID would have to read `aborted` for a stored write. |
 | The page's percentiles | They follow the new estimate. | As strict | The reader computed them too. |
+| `no_room::generated_values_are_computed_anew_...`, `rolls::generated_keys_and_checks_...` | They look at stored values through `baton check`, and a routine's values are kept. | Stricter, and as strict | The second required a wrong overwrite. |
+| `rolls::floats_come_from_the_c_library_...` | Three functions have a tolerance. | Was weaker, and is tightened | Two probes no longer told the libraries apart. They now use `exp(556)`, as the reader proposed. |

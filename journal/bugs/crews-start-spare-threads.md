@@ -6,7 +6,7 @@
 
 **Cause:** The pool starts a thread for each call that finds none idle. Threads start slowly on a busy machine, so running ones took their calls, and the next calls started yet more.
 
-**Fix:** The process counts the threads that are on their way, and asks for another only if more calls wait than that.
+**Fix:** The process counts the threads that are on their way, and asks for another only if more calls wait than that. One thread gives back the room of all spill files. The same sorts then left 27, so threads that are just finishing still add some.
 
 **Test:** That one, unchanged.
 

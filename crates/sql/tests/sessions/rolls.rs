@@ -174,7 +174,7 @@ fn floats_come_from_the_c_library_amid_a_roll_and_from_the_program_after_it() {
         let setup = "CREATE TABLE t (x float8, y float8 GENERATED ALWAYS AS (exp(x)) STORED);
             INSERT INTO t SELECT n / 64.0 FROM generate_series(1, 500) n;
             CREATE TABLE misrounded (LIKE t INCLUDING GENERATED); INSERT INTO misrounded VALUES (556);
-            CREATE UNIQUE INDEX by_log ON t (log(x))";
+            CREATE UNIQUE INDEX by_log ON t (log(x)); CREATE UNIQUE INDEX ON misrounded (exp(x))";
         let cluster = Cluster::new();
         let (old, new) = begin_roll(&cluster, setup).await;
         let mut session = new.connect().await;
@@ -182,6 +182,8 @@ fn floats_come_from_the_c_library_amid_a_roll_and_from_the_program_after_it() {
             let is_same = format!("SELECT sinh({x}) = {}", std::hint::black_box(x).sinh());
             assert_eq!(session.ask(&is_same).await, "t, SELECT 1");
         }
+        let is_same = format!("SELECT exp(556::float8) = {:e}", std::hint::black_box(556f64).exp());
+        assert_eq!(session.ask(&is_same).await, "t, SELECT 1");
         end_roll(&cluster, old).await;
         let wrong = "SELECT count(*) FROM t, round(x::numeric, 50) n
             WHERE y <> exp(n)::float8 OR ln(x) <> ln(n)::float8 OR x ^ x <> (n ^ n)::float8
