@@ -446,3 +446,4 @@ A model that had not written the change read each of these.
 | The page's percentiles | They follow the new estimate. | As strict | The reader computed them too. |
 | `no_room::generated_values_are_computed_anew_...`, `rolls::generated_keys_and_checks_...` | They look at stored values through `baton check`, and a routine's values are kept. | Stricter, and as strict | The second required a wrong overwrite. |
 | `rolls::floats_come_from_the_c_library_...` | Three functions have a tolerance. | Was weaker, and is tightened | Two probes no longer told the libraries apart. They now use `exp(556)`, as the reader proposed. |
+| `tests/levels/by-hand.txt` | More encoders are recorded anew. | As strict | Their bytes are the same, and 0.7.0 never meets the new ones. |

@@ -10,7 +10,7 @@
 
 **Fix:** Plans and definitions are weighed by the allocator. All caches share one budget, and are emptied when that is spent or before work is refused. A session's statements, cursors, savepoints and settings count in bytes, and get `53200` on a full node.
 
-The new test found one more abort: each clean-up of wide temporary tables made its own list of all tables. They now share one. A list that doesn't fit is refused, which leaves [the catalog locked](large-functions-lock-out-the-catalog.md) on that node.
+The new test found one more abort: each clean-up of wide temporary tables made its own list of all tables. They now share one, which is [not enough](clean-up-of-wide-tables-aborts-a-node.md). A list that doesn't fit is refused, which leaves [the catalog locked](large-functions-lock-out-the-catalog.md) on that node.
 
 **Test:** `tests/clients/test_budgets.py`. Each kind but the settings was seen to fail without the fix. The sessions' tests were also run once with the caches emptied at every use, which changed no answer.
 

@@ -35,7 +35,6 @@ KEPT = {
         500,
         ["CREATE TABLE t@ (LIKE wide)", "TABLE t@", "DROP TABLE t@"],
     ),
-    "temporary tables": (20, "SELECT", 2, ["CREATE TEMP TABLE t@ (LIKE wide)", "TABLE t@"]),
 }
 AT_ONCE = {
     "variables": (60, f"DO $$ DECLARE {VARIABLES} BEGIN PERFORM pg_sleep(3); END $$"),
@@ -112,12 +111,14 @@ def test_the_catalog_can_be_read_beside_more_definitions_than_fit(tmp_path: Path
 
 
 @pytest.mark.xfail(strict=False, raises=psycopg.OperationalError, reason="it can abort the node")
-def test_the_end_of_more_temporary_tables_than_fit_stops_no_node(tmp_path: Path) -> None:
+@pytest.mark.parametrize("each", [2, 25])
+def test_the_end_of_wide_temporary_tables_stops_no_node(tmp_path: Path, each: int) -> None:
     with small_node(tmp_path) as node, psycopg.connect(node.url(), autocommit=True) as bystander:
         with ExitStack() as stack:
             for _ in range(20):
                 session = stack.enter_context(psycopg.connect(node.url(), autocommit=True))
-                for n in range(25):
+                for n in range(each):
                     if is_served(session, f"CREATE TEMP TABLE t{n} (LIKE wide)"):
                         is_served(session, f"TABLE t{n}")
         bystander.execute("SELECT pg_sleep(12)")
+        bystander.execute(SCAN)
