@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import psycopg
 import pytest
@@ -49,8 +50,9 @@ def small_node(tmp_path: Path) -> Iterator[Node]:
     sql, storage, peer = (f"127.0.0.1:{first + n}" for n in range(3))
     node = Node("127.0.0.1", first, "baton", PASSWORD, "baton")
     options = f"--id 1 --storage {storage} --sql {sql} --peer {peer} --threads 6 --silence-ms 5000"
-    data, log = str(tmp_path / "data"), tmp_path / "n.log"
+    log = tmp_path / "n.log"
     with (
+        TemporaryDirectory() as data,
         baton(tmp_path / "s.log", "storage", "--create", "--dir", data, "--listen", storage),
         baton(log, "node", *options.split(), memory=256 << 20),
     ):
