@@ -16,4 +16,4 @@ PostgreSQL gives the same replies and rows if the network holds the request back
 
 **Test:** sessions `errands_after_waits::a_second_run_that_has_seen_the_new_row_does_not_miss_it`, of whose nine races all were wrong. Proxied `standing::a_second_run_after_a_wait_on_a_lost_node_is_wholly_a_later_request` shows the run after a death, which has not changed.
 
-**Cost:** A forwarded statement hashes its parameters and rows. A few more of those that are handed back after their row was replaced get `40001`.
+**Cost:** A forwarded statement hashes its parameters and rows. A few more of those that are handed back after their row was replaced get `40001`. So does the call in `suspects/declined-errand-pays-another-row`, since the hot balance that it returns has changed between the runs. That case credits nobody wrongly, but doesn't expect the error, and so no longer passes. Only what the marked statement depends on should count.
