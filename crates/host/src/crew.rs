@@ -4,10 +4,12 @@
 //! load no call waits for a particular thread to get a core, and no further thread is started.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+
+use crate::platform::{Pool, with};
 
 /// Past this many waiting calls, [`Crew::room`] waits.
 const MAX_QUEUED: usize = 1024;
@@ -19,6 +21,7 @@ pub struct Crew<const THREADS: usize>(Arc<Shared>);
 struct Shared {
     queue: Mutex<Queue>,
     shorter: Notify,
+    pool: OnceLock<Pool>,
 }
 
 #[derive(Default)]
@@ -29,7 +32,7 @@ struct Queue {
 
 impl<const THREADS: usize> Crew<THREADS> {
     pub async fn room(&self) {
-        let Shared { queue, shorter } = &*self.0;
+        let Shared { queue, shorter, .. } = &*self.0;
         crate::until_true(shorter, || queue.lock().calls.len() < MAX_QUEUED).await;
     }
 
@@ -50,7 +53,8 @@ impl<const THREADS: usize> Crew<THREADS> {
             queue.threads += 1;
             drop(queue);
             let shared = self.0.clone();
-            drop(crate::blocking(move || shared.drain()));
+            let pool = self.0.pool.get_or_init(|| with(|platform| platform.pool(THREADS)));
+            pool(Box::new(move || shared.drain()));
         }
     }
 }

@@ -15,6 +15,9 @@ use crate::{Instant, Sleep};
 /// Makes a task's future, on the thread that will run it.
 pub type Job = Box<dyn FnOnce() -> LocalBoxFuture<'static, ()> + Send>;
 
+/// Runs blocking work on threads of its own.
+pub type Pool = Box<dyn Fn(Box<dyn FnOnce() + Send>) + Send + Sync>;
+
 /// Each method backs the crate's function or macro of that name.
 pub trait Platform {
     fn now(&self) -> Instant;
@@ -35,6 +38,10 @@ pub trait Platform {
     fn spawn_on(&self, worker: usize, job: Job);
     fn spawn_thread(&self, name: &str, job: Job);
     fn blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// Backs a [`crate::Crew`]. A simulated thread takes no memory, so one pool serves for all.
+    fn pool(&self, _threads: usize) -> Pool {
+        Box::new(|work| with(|platform| platform.blocking(work)))
+    }
     fn yield_now(&self, cx: &mut Context<'_>) {
         cx.waker().wake_by_ref();
     }

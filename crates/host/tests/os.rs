@@ -223,3 +223,19 @@ fn a_transfer_is_whole_or_left_to_the_caller() {
         assert!(transfer(Direction::Read, 200, 255).await.is_none());
     });
 }
+
+#[test]
+fn a_crew_keeps_to_its_number_of_threads() {
+    let threads = host::run(1, async {
+        // Other blocking work leaves many threads idle.
+        let barrier = std::sync::Arc::new(std::sync::Barrier::new(8));
+        let others = std::iter::repeat_n(barrier, 8).map(|it| host::blocking(move || it.wait()));
+        futures::future::join_all(others).await;
+        let (crew, mut threads) = (host::Crew::<2>::default(), std::collections::BTreeSet::new());
+        for _ in 0..200 {
+            threads.insert(crew.run(|| format!("{:?}", std::thread::current().id())).await);
+        }
+        threads
+    });
+    assert!(threads.len() <= 2, "{threads:?}");
+}

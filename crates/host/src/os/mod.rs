@@ -19,7 +19,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::{BoxFuture, LocalBoxFuture};
 
 use crate::disk::Disk;
-use crate::platform::{Datagrams, Job, Listener, Platform, Stream};
+use crate::platform::{Datagrams, Job, Listener, Platform, Pool, Stream};
 use crate::{Instant, Sleep};
 
 pub use threads::{cores, run};
@@ -98,6 +98,10 @@ impl Platform for Os {
 
     fn blocking(&self, work: Box<dyn FnOnce() + Send>) {
         threads::blocking(work);
+    }
+
+    fn pool(&self, threads: usize) -> Pool {
+        threads::pool(threads)
     }
 
     fn yield_now(&self, cx: &mut Context<'_>) {

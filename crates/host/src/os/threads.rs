@@ -9,12 +9,13 @@ use std::thread::JoinHandle;
 
 use futures::future::{LocalBoxFuture, select};
 use parking_lot::{Mutex, MutexGuard};
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, watch};
 use tokio::task::LocalSet;
 
 use super::progress::Progress;
 use super::vigil;
-use crate::platform::Job;
+use crate::platform::{Job, Pool};
 
 struct Process {
     inboxes: Vec<mpsc::UnboundedSender<Job>>,
@@ -24,6 +25,8 @@ struct Process {
     /// One pool for all loops. With one each, every loop would keep its own peak of idle threads.
     blocking: tokio::runtime::Handle,
     calls: Mutex<Calls>,
+    /// Each crew has its own, since only a pool's limit counts the threads that have yet to go idle.
+    crews: Mutex<Vec<Runtime>>,
 }
 
 /// The pool starts a thread whenever none is idle, though others may be starting whose calls have been taken.
@@ -55,15 +58,11 @@ pub fn run<T>(workers: usize, main: impl Future<Output = T>) -> T {
     assert!(workers > 0, "a process needs a worker");
     let (inboxes, mut receivers): (Vec<_>, Vec<_>) =
         (0..workers).map(|_| mpsc::unbounded_channel()).unzip();
-    let pool = tokio::runtime::Builder::new_current_thread()
-        .thread_name("blocking")
-        // Stacks count against `ulimit -d`, there may be many, and no blocking work goes deep.
-        .thread_stack_size(512 << 10)
-        .build()
-        .expect("a pool without a thread needs nothing from the operating system");
+    let pool = build_pool(&mut Builder::new_current_thread());
     let process = Arc::new(Process {
         blocking: pool.handle().clone(),
         calls: Mutex::default(),
+        crews: Mutex::default(),
         inboxes,
         progress: (0..workers).map(|_| Arc::default()).collect(),
         stopping: watch::Sender::new(false),
@@ -81,6 +80,15 @@ pub fn run<T>(workers: usize, main: impl Future<Output = T>) -> T {
     })
 }
 
+fn build_pool(builder: &mut Builder) -> Runtime {
+    builder
+        .thread_name("blocking")
+        // Stacks count against `ulimit -d`, there may be many, and no blocking work goes deep.
+        .thread_stack_size(512 << 10)
+        .build()
+        .expect("a pool without a thread needs nothing from the operating system")
+}
+
 struct StopOnDrop(Arc<Process>);
 
 impl Drop for StopOnDrop {
@@ -89,6 +97,7 @@ impl Drop for StopOnDrop {
         while let Some(thread) = { self.0.threads.lock().pop() } {
             let _ = thread.join();
         }
+        drop(std::mem::take(&mut *self.0.crews.lock()));
         PROCESS.set(None);
     }
 }
@@ -120,7 +129,7 @@ fn run_loop<T>(process: Arc<Process>, worker: usize, main: impl Future<Output = 
     PROCESS.set(Some(process));
     WORKER.set(worker);
     LOOP_ENDING.set(false);
-    let runtime = tokio::runtime::Builder::new_current_thread()
+    let runtime = Builder::new_current_thread()
         .enable_all()
         .build()
         .expect("the operating system starts an event loop");
@@ -179,6 +188,19 @@ pub fn blocking(work: Box<dyn FnOnce() + Send>) {
             MutexGuard::unlocked(&mut calls, call);
         }
     });
+}
+
+pub fn pool(threads: usize) -> Pool {
+    let pool = build_pool(Builder::new_current_thread().max_blocking_threads(threads));
+    let (process, handle) = (process(), pool.handle().clone());
+    process.crews.lock().push(pool);
+    Box::new(move |work| {
+        let process = process.clone();
+        handle.spawn_blocking(move || {
+            PROCESS.set(Some(process));
+            work();
+        });
+    })
 }
 
 pub fn spawn_thread(name: &str, job: Job) {
