@@ -1,4 +1,4 @@
-# With one copy, one absent block server can keep every node from starting
+# With one copy, one absent block server could keep every node from starting
 
 **Found by.** The tester of block servers.
 
@@ -8,8 +8,10 @@
 
 **Cause.** The catalog and the table locks grow out of the first extent, into slices. A start and a log-in read them, and the `40001` ends the life.
 
-**Fix.** Open. The system trees need blocks of their own on the root, and a migration that moves those that exist. Keeping the life and trying again would only stop the logs from piling up, and other members wait for one that has not opened its database.
+**Fix.** From level 2, a spread database has a *system area* on the root, with its own pool and reserves. The fixed trees, the trees of receipts and their overflow values take their blocks there. Each life moves the older nodes, one record each, while they are in use.
 
-**Test.** Its cases, in `tests/cases`.
+A database without block servers keeps to one area, because on a full disk the catalog must be able to use a dropped table's blocks. A list of extents that stay on the root was not tried, since every node, block server and restore would have to agree on it.
 
-**Cost.** None yet.
+**Test.** `stories::system_area`, with a planted bug for the new blocks and one for the move.
+
+**Cost.** The root reserves 8 MiB more, and holds all of the catalog. If only its disk is full, work that lengthens a system tree gets `53100`. Each life of a spread database reads the directory and the system trees' inner nodes once, in the background. The top block of a tree of receipts that was made before `baton finalize` stays in its slice until that node restarts.

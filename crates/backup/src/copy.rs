@@ -9,7 +9,7 @@ use std::ops::Range;
 use baton_host::planted;
 use baton_model::{BlockId, Page, checksum};
 use baton_storage::Follower;
-use baton_storage::map::FIRST_OF_THE_LIVES;
+use baton_storage::map::OF_THE_LIVES;
 use baton_tree::blocks_named_by;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -88,7 +88,7 @@ impl Copy<'_> {
             let range = self.occupied.get(self.occupied.partition_point(|it| it.end <= *id));
             range.is_some_and(|range| range.contains(id))
         };
-        let of_trees = pages.iter().filter(|page| page.id < FIRST_OF_THE_LIVES);
+        let of_trees = pages.iter().filter(|page| !OF_THE_LIVES.contains(&page.id));
         of_trees.flat_map(|page| blocks_named_by(page.body())).filter(|id| !is_stored(id)).collect()
     }
 

@@ -10,6 +10,7 @@ use std::path::Path;
 
 use baton_host::{blocking, spawn_task};
 use baton_model::{BlockId, Page};
+use baton_storage::map::{FIRST_OF_THE_LIVES, SYSTEM_AREA};
 use baton_storage::{Seeding, Seeds};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -87,19 +88,24 @@ impl Backup {
         let last_life =
             last_life.skip_for_restore(baton_host::random_u64()).ok_or(Error::OutOfLives)?;
         let mut seeds = Seeds::create(seeding.clone(), block_size, WRITES_IN_FLIGHT).await?;
-        let mut end = BlockId(0);
+        let areas = [BlockId(0)..FIRST_OF_THE_LIVES, SYSTEM_AREA..BlockId(u64::MAX)];
+        let mut ends = [BlockId(0), SYSTEM_AREA];
         let write = async |mut pages: Vec<Page>| {
-            let last = pages.iter().rfind(|page| page.id < baton_storage::map::FIRST_OF_THE_LIVES);
-            end = last.map_or(end, |page| page.id.next());
+            for (area, end) in areas.iter().zip(&mut ends) {
+                let last = pages.iter().rfind(|page| area.contains(&page.id));
+                *end = last.map_or(*end, |page| page.id.next());
+            }
             // A block that was never written reads as zeros too, and no log here needs its version.
             pages.retain(|page| page.body().iter().any(|&byte| byte != 0));
             Ok(seeds.write(pages).await?)
         };
         let mut rebuilt = self.rebuild_some(|blocks| seeding.wants(blocks), progress, write).await;
-        if rebuilt.is_ok()
-            && let Err(error) = seeds.reserve_below(end).await
-        {
-            rebuilt = Err(error.into());
+        for end in ends {
+            if rebuilt.is_ok()
+                && let Err(error) = seeds.reserve_below(end).await
+            {
+                rebuilt = Err(error.into());
+            }
         }
         match rebuilt {
             Ok(_) => drop(seeds.finish(last_life, clock, self.manifest.level()).await?),

@@ -7,7 +7,7 @@ use baton_host::rare;
 use baton_locks::{Bucket, Copy, Miss, Mode, Seniority, Terms, Ticket, Want};
 use baton_model::waits::Cause;
 use baton_model::{BlockId, Evicted};
-use baton_storage::map::FIRST_OF_THE_LIVES;
+use baton_storage::map::OF_THE_LIVES;
 
 use crate::{Block, BlockMut, Cache, CacheError, Linger};
 
@@ -78,7 +78,7 @@ impl Cache {
         }
         // Commit records may pass the bound, since snapshots wait behind them. Each of those transactions
         // has had its turn, and no new one gets a turn here.
-        if self.is_log_at_its_bound() && id < FIRST_OF_THE_LIVES {
+        if self.is_log_at_its_bound() && !OF_THE_LIVES.contains(&id) {
             Box::pin(self.wait_for_trims(|| !self.is_log_at_its_bound())).await?;
         }
         let copy = self.get_as(id, Want::Write, room, seniority).await?;

@@ -35,6 +35,7 @@ use baton_membership::{Channel, Life};
 use baton_model::{
     BLOCK_HEADER, Damage, Evicted, LifeId, Lsn, MAX_MEMBERS, Outage, Timestamp, View,
 };
+pub use baton_storage::map::SYSTEM_AREA;
 pub use block::{Block, BlockMut, Linger};
 use buckets::Buckets;
 use checkpoint::LogStart;
@@ -247,6 +248,16 @@ impl Cache {
     /// The length of every block's body.
     pub fn body_size(&self) -> usize {
         self.0.life.storage().block_size() - BLOCK_HEADER
+    }
+
+    /// Whether the database has block servers.
+    pub fn is_spread(&self) -> bool {
+        self.0.life.storage().block_servers() > 0
+    }
+
+    /// The level of the life's view.
+    pub fn level(&self) -> baton_model::Level {
+        self.0.life.view().level
     }
 
     /// How many blocks it has room for.

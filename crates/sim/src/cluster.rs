@@ -143,6 +143,9 @@ impl Cluster {
         for _ in 0..self.scenario.spreading.map_or(0, |it| it.servers) {
             self.add_block_server(None);
         }
+        if self.scenario.begins_a_release_behind {
+            self.machines().into_iter().for_each(|node| node.set_releases_ahead(-1));
+        }
         self.heal();
         Machine::current().set_releases_ahead(self.scenario.upgrades.into());
         self.connect_observer().await;

@@ -123,6 +123,8 @@ pub struct Scenario {
     pub has_partitions: bool,
     /// The operator has the next release, and so does every machine that is added.
     pub upgrades: bool,
+    /// The nodes begin with the last release, and so make the database at its level.
+    pub begins_a_release_behind: bool,
     pub tiny_transaction_limits: bool,
     /// Older snapshots may lose their row versions.
     pub snapshot_lifetime: Duration,
@@ -183,6 +185,7 @@ impl Scenario {
             hot_registers: pick(&[1, 2, 4]),
             longest_filler: pick(&[1, 40, 40, 300, 3000]),
             upgrades: false,
+            begins_a_release_behind: false,
             changes_schema: pick(&[0, 0, 1]) == 1,
             has_drivers: true,
             has_impatience: false,
@@ -229,6 +232,7 @@ impl Scenario {
             hot_registers: 2,
             longest_filler: 1,
             upgrades: false,
+            begins_a_release_behind: false,
             changes_schema: false,
             has_drivers: false,
             has_impatience: false,

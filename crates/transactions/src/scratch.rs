@@ -84,7 +84,7 @@ pub fn address(slot: Slot, number: u64) -> BlockId {
 }
 
 pub fn is_scratch(id: BlockId) -> bool {
-    id >= address(Slot(MAX_MEMBERS as u8 - 1), 0)
+    (address(Slot(MAX_MEMBERS as u8 - 1), 0)..baton_cache::SYSTEM_AREA).contains(&id)
 }
 
 pub struct Scratch {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use baton_model::{HashMap, Timestamp};
-use baton_tree::{KeySpan, Run, Tree, shortest_fence};
+use baton_tree::{Forest, KeySpan, Run, Tree, TreeError, shortest_fence};
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
@@ -65,13 +65,25 @@ impl Births {
 impl Transaction {
     /// The tree is destroyed unless this transaction commits.
     pub async fn create_tree(&self) -> Result<Tree> {
+        self.create_tree_by(async |forest, note| forest.create_tree(note).await).await
+    }
+
+    /// The same for a tree that no block server's outage may take away.
+    pub(crate) async fn create_system_tree(&self) -> Result<Tree> {
+        self.create_tree_by(async |forest, note| forest.create_system_tree(note).await).await
+    }
+
+    async fn create_tree_by(
+        &self,
+        create: impl AsyncFnOnce(&Forest, &[u8]) -> Result<Tree, TreeError> + 'static,
+    ) -> Result<Tree> {
         self.pace_writes(0).await?;
         let (node, creator) = (self.node(), self.xid()?.0.to_le_bytes());
         let forest = self.forest_for(OWNED_TREES, crate::Need::Growth);
         // It goes on if the statement is stopped, so that no tree is left that nobody knows of.
         let ((sender, created), this) = (oneshot::channel(), self.clone());
         node.life.spawn(async move {
-            let created = forest.create_tree(&creator).await;
+            let created = create(&forest, &creator).await;
             match (&created, this.check_running()) {
                 (Ok(tree), Ok(())) => this.0.trees.borrow_mut().push(*tree),
                 (Ok(tree), Err(_)) => this.node().sweeper.check_tree(*tree),

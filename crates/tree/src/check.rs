@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::divide::PIECES;
 use crate::free_lists::FreeLists;
-use crate::layout::{FIRST_ALLOCATED, Kind, POOL, get_u16};
+use crate::layout::{Kind, POOL, get_u16};
 use crate::node::{CELL_HEADER, FENCES, LOW_SLOT, Node, Target, slot_at};
 use crate::{Forest, Result, Tree, TreeError, TreeId};
 
@@ -166,10 +166,12 @@ impl Check {
     }
 
     fn ranges(&self) -> Vec<Range<BlockId>> {
-        let Some(FreeLists { high_water, .. }) = self.lists else { return Vec::new() };
-        let size = (high_water / PIECES as u64).clamp(RANGE_BLOCKS.0, RANGE_BLOCKS.1);
-        let starts = (FIRST_ALLOCATED..high_water).step_by(size as usize);
-        let allocated = starts.map(|start| BlockId(start)..BlockId(high_water.min(start + size)));
+        let Some(lists) = &self.lists else { return Vec::new() };
+        let allocated = lists.allocated().into_iter().flat_map(|Range { start, end }| {
+            let size = ((end - start) / PIECES as u64).clamp(RANGE_BLOCKS.0, RANGE_BLOCKS.1);
+            let starts = (start..end).step_by(size as usize);
+            starts.map(move |start| BlockId(start)..BlockId(end.min(start + size)))
+        });
         [Tree::fixed_blocks()].into_iter().chain(allocated).collect()
     }
 
@@ -287,7 +289,7 @@ impl Forest {
         &self,
         id: BlockId,
         roots: &mut HashMap<TreeId, BlockId>,
-        roll_call: Option<&mut RollCall>,
+        mut roll_call: Option<&mut RollCall>,
         report: &mut Report,
     ) -> Result<Block, Stop> {
         let node = Node(self.cache().read(id).await?);
@@ -309,7 +311,13 @@ impl Forest {
                 report.inner_blocks += 1;
             }
         }
-        match self.check_links(&node, roots, roll_call).await {
+        let mut outcome = self.check_links(&node, roots, roll_call.as_deref_mut()).await;
+        let seen = roots.get(&node.tree()).map(|&root| Tree { id: node.tree(), root });
+        if let Some(seen) = seen.filter(|it| outcome.is_err() && it.may_move()) {
+            roots.insert(seen.id, self.as_listed(seen).await?.root);
+            outcome = Box::pin(self.check_links(&node, roots, roll_call)).await;
+        }
+        match outcome {
             Err(Stop::Unsound(_)) if self.has_changed(&node.0).await? => {
                 baton_host::rare!("tree-check-overtaken");
                 Ok(node.0)
@@ -421,7 +429,7 @@ impl Forest {
             if !node.is_in(id) || node.level() == 0 {
                 let owner = self.entry(TreeId(id.0 & !1)).await?;
                 let dropped = owner.is_some_and(|owner| owner.dropped);
-                let gone = self.entry(id).await?.is_none();
+                let gone = self.entry(id).await?.is_none_or(|now| now.tree != entry.tree);
                 require(dropped || gone, || format!("block {root} is not the root of {}", id.0))?;
             }
         }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use baton_cache::CacheError;
@@ -15,6 +16,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::area::Area;
 use crate::descent::Guess;
 use crate::layout::slots;
 use crate::node::{Node, Target};
@@ -55,6 +57,9 @@ pub struct Chores {
     /// The newest view whose leftovers have yet to be looked for.
     view: Mutex<Option<Arc<View>>>,
     view_changed: Notify,
+    /// A system tree may have nodes outside its area.
+    gatherings: Queue<()>,
+    has_begun_gathering: AtomicBool,
 }
 
 /// Chores of one kind, at most one waiting for each block.
@@ -151,7 +156,12 @@ impl Forest {
         let repairer = |_| chores.repairs.serve(async |(link, due)| self.repair(&link, due).await);
         let feller = |_| chores.fellings.serve(async |tree| self.fell_once(tree).await);
         let _evicted = futures::try_join!(
-            self.keep_stocked(),
+            self.keep_stocked(Area::General),
+            async {
+                self.space(Area::System).running_low().await;
+                self.keep_stocked(Area::System).await
+            },
+            chores.gatherings.serve(async |()| self.gather_patiently().await),
             self.sweep_after_views(),
             try_join_all((0..REPAIRERS).map(poster)),
             try_join_all((0..REPAIRERS).map(refresher)),
@@ -169,13 +179,19 @@ impl Forest {
     /// To be called with each view. The oldest member then takes back the reserves of empty slots,
     /// and finishes the drops that dead lives began.
     pub fn view_changed(&self, view: &Arc<View>) {
+        // Each life looks for itself, since it may have been the last to split a node at the earlier level.
+        if self.has_system_area_at(view.level)
+            && !self.0.chores.has_begun_gathering.swap(true, Relaxed)
+        {
+            self.gather_later();
+        }
         if view.lives().next() == Some(self.0.life) {
             *self.0.chores.view.lock() = Some(view.clone());
             self.0.chores.view_changed.notify_one();
         }
     }
 
-    /// How many repairs, merges and drops are waiting or under way.
+    /// How many repairs, merges, moves and drops are waiting or under way.
     pub fn unfinished_chores(&self) -> usize {
         let chores = &self.0.chores;
         let links = chores.posts.unfinished() + chores.refreshes.unfinished();
@@ -183,6 +199,7 @@ impl Forest {
             + chores.repairs.unfinished()
             + chores.merges.unfinished()
             + chores.fellings.unfinished()
+            + chores.gatherings.unfinished()
     }
 
     pub(crate) fn repair_later(&self, link: Link) {
@@ -266,9 +283,27 @@ impl Forest {
         }
     }
 
-    async fn keep_stocked(&self) -> Result<()> {
+    pub(crate) fn gather_later(&self) {
+        if self.0.chores.has_begun_gathering.load(Relaxed)
+            && !baton_host::planted!("system-trees-stay-in-slices")
+        {
+            self.0.chores.gatherings.push(Area::System.pool(), ());
+        }
+    }
+
+    /// Only the next life would ask again.
+    async fn gather_patiently(&self) -> Result<()> {
         loop {
-            let space = &self.0.space;
+            match Box::pin(self.gather()).await {
+                Err(DISK_FULL | OUTAGE) => baton_host::sleep(ROOM_PAUSE).await,
+                result => return result,
+            }
+        }
+    }
+
+    async fn keep_stocked(&self, area: Area) -> Result<()> {
+        let space = self.space(area);
+        loop {
             carry_on(space.refill().await)?;
             if space.lacks_room() {
                 baton_host::sleep(ROOM_PAUSE).await;
@@ -300,7 +335,10 @@ impl Forest {
 
     async fn sweep(&self, view: &View) -> Result<()> {
         for slot in slots().filter(|&slot| view.members.iter().all(|member| member.slot != slot)) {
-            self.0.space.take_back(slot).await?;
+            self.space(Area::General).take_back(slot).await?;
+            if self.has_system_area_at(view.level) {
+                self.space(Area::System).take_back(slot).await?;
+            }
         }
         let entries = self.entries().await?.into_iter();
         entries.filter(|entry| entry.dropped).for_each(|entry| self.fell_later(entry.tree));

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use baton_cache::{BlockMut, Cache, CacheError, Mode};
 use baton_model::{BlockId, LifeId};
 
+use crate::area::SYSTEM_BIT;
 use crate::forest::{SERIAL_BITS, plant};
 use crate::layout::{Kind, get_link, get_u64, link_bytes, retire};
 use crate::node::{Node, PRUNED, RIGHT};
@@ -53,7 +54,7 @@ impl TreeId {
         LifeId((self.0 >> SERIAL_BITS) as u32)
     }
 
-    fn key(self) -> [u8; 8] {
+    pub(crate) fn key(self) -> [u8; 8] {
         self.0.to_be_bytes()
     }
 }
@@ -63,6 +64,11 @@ impl Forest {
     /// whether anything came to refer to the tree.
     pub async fn create_tree(&self, note: &[u8]) -> Result<Tree> {
         self.register(TreeId(self.unique_number()), note, Tree::DIRECTORY).await
+    }
+
+    /// The same for a tree that lies with the fixed ones, where no block server is needed to reach it.
+    pub async fn create_system_tree(&self, note: &[u8]) -> Result<Tree> {
+        self.register(TreeId(self.unique_number() | SYSTEM_BIT), note, Tree::DIRECTORY).await
     }
 
     /// The trees that have been created and not dropped, with their notes. Those of slabs are left out.
@@ -108,7 +114,7 @@ impl Forest {
             if leaf == owner.root {
                 return Err(TreeError::Dropped(owner.id));
             }
-            let pinned = self.0.space.pin_with_fresh([leaf, owner.root], self.need()).await?;
+            let pinned = self.space_for(id).pin_with_fresh([leaf, owner.root], self.need()).await?;
             let Some(([leaf, owner_root], mut fresh)) = pinned else { continue };
             let owner_root = Node(owner_root);
             if !owner_root.is_in(owner.id) {
@@ -124,7 +130,11 @@ impl Forest {
                 let root = root.id();
                 leaf.put(&key, &[&root.0.to_le_bytes()[..], &[0], note].concat()).expect("room");
                 fresh.finish([leaf.into_block()]);
-                return Ok(Tree { id, root });
+                let tree = Tree { id, root };
+                if tree.may_move() {
+                    self.gather_later();
+                }
+                return Ok(tree);
             }
         }
     }
@@ -195,11 +205,12 @@ impl Forest {
             if other == tree.root {
                 continue;
             }
-            let mut pinned = self.0.space.pin_to_free([tree.root, other]).await;
+            let space = self.space_of(next.unwrap_or(tree.root));
+            let mut pinned = space.pin_to_free([tree.root, other]).await;
             if next.is_some() && !pinned.as_ref().is_ok_and(|([_, it], _)| !Cache::is_filler(it)) {
                 drop(pinned);
                 self.fell_past(tree, other).await?;
-                pinned = self.0.space.pin_to_free([tree.root, other]).await;
+                pinned = space.pin_to_free([tree.root, other]).await;
             }
             let ([mut stump, other], mut reserve) = pinned?;
             if position(tree, &stump) != Some(next) || Cache::is_filler(&other) {
@@ -255,7 +266,7 @@ impl Forest {
                 return Ok(false);
             };
             let ([mut stump, leaf], mut reserve) =
-                match self.0.space.pin_to_free([tree.root, id]).await {
+                match self.space_of(id).pin_to_free([tree.root, id]).await {
                     Err(TreeError::Cache(CacheError::Damaged(_))) => return Ok(false),
                     pinned => pinned?,
                 };

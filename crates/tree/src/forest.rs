@@ -8,6 +8,7 @@ use baton_model::waits::Cause;
 use baton_model::{BLOCK_HEADER, BlockId, HashMap, LifeId, Slot};
 use parking_lot::Mutex;
 
+use crate::area::{Area, SYSTEM_BIT};
 use crate::chores::Chores;
 use crate::descent::{Guess, Shortcuts};
 use crate::edit::Frame;
@@ -26,7 +27,8 @@ pub struct Forest(pub(crate) Arc<Shared>, Need);
 pub struct Shared {
     pub cache: Cache,
     pub life: LifeId,
-    pub space: Space,
+    /// One for each [`Area`].
+    pub spaces: [Space; 2],
     pub chores: Chores,
     pub shortcuts: Shortcuts,
     /// The side trees that have been looked up, by their own IDs.
@@ -41,7 +43,7 @@ impl Forest {
     pub async fn open(cache: Cache, life: LifeId, slot: Slot) -> Result<Self> {
         let shared = Arc::new(Shared {
             life,
-            space: Space::new(cache.clone(), slot),
+            spaces: Area::ALL.map(|area| Space::new(cache.clone(), area, slot)),
             chores: Chores::default(),
             shortcuts: Shortcuts::default(),
             side_trees: Mutex::default(),
@@ -94,7 +96,7 @@ impl Forest {
 
     /// Whether this node is out of free blocks, or nearly, and storage refuses it more.
     pub fn lacks_room(&self) -> bool {
-        self.0.space.lacks_room()
+        self.0.spaces.iter().any(Space::lacks_room)
     }
 
     /// The tree that a block was lately a node of, and its level there, where leaves have 0.
@@ -255,7 +257,8 @@ impl Forest {
             let mut next = Some(Vec::new());
             while let Some(key) = next {
                 let read = async |id| self.cache().read(id).await;
-                let parent = self.find(tree, 1, Target::At(&key), read).await?;
+                let find = async |tree| self.find(tree, 1, Target::At(&key), &read).await;
+                let parent = self.following(tree, find).await?;
                 blocks += 1 + parent.len() as u64;
                 next = parent.high().map(<[u8]>::to_vec);
             }
@@ -266,11 +269,7 @@ impl Forest {
     /// A number that no life has had or will have, even and above those of the fixed trees.
     pub(crate) fn unique_number(&self) -> u64 {
         let serial = self.0.serial.fetch_add(2, Ordering::Relaxed);
-        assert!(
-            serial < 1 << SERIAL_BITS && self.0.life.0 > 0,
-            "life {} is out of numbers",
-            self.0.life
-        );
+        assert!(serial < SYSTEM_BIT && self.0.life.0 > 0, "life {} is out of numbers", self.0.life);
         u64::from(self.0.life.0) << SERIAL_BITS | serial
     }
 }

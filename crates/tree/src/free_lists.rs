@@ -6,18 +6,23 @@
 //! moment if the trunk before it has kept its version too. Only the first few reads can therefore be
 //! overtaken, however long the chain is.
 
+use std::ops::Range;
+
 use baton_cache::Block;
 use baton_model::{BlockId, HashSet};
 use futures::future::try_join_all;
 
 use crate::Forest;
+use crate::area::Area;
 use crate::check::{Stop, Usage, require};
-use crate::layout::{FIRST_ALLOCATED, Kind, POOL, reserve_of, slots};
+use crate::layout::{Kind, slots};
 use crate::space::{List, Pool, list_capacity};
 
-pub struct FreeLists {
-    pub high_water: u64,
-    /// A bit for each block up to the last that is listed, trunks included.
+pub struct FreeLists([AreaLists; 2]);
+
+struct AreaLists {
+    allocated: Range<u64>,
+    /// A bit for each allocated block up to the last that is listed, trunks included.
     listed: Vec<u64>,
     listed_twice: HashSet<BlockId>,
     trunks: HashSet<BlockId>,
@@ -25,20 +30,28 @@ pub struct FreeLists {
 
 impl Forest {
     pub(crate) async fn free_lists(&self) -> Result<FreeLists, Stop> {
+        Ok(FreeLists([self.lists_of(Area::General).await?, self.lists_of(Area::System).await?]))
+    }
+
+    async fn lists_of(&self, area: Area) -> Result<AreaLists, Stop> {
         loop {
-            if let Some(lists) = self.try_free_lists().await? {
+            if let Some(lists) = self.try_free_lists(area).await? {
                 return Ok(lists);
             }
         }
     }
 
     /// `None` if it was overtaken.
-    async fn try_free_lists(&self) -> Result<Option<FreeLists>, Stop> {
-        let pool = Pool(self.cache().read(POOL).await?);
-        let (high_water, mut next) = (pool.high_water(), pool.first_trunk());
+    async fn try_free_lists(&self, area: Area) -> Result<Option<AreaLists>, Stop> {
+        let pool = Pool(self.cache().read(area.pool()).await?);
+        let (allocated, mut next) =
+            (area.first_allocated()..pool.high_water(area), pool.first_trunk());
         let (listed, listed_twice, trunks) = Default::default();
-        let mut lists = FreeLists { high_water, listed, listed_twice, trunks };
-        let reserves = slots().map(|slot| self.cache().read(reserve_of(slot)));
+        let mut lists = AreaLists { allocated, listed, listed_twice, trunks };
+        if lists.allocated.is_empty() {
+            return Ok(Some(lists));
+        }
+        let reserves = slots().map(|slot| self.cache().read(area.reserve_of(slot)));
         let mut unproved = Vec::from_iter(try_join_all(reserves).await?.into_iter().map(List));
         let mut guard = pool.0;
         loop {
@@ -67,7 +80,19 @@ impl Forest {
 
 impl FreeLists {
     pub fn has(&self, id: BlockId) -> bool {
-        self.listed.get((id.0 / 64) as usize).is_some_and(|word| word >> (id.0 % 64) & 1 == 1)
+        self.around(id).has(id)
+    }
+
+    pub fn allocated(&self) -> [Range<u64>; 2] {
+        self.0.each_ref().map(|lists| lists.allocated.clone())
+    }
+
+    pub fn is_allocated(&self, id: BlockId) -> bool {
+        self.around(id).is_allocated(id)
+    }
+
+    fn around(&self, id: BlockId) -> &AreaLists {
+        &self.0[Area::of(id) as usize]
     }
 
     /// Fails if a block that is used in this way is wrongly listed, or wrongly not.
@@ -76,15 +101,26 @@ impl FreeLists {
         let cause = match self.has(id) {
             false if is_free => "it is in no tree and on no free list",
             true if !is_free => "it is in a tree and on a free list",
-            true if self.listed_twice.contains(&id) => "it is on the free lists more than once",
-            true if (usage == Usage::Trunk) != self.trunks.contains(&id) => "it is a lost trunk",
+            true if self.around(id).listed_twice.contains(&id) => {
+                "it is on the free lists more than once"
+            }
+            true if (usage == Usage::Trunk) != self.around(id).trunks.contains(&id) => {
+                "it is a lost trunk"
+            }
             _ => return Ok(()),
         };
         Err(Stop::Unsound(cause.into()))
     }
+}
+
+impl AreaLists {
+    fn has(&self, id: BlockId) -> bool {
+        let Some(at) = id.0.checked_sub(self.allocated.start) else { return false };
+        self.listed.get((at / 64) as usize).is_some_and(|word| word >> (at % 64) & 1 == 1)
+    }
 
     fn is_allocated(&self, id: BlockId) -> bool {
-        (FIRST_ALLOCATED..self.high_water).contains(&id.0)
+        self.allocated.contains(&id.0)
     }
 
     fn add(&mut self, list: &List<Block>) -> Result<(), Stop> {
@@ -99,8 +135,9 @@ impl FreeLists {
         if self.has(id) {
             self.listed_twice.insert(id);
         }
-        let word = (id.0 / 64) as usize;
+        let at = id.0 - self.allocated.start;
+        let word = (at / 64) as usize;
         self.listed.resize(self.listed.len().max(word + 1), 0);
-        self.listed[word] |= 1 << (id.0 % 64);
+        self.listed[word] |= 1 << (at % 64);
     }
 }

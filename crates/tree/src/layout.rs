@@ -9,16 +9,11 @@ use crate::{Result, Tree, TreeError, TreeId};
 /// The version of every format in this crate. The pool block records it.
 pub const FORMAT: u64 = 1;
 
-/// The pool of free blocks. Nothing points at it, so zero also serves as the null pointer.
+/// The general area's pool. Nothing points at it, so zero also serves as the null pointer.
 pub const POOL: BlockId = BlockId(0);
 /// How many trees [`Tree::system`] offers.
 pub const SYSTEM_TREES: u8 = 7;
 pub const FIRST_ALLOCATED: u64 = 256;
-
-pub fn reserve_of(slot: Slot) -> BlockId {
-    assert!(usize::from(slot.0) < MAX_MEMBERS, "slot {slot}");
-    BlockId(1 + u64::from(slot.0))
-}
 
 pub fn slots() -> impl Iterator<Item = Slot> {
     (0..MAX_MEMBERS as u8).map(Slot)

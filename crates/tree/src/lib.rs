@@ -10,9 +10,10 @@
 //!    whatever stale path it was reached.
 //! 2. An entry of a live inner node names a live child whose low fence is the entry's key. A child
 //!    may lack an entry, and is then reached from its left sibling.
-//! 3. Every block below the high-water mark is in one tree or on one free list. A block changes
+//! 3. Every block below its area's high-water mark is in one tree or on one free list. A block changes
 //!    whenever it moves between the two.
 
+mod area;
 mod blanks;
 mod check;
 mod chores;
@@ -22,6 +23,7 @@ mod divide;
 mod edit;
 mod forest;
 mod free_lists;
+mod gather;
 mod layout;
 mod leaf;
 mod merge;
@@ -68,7 +70,7 @@ pub use split::shortest_fence;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TreeId(pub u64);
 
-/// All that is needed to reach a tree. Neither field changes during the tree's life.
+/// All that is needed to reach a tree. Neither field changes during the life of one that a caller has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tree {
     pub id: TreeId,

@@ -10,6 +10,7 @@ use baton_cache::{Block, BlockMut, Mode};
 use baton_model::BlockId;
 use futures::future::join_all;
 
+use crate::area::Area;
 use crate::node::{Node, Place, Target};
 use crate::split::Link;
 use crate::{Forest, Result, Tree};
@@ -99,7 +100,7 @@ impl Forest {
         fence: &[u8],
         ids: [BlockId; 3],
     ) -> Result<Attempt> {
-        let (blocks, mut reserve) = self.0.space.pin_to_free(ids).await?;
+        let (blocks, mut reserve) = self.space_of(ids[2]).pin_to_free(ids).await?;
         let [mut parent, mut left, mut right] = blocks.map(Node);
         let covers = parent.place(tree.id, level + 1, Target::At(fence)) == Place::Here;
         let index = covers.then(|| parent.search(fence).ok()).flatten();
@@ -124,6 +125,7 @@ impl Forest {
             && freed.len() < LEAVES_AT_ONCE.min(parent.len() - index)
             && reserve.room() > 0
             && let Some(id) = left.right().filter(|&id| id == parent.child(index + freed.len()))
+            && Area::of(id) == Area::of(ids[2])
             && let Some(mut next) = self.cache().try_write(id).map(Node)
             && next.is_bare()
             && is_worth_merging(&left, &next)

@@ -71,11 +71,14 @@ impl Forest {
             Some(side) => side,
             None => self.register(tree.id.side(), &[], tree).await?,
         };
-        self.put(side, &id.key(LABEL), &[&len.to_be_bytes(), note].concat()).await?;
+        let put = async |piece, bytes: &[u8]| {
+            self.following(side, async |side| self.put(side, &id.key(piece), bytes).await).await
+        };
+        put(LABEL, &[&len.to_be_bytes(), note].concat()).await?;
         let logged = Tally::begun();
         for (piece, bytes) in self.pieces(id).zip(value.chunks(self.piece_len())) {
             self.cache().pace(&logged, bytes.len()).await?;
-            self.put(side, &id.key(piece), bytes).await?;
+            put(piece, bytes).await?;
             pace(piece).await;
         }
         Ok(id)
@@ -97,6 +100,21 @@ impl Forest {
         out: &mut Vec<u8>,
     ) -> Result<()> {
         let Some(side) = self.side_tree(tree).await? else { return Ok(()) };
+        let before = out.len();
+        self.following(side, async |side| {
+            out.truncate(before);
+            self.read_pieces(side, id, range.clone(), out).await
+        })
+        .await
+    }
+
+    async fn read_pieces(
+        &self,
+        side: Tree,
+        id: OverflowId,
+        range: Range<usize>,
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
         let len = self.piece_len();
         let [first, last] =
             [range.start / len + 1, range.end.div_ceil(len)].map(|piece| id.key(piece as u32));
@@ -119,7 +137,7 @@ impl Forest {
         let mut keys = self.pieces(id).chain([LABEL]).map(|piece| id.key(piece)).peekable();
         while let Some(first) = keys.peek() {
             self.keep_pace_with_merges().await;
-            let mut leaf = self.write(side, first).await?;
+            let mut leaf = self.following(side, async |side| self.write(side, first).await).await?;
             while let Some(key) = keys.next_if(|key| leaf.covers(key)) {
                 if let Ok(index) = leaf.search(&key) {
                     leaf.remove(index);
@@ -132,7 +150,7 @@ impl Forest {
     /// The note that a value was stored with, unless it has been freed.
     pub async fn overflow_note(&self, tree: Tree, id: OverflowId) -> Result<Option<Vec<u8>>> {
         let Some(side) = self.side_tree(tree).await? else { return Ok(None) };
-        let leaf = self.read(side, &id.key(LABEL)).await?;
+        let leaf = self.following(side, async |side| self.read(side, &id.key(LABEL)).await).await?;
         Ok(leaf.get(&id.key(LABEL)).map(|label| label[4..].to_vec()))
     }
 
@@ -143,6 +161,14 @@ impl Forest {
         after: Option<OverflowId>,
     ) -> Result<Option<(OverflowId, Vec<u8>)>> {
         let Some(side) = self.side_tree(tree).await? else { return Ok(None) };
+        self.following(side, async |side| self.next_label(side, after).await).await
+    }
+
+    async fn next_label(
+        &self,
+        side: Tree,
+        after: Option<OverflowId>,
+    ) -> Result<Option<(OverflowId, Vec<u8>)>> {
         let last = after.map_or([0; KEY], |id| id.key(u32::MAX));
         let mut scan =
             self.scan(side, (Bound::Excluded(&last[..]), Bound::Unbounded), Direction::Forward);
@@ -171,6 +197,9 @@ impl Forest {
             return Ok(Some(side));
         }
         let Some(entry) = self.entry(id).await? else { return Ok(None) };
+        if entry.tree.may_move() && self.cache().is_spread() {
+            return Ok(Some(entry.tree));
+        }
         let mut known = self.0.side_trees.lock();
         if known.len() == MAX_REMEMBERED {
             known.clear();

@@ -8,14 +8,14 @@
 //! If the life ends before the new node is stored, the block is lost again, with what was put in it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use baton_cache::{Cache, CacheError};
 use baton_model::{BlockId, Damage};
 
+use crate::area::Area;
 use crate::edit::Frame;
-use crate::layout::{FIRST_ALLOCATED, POOL};
 use crate::node::Node;
-use crate::space::Pool;
 use crate::{Forest, Lost, Result, Tree};
 
 /// The nodes below a root, by their levels and low fences.
@@ -68,9 +68,22 @@ impl Forest {
     pub async fn outline(&self, tree: Tree, lost: &Lost) -> Result<Outline> {
         assert!(tree.is_fixed(), "only a fixed tree's first leaf is known");
         let mut outline = Outline::from([((0, Vec::new()), tree.root.next())]);
-        let allocated = FIRST_ALLOCATED..Pool(self.cache().read(POOL).await?).high_water();
-        let all = [tree.root, tree.root.next()].into_iter().chain(allocated.map(BlockId));
-        for id in self.reading_ahead(all.filter(|id| !lost.contains_key(id))) {
+        self.trace(tree, tree.root.0..tree.root.0 + 2, lost, &mut outline).await?;
+        // In this order, it misses no node that moves meanwhile.
+        for area in Area::ALL {
+            self.trace(tree, self.allocated(area).await?, lost, &mut outline).await?;
+        }
+        Ok(outline)
+    }
+
+    async fn trace(
+        &self,
+        tree: Tree,
+        blocks: Range<u64>,
+        lost: &Lost,
+        outline: &mut Outline,
+    ) -> Result<()> {
+        for id in self.reading_ahead(blocks.map(BlockId).filter(|id| !lost.contains_key(id))) {
             baton_host::yield_now().await;
             let node = Node(self.cache().read(id).await?);
             if !node.is_in(tree.id) {
@@ -83,6 +96,6 @@ impl Forest {
                 outline.insert((level - 1, node.full_key(index).to_vec()), node.child(index));
             }
         }
-        Ok(outline)
+        Ok(())
     }
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use baton_cache::{Block, BlockMut, Cache, CacheError};
 use baton_model::{BlockId, Version};
 
-use crate::layout::{FIRST_ALLOCATED, Kind, retire};
+use crate::layout::{Kind, retire};
 use crate::node::{Node, Target};
 use crate::{Forest, Result, Tree, TreeError};
 
@@ -28,13 +28,16 @@ impl Forest {
         let listed = self.entries().await?.into_iter().map(|entry| entry.tree);
         for tree in Tree::all_fixed().chain(listed) {
             let read = async |id| self.cache().read(id).await;
-            match self.strike_blocks_of(tree, &mut lost, read).await {
+            let strike = async |tree| self.strike_blocks_of(tree, &mut lost, read).await;
+            match self.following(tree, strike).await {
                 Ok(()) | Err(TreeError::Dropped(_)) => {}
                 Err(error) => return Err(error),
             }
         }
         self.finish_drops().await?;
-        while self.0.space.unlist(&lost).await? {}
+        for space in &self.0.spaces {
+            while space.unlist(&lost).await? {}
+        }
         for (id, version) in self.unlisted_blocks(&lost).await? {
             self.free_unlisted(id, version, lost.get(&id) == Some(&version)).await?;
         }
@@ -95,8 +98,8 @@ impl Forest {
     /// leaves many. The lost ones come last, so that whoever finds them again finds the rest too.
     async fn unlisted_blocks(&self, lost: &Lost) -> Result<Vec<(BlockId, Version)>> {
         let (lists, mut found) = (self.sound_free_lists().await?, Vec::new());
-        let allocated = FIRST_ALLOCATED..lists.high_water;
-        for id in self.reading_ahead(allocated.clone().map(BlockId).filter(|&id| !lists.has(id))) {
+        let allocated = lists.allocated().into_iter().flatten();
+        for id in self.reading_ahead(allocated.map(BlockId).filter(|&id| !lists.has(id))) {
             match self.cache().read(id).await {
                 Ok(block) if Kind::Free.is(&block) || Kind::Trunk.is(&block) => {
                     found.push((id, block.version()));
@@ -106,8 +109,7 @@ impl Forest {
             }
             baton_host::yield_now().await;
         }
-        found
-            .extend(lost.iter().filter(|(id, _)| allocated.contains(&id.0)).map(|(&a, &b)| (a, b)));
+        found.extend(lost.iter().filter(|&(&id, _)| lists.is_allocated(id)).map(|(&a, &b)| (a, b)));
         let lists = self.sound_free_lists().await?;
         found.retain(|&(id, _)| !lists.has(id));
         Ok(found)
@@ -118,7 +120,7 @@ impl Forest {
         if is_lost {
             self.cache().write_off(id, version);
         }
-        let ([mut block], mut reserve) = self.0.space.pin_to_free([id]).await?;
+        let ([mut block], mut reserve) = self.space_of(id).pin_to_free([id]).await?;
         let is_unused = Cache::is_filler(&block) || Kind::Free.is(&block) || Kind::Trunk.is(&block);
         if is_unused && block.version() == version {
             baton_host::rare!("tree-frees-an-unlisted-block");

@@ -10,9 +10,8 @@ use baton_model::BlockId;
 
 use crate::directory::{position, set_position};
 use crate::forest::pin_all;
-use crate::layout::{FIRST_ALLOCATED, Kind, POOL, retire};
+use crate::layout::{Kind, retire};
 use crate::node::{Node, TREE};
-use crate::space::Pool;
 use crate::{Forest, Result, Tree};
 
 impl Forest {
@@ -70,9 +69,8 @@ impl Forest {
     /// The leftmost readable nodes of the two highest levels that the tree still has.
     async fn leftmost_remains(&self, tree: Tree) -> Result<[Option<BlockId>; 2]> {
         let cache = self.cache();
-        let allocated = FIRST_ALLOCATED..Pool(cache.read(POOL).await?).high_water();
         let mut levels = BTreeMap::<u8, (Vec<u8>, BlockId)>::new();
-        for id in self.reading_ahead(allocated.map(BlockId)) {
+        for id in self.reading_ahead(self.all_allocated().await?) {
             match cache.read(id).await.map(Node) {
                 Ok(node) if node.is_in(tree.id) => {
                     if levels.get(&node.level()).is_none_or(|(low, _)| node.low() < &low[..]) {

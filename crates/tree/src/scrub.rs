@@ -7,9 +7,9 @@ use std::ops::{Deref, Range};
 
 use baton_model::BlockId;
 
-use crate::layout::{FIRST_ALLOCATED, Kind, POOL};
+use crate::layout::Kind;
 use crate::node::{Node, slot_at};
-use crate::space::{List, Pool};
+use crate::space::List;
 use crate::{Direction, Forest, Lost, Result, Tree, TreeId};
 
 impl Forest {
@@ -31,20 +31,24 @@ impl Forest {
     pub async fn scrub_leaves(&self, tree: Tree) -> Result<()> {
         let side = self.entry(tree.id.side()).await?.map(|entry| entry.tree);
         for tree in [tree].into_iter().chain(side) {
-            let mut scan = self.scan(tree, .., Direction::Forward);
-            while let Some((leaf, _)) = scan.next().await? {
-                self.scrub(leaf.block().id()).await?;
-            }
+            let scrub = async |tree| {
+                let mut scan = self.scan(tree, .., Direction::Forward);
+                while let Some((leaf, _)) = scan.next().await? {
+                    self.scrub(leaf.block().id()).await?;
+                }
+                Ok(())
+            };
+            self.following(tree, scrub).await?;
         }
         Ok(())
     }
 
     /// Zeroes the unused bytes of every block, free ones included.
     pub async fn scrub_all(&self) -> Result<()> {
-        let allocated = FIRST_ALLOCATED..Pool(self.cache().read(POOL).await?).high_water();
+        let allocated = self.all_allocated().await?;
         let fixed = Tree::fixed_blocks();
         let mut lost = Lost::new();
-        for id in self.reading_ahead((fixed.start.0..fixed.end.0).chain(allocated).map(BlockId)) {
+        for id in self.reading_ahead((fixed.start.0..fixed.end.0).map(BlockId).chain(allocated)) {
             if let Err(error) = self.scrub(id).await {
                 lost.insert(id, self.cache().lost_version(id).await.ok_or(error)?);
             }

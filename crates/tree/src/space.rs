@@ -1,4 +1,4 @@
-//! Free blocks: one *reserve* per member slot, and one *pool* behind them.
+//! An area's free blocks: one *reserve* per member slot, and one *pool* behind them.
 //!
 //! A block is taken from or given to a reserve in the record that links or unlinks it, so a crash
 //! can leak none. The lists in the blocks are the only truth, and any node may change any of them
@@ -23,10 +23,10 @@ use baton_model::{BlockId, HashSet, Slot};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::area::Area;
 use crate::forest::pin_all;
 use crate::layout::{
-    FIRST_ALLOCATED, FORMAT, Kind, POOL, get_link, get_u16, get_u64, link_bytes, reserve_of, slots,
-    u16_bytes,
+    FIRST_ALLOCATED, FORMAT, Kind, get_link, get_u16, get_u64, link_bytes, slots, u16_bytes,
 };
 use crate::{Lost, Result, TreeError};
 
@@ -59,9 +59,9 @@ impl<B: Deref<Target = [u8]>> Pool<B> {
         get_link(&self.0, FIRST_TRUNK)
     }
 
-    /// The first block that has never been handed out.
-    pub fn high_water(&self) -> u64 {
-        get_u64(&self.0, HIGH_WATER)
+    /// The first block that has never been handed out. The system area's pool is blank until one is.
+    pub fn high_water(&self, area: Area) -> u64 {
+        get_u64(&self.0, HIGH_WATER).max(area.first_allocated())
     }
 
     pub fn format(&self) -> u64 {
@@ -155,6 +155,7 @@ impl List<BlockMut> {
 /// One life's use of the free lists.
 pub struct Space {
     cache: Cache,
+    area: Area,
     reserve: BlockId,
     stock: Mutex<Stock>,
     /// Held by whoever refills. Storage has room for the blocks below this one.
@@ -211,6 +212,10 @@ pub struct Fresh<'s, const N: usize> {
 }
 
 impl<const N: usize> Fresh<'_, N> {
+    pub fn ids(&self) -> [BlockId; N] {
+        self.blocks.each_ref().map(BlockMut::id)
+    }
+
     /// Takes the blocks off the list. The caller must fill them, link them and [`Self::finish`].
     pub fn take(&mut self) -> [&mut BlockMut; N] {
         self.claims.iter_mut().for_each(|claim| claim.spent = true);
@@ -229,13 +234,13 @@ impl<const N: usize> Fresh<'_, N> {
 }
 
 impl Space {
-    pub fn new(cache: Cache, slot: Slot) -> Self {
+    pub fn new(cache: Cache, area: Area, slot: Slot) -> Self {
         let target = list_capacity(cache.body_size()).div_ceil(64).max(2);
         let (ready, claimed, unreadable) = Default::default();
         let stock = Stock { ready, claimed, unreadable, target };
-        let (reserve, stock) = (reserve_of(slot), Mutex::new(stock));
+        let (reserve, stock) = (area.reserve_of(slot), Mutex::new(stock));
         let (refilling, running_low, lacks_room) = Default::default();
-        Self { cache, reserve, stock, refilling, running_low, lacks_room }
+        Self { cache, area, reserve, stock, refilling, running_low, lacks_room }
     }
 
     /// Whether the last refill found too few free blocks, and storage had no room for more.
@@ -260,6 +265,18 @@ impl Space {
         ids: [BlockId; M],
         need: Need,
     ) -> Result<Option<([BlockMut; M], Fresh<'_, N>)>> {
+        Ok(self.pin_all_with_fresh(&ids, need).await?.map(|(blocks, fresh)| {
+            let mut blocks = blocks.into_iter();
+            (std::array::from_fn(|_| blocks.next().expect("a block for each ID")), fresh)
+        }))
+    }
+
+    /// The same for any number of blocks.
+    pub async fn pin_all_with_fresh<const N: usize>(
+        &self,
+        ids: &[BlockId],
+        need: Need,
+    ) -> Result<Option<(Vec<BlockMut>, Fresh<'_, N>)>> {
         let mut claims = Vec::with_capacity(N);
         for _ in 0..N {
             claims.push(self.claim(need).await?);
@@ -270,7 +287,7 @@ impl Space {
             return Ok(None);
         }
         let free = claims.iter().map(|claim| claim.id);
-        let all: Vec<_> = ids.into_iter().chain(free).chain([self.reserve]).collect();
+        let all: Vec<_> = ids.iter().copied().chain(free).chain([self.reserve]).collect();
         let mut pinned = match self.cache.write_all(&all).await {
             Ok(pinned) => pinned.into_iter(),
             Err(error) => {
@@ -280,7 +297,8 @@ impl Space {
             }
         };
         let mut next = |_| pinned.next().expect("a block for each ID");
-        let (others, blocks) = (std::array::from_fn(&mut next), std::array::from_fn(&mut next));
+        let (others, blocks) =
+            ((0..ids.len()).map(&mut next).collect(), std::array::from_fn(&mut next));
         let reserve = List(next(0));
         for claim in &mut claims {
             claim.spent = !reserve.ids().rev().any(|listed| listed == claim.id);
@@ -341,34 +359,35 @@ impl Space {
 
     /// Returns the reserve of a slot that has no member to the pool.
     pub async fn take_back(&self, slot: Slot) -> Result<()> {
-        self.spill(reserve_of(slot), 0).await
+        self.spill(self.area.reserve_of(slot), 0).await
     }
 
     /// Takes the `lost` blocks off the lists, and cuts the chain of trunks before a lost one. Says
     /// whether to look again, because something has moved.
     pub async fn unlist(&self, lost: &Lost) -> Result<bool> {
-        let before = self.cache.read(POOL).await?.version();
+        let before = self.cache.read(self.area.pool()).await?.version();
         for slot in slots() {
-            self.unlist_from(reserve_of(slot), lost).await?;
+            self.unlist_from(self.area.reserve_of(slot), lost).await?;
         }
-        let mut next = Some(POOL);
+        let mut next = Some(self.area.pool());
         while let Some(list) = next {
             next = self.unlist_from(list, lost).await?;
         }
-        Ok(self.cache.read(POOL).await?.version() != before)
+        Ok(self.cache.read(self.area.pool()).await?.version() != before)
     }
 
     /// Returns the next trunk. The pool reads as an empty list that is followed by the first one.
     async fn unlist_from(&self, id: BlockId, lost: &Lost) -> Result<Option<BlockId>> {
-        let is_list = |block: &[u8]| id.0 < FIRST_ALLOCATED || Kind::Trunk.is(block);
+        let is_list = |block: &[u8]| id.0 < self.area.first_allocated() || Kind::Trunk.is(block);
         let is_lost = |id: &BlockId| lost.contains_key(id);
         let copy = List(self.cache.read(id).await?);
         if !is_list(&copy.0) || !copy.ids().chain(copy.next_trunk()).any(|id| is_lost(&id)) {
             return Ok(copy.next_trunk().filter(|_| is_list(&copy.0)));
         }
         drop(copy);
-        let ids = if id == POOL { &[POOL][..] } else { &[POOL, id] };
-        let mut blocks = self.cache.write_all(ids).await?;
+        let mut ids = vec![self.area.pool(), id];
+        ids.dedup();
+        let mut blocks = self.cache.write_all(&ids).await?;
         touch(&mut blocks[0]);
         let mut list = List(blocks.pop().expect("the list"));
         if is_list(&list.0) {
@@ -466,8 +485,8 @@ impl Space {
     /// Moves a batch of blocks from the pool to the reserve, unless it is overtaken.
     async fn draw(&self, has_room_below: &mut u64, need: Need) -> Result<()> {
         let (listed, high_water) = {
-            let pool = Pool(self.cache.write(POOL).await?);
-            (pool.first_trunk(), pool.high_water())
+            let pool = Pool(self.cache.write(self.area.pool()).await?);
+            (pool.first_trunk(), pool.high_water(self.area))
         };
         let first = listed.filter(|trunk| self.is_readable(trunk));
         if first.is_none() && high_water >= *has_room_below {
@@ -484,7 +503,7 @@ impl Space {
             self.cache.reserve(blocks, need > Need::Growth).await?;
             *has_room_below = end;
         }
-        let ids: Vec<_> = [POOL, self.reserve].into_iter().chain(first).collect();
+        let ids: Vec<_> = [self.area.pool(), self.reserve].into_iter().chain(first).collect();
         let mut blocks = match self.cache.write_all(&ids).await {
             Ok(blocks) => blocks,
             Err(error) => return self.pass_over(first, error.into()).await.map(drop),
@@ -504,10 +523,10 @@ impl Space {
                 pool.0.put(FIRST_TRUNK, &link_bytes(empty.next_trunk()));
                 reserve.free(&mut empty.0);
             }
-            None if pool.high_water() >= *has_room_below => return Ok(()),
+            None if pool.high_water(self.area) >= *has_room_below => return Ok(()),
             None => {
-                let unused =
-                    pool.high_water()..(pool.high_water() + count as u64).min(*has_room_below);
+                let unused = pool.high_water(self.area)
+                    ..(pool.high_water(self.area) + count as u64).min(*has_room_below);
                 pool.0.put(HIGH_WATER, &unused.end.to_le_bytes());
                 reserve.extend(unused.rev().map(BlockId));
             }
@@ -528,13 +547,14 @@ impl Space {
             else {
                 return Ok(());
             };
-            let [pool, list, trunk] = match pin_all(&self.cache, [POOL, reserve, last]).await {
-                Ok(blocks) => blocks,
-                Err(error) => {
-                    self.pass_over([last], error).await?;
-                    continue;
-                }
-            };
+            let [pool, list, trunk] =
+                match pin_all(&self.cache, [self.area.pool(), reserve, last]).await {
+                    Ok(blocks) => blocks,
+                    Err(error) => {
+                        self.pass_over([last], error).await?;
+                        continue;
+                    }
+                };
             let (mut pool, mut list, mut trunk) = (Pool(pool), List(list), List(trunk));
             if list.ids().skip(keep).rfind(|id| self.is_readable(id)) != Some(last) {
                 continue;

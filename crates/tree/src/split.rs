@@ -12,6 +12,7 @@ use baton_model::{BlockId, Timestamp};
 use futures::FutureExt;
 
 use crate::edit::{Frame, common};
+use crate::gather::is_astray;
 use crate::node::{CELL_OVERHEAD, FENCES, Node, Place, Target};
 use crate::{Forest, Need, Result, Tree};
 
@@ -111,11 +112,14 @@ impl Forest {
         is_wanted: impl Fn(&Node<BlockMut>) -> bool,
         cut: impl Fn(&mut Node<BlockMut>, &mut BlockMut),
     ) -> Result<Option<Link>> {
-        let Some(([old], mut fresh)) =
-            self.0.space.pin_with_fresh::<1, 1>([id], self.need()).await?
+        let space = self.space_for(tree.id);
+        let Some(([old], mut fresh)) = space.pin_with_fresh::<1, 1>([id], self.need()).await?
         else {
             return Ok(None);
         };
+        if !std::ptr::eq(space, self.space_for(tree.id)) {
+            return Ok(None);
+        }
         let mut old = Node(old);
         if old.place(tree.id, level, Target::At(key)) != Place::Here || !is_wanted(&old) {
             baton_host::rare!("tree-split-by-another");
@@ -154,6 +158,14 @@ impl Forest {
     /// the child is looked at after some copy of the parent, which must have seen no merge since.
     /// Pinning both would keep a busy leaf from everyone for as long as the parent took to come.
     pub(crate) async fn post(&self, link: &Link) -> Result<Option<Linger>> {
+        let stay = self.add_link(link).await?;
+        if stay.is_some() && link.tree.id.is_of_the_system() && is_astray(link.child) {
+            self.gather_later();
+        }
+        Ok(stay)
+    }
+
+    async fn add_link(&self, link: &Link) -> Result<Option<Linger>> {
         let &Link { tree, level, ref low, child } = link;
         let value = child.0.to_le_bytes();
         loop {

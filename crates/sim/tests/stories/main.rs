@@ -18,5 +18,6 @@ mod sessions;
 mod sickness;
 mod snapshots;
 mod stage;
+mod system_area;
 mod transfers;
 mod upgrades;

@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 use crate::seats::Incarnation;
 pub use amend::{Amendment, Enrolment, MoveName};
 pub use completeness::Awaited;
-pub use slices::{ExtentSize, FIRST_OF_THE_LIVES, SLICES, SliceId, SliceSet};
+pub use slices::{
+    ExtentSize, FIRST_OF_THE_LIVES, OF_THE_LIVES, SLICES, SYSTEM_AREA, SliceId, SliceSet,
+};
 
 /// Names one folder of blocks, for good. It is an index into [`Map::servers`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -9,6 +9,10 @@ pub const SLICES: usize = 4096;
 /// Outcome and scratch blocks lie from here up. They stay on the root with the first extent, so that
 /// a transaction needs no slice but those of its rows (rule 23).
 pub const FIRST_OF_THE_LIVES: BlockId = BlockId(1 << 56);
+/// The system trees of a spread database lie from here up, and so on the root too.
+pub const SYSTEM_AREA: BlockId = BlockId(1 << 57);
+/// All other blocks are the trees'.
+pub const OF_THE_LIVES: Range<BlockId> = FIRST_OF_THE_LIVES..SYSTEM_AREA;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SliceId(pub u16);

@@ -21,7 +21,7 @@ use super::file::{File, sync_folder};
 use super::mirror::Place;
 use super::slices::Identity;
 use crate::agreement::Decree;
-use crate::map::{FIRST_OF_THE_LIVES, Map, ServerId, SliceSet};
+use crate::map::{FIRST_OF_THE_LIVES, Map, OF_THE_LIVES, SYSTEM_AREA, ServerId, SliceSet};
 use crate::seats::MAX_MIRRORS;
 
 const UNFINISHED: &str = "restore-unfinished";
@@ -39,7 +39,9 @@ pub struct Seed {
     blocks: u64,
     /// Each of the folder's blocks before this one is written, or has room.
     has_room_below: BlockId,
-    /// No block from here on gets room unless it is written.
+    /// The same within the system area.
+    system_has_room_below: BlockId,
+    /// Outside that area, no block from here on gets room unless it is written.
     room_ends: BlockId,
 }
 
@@ -80,6 +82,7 @@ impl Seed {
             max_in_flight,
             blocks: 0,
             has_room_below: BlockId(0),
+            system_has_room_below: SYSTEM_AREA,
             room_ends: FIRST_OF_THE_LIVES,
         })
     }
@@ -186,11 +189,14 @@ impl Seed {
     /// Moves past this block, and returns those that were left out before it. They are free, and nodes
     /// take it that a free block has its room.
     fn gap_before(&mut self, id: BlockId) -> Option<Range<BlockId>> {
-        if id >= FIRST_OF_THE_LIVES || baton_host::planted!("restored-free-blocks-have-no-room") {
+        if OF_THE_LIVES.contains(&id) || baton_host::planted!("restored-free-blocks-have-no-room") {
             return None;
         }
-        let start = std::mem::replace(&mut self.has_room_below, id.next());
-        Some(start..id.min(self.room_ends)).filter(|it| !it.is_empty())
+        let (has_room_below, end) = match id < SYSTEM_AREA {
+            true => (&mut self.has_room_below, id.min(self.room_ends)),
+            false => (&mut self.system_has_room_below, id),
+        };
+        Some(std::mem::replace(has_room_below, id.next())..end).filter(|it| !it.is_empty())
     }
 }
 

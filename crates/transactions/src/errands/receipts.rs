@@ -102,7 +102,7 @@ impl NodeState {
     async fn plant_receipts(self: &Arc<Self>) -> Result<Tree> {
         let (statement, mut row) = (self.own_statement(), Vec::new());
         let _need = statement.transaction().connection().declare_need(crate::Need::Vital);
-        let tree = statement.transaction().create_tree().await?;
+        let tree = statement.transaction().create_system_tree().await?;
         baton_wire::encode(&tree, &mut row);
         statement.put(RECEIPT_TREES, &self.id.0.to_be_bytes(), &row).await?;
         commit(&statement).await.map(|()| tree)

@@ -1,0 +1,97 @@
+//! The system trees of a spread database lie on the root.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use baton_sim::sql::{self, Query};
+use baton_sim::{Scenario, Spreading, Stack};
+use baton_simhost::Machine;
+
+use crate::stage::*;
+
+/// The first extent holds just the blocks that have fixed addresses.
+fn scenario(seed: u64) -> Scenario {
+    let spreading = Spreading { servers: 2, copies: 1, has_zones: false, extent_blocks: 256 };
+    Scenario { spreading: Some(spreading), ..Scenario::story(Stack::Sql, 2, seed) }
+}
+
+async fn run(stage: &Stage, node: usize, text: &str) -> usize {
+    let mut session = sql::connect(stage, Some(node)).await;
+    session.patience = Duration::from_secs(5);
+    session.query(&Query::new(text), &[]).await.unwrap().len()
+}
+
+/// Each function's text is too long for a leaf.
+async fn define(stage: &Stage, node: usize, number: usize) {
+    let text = "x".repeat(stage.scenario.block_size + number);
+    run(stage, node, &format!("CREATE TABLE part_{number} (id serial PRIMARY KEY)")).await;
+    let body = format!("RETURNS int LANGUAGE sql AS $$ SELECT length('{text}') $$");
+    run(stage, node, &format!("CREATE FUNCTION long_{number}() {body}")).await;
+}
+
+async fn call(stage: &Stage, node: usize, number: usize) {
+    let length = stage.scenario.block_size + number;
+    let call = format!("SELECT nextval('part_{number}_id_seq') WHERE long_{number}() = {length}");
+    assert_eq!(run(stage, node, &call).await, 1);
+}
+
+async fn start_without_block_servers(stage: &Stage, defined: usize) {
+    run(stage, 0, "CHECKPOINT").await;
+    stage.block_servers().into_iter().for_each(Machine::kill);
+    stage.machines().into_iter().for_each(Machine::kill);
+    stage.start_node(0);
+    for number in 0..defined {
+        within(10_000, call(stage, 0, number)).await;
+    }
+    stage.heal();
+    stage.whole().await;
+    assert_eq!(stage.problems().await, [""; 0]);
+}
+
+#[test]
+fn a_node_starts_and_reads_the_catalog_while_the_block_servers_are_away() {
+    let story = async |stage: &Stage| {
+        for number in 0..10 {
+            define(stage, number % 2, number).await;
+        }
+        start_without_block_servers(stage, 10).await;
+    };
+    tell_once(scenario(0), story);
+    expose_in("system-trees-lie-in-slices", scenario, story);
+}
+
+#[test]
+fn the_system_trees_of_the_first_level_move_to_the_root_while_they_are_used() {
+    let story = async |stage: &Stage| {
+        let (defined, is_over) = (Cell::new(20), Cell::new(false));
+        for number in 0..defined.get() {
+            define(stage, number % 2, number).await;
+        }
+        let work = async {
+            while !is_over.get() {
+                let number = defined.replace(defined.get() + 1);
+                define(stage, number % 2, number).await;
+                call(stage, 1 - number % 2, number).await;
+            }
+        };
+        let checks = async {
+            while !is_over.get() {
+                assert_eq!(stage.problems().await, [""; 0]);
+            }
+        };
+        let operator = async {
+            stage.finalize().await;
+            millis(1500).await;
+            is_over.set(true);
+        };
+        stage.machines().into_iter().for_each(|node| node.set_releases_ahead(0));
+        cold_start(stage).await;
+        stage.mirrors_whole().await;
+        futures::join!(work, checks, operator);
+        millis(3000).await;
+        start_without_block_servers(stage, defined.get()).await;
+    };
+    let released = |seed| Scenario { begins_a_release_behind: true, ..scenario(seed) };
+    (0..3).for_each(|seed| tell_once(released(seed), story));
+    expose_in("system-trees-stay-in-slices", released, story);
+}
