@@ -29,7 +29,8 @@ struct Search<'a> {
 type Holdings = BTreeMap<u64, BTreeMap<u64, usize>>;
 
 /// The `staged` pages are about to be written again. The blocks of an extent that is found nowhere read as
-/// damaged. Blocks.
+/// damaged. But while they may lie in a place that can't be read, this fails and changes nothing, since that
+/// place would be given out and overwritten. Blocks.
 pub fn check_places(table: &Table, files: &BlockFiles, staged: &[Page]) -> Result<(), ServerError> {
     let Some(places) = &files.places else { return Ok(()) };
     let search = Search { table, files, places, staged: staged.iter().map(|it| it.id).collect() };
@@ -40,7 +41,16 @@ pub fn check_places(table: &Table, files: &BlockFiles, staged: &[Page]) -> Resul
         extent,
         "an extent is not where `extents` says, so every block is read to find it"
     );
-    places.replace_all(search.choose(&search.weigh()))
+    let (holdings, unread) = search.weigh();
+    let chosen = search.choose(&holdings);
+    let is_whole = |extent: u64| {
+        let found = chosen.get(&extent).map_or(0, |place| holdings[&extent][place]);
+        found >= search.expected(extent).len()
+    };
+    match unread.filter(|_| !planted!("slices-vacate-an-unread-place")) {
+        Some(error) if !table.extents(places.size, BlockId(0)).all(is_whole) => Err(error),
+        _ => places.replace_all(chosen),
+    }
 }
 
 impl Search<'_> {
@@ -70,7 +80,9 @@ impl Search<'_> {
             || planted!("slices-trust-the-list-of-extents")
     }
 
-    fn weigh(&self) -> Holdings {
+    /// Also returns the error of a place that has shown no block, and could not all be read.
+    fn weigh(&self) -> (Holdings, Option<ServerError>) {
+        let mut unread = None;
         let (size, mut holdings) = (self.places.size, Holdings::new());
         let mut listed = BTreeMap::new();
         for (extent, place) in self.places.all() {
@@ -84,19 +96,21 @@ impl Search<'_> {
         for place in 0..self.files.end().div_ceil(size.0) {
             let first = place * size.0;
             // One bad sector fails the whole read, so each block is then read by itself.
-            let owner = |address| match self.files.read_any(address, 1) {
+            let mut errors = Vec::new();
+            let owner =
+                |address| self.files.read_any(address, 1).map_err(|it| errors.push(it)).ok();
+            let mut found = match self.files.read_any(first, size.0) {
                 Ok(pages) => owners(pages),
-                Err(_) => Vec::from_iter(listed.get(&place).copied()),
+                Err(_) => (first..first + size.0).filter_map(owner).flat_map(owners).collect(),
             };
-            let found = match self.files.read_any(first, size.0) {
-                Ok(pages) => owners(pages),
-                Err(_) => (first..first + size.0).flat_map(owner).collect(),
-            };
+            let presumed = listed.get(&place).map(|&extent| vec![extent; errors.len()]);
+            unread = unread.or(errors.pop().filter(|_| found.is_empty()));
+            found.extend(presumed.unwrap_or_default());
             for extent in found {
                 *holdings.entry(extent).or_default().entry(place).or_default() += 1;
             }
         }
-        holdings
+        (holdings, unread)
     }
 
     /// Gives each extent the place that lacks the fewest of its blocks. If several have them all, it takes

@@ -88,6 +88,28 @@ fn an_extent_that_is_found_nowhere_moves_as_damaged() {
 }
 
 #[test]
+fn a_place_that_could_not_be_read_at_the_start_is_not_given_out() {
+    tell(&["slices-vacate-an-unread-place"], async || {
+        let stage = Stage::start(1, 1).await;
+        stage.write(1..2).await;
+        let server = stop_with_all_in_place(&stage).await;
+        let disk = server.machine.disk();
+        disk.spoil_sector(&file("extents"), 0);
+        for (path, offset) in disk.written_pieces(&file("blocks"), BLOCK_SIZE as u64) {
+            disk.spoil_sector(&path, offset);
+        }
+        server.restart();
+        pause(2000).await;
+        disk.mend_sectors();
+        let new = Vec::from_iter((100 * EXTENT..104 * EXTENT).map(|id| page(id, 1)));
+        let _refused = stage.session.write_blocks(new).await;
+        server.restart();
+        pause(2000).await;
+        stage.assert_reads(1).await;
+    });
+}
+
+#[test]
 fn a_crash_amid_new_extents_casts_no_doubt_on_the_list() {
     tell(&[], async || {
         let stage = Stage::start(1, 1).await;
