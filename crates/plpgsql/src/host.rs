@@ -57,6 +57,9 @@ pub trait Host {
 
     async fn move_cursor(&self, name: &str, movement: Movement) -> Result<Moved<Self::Plan>>;
 
+    /// Lets a cursor outlast its transaction, until the client's statement ends.
+    async fn hold_cursor(&self, name: &str) -> Result<()>;
+
     fn close_cursor(&self, name: &str) -> Result<()>;
 
     fn savepoint(&self) -> Self::Savepoint;

@@ -10,7 +10,7 @@ use super::statements::returns_no_rows;
 use super::{Enclosure, Machine, Operand};
 use crate::layout::Layout;
 use crate::program::{Address, Destination, Slot};
-use crate::{Host, Moved, Planned, Program};
+use crate::{Host, Program};
 
 /// PostgreSQL reads so many rows before a loop's first turn, and then so many at a time. That shows
 /// in which rows a `FOR UPDATE` has locked before the loop's own steps change them. Where the
@@ -47,19 +47,7 @@ impl Loop {
                 "cannot perform transaction commands inside a cursor loop that is not read-only"
             )),
             Course::Rows(rows) => rows.hold_all(env).await,
-            Course::Cursor(name) => {
-                let mut rows = Box::<Rows>::default();
-                while rows.layout.is_none() {
-                    match host.move_cursor(name, Movement::By(1)).await? {
-                        Moved { row: Some(row), .. } => rows.hold(env, row).await?,
-                        Moved { plan, .. } => {
-                            rows.layout = plan.prepared().columns().map(Layout::of_columns)
-                        }
-                    }
-                }
-                self.course = Course::Rows(rows);
-                Ok(())
-            }
+            Course::Cursor(name) => host.hold_cursor(name).await,
             Course::Count { .. } | Course::Elements { .. } => Ok(()),
         }
     }

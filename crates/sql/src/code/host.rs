@@ -258,6 +258,10 @@ impl Host for Frame {
         self.runner.move_nested(name.as_bytes(), movement).await
     }
 
+    async fn hold_cursor(&self, name: &str) -> Result<()> {
+        self.runner.block.portals.hold_for_statement(&self.runner.env, name.as_bytes()).await
+    }
+
     fn close_cursor(&self, name: &str) -> Result<()> {
         self.require_session("a cursor")?;
         self.runner.close_nested(name.as_bytes())

@@ -19,6 +19,8 @@ pub(crate) struct Cursor {
     /// Those of an `Execute`.
     pub formats: Formats,
     pub hold: bool,
+    /// It is held only for a routine's loop, which may fail before it closes the cursor.
+    pub ends_with_statement: bool,
     /// Zero once the cursor has outlived its transaction.
     pub epoch: u64,
     held: bool,
@@ -46,6 +48,7 @@ impl Cursor {
             format: Format::Text,
             formats: Formats::new(),
             hold: false,
+            ends_with_statement: false,
             epoch,
             held: false,
             scroll: false,

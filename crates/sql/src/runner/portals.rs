@@ -170,6 +170,19 @@ impl Portals {
         Ok(runs_any)
     }
 
+    pub async fn hold_for_statement(&self, env: &Environment, name: &[u8]) -> Result<()> {
+        let mut cursor = self.take_cursor(name).ok_or_else(|| super::fetch::no_cursor(name))?;
+        cursor.read_to_end(env).await?;
+        (cursor.hold, cursor.ends_with_statement) = (true, true);
+        cursor.outlive_transaction();
+        self.put_cursor(name.into(), cursor);
+        Ok(())
+    }
+
+    pub(super) fn close_cursors_of_statement(&self) {
+        self.cursors.borrow_mut().retain(|_, cursor| !cursor.ends_with_statement);
+    }
+
     pub(super) fn outlive_transaction(&self) {
         self.cursors.borrow_mut().values_mut().for_each(Cursor::outlive_transaction);
     }

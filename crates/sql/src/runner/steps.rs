@@ -47,7 +47,10 @@ impl Runner {
         if self.env.frames.are_any_open() {
             return Ok(body.await?);
         }
-        scopeguard::defer!(self.block.steps.set(Steps::Forbidden));
+        scopeguard::defer! {
+            self.block.steps.set(Steps::Forbidden);
+            self.block.portals.close_cursors_of_statement();
+        }
         loop {
             let until_asked = poll_fn(|cx| match body.as_mut().poll(cx) {
                 Poll::Pending if self.block.steps.get() == Steps::Asked => Poll::Ready(None),

@@ -102,3 +102,26 @@ DO $$ BEGIN
     EXCEPTION WHEN raise_exception THEN NULL; END;
 END $$;
 -- => ERROR:  25001
+
+-- A loop's cursor outlasts the transactions that its body ends, but not the loop.
+CREATE TABLE pairs (debit int, credit int);
+CREATE PROCEDURE match_legs(bad int) LANGUAGE plpgsql AS $$
+DECLARE legs CURSOR FOR SELECT generate_series(1, 8) AS id; other int;
+BEGIN
+    FOR one IN legs LOOP
+        FETCH legs INTO other;
+        INSERT INTO pairs VALUES (one.id, other);
+        IF other = bad THEN RAISE 'bad'; ELSIF other = 4 THEN ROLLBACK; ELSE COMMIT; END IF;
+        IF other = -bad THEN RETURN; END IF;
+    END LOOP;
+END $$;
+CALL match_legs(0);
+SELECT string_agg(debit || '-' || credit, ' ' ORDER BY debit) FROM pairs;
+-- => 1-2 5-6 7-8
+CALL match_legs(6);
+-- => ERROR:  P0001
+FETCH legs;
+-- => ERROR:  34000
+DO $$ BEGIN CALL match_legs(-2); CALL match_legs(-4); END $$;
+FETCH legs;
+-- => ERROR:  34000

@@ -169,6 +169,22 @@ fn every_index_on_code_is_checked_once_the_level_is_raised() {
 }
 
 #[test]
+fn an_index_with_an_interval_that_is_now_read_otherwise_awaits_its_check() {
+    baton_simhost::run(1, async {
+        let setup = "CREATE TABLE t (d interval); CREATE INDEX odd ON t ((d + ':30'));
+            CREATE INDEX plain ON t ((d + '0:45'))";
+        let cluster = Cluster::new();
+        let (old, new) = begin_roll(&cluster, setup).await;
+        let mut session = new.connect().await;
+        let lookup = |text| format!("EXPLAIN SELECT FROM t WHERE d + '{text}' = '1:00'");
+        assert!(session.ask(&lookup("0:45")).await.contains("plain"));
+        assert!(!session.ask(&lookup(":30")).await.contains("odd"));
+        end_roll(&cluster, old).await;
+        assert!(session.ask(&lookup(":30")).await.contains("odd"));
+    });
+}
+
+#[test]
 fn floats_come_from_the_c_library_amid_a_roll_and_from_the_program_after_it() {
     baton_simhost::run(1, async {
         let setup = "CREATE TABLE t (x float8, y float8 GENERATED ALWAYS AS (exp(x)) STORED);

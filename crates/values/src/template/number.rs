@@ -174,33 +174,31 @@ pub fn parse(text: &str, template: &str) -> Result<Option<Numeric>> {
         return Ok(None);
     }
     let template = Template::new(template)?;
-    let (mut chars, mut number, mut negative) = (text.chars().peekable(), String::new(), false);
+    let (mut chars, mut number, mut sign) = (text.chars().peekable(), String::new(), None);
     let is_data = |c: &char| matches!(c, '0'..='9' | '.' | ',' | '+' | '-');
+    let has_sign = ["S", "MI", "PL", "SG"].iter().any(|sign| template.has(sign));
     for token in &template.tokens {
         match keyword(token) {
             "9" | "0" | "." => {
                 chars.next_if_eq(&' ');
                 let is_sign =
                     |c: &char| matches!(c, '+' | '-') || (*c == '<' && template.has("PR"));
-                negative |= chars
-                    .next_if(|c| number.is_empty() && is_sign(c))
-                    .is_some_and(|sign| sign != '+');
+                sign = sign.or_else(|| chars.next_if(|c| number.is_empty() && is_sign(c)));
                 let decimals = number.split_once('.').map(|parts| parts.1.len());
                 match chars.next() {
                     Some(digit @ '0'..='9') if decimals != Some(template.after) => {
                         number.push(digit)
                     }
                     Some('.') if decimals.is_none() && template.has(".") => number.push('.'),
-                    Some('-') => {
-                        negative |= ["S", "MI", "PL", "SG"].iter().any(|sign| template.has(sign))
-                    }
+                    Some(c @ ('+' | '-')) if has_sign => sign = sign.or(Some(c)),
                     _ => {}
                 }
-                negative |= template.has("S") && chars.next_if_eq(&'-').is_some();
+                sign = sign.or_else(|| chars.next_if(|c| template.has("S") && is_sign(c)));
             }
             "," => drop(chars.next_if_eq(&',')),
             "MI" | "SG" | "PL" => {
-                negative |= chars.next_if(|c| matches!(c, '+' | '-') || !is_data(c)) == Some('-');
+                let next = chars.next_if(|c| matches!(c, '+' | '-') || !is_data(c));
+                sign = next.filter(is_data).or(sign);
             }
             "L" => drop(chars.next_if(|c| !is_data(c))),
             "" => drop(chars.next()),
@@ -209,5 +207,5 @@ pub fn parse(text: &str, template: &str) -> Result<Option<Numeric>> {
     }
     let number = Numeric::parse(&number)?;
     let number = number.fit(template.before as i32 + number.scale(), number.scale())?;
-    Ok(Some(if negative { number.negate() } else { number }))
+    Ok(Some(if matches!(sign, Some('-' | '<')) { number.negate() } else { number }))
 }

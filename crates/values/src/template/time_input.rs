@@ -146,7 +146,7 @@ impl Reader<'_> {
     fn field(&mut self, field: Field, next: Option<&Item>) -> Result<()> {
         let Some(width) = width(field.name) else { return self.word_field(field.name) };
         let is_crowded = match next {
-            Some(Item::Field(next)) => self::width(next.name).is_some(),
+            Some(Item::Field(next)) => next.name != "TZH" && self::width(next.name).is_some(),
             Some(Item::Plain(c) | Item::Quoted(c)) => c.is_ascii_digit(),
             None => false,
         };
@@ -201,21 +201,34 @@ impl Reader<'_> {
         if self.get("J") != 0 {
             return Ok(self.get("J") - JULIAN_EPOCH);
         }
-        if has(&["IW", "IDDD"]) {
+        let first_monday = |year| calendar::monday(calendar::new_year(year) + 3);
+        // A week or a day of 0 counts as not given.
+        let day_by = |week, day| if self.get(week) == 0 { day } else { 7 * self.get(week) - 6 };
+        let mut date = Date { year, month: or_first("MM"), day: day_by("W", or_first("DD")) };
+        if self.get("IW") != 0 {
             if self.get("ID") > 7 {
                 return Err(SqlError::unsupported("reading a day of the week above 7"));
             }
             let day = if has(&["D"]) { (self.get("D") + 5) % 7 + 1 } else { or_first("ID") };
-            let first = calendar::monday(calendar::new_year(year) + 3);
-            return Ok(first + 7 * (or_first("IW") - 1) + day - 1 + or_first("IDDD") - 1);
+            date = Date::from_days(first_monday(year) + 7 * (self.get("IW") - 1) + day - 1);
         }
-        let day = if has(&["W"]) { 7 * or_first("W") - 6 } else { or_first("DD") };
-        let mut date = Date { year, month: or_first("MM"), day };
-        if has(&["DDD", "WW"]) && date.month == 1 && date.day == 1 {
-            let day_of_year = if has(&["WW"]) { 7 * or_first("WW") - 6 } else { or_first("DDD") };
-            date = Date::from_days(calendar::new_year(year) + day_of_year - 1);
+        let day_of_year = day_by("WW", self.get("DDD") + self.get("IDDD"));
+        if day_of_year != 0 && (date.month == 1 || date.day == 1) {
+            if date.year == 0 && self.get("BC") != 2 {
+                let message = "cannot calculate day of year without year information";
+                return Err(sql_error!(INVALID_DATETIME_FORMAT, "{message}"));
+            }
+            if is_iso {
+                return Ok(first_monday(date.year) + day_of_year - 1);
+            }
+            let counted = Date::from_days(calendar::new_year(year) + day_of_year - 1);
+            if counted.year != year {
+                return Err(out_of_range());
+            }
+            date.month = if date.month == 1 { counted.month } else { date.month };
+            date.day = if date.day == 1 { counted.day } else { date.day };
         }
-        (date.is_valid() && date.year == year).then(|| date.days()).ok_or_else(out_of_range)
+        date.is_valid().then(|| date.days()).ok_or_else(out_of_range)
     }
 
     fn time(&self) -> Result<i64> {

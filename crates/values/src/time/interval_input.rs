@@ -227,7 +227,9 @@ fn words(text: &str) -> Result<Vec<String>, Fault> {
         let joins = match c {
             'a'..='z' => previous.is_ascii_alphabetic(),
             '+' => false,
-            _ if is_numeric(c) => is_numeric(previous),
+            ':' if matches!(previous, '+' | '-') => return Err(Fault::Syntax),
+            // A colon that follows no number is punctuation like any other.
+            _ if is_numeric(c) && (c != ':' || is_numeric(previous)) => is_numeric(previous),
             _ if !c.is_ascii_whitespace() && !c.is_ascii_punctuation() => {
                 return Err(Fault::Syntax);
             }

@@ -16,7 +16,7 @@ use baton_catalog::{
 };
 use baton_model::{HashMap, HashSet, Level};
 use baton_transactions::{Sight, TableLock, Wait};
-use baton_values::{Category, Oid, Result, Type, sql_error};
+use baton_values::{Category, Interval, Oid, Result, Type, sql_error};
 
 use super::{begin, padding, pauses};
 use crate::ddl::{Draft, Env};
@@ -45,8 +45,14 @@ fn words(text: &str) -> impl Iterator<Item = String> {
     words.filter(|word| !word.is_empty()).map(|word| word.trim_start_matches('_').to_lowercase())
 }
 
-fn may_use_c_library(text: &str) -> bool {
+/// It may use the C library, or have an interval such as `:30`, which release 0.7 took for minutes.
+fn may_mean_otherwise(text: &str) -> bool {
+    let is_odd_interval = |literal: &str| {
+        let is_stray = |(at, _)| !literal[..at].ends_with(|c: char| c.is_ascii_digit());
+        literal.match_indices(':').any(is_stray) && Interval::parse(literal, -1).is_ok()
+    };
     baton_syntax::may_call(text, baton_values::is_transcendental)
+        || text.split('\'').skip(1).step_by(2).any(is_odd_interval)
 }
 
 /// One database's routines, and whatever their bodies may name.
@@ -89,7 +95,7 @@ impl Code {
     ) -> Result<Reach> {
         let (mut reach, mut left, mut seen) = (Reach::default(), Vec::new(), HashSet::default());
         for sql in all {
-            reach.may_have_changed |= may_use_c_library(&sql.text);
+            reach.may_have_changed |= may_mean_otherwise(&sql.text);
             left.extend(self.is_called_by(sql).then(|| sql.objects()).into_iter().flatten());
         }
         while let Some(oid) = left.pop() {
@@ -108,7 +114,7 @@ impl Code {
             reach.may_vary |=
                 has_any(VARYING_WORDS) || words.iter().any(|it| it.starts_with("current_"));
             reach.may_have_changed |= has_any(SUSPICIOUS_WORDS)
-                || texts.clone().any(may_use_c_library)
+                || texts.clone().any(may_mean_otherwise)
                 || types.any(|it| {
                     it.object().is_some()
                         || it.ty.category() == Category::Pseudo
