@@ -10,9 +10,8 @@
 
 **Fix:** A decline carries the guest's [marks](waiting-addition-pays-another-row.md), and the home holds the horizon for 5 s while the origin takes them over. They travel in the bytes of the reason, which 0.7.0 ignores, so they need no level.
 
-- A statement that names one row by any unique key, also through a partitioned table, goes on with the row that it waited for.
-- Any other statement, and any at a higher level, gets `40001` if it comes to a new row at that primary key. To follow the old row there could make it miss the new one.
-- A guest delivers a foreign key's violation after a wait as its result. So it does the `40001` for a row that has left its partition, which the generated races found: the second run said `UPDATE 0`.
+- A statement of the second run gets `40001` if it comes to a new row at that key. Going on with the old row [made it miss the new one](second-run-misses-a-row-it-saw.md).
+- A guest delivers a statement's own error after a wait as its result. So it does the `40001` for a row that has left its partition, which the generated races found: the second run said `UPDATE 0`.
 
 Two designs were rejected. The guest's snapshot can't serve the second run, whose earlier statements take their locks anew and must see what was committed in between. For the same reason, rows that the guest locked with no wait get no mark. A home that dies takes its marks along, and the second run is then like a request that arrived later.
 

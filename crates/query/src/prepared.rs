@@ -60,8 +60,6 @@ pub struct Prepared {
     pub(crate) reads_rows: bool,
     /// Whether it leaves all reading and writing to volatile routines, which have their own points of view.
     pub(crate) only_calls: bool,
-    /// Whether rows that it only reads may decide what it writes, or what it passes to a routine.
-    pub(crate) acts_on_reads: bool,
     /// See [`holds::is_for_one_row`].
     pub(crate) is_for_one_row: bool,
     /// See [`holds::bare_count`].
@@ -163,7 +161,6 @@ pub(crate) async fn prepare_with(
     let shares_snapshot = routines.iter().any(|it| it.volatility == Volatility::Stable);
     let reads_rows =
         shares_snapshot || !is_by_key && plan.has(|op| matches!(op, Operator::Scan(_)));
-    let acts_on_reads = (changes_rows || runs_code) && plan.scans_more_than_it_changes();
     let only_calls = runs_code
         && !(reads_rows || changes_rows || locks_rows)
         && routines.iter().all(|it| it.volatility == Volatility::Volatile);
@@ -193,7 +190,6 @@ pub(crate) async fn prepare_with(
         output_arguments,
         reads_rows,
         only_calls,
-        acts_on_reads,
         is_for_one_row,
         bare_count,
         is_blind,

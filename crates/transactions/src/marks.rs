@@ -11,14 +11,12 @@
 //! to the statement that has its place in the transaction, since a later one must see the row that has
 //! taken the key. It lapses once that place has passed, even if the statement there came to no row.
 //!
-//! An errand's second run starts after the change that the first one waited for. If its earlier statements
-//! have seen that change, no later one may act as if it had begun before it. So a mark is followed only by a
-//! run with the same *past*, which is a digest of what those statements took and gave. Any other run fails
-//! if it comes to a new row at the mark's key.
+//! An errand's second run is a new transaction, which starts after the change that the first one waited for.
+//! None of its statements may act as if it had begun before that change. So an errand's mark never alters a
+//! result: it only makes the second run fail if that comes to a new row at the mark's key.
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::VecDeque;
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,12 +45,8 @@ pub struct RowMark {
     at: Timestamp,
     /// How many of the transaction's statements had set out for rows before this one.
     place: u64,
-    /// See [`Transaction::add_to_past`].
-    past: u64,
     /// The unique key by which the statement's scan found the row, if any.
     name: Option<Vec<u8>>,
-    /// The statement got the row as it had been, so its wait has shown it nothing.
-    was_unchanged: bool,
 }
 
 struct Kept {
@@ -61,16 +55,17 @@ struct Kept {
     horizon: Arc<Snapshot>,
     /// `None` while it is due.
     statement: Option<Step>,
+    /// Whether a new row at its key may be the right one for the next run. That is so for another transaction,
+    /// and if the statement got its row as it had been, since its wait has then shown it nothing.
+    is_in_doubt: bool,
 }
 
 #[derive(Default)]
 pub struct Marks {
     kept: VecDeque<Kept>,
     next_place: u64,
-    past: u64,
-    has_taken_over: bool,
-    /// The place and the past of the tail's first statement, once that has begun.
-    tail_from: Option<(u64, u64)>,
+    /// The place of the tail's first statement, once that has begun.
+    tail_from: Option<u64>,
     has_lost_track: bool,
 }
 
@@ -144,18 +139,13 @@ impl Marks {
         }
     }
 
-    /// Whether a new row at the key of this due mark may be the right one for the present run.
-    fn is_in_doubt(&self, mark: &RowMark) -> bool {
-        mark.was_unchanged || mark.past != self.past
-    }
-
     pub fn begin_tail(&mut self) {
-        self.tail_from = Some((self.next_place, self.past));
+        self.tail_from = Some(self.next_place);
     }
 
     /// Makes the marks of the tail's statements due.
     pub fn rewind_tail(&mut self) {
-        (self.next_place, self.past) = self.tail_from.take().expect("a tail has begun");
+        self.next_place = self.tail_from.take().expect("a tail has begun");
         for kept in self.kept.iter_mut().filter(|it| it.mark.place >= self.next_place) {
             kept.statement = None;
         }
@@ -167,17 +157,16 @@ impl Transaction {
     pub(crate) fn keep_mark(&self, seeker: &Seeker, tree: Tree, key: &[u8], at: Timestamp) {
         let (mut marks, statement) = (self.0.marks.borrow_mut(), Some(seeker.step));
         if let Some(own) = marks.of(seeker.step, tree, key) {
-            own.mark.was_unchanged = false;
+            own.is_in_doubt = false;
             return;
         }
         let (place, name) = (marks.place_of(seeker), seeker.name_of(tree, key));
-        let past = marks.past;
-        let mark = RowMark { tree, key: key.into(), at, place, past, name, was_unchanged: false };
+        let mark = RowMark { tree, key: key.into(), at, place, name };
         if marks.kept.len() >= MOST_MARKS {
             marks.kept.pop_front();
         }
         let horizon = self.node().pipeline.hold_horizon_at(at);
-        marks.kept.push_back(Kept { mark, horizon, statement });
+        marks.kept.push_back(Kept { mark, horizon, statement, is_in_doubt: false });
     }
 
     /// Call it when a statement has ended. Its marks stay only if it may be run again.
@@ -191,21 +180,6 @@ impl Transaction {
     /// Whether it is an errand, or runs one that had waited for rows when it was declined.
     pub fn needs_rows_names(&self) -> bool {
         self.connection().is_errand() || self.has_marks()
-    }
-
-    /// Call it with each statement's parameters, rows and count.
-    pub fn add_to_past(&self, seen: impl Hash) {
-        let mut marks = self.0.marks.borrow_mut();
-        if marks.has_taken_over || self.connection().is_errand() {
-            let mut hasher = DefaultHasher::new();
-            (marks.past, seen).hash(&mut hasher);
-            marks.past = hasher.finish();
-        }
-    }
-
-    /// Call it for a statement that acts on rows which it doesn't give. Its two runs then count as different.
-    pub fn obscure_past(&self) {
-        self.add_to_past(self.connection().is_errand());
     }
 
     /// For an errand, whether it has waited for any row.
@@ -241,11 +215,9 @@ impl Transaction {
     pub fn take_over_marks(&self, marks: Vec<RowMark>) {
         let due = |mark: RowMark| {
             let horizon = self.node().pipeline.hold_horizon_at(mark.at);
-            Kept { mark, horizon, statement: None }
+            Kept { mark, horizon, statement: None, is_in_doubt: true }
         };
-        let mut own = self.0.marks.borrow_mut();
-        own.has_taken_over = !marks.is_empty();
-        own.kept.extend(marks.into_iter().map(due));
+        self.0.marks.borrow_mut().kept.extend(marks.into_iter().map(due));
     }
 }
 
@@ -284,15 +256,10 @@ impl Statement {
             let Some(due) = marks.due(seeker, tree).find(|it| it.mark.key == key) else {
                 return Ok(Aim::Unmarked);
             };
-            let mark = due.mark.clone();
-            (mark.at, marks.is_in_doubt(&mark))
+            (due.mark.at, due.is_in_doubt)
         };
         baton_host::rare!("mark: it is due to a statement that is run again");
-        // A statement of many rows may be meant for the new row too. So may one whose row was replaced
-        // only between its runs, by somebody whom the first run's earlier locks had kept out.
-        let is_for_one_row = sight == Sight::ByKey || seeker.name_of(tree, key).is_some();
-        let has_own_snapshot = transaction.isolation() != Isolation::ReadCommitted;
-        if is_in_doubt || !is_for_one_row || has_own_snapshot {
+        if is_in_doubt || sight != Sight::ByKey {
             let look = Request {
                 wait: Wait::Later,
                 snapshot: Some(at),
@@ -301,7 +268,7 @@ impl Statement {
             let found = Box::pin(transaction.write(look, |_| Ok::<_, Error>(Edit::Leave))).await?;
             if matches!(found, Found::Absent | Found::Moved(..)) {
                 return Ok(Aim::Lost);
-            } else if has_own_snapshot {
+            } else if transaction.isolation() != Isolation::ReadCommitted {
                 return Ok(Aim::Unmarked);
             }
         }
@@ -312,39 +279,38 @@ impl Statement {
     /// Call it when a try has come to a row that it could lock.
     pub(crate) fn reach(&self, aim: Aim, tree: Tree, key: &[u8], has_changed: bool) -> Result<()> {
         if let Some(own) = self.transaction().0.marks.borrow_mut().of(self.step(), tree, key) {
-            own.mark.was_unchanged = !has_changed;
+            own.is_in_doubt = !has_changed;
         }
         if aim == Aim::Lost { Err(Error::ConcurrentUpdate) } else { Ok(()) }
     }
 
     /// If [`Transaction::needs_rows_names`], call this before locking a row that a scan has found by the
-    /// unique key `name`. False if that has passed to this row from one that an earlier run waited for.
-    pub async fn is_row_meant(
+    /// unique key `name`. It fails if that has passed to this row from one that an earlier run waited for.
+    pub async fn require_row_meant(
         &self,
         name: Vec<u8>,
         (tree, key): (Tree, &[u8]),
         approach: Approach,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let (marks, seeker) = (&self.transaction().0.marks, self.hold().seeker);
         let has_name = |it: &&mut Kept| it.mark.name.as_ref() == Some(&name);
         let due = marks.borrow_mut().due(seeker, tree).find(has_name).map(|it| it.mark.clone());
         seeker.named.replace(Some((tree, key.into(), name)));
-        let Some(mark) = due.filter(|mark| mark.key != key) else { return Ok(true) };
+        let Some(mark) = due.filter(|mark| mark.key != key) else { return Ok(()) };
         // A routine may have skipped the statement that waited, and made the row in its stead.
         if self.transaction().has_own_version_before(tree, key, self.step()).await?
             && !baton_host::planted!("mark-outlives-its-statement")
         {
-            return Ok(true);
+            return Ok(());
         }
         marks.borrow_mut().claim(seeker, tree, &mark.key);
         let (mut at, mut sight) = (mark.key.clone(), Sight::MovedAt(mark.at));
         while at != key {
             match self.lock(tree, &at, Approach { sight, ..approach }).await? {
                 Found::Moved(to, then) => (at, sight) = (to, then),
-                _ if marks.borrow().is_in_doubt(&mark) => return Err(Error::ConcurrentUpdate),
-                _ => return Ok(false),
+                _ => return Err(Error::ConcurrentUpdate),
             }
         }
-        Ok(true)
+        Ok(())
     }
 }

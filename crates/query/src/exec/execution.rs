@@ -146,11 +146,6 @@ impl Outlet {
     ) -> Result<()> {
         let searches = Searches::new(run.context());
         let cx = searches.context();
-        let transaction = cx.statement().transaction();
-        transaction.add_to_past(&run.parameters);
-        if prepared.acts_on_reads {
-            transaction.obscure_past();
-        }
         // What commits while the statement waits before its first read must not show in that read.
         if prepared.reads_rows && !run.is_for_one_row {
             cx.statement().snapshot().await.or_sql()?;
@@ -161,7 +156,6 @@ impl Outlet {
             let mut row = self.row.take();
             row.reserve_exact(plan.outputs.len());
             cx.eval_all(&plan.outputs, &mut row).await?;
-            transaction.add_to_past(&row);
             if sends_rows && prepared.changes_rows {
                 held.push(run.env, &row).await?;
                 row.clear();
@@ -170,7 +164,6 @@ impl Outlet {
                 self.send(row).await;
             }
         }
-        transaction.add_to_past(self.count.get());
         if !run.pending.is_empty() {
             Box::pin(cx.settle_pending()).await?;
         }

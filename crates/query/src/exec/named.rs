@@ -19,13 +19,13 @@ fn only_scan(node: &Node) -> Option<&Scan> {
 }
 
 impl<'a> Cx<'a> {
-    /// Call it before locking the row that `input` has just given. False if that must be passed over.
-    pub(super) async fn is_row_meant(
+    /// Call it before locking the row that `input` has just given.
+    pub(super) async fn require_row_meant(
         self,
         input: &'a Node,
         lock: RowLock,
         wait: Wait,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let statement = self.statement();
         if statement.transaction().needs_rows_names()
             && let Some(scan) = only_scan(input)
@@ -40,9 +40,9 @@ impl<'a> Cx<'a> {
                 None => (scan.row.table.tree, key.as_bytes()),
             };
             let approach = Approach { sight: Sight::Snapshot, lock, wait };
-            return Box::pin(statement.is_row_meant(name, row, approach)).await.or_sql();
+            return Box::pin(statement.require_row_meant(name, row, approach)).await.or_sql();
         }
-        Ok(true)
+        Ok(())
     }
 
     /// The index and the key in it, if the scan is for one key of a unique index.

@@ -54,10 +54,8 @@ impl<'a> Cx<'a> {
         self.statement().take_place();
         let mut rows = self.open(&inputs[0]);
         while rows.next().await? {
-            if let [only] = targets
-                && !self.is_row_meant(&inputs[0], only.lock, only.wait).await?
-            {
-                continue;
+            if let [only] = targets {
+                self.require_row_meant(&inputs[0], only.lock, only.wait).await?;
             }
             let (mut displaced, mut is_locked) = (None, true);
             for LockTarget { row, partitions, lock, wait, frozen, precedes_writes } in targets {
@@ -223,9 +221,7 @@ impl<'a> Cx<'a> {
             writer.rows = writer.rows.with_backlog(backlog);
         }
         while rows.next().await? {
-            if !self.is_row_meant(&inputs[0], weakest_lock(change), Wait::Block).await? {
-                continue;
-            }
+            self.require_row_meant(&inputs[0], weakest_lock(change), Wait::Block).await?;
             match self.change_row(&writer, change, Sight::Snapshot).await? {
                 Modified::Kept => Box::pin(self.change_newest(&writer, change, inputs)).await?,
                 modified => writer.emit(modified).await?,

@@ -51,17 +51,6 @@ impl Plan {
         trees.any(|tree| tree.any(&mut |node| test(&node.operator)))
     }
 
-    pub fn scans_more_than_it_changes(&self) -> bool {
-        let mut targets = Vec::new();
-        self.has(|operator| {
-            if let Operator::Change(change) = operator {
-                targets.push(change.old.first);
-            }
-            false
-        });
-        self.has(|it| matches!(it, Operator::Scan(scan) if !targets.contains(&scan.row.first)))
-    }
-
     pub fn each_operator(&mut self, visit: &mut dyn FnMut(&mut Operator)) {
         let mut nodes =
             Vec::from_iter(self.subqueries.iter_mut().map(|subquery| &mut subquery.node));

@@ -148,7 +148,7 @@ impl Environment {
             "pg_client_encoding" => self.session.settings.borrow().get("client_encoding")?.1.into(),
             "getdatabaseencoding" => "UTF8".into(),
             "pg_is_in_recovery" => false.into(),
-            "pg_backend_pid" => self.local.handle.key.pid.into(),
+            "pg_backend_pid" => self.notifications.sender.get().into(),
             "current_query" => self.local.handle.activity.lock().query.as_deref().into(),
             "inet_client_addr" => self.local.handle.activity.lock().client.map(|it| it.ip()).into(),
             "inet_client_port" => {

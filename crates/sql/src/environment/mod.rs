@@ -47,7 +47,12 @@ fn suits_guests(function: &str, args: &[Value]) -> bool {
         "current_setting" => !crate::settings::is_role(args[0].as_str()),
         _ => matches!(
             function,
-            "nextval" | "pg_notify" | "current_database" | "current_user" | "session_user"
+            "nextval"
+                | "pg_notify"
+                | "pg_backend_pid"
+                | "current_database"
+                | "current_user"
+                | "session_user"
         ),
     }
 }

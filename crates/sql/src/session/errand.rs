@@ -4,8 +4,8 @@
 //! replies as if it had run them itself. Whatever is out of the ordinary there, such as an error, a
 //! long wait or a long result, makes the home roll back and decline. The session then runs the
 //! pipeline in the usual way, so a client only ever sees failures that its own node met. But an error
-//! that a routine raises, such as a lack of funds, is a result like any other, and so is one which says
-//! that a row has gone during a wait.
+//! that a routine raises, such as a lack of funds, is a result like any other, and so is a statement's
+//! own error after a wait for a row.
 //!
 //! Work means the same wherever it runs. The home gets only a statement's text, so a statement
 //! travels only if its plan follows from that text (see [`Plan::is_portable`]). Neither node's plan
@@ -79,7 +79,7 @@ pub(super) enum Output<'a> {
     Drawn(Drawn),
     /// With its severity.
     Notice(&'a str, SqlError),
-    /// It takes the place of a tag and of all that would follow. The home has rolled back.
+    /// It takes the place of a tag or of `Drawn`, and of all that would follow. The home has rolled back.
     Raised(SqlError, Drawn),
     /// It follows that if the transaction had an ID. A node of level 1 reads no further than the error.
     HadWritten,
@@ -357,7 +357,11 @@ impl Conversation<'_> {
                 match env.connection.check() {
                     Err(error @ (Error::Canceled | Error::StatementTimeout)) => {
                         let error = baton_catalog::to_sql_error(error);
-                        self.fail_pipeline(&pipeline, error, reason == HAD_WRITTEN)
+                        self.fail_pipeline(
+                            pipeline[0].control().is_some(),
+                            error,
+                            reason == HAD_WRITTEN,
+                        )
                     }
                     _ => Ok(()),
                 }
@@ -371,17 +375,28 @@ impl Conversation<'_> {
         }
     }
 
-    /// The error leaves a block failed, if the pipeline began one. One that `had_written` has spent the ID
+    /// The error leaves a block failed, if it `is_in_block`. A pipeline that `had_written` has spent the ID
     /// that its client was shown, as it would have on this node.
-    fn fail_pipeline(&self, pipeline: &Pipeline, error: SqlError, had_written: bool) -> Outcome {
+    fn fail_pipeline(&self, is_in_block: bool, error: SqlError, had_written: bool) -> Outcome {
         let connection = &self.runner.env.connection;
         if had_written && connection.has_shown_next_xid() {
             connection.abort_next_xid();
         }
-        if pipeline[0].control().is_some() {
+        if is_in_block {
             self.runner.block.set_status(TransactionStatus::InTransaction);
         }
         Err(error.into())
+    }
+
+    /// For an [`Output::Raised`] and what follows it.
+    fn raise(
+        &self,
+        is_in_block: bool,
+        (error, drawn): (SqlError, Drawn),
+        next: Option<Output<'_>>,
+    ) -> Outcome {
+        self.runner.env.session.drawn.borrow_mut().absorb(drawn);
+        self.fail_pipeline(is_in_block, error, matches!(next, Some(Output::HadWritten)))
     }
 
     /// Replies to a pipeline that a lost node had sent as an errand, and that has committed. `heading`
@@ -450,9 +465,10 @@ impl Conversation<'_> {
                                 self.link.reply(Reply::Notice { severity, notice })
                             }
                             Some(Ok(Output::Raised(error, drawn))) => {
-                                self.runner.env.session.drawn.borrow_mut().absorb(drawn);
-                                let wrote = matches!(outputs.next(), Some(Ok(Output::HadWritten)));
-                                return self.fail_pipeline(&pipeline, error, wrote);
+                                let is_in_block =
+                                    pipeline[0].control().is_some() && step.control().is_none();
+                                let next = outputs.next().and_then(Result::ok);
+                                return self.raise(is_in_block, (error, drawn), next);
                             }
                             _ => return unreadable(),
                         }
@@ -464,6 +480,9 @@ impl Conversation<'_> {
         match outputs.next() {
             Some(Ok(Output::Drawn(drawn))) => {
                 self.runner.env.session.drawn.borrow_mut().absorb(drawn)
+            }
+            Some(Ok(Output::Raised(error, drawn))) => {
+                return self.raise(false, (error, drawn), outputs.next().and_then(Result::ok));
             }
             None => {}
             Some(_) => return unreadable(),

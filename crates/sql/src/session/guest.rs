@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::{OrSqlError, to_sql_error};
-use baton_model::HashMap;
 use baton_model::waits::Cause;
+use baton_model::{HashMap, Level};
 use baton_query::Column;
 use baton_syntax::Copy;
 use baton_transactions::{Errand, Error};
@@ -22,6 +22,7 @@ use super::Session;
 use super::errand::{HAD_WRITTEN, Order, Output, Raw, Step, with_marks};
 use super::output::RowEncoder;
 use super::parameters::decode;
+use super::rerun::may_be_due_to_tail;
 use super::tail::Tail;
 use crate::engine::{Engine, Service, Turnstile};
 use crate::environment::Environment;
@@ -211,13 +212,7 @@ impl<'r> Guest<'r> {
                     Box::pin(Prepared::new(env, source)).await?
                 }
             };
-            let params = step.params.iter().map(|param| param.map(|raw| raw.0));
-            let params = decode(
-                env,
-                (&prepared.types, prepared.last_plan().as_deref()),
-                &step.param_formats,
-                params,
-            )?;
+            let params = step.values(env, &prepared)?;
             steps.push((prepared, params));
         }
         let plans = steps.iter().filter_map(|(it, params)| Some((it.last_plan()?, &params[..])));
@@ -226,7 +221,10 @@ impl<'r> Guest<'r> {
         env.fetch_together(&plans, true).await;
         drop(plans);
 
-        for (index, (step, (prepared, params))) in order.steps.iter().zip(steps).enumerate() {
+        let (mut left, mut tail_start) = (0..steps.len(), None);
+        while let Some(index) = left.next() {
+            let params = std::mem::take(&mut steps[index].1);
+            let (step, prepared) = (&order.steps[index], &steps[index].0);
             (self.step, self.formats) = (index as u8, &step.result_formats);
             if index > 0 {
                 if env.session.settings.borrow().current.is_errand_overdue(errand.arrived.elapsed())
@@ -236,10 +234,26 @@ impl<'r> Guest<'r> {
                 let elapsed = errand.arrived.elapsed().as_micros() as i64;
                 env.local.statement_time.set(order.time + elapsed);
             }
-            tail.reach(env, order.steps.len() - index).await;
+            if tail.reach(env, order.steps.len() - index).await {
+                tail_start = Some((index, self.reply.len(), env.transaction().savepoint()));
+            }
             let statement = prepared.source.statement.as_deref().ok_or_else(|| unfit("nothing"))?;
-            let ran = match runner.run(self, statement, Call::prepared(&prepared, params)).await {
-                Err(Stop::Error(error)) if self.is_result(&error) && step.fits(&prepared) => {
+            let ran = match runner.run(self, statement, Call::prepared(prepared, params)).await {
+                Err(Stop::Error(error))
+                    if let Some((first, replied, savepoint)) = tail_start.take()
+                        && self.abandons_tail_for(&error) =>
+                {
+                    baton_host::rare!("errand: its tail is run again with locks");
+                    Box::pin(env.transaction().rollback_to(&savepoint)).await.or_sql()?;
+                    self.reply.truncate(replied);
+                    for (step, (prepared, params)) in order.steps.iter().zip(&mut steps).skip(first)
+                    {
+                        *params = step.values(env, prepared)?;
+                    }
+                    left.start = first;
+                    continue;
+                }
+                Err(Stop::Error(error)) if self.is_result(&error) && step.fits(prepared) => {
                     return Box::pin(self.end_with(error)).await;
                 }
                 ran => ran?,
@@ -247,7 +261,7 @@ impl<'r> Guest<'r> {
             let (Ran::Completed(tag) | Ran::Bare(tag)) = ran else {
                 unreachable!("a guest takes every row")
             };
-            if !step.fits(&prepared) {
+            if !step.fits(prepared) {
                 baton_host::rare!("errand: its statement has changed shape");
                 return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "a stale plan").into());
             }
@@ -259,7 +273,14 @@ impl<'r> Guest<'r> {
         if !env.deferred.is_empty()
             && !baton_host::planted!("errand-signs-before-deferred-triggers")
         {
-            Box::pin(block.finish_deferred_work()).await?;
+            // An origin of the first level expects no error from a commit.
+            let may_tell = env.service.life.view().level >= Level::SECOND;
+            match Box::pin(block.finish_deferred_work()).await {
+                Err(error) if may_tell && self.follows_a_wait(&error) => {
+                    return Box::pin(self.end_with(error)).await;
+                }
+                finished => finished?,
+            }
             self.require_plain_reply()?;
         }
 
@@ -282,15 +303,28 @@ impl<'r> Guest<'r> {
         had_written
     }
 
+    fn abandons_tail_for(&self, error: &SqlError) -> bool {
+        let Runner { env, block } = self.runner;
+        may_be_due_to_tail(error)
+            && block.is_open()
+            && env.transaction().has_marks()
+            && env.transaction().abandon_tail()
+    }
+
     /// Whether the client is to get this error, and not the outcome of a second run.
     fn is_result(&self, error: &SqlError) -> bool {
+        error.is_raised() || self.follows_a_wait(error)
+    }
+
+    /// Whether the error may come from what happened to a row during a wait, which no second run would meet.
+    fn follows_a_wait(&self, error: &SqlError) -> bool {
         let Runner { env, block } = self.runner;
-        let tells_of_a_row_gone = || match error.state {
-            // The second run's check might settle for the row that has taken the parent's key.
-            SqlState::FOREIGN_KEY_VIOLATION => env.transaction().has_marks(),
-            _ => error.cause() == ErrorCause::Conflict && env.transaction().has_lost_track(),
-        };
-        error.is_raised() || block.is_open() && tells_of_a_row_gone()
+        block.is_open()
+            && match error.cause() {
+                ErrorCause::Statement => env.transaction().has_marks(),
+                ErrorCause::Conflict => env.transaction().has_lost_track(),
+                _ => false,
+            }
     }
 
     /// Rolls back, and returns a reply that ends with the error. That shows data too (rules 17 and 18).
@@ -374,6 +408,11 @@ impl Caller for Guest<'_> {
 }
 
 impl Step<'_> {
+    fn values(&self, env: &Environment, prepared: &Prepared) -> Result<Vec<Value>> {
+        let params = self.params.iter().map(|param| param.map(|raw| raw.0));
+        decode(env, (&prepared.types, prepared.last_plan().as_deref()), &self.param_formats, params)
+    }
+
     /// A statement that is planned again keeps the types with which its parameters were decoded.
     /// Here those were only a guess, which is wrong unless the new plan is portable.
     fn fits(&self, prepared: &Prepared) -> bool {

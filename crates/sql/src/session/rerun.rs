@@ -6,7 +6,7 @@
 //! where the tail began, takes back its replies and puts back its requests. The transaction keeps its ID,
 //! and nothing before the tail runs twice.
 //!
-//! An errand needs none of this, since any such error sends it back to its origin.
+//! Such an error sends an errand back to its origin, unless it has waited for a row. Its guest then does the same.
 
 use baton_transactions::Savepoint;
 use baton_values::{ErrorCause, SqlError, SqlState};
@@ -26,6 +26,11 @@ pub(super) struct Rerun {
     buffered: usize,
     /// It has been abandoned with additions made, because its replies have outgrown the buffer.
     has_overflowed: bool,
+}
+
+pub(super) fn may_be_due_to_tail(error: &SqlError) -> bool {
+    (error.cause() == ErrorCause::Conflict || error.state == SqlState::DEADLOCK_DETECTED)
+        && !baton_host::planted!("rule-25-tail-not-run-again")
 }
 
 impl Link<'_> {
@@ -61,13 +66,10 @@ impl Link<'_> {
     /// Rewinds the session if the error may be due to the tail's additions, and otherwise returns it.
     pub(super) async fn rerun_after(&mut self, error: SqlError) -> Result<(), SqlError> {
         let (env, block) = (&self.runner.env, &self.runner.block);
-        let is_due = (error.cause() == ErrorCause::Conflict
-            || error.state == SqlState::DEADLOCK_DETECTED)
-            && !baton_host::planted!("rule-25-tail-not-run-again");
         let Some(rerun) = self
             .rerun
             .take()
-            .filter(|_| is_due && block.is_open())
+            .filter(|_| may_be_due_to_tail(&error) && block.is_open())
             .filter(|it| it.has_overflowed || env.transaction().abandon_tail())
         else {
             return Err(error);

@@ -1,4 +1,4 @@
-//! An errand that has waited for a row, and is then declined, doesn't go on with another row.
+//! An errand that has waited for a row doesn't go on with another row, nor does a second run miss one.
 
 use std::time::Duration;
 
@@ -12,20 +12,21 @@ const INVOICES: &str = "CREATE TABLE invoice (id int PRIMARY KEY, number int UNI
     CREATE TABLE line (id int REFERENCES invoice, number int REFERENCES invoice (number));
     CREATE TABLE late_line (id int REFERENCES invoice INITIALLY DEFERRED);
     INSERT INTO invoice VALUES (7, 7, 0)";
-const HAND_BACK: &str = "SELECT pg_backend_pid() > 0";
+const HAND_BACK: &str = "SELECT set_config('app.paid', 't', true)";
+const ASK_FOR_PID: &str = "SELECT pg_backend_pid() > 0";
 
 /// The answer to a forwarded statement that waits while invoice 7 is replaced.
-fn after_a_wait(level: &'static str, sql: &'static str) -> String {
+fn after_a_wait(level: &'static str, sql: &'static str, last: &'static str) -> String {
     baton_simhost::run(1, async move {
         let Stage { mut origin, mut home, .. } = Stage::new().await;
         home.run(INVOICES).await;
         origin.run(&format!("SET default_transaction_isolation = '{level}'")).await;
-        origin.exchange([parse("", sql), parse("", HAND_BACK), Request::Sync]).await;
+        origin.exchange([parse("", sql), parse("", last), Request::Sync]).await;
         home.run("BEGIN; DELETE FROM invoice").await;
         let declined = || baton_simhost::times_reached("errand: it is declined");
         let (before, pay) = (declined(), vec![bind("", "pay", &["0"]), execute("", 0)]);
         // A deferred check would not get as far as its wait.
-        let steps = if sql.contains("late_line") { &[sql][..] } else { &[sql, HAND_BACK] };
+        let steps = if sql.contains("late_line") { &[sql][..] } else { &[sql, last] };
         origin.send([pay, pipeline(steps)].concat());
         sleep(Duration::from_millis(200)).await;
         assert_eq!(declined(), before, "{sql} did not wait at the home");
@@ -41,14 +42,53 @@ fn no_kind_of_statement_takes_the_row_that_has_got_the_key() {
         ("read committed", "DELETE FROM invoice WHERE id = 7", "DELETE 0"),
         ("read committed", "SELECT FROM invoice WHERE id = 7 FOR UPDATE", "SELECT 0"),
         ("read committed", "SELECT FROM invoice WHERE number = 7 FOR SHARE", "SELECT 0"),
-        ("read committed", "UPDATE invoice SET paid = 1", "ERROR:  40001"),
+        ("read committed", "UPDATE invoice SET paid = 1", "UPDATE 0"),
         ("read committed", "INSERT INTO line VALUES (7, NULL)", "ERROR:  23503"),
         ("read committed", "INSERT INTO line VALUES (NULL, 7)", "ERROR:  23503"),
         ("read committed", "INSERT INTO late_line VALUES (7)", "ERROR:  23503"),
         ("repeatable read", "UPDATE invoice SET paid = 1 WHERE id = 7", "ERROR:  40001"),
         ("serializable", "UPDATE invoice SET paid = 1 WHERE number = 7", "ERROR:  40001"),
     ];
-    assert_eq!(expected.map(|(level, sql, _)| after_a_wait(level, sql)), expected.map(|it| it.2));
+    for (level, sql, answer) in expected {
+        assert_eq!(after_a_wait(level, sql, ASK_FOR_PID), answer, "{sql}");
+        let answer = if answer.starts_with("ERROR") { answer } else { "ERROR:  40001" };
+        assert_eq!(after_a_wait(level, sql, HAND_BACK), answer, "{sql}, handed back");
+    }
+}
+
+/// The hot balance changes as soon as the routine lets go of it, so no second run could be like the first.
+#[test]
+fn a_routine_that_has_lost_its_row_ends_at_the_home() {
+    const CHARGE: &str = "UPDATE invoice SET paid = 5 WHERE id = 7";
+    for (body, is_block, answer) in [
+        (format!("{CHARGE}; RETURN pg_backend_pid()"), false, "pid, SELECT 1"),
+        (format!("{CHARGE} RETURNING paid INTO STRICT n"), false, "ERROR:  P0002"),
+        (format!("{CHARGE}; RETURN 1 / FOUND::int"), false, "ERROR:  22012"),
+        ("INSERT INTO late_line VALUES (7); RETURN 0".into(), true, "0, SELECT 1, ERROR:  23503"),
+    ] {
+        baton_simhost::run(1, async move {
+            let Stage { mut origin, mut home, home_node, .. } = Stage::new().await;
+            let mut third = home_node.connect().await;
+            let routine = "CREATE FUNCTION settle() RETURNS int LANGUAGE plpgsql";
+            home.run(&format!("{INVOICES}; {routine} AS 'DECLARE n int; BEGIN {body}; END'")).await;
+            let all = ["BEGIN", "SELECT settle()", "COMMIT"];
+            origin.exchange(all.map(|it| parse("", it)).into_iter().chain([Request::Sync])).await;
+            home.run("BEGIN; DELETE FROM invoice; INSERT INTO invoice VALUES (7, 7, 1)").await;
+            let mut requests = vec![bind("", "pay", &["0"]), execute("", 0)];
+            if is_block {
+                requests.splice(..0, [parse("", all[0]), bind("", "", &[]), execute("", 0)]);
+            }
+            requests.extend(pipeline(&all[1..2 + usize::from(is_block)]));
+            origin.send(requests);
+            sleep(Duration::from_millis(200)).await;
+            third.start_waiting("UPDATE account SET balance = 50 WHERE id = 1").await;
+            home.run("COMMIT").await;
+            let answer = answer.replace("pid", &origin.key.pid.to_string());
+            let got = origin.answer().await;
+            assert_eq!(got.trim_start_matches("BEGIN, "), format!("1|100, UPDATE 1, {answer}"));
+            assert_eq!(origin.ask("SELECT paid FROM invoice").await, "1, SELECT 1");
+        });
+    }
 }
 
 /// What has been paid once a forwarded routine has waited for a transaction, and been handed back.
@@ -132,9 +172,7 @@ fn a_second_run_that_has_seen_the_new_row_does_not_miss_it() {
     assert_eq!(wrong, []);
 }
 
-/// Expected to fail. See `journal/bugs/second-run-misses-a-row-it-saw.md`.
 #[test]
-#[should_panic(expected = "it missed the new row")]
 fn a_second_run_that_follows_a_reader_of_the_new_row_does_not_miss_it() {
     baton_simhost::run(1, async {
         let Stage { mut origin, mut home, home_node, .. } = Stage::new().await;
@@ -161,5 +199,34 @@ fn a_second_run_that_follows_a_reader_of_the_new_row_does_not_miss_it() {
         origin.answer().await;
         let outcome = home.ask("SELECT n, paid FROM tally, invoice").await;
         assert_ne!(outcome, "100|1, SELECT 1", "it missed the new row");
+    });
+}
+
+#[test]
+fn a_tail_that_is_run_again_after_a_reader_of_the_new_row_does_not_miss_it() {
+    baton_simhost::run(1, async {
+        let Stage { mut origin, mut home, home_node, .. } = Stage::new().await;
+        let mut third = home_node.connect().await;
+        home.run(INVOICES).await;
+        home.run("CREATE TABLE tally (id int PRIMARY KEY, n int); INSERT INTO tally VALUES (1, 0), (2, 0)").await;
+        let steps = [
+            "UPDATE tally SET n = n + 1 WHERE id = 2",
+            "UPDATE tally SET n = n + 100 WHERE id = 1",
+            "UPDATE invoice SET paid = paid + 5 WHERE id = 7",
+        ];
+        origin.exchange(steps.map(|it| parse("", it)).into_iter().chain([Request::Sync])).await;
+        home.run("BEGIN; DELETE FROM invoice; INSERT INTO invoice VALUES (7, 7, 1)").await;
+        third.run("BEGIN; SELECT FROM tally WHERE id = 2 FOR UPDATE").await;
+        origin.send(pipeline(&steps));
+        sleep(Duration::from_millis(200)).await;
+        third.run("COMMIT").await;
+        sleep(Duration::from_millis(200)).await;
+        third.start_waiting("SELECT FROM tally WHERE id = 1 FOR UPDATE; UPDATE tally SET n = (SELECT paid FROM invoice) WHERE id = 1").await;
+        home.run("COMMIT").await;
+        third.answer().await;
+        origin.answer().await;
+        assert_eq!(baton_simhost::times_reached("addition: its tail is run again with locks"), 1);
+        let outcome = home.ask("SELECT n, paid FROM tally, invoice WHERE tally.id = 1").await;
+        assert_ne!(outcome, "101|1, SELECT 1", "it missed the new row");
     });
 }

@@ -33,10 +33,11 @@ fn the_home_runs_handlers_and_reads_the_sessions_settings() {
 fn catch_a_decline(bug: Option<&str>) {
     simulate(bug, async {
         let mut stage = Stage::new().await;
-        let steps = "RETURN pg_backend_pid();
+        let steps = "RETURN baton_node_id();
             EXCEPTION WHEN OTHERS OR feature_not_supported THEN RETURN 'caught';";
-        let (answer, _) = forward(&mut stage, "pid", steps).await;
-        assert_eq!(answer, stage.origin.key.pid.to_string(), "the home came to another result");
+        let (answer, _) = forward(&mut stage, "node", steps).await;
+        let own = stage.origin.ask("SELECT baton_node_id()").await.replace(", SELECT 1", "");
+        assert_eq!(answer, own, "the home came to another result");
     });
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Each drawn race is run once in every form, and compared with the payment that is sent statement by
 //! statement: in its counts or its error, the rows, the session's role and settings, and `baton_outcome`.
+//! One that is handed back may get `40001` instead, if the holder has freed its key and filled it again.
 //! `SEEDS=n` runs more seeds.
 
 mod race;
@@ -31,6 +32,8 @@ enum Sending {
 enum Place {
     OwnNode,
     Forwarded,
+    /// It is forwarded, and ends by asking for its process ID.
+    AsksForPid,
     /// It ends by asking for something that only its own node knows.
     HandedBack,
 }
@@ -50,6 +53,17 @@ struct Ending {
     rows: String,
     session: String,
     has_committed: bool,
+}
+
+impl Ending {
+    /// Whether it has got `40001` and paid nothing. Every account starts with 100, and a holder may empty one.
+    fn is_refusal_of(&self, plain: &Self) -> bool {
+        let is_unpaid = |row: &str| row.ends_with("100") || row.ends_with("bob0");
+        self.answer.contains("40001")
+            && !self.has_committed
+            && self.rows.split(' ').all(is_unpaid)
+            && self.session == plain.session
+    }
 }
 
 impl Raw {
@@ -87,8 +101,10 @@ async fn prepare(payer: &mut Raw, updates: Vec<String>, table: &str, form: Form)
     if form.place != Place::OwnNode {
         statements.insert(0, LOCK_HOT_ROW.into());
     }
-    if form.place == Place::HandedBack {
-        statements.push(format!("SELECT pg_backend_pid() AS {table}"));
+    match form.place {
+        Place::AsksForPid => statements.push(format!("SELECT pg_backend_pid() AS {table}")),
+        Place::HandedBack => statements.push(format!("SELECT baton_node_id() AS {table}")),
+        Place::OwnNode | Place::Forwarded => {}
     }
     if form.sending == Sending::Statements {
         let block = ["BEGIN"].into_iter().chain(statements.iter().map(String::as_str));
@@ -150,7 +166,7 @@ async fn compare_forms(stage: &Stage) {
         session.must("SET ROLE clerk; SET TIME ZONE 'Asia/Tokyo'").await;
     }
     let mut ways = vec![(Sending::Statements, Place::OwnNode)];
-    for place in [Place::OwnNode, Place::Forwarded, Place::HandedBack] {
+    for place in [Place::OwnNode, Place::Forwarded, Place::AsksForPid, Place::HandedBack] {
         ways.extend([(Sending::Pipeline, place), (Sending::Function, place)]);
     }
     let (mut tables, mut differences) = ((0..).map(|number| format!("account{number}")), vec![]);
@@ -166,6 +182,10 @@ async fn compare_forms(stage: &Stage) {
                 match &plain {
                     None => plain = Some(ending),
                     Some(plain) if *plain == ending => {}
+                    Some(plain)
+                        if place == Place::HandedBack
+                            && race.refills_key()
+                            && ending.is_refusal_of(plain) => {}
                     Some(plain) => {
                         differences.push(format!("{race:?}\n{form:?}\n{ending:?}\nnot {plain:?}"))
                     }

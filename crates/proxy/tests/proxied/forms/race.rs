@@ -38,6 +38,10 @@ pub struct Race {
 }
 
 impl Race {
+    pub fn refills_key(&self) -> bool {
+        self.holder.1.contains("SET id = 2") || self.holder.1.ends_with("'cy', 100)")
+    }
+
     pub fn draw(kind_of_holder: usize, is_partitioned: bool) -> Self {
         let (tables, (target, key)) = match is_partitioned {
             false => (
