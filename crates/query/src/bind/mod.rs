@@ -210,6 +210,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             outputs: bound.columns.into_iter().map(|output| output.expr).collect(),
             subqueries: std::mem::take(&mut self.subqueries),
             merged: std::mem::take(&mut self.merged),
+            search_depth: 0,
             joined: Vec::new(),
             earlier: Vec::new(),
             slots: self.slots.len(),

@@ -11,13 +11,17 @@ use super::Cx;
 use super::relay::Stream;
 use super::search::Searches;
 use super::table::Seen;
-use crate::plan::{Combine, Cte, CteId, CteScan, Node, Operator, Slot};
+use crate::plan::{Combine, Cte, CteId, CteScan, Materialize, Node, Operator, Slot};
 
 /// The CTEs that are in sight, as a chain from the innermost outward.
 pub(super) trait Scope {
     fn find(&self, id: CteId) -> &dyn CteRows;
     /// Runs a lazy `Materialize`, if there are [`Searches`] in the chain to keep its input.
-    fn read_lazily<'s>(&'s self, node: &'s Node) -> Option<LocalBoxFuture<'s, Result<()>>>;
+    fn read_lazily<'s>(
+        &'s self,
+        materialize: &'s Materialize,
+        input: &'s Node,
+    ) -> Option<LocalBoxFuture<'s, Result<()>>>;
 }
 
 pub(super) trait CteRows {
@@ -40,8 +44,12 @@ impl Scope for Materialized<'_> {
         if id == self.cte.id { self } else { self.outer.scope().find(id) }
     }
 
-    fn read_lazily<'s>(&'s self, node: &'s Node) -> Option<LocalBoxFuture<'s, Result<()>>> {
-        self.outer.ctes?.read_lazily(node)
+    fn read_lazily<'s>(
+        &'s self,
+        materialize: &'s Materialize,
+        input: &'s Node,
+    ) -> Option<LocalBoxFuture<'s, Result<()>>> {
+        self.outer.ctes?.read_lazily(materialize, input)
     }
 }
 
@@ -79,8 +87,12 @@ impl Scope for LastRound<'_> {
         if id == self.id { self } else { self.outer.scope().find(id) }
     }
 
-    fn read_lazily<'s>(&'s self, node: &'s Node) -> Option<LocalBoxFuture<'s, Result<()>>> {
-        self.outer.ctes?.read_lazily(node)
+    fn read_lazily<'s>(
+        &'s self,
+        materialize: &'s Materialize,
+        input: &'s Node,
+    ) -> Option<LocalBoxFuture<'s, Result<()>>> {
+        self.outer.ctes?.read_lazily(materialize, input)
     }
 }
 
@@ -111,13 +123,23 @@ impl<'a> Cx<'a> {
         Ok(())
     }
 
-    /// Brings the first CTE into sight, and goes on with the rest and then the body.
+    /// Brings the first CTE into sight, and goes on with the rest and then the body. Before that come so
+    /// many `layers` of [`Searches`], for those that read the CTE before it.
     pub(super) async fn with(
         self,
         generation: Slot,
         ctes: &'a [Cte],
         inputs: &'a [Node],
+        layers: usize,
     ) -> Result<()> {
+        if layers > 0 {
+            // The statement's own `WITH` starts only once, so any search can be kept here.
+            let is_outermost = self.run.root.is_some_and(
+                |root| matches!(root.operator, Operator::With { generation: it, .. } if it == generation),
+            );
+            let searches = Searches::new(self, (!is_outermost).then_some(generation));
+            return Box::pin(searches.context().with(generation, ctes, inputs, layers - 1)).await;
+        }
         let Some((cte, later)) = ctes.split_first() else {
             self.run.starts.update(|starts| starts + 1);
             self.set(generation, Value::Int(self.run.starts.get()));
@@ -126,13 +148,7 @@ impl<'a> Cx<'a> {
         let stream = Cell::new(Some(self.open(&inputs[0])));
         let scope = Materialized { outer: self, cte, stream, rows: RefCell::default() };
         let inner = Cx { ctes: Some(&scope), ..self };
-        // The statement's own `WITH` starts only once, so searches that read it can be kept here.
-        let searches = Searches::new(inner);
-        let is_outermost = self.run.root.is_some_and(
-            |root| matches!(root.operator, Operator::With { generation: it, .. } if it == generation),
-        );
-        let inner = if is_outermost { searches.context() } else { inner };
-        Box::pin(inner.with(generation, later, &inputs[1..])).await?;
+        Box::pin(inner.with(generation, later, &inputs[1..], self.run.search_depth)).await?;
         if let Some(mut unread) = scope.stream.take().filter(|_| cte.writes) {
             // Its RETURNING may fail, or draw from a sequence.
             let mut row = Vec::new();

@@ -14,6 +14,7 @@ use baton_values::{Result, Value};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
+use super::Cx;
 use super::Run;
 use super::relay::Relay;
 use super::search::Searches;
@@ -92,7 +93,16 @@ impl Execution {
                 matches!(prepared.plan.root.operator, crate::plan::Operator::Change(_));
             run.backlog = (only_changes && !prepared.runs_code).then(Default::default);
             match prepared.explain {
-                None => shared.produce(&run, (&prepared, plan), prepared.columns.is_some()).await,
+                None => {
+                    shared
+                        .produce(
+                            run.context(),
+                            (&prepared, plan),
+                            plan.search_depth,
+                            prepared.columns.is_some(),
+                        )
+                        .await
+                }
                 Some(options) => {
                     run.measurements = options.analyze.then(Measurements::default);
                     Box::pin(shared.explain(&run, (&prepared, plan), options)).await
@@ -138,14 +148,25 @@ impl Outlet {
         self.relay.hand_over().await;
     }
 
+    /// It first puts so many `layers` of [`Searches`] in sight.
     async fn produce(
         &self,
-        run: &Run<'_>,
+        cx: Cx<'_>,
         (prepared, plan): (&Prepared, &Plan),
+        layers: usize,
         sends_rows: bool,
     ) -> Result<()> {
-        let searches = Searches::new(run.context());
-        let cx = searches.context();
+        if layers > 0 {
+            let searches = Searches::new(cx, None);
+            return Box::pin(self.produce(
+                searches.context(),
+                (prepared, plan),
+                layers - 1,
+                sends_rows,
+            ))
+            .await;
+        }
+        let run = cx.run;
         // What commits while the statement waits before its first read must not show in that read.
         if prepared.reads_rows && !run.is_for_one_row {
             cx.statement().snapshot().await.or_sql()?;
@@ -192,8 +213,11 @@ impl Outlet {
         let mut totals = None;
         if options.analyze {
             let (start, before) = (baton_host::now(), run.env.counters());
-            let (mut running, mut pauses, mut busy) =
-                (pin!(self.produce(run, (prepared, plan), false)), 0, Duration::ZERO);
+            let (mut running, mut pauses, mut busy) = (
+                pin!(self.produce(run.context(), (prepared, plan), plan.search_depth, false)),
+                0,
+                Duration::ZERO,
+            );
             poll_fn(|task| {
                 let resumed = baton_host::now();
                 let poll = running.as_mut().poll(task);

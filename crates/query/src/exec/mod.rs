@@ -100,6 +100,7 @@ pub(crate) struct Run<'a> {
     root: Option<&'a Node>,
     subqueries: &'a [Subquery],
     earlier: &'a [(Slot, Slot)],
+    search_depth: usize,
     frame: RefCell<Vec<Value>>,
     /// Each subquery's last result.
     results: RefCell<Vec<Option<wait::Kept>>>,
@@ -156,6 +157,7 @@ impl<'a> Run<'a> {
             root: None,
             subqueries: &[],
             earlier: &[],
+            search_depth: 0,
             frame: RefCell::default(),
             results: RefCell::default(),
             pending: Pending::default(),
@@ -201,6 +203,7 @@ impl<'a> Run<'a> {
             root: Some(&plan.root),
             subqueries: &plan.subqueries,
             earlier: &plan.earlier,
+            search_depth: plan.search_depth,
             frame: RefCell::new(vec![Value::Null; plan.slots]),
             results: RefCell::new(plan.subqueries.iter().map(|_| None).collect()),
             writes_in_with: matches!(&plan.root.operator, Operator::With { ctes, .. } if ctes.iter().any(|cte| cte.writes)),
@@ -269,7 +272,7 @@ impl<'a> Cx<'a> {
             Operator::Limit(limit) => self.limit(&inputs[0], limit).boxed_local(),
             Operator::Combine(combine) => self.combine(combine, inputs).boxed_local(),
             Operator::With { generation, ctes } => {
-                self.with(*generation, ctes, inputs).boxed_local()
+                self.with(*generation, ctes, inputs, 0).boxed_local()
             }
             Operator::CteScan(scan) => self.cte_scan(scan).boxed_local(),
             Operator::Derived(derived) => match derived.run {
@@ -280,8 +283,10 @@ impl<'a> Cx<'a> {
                 None => self.extend(&inputs[0], &[], wanted).boxed_local(),
             },
             Operator::Materialize(materialize) => {
-                let lazy =
-                    self.ctes.filter(|_| materialize.is_lazy).and_then(|it| it.read_lazily(node));
+                let lazy = self
+                    .ctes
+                    .filter(|_| materialize.is_lazy)
+                    .and_then(|it| it.read_lazily(materialize, &inputs[0]));
                 lazy.unwrap_or_else(|| self.materialize(&inputs[0], materialize).boxed_local())
             }
             Operator::Lock(targets) if self.run.is_for_one_row => {

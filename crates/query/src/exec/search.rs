@@ -14,12 +14,17 @@ use super::Cx;
 use super::cte::{CteRows, Scope};
 use super::eval::is_in_set;
 use super::relay::Stream;
-use crate::plan::{CteId, Expr, Kind, Node, Op, Operator, Slot};
+use crate::plan::{CteId, Expr, Kind, Materialize, Node, Op, Slot};
 
 /// Keeps the inputs of lazy `Materialize` nodes suspended between their readers. It must outlast the
 /// runs for which their rows hold, and have the `WITH` queries in sight that they read.
+///
+/// An input can't borrow what keeps it. So these come in layers, and each leaves the searches within its
+/// inputs to the next.
 pub(super) struct Searches<'a> {
     outer: Cx<'a>,
+    /// The generation of the `WITH` that it ends with. It then keeps only the inputs which read that.
+    within: Option<Slot>,
     begun: RefCell<BTreeMap<Slot, Rc<Begun<'a>>>>,
 }
 
@@ -33,8 +38,8 @@ struct Begun<'a> {
 }
 
 impl<'a> Searches<'a> {
-    pub fn new(outer: Cx<'a>) -> Self {
-        Self { outer, begun: RefCell::default() }
+    pub fn new(outer: Cx<'a>, within: Option<Slot>) -> Self {
+        Self { outer, within, begun: RefCell::default() }
     }
 
     pub fn context(&self) -> Cx<'_> {
@@ -55,26 +60,17 @@ impl<'a> Searches<'a> {
     }
 
     fn begin(&self, input: &Node, run: Value) -> Begun<'a> {
-        let (outer, input) = (self.outer, self.in_plan(input));
-        // Only an input that never starts again can keep the searches within it.
-        let rest = match run {
-            Value::Null => {
-                let rows = async move { Self::new(outer).context().filter(input, &[]).await };
-                Stream::new(rows.boxed_local(), &outer.run.relay)
-            }
-            _ => outer.open(input),
-        };
+        let input = self.in_plan(input);
+        let rest = self.outer.open(input);
         Begun { run, slots: input.row_slots(), rows: RefCell::default(), rest: Some(rest).into() }
     }
 
-    async fn emit_rows(&self, node: &Node) -> Result<()> {
-        let (cx, Operator::Materialize(materialize)) = (self.outer, &node.operator) else {
-            unreachable!("only a Materialize is lazy")
-        };
+    async fn emit_rows(&self, materialize: &Materialize, input: &Node) -> Result<()> {
+        let cx = self.outer;
         let run = materialize.run.as_ref().map_or(Ok(Value::Null), |run| cx.eval_now(run))?;
         let earlier = self.begun.borrow().get(&materialize.id).filter(|it| it.run == run).cloned();
         let begun = earlier.unwrap_or_else(|| {
-            let begun = Rc::new(self.begin(&node.inputs[0], run));
+            let begun = Rc::new(self.begin(input, run));
             self.begun.borrow_mut().insert(materialize.id, begun.clone());
             begun
         });
@@ -110,8 +106,15 @@ impl Scope for Searches<'_> {
         self.outer.scope().find(id)
     }
 
-    fn read_lazily<'s>(&'s self, node: &'s Node) -> Option<LocalBoxFuture<'s, Result<()>>> {
-        Some(self.emit_rows(node).boxed_local())
+    fn read_lazily<'s>(
+        &'s self,
+        materialize: &'s Materialize,
+        input: &'s Node,
+    ) -> Option<LocalBoxFuture<'s, Result<()>>> {
+        if self.within.is_some_and(|generation| !materialize.reads.contains(&generation)) {
+            return self.outer.ctes?.read_lazily(materialize, input);
+        }
+        Some(self.emit_rows(materialize, input).boxed_local())
     }
 }
 

@@ -42,6 +42,8 @@ pub struct Plan {
     pub slots: usize,
     /// How many [`Op::FixedSet`]s there are.
     pub sets: usize,
+    /// How deeply lazy [`Materialize`] nodes lie within each other.
+    pub search_depth: usize,
 }
 
 impl Plan {

@@ -302,6 +302,8 @@ pub struct Materialize {
     pub pushdown_below: Slot,
     /// Its input is to be read only as far as it is needed. See `planner::lazy`.
     pub is_lazy: bool,
+    /// If so, the outer slots that its input reads. They include the generation of each `WITH` that it needs.
+    pub reads: Vec<Slot>,
 }
 
 /// UNION, INTERSECT or EXCEPT.

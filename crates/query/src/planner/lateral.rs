@@ -74,8 +74,14 @@ impl Planner<'_> {
     /// Makes a planned input run once for each of its named rows, during one `run` of the join.
     pub(super) fn keep_by_identity(&mut self, node: Node, named: Named, run: Expr) -> Node {
         let (id, keys) = (self.new_slot(), named.identity);
-        let materialize =
-            Materialize { id, run: Some(run), keys, pushdown_below: Slot(0), is_lazy: false };
+        let materialize = Materialize {
+            id,
+            run: Some(run),
+            keys,
+            pushdown_below: Slot(0),
+            is_lazy: false,
+            reads: Vec::new(),
+        };
         node.then(Operator::Materialize(Box::new(materialize)))
     }
 

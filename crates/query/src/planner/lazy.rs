@@ -27,28 +27,41 @@ pub(super) fn mark(search: &mut Node) {
     }
 }
 
-/// Unmarks those that read a `WITH` other than the statement's, which they would have to outlast.
-pub(super) fn unmark_dependents(plan: &mut Plan) {
+/// Tells the executor where it must keep the inputs of the marked nodes.
+pub(super) fn note_needs(plan: &mut Plan) {
     if !plan.has(|operator| matches!(operator, Operator::Materialize(it) if it.is_lazy)) {
         return;
     }
-    let mut inner = Vec::new();
-    plan.has(|operator| {
-        if let Operator::With { generation, .. } = operator
-            && !std::ptr::eq(operator, &plan.root.operator)
-        {
-            inner.push(*generation);
+    let mut depths = Vec::new();
+    for Subquery { node, output, .. } in &mut plan.subqueries {
+        depths.push(visit(node, &depths).max(depth_of(output, &depths)));
+    }
+    let outputs = plan.outputs.iter().map(|output| depth_of(output, &depths));
+    plan.search_depth =
+        outputs.chain(depths.iter().copied()).fold(visit(&mut plan.root, &depths), usize::max);
+}
+
+/// Says how deeply marked nodes are nested from here down. `depths` has the same for each subquery.
+fn visit(Node { operator, inputs }: &mut Node, depths: &[usize]) -> usize {
+    let below = inputs.iter_mut().map(|input| crate::with_stack(|| visit(input, depths)));
+    let mut depth = below.max().unwrap_or(0);
+    operator.each_expr(&mut |expr| depth = depth.max(depth_of(expr, depths)));
+    if let Operator::Materialize(materialize) = operator
+        && materialize.is_lazy
+    {
+        materialize.reads = inputs[0].outer_slots();
+        depth += 1;
+    }
+    depth
+}
+
+fn depth_of(expr: &Expr, depths: &[usize]) -> usize {
+    let mut depth = 0;
+    expr.any(&mut |part| {
+        if let Kind::Subquery(used) = &part.kind {
+            depth = depth.max(depths[used.id.0]);
         }
         false
     });
-    let trees = plan.subqueries.iter_mut().map(|it| &mut it.node).chain([&mut plan.root]);
-    let mut nodes = Vec::from_iter(trees);
-    while let Some(Node { operator, inputs }) = nodes.pop() {
-        if let Operator::Materialize(it) = operator
-            && it.is_lazy
-        {
-            it.is_lazy = !inputs[0].outer_slots().iter().any(|slot| inner.contains(slot));
-        }
-        nodes.extend(inputs);
-    }
+    depth
 }

@@ -102,7 +102,7 @@ pub(crate) fn plan(context: &dyn Context, known: &mut Known, plan: &mut Plan) ->
         "the executor would pass over a scan's policies"
     );
     unread::drop_served_columns(plan);
-    lazy::unmark_dependents(plan);
+    lazy::note_needs(plan);
     let mut sets = 0;
     plan.each_expr(&mut |expr| fold::fix_sets(expr, &mut sets));
     plan.sets = sets;

@@ -79,11 +79,14 @@ struct Rescans<'a> {
     /// See [`LockTarget::frozen`].
     frozen: BTreeSet<Slot>,
     volatile_ctes: Vec<CteId>,
+    /// How many searches read lazily so far. Whatever contains one decides how far that is read.
+    searches: usize,
 }
 
 pub(super) fn decide_rescans(plan: &mut Plan) {
     let mut rescans = Rescans {
         volatile_ctes: Vec::new(),
+        searches: 0,
         decided: vec![None; plan.subqueries.len()],
         subqueries: &mut plan.subqueries,
         first_added: Slot(plan.slots),
@@ -344,6 +347,7 @@ impl Rescans<'_> {
             }
             *query = query.take().extend(values);
             self.materialize(query, widest);
+            lazy::mark(query);
         }
     }
 
@@ -365,6 +369,7 @@ impl Rescans<'_> {
             run: self.run_of(query).map(|slot| Expr::slot(slot, Type::Int8)),
             pushdown_below: self.queries[query].first,
             is_lazy: false,
+            reads: Vec::new(),
         };
         *node = node.take().filter(narrowing).then(Operator::Materialize(Box::new(materialize)));
     }
@@ -403,6 +408,7 @@ impl Rescans<'_> {
         let Subquery { kind, node, output, may_join, .. } = &mut self.subqueries[used.id.0];
         let (mut node, mut output) = (node.take(), output.take());
         let is_search = *kind == SubqueryKind::Exists && *may_join;
+        let searches = self.searches;
         let is_set = matches!(kind, SubqueryKind::Set { .. });
         if is_search {
             simplify_search(&mut node);
@@ -415,6 +421,9 @@ impl Rescans<'_> {
                 Position { is_repeated: true, is_searched: true, ..Position::default() },
             );
             let is_lazy = lazy::mark_unless_hashed(&mut node, |slot| used.outer.contains(&slot));
+            let mut is_marked =
+                |it: &Node| matches!(&it.operator, Operator::Materialize(it) if it.is_lazy);
+            self.searches += usize::from(node.any(&mut is_marked));
             if !is_lazy && may_join && self.queries[self.innermost()].changes_rows {
                 self.precede_writes(&mut node, &used.outer);
             }
@@ -428,7 +437,11 @@ impl Rescans<'_> {
             runs.extend(self.run_of(self.widest_query(&used.outer)));
         }
         let is_searched = (used.is_searched || is_set && names_row)
-            && (node.is_volatile() || output.is_volatile() || self.reads_volatile_cte(&node));
+            && (node.is_volatile()
+                || output.is_volatile()
+                || self.reads_volatile_cte(&node)
+                || self.searches > searches);
+        self.searches += usize::from(is_searched);
         if is_searched && !names_row {
             let slot = self.new_slot();
             let element = Expr::slot(slot, output.ty);

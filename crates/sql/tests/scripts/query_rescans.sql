@@ -273,3 +273,67 @@ UPDATE step SET d = currval('pulls') WHERE n < 3 AND n < ANY (SELECT n FROM pull
 INSERT INTO step VALUES (5, 0) RETURNING n > ALL (SELECT n FROM pulled), currval('pulls');
 -- => f|86
 -- => INSERT 0 1
+-- So does a search within another that starts again for each outer row.
+ALTER SEQUENCE pulls RESTART;
+SELECT (SELECT count(*) FILTER (WHERE r.n >= ALL (SELECT n FROM pulled p WHERE n >= o.n AND NOT p.n >= ALL (SELECT n FROM pulled)))
+    FROM rung r WHERE r.n <= o.n)
+FROM rung o LIMIT 3;
+-- => 0
+-- => 0
+-- => 0
+SELECT currval('pulls');
+-- => 11
+SELECT (SELECT count(*) FILTER (WHERE r.n >= ALL (SELECT n FROM pulled p WHERE NOT p.n >= ALL (SELECT n FROM pulled WHERE n > o.n)))
+    FROM rung r WHERE r.n <= o.n)
+FROM rung o LIMIT 3;
+-- => 0
+-- => 0
+-- => 0
+SELECT currval('pulls');
+-- => 26
+-- And one that reads a correlated WITH query.
+SELECT (WITH w AS MATERIALIZED (SELECT n FROM rung WHERE n >= o.n)
+    SELECT count(*) FILTER (WHERE r.n >= ALL (SELECT n + 0 * nextval('pulls') FROM w LIMIT 9)) FROM rung r WHERE r.n <= 3)
+FROM rung o LIMIT 3;
+-- => 0
+-- => 0
+-- => 0
+SELECT currval('pulls');
+-- => 35
+SELECT (WITH w AS MATERIALIZED (SELECT n FROM rung WHERE n >= o.n)
+    SELECT count(*) FROM rung r WHERE r.n <= 3 AND EXISTS (SELECT FROM (SELECT n, nextval('pulls') FROM w) p WHERE p.n > r.n))
+FROM rung o LIMIT 3;
+-- => 3
+-- => 3
+-- => 3
+SELECT currval('pulls');
+-- => 44
+SELECT (WITH w AS MATERIALIZED (SELECT n FROM rung WHERE n >= o.n)
+    SELECT count(*) FILTER (WHERE r.n >= ALL (SELECT n FROM w WHERE NOT w.n >= ALL (SELECT n FROM pulled))) FROM rung r WHERE r.n <= o.n)
+FROM rung o LIMIT 3;
+-- => 0
+-- => 0
+-- => 0
+SELECT currval('pulls');
+-- => 49
+SELECT (SELECT sum((WITH w AS (SELECT * FROM pulled WHERE n >= o.n) SELECT n FROM w WHERE n > r.n LIMIT 1))
+    FROM rung r WHERE r.n <= 3)
+FROM rung o LIMIT 3;
+-- => 9
+-- => 9
+-- => 10
+SELECT currval('pulls');
+-- => 58
+-- A subquery with nothing volatile of its own stops early too, if a search within it would go on.
+SELECT n >= ALL (SELECT n FROM rung p WHERE EXISTS (SELECT FROM pulled WHERE n > p.n)) FROM rung LIMIT 2;
+-- => f
+-- => f
+SELECT currval('pulls');
+-- => 62
+ALTER SEQUENCE pulls RESTART;
+SELECT (WITH w AS MATERIALIZED (SELECT generate_series(1, t.n) AS i)
+    SELECT count(*) FROM rung u WHERE n = 5 AND EXISTS (SELECT FROM (SELECT i, nextval('pulls') FROM w) d WHERE d.i < u.n))
+FROM rung t WHERE n = 5;
+-- => 1
+SELECT currval('pulls');
+-- => 1

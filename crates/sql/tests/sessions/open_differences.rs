@@ -40,12 +40,3 @@ fn a_guard_spares_a_computed_column_that_has_a_subquery() {
         "SELECT sum(share) FILTER (WHERE n <> 0) FROM (SELECT n, (SELECT 6) / n AS share FROM t) s";
     check(setup, sql, "3, SELECT 1");
 }
-
-#[test]
-#[should_panic(expected = "it still differs")]
-fn a_search_that_reads_a_correlated_with_stops_at_its_match() {
-    let setup = "CREATE SEQUENCE s; CREATE TABLE t (n int); INSERT INTO t VALUES (5);
-        SELECT (WITH w AS MATERIALIZED (SELECT generate_series(1, t.n) AS i)
-            SELECT count(*) FROM t u WHERE EXISTS (SELECT FROM (SELECT i, nextval('s') FROM w) d WHERE d.i < u.n)) FROM t";
-    check(setup, "SELECT currval('s')", "1, SELECT 1");
-}
