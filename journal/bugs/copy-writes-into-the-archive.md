@@ -10,10 +10,17 @@
 
 **Fix:** Each moment records the runs of storage's servers and their counts of writes. Storage keeps that history already, so no token, message or level is needed, and no crash can lock the original out. A writer must have passed the last moment's point. A fresh copy of an idle original has, so a lone server must also be in the recorded run, or at the recorded address. For a copy that comes before any such moment, a running archive checks each newcomer against its own storage, and ousts it.
 
-At first a new address was refused only while the original answered at the old one. A complete copy of a stopped original then took the place. Nothing can tell that from a move, so a moved server now needs a new place. A copy still passes if it has the original's address, or if only 0.7.0 has written the place.
+At first a new address was refused only while the original answered at the old one. A complete copy of a stopped original then took the place. Nothing can tell that from a move, so a moved server now needs a new place.
+
+A copy still passes in two cases, if it has all that the place holds and the original's archive is not running. No system could refuse it there and still admit the original:
+
+- It has the original's address. A copy of the whole disk or machine then has the same bytes, names and peers as the original after a restart. Any token that the original keeps is in the copy too, and one that is kept elsewhere must be given to whoever shows those bytes.
+- Only 0.7.0 has written the place. That release recorded neither a run nor an address, so the place holds nothing that the two don't share.
+
+The original's next backup or archive is then refused with an error that says so.
 
 Where an earlier release mixed two histories, a restore is refused without `--time`, and for the times at which both wrote. It can't tell a time at which only the copy wrote, or a mixture that ended before the place's last two hours.
 
-**Test:** `a_copy_of_the_folder_adds_nothing_to_the_increments_of_the_original` and `an_archive_ousts_that_of_a_copy_which_cannot_see_the_original` in `crates/backup/tests/backup/writers.rs`.
+**Test:** `a_copy_of_the_folder_adds_nothing_to_the_increments_of_the_original` and `an_archive_ousts_that_of_a_copy_which_cannot_see_the_original` in `crates/backup/tests/backup/writers.rs`. `a_copy_at_the_address_of_the_original_adds_nothing_to_its_increments` is expected to fail.
 
 **Cost:** An archive makes two small listings every 2 s. A database that was rolled back behind its archive needs a new place.

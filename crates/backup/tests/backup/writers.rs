@@ -241,6 +241,27 @@ fn a_copy_of_the_folder_adds_nothing_to_the_increments_of_the_original() {
     });
 }
 
+/// Expected to fail. See `journal/bugs/copy-writes-into-the-archive.md`.
+#[test]
+#[should_panic(expected = "the copy has taken the place")]
+fn a_copy_at_the_address_of_the_original_adds_nothing_to_its_increments() {
+    baton_simhost::run(1, async {
+        let stage = quiet_stage().await;
+        let server = stage.mirrors[0];
+        Writer::of(server, &stage).await.add().await.unwrap().unwrap();
+        sleep(SECOND).await;
+        let copy = server.disk().image();
+        work(&stage, 1).await;
+        server.kill();
+        server.disk().restore(copy);
+        start_mirror(server, &[]);
+        stage.nodes.borrow().iter().for_each(|node| node.machine.kill());
+        sleep(SECOND).await;
+        let added = Writer::of(server, &stage).await.add().await.unwrap();
+        assert!(added.is_err(), "the copy has taken the place");
+    });
+}
+
 async fn unseen_original(_: u64) {
     let stage = quiet_stage().await;
     // The place then has no moment that would give the copy away.

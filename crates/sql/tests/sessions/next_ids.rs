@@ -126,3 +126,20 @@ fn an_id_outlasts_what_can_have_been_no_attempt_to_write() {
         }
     });
 }
+
+/// Expected to fail. See `journal/bugs/next-id-survives-discard-all.md`.
+#[test]
+#[should_panic(expected = "the next client has taken the ID")]
+fn a_pool_that_sends_nothing_between_two_clients_passes_no_id_on() {
+    with_session(async |pooled| {
+        pooled.run("CREATE TABLE entry (id int)").await;
+        let first_clients = next_id(pooled).await;
+        // The first client leaves here, and the pool gives its session to a second.
+        pooled.run(WRITE).await;
+        assert_ne!(
+            outcome(pooled, &first_clients).await,
+            "committed",
+            "the next client has taken the ID"
+        );
+    });
+}
