@@ -10,6 +10,6 @@
 
 **Fix:** A column that calls a routine is never computed anew. The catalog keeps neither a routine's earlier bodies nor whether it had any, so only the owner can tell which values are wrong. `baton check` names those that differ. If a unique index reads them, it could take a duplicate, so it refuses new keys until `REINDEX`.
 
-**Test:** sql `rolls::raising_the_level_keeps_the_generated_values_of_a_replaced_function`.
+**Test:** sql `rolls::raising_the_level_keeps_the_generated_values_of_a_replaced_function`. Its opposite, `a_value_that_the_last_release_generated_wrongly_is_computed_anew`, is expected to fail. No program can pass both.
 
 **Cost:** A value that a routine computed wrongly under 0.7.0 is served until its owner updates it. A unique key whose routine was replaced needs one `REINDEX`.

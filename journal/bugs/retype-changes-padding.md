@@ -17,4 +17,4 @@ Against PostgreSQL 15, 38 differed with the first fix. Now 12 are refused, and t
 
 **Definitions from before the fix.** No record has a column's old type, but a stored literal keeps the type that it first got. After `baton finalize`, `ddl/upgrade/padding.rs` looks for the columns that
 must have been `char` to explain those types, and writes the casts in. It then tests the check or the index against the rows. The test is
-`rolls::a_check_and_an_index_from_before_a_change_of_type_ignore_trailing_spaces_again`. An expression with no such literal, like `a = b`, is stored exactly as if its table had always had the new type, so nothing can mend it.
+`rolls::a_check_and_an_index_from_before_a_change_of_type_ignore_trailing_spaces_again`. An expression with no such literal, like `a = b`, is stored exactly as if its table had always had the new type, so nothing can mend it: two databases with the same bytes would need different answers. `rolls::a_check_with_no_literal_from_before_a_change_of_type_ignores_trailing_spaces_again` shows that, and is expected to fail.

@@ -14,4 +14,10 @@
 
 **Cost:** More indexes go unused during the roll, and more tables are read after it.
 
-**Still open:** During the roll, a unique index can take one value twice if the releases give it different keys, and a node of 0.7.0 can miss it. Hiding the index by a `complete_since` that no snapshot reaches was tried, and the real 0.7.0 answered its look-ups with `40001`. Only refusing all its new keys, or keeping 0.7.0's evaluator, would prevent that. An index that an old node builds is read for about a second. Domains' checks are not tested again.
+**Still open:** During the roll, a unique index can take one value twice if the releases give it different keys, and a node of 0.7.0 can miss it. Hiding the index by a `complete_since` that no snapshot reaches was tried, and the real 0.7.0 answered its look-ups with `40001`. Only refusing all its new keys, or keeping 0.7.0's evaluator, would prevent that. An index that an old node builds is read for about a second. A generated key has the same gap for rows that are written during the roll.
+
+Three other designs were read against 0.7.0's code, but not built:
+
+- In the state `Building`, old nodes keep the index up without reading it. But they then refuse `ON CONFLICT` on it, and a value still gets in twice.
+- If only one release may add keys, the other's nodes refuse writes for the whole roll. That would stop the many affected indexes whose results have not changed.
+- A new node could have an old one compute each key. That ends when the last old node stops. All writers would then have to wait for another comparison, and going back would still be wrong.

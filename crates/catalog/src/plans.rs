@@ -73,6 +73,7 @@ impl Access {
         for (at, index) in table.indexes.iter().enumerate() {
             if index.may_be_stale()
                 || index.computed_by == crate::Semantics::MIXED
+                    && index.expressions().next().is_some()
                 || index.complete_since.is_some_and(|since| !self.may_rely_on(since))
             {
                 Arc::make_mut(&mut readable).indexes[at].state = IndexState::Building;

@@ -273,6 +273,10 @@ impl Transaction {
         self.0.writer.get().map(|writer| writer.xid)
     }
 
+    pub fn has_written(&self, tree: baton_tree::Tree) -> bool {
+        self.0.writes.borrow().spans.0.iter().any(|span| span.tree == tree)
+    }
+
     /// A snapshot for a statement: a new one at read committed, and otherwise always the first.
     pub(crate) async fn take_snapshot(&self) -> Result<Arc<Snapshot>> {
         self.check_running()?;

@@ -22,10 +22,12 @@ pub trait Context {
         IntervalStyle::default()
     }
 
-    /// Whether [transcendental](crate::is_transcendental) functions must agree with release 0.7's.
-    fn uses_c_library(&self) -> bool {
-        false
+    fn floats(&self) -> crate::Floats {
+        crate::Floats::Own
     }
+
+    /// Under [`crate::Floats::Unchecked`], it is told of each result that the C library would not give.
+    fn note_changed_float(&self) {}
 
     fn enum_type(&self, _oid: Oid) -> Option<Arc<EnumType>> {
         None

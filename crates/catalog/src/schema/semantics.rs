@@ -11,7 +11,8 @@ impl Semantics {
     /// A release raises this if an immutable function, an operator, a cast or a type's input may give
     /// another result than before.
     pub const CURRENT: Self = Self(1);
-    /// Those of 0.7 and 0.8 together, in a unique index amid a roll. It takes keys, and only 0.7 reads it.
+    /// Those of 0.7 and 0.8 together, in a unique index amid a roll. It takes keys, and if it has an
+    /// expression, only 0.7 reads it.
     /// For a column, see [`crate::Column::is_in_doubt`].
     pub const MIXED: Self = Self(u32::MAX);
 

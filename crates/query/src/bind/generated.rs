@@ -2,8 +2,9 @@
 //! up to date, its name stands for its expression. A key that other rows may refer to fails instead where it is
 //! wrong, since either value would mislead.
 
+use baton_catalog::{Column, Meaning, StoredSql};
 use baton_transactions::TableLock;
-use baton_values::{Function, REQUIRE_CURRENT, Result, Type};
+use baton_values::{Floats, Function, REQUIRE_CURRENT, Result, Type};
 
 use super::Binder;
 use super::scope::Item;
@@ -11,6 +12,18 @@ use crate::Purpose;
 use crate::plan::{Expr, Op, TableSlots};
 
 impl Binder<'_, '_> {
+    /// Whether the upgrade may yet compute its values anew.
+    pub(super) fn may_be_stale(&self, column: &Column) -> bool {
+        let has_only_floats = |sql: &StoredSql| {
+            baton_syntax::may_call(&sql.text, baton_values::is_transcendental)
+                && !sql.marks().iter().any(|mark| matches!(mark.meaning, Meaning::Routine(_)))
+        };
+        column.may_be_stale()
+            || column.is_generated()
+                && self.env.floats() == Floats::Unchecked
+                && column.expression().is_some_and(has_only_floats)
+    }
+
     /// For the `item` of a stored row.
     pub(super) fn with_current_values(&mut self, item: Item, row: &TableSlots) -> Result<Item> {
         self.computing(item, row, |value| value)
@@ -49,7 +62,7 @@ impl Binder<'_, '_> {
             let Some(at) = output.expr.as_slot().and_then(|slot| row.position(slot)) else {
                 continue;
             };
-            if holders.iter().any(|it| it.columns.get(at).is_some_and(|it| it.may_be_stale())) {
+            if holders.iter().any(|it| it.columns.get(at).is_some_and(|it| self.may_be_stale(it))) {
                 match self.current_value(row, at) {
                     Ok(value) => output.expr.kind = guard(value).kind,
                     // Text that no longer binds has no meaning but what is stored.

@@ -253,11 +253,15 @@ impl Binder<'_, '_> {
         let in_generated = generated.iter_mut().map(|(_, expr)| expr);
         let in_checks = checks.iter_mut().map(|(_, expr)| expr);
         in_indexes.chain(in_generated).chain(in_checks).for_each(|expr| rebase(expr, &row));
+        let is_stale =
+            |at: usize| !table.triggers.is_empty() && self.may_be_stale(&table.columns[at]);
+        let stale = generated.iter().filter(|it| is_stale(it.0)).cloned().collect();
         let (kept, triggers, policies, run_ahead, partitions) = Default::default();
         let rules = Rules {
             row,
             generated,
             kept,
+            stale,
             checks,
             computed_indexes,
             triggers,

@@ -47,7 +47,7 @@ impl Binder<'_, '_> {
         if event == Events::UPDATE {
             // The upgrade relies on each writer to compute the values that it has yet to check.
             let is_kept =
-                |column: &usize| !is_updated(column) && !table.columns[*column].may_be_stale();
+                |column: &usize| !is_updated(column) && !self.may_be_stale(&table.columns[*column]);
             rules.kept =
                 rules.generated.iter().map(|(column, _)| *column).filter(is_kept).collect();
         }

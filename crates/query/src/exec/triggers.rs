@@ -1,10 +1,11 @@
 //! Fires `BEFORE` and `INSTEAD OF` triggers, and queues `AFTER` triggers for `settle`.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use baton_catalog::{Events, Relation, Table, Timing};
 use baton_transactions::Statement;
-use baton_values::{Result, Value};
+use baton_values::{ErrorCause, Result, Value};
 use futures::future::LocalBoxFuture;
 
 use super::pending::Event;
@@ -34,6 +35,27 @@ impl Transition<'_> {
 const FOREIGN_KEYS: &str = "RI_ConstraintTrigger_";
 
 impl<'a> Cx<'a> {
+    /// A stored row as a query would read it. Where that would fail, it keeps the stored value, since
+    /// such a row is mended by writing it.
+    async fn as_read<'r>(
+        self,
+        rules: &'a Rules,
+        stored: Option<&'r [Value]>,
+    ) -> Result<Option<Cow<'r, [Value]>>> {
+        let (table, Some(mut row)) = (&rules.row.table, stored.map(Cow::from)) else {
+            return Ok(None);
+        };
+        for (column, value) in &rules.stale {
+            if table.referenced_by.is_empty() || !table.is_key_column(*column) {
+                match Box::pin(self.eval_on(value, &row)).await {
+                    Err(error) if error.cause() == ErrorCause::Statement => {}
+                    value => row.to_mut()[*column] = value?,
+                }
+            }
+        }
+        Ok(Some(row))
+    }
+
     async fn applies(
         self,
         rules: &Rules,
@@ -68,6 +90,8 @@ impl<'a> Cx<'a> {
         old: Option<&[Value]>,
         mut new: Option<&mut Vec<Value>>,
     ) -> Result<bool> {
+        let old = self.as_read(rules, old).await?;
+        let old = old.as_deref();
         for bound in rules.row_triggers(Timing::Before).chain(rules.row_triggers(Timing::InsteadOf))
         {
             self.step().await?;
@@ -92,8 +116,10 @@ impl<'a> Cx<'a> {
         self,
         rules: &'a Rules,
         key: &[u8],
-        row: Transition<'_>,
+        stored: Transition<'_>,
     ) -> Result<()> {
+        let old = self.as_read(rules, stored.old).await?;
+        let row = Transition { old: old.as_deref(), new: stored.new };
         let (table, mut encoded) = (&rules.row.table, None);
         self.run.pending.capture(self.run.env, rules, row.event(), row)?;
         for precede_keys in [true, false] {
@@ -109,7 +135,7 @@ impl<'a> Cx<'a> {
                 }
             }
             if precede_keys {
-                self.note_write(rules, key, row).await?;
+                self.note_write(rules, key, stored).await?;
             }
         }
         Ok(())

@@ -128,6 +128,7 @@ fn are_built_in(rules: &Rules) -> bool {
         row: _,
         generated: _,
         kept: _,
+        stale: _,
         checks: _,
         computed_indexes: _,
         triggers,

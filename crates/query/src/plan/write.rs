@@ -29,6 +29,8 @@ pub struct Rules {
     pub generated: Vec<(usize, Expr)>,
     /// The generated columns that the statement's updates leave as they are.
     pub kept: Vec<usize>,
+    /// Those whose stored values may be an earlier release's, if a trigger could see them.
+    pub stale: Vec<(usize, Expr)>,
     /// Each constraint's name and condition, in order of name.
     pub checks: Vec<(String, Expr)>,
     pub computed_indexes: Vec<IndexExprs>,
@@ -203,7 +205,7 @@ impl Rules {
     }
 
     fn own_exprs(&self) -> impl Iterator<Item = &Expr> {
-        let generated = self.generated.iter().map(|(_, value)| value);
+        let generated = self.generated.iter().chain(&self.stale).map(|(_, value)| value);
         let indexed =
             self.computed_indexes.iter().flat_map(|it| it.parts.iter().chain(&it.predicate));
         let conditions = self.triggers.iter().flat_map(|it| &it.condition);

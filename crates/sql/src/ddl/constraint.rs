@@ -282,7 +282,9 @@ impl Draft<'_> {
     /// Checks the rows against a check or a foreign key, and marks it valid.
     pub(super) async fn validate(&mut self, name: &str) -> Result<()> {
         if let Some(at) = self.table.checks.iter().position(|check| check.name == name) {
-            self.table.checks[at].validated = true;
+            if !std::mem::replace(&mut self.table.checks[at].validated, true) {
+                Box::pin(self.validate_copies(self.table.checks[at].oid)).await?;
+            }
             self.verify_rows(&self.table.checks[at..=at]).await
         } else if let Some(at) = self.table.foreign_keys.iter().position(|key| key.name == name) {
             self.table.foreign_keys[at].validated = true;

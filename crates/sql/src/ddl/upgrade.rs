@@ -8,6 +8,7 @@
 
 mod checks;
 pub(crate) mod code;
+pub(crate) mod commits;
 pub(crate) mod functions;
 pub(crate) mod generated;
 mod indexes;

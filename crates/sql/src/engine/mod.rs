@@ -93,6 +93,8 @@ pub(crate) struct Service {
     pub peers: Arc<Peers>,
     decoy_key: std::sync::OnceLock<String>,
     clean_ups: orphans::Turns,
+    /// Whether nothing that release 0.7 may have computed is left to be checked.
+    is_code_checked: std::sync::atomic::AtomicBool,
 }
 
 /// A life that answers other nodes' questions, but has no sessions yet.
@@ -136,6 +138,7 @@ impl Engine {
             decoy_key: Default::default(),
             peers: Peers::start(life, cache, database, self),
             clean_ups: orphans::Turns::default(),
+            is_code_checked: false.into(),
         };
         Attached { engine: self.clone(), service: Arc::new(service) }
     }

@@ -4,12 +4,13 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use baton_catalog::{Due, UpgradeStep};
+use baton_catalog::{Database, Due, UpgradeStep};
 use baton_model::Level;
 use baton_transactions::Need;
-use baton_values::{Result, SqlState};
+use baton_values::{Floats, Result, SqlState};
 
 use super::{Engine, OpenDatabase, Service, commit};
 use crate::Session;
@@ -59,7 +60,9 @@ impl Service {
         // Writers must know from the start whether they may have to wait. An error is logged by the task.
         let _counted = self.begin().due_tables().await;
         self.life.spawn(check_due_tables(engine.clone(), self.clone(), is_partial));
-        if !self.begin().has_checked_code().await? {
+        if self.begin().has_checked_code().await? {
+            self.is_code_checked.store(true, Relaxed);
+        } else {
             let doubted = self.doubt_code(engine).await;
             self.life.spawn(check_code(engine.clone(), self.clone(), doubted));
         }
@@ -71,18 +74,44 @@ impl Service {
         self.life.view().level < Level::SECOND && self.life.member().levels.supports(Level::SECOND)
     }
 
+    pub(crate) fn floats(&self) -> Floats {
+        if self.is_code_checked.load(Relaxed) {
+            Floats::Own
+        } else if self.life.view().level < Level::SECOND {
+            Floats::CLibrary
+        } else {
+            Floats::Unchecked
+        }
+    }
+
     async fn doubt_code(self: &Arc<Self>, engine: &Arc<Engine>) -> Result<()> {
-        let doubted = RefCell::new(Vec::new());
+        let (doubted, is_raised) = (RefCell::new(Vec::new()), self.floats() != Floats::CLibrary);
         let doubt = async |env: &Rc<Environment>, suspect| {
             doubted.borrow_mut().push((env.database.clone(), suspect));
             code::doubt(env, suspect).await
         };
         let mut outcome = self.for_each_suspect(engine, doubt).await;
+        if is_raised && outcome.is_ok() && doubted.borrow().is_empty() {
+            self.is_code_checked.store(true, Relaxed);
+        }
         for (database, suspect) in doubted.take() {
             let wait = async |env: &Rc<Environment>| code::outwait_users(env, suspect).await;
             outcome = self.transact_in(engine, database, wait).await.and(outcome);
         }
         outcome
+    }
+
+    pub(crate) async fn has_suspects(
+        self: &Arc<Self>,
+        engine: &Arc<Engine>,
+        database: &Database,
+    ) -> Result<bool> {
+        let mut has_any = false;
+        let list = async |env: &Rc<Environment>| {
+            code::suspects(env).await.map(|all| has_any = !all.is_empty())
+        };
+        self.transact_in(engine, self.open(database.oid, &database.name), list).await?;
+        Ok(has_any)
     }
 
     /// Each gets a transaction in its database, and no failure keeps the others from their turn.
@@ -210,6 +239,7 @@ async fn check_code(engine: Arc<Engine>, service: Arc<Service>, mut outcome: Res
                 outcome = Box::pin(service.doubt_code(&engine)).await;
             }
         } else if service.begin().has_checked_code().await.is_ok_and(|is_done| is_done) {
+            service.is_code_checked.store(true, Relaxed);
             outcome = Box::pin(service.for_each_suspect(&engine, code::check_if_doubted)).await;
             if outcome.is_ok() {
                 return;

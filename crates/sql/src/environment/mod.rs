@@ -1,5 +1,6 @@
 //! What a running statement sees of its session and of the node's current life.
 
+mod floats;
 mod functions;
 mod listings;
 mod modes;
@@ -23,7 +24,7 @@ use baton_query::{DeferredChecks, Firing, Invocation, SessionFunction, Set};
 use baton_syntax::SettingScope;
 use baton_transactions::{Connection, Isolation, Statement, Transaction};
 use baton_values::{
-    Context, EnumType, Oid, Result, SqlError, TimeZone, Type, Value, sql_error,
+    Context, EnumType, Floats, Oid, Result, SqlError, TimeZone, Type, Value, sql_error,
     timestamp_from_unix_micros,
 };
 use futures::future::{LocalBoxFuture, ready};
@@ -68,6 +69,7 @@ pub(crate) struct Environment {
     pub access: Access,
     pub deferred: DeferredChecks,
     pub frames: Frames,
+    pub float_watch: floats::FloatWatch,
     pub notifications: Notifications,
     /// How many the transaction has, with those of blocks that have handlers.
     pub savepoints: Rc<Cell<usize>>,
@@ -143,6 +145,7 @@ impl Environment {
             exported: RefCell::default(),
             this: this.clone(),
             frames: Frames::default(),
+            float_watch: Default::default(),
             listings: Default::default(),
             owes_listing: Cell::new(false),
             blockers: Cell::default(),
@@ -177,6 +180,7 @@ impl Environment {
         self.access.set_transaction(Some(self.connection.begin(self.session.modes().isolation)));
         self.local.transaction_time.set(self.local.statement_time.get());
         self.queried.set(false);
+        self.watch_floats();
         self.frames.start_epoch();
     }
 
@@ -383,8 +387,12 @@ impl Context for Environment {
         baton_host::random_u64()
     }
 
-    fn uses_c_library(&self) -> bool {
-        self.service.life.view().level < baton_model::Level::SECOND
+    fn floats(&self) -> Floats {
+        self.service.floats()
+    }
+
+    fn note_changed_float(&self) {
+        self.float_watch.has_changed.set(true);
     }
 
     fn enum_type(&self, oid: Oid) -> Option<Arc<EnumType>> {

@@ -34,6 +34,10 @@ pub(crate) struct Plan {
     pub prepared: Arc<baton_query::Prepared>,
     pub dependencies: Dependencies,
     consulted: Consulted,
+    /// What its constants were computed under.
+    floats: baton_values::Floats,
+    /// One of them may differ from what the C library gives.
+    has_changed_float: bool,
     pub(super) reading: Option<Box<LiteralReading>>,
     /// It reads or spells `regclass` values while it runs.
     pub names_relations: bool,
@@ -83,6 +87,7 @@ impl Plan {
         prepare: impl Fn() -> F,
     ) -> Result<Self> {
         env.access.refresh().await?;
+        let floats = env.service.floats();
         let (prepared, dependencies, bytes) = loop {
             let had_names = env.has_listing();
             env.consulted.take();
@@ -114,6 +119,8 @@ impl Plan {
             prepared,
             dependencies,
             consulted,
+            floats,
+            has_changed_float: env.float_watch.has_changed.get(),
             reading: LiteralReading::of(env, consulted),
             names_relations,
             shape,
@@ -237,7 +244,9 @@ impl Plan {
     /// The same for one that reads at this snapshot. A plan that turned a relation's name into a
     /// constant holds no lock on that relation, so it can't know.
     pub async fn holds_at(&self, env: &Environment, snapshot: Option<Timestamp>) -> Result<bool> {
+        env.float_watch.has_changed.update(|has| has || self.has_changed_float);
         Ok(self.consulted != Consulted::RelationNames
+            && self.floats == env.service.floats()
             && env.access.still_hold(&self.dependencies, snapshot).await?)
     }
 }

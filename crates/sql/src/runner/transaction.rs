@@ -548,6 +548,7 @@ impl Block {
         }
         let stores = env.transaction().xid_if_assigned().is_some();
         if stores {
+            crate::ddl::upgrade::commits::require_sound_floats(env).await?;
             caller.prepare_commit().await?;
         }
         self.open().watchdog = None;

@@ -45,13 +45,13 @@ fn no_kind_of_statement_takes_the_row_that_has_got_the_key() {
         ("read committed", "UPDATE invoice SET paid = 1", "UPDATE 0"),
         ("read committed", "INSERT INTO line VALUES (7, NULL)", "ERROR:  23503"),
         ("read committed", "INSERT INTO line VALUES (NULL, 7)", "ERROR:  23503"),
-        ("read committed", "INSERT INTO late_line VALUES (7)", "ERROR:  23503"),
+        ("read committed", "INSERT INTO late_line VALUES (7)", "INSERT 0 1, ERROR:  23503"),
         ("repeatable read", "UPDATE invoice SET paid = 1 WHERE id = 7", "ERROR:  40001"),
         ("serializable", "UPDATE invoice SET paid = 1 WHERE number = 7", "ERROR:  40001"),
     ];
     for (level, sql, answer) in expected {
         assert_eq!(after_a_wait(level, sql, ASK_FOR_PID), answer, "{sql}");
-        let answer = if answer.starts_with("ERROR") { answer } else { "ERROR:  40001" };
+        let answer = if answer.contains("ERROR") { answer } else { "ERROR:  40001" };
         assert_eq!(after_a_wait(level, sql, HAND_BACK), answer, "{sql}, handed back");
     }
 }
@@ -204,9 +204,13 @@ fn a_second_run_that_follows_a_reader_of_the_new_row_does_not_miss_it() {
 
 #[test]
 fn a_tail_that_is_run_again_after_a_reader_of_the_new_row_does_not_miss_it() {
-    baton_simhost::run(1, async {
-        let Stage { mut origin, mut home, home_node, .. } = Stage::new().await;
-        let mut third = home_node.connect().await;
+    (0..12).for_each(tail_race);
+}
+
+fn tail_race(seed: u64) {
+    baton_simhost::run(seed, async move {
+        let Stage { mut origin, mut home, home_node, origin_node, .. } = Stage::new().await;
+        let mut third = [home_node, origin_node][seed as usize % 2].connect().await;
         home.run(INVOICES).await;
         home.run("CREATE TABLE tally (id int PRIMARY KEY, n int); INSERT INTO tally VALUES (1, 0), (2, 0)").await;
         let steps = [

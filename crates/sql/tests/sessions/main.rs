@@ -54,6 +54,7 @@ mod posted_inserts;
 mod private_writes;
 mod protocol;
 mod query_limits;
+mod raised_level;
 mod rechecks;
 mod remade_definitions;
 mod rights;

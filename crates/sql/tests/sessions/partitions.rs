@@ -243,7 +243,6 @@ fn what_partitions_lack_is_refused() {
             "CREATE TABLE u (a float8) PARTITION BY RANGE (a)",
             "ALTER TABLE swapped ADD FOREIGN KEY (id, month) REFERENCES entry",
             "ALTER TABLE entry ADD n serial",
-            "ALTER TABLE entry ADD CHECK (id > 0) NOT VALID",
             "ALTER TABLE ONLY entry ADD n int",
             "REINDEX TABLE entry",
         ] {

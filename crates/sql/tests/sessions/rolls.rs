@@ -63,7 +63,7 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
 }
 
 /// A node of the earlier release that has run `sql`, and one of this release that has joined it since.
-async fn begin_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
+pub async fn begin_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
     Machine::current().set_releases_ahead(-1);
     let old = cluster.start_node(1).await;
     old.connect().await.run(sql).await;
@@ -71,7 +71,7 @@ async fn begin_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
     (old, cluster.start_node(2).await)
 }
 
-const ROUNDED: &str = "CREATE DOMAIN cents AS numeric(9, 2);
+pub const ROUNDED: &str = "CREATE DOMAIN cents AS numeric(9, 2);
     CREATE FUNCTION rounded(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::cents; END';
     CREATE TABLE t AS SELECT generate_series(1, 500) n";
 
@@ -146,7 +146,7 @@ fn an_index_that_is_built_amid_a_roll_is_not_read_until_the_level_is_raised() {
     });
 }
 
-async fn end_roll(cluster: &Cluster, old: Node) {
+pub async fn end_roll(cluster: &Cluster, old: Node) {
     old.machine.kill();
     cluster.finalize().await;
     baton_host::sleep(Duration::from_secs(10)).await;
@@ -338,5 +338,42 @@ fn raising_the_level_keeps_the_generated_values_of_a_replaced_function() {
         ] {
             assert_eq!(session.ask(query).await, answer, "{query}");
         }
+    });
+}
+
+/// Expected to fail. See `journal/bugs/finalize-overwrites-generated-values.md`. Replacing the function
+/// stands in for a release that computes it differently, and leaves the same catalog and rows.
+#[test]
+#[should_panic(expected = "the old value stays")]
+fn a_value_that_the_last_release_generated_wrongly_is_computed_anew() {
+    baton_simhost::run(1, async {
+        let define =
+            "CREATE OR REPLACE FUNCTION f(numeric) RETURNS numeric IMMUTABLE LANGUAGE sql AS";
+        let setup = format!(
+            "{ROUNDED}; {define} 'SELECT $1';
+            CREATE TABLE paid (n numeric, fee numeric GENERATED ALWAYS AS (f(n)) STORED);
+            INSERT INTO paid VALUES (1.234); {define} 'SELECT $1::cents'"
+        );
+        let cluster = Cluster::new();
+        let (old, new) = begin_roll(&cluster, &setup).await;
+        end_roll(&cluster, old).await;
+        let fee = new.connect().await.ask("SELECT fee FROM paid").await;
+        assert_ne!(fee, "1.234, SELECT 1", "the old value stays");
+    });
+}
+
+/// Expected to fail. See `journal/bugs/retype-changes-padding.md`.
+#[test]
+#[should_panic(expected = "it counts trailing spaces")]
+fn a_check_with_no_literal_from_before_a_change_of_type_ignores_trailing_spaces_again() {
+    let planted = Some("retype-writes-no-casts".to_owned());
+    let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };
+    baton_simhost::run_with(config, async {
+        let setup = "CREATE TABLE t (a char(6), b varchar, CHECK (a <> b)); ALTER TABLE t ALTER a TYPE varchar";
+        let cluster = Cluster::new();
+        let (old, new) = begin_roll(&cluster, setup).await;
+        end_roll(&cluster, old).await;
+        let answer = new.connect().await.ask("INSERT INTO t VALUES ('x ', 'x')").await;
+        assert_ne!(answer, "INSERT 0 1", "it counts trailing spaces");
     });
 }

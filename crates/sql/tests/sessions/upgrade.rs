@@ -301,3 +301,22 @@ fn a_subquery_reads_a_grouped_generated_column_before_its_check() {
         assert_eq!(node.connect().await.ask(query).await, "2, SELECT 1");
     });
 }
+
+#[test]
+fn a_trigger_sees_the_present_generated_value_of_an_old_row() {
+    let triggers = "CREATE TABLE seen (code int);
+        CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF TG_LEVEL = 'ROW' THEN INSERT INTO seen VALUES (OLD.code);
+            ELSE INSERT INTO seen SELECT code FROM gone; END IF;
+            RETURN OLD; END $$;
+        CREATE TRIGGER a BEFORE UPDATE OR DELETE ON form FOR EACH ROW EXECUTE FUNCTION note();
+        CREATE TRIGGER b AFTER UPDATE OR DELETE ON form FOR EACH ROW WHEN (OLD.code > 0) EXECUTE FUNCTION note();
+        CREATE TRIGGER c AFTER DELETE ON form REFERENCING OLD TABLE gone EXECUTE FUNCTION note()";
+    during_upgrade_of(&[CODE, "CREATE INDEX ON form (n)", triggers], async |_, node| {
+        let mut session = node.connect().await;
+        let update = format!("UPDATE form SET n = n WHERE n = {ROWS}");
+        session.run(&format!("{update}; DELETE FROM form WHERE n = {ROWS} - 1")).await;
+        let seen = format!("SELECT {ROWS} - code FROM seen ORDER BY 1");
+        assert_eq!(session.ask(&seen).await, "0, 0, 1, 1, 1, SELECT 5");
+    });
+}

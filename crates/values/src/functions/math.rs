@@ -24,7 +24,7 @@ fn float_power(c: &Call<'_>) -> Result<f64> {
         check_power(float_sign(base), exponent < 0.0, exponent.floor() == exponent)?;
     }
     let extreme = base.is_infinite() || exponent.is_infinite() || base == 0.0;
-    fit_float(POWER.of(c.cx)(base, exponent), Float8, extreme, extreme)
+    fit_float(POWER.compute(c.cx, |it| it(base, exponent)), Float8, extreme, extreme)
 }
 
 fn floats(r: &mut Registry) {
@@ -50,7 +50,7 @@ fn floats(r: &mut Registry) {
         ("acos", Versions(f64::acos, pxfm::f_acos)),
     ];
     for (name, apply) in total.into_iter().chain(partial) {
-        r.add(name, &[Float8], Float8, move |c| match apply.of(c.cx)(c.float(0)) {
+        r.add(name, &[Float8], Float8, move |c| match apply.compute(c.cx, |it| it(c.float(0))) {
             result if result.is_nan() && !c.float(0).is_nan() => Err(out_of_range("input is")),
             result => Ok(result),
         });
@@ -63,7 +63,7 @@ fn floats(r: &mut Registry) {
     for (name, apply) in scaling {
         r.add(name, &[Float8], Float8, move |c| {
             let extreme = c.float(0).is_infinite() || c.float(0) == 0.0;
-            fit_float(apply.of(c.cx)(c.float(0)), Float8, extreme, extreme)
+            fit_float(apply.compute(c.cx, |it| it(c.float(0))), Float8, extreme, extreme)
         });
     }
     let logarithms: [(_, Versions); 3] = [
@@ -74,7 +74,7 @@ fn floats(r: &mut Registry) {
     for (name, apply) in logarithms {
         r.add(name, &[Float8], Float8, move |c| match c.float(0) {
             x if x.is_nan() => Ok(x),
-            x => check_logarithm(float_sign(x)).map(|()| apply.of(c.cx)(x)),
+            x => check_logarithm(float_sign(x)).map(|()| apply.compute(c.cx, |it| it(x))),
         });
     }
     for name in ["sqrt", "|/"] {
@@ -82,7 +82,9 @@ fn floats(r: &mut Registry) {
             if c.float(0) < 0.0 { Err(negative_root()) } else { Ok(c.float(0).sqrt()) }
         });
     }
-    r.add("atan2", &[Float8; 2], Float8, |c| Ok(ANGLE.of(c.cx)(c.float(0), c.float(1))));
+    r.add("atan2", &[Float8; 2], Float8, |c| {
+        Ok(ANGLE.compute(c.cx, |it| it(c.float(0), c.float(1))))
+    });
     r.add("pi", &[], Float8, |_| Ok(PI));
     r.add("random", &[], Float8, |c| Ok((c.cx.random_u64() >> 12) as f64 / (1u64 << 52) as f64))
         .volatile();

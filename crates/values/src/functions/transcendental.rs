@@ -4,7 +4,7 @@
 //! rounded. The four that glibc derives from others are derived by the same identities, which round alike.
 //!
 //! Release 0.7 took them from the C library, and so does a cluster that may still have its nodes: see
-//! [`Context::uses_c_library`].
+//! [`Floats`].
 
 use std::f64::consts::{LN_2, LOG10_E};
 
@@ -21,6 +21,16 @@ pub fn is_transcendental(name: &str) -> bool {
     names.split(' ').any(|it| it == name)
 }
 
+/// How far a cluster has got in leaving the C library.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Floats {
+    /// Results must agree with release 0.7's.
+    CLibrary,
+    /// They are the program's own, but indexes and generated columns may still hold the earlier ones.
+    Unchecked,
+    Own,
+}
+
 /// A function as the C library has it, and as every node can compute it.
 #[derive(Clone, Copy)]
 pub(super) struct Versions<F = Unary>(pub F, pub F);
@@ -31,8 +41,14 @@ impl<F: Copy> Versions<F> {
         Self(function, function)
     }
 
-    pub fn of(self, cx: &dyn Context) -> F {
-        if cx.uses_c_library() { self.0 } else { self.1 }
+    /// `call` gives a version its arguments.
+    pub fn compute(self, cx: &dyn Context, call: impl Fn(F) -> f64) -> f64 {
+        let floats = cx.floats();
+        let result = call(if floats == Floats::CLibrary { self.0 } else { self.1 });
+        if floats == Floats::Unchecked && !result.is_nan() && result != call(self.0) {
+            cx.note_changed_float();
+        }
+        result
     }
 }
 

@@ -203,9 +203,25 @@ impl Draft<'_> {
         self.save().await
     }
 
+    /// Validates the partitions' copies of a check.
+    pub(in crate::ddl) async fn validate_copies(&self, origin: Oid) -> Result<()> {
+        for oid in self.table.partitions() {
+            let partition = self.env.access.table(oid, TableLock::ShareUpdateExclusive).await?;
+            let is_due = |it: &&Check| !it.validated && partition.origin_of(it.oid) == Some(origin);
+            if let Some(copy) = partition.checks.iter().find(is_due) {
+                let mut draft = Draft::of(self.env, &partition);
+                draft.validate(&copy.name).await?;
+                draft.save().await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn inherit_check(&mut self, parent: &Table, origin: &Check) -> Result<Oid> {
         if let Some(own) = self.table.checks.iter().find(|it| it.name == origin.name) {
-            return match own.validated && is_same(Some(&own.expression), Some(&origin.expression)) {
+            return match own.validated >= origin.validated
+                && is_same(Some(&own.expression), Some(&origin.expression))
+            {
                 true => Ok(own.oid),
                 false => Err(SqlError::unsupported(
                     "merging checks that are not valid, or not written alike",
@@ -216,7 +232,10 @@ impl Draft<'_> {
         let oid = self.env.access.new_oid().await?;
         let expression = self.adopt(&origin.expression, parent).await?;
         self.table.checks.push(Check { oid, expression, ..origin.clone() });
-        self.validate(&origin.name).await.map(|()| oid)
+        if origin.validated {
+            self.validate(&origin.name).await?;
+        }
+        Ok(oid)
     }
 
     async fn inherit_foreign_key(&mut self, origin: &ForeignKey) -> Result<Oid> {

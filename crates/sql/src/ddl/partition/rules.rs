@@ -21,10 +21,8 @@ pub(super) fn require_supported(table: &Table) -> Result<()> {
         "partitioning a partition"
     } else if unique.any(|index| index.parts.iter().all(|part| part.column() != Some(by.column))) {
         "a unique constraint that lacks its table's partition key"
-    } else if table.checks.iter().any(|it| !it.validated)
-        || table.foreign_keys.iter().any(|it| !it.validated)
-    {
-        "NOT VALID on a partitioned table"
+    } else if table.foreign_keys.iter().any(|it| !it.validated) {
+        "a NOT VALID foreign key on a partitioned table"
     } else if !table.referenced_by.is_empty() {
         "a foreign key to a partitioned table"
     } else if table.primary_key().is_some() && table.clustered().is_none() {

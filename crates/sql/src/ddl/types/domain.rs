@@ -186,14 +186,23 @@ async fn seize_family(env: &Env, domain: Oid) -> Result<Vec<Oid>> {
 
 /// Makes sure that every stored value of a domain passes a check, or else that none is NULL.
 async fn verify(env: &Env, domain: &Domain, check: Option<&Check>) -> Result<()> {
-    let family = seize_family(env, domain.oid).await?;
-    let uses = |it: &Column| it.declared().object().is_some_and(|it| family.contains(&it));
-    let is_user = |it: &Relation| it.row_columns().unwrap_or_default().iter().any(uses);
     let lock = if baton_host::planted!("domain-checked-beside-writers") {
         TableLock::AccessShare
     } else {
         TableLock::Share
     };
+    verify_under(env, domain, check, lock).await
+}
+
+pub async fn verify_under(
+    env: &Env,
+    domain: &Domain,
+    check: Option<&Check>,
+    lock: TableLock,
+) -> Result<()> {
+    let family = seize_family(env, domain.oid).await?;
+    let uses = |it: &Column| it.declared().object().is_some_and(|it| family.contains(&it));
+    let is_user = |it: &Relation| it.row_columns().unwrap_or_default().iter().any(uses);
     let within = |table: &str| {
         SqlError::unsupported(format_args!(
             "a new rule for domain {} while \"{table}\" stores it in an array or a row",

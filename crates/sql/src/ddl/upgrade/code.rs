@@ -7,6 +7,8 @@
 //!    Release 0.7 reads any index that takes keys.
 //! 3. Once no earlier node can write, each is [checked](check), and rebuilt if need be. So is any other index
 //!    that calls a routine. [Generated values](super::generated) are then checked, and rows tested against checks.
+//! 4. A unique index on such a generated column is treated alike, but that column is what is compared, and the
+//!    index stays in use. [`commits`](super::commits) guards both kinds until their checks are done.
 
 use std::sync::Arc;
 
@@ -26,7 +28,7 @@ const SUSPICIOUS_WORDS: &str = "execute from interval pg_typeof record";
 const VARYING_WORDS: &str =
     "execute now clock_timestamp localtimestamp random gen_random_uuid nextval";
 
-/// A table, and what may be wrong with it.
+/// A table or a domain, and what may be wrong with it.
 pub(crate) type Suspect = (Oid, Part);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +36,8 @@ pub(crate) enum Part {
     Index(Oid),
     Check(Oid),
     GeneratedColumns,
+    /// A unique index that reads one of those.
+    GeneratedKey(Oid),
     /// See [`padding`].
     Padding,
 }
@@ -161,14 +165,26 @@ pub(crate) async fn suspects(env: &Env) -> Result<Vec<Suspect>> {
             };
             found.extend(is_suspect.then_some((table.oid, Part::Index(index.oid))));
         }
-        if !is_raised {
-            continue;
-        }
-        let generated = table.live_columns().filter(|(_, it)| it.is_generated());
-        let reach = code.reach(env, generated.filter_map(|(_, it)| it.expression())).await?;
+        let generated =
+            |at: usize| table.columns[at].expression().filter(|_| table.columns[at].is_generated());
+        let reach =
+            code.reach(env, table.live_columns().filter_map(|(at, _)| generated(at))).await?;
         // That a varying function now gives another value says nothing.
         if reach.may_have_changed && !reach.may_vary {
-            found.push((table.oid, Part::GeneratedColumns));
+            found.extend(is_raised.then_some((table.oid, Part::GeneratedColumns)));
+            for index in
+                table.indexes.iter().filter(|it| it.state == IndexState::Ready && it.is_unique())
+            {
+                let read = index.columns_used.iter().filter_map(|&at| generated(at));
+                if (is_raised || !is_doubted(index))
+                    && code.reach(env, read).await?.may_have_changed
+                {
+                    found.push((table.oid, Part::GeneratedKey(index.oid)));
+                }
+            }
+        }
+        if !is_raised {
+            continue;
         }
         for check in table.checks.iter().filter(|it| it.validated) {
             if code.reach(env, [&check.expression].into_iter()).await?.may_have_changed {
@@ -177,6 +193,13 @@ pub(crate) async fn suspects(env: &Env) -> Result<Vec<Suspect>> {
         }
         if padding::may_be_lost(table) {
             found.push((table.oid, Part::Padding));
+        }
+    }
+    for domain in env.access.directory().domains.iter().filter(|_| is_raised) {
+        for check in domain.checks.iter().filter(|it| it.validated) {
+            if code.reach(env, [&check.expression].into_iter()).await?.may_have_changed {
+                found.push((domain.oid, Part::Check(check.oid)));
+            }
         }
     }
     Ok(found)
@@ -190,8 +213,9 @@ async fn lock(env: &Env, table: Oid) -> Result<Option<Arc<Table>>> {
 }
 
 /// None if the index is gone or not in use.
-fn position(table: &Table, part: Part) -> Option<usize> {
-    table.indexes.iter().position(|it| Part::Index(it.oid) == part && it.state == IndexState::Ready)
+pub(super) fn position(table: &Table, part: Part) -> Option<usize> {
+    let (Part::Index(oid) | Part::GeneratedKey(oid)) = part else { return None };
+    table.indexes.iter().position(|it| it.oid == oid && it.state == IndexState::Ready)
 }
 
 /// Follow it with [`outwait_users`], in another transaction.
@@ -200,23 +224,30 @@ pub(crate) async fn doubt(env: &Env, (table, part): Suspect) -> Result<()> {
     let Some(table) = lock(env, table).await? else { return Ok(()) };
     let Some(at) = position(&table, part) else { return Ok(()) };
     env.adopt_defaults_of(table.owner)?;
-    let (draft, index) = (Draft::of(env, &table), &table.indexes[at]);
+    let (mut draft, index) = (Draft::of(env, &table), &table.indexes[at]);
     if is_doubted(index) || env.access.has_checked_code().await? {
         return Ok(());
     }
     // An error is no verdict, and the later check gives one.
+    if let Part::GeneratedKey(_) = part {
+        let kept = draft.columns_on_routines().await?;
+        let _compared = draft.attempt(async |it| it.compare_keys(&kept).await).await?;
+        return hide(draft, at, true).await;
+    }
     let stays_unique = index.is_unique() && draft.compare_index(at).await.unwrap_or(true);
     hide(draft, at, stays_unique).await
 }
 
 async fn hide(mut draft: Draft<'_>, at: usize, stays_unique: bool) -> Result<()> {
     let index = &mut draft.table.indexes[at];
-    tracing::warn!(
-        index = index.name,
-        takes_keys = stays_unique || !index.is_unique(),
-        "an index calls a function that release 0.7 may compute differently. Until `baton finalize`, \
-         no query uses it"
-    );
+    if index.expressions().next().is_some() {
+        tracing::warn!(
+            index = index.name,
+            takes_keys = stays_unique || !index.is_unique(),
+            "an index calls a function that release 0.7 may compute differently. Until `baton finalize`, \
+             no query uses it"
+        );
+    }
     index.computed_by = if stays_unique { Semantics::MIXED } else { Semantics::UNRECORDED };
     draft.save().await
 }
@@ -246,10 +277,16 @@ pub(crate) async fn check(env: &Env, (table, part): Suspect) -> Result<()> {
     env.transaction().wait_for_users(env.access.lock_of(table), TableLock::Share).await.or_sql()?;
     env.start_statement().await?;
     begin(env);
+    if let (Part::Check(check), Some(_)) = (part, env.access.directory().domain(table)) {
+        return super::checks::test_domain_check(env, table, check).await;
+    }
     let Some(table) = lock(env, table).await? else { return Ok(()) };
     env.adopt_defaults_of(table.owner)?;
     let mut draft = Draft::of(env, &table);
-    if let Some(at) = position(&table, part) {
+    if let (Some(at), Part::GeneratedKey(_)) = (position(&table, part), part) {
+        draft.table.indexes[at].computed_by = Semantics::CURRENT;
+        if table.indexes[at].computed_by == Semantics::MIXED { draft.save().await } else { Ok(()) }
+    } else if let Some(at) = position(&table, part) {
         match draft.compare_index(at).await {
             Ok(true) => draft.note_agreement(at).await,
             Err(error) if error.is_trouble_of_cluster() => Err(error),

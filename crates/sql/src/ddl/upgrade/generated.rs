@@ -63,7 +63,7 @@ impl Draft<'_> {
     }
 
     /// It leaves out those that statements compute already, whose stored values count for nothing.
-    async fn columns_on_routines(&self) -> Result<Vec<usize>> {
+    pub(super) async fn columns_on_routines(&self) -> Result<Vec<usize>> {
         let (columns, mut found) = (self.table.live_columns(), Vec::new());
         for (at, column) in columns.filter(|(_, it)| it.is_generated() && !it.may_be_stale()) {
             for oid in column.expression().into_iter().flat_map(|sql| sql.objects()) {
@@ -79,7 +79,7 @@ impl Draft<'_> {
     }
 
     /// Leaves those of the `kept` columns in doubt that are keys, and differ from their expressions.
-    async fn compare_keys(&mut self, kept: &[usize]) -> Result<()> {
+    pub(super) async fn compare_keys(&mut self, kept: &[usize]) -> Result<()> {
         let keys = Vec::from_iter(kept.iter().copied().filter(|&at| self.is_in_unique_index(at)));
         if keys.is_empty() {
             return Ok(());

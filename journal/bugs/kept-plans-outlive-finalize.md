@@ -1,0 +1,15 @@
+# Plans kept the C library's floats after `baton finalize`
+
+**Found by:** the tester of `levels`.
+
+**Cases:** `levels/kept-plans-outlive-finalize`
+
+**How it showed:** An index's function had a constant power. After the upgrade, one node missed 92 of 100 rows and took them twice.
+
+**Cause:** A plan folds its constants, and nothing made it stale when the level rose.
+
+**Fix:** A plan records how floats were computed when it was made, and holds only while that lasts.
+
+**Test:** sql `raised_level::no_plan_keeps_a_float_of_the_c_library`.
+
+**Cost:** Each statement is planned anew at `baton finalize`, and again when its checks are done.
