@@ -1,4 +1,4 @@
-# Partly fixed: huge writes, messages and arguments held a busy worker
+# Huge writes, messages and arguments held a busy worker
 
 **Found by:** the fixer of [huge result rows](huge-result-row-evicts-a-busy-node.md), and the project's own comparison.
 
@@ -13,10 +13,10 @@ waited for a round of all the long ones.
 **Fix:** A visit shares a huge value with its caller, and another thread decodes, encodes and compares it. An insert copies it over many turns. A long message gets all its room once
 4 MiB have come, and is read 4 MiB in a turn. Privileges are metered. After a heavy turn, sessions that have had none go first for a quarter of its length.
 
+An update that made a small row huge copied it twice more, to store the old version as a difference from it, which is now left out. A scan copied and decoded a huge row to sort it by its long key, and now
+decodes only the key. A concurrent index build and `baton check` decode a huge row on another thread.
+
 **Test:** `crates/pgwire/tests/huge_rows.rs`, `long_lists::a_huge_list_of_privileges_is_refused`, and `a_modest_session_does_not_wait_…` in `exec/turn.rs`.
 
 **Cost:** Two more visits to the leaf for a huge row. Beside other work, heavy statements may take a quarter longer.
-
-**Still open:** An update that makes a small row huge is still copied by its worker: `an_update_that_makes_a_row_huge_only_gathers_it` is expected to fail.
-A row whose key is over 1,624 bytes is decoded by its worker, as is one that a concurrent index build or `baton check` reads. A built-in function runs for up to 1 s
-before it can be cancelled, so a bystander may wait that long for each session's first heavy turn.
+A bystander may still wait up to 1 s for each session's first heavy turn.

@@ -163,10 +163,32 @@ fn an_insert_of_a_huge_row_only_gathers_it() {
     assert_eq!(copies_in("INSERT INTO w"), 1);
 }
 
-/// Expected to fail: the worker makes two copies, and it is not known where.
 #[test]
-#[should_panic(expected = "the worker has copied it whole")]
 fn an_update_that_makes_a_row_huge_only_gathers_it() {
     let copies = copies_in("UPDATE w SET (a, b, c, d, e, f, g) =");
     assert!(copies <= 1, "the worker has copied it whole");
+}
+
+#[test]
+fn a_scan_only_gathers_a_huge_row_that_has_a_long_key() {
+    with_node(async |address| {
+        let fill = format!(
+            "CREATE TABLE t (id text PRIMARY KEY, x text);
+            INSERT INTO t VALUES (repeat('k', 2000), repeat('a', {ROW_BYTES})),
+                (repeat('k', 2001), 'b'), ('z', repeat('c', {ROW_BYTES}))"
+        );
+        assert!(run(address, &fill).await.0.is_empty());
+        let (rows, copies) = run(address, "SELECT left(x, 1) FROM t ORDER BY id").await;
+        assert_eq!((Vec::from_iter(rows.iter().map(|it| it[6])), copies), (b"abc".into(), 2));
+    });
+}
+
+#[test]
+fn a_concurrent_build_only_gathers_a_huge_row() {
+    with_node(async |address| {
+        store_a_huge_value(address).await;
+        let narrow = run(address, "CREATE INDEX CONCURRENTLY ON t ((n IS NULL))").await;
+        assert!(narrow.0.is_empty());
+        assert_eq!(run(address, "CREATE INDEX CONCURRENTLY ON t ((x IS NULL))").await, narrow);
+    });
 }

@@ -6,7 +6,7 @@ use baton_transactions::{Direction, Sight};
 use baton_values::Result;
 
 use super::{IndexExpressions, RowKey, Rows, Wanted, layout};
-use crate::{OrSqlError, Pace};
+use crate::Pace;
 
 const BATCH_BYTES: usize = 1 << 20;
 
@@ -32,9 +32,7 @@ impl Rows<'_> {
             self.statement.scan(table.tree, from, to, Direction::Backward, Sight::Snapshot);
         let wanted = Wanted::for_entries(table, &table.indexes[at]);
         let (mut found, mut seen, mut bytes, mut pace) = (Vec::new(), 0, 0, Pace::start());
-        while let Some(stored) = scan.next().await.or_sql()? {
-            let (key, row) =
-                (RowKey::from(stored.key), layout::decode(table, stored.value, wanted)?);
+        while let Some((key, row)) = layout::next_row(table, &mut scan, wanted).await? {
             // An error counts only if the row is still there, and a user's function should run once.
             let entry = match table.indexes[at].is_inverted()
                 || expressions.compute_ahead(Some(at), &row).is_some()

@@ -16,7 +16,7 @@ use baton_values::{
 };
 
 use super::{IndexExpressions, RowKey, Wanted, long};
-use crate::{Index, Key, Table};
+use crate::{Index, Key, OrSqlError, Table};
 
 const ROW_KEY_FOLLOWS: u16 = 1 << 15;
 
@@ -145,6 +145,21 @@ pub(super) async fn decode_any(
     let mut row = vec![Value::Null; table.columns.len()];
     Box::pin(decode_apart(table, bytes, wanted, &mut row)).await?;
     Ok(row)
+}
+
+/// The next row of a scan of the table, with its key.
+pub(super) async fn next_row(
+    table: &Table,
+    scan: &mut baton_transactions::Scan,
+    wanted: Wanted,
+) -> Result<Option<(RowKey, Vec<Value>)>> {
+    let Some(stored) = scan.next().await.or_sql()? else { return Ok(None) };
+    let key = RowKey::from(stored.key);
+    let row = match is_huge(stored.value) {
+        true => decode_any(table, scan.take_big_value(), wanted).await?,
+        false => decode(table, stored.value, wanted)?,
+    };
+    Ok(Some((key, row)))
 }
 
 /// The entry of a row in `table.indexes[at]`, unless the index is partial and leaves it out.

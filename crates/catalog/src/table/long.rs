@@ -13,7 +13,7 @@ use baton_transactions::{self as transactions, Direction, Sight, Statement, Tree
 use baton_values::{Result, SqlError, check_room};
 use sha2::{Digest, Sha256};
 
-use super::{RowKey, Wanted, layout};
+use super::{RowKey, layout};
 use crate::{OrSqlError, Table};
 
 /// The longest key that is stored as it is. It is part of the stored format.
@@ -116,13 +116,11 @@ impl Entries {
         loop {
             if !self.has_read_ahead() {
                 let Some(entry) = self.scan.next().await.or_sql()? else { return Ok(None) };
-                if layout::is_huge(entry.value) && !is_long(entry.key) {
-                    let key = entry.key.to_vec();
-                    return take(&key, self.scan.take_big_value().into()).map(Some);
-                } else if !is_long(entry.key) {
+                if !layout::is_huge(entry.value) && !is_long(entry.key) {
                     return take(entry.key, entry.value.into()).map(Some);
                 }
-                self.unsorted = Some((entry.key.to_vec(), entry.value.to_vec()));
+                let copy = copy_unless_huge(entry);
+                self.hold(copy);
             }
             if let Some((key, value)) = self.sorted.pop_front() {
                 return take(&key, value.into()).map(Some);
@@ -134,6 +132,11 @@ impl Entries {
     #[inline(always)]
     fn has_read_ahead(&self) -> bool {
         self.unsorted.is_some() || !self.sorted.is_empty()
+    }
+
+    /// Keeps the entry that the scan has just given, to be sorted.
+    fn hold(&mut self, (key, value): (Vec<u8>, Option<Vec<u8>>)) {
+        self.unsorted = Some((key, value.unwrap_or_else(|| self.scan.take_big_value())));
     }
 
     /// Sorts the unsorted entry together with those after it that have the same head.
@@ -154,8 +157,9 @@ impl Entries {
                 check_room(bytes)?;
                 group.push((whole, (key, value)));
             }
-            let next = self.scan.next().await.or_sql()?;
-            self.unsorted = next.map(|entry| (entry.key.to_vec(), entry.value.to_vec()));
+            if let Some(copy) = self.scan.next().await.or_sql()?.map(copy_unless_huge) {
+                self.hold(copy);
+            }
         }
         group.sort_unstable_by(|(a, _), (b, _)| a[HEAD..].cmp(&b[HEAD..]));
         if self.direction == Direction::Backward {
@@ -169,7 +173,13 @@ impl Entries {
         if self.tree != self.table.tree {
             return Ok(layout::restore_entry(key, value)?.0);
         }
-        let row = layout::decode(&self.table, value, Wanted::ALL)?;
-        Ok(layout::whole_row_key(&self.table, &row).expect("a hidden row ID is short"))
+        let columns = self.table.clustered().and_then(|it| it.key_columns());
+        let wanted = columns.expect("a hidden row ID is short").into_iter().collect();
+        let row = layout::decode(&self.table, value, wanted)?;
+        Ok(layout::whole_row_key(&self.table, &row).expect("it has a key"))
     }
+}
+
+fn copy_unless_huge(entry: transactions::Entry<'_>) -> (Vec<u8>, Option<Vec<u8>>) {
+    (entry.key.to_vec(), (!layout::is_huge(entry.value)).then(|| entry.value.to_vec()))
 }

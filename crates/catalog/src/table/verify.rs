@@ -107,20 +107,20 @@ impl Rows<'_> {
         let indexes = Tally::trees(table).filter_map(|(index, _)| index);
         tally.expected = indexes.map(|at| (at, Digest::default())).collect();
         let (mut rows, mut pace) = (self.range(table.tree, keys, Sight::Snapshot), Pace::start());
-        while let Some(stored) = rows.next().await.or_sql()? {
+        while let Some((stored_key, row)) = layout::next_row(table, &mut rows, Wanted::ALL).await? {
             pace.step(self.statement.transaction().connection()).await?;
-            let row = layout::decode(table, stored.value, Wanted::ALL)?;
-            let has_wrong_key = layout::row_key(table, &row).is_some_and(|key| key != stored.key);
+            let stored_key = &stored_key[..];
+            let has_wrong_key = layout::row_key(table, &row).is_some_and(|key| key != stored_key);
             tally.misplaced += u64::from(has_wrong_key || !table.admits(&row));
             expressions.get_ready(None, &row).await?;
             for (at, digest) in &mut tally.expected {
                 if table.indexes[*at].is_inverted() {
-                    for entry in inverted::entries(table, *at, (stored.key, &row), expressions)? {
+                    for entry in inverted::entries(table, *at, (stored_key, &row), expressions)? {
                         entry.map(|entry| digest.add(&entry.key, &entry.value))?;
                         pace.step(self.statement.transaction().connection()).await?;
                     }
                 } else if let Some(entry) =
-                    layout::entry(table, *at, stored.key, &row, expressions)?
+                    layout::entry(table, *at, stored_key, &row, expressions)?
                 {
                     digest.add(&entry.key, &entry.value);
                 }

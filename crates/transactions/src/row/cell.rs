@@ -370,6 +370,10 @@ impl<'a> Cell<'a> {
 
     /// Stores a whole version as a delta, if that is shorter.
     fn shrink(&mut self, index: usize) {
+        // Such a value is on its way to overflow, and is too large to be copied in one turn.
+        if self.versions[index - 1].inline_len() >= crate::HUGE_VALUE {
+            return;
+        }
         let Body::Whole(value) = &self.versions[index].body else { return };
         let Body::Whole(above) = self.full_body(index - 1) else { return };
         let prefix = shared(above.iter(), value.iter());
