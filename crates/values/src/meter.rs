@@ -13,6 +13,7 @@
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::pin::Pin;
 use std::time::Duration;
 
 use baton_host::Instant;
@@ -41,6 +42,26 @@ thread_local! {
     static IS_APART: Cell<bool> = const { Cell::new(false) };
     static SPENT: Cell<usize> = const { Cell::new(0) };
     static IS_LONG: Cell<bool> = const { Cell::new(false) };
+    /// That of the session whose turn it is.
+    static INTERRUPTION: Cell<Option<Interruption>> = const { Cell::new(None) };
+    static IS_INTERRUPTIBLE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Fails once the running statement has been cancelled, or has timed out.
+pub type Interruption = Box<dyn Fn() -> Result<()>>;
+
+/// Runs a session's work, whose [`interruptible`] parts then heed this.
+pub fn heeding<F: Future>(
+    interruption: Interruption,
+    mut work: Pin<&mut F>,
+) -> impl Future<Output = F::Output> {
+    let mut own = Some(interruption);
+    std::future::poll_fn(move |cx| {
+        let outer = INTERRUPTION.replace(own.take());
+        let polled = work.as_mut().poll(cx);
+        own = INTERRUPTION.replace(outer);
+        polled
+    })
 }
 
 /// Runs one poll of a session, which begins at `start`.
@@ -51,6 +72,8 @@ pub fn turn<T>(start: Instant, poll: impl FnOnce() -> T) -> T {
     }
     STARTED.set(Some(start));
     SPENT.set(0);
+    // A contained panic may have left it set.
+    IS_INTERRUPTIBLE.set(false);
     let polled = poll();
     STARTED.set(None);
     if IS_LONG.take() {
@@ -86,6 +109,15 @@ pub fn metered<T, E: From<SqlError>>(compute: impl FnOnce() -> Result<T, E>) -> 
     catch_unwind(AssertUnwindSafe(|| baton_host::computing(compute))).unwrap_or_else(|panic| {
         Err((*panic.downcast::<SqlError>().unwrap_or_else(|bug| resume_unwind(bug))).into())
     })
+}
+
+/// Like [`metered`], for a computation that a cancel or a timeout of its statement stops too.
+#[inline(always)]
+pub fn interruptible<T, E: From<SqlError>>(compute: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+    let outer = IS_INTERRUPTIBLE.replace(true);
+    let computed = metered(compute);
+    IS_INTERRUPTIBLE.set(outer);
+    computed
 }
 
 /// Counts work that is about to be done, or has just been.
@@ -131,6 +163,11 @@ fn meet_bulk(values: &[Value]) {
     let length = turn_length();
     if length > Duration::from_micros(500) {
         IS_LONG.set(true);
+        if baton_host::is_computing()
+            && let Err(error) = check_interruption()
+        {
+            resume_unwind(Box::new(error));
+        }
     }
     // A virtual machine's pause can count as processor time, and small values must not pay for it.
     if length >= LONGEST_GAP
@@ -153,9 +190,18 @@ fn look() {
         return;
     }
     SPENT.set(0);
-    if let Err(error) = check_heap().and_then(|()| check_time()) {
+    if let Err(error) = check_interruption().and_then(|()| check_heap()).and_then(|()| check_time())
+    {
         resume_unwind(Box::new(error));
     }
+}
+
+fn check_interruption() -> Result<()> {
+    let interruption = INTERRUPTION.take();
+    let checked =
+        interruption.iter().filter(|_| IS_INTERRUPTIBLE.get()).try_for_each(|check| check());
+    INTERRUPTION.set(interruption);
+    checked
 }
 
 fn check_heap() -> Result<()> {

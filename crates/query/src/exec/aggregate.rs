@@ -1,7 +1,7 @@
 //! One aggregate call's state in one group.
 
 use baton_spill::{Sorter, row_size};
-use baton_values::meter::{meet, metered};
+use baton_values::meter::{interruptible, meet};
 use baton_values::{Accumulator, Result, SortOrder, Value};
 
 use super::distinct::Firsts;
@@ -39,7 +39,7 @@ struct Held<'o> {
 }
 
 pub(super) fn finish(accumulator: &dyn Accumulator) -> Result<Value> {
-    metered(|| accumulator.finish().inspect(|value| meet(std::slice::from_ref(value))))
+    interruptible(|| accumulator.finish().inspect(|value| meet(std::slice::from_ref(value))))
 }
 
 impl<'o> State<'o> {
@@ -157,7 +157,7 @@ impl Cx<'_> {
                 .update(|bytes| bytes + args.iter().map(Value::memory_size).sum::<usize>());
             baton_values::check_room(self.run.overdraft.get())?;
         }
-        metered(|| {
+        interruptible(|| {
             meet(args);
             accumulator.update(self.run.env, args)
         })

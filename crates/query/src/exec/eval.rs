@@ -9,7 +9,7 @@ use std::cell::OnceCell;
 use std::cmp::Ordering;
 use std::ptr;
 
-use baton_values::meter::{meet, metered, spend};
+use baton_values::meter::{interruptible, meet, spend};
 use baton_values::{
     Context, Function, Result, SqlError, Value, Volatility, apply_typmod, slice, subscript,
 };
@@ -144,7 +144,7 @@ impl<'v> Inputs<'v> {
         expr: &'e Expr,
         progress: &mut Progress<'e>,
     ) -> Result<Value, Stop> {
-        metered(|| self.eval(expr, progress))
+        interruptible(|| self.eval(expr, progress))
     }
 
     #[inline]

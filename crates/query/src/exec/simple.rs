@@ -1,6 +1,6 @@
 //! The operators that keep no rows.
 
-use baton_values::meter::{meet, metered};
+use baton_values::meter::{interruptible, meet};
 use baton_values::{Result, Rows, Value, sql_error};
 
 use super::Cx;
@@ -69,7 +69,9 @@ impl<'a> Cx<'a> {
                         args.clear();
                         self.eval_all(&call.args, &mut args).await?;
                         meet(&args);
-                        Members::BuiltIn(metered(|| function.call(self.run.env, &args))?.fuse())
+                        Members::BuiltIn(
+                            interruptible(|| function.call(self.run.env, &args))?.fuse(),
+                        )
                     }
                 };
                 sets.push((*slot, set));
@@ -79,7 +81,7 @@ impl<'a> Cx<'a> {
                 let mut has_row = false;
                 for (slot, set) in &mut sets {
                     let value = match set {
-                        Members::BuiltIn(rest) => metered(|| rest.next().transpose())?,
+                        Members::BuiltIn(rest) => interruptible(|| rest.next().transpose())?,
                         Members::OfRoutine(rest) => rest.next(self.run.env).await?,
                     };
                     meet(value.as_slice());

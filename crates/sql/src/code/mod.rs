@@ -16,7 +16,7 @@ use baton_catalog::{DdlEvent, Language, Routine};
 use baton_plpgsql::{Compiled, Machine, Returned, Signature};
 use baton_query::{CallTypes, Firing, Invocation, Set};
 use baton_transactions::Statement;
-use baton_values::meter::metered;
+use baton_values::meter::interruptible;
 use baton_values::{Function, Result, RowType, SqlError, Type, Value, Volatility, sql_error};
 
 pub(crate) use bodies::{Bodies, check_body};
@@ -30,7 +30,7 @@ impl Environment {
     pub(crate) async fn run_routine(&self, call: Invocation<'_>) -> Result<Value> {
         if call.routine.language == Language::C {
             let function = Function::of_extension(&call.routine.body, &call.types.arguments)?;
-            return metered(|| function.call(self, &call.arguments));
+            return interruptible(|| function.call(self, &call.arguments));
         }
         let Returned::Value(value) = self.invoke(call).await? else { unreachable!("it is no set") };
         Ok(value)

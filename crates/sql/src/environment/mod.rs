@@ -202,6 +202,16 @@ impl Environment {
         self.last_read.take();
     }
 
+    /// Runs a client's work, so that a bug in it ends nothing else, and a cancel reaches into its functions.
+    pub async fn supervise<T>(
+        &self,
+        work: std::pin::Pin<&mut impl Future<Output = T>>,
+    ) -> Result<T, baton_host::Bug> {
+        let connection = self.connection.clone();
+        let interruption = Box::new(move || connection.check().or_sql());
+        baton_values::meter::heeding(interruption, std::pin::pin!(baton_host::contain(work))).await
+    }
+
     pub fn transaction(&self) -> Transaction {
         self.access.transaction()
     }

@@ -145,7 +145,7 @@ async fn run(
 
     let runner = &Runner::new(env.clone());
     let mut guest = Guest::new(runner);
-    let ran = baton_host::contain(pin!(guest.run(order, &mut errand))).await;
+    let ran = env.supervise(pin!(guest.run(order, &mut errand))).await;
     let is_sound = ran.is_ok();
     match ran.unwrap_or(Err(Stop::Close)) {
         Ok(reply) => errand.answer(reply),

@@ -95,7 +95,7 @@ impl Session {
             Conversation { runner, link, answered_at: baton_host::now(), tail: Tail::default() };
         let stop = {
             let conversing = pin!(conversation.converse(self.forerunner));
-            match runner.env.local.run(pin!(baton_host::contain(conversing))).await {
+            match runner.env.local.run(pin!(runner.env.supervise(conversing))).await {
                 Ok(Err(stop)) => stop,
                 Err(bug) => Stop::Fatal(sql_error!(INTERNAL_ERROR, "internal error: {bug}")),
             }

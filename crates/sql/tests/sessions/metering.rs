@@ -221,3 +221,35 @@ fn a_load_takes_turns_among_its_many_triggers() {
     let (idle, busy) = (polls("DELETE"), polls("INSERT"));
     assert!(busy > idle + 4000, "four million conditions took {busy} turns, and none {idle}");
 }
+
+/// The function's own limit of steps ends it, unless something else does.
+const ENDLESS_MATCH: &str = "repeat('a', 1000000) LIKE '%' || repeat('a_', n) || 'b%'";
+
+#[test]
+fn a_cancel_stops_a_built_in_function() {
+    with_session(async |session| {
+        let matching = |first: &str| {
+            format!("SELECT {first}, {ENDLESS_MATCH} FROM generate_series(5000, 5000) n")
+        };
+        assert_eq!(session.ask(&matching("1")).await, "ERROR:  54000");
+        assert_eq!(
+            session.ask(&matching("pg_cancel_backend(pg_backend_pid())")).await,
+            "ERROR:  57014"
+        );
+    });
+}
+
+#[test]
+fn an_earlier_statements_timeout_stops_no_function() {
+    with_session(async |session| {
+        session.run("SET statement_timeout = '5s'; SELECT 1").await;
+        for begin in ["", "BEGIN"] {
+            session.run(begin).await;
+            baton_host::sleep(std::time::Duration::from_secs(6)).await;
+            let sql =
+                format!("SELECT repeat('a', 20000) LIKE '%' || repeat('a_', 50) || 'b{begin}%'");
+            session.send([parse("", &sql), bind("", "", &[]), execute("", 0), Request::Sync]);
+            assert_eq!(session.answer().await, "f, SELECT 1");
+        }
+    });
+}
