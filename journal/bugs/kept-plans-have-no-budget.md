@@ -10,8 +10,8 @@
 
 **Fix:** Plans and definitions are weighed by the allocator. All caches share one budget, and are emptied when that is spent or before work is refused. A session's statements, cursors, savepoints and settings count in bytes, and get `53200` on a full node.
 
-The new test found one more abort: each clean-up of wide temporary tables made its own list of all tables. They now share one, which is [not enough](clean-up-of-wide-tables-aborts-a-node.md). A list that doesn't fit is refused, which leaves [the catalog locked](large-functions-lock-out-the-catalog.md) on that node.
+The new test found one more abort, in [the clean-up of wide temporary tables](clean-up-of-wide-tables-aborts-a-node.md).
 
 **Test:** `tests/clients/test_budgets.py`. Each kind but the settings was seen to fail without the fix. The sessions' tests were also run once with the caches emptied at every use, which changed no answer.
 
-**Cost:** A node whose plans and definitions pass the caches' budget plans again, and its sessions no longer share the plans that they had. On a node of 256 MiB under DDL, a tester's 40 sessions with 100 prepared joins each got `53200` where they had not before.
+**Cost:** A node whose plans and definitions pass the caches' budget plans again. The refusals also met [plans that were kept needlessly](outdated-plans-fill-a-node.md).

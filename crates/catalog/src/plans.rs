@@ -25,6 +25,19 @@ impl Dependencies {
         (snapshot.is_none() || snapshot >= since) && (only_for.is_none() || snapshot == only_for)
     }
 
+    /// Whether both plans are for the same role and search path, for any new snapshot, and from
+    /// definitions that all sessions see.
+    pub fn have_same_users(&self, other: &Self) -> bool {
+        let is_general = |it: &Self| {
+            it.generation.is_none()
+                && it.recording.only_for.is_none()
+                && it.recording.directory.temporary.is_none()
+        };
+        (&self.viewpoint, self.actor) == (&other.viewpoint, other.actor)
+            && is_general(self)
+            && is_general(other)
+    }
+
     /// Those of the row types that the plan may read or print.
     pub fn field_types(&self) -> impl Iterator<Item = baton_values::Type> {
         self.recording.row_types.iter().flat_map(|row| row.shape.iter().map(|(_, ty)| *ty))

@@ -6,9 +6,10 @@ use baton_catalog::{Access, Catalog, Directory, FIRST_DATABASE, FIRST_DATABASE_N
 use baton_model::heap::Cached;
 use baton_transactions::Isolation;
 use baton_values::{Oid, SqlError, sql_error};
+use parking_lot::Mutex;
 
 use super::Service;
-use crate::runner::PlanCache;
+use crate::runner::{PlanCache, SourcesInUse};
 use crate::system::{self, Listing};
 
 /// What the sessions of one database share. It is renamed only while it has none, and then gets another.
@@ -18,13 +19,18 @@ pub(crate) struct OpenDatabase {
     pub catalog: Arc<Catalog>,
     /// The last one that a session made of committed definitions.
     pub listing: Cached<Option<Arc<Listing>>>,
-    plans: Box<[Cached<PlanCache>]>,
+    plans: Box<[(Cached<PlanCache>, Mutex<SourcesInUse>)]>,
 }
 
 impl OpenDatabase {
     /// This worker's.
     pub fn plans(&self) -> &Cached<PlanCache> {
-        &self.plans[baton_host::worker()]
+        &self.plans[baton_host::worker()].0
+    }
+
+    /// This worker's.
+    pub fn sources_in_use(&self) -> &Mutex<SourcesInUse> {
+        &self.plans[baton_host::worker()].1
     }
 
     pub fn is(&self, oid: Oid, name: &str) -> bool {
@@ -46,7 +52,7 @@ impl Service {
             FIRST_DATABASE => self.catalog.clone(),
             _ => Catalog::new(oid, system::definitions()),
         };
-        let plans = (0..baton_host::workers()).map(|_| Cached::default()).collect();
+        let plans = (0..baton_host::workers()).map(|_| Default::default()).collect();
         let new = Arc::new(OpenDatabase {
             oid,
             name: name.to_owned(),

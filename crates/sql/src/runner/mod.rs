@@ -39,7 +39,7 @@ pub(crate) use account::Stint;
 use cursor::Cursor;
 pub(crate) use execute::{Call, Ran};
 pub(crate) use loss::Purpose;
-pub(crate) use plan::{Plan, PlanCache, Source};
+pub(crate) use plan::{Plan, PlanCache, Source, SourcesInUse};
 pub(crate) use portals::{MAX_KEPT_BYTES, Portal, Progress, cannot_be_run, too_much_kept};
 pub(crate) use prepared::{Prepared, needs_catalog};
 pub(crate) use savepoint::Savepoint;

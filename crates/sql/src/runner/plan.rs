@@ -4,9 +4,10 @@
 //! each worker keeps the texts that it has seen, parsed and planned. A shared plan is checked
 //! against the catalog like any other, which covers the role and the search path too.
 
+use std::hash::BuildHasher;
 use std::pin::pin;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use baton_catalog::{Dependencies, Relation};
@@ -230,6 +231,16 @@ impl Plan {
         Ok(())
     }
 
+    /// Whether no client could tell this plan of a text from an earlier one, until it is checked and run.
+    fn can_stand_for(&self, earlier: &Self) -> bool {
+        let is_plain = |it: &Self| it.is_portable && it.dependencies.row_types().is_empty();
+        is_plain(self)
+            && is_plain(earlier)
+            && self.shape == earlier.shape
+            && self.prepared.declared_parameters() == earlier.prepared.declared_parameters()
+            && self.dependencies.have_same_users(&earlier.dependencies)
+    }
+
     /// A digest of its columns' names and types, which a prepared statement must keep.
     pub(super) fn result_type(&self) -> u64 {
         let columns = self.prepared.columns().unwrap_or_default();
@@ -276,6 +287,21 @@ fn digest(value: &impl serde::Serialize) -> u64 {
     u64::from_le_bytes(*digest.as_ref().first_chunk().expect("32 bytes"))
 }
 
+/// The plan of some sessions' prepared statements. After DDL, the first of them to plan again replaces it
+/// for all. Otherwise each would keep the plan of its last run, which is of no more use.
+#[derive(Clone)]
+pub(super) struct KeptPlan(Arc<Mutex<Arc<Plan>>>);
+
+impl KeptPlan {
+    fn new(plan: Arc<Plan>) -> Self {
+        Self(Arc::new(plan.into()))
+    }
+
+    pub fn get(&self) -> Arc<Plan> {
+        self.0.lock().clone()
+    }
+}
+
 /// One statement's text with its declared parameter types, parsed.
 pub(crate) struct Source {
     pub text: Arc<str>,
@@ -288,7 +314,7 @@ pub(crate) struct Source {
     /// About how much memory `statement` takes.
     pub(super) bytes: usize,
     /// The last plan that any session may use.
-    shared: Mutex<Option<Arc<Plan>>>,
+    shared: Mutex<Option<KeptPlan>>,
     /// When a home last said that it could not run this.
     grounded: Mutex<Option<Instant>>,
 }
@@ -320,6 +346,10 @@ impl Source {
     /// The text that `statement` was parsed from, unless that has been withheld.
     pub(super) fn sql(&self) -> Option<&str> {
         Some(self.query_text.as_deref().unwrap_or(&self.text)).filter(|text| *text != WITHHELD)
+    }
+
+    fn has_types(&self, oids: &[u32]) -> bool {
+        self.declared.iter().map(|ty| ty.map_or(0, Type::oid)).eq(oids.iter().copied())
     }
 
     /// Keeps it out of errands for a while.
@@ -361,7 +391,20 @@ impl Source {
 
     /// Good for a guess at the blocks that the statement needs, and nothing more.
     pub fn unchecked_plan(&self) -> Option<Arc<Plan>> {
-        self.shared.lock().clone()
+        self.shared.lock().as_ref().map(KeptPlan::get)
+    }
+
+    /// What a prepared statement holds for one of its plans.
+    pub(super) fn keep(&self, plan: Arc<Plan>) -> KeptPlan {
+        let shared = self.shared.lock().clone().filter(|it| Arc::ptr_eq(&it.0.lock(), &plan));
+        shared.unwrap_or_else(|| KeptPlan::new(plan))
+    }
+
+    fn share(&self, plan: &Arc<Plan>) {
+        match &mut *self.shared.lock() {
+            Some(kept) if plan.can_stand_for(&kept.get()) => *kept.0.lock() = plan.clone(),
+            shared => *shared = plan.is_portable.then(|| KeptPlan::new(plan.clone())),
+        }
     }
 
     /// A plan that holds now, with its locks taken.
@@ -384,7 +427,7 @@ impl Source {
         }
         heap::make_room_in_caches(plan.bytes);
         let plan = Arc::new(plan);
-        *self.shared.lock() = plan.is_portable.then(|| plan.clone());
+        self.share(&plan);
         Ok(plan)
     }
 }
@@ -399,10 +442,7 @@ pub(crate) struct PlanCache {
 
 impl PlanCache {
     pub fn find(&self, text: &str, oids: &[u32]) -> Option<Arc<Source>> {
-        let declared = |source: &&Arc<Source>| {
-            source.declared.iter().map(|ty| ty.map_or(0, Type::oid)).eq(oids.iter().copied())
-        };
-        self.sources.get(text)?.iter().find(declared).cloned()
+        self.sources.get(text)?.iter().find(|it| it.has_types(oids)).cloned()
     }
 
     fn add(&mut self, source: Arc<Source>) {
@@ -415,12 +455,45 @@ impl PlanCache {
     }
 }
 
+/// Finds the texts that a worker's cache has forgotten, for as long as some session has them prepared.
+#[derive(Default)]
+pub(crate) struct SourcesInUse {
+    /// By a hash of the text and its types.
+    sources: HashMap<u64, Weak<Source>>,
+}
+
+impl SourcesInUse {
+    fn find(&self, text: &str, oids: &[u32]) -> Option<Arc<Source>> {
+        let found = self.sources.get(&self.sources.hasher().hash_one((text, oids)))?.upgrade();
+        found.filter(|it| *it.text == *text && it.has_types(oids))
+    }
+
+    fn add(&mut self, source: &Arc<Source>, oids: &[u32]) {
+        let sources = &mut self.sources;
+        if sources.len() == sources.capacity() {
+            sources.retain(|_, it| it.strong_count() > 0);
+            sources.reserve(sources.len());
+        }
+        sources.insert(sources.hasher().hash_one((&*source.text, oids)), Arc::downgrade(source));
+    }
+}
+
 impl Environment {
     /// Parses what a `Parse` message holds, unless that has been done.
     pub fn source(&self, text: &str, oids: &[u32]) -> Result<Arc<Source>> {
         if let Some(source) = self.plans().find(text, oids) {
             return Ok(source);
         }
+        let in_use =
+            Some(self.database.sources_in_use()).filter(|_| !self.access.may_see_temporary());
+        if let Some(source) = in_use.and_then(|it| it.lock().find(text, oids)) {
+            heap::make_room_in_caches(
+                source.bytes + source.unchecked_plan().map_or(0, |it| it.bytes),
+            );
+            self.plans().add(source.clone());
+            return Ok(source);
+        }
+        baton_host::rare!("plans: a statement is parsed");
         let parse = || baton_syntax::parse_with_outlines(&self.database.name, text);
         let (parsed, bytes) = heap::weigh(|| metered(parse));
         let (mut statements, mut outlines) = parsed?;
@@ -445,6 +518,7 @@ impl Environment {
         if text.len() <= LONGEST_CACHED && is_kept && !oids.contains(&Type::Unknown.oid()) {
             heap::make_room_in_caches(bytes);
             self.plans().add(source.clone());
+            in_use.inspect(|it| it.lock().add(&source, oids));
         }
         Ok(source)
     }

@@ -8,6 +8,7 @@ use baton_catalog::Declared;
 use baton_syntax::{Explain, Query, Statement};
 use baton_values::{FIRST_USER_OID, Result, Type, check_kept, sql_error};
 
+use super::plan::KeptPlan;
 use super::{Plan, Source};
 use crate::environment::Environment;
 
@@ -15,7 +16,9 @@ pub(crate) struct Prepared {
     pub source: Arc<Source>,
     /// Fixed when the statement is prepared, even if it is planned again.
     pub types: Vec<Type>,
-    plan: Option<RefCell<Arc<Plan>>>,
+    plan: Option<RefCell<KeptPlan>>,
+    /// As it was when this session last planned the statement.
+    plan_bytes: Cell<usize>,
     /// Once it has a name: the bytes of all its session's statements that have one.
     total: Option<Rc<Cell<usize>>>,
 }
@@ -47,21 +50,22 @@ impl Prepared {
 
     pub(super) fn planned(plan: Arc<Plan>, source: Arc<Source>) -> Self {
         Self {
-            source,
             types: plan.prepared.parameters().to_vec(),
-            plan: Some(plan.into()),
+            plan_bytes: plan.bytes.into(),
+            plan: Some(source.keep(plan).into()),
+            source,
             total: None,
         }
     }
 
     fn unplanned(source: Arc<Source>) -> Self {
         let types = source.declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
-        Self { source, types, plan: None, total: None }
+        Self { source, types, plan: None, plan_bytes: 0.into(), total: None }
     }
 
     /// About how much memory it keeps in use.
     pub(super) fn bytes(&self) -> usize {
-        self.source.bytes + self.plan.as_ref().map_or(0, |plan| plan.borrow().bytes)
+        self.source.bytes + self.plan_bytes.get()
     }
 
     /// Counts it in `total` for as long as it lives. Fails if the node has no room for so much.
@@ -77,7 +81,7 @@ impl Prepared {
 
     /// The plan as it was last made, for its parameters and columns.
     pub fn last_plan(&self) -> Option<Arc<Plan>> {
-        Some(self.plan.as_ref()?.borrow().clone())
+        Some(self.plan.as_ref()?.borrow().get())
     }
 
     /// A parameter's type, with the domain that it had in the last plan.
@@ -108,12 +112,13 @@ impl Prepared {
         let plan = plan_again(env, &self.source, &self.types, last.result_type()).await?;
         let kept = self.plan.as_ref().expect("it was planned");
         if let Some(total) = &self.total {
-            let before = kept.borrow().bytes;
+            let before = self.plan_bytes.get();
             let bytes = total.get() - before + plan.bytes;
             // A full node goes on running the statements that it has, unless DDL has made them far larger.
             if plan.bytes > 2 * before { raise(total, bytes)? } else { total.set(bytes) }
         }
-        kept.replace(plan.clone());
+        self.plan_bytes.set(plan.bytes);
+        kept.replace(self.source.keep(plan.clone()));
         Ok(plan)
     }
 }

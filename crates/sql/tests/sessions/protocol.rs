@@ -272,3 +272,26 @@ fn the_clients_encoding_is_what_it_asked_for() {
         }
     });
 }
+
+#[test]
+fn sessions_share_a_prepared_statement_that_the_cache_has_forgotten() {
+    with_session(async |session| {
+        let parsed = || baton_simhost::times_reached("plans: a statement is parsed");
+        let filler = |n: usize| format!("SELECT {n} --{}", "x".repeat(10_000));
+        session.exchange([parse("first", "SELECT 'kept'"), Request::Sync]).await;
+        for n in 0..30 {
+            session.exchange([parse("", &filler(n)), Request::Sync]).await;
+        }
+        let before = parsed();
+        session.exchange([parse("", &filler(0)), Request::Sync]).await;
+        assert_eq!(parsed(), before + 1, "the cache has been emptied");
+        session.send([
+            parse("second", "SELECT 'kept'"),
+            bind("", "second", &[]),
+            execute("", 0),
+            Request::Sync,
+        ]);
+        assert_eq!(session.answer().await, "kept, SELECT 1");
+        assert_eq!(parsed(), before + 1);
+    });
+}
