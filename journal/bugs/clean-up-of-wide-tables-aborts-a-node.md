@@ -1,11 +1,13 @@
-# The clean-up of wide temporary tables can abort a node
+# The clean-up of wide temporary tables could abort a node
 
 **Found by:** a new test of memory, which scales what sessions keep.
 
 **How it showed:** Twenty sessions with 25 temporary tables of 1,500 columns each ended together, and their node of 256 MiB aborted. With two each, it aborted in one run of four after the clean-ups had begun to share one list.
 
-**Cause:** A drop lists all tables, and these don't fit, or only just. Why the refusal of such a list comes too late here is not traced. Memory that other workers have freed may not be at hand.
+**Cause:** A drop listed all tables whole. A transaction that had changed a definition shared only what the cached list had, and a full node empties its caches. So each of the four clean-ups could decode its own copy of all tables, for each of its lists.
 
-**Fix:** Open. List relations without their whole definitions, as [large functions](large-functions-lock-out-the-catalog.md) need too.
+**Fix:** All lists share each committed version, and have [only outlines](large-functions-lock-out-the-catalog.md) past one allowance for the process.
 
-**Test:** `test_the_end_of_wide_temporary_tables_stops_no_node`, which is expected to fail.
+**Test:** `test_the_end_of_wide_temporary_tables_stops_no_node`, which also waits until the tables are gone.
+
+**Cost:** See there.

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -103,24 +104,33 @@ def test_nor_does_what_many_routines_hold_at_once(small: Node, kind: str) -> Non
         assert not all(list(pool.map(lambda it: is_served(it, statement), sessions)))
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.OutOfMemory, reason="a list holds all tables")
-def test_the_catalog_can_be_read_beside_more_definitions_than_fit(tmp_path: Path) -> None:
-    """Until it can, the node at least goes on."""
-    with small_node(tmp_path) as node, psycopg.connect(node.url(), autocommit=True) as session:
+def test_sessions_go_on_sharing_their_plans_through_ddl(small: Node) -> None:
+    with ExitStack() as stack:
+        for n in range(150):
+            session = stack.enter_context(psycopg.connect(small.url(), autocommit=True))
+            for limit in range(2):
+                session.execute(f"TABLE wide LIMIT {limit}", prepare=True)
+            session.execute(f"COMMENT ON TABLE wide IS '{n}'")
+
+
+def test_the_catalog_can_be_read_beside_more_definitions_than_fit(small: Node) -> None:
+    with psycopg.connect(small.url(), autocommit=True) as session:
         for n in range(500):
             assert is_served(session, f"CREATE TABLE t{n} (LIKE wide)")
-        session.execute("SELECT count(*) FROM pg_class")
+    assert small.answers("SELECT count(*) FROM pg_class WHERE relnatts = 1500", "501")
+    assert small.answers("SELECT count(*) FROM pg_attribute WHERE attnum = 1500", "501")
+    assert "column_1499" in small.psql(r"\d t499")
+    small.psql("DROP TABLE t499")
 
 
-@pytest.mark.xfail(strict=False, raises=psycopg.OperationalError, reason="it can abort the node")
 @pytest.mark.parametrize("each", [2, 25])
-def test_the_end_of_wide_temporary_tables_stops_no_node(tmp_path: Path, each: int) -> None:
-    with small_node(tmp_path) as node, psycopg.connect(node.url(), autocommit=True) as bystander:
-        with ExitStack() as stack:
-            for _ in range(20):
-                session = stack.enter_context(psycopg.connect(node.url(), autocommit=True))
-                for n in range(each):
-                    if is_served(session, f"CREATE TEMP TABLE t{n} (LIKE wide)"):
-                        is_served(session, f"TABLE t{n}")
-        bystander.execute("SELECT pg_sleep(12)")
-        bystander.execute(SCAN)
+def test_the_end_of_wide_temporary_tables_stops_no_node(small: Node, each: int) -> None:
+    with ExitStack() as stack:
+        for _ in range(20):
+            session = stack.enter_context(psycopg.connect(small.url(), autocommit=True))
+            for n in range(each):
+                if is_served(session, f"CREATE TEMP TABLE t{n} (LIKE wide)"):
+                    is_served(session, f"TABLE t{n}")
+    left = "SELECT count(*) <= {} FROM pg_class WHERE relpersistence = 't'"
+    for sessions in reversed(range(20)):
+        eventually(partial(small.answers, left.format(sessions * each), "t"))

@@ -12,7 +12,7 @@ use baton_model::{HashMap, Timestamp, heap};
 use baton_transactions::{SchemaVersion, Sight, TableLock, Transaction, Wait};
 use baton_values::{FIRST_USER_OID, Oid, Postgres, Result, RowType, SqlError, sql_error};
 
-use crate::cache::{Definitions, Edition, Listed};
+use crate::cache::{Definitions, Edition};
 use crate::plans::Recording;
 use crate::store::{self, Store};
 use crate::temporary::{anothers_temporary, is_temporary};
@@ -66,6 +66,8 @@ pub struct Access {
     /// Set once the transaction has changed a definition.
     pub(crate) generation: Cell<Option<u64>>,
     pub(crate) private: heap::Cached<Definitions>,
+    /// Its last list since then, with which its next one shares the committed definitions.
+    pub(crate) own_list: RefCell<Option<crate::Listed>>,
     /// What has been looked up since [`Access::start_recording`].
     pub(crate) recording: RefCell<Option<Recording>>,
     /// What has been changed within [`Access::watching`].
@@ -88,6 +90,7 @@ impl Access {
             directory: RefCell::default(),
             generation: Cell::default(),
             private: heap::Cached::default(),
+            own_list: RefCell::default(),
             recording: RefCell::default(),
             watched: RefCell::default(),
             row_types: RefCell::default(),
@@ -106,6 +109,7 @@ impl Access {
         self.transaction.replace(transaction);
         if self.generation.take().is_some() {
             self.private.empty();
+            self.own_list.take();
             self.directory.borrow_mut().0 = None;
         }
     }
@@ -384,40 +388,9 @@ impl Access {
         }
     }
 
-    pub async fn all_relations(&self, sight: Sight) -> Result<Arc<crate::Relations>> {
-        Ok(self.list(sight).await?.relations)
-    }
-
     pub async fn edition(&self) -> Result<Edition> {
-        let stamps = self.store().list(store::STAMP_PREFIX, Sight::Latest).await?;
+        let stamps = self.store().stamps(Sight::Latest).await?;
         Ok(Edition { stamps, generation: self.generation() })
-    }
-
-    /// It takes no lock. While nothing in them changes, all sessions get the same lists.
-    pub async fn list(&self, sight: Sight) -> Result<Listed> {
-        let stamps = async |store: &Store, sight| store.list(store::STAMP_PREFIX, sight).await;
-        let known = self.catalog.listed.read().clone();
-        let mut store = self.store();
-        // Without a snapshot, a commit may come during a read, so the stamps are read twice.
-        if let Some(known) = known.as_ref().filter(|_| !self.has_changes())
-            && stamps(&store, sight).await? == known.stamps
-            && stamps(&store, sight).await? == known.stamps
-        {
-            return Ok(known.clone());
-        }
-        if sight == Sight::Latest {
-            store =
-                Store::new(self.transaction().fresh_statement().await.or_sql()?, self.database());
-        }
-        let listed = Listed {
-            relations: store.relations(known.as_ref().map(|it| &*it.relations)).await?.into(),
-            routines: store.routines(&self.catalog.listed_routines).await?.into(),
-            stamps: stamps(&store, Sight::Snapshot).await?,
-        };
-        if !self.has_changes() {
-            *self.catalog.listed.write() = Some(listed.clone());
-        }
-        Ok(listed)
     }
 
     /// Fails with `42501` unless `role` has all of `wanted`. That is [`Access::role`], or the

@@ -10,10 +10,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use baton_model::{HashMap, Timestamp, heap};
 use baton_transactions::SchemaVersion;
-use baton_values::Oid;
+use baton_values::{Oid, Result};
 use parking_lot::RwLock;
 
-use crate::{Directory, Relation, Relations, Routine, VirtualTable};
+use crate::store::Entries;
+use crate::{Directory, Listed, Relation, Routine, VirtualTable};
 
 /// That of one database.
 pub struct Catalog {
@@ -21,7 +22,8 @@ pub struct Catalog {
     pub(crate) committed: RwLock<Definitions>,
     /// Every relation and routine as last read, with the stamps that stood then.
     pub(crate) listed: RwLock<Option<Listed>>,
-    pub(crate) listed_routines: crate::store::ListedRoutines,
+    pub(crate) listed_relations: Entries<Relation>,
+    pub(crate) listed_routines: Entries<Arc<Routine>>,
     virtual_tables: Vec<Arc<VirtualTable>>,
     generations: AtomicU64,
     pub(crate) statistics: crate::statistics::KnownStatistics,
@@ -29,14 +31,6 @@ pub struct Catalog {
     pub(crate) has_unchecked: AtomicBool,
     pub(crate) met_unchecked: AtomicBool,
     pub(crate) tables_due: AtomicUsize,
-}
-
-/// The stored relations and routines of one moment, each in order of creation.
-#[derive(Clone)]
-pub struct Listed {
-    pub(crate) stamps: Vec<u64>,
-    pub relations: Arc<Relations>,
-    pub routines: Arc<[Arc<Routine>]>,
 }
 
 /// Differs whenever a transaction would list other relations or routines than before.
@@ -66,17 +60,18 @@ pub(crate) struct Definitions {
 }
 
 /// Reads a definition that will be cached.
-pub(crate) async fn for_cache<T>(read: impl Future<Output = T>) -> T {
+pub(crate) async fn for_cache<T>(read: impl Future<Output = Result<T>>) -> Result<T> {
     let (definition, bytes) = heap::weighed(Box::pin(read).as_mut()).await;
     heap::make_room_in_caches(bytes);
-    definition
+    crate::store::check_definitions(bytes).and(definition)
 }
 
 impl heap::Cache for Catalog {
     /// The tables whose statistics are kept fresh stay, since prepared statements would not load them again.
+    /// So does a list with outlines, which takes far more to make again than it holds.
     fn empty(&self) {
         let watched = self.statistics.watched.lock().clone();
-        let _listed = self.listed.write().take();
+        let _listed = self.listed.write().take_if(|listed| !listed.has_outlines());
         let mut committed = self.committed.write();
         let mut old = std::mem::take(&mut *committed);
         committed.directory = old.directory.take();
@@ -92,6 +87,7 @@ impl Catalog {
             database,
             committed,
             listed,
+            listed_relations: Default::default(),
             listed_routines: Default::default(),
             virtual_tables,
             generations,

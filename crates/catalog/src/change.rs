@@ -115,6 +115,10 @@ impl Access {
                 return Err(sql_error!(DUPLICATE_TABLE, "relation \"{name}\" already exists"));
             }
         }
+        assert!(!baton_host::planted!("ddl-panics"), "a planted bug");
+        if baton_host::planted!("ddl-panics-in-a-library") {
+            drop(Vec::<u64>::with_capacity(std::hint::black_box(usize::MAX)));
+        }
         store.put(&key, &relation).await
     }
 

@@ -95,8 +95,10 @@ impl Access {
     /// Removes all that is in a database which nobody is using. The directory must be locked.
     pub async fn empty_database(&self, database: Oid) -> Result<()> {
         let store = Store::new(self.transaction().statement(), database);
-        for relation in store.list::<Relation>(store::RELATION_PREFIX, Sight::Latest).await? {
-            self.free(&relation).await?;
+        for key in store.own_keys().await?.iter().filter(|key| key[0] == store::RELATION_PREFIX) {
+            if let Some(relation) = store.get_large(key, Sight::Latest).await? {
+                self.free(&relation).await?;
+            }
         }
         store.clear().await
     }

@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
-use baton_model::{HashSet, Timestamp};
+use baton_model::HashSet;
 use baton_values::Oid;
 
+use crate::outline::{Entry, Omitted};
 use crate::temporary::FIRST_TEMPORARY_OID;
 use crate::{Column, Index, Relation, StoredSql};
 
@@ -25,9 +26,9 @@ pub struct Relations {
 
 #[derive(Default)]
 pub(crate) struct Shelf {
-    /// Each with the time of its commit.
-    pub relations: Vec<(Relation, Option<Timestamp>)>,
-    /// What they [use](objects_used_by).
+    pub relations: Vec<Arc<Entry<Relation>>>,
+    pub has_outlines: bool,
+    /// What they use.
     objects: OnceLock<HashSet<Oid>>,
 }
 
@@ -37,7 +38,7 @@ pub(crate) fn shelf_of(oid: Oid) -> Oid {
 
 impl Shelf {
     fn iter(&self) -> impl Iterator<Item = &Relation> + Clone {
-        self.relations.iter().map(|(relation, _)| relation)
+        self.relations.iter().map(|it| &it.definition)
     }
 }
 
@@ -55,12 +56,12 @@ impl Relations {
     }
 
     pub fn get(&self, oid: Oid) -> Option<&Relation> {
-        self.dated(oid).map(|(relation, _)| relation)
+        self.entry(oid).map(|it| &it.definition)
     }
 
-    pub(crate) fn dated(&self, oid: Oid) -> Option<&(Relation, Option<Timestamp>)> {
+    pub(crate) fn entry(&self, oid: Oid) -> Option<&Arc<Entry<Relation>>> {
         let relations = &self.shelves.get(&shelf_of(oid))?.relations;
-        Some(&relations[relations.binary_search_by_key(&oid, |(it, _)| it.oid).ok()?])
+        Some(&relations[relations.binary_search_by_key(&oid, |it| it.definition.oid).ok()?])
     }
 
     pub fn temporary(&self) -> impl Iterator<Item = &Relation> {
@@ -68,13 +69,19 @@ impl Relations {
         last.flat_map(|(_, shelf)| shelf.iter()).filter(|it| it.is_temporary())
     }
 
-    /// Those whose columns or stored SQL use any of these objects, and some others.
-    pub fn possible_users(&self, objects: &HashSet<Oid>) -> Vec<&Relation> {
+    pub(crate) fn all_omitted(&self) -> impl Iterator<Item = &Omitted> {
+        let shelves = self.shelves.values().filter(|shelf| shelf.has_outlines);
+        shelves.flat_map(|shelf| &shelf.relations).filter_map(|it| it.omitted.as_deref())
+    }
+
+    /// Those that use any of these objects, and some others.
+    pub(crate) fn possible_users(&self, objects: &[Oid]) -> Vec<&Entry<Relation>> {
         let has_user = |shelf: &&Arc<Shelf>| {
-            let all = || shelf.iter().flat_map(objects_used_by).collect();
-            !shelf.objects.get_or_init(all).is_disjoint(objects)
+            let all = || shelf.relations.iter().flat_map(|it| it.uses()).collect();
+            objects.iter().any(|it| shelf.objects.get_or_init(all).contains(it))
         };
-        self.shelves.values().filter(has_user).flat_map(|shelf| shelf.iter()).collect()
+        let shelves = self.shelves.values().filter(has_user);
+        shelves.flat_map(|shelf| &shelf.relations).map(|it| &**it).collect()
     }
 
     /// Those that `other` lacks, or may have in another state.
@@ -85,20 +92,6 @@ impl Relations {
         let unshared = self.shelves.iter().filter(differs).flat_map(|(_, shelf)| shelf.iter());
         unshared.filter(|own| other.get(own.oid).is_none_or(|it| !std::ptr::eq(&**it, &***own)))
     }
-}
-
-/// The types of its columns, and the relations, types and routines that its stored SQL names.
-fn objects_used_by(relation: &Relation) -> Vec<Oid> {
-    let columns = relation.row_columns().unwrap_or_default().iter();
-    let types = columns.flat_map(|it| [it.declared().object(), it.ty.relation()]);
-    let mut objects = Vec::from_iter(types.flatten());
-    for sql in stored_sql(relation) {
-        objects.extend(sql.sources().map(|source| source.oid).chain(sql.objects()));
-    }
-    if let Relation::View(view) = relation {
-        objects.extend(&view.sources);
-    }
-    objects
 }
 
 /// All the SQL that a definition holds.

@@ -54,8 +54,13 @@ impl TablePiece {
 }
 
 /// The first database's tables, views and sequences, as last committed.
-pub async fn relations(engine: &Arc<Engine>) -> Result<Arc<baton_catalog::Relations>> {
-    relations_in(&*Session::internal(engine, FIRST_DATABASE).await?).await
+pub async fn relations(engine: &Arc<Engine>) -> Result<Vec<Relation>> {
+    let env = Session::internal(engine, FIRST_DATABASE).await?;
+    env.begin();
+    env.start_statement().await?;
+    let relations = env.access.readable_relations().await;
+    env.end();
+    Ok(relations?.0)
 }
 
 async fn relations_in(env: &Environment) -> Result<Arc<baton_catalog::Relations>> {

@@ -1,25 +1,59 @@
 //! Stamps, which tell whether definitions have changed, and the reading of those that have.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 
-use baton_model::{Timestamp, heap};
+use baton_model::{HashMap, Timestamp, heap};
 use baton_transactions::{Approach, Change, Current, Direction, Error, RowLock, Sight, Wait};
 use baton_values::{Oid, Result, check_kept};
 use parking_lot::Mutex;
 
-use super::{ROUTINE_PREFIX, STAMP_PREFIX, Store, decode, relation_key, stamp_key};
+use super::{ROUTINE_PREFIX, Record, STAMP_PREFIX, Store, decode, relation_key, stamp_key};
+use crate::outline::{Entry, Listable};
 use crate::shelves::{OIDS_PER_SHELF, Shelf, shelf_of};
-use crate::{OrSqlError, Relations, Routine};
+use crate::{OrSqlError, Relation, Relations, Routine};
 
 const SHELF_PREFIX: u8 = b'b';
 
-/// The routines that some list holds, by their OIDs and the times of their commits.
-#[derive(Default)]
-pub(crate) struct ListedRoutines(Mutex<BTreeMap<(Oid, Timestamp), Weak<Routine>>>);
+/// The committed definitions that some list holds, by their OIDs and the times of their commits.
+pub(crate) struct Entries<T>(Mutex<HashMap<Version, Weak<Entry<T>>>>);
+
+type Version = (Oid, Timestamp);
+
+impl<T> Default for Entries<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T> Entries<T> {
+    fn get(&self, version: Version) -> Option<Arc<Entry<T>>> {
+        self.0.lock().get(&version)?.upgrade()
+    }
+
+    /// Returns another list's entry instead, if that has read the same version meanwhile.
+    fn share(&self, version: Version, entry: Arc<Entry<T>>) -> Arc<Entry<T>> {
+        let mut all = self.0.lock();
+        if let Some(same) = all.get(&version).and_then(Weak::upgrade) {
+            return same;
+        }
+        if all.len() == all.capacity() {
+            all.retain(|_, it| it.strong_count() > 0);
+            let alive = all.len();
+            all.reserve(alive);
+        }
+        all.insert(version, Arc::downgrade(&entry));
+        entry
+    }
+}
 
 impl Store {
+    pub async fn stamps(&self, sight: Sight) -> Result<Vec<u64>> {
+        self.list(STAMP_PREFIX, sight).await
+    }
+
     /// Notes that this transaction changes some relation or routine.
     pub async fn stamp(&self) -> Result<()> {
         self.stamp_under(&[STAMP_PREFIX]).await
@@ -54,8 +88,12 @@ impl Store {
         Ok(())
     }
 
-    /// The snapshot's relations. Those that are the same in a `known` list are shared with it.
-    pub async fn relations(&self, known: Option<&Relations>) -> Result<Relations> {
+    /// The snapshot's relations. The shelves that are the same in a `known` list are shared with it.
+    pub async fn relations(
+        &self,
+        known: Option<&Relations>,
+        shared: &Entries<Relation>,
+    ) -> Result<Relations> {
         let mut listed = Relations::default();
         let mut stamps = self.scan(&[SHELF_PREFIX], Direction::Forward, Sight::Snapshot);
         while let Some(stamp) = stamps.next().await.or_sql()? {
@@ -63,72 +101,98 @@ impl Store {
             listed.stamps.insert((shelf, decode(stamp.value)?));
         }
         let Some(known) = known else {
-            self.read_shelves(0..=Oid::MAX, &Relations::default(), &mut listed).await?;
+            self.read_shelves(0..=Oid::MAX, shared, &mut listed).await?;
             return Ok(listed);
         };
         listed.shelves.clone_from(&known.shelves);
         let changed = listed.stamps.symmetric_difference(&known.stamps).map(|(shelf, _)| *shelf);
         for first in BTreeSet::from_iter(changed) {
             listed.shelves.remove(&first);
-            self.read_shelves(first..=first + (OIDS_PER_SHELF - 1), known, &mut listed).await?;
+            self.read_shelves(first..=first + (OIDS_PER_SHELF - 1), shared, &mut listed).await?;
         }
         Ok(listed)
     }
 
-    /// The snapshot's routines. Those that are committed are shared with every other list that has them.
+    /// The snapshot's routines.
     pub async fn routines(
         &self,
-        ListedRoutines(shared): &ListedRoutines,
-    ) -> Result<Vec<Arc<Routine>>> {
+        shared: &Entries<Arc<Routine>>,
+    ) -> Result<Vec<Arc<Entry<Arc<Routine>>>>> {
         let (mut routines, mut bytes) = (Vec::new(), 0);
-        let mut scan = self.scan(&[ROUTINE_PREFIX], Direction::Forward, Sight::Snapshot);
-        while let Some(entry) = scan.next().await.or_sql()? {
-            let version = entry.committed.map(|date| (last_oid(entry.key), date));
-            let routine = match version.and_then(|it| shared.lock().get(&it)?.upgrade()) {
-                Some(same) => same,
-                None => {
-                    count(&mut bytes, entry.value)?;
-                    Arc::new(decode(entry.value)?)
-                }
-            };
-            shared.lock().extend(version.map(|it| (it, Arc::downgrade(&routine))));
-            routines.push(routine);
+        let scan = self.scan(&[ROUTINE_PREFIX], Direction::Forward, Sight::Snapshot);
+        let mut scan = scan.without_big_values();
+        while let Some(row) = scan.next().await.or_sql()? {
+            routines.push(self.entry::<Routine, _>(row, shared, &mut bytes).await?);
         }
-        shared.lock().retain(|_, routine| routine.strong_count() > 0);
         Ok(routines)
     }
 
     async fn read_shelves(
         &self,
         oids: RangeInclusive<Oid>,
-        known: &Relations,
+        shared: &Entries<Relation>,
         listed: &mut Relations,
     ) -> Result<()> {
         let [first, last] = [*oids.start(), *oids.end()].map(relation_key);
-        let mut scan = self.scan_between(&first, &last, Direction::Forward, Sight::Snapshot);
+        let scan = self.scan_between(&first, &last, Direction::Forward, Sight::Snapshot);
+        let mut scan = scan.without_big_values();
         let (mut shelves, mut bytes) = (BTreeMap::<_, Shelf>::new(), 0);
-        while let Some(entry) = scan.next().await.or_sql()? {
-            let (oid, date) = (last_oid(entry.key), entry.committed);
-            let relation = match known.dated(oid).filter(|it| it.1 == date && date.is_some()) {
-                Some((same, _)) => same.clone(),
-                None => {
-                    baton_host::rare!("catalog: a listed relation is decoded");
-                    count(&mut bytes, entry.value)?;
-                    decode(entry.value)?
-                }
-            };
+        while let Some(row) = scan.next().await.or_sql()? {
             baton_host::rare!("catalog: a listed relation is read");
-            shelves.entry(shelf_of(oid)).or_default().relations.push((relation, date));
+            let entry = self.entry::<Relation, _>(row, shared, &mut bytes).await?;
+            let shelf = shelves.entry(shelf_of(entry.definition.oid)).or_default();
+            shelf.has_outlines |= entry.omitted.is_some();
+            shelf.relations.push(entry);
         }
         listed.shelves.extend(shelves.into_iter().map(|(first, shelf)| (first, Arc::new(shelf))));
         Ok(())
     }
+
+    /// What a list holds for a scanned row. It adds to `read` the bytes that no other list could spare it.
+    async fn entry<R: Record + Into<T>, T: Listable>(
+        &self,
+        row: baton_transactions::Entry<'_>,
+        shared: &Entries<T>,
+        read: &mut usize,
+    ) -> Result<Arc<Entry<T>>> {
+        let version = row.committed.map(|date| (last_oid(row.key), date));
+        if let Some(same) = version.and_then(|it| shared.get(it)) {
+            return Ok(same);
+        }
+        baton_host::rare!("catalog: a listed relation is decoded");
+        let record = match row.value {
+            [] => {
+                let record = Box::pin(self.read_large(row.key, Sight::Snapshot)).await?;
+                Cow::Owned(record.expect("the snapshot has it"))
+            }
+            at_hand => Cow::Borrowed(at_hand),
+        };
+        *read += record.len();
+        check_definitions(*read)?;
+        let (definition, bytes) = heap::weigh(|| decode::<R>(&record));
+        let entry = Arc::new(Entry::new(definition?.into(), record.len(), bytes));
+        Ok(match version {
+            Some(version) => shared.share(version, entry),
+            None => entry,
+        })
+    }
+
+    /// Reads a definition that may be one of many large ones.
+    pub async fn get_large<T: Record>(&self, key: &[u8], sight: Sight) -> Result<Option<T>> {
+        self.read_large(&self.placed(key), sight).await?.map(|record| decode(&record)).transpose()
+    }
+
+    async fn read_large(&self, placed_key: &[u8], sight: Sight) -> Result<Option<Vec<u8>>> {
+        baton_host::yield_now().await;
+        self.statement.transaction().connection().check().or_sql()?;
+        let row = self.statement.get(self.tree, placed_key, sight).await.or_sql()?;
+        row.map(|row| check_definitions(row.value.len()).map(|()| row.value)).transpose()
+    }
 }
 
-/// Drops need a list too, so one is refused only where the node would soon run out of memory.
-fn count(listed: &mut usize, definition: &[u8]) -> Result<()> {
-    *listed += definition.len();
-    if heap::is_overdrawn() { check_kept(*listed, "listed definitions") } else { Ok(()) }
+/// Drops need definitions too, so these are refused only where the node would soon run out of memory.
+pub(crate) fn check_definitions(bytes: usize) -> Result<()> {
+    if heap::is_overdrawn() { check_kept(bytes, "definitions") } else { Ok(()) }
 }
 
 fn last_oid(key: &[u8]) -> Oid {

@@ -53,7 +53,7 @@ use crate::{
 };
 
 pub(crate) use legacy::CHECKED_BY_0_5_KEY;
-pub(crate) use listing::ListedRoutines;
+pub(crate) use listing::{Entries, check_definitions};
 
 const FORMAT: u8 = 3;
 

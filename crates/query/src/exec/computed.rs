@@ -76,7 +76,8 @@ impl<'a> Cx<'a> {
                 let (mut rows, mut bytes, mut memory) = (Vec::new(), 0, Reservation::default());
                 while let Some(part) = parts.try_next().await? {
                     let size = part.iter().map(|row| row_size(row)).sum();
-                    if bytes > MAX_KEPT_BYTES {
+                    // Rows are kept only to save time, so they must leave room for making the next.
+                    if bytes > MAX_KEPT_BYTES || !baton_model::heap::has_room(bytes) {
                         too_large.borrow_mut().insert(relation.oid);
                         self.emit_each(rows.drain(..), slots, conditions).await?;
                         memory = Reservation::default();

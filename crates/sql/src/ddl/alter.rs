@@ -280,8 +280,12 @@ impl Draft<'_> {
     pub(super) async fn drop_column(&mut self, at: usize, dropping: &Dropping) -> Result<()> {
         let (env, oid) = (self.env, self.table.oid);
         dropping.users_of_column(env, oid, at).await?;
-        for (generated, read) in self.generated_columns().await? {
-            if read.contains(&at) {
+        for generated in 0..self.table.columns.len() {
+            // The expression may no longer bind, as when its function has become volatile.
+            let column = &self.table.columns[generated];
+            if column.is_generated()
+                && column.expression().is_some_and(|sql| names_column(sql, &[at], at))
+            {
                 dropping.allow(env, format!("column {}", self.table.columns[generated].name))?;
                 Box::pin(self.drop_column(generated, dropping)).await?;
             }

@@ -1,18 +1,20 @@
 //! `DROP`, and what depends on what.
 
 mod chain;
+mod nesting;
 mod users;
 
-use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use baton_catalog::{Index, Listed, Named, Relation, Schema, Table, View};
+use baton_catalog::{Index, Listed, Named, Relation, Routine, Schema, Table, View};
 use baton_model::HashSet;
 use baton_syntax::{Kind, Name};
 use baton_transactions::{Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 
+use self::nesting::{Nesting, Removal};
 use super::constraint::children;
 use super::{
     Draft, Env, find_allowed, is_owned_by, is_view_of, no_schema, relations_where, require_kind,
@@ -20,10 +22,6 @@ use super::{
 };
 
 const LOCK: TableLock = TableLock::AccessExclusive;
-/// How many removals may be within each other. The links of a [`chain`] add none.
-const MAX_DEPTH: usize = 16;
-/// From this depth on, a removal first takes the chain of its dependents apart.
-const CHAIN_DEPTH: usize = 4;
 
 pub(super) async fn run(
     env: &Env,
@@ -168,7 +166,7 @@ fn missing(env: &Env, kind: Kind, name: &Name) -> SqlError {
     SqlError::new(state, format!("{} \"{}\" does not exist", kind.noun(), name.name))
 }
 
-/// Objects that are locked, so that they get no new dependents, and all the relations and routines
+/// Objects that are to go, locked so that they get no new dependents, and all the relations and routines
 /// that there were then. It spares reading the lists again for each of them.
 type Survey = (HashSet<Oid>, Listed);
 
@@ -193,6 +191,11 @@ async fn take_survey(
     Ok((locked, env.access.list(Sight::Latest).await?))
 }
 
+/// A relation that the statement has found under its lock, and has not dropped since.
+async fn locked(env: &Env, oid: Oid) -> Result<Relation> {
+    Ok(env.access.by_oid(oid, LOCK, Wait::Block).await?.expect("it is locked"))
+}
+
 /// The removal of one object, and with `CASCADE` of all that depends on it.
 pub(super) struct Dropping {
     subject: String,
@@ -203,7 +206,7 @@ pub(super) struct Dropping {
     survey: Rc<OnceCell<Survey>>,
     /// The routines and domains whose removal has begun. These may depend on each other in a circle.
     begun: RefCell<HashSet<Oid>>,
-    depth: Cell<usize>,
+    nesting: Nesting,
 }
 
 impl Dropping {
@@ -215,7 +218,7 @@ impl Dropping {
             listed: Rc::default(),
             survey: Rc::default(),
             begun: RefCell::default(),
-            depth: Cell::new(0),
+            nesting: Nesting::default(),
         }
     }
 
@@ -243,14 +246,26 @@ impl Dropping {
         env: &Env,
         of: Oid,
         test: impl Fn(&Relation) -> bool,
-    ) -> Result<Vec<Relation>> {
-        let candidates = self.candidates(env, of).await?.relations;
-        let mut dependents = Vec::new();
-        for oid in candidates.iter().filter(|it| test(it)).map(|it| it.oid) {
+    ) -> Result<Vec<Oid>> {
+        let (candidates, mut dependents) = (self.candidates(env, of).await?, Vec::new());
+        for listed in env.access.relations_using(&candidates, &[of], &test).await? {
             // Whoever held it may have ended the dependency, as by replacing a view.
-            dependents.extend(env.access.by_oid(oid, LOCK, Wait::Block).await?.filter(&test));
+            let locked = env.access.by_oid(listed.oid, LOCK, Wait::Block).await?;
+            dependents.extend(locked.filter(&test).map(|it| it.oid));
         }
         Ok(dependents)
+    }
+
+    /// The routines that seem to depend on a locked object in the way that `test` looks for.
+    async fn routines_using(
+        &self,
+        env: &Env,
+        object: Oid,
+        test: impl Fn(&Routine) -> bool,
+    ) -> Result<Vec<Oid>> {
+        let candidates = self.candidates(env, object).await?;
+        let users = env.access.routines_using(&candidates, &[object], test).await?;
+        Ok(users.iter().map(|it| it.oid).collect())
     }
 
     /// Fails unless a dependent may be dropped too.
@@ -279,13 +294,17 @@ impl Dropping {
     pub async fn views(&self, env: &Env, table: Oid, test: impl Fn(&View) -> bool) -> Result<()> {
         let test = |it: &Relation| matches!(it, Relation::View(view) if test(view));
         for view in self.dependents(env, table, test).await? {
-            self.relation(env, view.oid).await?;
+            self.relation(env, view).await?;
         }
         Ok(())
     }
 
     /// Drops a relation that was found, under a lock on it, to depend on the subject.
     pub async fn relation(&self, env: &Env, oid: Oid) -> Result<()> {
+        // A view may read a column of its own row type, and so depend on its own dependent.
+        if self.nesting.is_open(oid) {
+            return Ok(());
+        }
         let Some(relation) = env.access.by_oid(oid, LOCK, Wait::Block).await? else {
             return Ok(());
         };
@@ -304,58 +323,30 @@ impl Dropping {
 
     /// Drops a relation that is to go in any case, with what depends on it.
     pub async fn remove(&self, env: &Env, oid: Oid) -> Result<()> {
-        self.nested(env, oid, async {
-            Box::pin(self.remove_views(env, oid)).await?;
-            Box::pin(self.remove_itself(env, oid)).await
-        })
-        .await
-    }
-
-    async fn nested(
-        &self,
-        env: &Env,
-        oid: Oid,
-        removal: impl Future<Output = Result<()>>,
-    ) -> Result<()> {
-        let depth = self.depth.replace(self.depth.get() + 1);
-        if depth == MAX_DEPTH {
-            let message = format!("the objects that depend on {} nest too deeply", self.subject);
-            let error = sql_error!(STATEMENT_TOO_COMPLEX, "{message}");
-            return Err(error.with_hint("Drop the last ones of the chain first."));
-        }
-        let mut removal = Box::pin(async {
-            if depth >= CHAIN_DEPTH {
-                Box::pin(self.chain_behind(env, oid)).await?;
-            }
-            removal.await
-        });
-        std::future::poll_fn(|cx| baton_query::with_stack(|| removal.as_mut().poll(cx))).await?;
-        self.depth.set(depth);
-        Ok(())
+        self.nested(env, Removal::Relation(oid)).await
     }
 
     /// Drops the views that need a relation, directly or through each other.
     async fn remove_views(&self, env: &Env, oid: Oid) -> Result<()> {
         env.access.by_oid(oid, LOCK, Wait::Block).await?;
-        let (mut pending, mut views) = (vec![oid], BTreeMap::new());
+        let (mut pending, mut views) = (vec![oid], BTreeSet::new());
         while let Some(source) = pending.pop() {
             let needs = |it: &Relation| {
                 is_view_of(it, source)
                     || matches!(it, Relation::View(view) if view.query.objects().contains(&source))
             };
             for view in self.dependents(env, source, needs).await? {
-                if view.oid != oid && !views.contains_key(&view.oid) {
-                    self.allow_relation(env, &view)?;
-                    pending.push(view.oid);
-                    views.insert(view.oid, view);
+                if view != oid && views.insert(view) {
+                    self.allow_relation(env, &locked(env, view).await?)?;
+                    pending.push(view);
                 }
             }
             env.pace().await?;
         }
-        for view in views.values() {
-            env.access.remove(view).await?;
+        for &view in &views {
+            env.access.remove(&locked(env, view).await?).await?;
         }
-        for &view in views.keys() {
+        for view in views {
             self.users_of(env, view).await?;
             env.pace().await?;
         }
@@ -440,7 +431,7 @@ impl Dropping {
             _ => is_owned_by(relation, table),
         };
         for sequence in self.dependents(env, table, owned).await? {
-            self.remove(env, sequence.oid).await?;
+            self.remove(env, sequence).await?;
         }
         Ok(())
     }
@@ -450,7 +441,7 @@ impl Dropping {
         if !env.access.directory().has(oid) || !self.begun.borrow_mut().insert(oid) {
             return Ok(());
         }
-        self.nested(env, oid, self.users_of(env, oid)).await?;
+        self.nested(env, Removal::UsersOf(oid)).await?;
         types::remove(env, oid).await
     }
 

@@ -425,10 +425,22 @@ fn name_taken(name: &str) -> SqlError {
     sql_error!(DUPLICATE_TABLE, "relation \"{name}\" already exists")
 }
 
-/// The OIDs of the stored relations that pass a test, as they are now.
+/// The OIDs of the stored relations that pass a test, as they are now. It may see only outlines.
 async fn relations_where(env: &Env, test: impl Fn(&Relation) -> bool) -> Result<Vec<Oid>> {
     let relations = env.access.all_relations(Sight::Latest).await?;
     Ok(relations.iter().filter(|relation| test(relation)).map(|relation| relation.oid).collect())
+}
+
+/// [`relations_where`], for a test that only users of `source` can pass. It sees whole definitions.
+async fn users_where(env: &Env, source: Oid, test: impl Fn(&Relation) -> bool) -> Result<Vec<Oid>> {
+    let listed = env.access.list(Sight::Latest).await?;
+    Ok(env
+        .access
+        .relations_using(&listed, &[source], test)
+        .await?
+        .iter()
+        .map(|it| it.oid)
+        .collect())
 }
 
 /// Locks the relations that pass a test, before the wait and after it. The session's role must own them.

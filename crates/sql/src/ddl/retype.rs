@@ -90,7 +90,7 @@ impl Draft<'_> {
             let oid = self.table.oid;
             let needs_it = |it: &baton_catalog::Relation| super::policy::needs_column(it, oid, *at);
             if self.table.security.policies.iter().any(|it| it.reads(oid, *at))
-                || !super::relations_where(self.env, needs_it).await?.is_empty()
+                || !super::users_where(self.env, oid, needs_it).await?.is_empty()
             {
                 let message = "cannot alter type of a column used in a policy definition";
                 return Err(sql_error!(FEATURE_NOT_SUPPORTED, "{message}"));

@@ -222,14 +222,16 @@ async fn is_needed_in(access: &Access, role: Oid) -> Result<bool> {
         || directory.event_triggers.iter().any(|trigger| trigger.owner == role)
         || directory.domains.iter().any(|domain| domain.owner == role || domain.refers_to(role))
         || listed.relations.iter().flat_map(|it| it.policies()).any(|it| it.roles.contains(&role))
-        || listed
-            .relations
-            .iter()
-            .any(|it| has(it.owner, &it.acl) || super::stored::refers_to(it, role))
-        || listed
-            .routines
-            .iter()
-            .any(|it| has(it.owner, &it.acl) || it.objects().any(|it| it == role)))
+        || listed.relations.iter().any(|it| has(it.owner, &it.acl))
+        || listed.routines.iter().any(|it| has(it.owner, &it.acl))
+        || !access
+            .relations_using(&listed, &[role], |it| super::stored::refers_to(it, role))
+            .await?
+            .is_empty()
+        || !access
+            .routines_using(&listed, &[role], |it| it.objects().any(|it| it == role))
+            .await?
+            .is_empty())
 }
 
 pub(super) fn require_stored(role: Oid) -> Result<()> {

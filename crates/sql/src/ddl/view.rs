@@ -10,7 +10,7 @@ use baton_values::{Oid, Result, SqlError, Type, sql_error};
 
 use super::table::result_columns;
 use super::{
-    Env, creation_schema, find_owned, is_view_of, new_header, relations_where, stored, wrong_kind,
+    Env, creation_schema, find_owned, is_view_of, new_header, stored, users_where, wrong_kind,
 };
 use crate::runner::Plan;
 
@@ -138,13 +138,6 @@ pub(super) fn unless_broken<T>(bound: Result<T>) -> Result<Option<T>> {
     }
 }
 
-/// [`relations_where`], for a test that only relations which name `source` can pass.
-async fn users_where(env: &Env, source: Oid, test: impl Fn(&Relation) -> bool) -> Result<Vec<Oid>> {
-    let relations = env.access.all_relations(baton_transactions::Sight::Latest).await?;
-    let users = relations.possible_users(&[source].into_iter().collect());
-    Ok(users.into_iter().filter(|it| test(it)).map(|it| it.oid).collect())
-}
-
 /// The views of a relation, and those that may get its whole rows from one of these in turn.
 async fn readers(env: &Env, relation: Oid) -> Result<Vec<Arc<View>>> {
     let (mut pending, mut readers) = (vec![relation], Vec::<Arc<View>>::new());
@@ -208,7 +201,7 @@ pub(super) async fn require_none_broken(
 
 /// A view whose definition could not be shown any more would come out of a dump with another meaning.
 pub(super) async fn require_room_for_column(env: &Env, table: Oid) -> Result<()> {
-    super::routine::standard::require_consent(env, "adding a column", |sql| {
+    super::routine::standard::require_consent(env, table, "adding a column", |sql| {
         sql.forbids_new_columns(table)
     })
     .await?;
@@ -227,6 +220,6 @@ pub(super) async fn require_room_for_column(env: &Env, table: Oid) -> Result<()>
 }
 
 pub(super) async fn views_using(env: &Env, table: Oid, column: usize) -> Result<Vec<Oid>> {
-    relations_where(env, |it| matches!(it, Relation::View(it) if it.query.reads(table, column)))
+    users_where(env, table, |it| matches!(it, Relation::View(it) if it.query.reads(table, column)))
         .await
 }

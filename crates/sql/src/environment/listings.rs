@@ -4,11 +4,12 @@
 //! show each point of view one listing throughout, even if a routine that it calls has seen a later one.
 
 use std::cell::{Cell, RefCell};
-use std::sync::Arc;
+use std::rc::Rc;
+use std::sync::{Arc, Weak};
 
-use baton_catalog::{Directory, Edition};
+use baton_catalog::{Directory, Edition, Originals};
 use baton_transactions::{Sight, Statement, StatementId};
-use baton_values::Result;
+use baton_values::{Result, SqlError};
 
 use super::Environment;
 use crate::system::Listing;
@@ -23,12 +24,15 @@ pub(super) struct Listings {
     /// The newest listing is no older than this.
     edition: RefCell<Option<Edition>>,
     shown: RefCell<Vec<(StatementId, Shown)>>,
+    /// For each of the transaction's listings that has outlines.
+    originals: RefCell<Vec<(Weak<Listing>, Rc<Originals>)>>,
 }
 
 impl Listings {
     pub fn end_transaction(&self) {
         self.edition.take();
         self.shown.take();
+        self.originals.take();
     }
 }
 
@@ -105,11 +109,23 @@ impl Environment {
     }
 
     async fn read_listing(&self, sight: Sight) -> Result<Arc<Listing>> {
-        let listing = Listing::read_now(&self.access, sight, &self.database.listing).await?;
+        let (listing, originals) =
+            Listing::read_now(&self.access, sight, &self.database.listing).await?;
+        let (mut all, own) = (self.listings.originals.borrow_mut(), Arc::downgrade(&listing));
+        all.retain(|(other, _)| other.strong_count() > 0 && !other.ptr_eq(&own));
+        all.extend(originals.map(|it| (own, it.into())));
         if !self.access.has_changes() {
             *self.database.listing.lock() = Some(listing.clone());
         }
         Ok(listing)
+    }
+
+    pub fn originals_of(&self, listing: &Arc<Listing>) -> Result<Rc<Originals>> {
+        let all = self.listings.originals.borrow();
+        let found = all.iter().find(|(other, _)| other.as_ptr() == Arc::as_ptr(listing));
+        found.map(|(_, originals)| originals.clone()).ok_or_else(|| {
+            SqlError::unsupported("reading the catalog as an earlier transaction saw it")
+        })
     }
 
     /// Has the code that a statement runs next see that statement's own changes of definitions.

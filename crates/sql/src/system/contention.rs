@@ -237,6 +237,7 @@ impl Source<'_> {
                 && !directory.restricts(self.env.access.role(), it)
                 && directory.schema(it.schema).is_some_and(may_use)
         });
+        let table = table.and_then(|it| self.listing.whole(it.oid)?.table(it.oid));
         let Some((table, columns)) =
             table.and_then(|it| Some((it, it.clustered()?.key_columns()?)))
         else {

@@ -176,7 +176,7 @@ impl Source<'_> {
         Some(format!(
             "REFERENCES {}({}){}{}{}{}",
             self.listing.spell(&self.names, key.parent)?,
-            column_list(self.listing.table(key.parent)?, &key.parent_columns),
+            column_list(self.listing.whole(key.parent)?.table(key.parent)?, &key.parent_columns),
             when(key.match_full, " MATCH FULL"),
             action("UPDATE", key.on_update),
             action("DELETE", key.on_delete) + &set.unwrap_or_default(),

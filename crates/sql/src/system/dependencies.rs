@@ -28,9 +28,16 @@ fn depends(out: &mut Output, object: Object, on: Object, kind: &str) {
     set!(out, refclassid = class(on.0), refobjid = on.1, refobjsubid = on.2);
 }
 
+fn array_depends(out: &mut Output, element: Oid) {
+    depends(out, type_of(element + 1), type_of(element), "i");
+}
+
 impl Source<'_> {
     pub(super) fn dependencies(&self, out: &mut Output) {
         self.dependencies_of_types(out);
+        if self.is_first {
+            self.dependencies_in_directory(out);
+        }
         self.dependencies_of_code(out);
         self.dependencies_of_parts(out);
         self.dependencies_of_views(out);
@@ -56,7 +63,6 @@ impl Source<'_> {
     }
 
     fn dependencies_of_types(&self, out: &mut Output) {
-        let mut types = Vec::new();
         for relation in self.scope.iter().filter(|it| !matches!(it, Relation::Virtual(_))) {
             let (own, row_type) = (whole(relation.oid), Type::Composite(relation.oid).oid());
             self.needs(out, own, [relation.schema]);
@@ -75,24 +81,23 @@ impl Source<'_> {
                 Relation::Composite(_) => depends(out, own, type_of(row_type), "i"),
                 _ => depends(out, type_of(row_type), own, "i"),
             }
-            types.push(row_type);
+            array_depends(out, row_type);
         }
+    }
+
+    fn dependencies_in_directory(&self, out: &mut Output) {
         for found in &self.names.directory.enums {
             self.needs(out, type_of(found.oid), [found.schema]);
-            types.push(found.oid);
+            array_depends(out, found.oid);
         }
         for domain in &self.names.directory.domains {
             self.needs(out, type_of(domain.oid), domain.objects().chain([domain.schema]));
-            types.push(domain.oid);
+            array_depends(out, domain.oid);
         }
-        types.into_iter().for_each(|oid| depends(out, type_of(oid + 1), type_of(oid), "i"));
         for (domain, check) in self.each_domain_check() {
             depends(out, ("pg_constraint", check.oid, 0), type_of(domain.oid), "a");
             self.needs(out, ("pg_constraint", check.oid, 0), check.expression.objects());
         }
-    }
-
-    fn dependencies_of_code(&self, out: &mut Output) {
         let language = ("pg_language", language_oid(Language::PlPgSql), 0);
         depends(out, language, ("pg_extension", PLPGSQL_EXTENSION, 0), "e");
         for trigger in &self.names.directory.event_triggers {
@@ -101,7 +106,10 @@ impl Source<'_> {
         for extension in &self.names.directory.extensions {
             self.needs(out, ("pg_extension", extension.oid, 0), [extension.schema]);
         }
-        for routine in self.listing.routines.iter() {
+    }
+
+    fn dependencies_of_code(&self, out: &mut Output) {
+        for routine in self.routines {
             if let Some(extension) = routine.extension {
                 depends(out, ("pg_proc", routine.oid, 0), ("pg_extension", extension, 0), "e");
             }

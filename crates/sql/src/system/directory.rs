@@ -72,7 +72,7 @@ impl Source<'_> {
             .map(|it| it.schema)
             .chain(directory.domains.iter().map(|it| it.schema));
         let mut others =
-            BTreeSet::from_iter(of_types.chain(self.listing.temporary_schemas.keys().copied()));
+            BTreeSet::from_iter(of_types.chain(self.listing.temporary_schemas().keys().copied()));
         others.retain(|oid| Schema::is_temporary(*oid) && directory.schema(*oid).is_none());
         let others = Vec::from_iter(others.into_iter().map(Schema::temporary));
         for schema in directory.schemas.iter().chain(&others) {
@@ -139,22 +139,28 @@ impl Source<'_> {
         }
     }
 
-    /// The comments on the schemas, types and routines, and on these relations and their parts.
-    pub(super) fn comments(&self, relations: &[Relation]) -> Vec<Comment> {
+    /// The comments on the schemas and types, on these routines, and on these relations and their parts.
+    pub(super) fn comments(
+        &self,
+        relations: &[Relation],
+        routines: &[std::sync::Arc<baton_catalog::Routine>],
+    ) -> Vec<Comment> {
         let mut comments = Vec::new();
         let mut add = |class, object, column, text: &Option<String>| {
             comments.extend(text.clone().map(|text| Comment { class, object, column, text }));
         };
         let directory = &self.names.directory;
-        directory.schemas.iter().for_each(|it| add("pg_namespace", it.oid, 0, &it.comment));
-        directory.enums.iter().for_each(|it| add("pg_type", it.oid, 0, &it.comment));
-        directory.domains.iter().for_each(|it| add("pg_type", it.oid, 0, &it.comment));
-        self.listing.routines.iter().for_each(|it| add("pg_proc", it.oid, 0, &it.comment));
-        directory
-            .event_triggers
-            .iter()
-            .for_each(|it| add("pg_event_trigger", it.oid, 0, &it.comment));
-        directory.all_extensions().for_each(|it| add("pg_extension", it.oid, 0, &it.comment));
+        if self.is_first {
+            directory.schemas.iter().for_each(|it| add("pg_namespace", it.oid, 0, &it.comment));
+            directory.enums.iter().for_each(|it| add("pg_type", it.oid, 0, &it.comment));
+            directory.domains.iter().for_each(|it| add("pg_type", it.oid, 0, &it.comment));
+            directory
+                .event_triggers
+                .iter()
+                .for_each(|it| add("pg_event_trigger", it.oid, 0, &it.comment));
+            directory.all_extensions().for_each(|it| add("pg_extension", it.oid, 0, &it.comment));
+        }
+        routines.iter().for_each(|it| add("pg_proc", it.oid, 0, &it.comment));
         for relation in relations {
             match relation {
                 Relation::Composite(_) => {
@@ -180,7 +186,7 @@ impl Source<'_> {
     }
 
     pub(super) fn descriptions(&self, out: &mut Output) {
-        for comment in self.comments(self.scope) {
+        for comment in self.comments(self.scope, self.routines) {
             row!(out, objoid = comment.object, classoid = class(comment.class));
             set!(out, objsubid = comment.column, description = comment.text);
         }

@@ -7,7 +7,7 @@ use baton_catalog::Relation;
 use baton_values::{FIRST_USER_OID, Oid, Result, Type, Value, parse_type};
 
 use super::privileges::column_given;
-use super::{Source, built_ins, definitions};
+use super::{Listing, Source, built_ins, definitions};
 use crate::environment::{Environment, declare_functions};
 
 /// The number that PostgreSQL has for its UTF8 encoding.
@@ -153,17 +153,20 @@ pub(crate) async fn call(env: &Environment, name: &str, args: &[Value]) -> Resul
         Some(listing) => (listing, env.snapshots_directory().await?),
         None => (env.listing().await?, env.access.directory()),
     };
-    let mut source = Source::new(env, &listing);
-    source.names.directory = directory;
-    if name.ends_with("_size") {
-        source.size(name, &args[0]).await.map(Value::from)
-    } else if name.starts_with("has_") || name == "pg_has_role" {
-        baton_values::meter::metered(|| source.has_privilege(name, args)).map(Value::from)
-    } else {
-        let described = source.describe(name, args)?;
-        source.refuse_hidden(source.hidden.get())?;
-        source.unless_failed(described)
-    }
+    let answer = async |listing: &Listing| {
+        let mut source = Source::new(env, listing);
+        source.names.directory = directory.clone();
+        if name.ends_with("_size") {
+            source.size(name, &args[0]).await.map(Value::from)
+        } else if name.starts_with("has_") || name == "pg_has_role" {
+            baton_values::meter::metered(|| source.has_privilege(name, args)).map(Value::from)
+        } else {
+            let described = source.describe(name, args)?;
+            source.refuse_hidden(source.hidden.get())?;
+            source.unless_failed(described)
+        }
+    };
+    listing.completing(env, [], answer).await
 }
 
 impl Source<'_> {
@@ -179,9 +182,15 @@ impl Source<'_> {
         }
     }
 
+    fn whole_relation_given(&self, relation: &Value) -> Result<Option<&Relation>> {
+        let oid = self.relation_given(relation)?;
+        Ok(self.listing.whole(oid).and_then(|it| it.relation(oid)))
+    }
+
     fn describe(&self, function: &str, args: &[Value]) -> Result<Value> {
         let (listing, names) = (self.listing, &self.names);
         let (oid, text) = (|| args[0].as_int() as Oid, || args[0].as_str());
+        let whole = || listing.whole(oid());
         let pretty = args.last().is_some_and(Value::is_true);
         Ok(match function {
             "to_regclass" => listing.look_up(&self.env.access, &names.name(text())?)?.into(),
@@ -203,18 +212,21 @@ impl Source<'_> {
                 Some(routine) => names.is_routine_visible(routine).into(),
                 None => built_ins::procedure(oid()).map(|_| true).into(),
             },
-            "pg_get_functiondef" => {
-                listing.routine(oid()).map(|it| self.routine_text(it)).transpose()?.into()
-            }
-            "pg_get_function_sqlbody" => {
-                listing.routine(oid()).map_or(Ok(None), |it| self.standard_body_text(it))?.into()
-            }
+            "pg_get_functiondef" => whole()
+                .and_then(|it| it.routine(oid()))
+                .map(|it| self.routine_text(it))
+                .transpose()?
+                .into(),
+            "pg_get_function_sqlbody" => whole()
+                .and_then(|it| it.routine(oid()))
+                .map_or(Ok(None), |it| self.standard_body_text(it))?
+                .into(),
             "pg_get_function_arguments" => self.arguments_text(oid(), true).into(),
             "pg_get_function_identity_arguments" => self.arguments_text(oid(), false).into(),
             "pg_get_function_result" => self.result_text(oid()).into(),
             "pg_get_triggerdef" => {
                 let spell = |(relation, trigger)| self.trigger_text(relation, trigger, pretty);
-                listing.trigger(oid()).and_then(spell).into()
+                whole().and_then(|it| it.trigger(oid())).and_then(spell).into()
             }
             "pg_collation_is_visible" => true.into(),
             "pg_my_temp_schema" => {
@@ -247,21 +259,21 @@ impl Source<'_> {
                     0 => Some(self.index_text(table, index, pretty)),
                     number => self.index_column(table, index, usize::try_from(number - 1).ok()?),
                 };
-                listing.index(oid()).and_then(spell).into()
+                whole().and_then(|it| it.index(oid())).and_then(spell).into()
             }
             "pg_get_constraintdef" => {
                 let spell = |(table, constraint)| self.constraint_text(table, constraint, pretty);
-                listing
-                    .constraint(oid())
+                whole()
+                    .and_then(|it| it.constraint(oid()))
                     .map_or_else(|| self.domain_check_text(oid(), pretty), spell)
                     .into()
             }
-            "pg_get_viewdef" => match listing.relation(self.relation_given(&args[0])?) {
+            "pg_get_viewdef" => match self.whole_relation_given(&args[0])? {
                 Some(Relation::View(view)) => self.view_text(view)?.into(),
                 _ => Value::Null,
             },
             "pg_get_serial_sequence" => {
-                let Some(table) = listing.relation(self.relation_given(&args[0])?) else {
+                let Some(table) = self.whole_relation_given(&args[0])? else {
                     return Ok(Value::Null);
                 };
                 let column = column_given(table, &args[1])?.map(|at| (table.oid, at));
@@ -274,9 +286,12 @@ impl Source<'_> {
                     Some(Value::Int(column)) => (Some("pg_class"), *column),
                     class => (class.map(Value::as_str), 0),
                 };
-                let relation = listing.owner(oid()).map(std::slice::from_ref);
-                let found =
-                    self.comments(relation.unwrap_or_default()).into_iter().find(|comment| {
+                let relation = whole().and_then(|it| it.owner(oid())).map(std::slice::from_ref);
+                let routine = listing.shared_routine(oid()).map(std::slice::from_ref);
+                let found = self
+                    .comments(relation.unwrap_or_default(), routine.unwrap_or_default())
+                    .into_iter()
+                    .find(|comment| {
                         (comment.object, comment.column as i64) == (oid(), column)
                             && class.is_none_or(|class| class == comment.class)
                     });

@@ -19,6 +19,7 @@ mod lookup;
 mod names;
 mod page;
 mod partitions;
+mod parts;
 mod pinned;
 mod policies;
 mod privileges;
@@ -34,12 +35,12 @@ mod types;
 mod usage;
 mod views;
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::sync::Arc;
 
-use baton_catalog::Relation;
+use baton_catalog::{Directory, Relation, Routine};
 use baton_transactions::Statement;
-use baton_values::meter::metered;
 use baton_values::{
     Context, EnumType, IntervalStyle, Oid, Result, SqlError, TimeZone, Type, Value,
 };
@@ -47,7 +48,7 @@ pub(crate) use blockers::Blockers;
 pub(crate) use extensions::is_trusted;
 pub(crate) use functions::{FUNCTIONS, call};
 use futures::stream::{LocalBoxStream, iter, once};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 pub(crate) use listing::Listing;
 pub(crate) use names::Names;
 pub use page::rows_as_json;
@@ -61,8 +62,11 @@ use table::Output;
 struct Source<'a> {
     env: &'a Environment,
     listing: &'a Listing,
-    /// The relations whose rows are wanted.
+    /// The relations and routines whose rows are wanted.
     scope: &'a [Relation],
+    routines: &'a [Arc<Routine>],
+    /// Whether the rows that are of neither are wanted too.
+    is_first: bool,
     names: Names<'a>,
     /// Why an expression could not be spelled. Nothing that was made since may be shown.
     failure: Cell<Option<SqlError>>,
@@ -73,7 +77,16 @@ struct Source<'a> {
 impl<'a> Source<'a> {
     fn new(env: &'a Environment, listing: &'a Listing) -> Self {
         let (scope, names) = (listing.relations(), Names::new(&env.access, Some(listing)));
-        Self { env, listing, scope, names, failure: Cell::new(None), hidden: Cell::new(None) }
+        Self {
+            env,
+            listing,
+            scope,
+            routines: listing.routines(),
+            is_first: true,
+            names,
+            failure: Cell::new(None),
+            hidden: Cell::new(None),
+        }
     }
 
     fn unless_failed<T>(&self, made: T) -> Result<T> {
@@ -109,7 +122,7 @@ impl Context for Source<'_> {
 
     fn enum_type(&self, oid: Oid) -> Option<Arc<EnumType>> {
         let found = self.names.directory.enum_type(oid);
-        Some(found.or_else(|| self.listing.directory.enum_type(oid))?.definition.clone())
+        Some(found.or_else(|| self.listing.directory().enum_type(oid))?.definition.clone())
     }
 
     fn note_missing_label(&self, oid: Oid) {
@@ -127,55 +140,21 @@ impl Context for Source<'_> {
 
 type Rows = Vec<Vec<Value>>;
 
-/// The relations whose columns make one part of a table.
-const RELATIONS_PER_PART: usize = 16;
-
 pub(crate) fn rows<'a>(
     env: &'a Environment,
     statement: &'a Statement,
     table: Oid,
     key: Option<&'a Value>,
 ) -> LocalBoxStream<'a, Result<Rows>> {
-    match Output::new(env, table).name() {
-        // There may be millions of columns, and each relation's rows depend on no other's.
-        "pg_attribute" | "columns" => {
-            once(column_rows(env, statement, table, key)).try_flatten().boxed_local()
-        }
-        _ => once(all_rows(env, statement, table, key)).boxed_local(),
-    }
+    once(rows_in_parts(env, statement, table, key)).try_flatten().boxed_local()
 }
 
-async fn column_rows(
-    env: &Environment,
+async fn rows_in_parts<'a>(
+    env: &'a Environment,
     statement: &Statement,
     table: Oid,
-    key: Option<&Value>,
-) -> Result<impl Stream<Item = Result<Rows>>> {
-    let (listing, directory) = env.shown_to(statement).await?;
-    let narrowed = key.map(|key| listing.with_key(key));
-    let count = narrowed.as_deref().unwrap_or(listing.relations()).len();
-    Ok(iter((0..count).step_by(RELATIONS_PER_PART)).map(move |first| {
-        let all = narrowed.as_deref().unwrap_or(listing.relations());
-        let scope = &all[first..count.min(first + RELATIONS_PER_PART)];
-        let mut source = Source { scope, ..Source::new(env, &listing) };
-        source.names.directory = directory.clone();
-        metered(|| {
-            let mut out = Output::new(env, table);
-            match out.name() {
-                "columns" => source.standard_columns(&mut out),
-                _ => source.attributes(&mut out),
-            }
-            source.unless_failed(out.rows)
-        })
-    }))
-}
-
-async fn all_rows(
-    env: &Environment,
-    statement: &Statement,
-    table: Oid,
-    key: Option<&Value>,
-) -> Result<Rows> {
+    key: Option<&'a Value>,
+) -> Result<LocalBoxStream<'a, Result<Rows>>> {
     let mut output = Output::new(env, table);
     let out = &mut output;
     // These need no catalog, so they still answer while its blocks are being recovered.
@@ -186,21 +165,51 @@ async fn all_rows(
         "pg_stat_activity" => cluster::activity(env, out).await?,
         "pg_stat_statements" => cluster::statements(env, out).await?,
         "pg_settings" => cluster::settings(env, out)?,
-        _ => {
-            let (listing, directory) = env.shown_to(statement).await?;
-            let narrowed = key.map(|key| listing.with_key(key));
-            let scope = narrowed.as_deref().unwrap_or(listing.relations());
-            let mut source = Source { scope, ..Source::new(env, &listing) };
-            source.names.directory = directory;
-            catalog_rows(&source, key, out).await?;
+        name => {
+            let shown = env.shown_to(statement).await?;
+            let parts = iter(parts::of(name, &shown.0, key));
+            return Ok(parts
+                .then(move |part| rows_of(env, shown.clone(), table, key, part))
+                .boxed_local());
         }
     }
-    Ok(output.rows)
+    Ok(iter([Ok(output.rows)]).boxed_local())
+}
+
+async fn rows_of(
+    env: &Environment,
+    (listing, directory): (Arc<Listing>, Arc<Directory>),
+    table: Oid,
+    key: Option<&Value>,
+    part: parts::Part,
+) -> Result<Rows> {
+    let make = async |listing: &Listing| {
+        let (mut scope, mut routines) = (Cow::from(&part.relations), Cow::from(&part.routines));
+        if listing.has_outlines() {
+            scope = scope.iter().filter_map(|it| listing.relation(it.oid)).cloned().collect();
+            routines =
+                routines.iter().filter_map(|it| listing.shared_routine(it.oid)).cloned().collect();
+        }
+        let (scope, routines, is_first) = (&*scope, &*routines, part.is_first);
+        let mut source = Source { scope, routines, is_first, ..Source::new(env, listing) };
+        source.names.directory = directory.clone();
+        let mut out = Output::new(env, table);
+        catalog_rows(&source, key, &mut out).await.map(|()| out.rows)
+    };
+    listing.completing(env, part.needs(), make).await
+}
+
+fn metered(make: impl FnOnce()) -> Result<()> {
+    baton_values::meter::metered(|| {
+        make();
+        Ok(())
+    })
 }
 
 async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output) -> Result<()> {
     match out.name() {
         "pg_class" => source.classes(&source.env.access.surveys().await?, out),
+        "pg_attribute" => metered(|| source.attributes(out))?,
         "pg_stats" => source.column_statistics(out).await?,
         "pg_attrdef" => source.defaults(out),
         "pg_index" => source.indexes(out),
@@ -256,6 +265,7 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
 
         "schemata" => source.standard_schemata(out),
         "tables" => source.standard_tables(out),
+        "columns" => metered(|| source.standard_columns(out))?,
         "views" => source.standard_views(out).await?,
         "sequences" => source.standard_sequences(out),
         "table_constraints" => source.standard_constraints(out),

@@ -30,7 +30,7 @@ impl<'a> Names<'a> {
     }
 
     pub(super) fn schema(&self, oid: Oid) -> &str {
-        match self.listing.and_then(|listing| listing.temporary_schemas.get(&oid)) {
+        match self.listing.and_then(|listing| listing.temporary_schemas().get(&oid)) {
             Some(temporary) => &temporary.name,
             None => self.directory.schema_name(oid),
         }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use baton_values::{Result, Value};
+use futures::TryStreamExt;
 use serde_json::{Map, Value as Json};
 
-use super::{all_rows, definitions};
+use super::definitions;
 use crate::{Engine, Session};
 
 /// The rows of a view, with their numbers and texts.
@@ -14,7 +15,7 @@ pub async fn rows_as_json(engine: &Arc<Engine>, view: &str) -> Result<Vec<Json>>
     let env = Session::observer(engine).await?;
     env.begin();
     env.start_statement().await?;
-    let found = all_rows(&env, &env.statement(), view.oid, None).await;
+    let found = super::rows(&env, &env.statement(), view.oid, None).try_concat().await;
     env.end();
     let object = |row: Vec<Value>| {
         let values = row.into_iter().map(|value| match value {

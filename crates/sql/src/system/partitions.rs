@@ -66,7 +66,7 @@ impl Source<'_> {
     }
 
     pub(super) fn partition_key_text(&self, table: Oid) -> Option<String> {
-        let table = self.listing.table(table)?;
+        let table = self.listing.whole(table)?.table(table)?;
         let by = table.partitioning.as_ref()?;
         let strategy = if by.strategy == Strategy::Range { "RANGE" } else { "LIST" };
         Some(format!("{strategy} ({})", quote_ident(&table.columns[by.column].name)))
@@ -100,6 +100,6 @@ impl Source<'_> {
     }
 
     pub(super) fn partition_condition_text(&self, table: Oid) -> Option<String> {
-        self.listing.table(table)?.bound_condition(self.env)
+        self.listing.whole(table)?.table(table)?.bound_condition(self.env)
     }
 }

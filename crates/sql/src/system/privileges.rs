@@ -234,7 +234,9 @@ impl Source<'_> {
                 let Some(relation) = self.listing.owner(self.relation_given(object)?) else {
                     return Ok(None);
                 };
-                if function == "has_column_privilege" && column_given(relation, &args[1])?.is_none()
+                if function == "has_column_privilege"
+                    && (self.listing.whole(relation.oid).is_none()
+                        || column_given(relation, &args[1])?.is_none())
                 {
                     return Ok(None);
                 }

@@ -58,7 +58,11 @@ impl Source<'_> {
         for relation in self.scope {
             let Header { oid, schema, name, owner, .. } = &**relation;
             row!(out, oid = *oid, relname = name, relnamespace = *schema, relowner = *owner);
-            set!(out, relnatts = columns_of(relation).len(), relacl = self.relation_acl(relation));
+            set!(
+                out,
+                relnatts = self.listing.width(relation),
+                relacl = self.relation_acl(relation)
+            );
             let persistence = if relation.is_temporary() { "t" } else { "p" };
             set!(out, relpersistence = persistence);
             if has_row_type(relation) {
@@ -234,7 +238,9 @@ impl Source<'_> {
     }
 
     pub(super) fn constraints(&self, out: &mut Output) {
-        self.domain_constraints(out);
+        if self.is_first {
+            self.domain_constraints(out);
+        }
         for (table, constraint) in self.each_constraint() {
             row!(out, oid = constraint.oid(), conname = constraint.name(), conrelid = table.oid);
             set!(out, connamespace = table.schema, conkey = numbers(&constraint.columns()));
@@ -310,8 +316,9 @@ impl Source<'_> {
 
     pub(super) fn is_identity(&self, sequence: &Sequence) -> bool {
         // An identity column may own another sequence too, from when it was a serial.
-        let default =
-            |(table, at): (Oid, usize)| self.listing.table(table)?.columns[at].default.as_ref();
+        let default = |(table, at): (Oid, usize)| {
+            self.listing.whole(table)?.table(table)?.columns[at].default.as_ref()
+        };
         matches!(sequence.owned_by.and_then(default),
             Some(ColumnDefault::Sequence { sequence: own, identity: Some(_) }) if *own == sequence.oid)
     }

@@ -60,8 +60,10 @@ impl Source<'_> {
             Some(Value::Text(wanted)) => wanted == name,
             _ => true,
         };
-        built_ins::procedures(is_wanted, out);
-        for routine in self.listing.routines.iter().filter(|it| is_wanted(it.oid, &it.name)) {
+        if self.is_first {
+            built_ins::procedures(is_wanted, out);
+        }
+        for routine in self.routines {
             let Routine { header, parameters, hints, settings, .. } = &**routine;
             let defaults = parameters.iter().filter_map(|it| self.parameter_default(it));
             let variadic = parameters.iter().find(|it| it.mode == ParameterMode::Variadic);
@@ -132,7 +134,11 @@ impl Source<'_> {
     pub(super) fn arguments_text(&self, oid: Oid, has_defaults: bool) -> Option<String> {
         match built_ins::procedure(oid) {
             Some(built_in) => Some(built_in.arguments(", ")),
-            None => Some(self.parameter_list(self.listing.routine(oid)?, false, has_defaults)),
+            None => Some(self.parameter_list(
+                self.listing.whole(oid)?.routine(oid)?,
+                false,
+                has_defaults,
+            )),
         }
     }
 
@@ -187,8 +193,7 @@ impl Source<'_> {
     }
 
     fn visible_routines(&self) -> impl Iterator<Item = &Routine> {
-        self.listing
-            .routines
+        self.routines
             .iter()
             .map(|it| &**it)
             .filter(|routine| self.may_any(Privileges::EXECUTE, routine))

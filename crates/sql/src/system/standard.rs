@@ -292,9 +292,10 @@ impl Source<'_> {
     pub(super) fn standard_constrained_columns(&self, out: &mut Output) {
         for (table, constraint) in self.each_constraint() {
             let (used, columns) = match constraint {
-                Constraint::Foreign(key) => {
-                    (self.listing.table(key.parent), key.parent_columns.clone())
-                }
+                Constraint::Foreign(key) => (
+                    self.listing.whole(key.parent).and_then(|it| it.table(key.parent)),
+                    key.parent_columns.clone(),
+                ),
                 _ => (Some(table), constraint.columns()),
             };
             let Some(used) = used.filter(|it| self.is_own(it)) else { continue };
@@ -324,7 +325,9 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_checks(&self, out: &mut Output) {
-        self.standard_domain_checks(out);
+        if self.is_first {
+            self.standard_domain_checks(out);
+        }
         for (table, constraint) in self.each_constraint().filter(|(table, _)| self.is_own(table)) {
             if let Constraint::Check(check) = constraint {
                 row!(

@@ -61,7 +61,7 @@ impl Source<'_> {
         source: &baton_catalog::Source,
     ) -> Option<Shown> {
         let (binding, implied) = (query.binding.as_ref()?, query.implied());
-        let relation = self.listing.relation(source.oid)?;
+        let relation = self.listing.whole(source.oid)?.relation(source.oid)?;
         if implied.is_some_and(|it| it.targets.contains(&start)) {
             let mut text = self.names.qualify(relation.schema, &relation.name);
             text.extend(

@@ -51,7 +51,7 @@ fn a_block_whose_names_take_too_long_to_find_is_refused() {
 }
 
 /// Each link has `#` for its own number, and `@` for that of the one before.
-const CHAINS: [(&str, &str); 4] = [
+const CHAINS: [(&str, &str); 6] = [
     ("FUNCTION f0() RETURNS int RETURN 1", "FUNCTION f#() RETURNS int RETURN ~.f@()"),
     (
         "VIEW v0 AS SELECT 1 AS a",
@@ -59,6 +59,15 @@ const CHAINS: [(&str, &str); 4] = [
     ),
     ("VIEW v0 AS SELECT", "TABLE t# (c v@); CREATE VIEW v# AS SELECT c IS NULL AS a FROM t#"),
     ("DOMAIN d0 int", "FUNCTION f#(d@) RETURNS int RETURN 1; CREATE DOMAIN d# int DEFAULT ~.f#(1)"),
+    (
+        "FUNCTION f0() RETURNS int IMMUTABLE RETURN 1",
+        "TABLE t# (c int GENERATED ALWAYS AS (~.f@()) STORED);
+        CREATE FUNCTION f#() RETURNS int IMMUTABLE RETURN (SELECT c FROM t#)",
+    ),
+    (
+        "DOMAIN d0 int",
+        "TABLE t# (c d@); CREATE SEQUENCE s# OWNED BY t#.c; CREATE DOMAIN d# int DEFAULT nextval('s#')",
+    ),
 ];
 
 #[test]
@@ -101,9 +110,7 @@ fn a_huge_list_of_privileges_is_refused() {
     });
 }
 
-/// Expected to fail: the view and the column are each taken for the other's dependent, without end.
 #[test]
-#[should_panic(expected = "54001")]
 fn a_circle_of_a_view_and_a_column_is_dropped() {
     with_session(async |session| {
         let circle = "CREATE DOMAIN d int; CREATE TABLE t (z int, a d);
@@ -114,9 +121,7 @@ fn a_circle_of_a_view_and_a_column_is_dropped() {
     });
 }
 
-/// Expected to fail: the drop still asks that the function be immutable.
 #[test]
-#[should_panic(expected = "42P17")]
 fn a_generated_column_goes_with_a_function_that_has_become_volatile() {
     with_session(async |session| {
         let objects = "CREATE FUNCTION f() RETURNS int IMMUTABLE RETURN 1;
@@ -124,5 +129,38 @@ fn a_generated_column_goes_with_a_function_that_has_become_volatile() {
             CREATE OR REPLACE FUNCTION f() RETURNS int RETURN 2";
         assert!(!session.ask(objects).await.contains("ERROR"));
         session.run("DROP FUNCTION f CASCADE").await;
+    });
+}
+
+#[test]
+fn a_schema_of_tangled_types_is_dropped() {
+    with_session(async |session| {
+        let objects = "CREATE TABLE t (a int); CREATE TYPE pair AS (z int, b t);
+            CREATE DOMAIN d bool DEFAULT ((NULL::pair).b IS NULL);
+            CREATE VIEW v AS TABLE t; CREATE FUNCTION ~.f(v) RETURNS int IMMUTABLE RETURN 1;
+            CREATE TABLE u (z int, g int GENERATED ALWAYS AS (~.f(NULL)) STORED)";
+        for (schema, drop) in
+            [("pg_temp", "DISCARD TEMP"), ("public", "DROP SCHEMA public CASCADE")]
+        {
+            session
+                .run(&format!("SET search_path = {schema}; {}", objects.replace('~', schema)))
+                .await;
+            session.run(drop).await;
+            assert_eq!(session.ask("SELECT FROM pg_type WHERE oid > 16383").await, "SELECT 0");
+        }
+    });
+}
+
+#[test]
+fn a_cascade_goes_on_through_domains_that_read_a_field() {
+    with_session(async |session| {
+        let objects = "CREATE DOMAIN first int; CREATE TYPE pair AS (z int, a first);
+            CREATE DOMAIN defaulted int DEFAULT (NULL::pair).a;
+            CREATE DOMAIN checked int CHECK (VALUE > (NULL::pair).a) CHECK (VALUE > (NULL::pair).z)";
+        session.run(&format!("{objects}; DROP DOMAIN first CASCADE")).await;
+        let left =
+            "SELECT typname, conname FROM pg_type t LEFT JOIN pg_constraint ON contypid = t.oid
+            WHERE typtype = 'd' AND t.oid > 16383";
+        assert_eq!(session.ask(left).await, "checked|checked_check1, SELECT 1");
     });
 }

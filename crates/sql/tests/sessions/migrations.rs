@@ -197,7 +197,7 @@ fn a_column_that_a_dropped_key_has_rewritten_away_is_not_read_as_null() {
 }
 
 #[test]
-fn a_chain_of_dependents_of_any_length_is_dropped_or_refused() {
+fn a_chain_of_dependents_of_any_length_is_dropped() {
     with_session(async |session| {
         session.run("SET client_min_messages = warning").await;
         // Made from the top down, no view is deep when it is made.
@@ -215,8 +215,9 @@ fn a_chain_of_dependents_of_any_length_is_dropped_or_refused() {
                 .run(&format!("CREATE TABLE t{n} ({column}); CREATE VIEW v{n} AS TABLE t{n}"))
                 .await;
         }
-        assert_eq!(session.ask("DROP VIEW v0 CASCADE").await, "ERROR:  54001");
-        session.run("DROP VIEW v10 CASCADE; DROP VIEW v0 CASCADE").await;
+        session.run("DROP VIEW v0 CASCADE").await;
+        assert_eq!(session.ask("TABLE v20").await, "ERROR:  42P01");
+        assert_eq!(session.ask("SELECT c FROM t20").await, "ERROR:  42703");
     });
 }
 

@@ -38,6 +38,7 @@ pub struct Scan {
     covered: Option<Span>,
     /// The current value, if it doesn't lie whole in the leaf.
     value: Vec<u8>,
+    skips_values: bool,
 }
 
 impl Statement {
@@ -72,11 +73,18 @@ impl Statement {
             entries: 0..0,
             covered: None,
             value: Vec::new(),
+            skips_values: false,
         }
     }
 }
 
 impl Scan {
+    /// Has it give an empty value in place of any that is not at hand in its leaf.
+    pub fn without_big_values(mut self) -> Self {
+        self.skips_values = true;
+        self
+    }
+
     /// [`Self::next`] at a small part of its cost, if the next entry is a settled row in the leaf in
     /// hand. Otherwise `None`, and the scan has not moved.
     #[inline(always)]
@@ -134,6 +142,9 @@ impl Scan {
         let picked = reader.pick(self.rest.tree, key, stored).await?;
         let Some(picked) = picked.filter(|picked| picked.kind.is_live()) else { return Ok(None) };
         let committed = picked.at;
+        if self.skips_values {
+            return Ok(Some(committed));
+        }
         match picked.value(self.statement.transaction().node(), self.rest.tree).await {
             // The value has been replaced and freed since the leaf was copied.
             Err(Error::SnapshotTooOld) if reader.is_latest() => {

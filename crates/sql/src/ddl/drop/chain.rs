@@ -1,4 +1,4 @@
-//! Drops a long chain of dependents from its far end, so that no removal recurses along it.
+//! Drops a long chain of dependents from its far end, so that its removals need not all be in memory at once.
 
 use baton_catalog::{Domain, Relation, Routine};
 use baton_model::HashSet;
@@ -78,6 +78,7 @@ impl Dropping {
             _ => is_view_of(it, object) || !typed(it).is_empty(),
         };
         for user in self.dependents(env, object, needs).await? {
+            let user = super::locked(env, user).await?;
             let described = format!("{} {}", user.kind(), user.name);
             match user {
                 Relation::View(_) => steps.push(Step::Follow(Link::View(user.oid), described)),
@@ -93,11 +94,11 @@ impl Dropping {
             Some(at) => it.statements().iter().any(|sql| sql.reads(object, at)),
             None => it.objects().any(|needed| needed == object),
         };
-        for user in self.candidates(env, object).await?.routines.iter().filter(|it| needs(it)) {
-            if let Some(found) = routine::held(env, user.oid).await?.filter(needs) {
+        for user in self.routines_using(env, object, needs).await? {
+            if let Some(found) = routine::held(env, user).await?.filter(needs) {
                 env.pace().await?;
-                env.access.seize_routine(user.oid).await?;
-                steps.push(Step::Follow(Link::Routine(user.oid), routine::described(env, &found)));
+                env.access.seize_routine(user).await?;
+                steps.push(Step::Follow(Link::Routine(user), routine::described(env, &found)));
             }
         }
         let needs = |it: &&Domain| column.is_none() && it.objects().any(|needed| needed == object);

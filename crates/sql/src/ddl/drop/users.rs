@@ -7,7 +7,7 @@ use baton_catalog::{
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result};
 
-use super::{Dropping, LOCK};
+use super::{Dropping, LOCK, Removal};
 use crate::ddl::{Draft, Env, policy, routine, stored, types, view};
 
 fn draws(column: &Column, object: Oid) -> bool {
@@ -54,34 +54,36 @@ impl Dropping {
                 || it.oid != object && it.policies().iter().any(|it| policy_needs(it, object))
         };
         for user in self.dependents(env, object, uses).await? {
-            Box::pin(self.parts_of_relation(env, user.oid, object)).await?;
+            Box::pin(self.parts_of_relation(env, user, object)).await?;
         }
         let needs = |routine: &Routine| routine.objects().any(|needed| needed == object);
-        for user in self.candidates(env, object).await?.routines.iter().filter(|it| needs(it)) {
-            Box::pin(self.dependent_routine(env, user.oid, needs)).await?;
+        for user in self.routines_using(env, object, needs).await? {
+            Box::pin(self.dependent_routine(env, user, needs)).await?;
         }
         if env.access.directory().domains.iter().any(|domain| domain.refers_to(object)) {
             Box::pin(self.dependent_domains(env, |it| it.objects().any(|it| it == object))).await?;
-            Box::pin(self.checks_of_domains(env, object)).await?;
+            Box::pin(self.checks_of_domains(env, |sql| sql.objects().contains(&object))).await?;
         }
         Ok(())
     }
 
-    /// Drops the views, routines and other tables' policies that need a column of a locked relation.
+    /// Drops the views, routines, domains and other tables' policies that need a column of a locked relation.
     pub async fn users_of_column(&self, env: &Env, relation: Oid, at: usize) -> Result<()> {
         self.views(env, relation, |view| view.query.reads(relation, at)).await?;
         for bearer in
             self.dependents(env, relation, |it| policy::needs_column(it, relation, at)).await?
         {
-            let mut table = Table::clone(&*env.access.table(bearer.oid, LOCK).await?);
+            let mut table = Table::clone(&*env.access.table(bearer, LOCK).await?);
             self.policies(env, &mut table, |it| it.reads(relation, at))?;
             env.access.save(table).await?;
         }
         let needs = |it: &Routine| it.statements().iter().any(|sql| sql.reads(relation, at));
-        for user in self.candidates(env, relation).await?.routines.iter().filter(|it| needs(it)) {
-            Box::pin(self.dependent_routine(env, user.oid, needs)).await?;
+        for user in self.routines_using(env, relation, needs).await? {
+            Box::pin(self.dependent_routine(env, user, needs)).await?;
         }
-        Ok(())
+        let reads = |sql: &StoredSql| sql.reads(relation, at);
+        Box::pin(self.dependent_domains(env, |it| it.default.iter().any(reads))).await?;
+        Box::pin(self.checks_of_domains(env, reads)).await
     }
 
     /// Drops the routines whose bodies rely on a constraint which the table's saved definition still has.
@@ -95,8 +97,9 @@ impl Dropping {
     /// Drops the policies that group by a primary key which the table's saved definition has lost.
     pub async fn policies_of_key(&self, env: &Env, keyed: Oid) -> Result<()> {
         let reads = |policy: &&Policy| policy_needs(policy, keyed);
-        let is_reader = |it: &&Relation| it.policies().iter().any(|policy| reads(&policy));
-        for reader in self.candidates(env, keyed).await?.relations.iter().filter(is_reader) {
+        let is_reader = |it: &Relation| it.policies().iter().any(|policy| reads(&policy));
+        let candidates = self.candidates(env, keyed).await?;
+        for reader in env.access.relations_using(&candidates, &[keyed], is_reader).await? {
             let found = env.access.by_oid(reader.oid, TableLock::AccessShare, Wait::Block).await?;
             let Some(Relation::Table(bearer)) = found else { continue };
             for policy in bearer.security.policies.iter().filter(reads) {
@@ -128,15 +131,18 @@ impl Dropping {
         Ok(())
     }
 
-    async fn checks_of_domains(&self, env: &Env, object: Oid) -> Result<()> {
-        for listed in env.access.directory().domains.iter().filter(|it| it.refers_to(object)) {
+    async fn checks_of_domains(
+        &self,
+        env: &Env,
+        depends: impl Fn(&StoredSql) -> bool,
+    ) -> Result<()> {
+        let has_one = |it: &&Domain| it.checks.iter().any(|check| depends(&check.expression));
+        for listed in env.access.directory().domains.iter().filter(has_one) {
             env.access.seize(listed.oid).await?;
             let Some(mut domain) = env.access.directory().domain(listed.oid).cloned() else {
                 continue;
             };
-            for check in
-                domain.checks.extract_if(.., |it| it.expression.objects().contains(&object))
-            {
+            for check in domain.checks.extract_if(.., |it| depends(&it.expression)) {
                 self.allow_unlisted(env, listed.oid, format!("constraint {}", check.name))?;
             }
             env.access.set_domain(listed.oid, Some(domain)).await?;
@@ -145,6 +151,12 @@ impl Dropping {
     }
 
     async fn parts_of_relation(&self, env: &Env, user: Oid, object: Oid) -> Result<()> {
+        // Taking parts out of a relation can be refused, and is needless if all of it is to go.
+        if self.nesting.is_open(user)
+            || self.survey.get().is_some_and(|(going, _)| going.contains(&user))
+        {
+            return self.relation(env, user).await;
+        }
         let Some(mut relation) = env.access.by_oid(user, LOCK, Wait::Block).await? else {
             return Ok(());
         };
@@ -237,7 +249,7 @@ impl Dropping {
         self.begun.borrow_mut().insert(oid);
         env.access.seize_routine(oid).await?;
         env.pace().await?;
-        self.nested(env, oid, self.users_of(env, oid)).await?;
+        self.nested(env, Removal::UsersOf(oid)).await?;
         Box::pin(crate::ddl::events::define::drop_users(env, oid, self)).await?;
         env.access.remove_routine(&found).await
     }

@@ -47,11 +47,13 @@ pub(super) async fn body(
 /// Refuses a change of a locked relation if some body has a statement that `forbids` it.
 pub async fn require_consent(
     env: &Env,
+    relation: Oid,
     change: &str,
     forbids: impl Fn(&StoredSql) -> bool,
 ) -> Result<()> {
-    let routines = env.access.list(Sight::Latest).await?.routines;
-    match routines.iter().find(|it| it.statements().iter().any(&forbids)) {
+    let listed = env.access.list(Sight::Latest).await?;
+    let objects = |it: &Routine| it.statements().iter().any(&forbids);
+    match env.access.routines_using(&listed, &[relation], objects).await?.first() {
         Some(user) => {
             let what = format!("{change} under the body of {}", super::described(env, user));
             Err(SqlError::unsupported(what).with_hint("Replace that body first."))
@@ -76,14 +78,16 @@ pub async fn require_consent_to_column(
         .and_then(|it| it.get(column))
         .is_some_and(|it| it.declared() != new.declared())
     {
-        return require_consent(env, "changing a column's type", |sql| sql.reads(table, column))
-            .await;
+        return require_consent(env, table, "changing a column's type", |sql| {
+            sql.reads(table, column)
+        })
+        .await;
     }
     let forbids = |sql: &StoredSql| {
         let mut names = sql.binding.iter().flat_map(|binding| &binding.bare_names);
         sql.changes(table) && (sql.reads(table, column) || names.any(|it| it == name))
     };
-    require_consent(env, &format!("naming a column \"{name}\""), forbids).await
+    require_consent(env, table, &format!("naming a column \"{name}\""), forbids).await
 }
 
 /// A routine whose body relies on a constraint, with the places in each statement that name it.
@@ -92,8 +96,9 @@ type KeyUser = (Routine, Vec<Vec<Range<usize>>>);
 /// The routines whose bodies name the constraint with this index, or group by it. Their names are held.
 pub async fn users_of_key(env: &Env, table: Oid, index: Oid) -> Result<Vec<KeyUser>> {
     let reads = |sql: &StoredSql| sql.sources().any(|it| it.oid == table);
-    let (routines, mut users) = (env.access.list(Sight::Latest).await?.routines, Vec::new());
-    for listed in routines.iter().filter(|it| it.statements().iter().any(reads)) {
+    let is_reader = |it: &Routine| it.statements().iter().any(reads);
+    let (all, mut users) = (env.access.list(Sight::Latest).await?, Vec::new());
+    for listed in env.access.routines_using(&all, &[table], is_reader).await? {
         let Some(routine) = super::held(env, listed.oid).await? else { continue };
         let mut uses = Vec::new();
         for sql in routine.statements() {

@@ -209,7 +209,9 @@ pub async fn verify_under(
             domain.name
         ))
     };
-    for listed in env.access.all_relations(Sight::Latest).await?.iter().filter(|it| is_user(it)) {
+    let (all, domains) =
+        (env.access.list(Sight::Latest).await?, Vec::from_iter(family.iter().copied()));
+    for listed in env.access.relations_using(&all, &domains, is_user).await? {
         if let Some(holder) = super::reshape::table_holding(env, listed.oid).await? {
             return Err(within(&holder));
         }

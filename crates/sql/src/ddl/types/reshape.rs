@@ -8,8 +8,8 @@
 use std::sync::Arc;
 
 use baton_catalog::{
-    Binding, Collation, Column, Index, IndexState, Listed, Mark, Meaning, Relation, StoredSql,
-    Table,
+    Binding, Collation, Column, Header, Index, IndexState, Listed, Mark, Meaning, Relation,
+    Routine, StoredSql, Table,
 };
 use baton_model::HashSet;
 use baton_query::{Expression, Purpose, TableExpressions};
@@ -44,13 +44,11 @@ pub async fn follow(env: &Env, old: &Relation, columns: &[Column]) -> Result<()>
         ));
     }
     let change = Change { env, old, bearers: &bearers, positions: &positions };
-    Box::pin(change.check_lone_expressions(&listed)).await?;
-    for routine in listed.routines.iter() {
-        change.require(
-            routine.statements().iter().all(|sql| change.spares(sql)),
-            routine.kind(),
-            routine,
-        )?;
+    let objects = Vec::from_iter(bearers.iter().copied());
+    Box::pin(change.check_lone_expressions(&listed, &objects)).await?;
+    let is_harmed = |it: &Routine| !it.statements().iter().all(|sql| change.spares(sql));
+    for routine in env.access.routines_using(&listed, &objects, is_harmed).await? {
+        change.require(false, routine.kind(), routine)?;
     }
     for &at in positions.iter().filter(|at| !columns[**at].dropped) {
         Box::pin(crate::ddl::routine::standard::require_consent_to_column(
@@ -68,17 +66,16 @@ pub async fn follow(env: &Env, old: &Relation, columns: &[Column]) -> Result<()>
     let only_renames = positions
         .iter()
         .all(|&at| before.get(at).is_some_and(|it| !columns[at].dropped && !is_retyped(it, at)));
-    for user in listed.relations.possible_users(&bearers) {
-        let is_holder = user.row_columns().unwrap_or_default().iter().any(holds);
-        if !is_holder && !stored_sql(user).iter().any(|sql| change.concerns(sql)) {
-            continue;
-        }
+    let is_holder = |it: &Relation| it.row_columns().unwrap_or_default().iter().any(holds);
+    let is_user =
+        |it: &Relation| is_holder(it) || stored_sql(it).iter().any(|sql| change.concerns(sql));
+    for user in env.access.relations_using(&listed, &objects, is_user).await? {
         let Some(user) = env.access.by_oid(user.oid, TableLock::AccessShare, Wait::Block).await?
         else {
             continue;
         };
         Box::pin(change.check_relation(&user)).await?;
-        if let (Relation::Table(table), true) = (&user, is_holder) {
+        if let (Relation::Table(table), true) = (&user, is_holder(&user)) {
             change.require(!positions.iter().copied().any(needs_values), "table", table)?;
             Box::pin(change.rewrite(table)).await?;
         } else if let (Relation::Table(table), false) = (&user, only_renames)
@@ -96,10 +93,14 @@ async fn bearers(env: &Env, relation: Oid, lock: TableLock) -> Result<(Listed, H
     let mut found = HashSet::from_iter([relation]);
     loop {
         let (listed, known) = (env.access.list(Sight::Latest).await?, found.len());
-        for other in listed.relations.possible_users(&found) {
+        let holds = |it: &Relation| {
             let mut types =
-                other.row_columns().into_iter().flatten().filter_map(|it| it.ty.relation());
-            if types.any(|held| found.contains(&held)) && found.insert(other.oid) {
+                it.row_columns().into_iter().flatten().filter_map(|it| it.ty.relation());
+            types.any(|held| found.contains(&held))
+        };
+        let objects = Vec::from_iter(found.iter().copied());
+        for other in env.access.relations_using(&listed, &objects, holds).await? {
+            if found.insert(other.oid) {
                 env.access.by_oid(other.oid, lock, Wait::Block).await?;
             }
         }
@@ -110,9 +111,10 @@ async fn bearers(env: &Env, relation: Oid, lock: TableLock) -> Result<(Listed, H
                 .iter()
                 .filter(|it| it.base.ty.relation().is_some_and(|it| found.contains(&it)));
             found.extend(Vec::from_iter(domains.map(|domain| domain.oid)));
-            let routines =
-                listed.routines.iter().filter(|it| it.objects().any(|it| found.contains(&it)));
-            found.extend(Vec::from_iter(routines.map(|routine| routine.oid)));
+            let objects = Vec::from_iter(found.iter().copied());
+            let needs = |it: &Routine| it.objects().any(|it| found.contains(&it));
+            let routines = env.access.routines_using(&listed, &objects, needs).await?;
+            found.extend(routines.iter().map(|routine| routine.oid));
             return Ok((listed, found));
         }
     }
@@ -192,20 +194,29 @@ impl Change<'_> {
     }
 
     /// Those of domains, and the defaults of routines.
-    async fn check_lone_expressions(&self, listed: &Listed) -> Result<()> {
+    async fn check_lone_expressions(&self, listed: &Listed, objects: &[Oid]) -> Result<()> {
         let (env, directory) = (&**self.env, self.env.access.directory());
-        let of_domains = directory
-            .domains
-            .iter()
-            .flat_map(|it| it.default.iter().map(|sql| ("domain", &it.header, sql)));
-        let of_routines = listed.routines.iter().flat_map(|it| {
-            it.parameters.iter().flat_map(|it| &it.default).map(|sql| (it.kind(), &it.header, sql))
-        });
-        for (kind, user, sql) in
-            of_domains.chain(of_routines).filter(|(.., sql)| self.concerns(sql))
-        {
+        let check_default = async |kind, user: &Header, sql: &StoredSql| {
             let bound = Expression::stored(env, None, sql, Purpose::Default, None).await;
-            self.require(self.spares(sql) && view::unless_broken(bound)?.is_some(), kind, user)?;
+            self.require(self.spares(sql) && view::unless_broken(bound)?.is_some(), kind, user)
+        };
+        for domain in &directory.domains {
+            if let Some(sql) = domain.default.as_ref().filter(|sql| self.concerns(sql)) {
+                check_default("domain", domain, sql).await?;
+            }
+        }
+        let defaults = |it: &Routine| {
+            let all = it.parameters.iter().flat_map(|it| &it.default);
+            Vec::from_iter(all.filter(|sql| self.concerns(sql)).cloned())
+        };
+        for user in
+            env.access.routines_using(listed, objects, |it| !defaults(it).is_empty()).await?
+        {
+            for sql in
+                env.access.routine_in_full(listed, user).await?.iter().flat_map(|it| defaults(it))
+            {
+                check_default(user.kind(), user, &sql).await?;
+            }
         }
         for domain in &directory.domains {
             let checks = domain.checks.iter().map(|check| &check.expression);

@@ -150,7 +150,9 @@ pub(crate) async fn suspects(env: &Env) -> Result<Vec<Suspect>> {
     let code = std::cell::LazyCell::new(|| Code::new(env, &listed));
     for relation in listed.relations.iter() {
         baton_query::end_long_turn().await;
-        let Relation::Table(table) = relation else { continue };
+        let Some(Relation::Table(table)) = &env.access.in_full(&listed, relation).await? else {
+            continue;
+        };
         if table.partitioning.is_some() {
             continue;
         }
