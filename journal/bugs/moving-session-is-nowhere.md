@@ -12,8 +12,7 @@ So did a session that `pg_terminate_backend` had ended while its proxy was cut o
 **Fix.** A node counts a session for 4 s after that has left it, or has asked to get in. A dead node can't, so dropping, renaming and copying also wait until 4 s after the last death.
 The right to connect is checked where both ways in meet. An ending is stored among the node's receipts before `pg_terminate_backend` returns, and a node that finds the old life gone looks there.
 
-A proxy that is frozen or cut off for longer than those 4 s is still missed, and its session then ends with its database. An ending lasts as long as receipts do, which is ten minutes
-past its node's life, and a full disk can keep it from being stored.
+A proxy that is frozen or cut off for longer than those 4 s is still missed, and its session then ends with its database. [A later fix](ending-is-forgotten.md) keeps endings for good.
 
 **Test.** `crates/proxy/tests/proxied/between.rs`: `a_database_is_in_use_while_its_client_moves`, `a_role_that_was_locked_out_meanwhile_stays_out` and
 `a_session_that_was_ended_behind_a_cut_stays_ended_without_its_node`.

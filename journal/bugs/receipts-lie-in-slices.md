@@ -4,10 +4,10 @@
 
 **Cases:** `outages/outage-strands-proxied-sessions`, `outages/outage-refuses-proxied-commits`
 
-**How it showed:** With a slice away, proxied commits got `40001` while direct ones committed. When a node died too, its idle proxied sessions hung on `SELECT 1` for 30 s, and were reset. That second half is new since bd58edc1, which keeps ended sessions from coming back. That fix stays, since its bug was worse.
+**How it showed:** With a slice away, proxied commits got `40001` while direct ones committed. When a node died too, its idle proxied sessions hung on `SELECT 1` for 30 s, and were reset. That second half is new since bd58edc1, which keeps ended sessions from coming back.
 
-**Cause:** Read: a life's tree of receipts may lie in any slice. `keep_reply` writes to it, and `has_stored_ending` reads it at each resumption.
+**Cause:** A life's tree of receipts may lie in any slice. `keep_reply` writes to it, and `has_stored_ending` reads it at each resumption.
 
-**Fix:** Open. Keep receipts and endings on the root, as outcomes are.
+**Fix:** Receipts, endings, notifications and the catalog lie on the root, by [the rule for system trees](lost-server-stops-every-node.md). That holds from `baton finalize`. The top block of a tree of receipts from before then stays in its slice until its node restarts.
 
-**Test:** Its cases, in `tests/cases`.
+**Test:** `proxied_sessions_commit_and_move_while_every_slice_is_away` in `crates/sim/tests/stories`.

@@ -6,8 +6,10 @@
 
 **How it showed:** Thirty statements of 0.1 s under a timeout of 1.5 s lost their node after 2 s, and got `57014` at once.
 
-**Cause:** Read: `start_clock` takes the time since the proxy's last note off every statement of the exchange.
+**Cause:** `start_clock` takes the time since the proxy's last note off every statement of the exchange.
 
-**Fix:** Open. Charge it to none where several statements share it.
+**Fix:** The lost time is charged only if at most one statement of the exchange can have taken it. Transaction control and settings don't count as such.
 
-**Test:** Its cases, in `tests/cases`.
+**Test:** `no_statement_is_charged_for_the_others` in `crates/proxy/tests/proxied/timeouts.rs`.
+
+**Cost:** Among several statements, one that is stuck gets its whole `statement_timeout` again. Nobody knows when it began.

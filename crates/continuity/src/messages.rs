@@ -46,8 +46,7 @@ pub enum FromProxy<'a> {
     /// next request only if the note is not busy and has answered all that were sent. The node reads
     /// ahead for it.
     Echo(u64),
-    /// An echo that also asks for the session back, at the next note from which it can move. It is for
-    /// a session that always has some request unanswered.
+    /// An echo that also asks for the session back, at the next note from which it can move.
     Recall(u64),
     Claim(#[serde(borrow)] Claim<'a>),
     Resume(#[serde(borrow)] Resume<'a>),
@@ -74,7 +73,8 @@ pub struct Note<'a> {
     /// To be made in order, to a map that the proxy keeps. An empty value removes its key.
     #[serde(borrow)]
     pub changes: Vec<Entry<'a>>,
-    /// A connection's first note has it, and comes before any request is run.
+    /// A connection's first note has it, and comes before any request is run. Its last may have it
+    /// again, with a new ticket.
     #[serde(borrow)]
     pub seat: Option<Seat<'a>>,
 }

@@ -42,7 +42,7 @@ impl Login {
     pub fn new(engine: Arc<Engine>, config: Config) -> Self {
         let decoy_key = config.decoy_key.clone();
         let random = || Secret::new(&format!("{:?}", random::<32>()));
-        let tickets = Tickets(config.ticket_key.clone().unwrap_or_else(random));
+        let tickets = Tickets(config.ticket_key.clone().unwrap_or_else(random).into());
         let (proxies, watchers) = (config.proxies.clone(), Watchers::new(config.login_timeout));
         Self { engine, watchers, reception: Reception::new(config), decoy_key, tickets, proxies }
     }
@@ -104,7 +104,7 @@ impl Login {
             self.engine.connect(&user, Some(&proved), client, &startup.parameters).await?;
         if let Some(key) = proxy {
             connection.proxied = Some(Proxied::new(key, 0));
-            session = session.behind_proxy(&proved, |it| self.tickets.seal(key, it));
+            session = session.behind_proxy(&proved, self.tickets.sealer(key));
         }
         encode::authentication(&mut connection.output, Authentication::Ok, &[]);
         Ok(Caller::Client(session))

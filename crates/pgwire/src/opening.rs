@@ -45,9 +45,9 @@ impl From<Disconnected> for NoSession {
 }
 
 impl From<SqlError> for NoSession {
-    /// Trouble in the cluster may not affect another node.
+    /// Trouble in the cluster may not affect another node. A database's limit on connections does.
     fn from(mut error: SqlError) -> Self {
-        if error.state.is_trouble_of_cluster() {
+        if error.state.is_trouble_of_cluster() && error.state != SqlState::TOO_MANY_CONNECTIONS {
             error.state = SqlState::CANNOT_CONNECT_NOW;
         }
         Self::Refused(error)

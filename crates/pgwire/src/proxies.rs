@@ -14,7 +14,7 @@ use crate::decode::{self, Body, violation};
 use crate::opening::NoSession;
 
 /// Makes and checks tickets. Each names a session, and the key of the proxy that may resume it.
-pub struct Tickets(pub Secret);
+pub struct Tickets(pub Arc<Secret>);
 
 /// What a ticket is for.
 #[derive(Serialize, Deserialize)]
@@ -29,8 +29,9 @@ fn invalid_claim() -> NoSession {
 }
 
 impl Tickets {
-    pub fn seal(&self, key: PublicKey, identity: &Identity) -> Vec<u8> {
-        self.0.seal(&(key, Subject::Session(identity.clone())))
+    pub fn sealer(&self, key: PublicKey) -> impl Fn(&Identity) -> Vec<u8> + use<> {
+        let secret = self.0.clone();
+        move |identity| secret.seal(&(key, Subject::Session(identity.clone())))
     }
 
     /// Lets the holder of `key` have another node use this nonce. Nobody else may choose one, or a
@@ -87,7 +88,7 @@ impl Tickets {
         connection.proxied = Some(Proxied::new(key, resume.answered));
         let kept = Resumption::new(resume)?;
         let is_in_doubt = kept.is_in_doubt();
-        match engine.resume(identity, kept, |it| self.seal(key, it)).await {
+        match engine.resume(identity, kept, self.sealer(key)).await {
             // Any other node would say the same.
             Err(error) if error.state == SqlState::INVALID_AUTHORIZATION_SPECIFICATION => {
                 if !is_in_doubt {

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use baton_continuity::FromNode;
 use baton_host::{Keepalive, TcpStream};
-use baton_sql::{Client, Disconnected, Engine, Proxy, Reply, Requests, Session};
+use baton_sql::{Client, Disconnected, Engine, Proxy, Reminders, Reply, Requests, Session};
 use bytes::Bytes;
+use futures::future::{OptionFuture, join};
 
 use crate::connection::{Ahead, Connection};
 
@@ -37,6 +38,8 @@ pub async fn serve(
     let mut shared = Shared(&connection, socket);
     let send_held = |cx: &mut Context<'_>| connection.borrow_mut().poll_held_replies(cx);
     {
+        let reminding =
+            OptionFuture::from(session.reminders().map(|it| Box::pin(remind(&connection, it))));
         let mut session = pin!(session.serve(&mut shared));
         let serving = poll_fn(|cx| {
             let served = session.as_mut().poll(cx);
@@ -44,10 +47,18 @@ pub async fn serve(
             let _sent = send_held(cx);
             served
         });
-        futures::future::select(serving, pin!(cancel_if_abandoned)).await;
+        futures::future::select(serving, pin!(join(cancel_if_abandoned, reminding))).await;
     }
     let _gone_either_way = baton_host::timeout(GRACE, poll_fn(send_held)).await;
     connection.into_inner()
+}
+
+async fn remind(connection: &RefCell<Connection>, reminders: Reminders) {
+    loop {
+        baton_host::sleep(Reminders::PERIOD).await;
+        let _gone_either_way =
+            poll_fn(|cx| Poll::Ready(connection.borrow_mut().remind(cx, &reminders))).await;
+    }
 }
 
 async fn hang_up(connection: &RefCell<Connection>) {
@@ -115,7 +126,7 @@ impl Client for Shared<'_> {
 
 impl Proxy for Shared<'_> {
     fn append(&mut self, message: &FromNode<'_>) {
-        baton_continuity::encode(message, &mut self.0.borrow_mut().output);
+        self.0.borrow_mut().append(message);
     }
 
     fn interject(&mut self, message: &FromNode<'_>) {

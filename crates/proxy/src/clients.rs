@@ -2,17 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::Waker;
 
+use baton_sql::Drain;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 #[derive(Default)]
 pub struct Clients {
     tasks: Tasks,
-    are_dismissed: AtomicBool,
+    drain: OnceLock<Drain>,
     left: Notify,
 }
 
@@ -56,13 +58,14 @@ impl Clients {
         Visit(self, self.tasks.add(this_task().await))
     }
 
-    pub fn are_dismissed(&self) -> bool {
-        self.are_dismissed.load(SeqCst)
+    /// Once they are dismissed.
+    pub fn drain(&self) -> Option<Drain> {
+        self.drain.get().copied()
     }
 
     /// Has each session end when it is next between transactions, and waits for that.
-    pub async fn dismiss(&self) {
-        self.are_dismissed.store(true, SeqCst);
+    pub async fn dismiss(&self, drain: Drain) {
+        self.drain.get_or_init(|| drain);
         self.tasks.wake();
         baton_host::until_true(&self.left, || self.tasks.len() == 0).await;
     }

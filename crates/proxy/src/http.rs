@@ -40,7 +40,7 @@ pub async fn serve(shared: Arc<Shared>, listener: TcpListener) {
 fn respond(shared: &Shared, request: &Request) -> Response {
     let unwell = |why| Response::text("503 Service Unavailable", why);
     match request.path.as_str() {
-        "/health" if shared.clients.are_dismissed() => unwell("this proxy is stopping"),
+        "/health" if shared.clients.drain().is_some() => unwell("this proxy is stopping"),
         "/health" if !shared.nodes.has_open() => unwell("no node takes sessions"),
         "/health" | "/live" => Response::text("200 OK", "ok"),
         "/metrics" => Response::metrics(metrics(shared)),

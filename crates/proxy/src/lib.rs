@@ -17,6 +17,7 @@ mod nodes;
 mod paths;
 mod pipe;
 mod relay;
+mod resets;
 mod session;
 mod spares;
 mod trust;
@@ -142,7 +143,7 @@ impl Proxy {
     /// whether all were closed within `limit`.
     pub async fn stop(self, limit: Duration) -> bool {
         drop(self.accepting);
-        timeout(limit, self.shared.clients.dismiss()).await.is_ok()
+        timeout(limit, self.shared.clients.dismiss(baton_sql::Drain::begin(limit))).await.is_ok()
     }
 }
 

@@ -13,7 +13,7 @@ use baton_host::{
     timeout_at,
 };
 use baton_model::LifeId;
-use baton_pgwire::{Arrival, Connection, NoSession, Pass, decode};
+use baton_pgwire::{Arrival, Connection, NoSession, Pass};
 use baton_sql::CancelKey;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
@@ -22,6 +22,7 @@ use crate::cancel::{self, Listing};
 use crate::login::{self, LoggedIn};
 use crate::nodes::Place;
 use crate::pipe::Pipe;
+use crate::resets::{self, Next};
 use crate::session::{Ending, Event, Session};
 use crate::{Shared, spares};
 
@@ -36,10 +37,12 @@ const TIED_PATIENCE: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a node goes untold that a client with unanswered requests has hung up.
 const GRACE: Duration = Duration::from_secs(1);
-/// How long after its last reply a stopping proxy waits for a client to show that it has read that.
+/// How long after its last reply a stopping proxy waits at least for a client to show that it has read that.
 const PARTING_SILENCE: Duration = Duration::from_millis(500);
-/// How much of the request that shows that is read.
+/// No more is read from a dismissed client once so much is waiting.
 const PARTING_BYTES: usize = 1 << 10;
+/// How long a node has to give back a free session, with a new ticket if that needs one.
+const FAREWELL_TIME: Duration = Duration::from_millis(250);
 /// How long a client has to take its last replies.
 const PARTING_TIME: Duration = Duration::from_secs(30);
 
@@ -58,8 +61,10 @@ struct Relay<'s> {
     held_since: Option<Instant>,
     /// The move for which its node has been asked to give it back.
     recalled_for: Option<Option<LifeId>>,
-    /// A stopping proxy has read a request, and will not pass it on.
-    has_refused: bool,
+    /// The session is free to move, and waits for its node to let it go. The client is not read meanwhile.
+    farewell: Option<Sleep>,
+    /// Once the client is dismissed, what it sends waits here to be judged.
+    last_words: Option<Vec<u8>>,
 }
 
 /// Why a session's stay on a node is over.
@@ -108,7 +113,8 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         grace: None,
         held_since: None,
         recalled_for: None,
-        has_refused: false,
+        farewell: None,
+        last_words: None,
     };
     let Err(ending) = relay.run(place, Pipe::new({ link }.stream)).await;
     Box::pin(relay.part(ending)).await;
@@ -127,7 +133,7 @@ impl Relay<'_> {
             }
             let (counts, was_seated) = (&self.shared.counts, self.session.is_seated());
             self.listing.unseat();
-            self.recalled_for = None;
+            (self.recalled_for, self.farewell) = (None, None);
             let (wish, may_idle) = match departure {
                 Departure::Dismissed => return Err(Ending::Close),
                 Departure::Over(ending) => return Err(ending),
@@ -171,7 +177,7 @@ impl Relay<'_> {
                 return Poll::Ready(Departure::Lost);
             }
             // A busy session is free only now, between its replies and its next request.
-            if let Some(departure) = self.wish_to_depart(place) {
+            if let Some(departure) = self.wish_to_depart(cx, place) {
                 return Poll::Ready(departure);
             }
             let has_asked = self.receive_requests(cx);
@@ -236,7 +242,7 @@ impl Relay<'_> {
         }
     }
 
-    fn wish_to_depart(&mut self, place: &Place) -> Option<Departure> {
+    fn wish_to_depart(&mut self, cx: &mut Context<'_>, place: &Place) -> Option<Departure> {
         match self.ending() {
             Some(Ending::Close) => return Some(Departure::Dismissed),
             Some(ending) => return Some(Departure::Over(ending)),
@@ -251,7 +257,13 @@ impl Relay<'_> {
             }
             (Mobility::Pinned, Some(_)) => None,
             (now, recalled) => {
-                recalled.or_else(|| self.destination(place, now)).map(Departure::Move)
+                let wish = recalled.or_else(|| self.destination(place, now))?;
+                self.recalled_for = Some(wish);
+                let farewell = self.farewell.get_or_insert_with(|| {
+                    self.session.recall_now();
+                    sleep(FAREWELL_TIME)
+                });
+                farewell.poll_unpin(cx).is_ready().then_some(Departure::Move(wish))
             }
         }
     }
@@ -276,7 +288,8 @@ impl Relay<'_> {
         if self.client.is_broken {
             return Some(Ending::Reset);
         }
-        (self.shared.clients.are_dismissed() && self.session.is_at_rest()).then_some(Ending::Close)
+        (self.shared.clients.drain().is_some() && self.session.is_at_rest())
+            .then_some(Ending::Close)
     }
 
     fn send_replies(&mut self, cx: &mut Context<'_>) -> bool {
@@ -287,7 +300,9 @@ impl Relay<'_> {
 
     fn receive_requests(&mut self, cx: &mut Context<'_>) -> bool {
         let Self { client, session, listing, probe, .. } = self;
-        if session.wants_requests() {
+        if self.last_words.is_some() || self.farewell.is_some() {
+            return false;
+        } else if session.wants_requests() {
             *probe = None;
             return client.receive(cx, session.room_for_requests(), |bytes| {
                 if listing.take_cancel() {
@@ -396,37 +411,36 @@ impl Relay<'_> {
         self.ending().or(self.client.has_ended.then_some(Ending::Reset)).map_or(Ok(()), Err)
     }
 
-    /// Waits a moment after the last reply for the client's next request, and returns how that begins.
+    /// Waits for a while after the last reply, until what the client has sent since is enough.
     /// Some drivers drop a reply that has the end right behind it, and report a failure.
-    async fn await_next_request(&mut self) -> Vec<u8> {
-        let mut next = Vec::new();
-        if let Some(answered_at) = self.session.answered_at().filter(|_| !self.has_refused) {
+    async fn await_last_words(&mut self, is_enough: fn(&[u8]) -> bool) {
+        let mut words = self.last_words.take().unwrap_or_default();
+        if let Some(answered_at) = self.session.answered_at()
+            && let Some(drain) = self.shared.clients.drain()
+        {
+            let deadline = drain.end_of_reading(answered_at).max(answered_at + PARTING_SILENCE);
             let arrival = poll_fn(|cx| {
                 self.send_replies(cx);
-                match self.client.receive(cx, PARTING_BYTES, |bytes| next.extend(bytes)) {
-                    true => Poll::Ready(()),
-                    false => Poll::Pending,
+                while !is_enough(&words) && words.len() < PARTING_BYTES && !self.client.has_ended {
+                    if !self.client.receive(cx, PARTING_BYTES, |bytes| words.extend(bytes)) {
+                        return Poll::Pending;
+                    }
                 }
+                Poll::Ready(())
             });
-            let _or_silence = timeout_at(answered_at + PARTING_SILENCE, arrival).await;
+            let _or_silence = timeout_at(deadline, arrival).await;
         }
-        next
+        self.last_words = Some(words);
     }
 
-    /// Takes one more request from a dismissed client if that only resets its session, as a leaving node
+    /// Takes one more exchange from a dismissed client if that only resets its session, as a leaving node
     /// does. A pool sends it within the call that has just committed, and would report that as failed.
     async fn take_reset(&mut self) -> bool {
-        let next = self.await_next_request().await;
-        let text = match decode::frame(&mut next[..].into(), decode::session_limit) {
-            Ok(Some((b'Q', mut body))) => body.string().ok(),
-            Ok(Some((b'P', mut body))) => body.string().and_then(|_name| body.string()).ok(),
-            _ => None,
-        };
-        self.has_refused = !text.is_some_and(|text| baton_sql::is_reset_text(&text));
-        if !self.has_refused {
-            self.session.receive_requests(&next, now());
-        }
-        !self.has_refused
+        self.await_last_words(|words| resets::judge(words) != Next::Incomplete).await;
+        let words = self.last_words.get_or_insert_default();
+        let Next::Reset(size) = resets::judge(words) else { return false };
+        self.session.receive_requests(words.drain(..size).as_slice(), now());
+        true
     }
 
     async fn part(mut self, ending: Ending) {
@@ -439,7 +453,7 @@ impl Relay<'_> {
             return;
         }
         if self.ending() == Some(Ending::Close) {
-            self.await_next_request().await;
+            self.await_last_words(|words| !words.is_empty()).await;
         }
         let client = Connection::new(self.client.stream);
         match ending {

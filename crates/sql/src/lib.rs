@@ -11,6 +11,7 @@ mod client;
 mod code;
 mod copy;
 mod ddl;
+mod drain;
 mod engine;
 mod environment;
 mod huge;
@@ -29,9 +30,10 @@ pub use client::{
     Bind, CancelKey, Client, Disconnected, Field, Format, Formats, Proxy, Reply, Request,
     TransactionStatus,
 };
+pub use drain::Drain;
 pub use engine::{Attached, Config, Engine, SLOW_STATEMENT_MS, Statistics, Waits};
 pub use requests::Requests;
-pub use session::{Identity, Resumption, Session, is_reset_text};
+pub use session::{Identity, Reminders, Resumption, Session, is_reset_text};
 pub use system::{Recovery, rows_as_json};
 
 /// The crates whose bugs cost one connection, and not the node. See [`baton_host::abort_on_panic`].

@@ -46,6 +46,17 @@ impl Requests {
         self.queue.iter().map(|(request, _)| request)
     }
 
+    /// Those that have arrived of the first exchange.
+    pub(crate) fn exchange(&self) -> impl Iterator<Item = &Request> {
+        let mut is_over = false;
+        self.iter().take_while(move |it| !std::mem::replace(&mut is_over, ends_exchange(it)))
+    }
+
+    /// Whether the first exchange has arrived whole, or as far as this position.
+    pub(crate) fn has_exchange_up_to(&self, position: u64) -> bool {
+        self.queue.iter().any(|(request, end)| ends_exchange(request) || *end >= position)
+    }
+
     pub(crate) fn get(&self, at: usize) -> Option<&Request> {
         self.queue.get(at).map(|(request, _)| request)
     }
@@ -74,6 +85,10 @@ impl Requests {
         copy.queue.into_iter().take(count).rev().for_each(|it| self.queue.push_front(it));
         self.taken = copy.taken;
     }
+}
+
+fn ends_exchange(request: &Request) -> bool {
+    matches!(request, Request::Sync | Request::Query(_))
 }
 
 impl Extend<Request> for Requests {

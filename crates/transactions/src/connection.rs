@@ -51,6 +51,8 @@ pub struct State {
     pub database: Database,
     pub session: Arc<Session>,
     pub timeouts: Cell<Timeouts>,
+    /// When a rerun will have lasted as long as the run that was lost.
+    end_of_lost_run: Cell<Option<Instant>>,
     realm: Cell<u32>,
     pub advisory: RefCell<BTreeMap<(AdvisoryKey, AdvisoryMode), Held>>,
     /// The ID that the next writing transaction will get, if that has been promised.
@@ -108,6 +110,7 @@ impl Connection {
             debts: Debts::new(database.0.pipeline.rounds.next()),
             database,
             timeouts: Cell::default(),
+            end_of_lost_run: Cell::default(),
             realm: Cell::new(0),
             advisory: RefCell::default(),
             reserved: RefCell::default(),
@@ -190,6 +193,23 @@ impl Connection {
 
     pub fn set_timeouts(&self, timeouts: Timeouts) {
         self.0.timeouts.set(timeouts);
+    }
+
+    /// Says for how long the work that starts now has run before, on a node that was lost.
+    pub fn set_lost_run(&self, lasted: Option<Duration>) {
+        const LONGEST_TIMEOUT: Duration = Duration::from_millis(i32::MAX as u64);
+        self.0.end_of_lost_run.set(lasted.map(|it| baton_host::now() + it.min(LONGEST_TIMEOUT)));
+    }
+
+    /// The `lock_timeout` of a wait that began at `since`. A lost run took about as long as its rerun to
+    /// come this far, and waited for the rest of its time.
+    pub(crate) fn lock_timeout(&self, since: Instant) -> Option<Duration> {
+        /// The lost run may not have met this lock, so a short wait is never failed for its sake.
+        const LEAST: Duration = Duration::from_secs(1);
+        let limit = self.0.timeouts.get().lock?;
+        let spent =
+            self.0.end_of_lost_run.get().map_or(Duration::ZERO, |end| end.max(since) - since);
+        Some(limit.saturating_sub(spent).max(limit.min(LEAST)))
     }
 
     pub fn handle(&self) -> ConnectionHandle {

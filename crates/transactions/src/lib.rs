@@ -17,6 +17,7 @@
 mod commit;
 mod connection;
 mod database;
+mod endings;
 mod errands;
 mod error;
 mod gather;

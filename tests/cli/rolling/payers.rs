@@ -43,40 +43,37 @@ pub struct Payers {
     threads: Vec<JoinHandle<Account>>,
 }
 
-fn login(proxy: &str) -> tokio_postgres::Config {
+fn try_to_connect(proxy: &str) -> Result<Client, postgres::Error> {
     let url = format!("postgresql://baton@{proxy}/baton");
-    url.parse::<tokio_postgres::Config>().unwrap().password(PASSWORD).clone()
+    url.parse::<postgres::Config>()?.password(PASSWORD).connect(NoTls)
 }
 
 fn connect(proxy: &str) -> Client {
-    postgres::Config::from(login(proxy)).connect(NoTls).unwrap()
+    try_to_connect(proxy).unwrap()
 }
 
-/// With the asynchronous driver, since the blocking one drops a reply if it is slow to read it, and the
-/// connection is closed meanwhile.
-async fn reconnect(shared: &Shared, proxy: &str) -> tokio_postgres::Client {
+fn reconnect(shared: &Shared, proxy: &str) -> Client {
     loop {
-        if let Ok((client, socket)) = login(proxy).connect(NoTls).await {
-            baton_host::spawn(async { drop(socket.await) });
+        if let Ok(client) = try_to_connect(proxy) {
             return client;
         }
         assert!(!shared.is_over.load(SeqCst), "its proxy has not come back");
-        baton_host::sleep(Duration::from_millis(5)).await;
+        std::thread::sleep(Duration::from_millis(5));
     }
 }
 
-async fn pay(shared: &Shared, payer: usize, proxy: &str) -> Account {
-    let (mut client, mut account) = (reconnect(shared, proxy).await, Account::default());
+fn pay(shared: &Shared, payer: usize, proxy: &str) -> Account {
+    let (mut client, mut account) = (reconnect(shared, proxy), Account::default());
     let mut signals_met = 0..;
     for invoice in (0i64..).take_while(|_| !shared.is_over.load(SeqCst)) {
         let began = Instant::now();
-        if let Err(error) = client.execute(PAY, &[&(payer as i64), &invoice]).await {
+        if let Err(error) = client.execute(PAY, &[&(payer as i64), &invoice]) {
             // Each end of its proxy ends one connection, and nothing else may.
             let signals = shared.signals[payer % OF_EACH].lock().clone();
             let signal = signals.get(signals_met.next().unwrap());
             assert!(signal.is_some() && error.code().is_none(), "a payment failed: {error:?}");
             account.in_doubt.extend((signal == Some(&Signal::KILL)).then_some(invoice));
-            client = reconnect(shared, proxy).await;
+            client = reconnect(shared, proxy);
         } else {
             account.longest_wait = account.longest_wait.max(began.elapsed());
             account.confirmed.push(invoice);
@@ -93,7 +90,7 @@ impl Payers {
         let shared = Arc::<Shared>::default();
         let start = |payer| {
             let (shared, proxy) = (shared.clone(), proxy(payer));
-            std::thread::spawn(move || baton_host::run(1, pay(&shared, payer, &proxy)))
+            std::thread::spawn(move || pay(&shared, payer, &proxy))
         };
         let payers = Self { threads: (0..PAYERS).map(start).collect(), shared };
         payers.await_progress();

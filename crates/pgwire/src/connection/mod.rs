@@ -433,6 +433,7 @@ impl Client for Connection {
         self.earlier.clear();
         self.output.clear();
         self.sent = 0;
+        self.proxied.iter_mut().for_each(|it| it.has_appended = false);
         Poll::Ready(Ok(()))
     }
 }

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::task::{Context, Poll, ready};
 
 use baton_continuity::{FromNode, FromProxy, Gap, KIND, MAX_LEAD_BYTES, PublicKey, WINDOW_BYTES};
-use baton_sql::{Client, Disconnected, Reply, Request, Requests};
+use baton_sql::{Client, Disconnected, Reminders, Reply, Request, Requests};
 use baton_values::{Result, sql_error};
 
 use super::{Connection, PARTING_TIME};
@@ -29,6 +29,8 @@ pub struct Proxied {
     pub unkept: u64,
     pub is_recalled: bool,
     is_handed_over: bool,
+    /// The output has a message for the proxy itself.
+    pub(super) has_appended: bool,
 }
 
 impl Proxied {
@@ -43,6 +45,7 @@ impl Proxied {
             unkept: 0,
             is_recalled: false,
             is_handed_over: false,
+            has_appended: false,
         })
     }
 
@@ -121,6 +124,23 @@ impl Proxied {
 impl Connection {
     fn proxied(&mut self) -> &mut Proxied {
         self.proxied.as_mut().expect("a proxy is at the other end")
+    }
+
+    pub(crate) fn append(&mut self, message: &FromNode<'_>) {
+        self.proxied().has_appended = true;
+        baton_continuity::encode(message, &mut self.output);
+    }
+
+    pub(crate) fn remind(
+        &mut self,
+        cx: &mut Context<'_>,
+        reminders: &Reminders,
+    ) -> Result<(), Disconnected> {
+        if self.proxied().has_appended {
+            return Ok(());
+        }
+        reminders.send(|note| self.interject(note));
+        self.push_interjection(cx)
     }
 
     pub(crate) fn interject(&mut self, message: &FromNode<'_>) {

@@ -42,6 +42,7 @@ pub struct Session {
     /// That of the last note that was not pinned, until it is asked for.
     chance: Mobility,
     waiting_since: Instant,
+    answered_at: Option<Instant>,
     is_cancelled: bool,
     /// The lives that have ended while they had the first unanswered request.
     deaths: Vec<LifeId>,
@@ -92,6 +93,7 @@ impl Session {
             mobility: Mobility::Pinned,
             chance: Mobility::Pinned,
             waiting_since: now,
+            answered_at: None,
             is_cancelled: false,
             deaths: Vec::new(),
             suspect: None,
@@ -216,14 +218,23 @@ impl Session {
     }
 
     fn take_note(&mut self, note: &Note<'_>, has_advanced: bool, now: Instant) {
+        // A note with the last one's mark only brings the state up to date.
+        if note.seat.is_none()
+            && !has_advanced
+            && note.mark.0 == &self.state.mark[..]
+            && !note.changes.is_empty()
+        {
+            return self.state.apply(note);
+        }
         self.replies.release();
         self.state.apply(note);
         self.is_tied = note.is_tied;
         // The note that seats a session may say nothing new of the requests that came with it.
-        if has_advanced || note.seat.is_none() {
+        if has_advanced || note.seat.is_none() || self.requests.unanswered.is_empty() {
             self.waiting_since = now;
         }
         if !note.is_busy && (has_advanced || self.is_busy) {
+            self.answered_at = Some(now);
             (self.is_cancelled, self.suspect, self.requests.is_last_try) = (false, None, false);
             if !planted!("proxy-counts-deaths-under-earlier-requests") {
                 self.deaths.clear();
@@ -260,7 +271,7 @@ impl Session {
 
     /// When its last request was answered, if there was one and no other has come.
     pub fn answered_at(&self) -> Option<Instant> {
-        (self.requests.unanswered.start > 0 && !self.is_waiting()).then_some(self.waiting_since)
+        self.answered_at.filter(|_| !self.is_waiting())
     }
 
     pub fn is_between_replies(&self) -> bool {
@@ -302,6 +313,13 @@ impl Session {
     /// Asks the node for [`Event::Leaving`] at the next such chance.
     pub fn recall(&mut self) {
         self.requests.recalls = true;
+    }
+
+    /// The same for a session that is free to move now, and so has no echo coming.
+    pub fn recall_now(&mut self) {
+        self.recall();
+        self.requests.echo_again();
+        self.advance();
     }
 
     /// The client has sent a cancel request, which must hold on the next node too.

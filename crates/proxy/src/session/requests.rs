@@ -132,6 +132,11 @@ impl Requests {
         self.owed = (self.echoed != Some(id)).then_some((id, is_awaited));
     }
 
+    /// Has the last promise echoed at once, even if it has been before.
+    pub fn echo_again(&mut self) {
+        self.owed = self.owed.map(|(id, _)| id).or(self.echoed).map(|id| (id, true));
+    }
+
     fn echo(&mut self) {
         if let Some((id, _)) = self.owed.take() {
             let echo = if self.recalls { FromProxy::Recall } else { FromProxy::Echo };

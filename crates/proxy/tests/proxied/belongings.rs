@@ -1,7 +1,7 @@
 //! A session's channels and temporary tables follow it to another node, or else it ends.
 
 use crate::raw::{Raw, query, word};
-use crate::stage::{millis, tell, tell_against, within};
+use crate::stage::{Stage, millis, tell, tell_against, tell_once, within};
 
 async fn next(client: &mut Raw) -> String {
     let (kind, body) = within(2000, client.receive()).await.expect("the connection lasts");
@@ -91,4 +91,47 @@ fn temporary_tables_outlast_their_node_and_go_with_their_client() {
             );
         }
     });
+}
+
+#[test]
+fn short_absences_do_not_add_up_to_a_long_one() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say("CREATE TEMP TABLE batch AS SELECT 7").await;
+        for pause in [4800, 60_000, 10_000] {
+            for node in &stage.nodes {
+                stage.proxy.machine.link_to(node.machine).reset_connections();
+            }
+            millis(pause).await;
+        }
+        assert_eq!(client.value("TABLE batch").await, "7");
+    });
+}
+
+#[test]
+fn a_listener_with_nothing_unread_can_move_however_long_it_has_been_busy() {
+    for (busy, ending) in [("BEGIN; SELECT 1", "Z(T)"), ("SELECT pg_advisory_xact_lock(1)", "Z(I)")]
+    {
+        let story = async move |stage: &Stage| {
+            let mut client = stage.client().await;
+            let node = client.node().await;
+            let mut other = stage.direct_to((node + 1) % 3).await;
+            other.say("SELECT pg_advisory_lock(1)").await;
+            client.say("LISTEN jobs").await;
+            client.send(&query(busy)).await;
+            millis(2000).await;
+            other.say("NOTIFY other").await;
+            millis(130_000).await;
+            stage.nodes[node].machine.kill();
+            other.say("NOTIFY jobs, 'next'").await;
+            drop(other);
+            let first = client.replies().await;
+            assert!(first.ends_with(ending), "{first}");
+            let all = first + &client.say("ROLLBACK").await + &client.say("SELECT 1").await;
+            assert!(all.matches("A(next)").count() == 1 && all.ends_with("D(1) C Z(I)"), "{all}");
+        };
+        tell_once(0, None, story);
+        let planted = move || tell_once(0, Some("proxy-not-reminded-of-a-listener"), story);
+        assert!(std::panic::catch_unwind(planted).is_err());
+    }
 }

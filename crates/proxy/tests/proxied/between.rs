@@ -2,17 +2,23 @@
 
 use crate::PASSWORD;
 use crate::raw::{Raw, opening, query};
-use crate::stage::{Stage, millis, tell};
+use crate::stage::{Stage, millis, tell, tell_once};
 
 const PAY: &str = "INSERT INTO paid VALUES (1)";
 
 impl Stage {
     async fn client_of(&self, user: &str, database: &str) -> Raw {
+        let (client, replies) = self.log_in(user, database).await;
+        assert!(replies.ends_with("Z(I)"));
+        client
+    }
+
+    async fn log_in(&self, user: &str, database: &str) -> (Raw, String) {
         let mut client = self.call().await;
         let parameters = format!("user\0{user}\0database\0{database}\0\0");
         client.send(&opening(3 << 16, parameters.as_bytes())).await;
-        assert!(client.prove(PASSWORD, None).await.ends_with("Z(I)"));
-        client
+        let replies = client.prove(PASSWORD, None).await;
+        (client, replies)
     }
 }
 
@@ -165,5 +171,98 @@ fn an_idle_client_that_hangs_up_is_not_taken_to_be_moving() {
         drop(client);
         millis(1000).await;
         assert_eq!(stage.direct().await.say("DROP TABLE paid").await, "C Z(I)");
+    });
+}
+
+#[test]
+fn an_ending_outlasts_its_nodes_receipts() {
+    tell_once(0, None, async |stage| {
+        let mut client = stage.client().await;
+        let (node, pid) = (client.node().await, client.value("SELECT pg_backend_pid()").await);
+        stage.nodes.iter().for_each(|it| stage.proxy.machine.link_to(it.machine).cut_both_ways());
+        stage.direct().await.value(&format!("SELECT pg_terminate_backend({pid})")).await;
+        stage.nodes[node].machine.cut_power();
+        millis(650_000).await;
+        baton_simhost::heal_network();
+        assert_eq!(client.say("SELECT 1").await, "E(57P01) closed");
+    });
+}
+
+#[test]
+fn a_session_between_two_nodes_is_listed_counted_and_can_be_ended() {
+    tell(async |stage| {
+        let mut operator = stage.direct().await;
+        operator.say("CREATE DATABASE shop CONNECTION LIMIT 1").await;
+        operator.say(&format!("CREATE USER tenant PASSWORD '{PASSWORD}'")).await;
+        let listed = "FROM pg_stat_activity WHERE usename = 'tenant'";
+        for is_killed in [false, true] {
+            let mut client = stage.client_of("tenant", "shop").await;
+            let (node, pid) = (client.node().await, client.value("SELECT pg_backend_pid()").await);
+            let mut operator = stage.direct_to((node + 1) % 3).await;
+            match is_killed {
+                true => stage.nodes[node].machine.kill(),
+                false => stage.proxy.machine.link_to(stage.nodes[node].machine).reset_connections(),
+            }
+            millis(50).await;
+            assert_eq!(operator.value(&format!("SELECT pid {listed}")).await, pid);
+            let (_, replies) = stage.log_in("tenant", "shop").await;
+            assert!(replies.contains("E(53300)"), "{is_killed}: {replies}");
+            let end = format!("SELECT pg_terminate_backend(pid) {listed}");
+            assert_eq!(operator.value(&end).await, "t");
+            assert_eq!(client.say("SELECT 1").await, "E(57P01) closed");
+            millis(100).await;
+            assert_eq!(operator.value(&format!("SELECT count(*) {listed}")).await, "0");
+            millis(3000).await;
+        }
+    });
+}
+
+#[test]
+fn a_session_whose_proxy_has_died_is_soon_listed_no_more() {
+    tell(async |stage| {
+        let (_client, mut operator) = (stage.client().await, stage.direct().await);
+        stage.proxy.machine.kill();
+        millis(4500).await;
+        assert_eq!(operator.value("SELECT count(*) FROM pg_stat_activity").await, "1");
+    });
+}
+
+#[test]
+fn a_new_password_ends_no_session_at_a_planned_move() {
+    tell(async |stage| {
+        let mut operator = stage.direct().await;
+        operator.say(&format!("CREATE USER tenant PASSWORD '{PASSWORD}'")).await;
+        let mut clients = Vec::new();
+        for _ in 0..9 {
+            clients.push(stage.client_of("tenant", "baton").await);
+        }
+        operator.say("ALTER USER tenant PASSWORD 'second'").await;
+        stage.nodes[2].stop().await;
+        millis(1000).await;
+        operator.say("ALTER USER tenant PASSWORD 'third'").await;
+        stage.start_node(2);
+        millis(20_000).await;
+        let mut nodes = Vec::new();
+        for client in &mut clients {
+            nodes.push(client.node().await);
+        }
+        assert!(nodes.contains(&2));
+    });
+}
+
+/// Expected to fail: no node can tell a frozen proxy from a dead one, so its sessions count as gone.
+#[test]
+#[should_panic(expected = "a session that goes on was not listed")]
+fn a_session_is_listed_however_long_its_proxy_is_frozen() {
+    tell_once(0, None, async |stage| {
+        let mut client = stage.client().await;
+        let node = stage.node_of(&mut client).await;
+        stage.proxy.machine.pause();
+        node.kill();
+        millis(10_000).await;
+        let listed = stage.direct().await.value("SELECT count(*) FROM pg_stat_activity").await;
+        stage.proxy.machine.resume();
+        let goes_on = client.say("SELECT 1").await.ends_with("Z(I)");
+        assert!(listed == "2" || !goes_on, "a session that goes on was not listed");
     });
 }

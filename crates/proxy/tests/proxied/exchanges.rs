@@ -211,3 +211,33 @@ fn a_pause_within_an_exchange_is_not_taken_off_a_reruns_timeout() {
         assert_eq!(client.replies().await, "1 2 T D(1) C Z(I)");
     });
 }
+
+#[test]
+fn a_command_that_commits_by_itself_keeps_its_reply() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say("INSERT INTO paid VALUES (1); SET app.tenant = 'acme'").await;
+        client.say("CREATE TEMP TABLE batch ()").await;
+        for command in [
+            "DISCARD ALL",
+            "CREATE INDEX CONCURRENTLY by_invoice ON paid (invoice)",
+            "REINDEX INDEX CONCURRENTLY by_invoice",
+            "DROP INDEX CONCURRENTLY by_invoice",
+            "VACUUM ANALYZE paid",
+            "VACUUM ANALYZE",
+            "VACUUM FULL paid",
+            "CREATE DATABASE shop",
+            "DROP DATABASE shop",
+        ] {
+            // With no `Sync`, the tag stays in the node's buffer.
+            let node = stage.node_of(&mut client).await;
+            client.send(&extended(command)).await;
+            millis(20_000).await;
+            node.kill();
+            assert_eq!(client.ask(&sync()).await.replace(" S", ""), "1 2 C Z(I)", "{command}");
+            stage.restart_the_dead().await;
+        }
+        assert_eq!(client.say("TABLE batch").await, "E(42P01) Z(I)");
+        assert_eq!(client.value("SELECT concat(current_setting('app.tenant', true))").await, "");
+    });
+}

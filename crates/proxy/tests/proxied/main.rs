@@ -15,8 +15,10 @@ mod moves;
 #[allow(dead_code, reason = "these tests need only a part of it")]
 #[path = "../../../pgwire/tests/protocol/raw.rs"]
 mod raw;
+mod resets;
 mod stage;
 mod standing;
+mod timeouts;
 mod twins;
 
 const PASSWORD: &str = "for the stories";

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use futures::future::join_all;
 
 use crate::raw::{Raw, query, sync};
-use crate::stage::{millis, tell, within};
+use crate::stage::{millis, tell, tell_against, within};
 use crate::standing::{call, parse};
 
 async fn shares(clients: &mut [Raw]) -> [usize; 3] {
@@ -159,6 +159,24 @@ fn a_stopping_proxy_fails_a_pools_check_of_its_connection() {
             let _stopped = stage.proxy.stop();
             assert_eq!(client.say("COMMIT").await, "C Z(I)");
             assert_eq!(client.say(check).await, "closed", "{check}");
+        });
+    }
+}
+
+/// Rust's blocking driver drops a reply that it reads together with whatever ends the session.
+#[test]
+fn a_stop_sends_nothing_behind_a_commit_that_its_client_is_slow_to_read() {
+    for is_direct in [false, true] {
+        tell_against(&["drain-closes-behind-a-reply"], async move |stage| {
+            let (mut client, process) = match is_direct {
+                true => (stage.direct_to(2).await, &stage.nodes[2]),
+                false => (stage.client().await, &stage.proxy),
+            };
+            assert_eq!(client.say("INSERT INTO paid VALUES (1)").await, "C Z(I)");
+            let _stopped = process.stop();
+            let stall = std::time::Duration::from_millis(1500);
+            assert!(baton_host::timeout(stall, client.receive()).await.is_err());
+            assert!(!within(500, client.is_reset()).await);
         });
     }
 }

@@ -86,7 +86,7 @@ fn tell_in_release(
             millis(3000).await;
             let table = "CREATE TABLE paid (invoice int, memo text)";
             assert_eq!(stage.direct().await.say(table).await, "C Z(I)");
-            timeout(Duration::from_secs(600), story(&stage)).await.expect("the story is stuck");
+            timeout(Duration::from_secs(900), story(&stage)).await.expect("the story is stuck");
         },
     );
 }

@@ -95,3 +95,37 @@ fn the_system_trees_of_the_first_level_move_to_the_root_while_they_are_used() {
     (0..3).for_each(|seed| tell_once(released(seed), story));
     expose_in("system-trees-stay-in-slices", released, story);
 }
+
+#[test]
+fn proxied_sessions_commit_and_move_while_every_slice_is_away() {
+    const PROXY: usize = 2;
+    let story = async |stage: &Stage| {
+        let mut sessions = Vec::new();
+        for _ in 0..4 {
+            let mut session = sql::connect(stage, Some(PROXY)).await;
+            session.patience = Duration::from_secs(10);
+            for text in ["LISTEN jobs", "NOTIFY other"] {
+                session.query(&Query::new(text), &[]).await.unwrap();
+            }
+            sessions.push(session);
+        }
+        run(stage, 0, "CHECKPOINT").await;
+        stage.block_servers().into_iter().for_each(Machine::kill);
+        stage.machines().into_iter().for_each(Machine::pause);
+        // Each commit is in doubt, so settling it takes both lives' receipts.
+        let commit = async |mut session: sql::Session| {
+            session.query(&Query::new("NOTIFY other"), &[]).await.unwrap();
+        };
+        let restart = async {
+            millis(50).await;
+            stage.machines().into_iter().for_each(Machine::kill);
+            stage.start_node(0);
+        };
+        futures::join!(futures::future::join_all(sessions.into_iter().map(commit)), restart);
+        stage.heal();
+        stage.whole().await;
+    };
+    let proxied = |seed| Scenario { proxies: 1, ..scenario(seed) };
+    tell_once(proxied(0), story);
+    expose_in("receipts-lie-in-slices", proxied, story);
+}

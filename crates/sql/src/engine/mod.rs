@@ -5,6 +5,7 @@ mod databases;
 mod orphans;
 mod peers;
 mod registry;
+mod roster;
 mod statements;
 mod statistics;
 mod turnstile;
@@ -14,7 +15,8 @@ mod waits;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use baton_cache::Cache;
@@ -31,6 +33,7 @@ use parking_lot::Mutex;
 pub(crate) use databases::{OpenDatabase, no_database};
 pub(crate) use peers::{Answer, Peers, Question};
 pub(crate) use registry::{Activity, Handle, Phase, Registry, SHOWN_QUERY_BYTES, Signal, Which};
+pub(crate) use roster::Whereabouts;
 pub(crate) use statements::{Cost, Costs, StatementKind, StatementTable, add_costs};
 pub use statistics::Statistics;
 pub(crate) use turnstile::Turnstile;
@@ -41,7 +44,7 @@ pub(crate) use waits::{Stopwatch, WaitTable};
 use crate::huge::Converters;
 
 use crate::session::receive_errands;
-use crate::{CancelKey, FIRST_SUPERUSER, Session, password, system};
+use crate::{CancelKey, Drain, FIRST_SUPERUSER, Session, password, system};
 
 /// The default of [`Engine::log_statements_from`].
 pub const SLOW_STATEMENT_MS: u64 = 1000;
@@ -63,7 +66,7 @@ pub struct Config {
 pub struct Engine {
     config: Config,
     service: Mutex<Option<Arc<Service>>>,
-    draining: AtomicBool,
+    pub(crate) draining: OnceLock<Drain>,
     pub(crate) sessions: Arc<Registry>,
     pub memory: MemoryPool,
     pub(crate) converters: Converters,
@@ -91,7 +94,7 @@ pub(crate) struct Service {
     catalog: Arc<Catalog>,
     open_databases: Mutex<Vec<Arc<OpenDatabase>>>,
     pub peers: Arc<Peers>,
-    decoy_key: std::sync::OnceLock<String>,
+    decoy_key: OnceLock<String>,
     clean_ups: orphans::Turns,
     /// Whether nothing that release 0.7 may have computed is left to be checked.
     is_code_checked: std::sync::atomic::AtomicBool,
@@ -110,7 +113,7 @@ impl Engine {
             memory: MemoryPool::new(config.spill.clone()),
             config,
             service: Mutex::default(),
-            draining: AtomicBool::new(false),
+            draining: OnceLock::new(),
             converters: Converters::new(),
             waits: Arc::default(),
             statements: Arc::default(),
@@ -144,7 +147,7 @@ impl Engine {
     }
 
     pub fn is_serving(&self) -> bool {
-        !self.draining.load(Ordering::Relaxed) && self.service().is_some()
+        self.draining.get().is_none() && self.service().is_some()
     }
 
     /// The life that has sessions, if any.
@@ -173,7 +176,7 @@ impl Engine {
     /// Admits no more sessions, and ends each one between two transactions, or else after `grace`.
     /// A commit that is under way gets its answer. Says whether all ended within the grace.
     pub async fn drain(&self, grace: Duration) -> bool {
-        self.draining.store(true, Ordering::Relaxed);
+        self.draining.get_or_init(|| Drain::begin(grace));
         self.sessions.signal_all(Signal::Drain);
         let in_time = baton_host::timeout(grace, self.sessions.emptied()).await.is_ok();
         if !in_time {
@@ -317,7 +320,7 @@ fn not_serving() -> SqlError {
 
 impl Service {
     /// For what all databases share, or what earlier releases have left.
-    fn begin(&self) -> Access {
+    pub fn begin(&self) -> Access {
         self.begin_in(&self.catalog)
     }
 
@@ -379,7 +382,7 @@ impl Attached {
             life.spawn_on(worker, || receive_errands(engine, service));
         }
         life.spawn(service.clone().watch_for_orphans(engine.clone()));
-        life.spawn(service.peers.clone().date_deaths());
+        life.spawn(service.peers.clone().follow_views());
         let watched = service.clone();
         life.spawn_on(baton_host::workers() - 1, || crate::analyze::keep_fresh(watched));
         *engine.service.lock() = Some(service);

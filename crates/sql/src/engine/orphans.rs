@@ -1,8 +1,9 @@
 //! Drops the temporary objects of sessions that have ended.
 //!
-//! Nothing records where a session is. Whoever drops its schema locks that, and then asks every member
+//! Whoever drops a session's schema first locks that, and then asks every member
 //! for the session. A session that is resumed is listed first, and then looks for its schema under the
-//! same lock. So it keeps all of its objects, or learns that they are gone and ends.
+//! same lock. So it keeps all of its objects, or learns that they are gone and ends. It also tells
+//! every member that it is back, so that two short absences are not taken for a long one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -87,6 +88,7 @@ impl Service {
                     && !planted!("temporary-dropped-under-its-session")
             })
         };
+        let mut returns = engine.sessions.watch_returns(temporary.session);
         let access = self.begin();
         access.refresh().await?;
         let name = access.directory().find_database(temporary.database).map(|it| it.name.clone());
@@ -94,11 +96,15 @@ impl Service {
         let database = self.open(temporary.database, &name.unwrap_or_default());
         let pauses =
             if temporary.is_resumable { &[MOVE_TIME, ABSENCE][..] } else { &[Duration::ZERO] };
-        for &pause in pauses {
+        let mut left = pauses.iter();
+        while let Some(&pause) = left.next() {
             sleep(pause).await;
             let _turn = self.clean_ups.0.acquire().await;
             if is_alive(&crate::Session::unlisted(engine, self.clone(), database.clone())).await? {
                 return Ok(());
+            } else if returns.take() {
+                rare!("temporary: a session has come and gone between two looks");
+                left = pauses.iter();
             }
         }
         let _turn = self.clean_ups.0.acquire().await;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use baton_cache::Cache;
 use baton_host::Instant;
 use baton_membership::{Channel, Life};
-use baton_model::{BlockId, Evicted, HashMap, LifeId, Member};
+use baton_model::{BlockId, Evicted, HashMap, LifeId, Member, ViewNumber};
 use baton_transactions::{Database, HotRow, Xid};
 use baton_values::Oid;
 use futures::future::{Either, join_all, select};
@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 
 use super::crowds::{Crowd, Crowds};
 use super::registry::{MOVING_TIME, may_have_pid};
+use super::roster::{Roster, Whereabouts};
 use super::{
     Activity, Costs, Engine, Handle, Registry, Signal, StatementKind, StatementTable, UsageTable,
     WaitTable, Waits, Which,
@@ -42,7 +43,8 @@ pub(crate) enum Question {
         pid: i32,
         secret: i32,
     },
-    /// End this session of yours, and say whether it may be resumed.
+    /// End this session of yours, and say whether it may be resumed. With a `pid` of zero, which no
+    /// session has, it only tells that the one which began on this connection is back on some node.
     Release {
         pid: i32,
         connection: u64,
@@ -53,6 +55,8 @@ pub(crate) enum Question {
     /// Each names a database.
     Usage(Oid),
     ForgetUsage(Oid),
+    /// The sessions that have lately lost a node, by this view or a later one. From level 2.
+    Absent(Which, ViewNumber),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,6 +80,13 @@ pub(crate) enum Answer {
 }
 
 impl Answer {
+    pub fn into_sessions(self) -> Vec<Activity> {
+        match self {
+            Self::Activity(sessions) => sessions,
+            _ => Vec::new(),
+        }
+    }
+
     /// Clients decide how many sessions and locks there are, and very long messages would hold up
     /// all others on their link.
     fn fitted(self) -> Self {
@@ -95,11 +106,14 @@ impl Answer {
 enum Message {
     Ask(u64, Question),
     Answer(u64, Answer),
+    /// From level 2.
+    Tell(Whereabouts),
 }
 
 pub(crate) struct Peers {
     pub(super) life: Arc<Life>,
     pub(super) crowds: Crowds,
+    pub(super) roster: Roster,
     cache: Cache,
     database: Database,
     sessions: Arc<Registry>,
@@ -132,6 +146,7 @@ impl Peers {
         let peers = Arc::new(Self {
             life: life.clone(),
             crowds: Crowds::default(),
+            roster: Roster::default(),
             cache,
             database: database.clone(),
             sessions,
@@ -181,14 +196,13 @@ impl Peers {
         count > 0 && deaths.1.elapsed() < MOVING_TIME
     }
 
-    /// Notes the time of each death for [`Self::has_recent_death`].
-    pub(super) async fn date_deaths(self: Arc<Self>) {
-        loop {
-            let known = self.deaths.lock().0;
-            let Ok(_) = self.life.wait_for_view(|view| ended_lives(view) > known).await else {
-                return;
-            };
+    /// Notes the time of each death for [`Self::has_recent_death`], and keeps the roster.
+    pub(super) async fn follow_views(self: Arc<Self>) {
+        let mut seen = None;
+        while let Ok(view) = self.life.wait_for_view(|view| Some(view.number) != seen).await {
+            seen = Some(view.number);
             self.has_recent_death();
+            self.update_roster(&view);
         }
     }
 
@@ -198,16 +212,31 @@ impl Peers {
         life: LifeId,
         pid: i32,
         connection: u64,
+        origin: u64,
     ) -> baton_transactions::Result<bool> {
         self.life.wait_for_view(|view| life <= view.last_life).await?;
         let answer = self.life.until_ended(self.ask(life, Question::Release { pid, connection }));
-        match answer.await? {
-            Some(answer) => Ok(!matches!(answer, Answer::Gone)),
-            None => Ok(!self.database.has_stored_ending(life, pid, connection).await?),
+        let is_buried = matches!(answer.await?, Some(Answer::Gone));
+        Ok(!is_buried && !self.database.has_stored_ending(origin).await?)
+    }
+
+    /// For whoever is waiting to drop the session's temporary objects.
+    pub fn announce_return(self: &Arc<Self>, origin: u64) {
+        let peers = self.clone();
+        self.life.spawn(async move {
+            let _evicted = peers.ask_all(Question::Release { pid: 0, connection: origin }).await;
+        });
+    }
+
+    pub(super) fn tell(&self, member: LifeId, news: Whereabouts) {
+        if member == self.life.id() {
+            self.hear(member, news);
+        } else {
+            self.life.send(member, Channel::Sql, &Message::Tell(news));
         }
     }
 
-    async fn ask(&self, member: LifeId, question: Question) -> Option<Answer> {
+    pub(super) async fn ask(&self, member: LifeId, question: Question) -> Option<Answer> {
         if member == self.life.id() {
             return Some(self.answer(question).await);
         }
@@ -236,6 +265,7 @@ impl Peers {
                     peers.life.send(from, Channel::Sql, &answer);
                 });
             }
+            Message::Tell(news) => self.hear(from, news),
             Message::Answer(number, answer) => {
                 if let Some(asker) = self.asked.lock().waiting.remove(&number) {
                     let _ = asker.send(answer);
@@ -245,13 +275,18 @@ impl Peers {
     }
 
     /// A proxy may never hear of the end, and bring the session back once this life is gone.
-    async fn terminate(&self, session: &Handle) {
-        let connection = session.canceller.lock().as_ref().map(|it| it.connection());
+    async fn terminate(&self, session: &Handle) -> Answer {
+        let origin = session.activity.lock().origin;
         session.send(Signal::Terminate);
-        if let Some(connection) = connection.filter(|_| session.is_resumable())
-            && let Err(error) = self.database.store_ending(session.key.pid, connection).await
-        {
-            tracing::warn!(pid = session.key.pid, %error, "only this node knows that a session was ended");
+        if !session.is_resumable() {
+            return Answer::Done;
+        }
+        // The asker may be that session, or be cancelled, and so stop waiting.
+        let (database, (done, stored)) = (self.database.clone(), oneshot::channel());
+        self.life.spawn(async move { drop(done.send(database.store_ending(origin).await)) });
+        match stored.await.unwrap_or(Err(baton_transactions::Error::Evicted)) {
+            Ok(()) => Answer::Done,
+            Err(error) => Answer::Failed(error.to_string()),
         }
     }
 
@@ -260,6 +295,7 @@ impl Peers {
             Question::Statistics => Answer::Statistics(self.cache.statistics()),
             Question::Recoveries => Answer::Recoveries(self.cache.recoveries()),
             Question::Activity(which) => Answer::Activity(self.sessions.report(which)),
+            Question::Absent(which, view) => self.list_absent(which, view).await,
             Question::OpenTransactions => {
                 Answer::OpenTransactions(self.database.open_transactions())
             }
@@ -287,10 +323,14 @@ impl Peers {
             },
             Question::Interrupt { pid, terminate } => {
                 match self.sessions.find(pid) {
-                    Some(session) if terminate => Box::pin(self.terminate(&session)).await,
+                    Some(session) if terminate => return Box::pin(self.terminate(&session)).await,
                     Some(session) => session.cancel(),
                     None => return Answer::Gone,
                 }
+                Answer::Done
+            }
+            Question::Release { pid: 0, connection } => {
+                self.sessions.note_return(connection);
                 Answer::Done
             }
             Question::Release { pid, connection } => {

@@ -42,6 +42,19 @@ pub(crate) enum Which {
     Database(Oid),
 }
 
+impl Which {
+    /// As far as a session's row tells, which has no connection.
+    pub fn includes(self, session: &Activity) -> bool {
+        match self {
+            Self::All => true,
+            Self::Pid(pid) => pid == session.pid,
+            Self::Connection(_) => false,
+            Self::Origin(origin) => origin == session.origin,
+            Self::Database(oid) => oid == session.database,
+        }
+    }
+}
+
 pub(crate) struct Registry {
     node: NodeId,
     sessions: Mutex<Sessions>,
@@ -58,6 +71,32 @@ struct Sessions {
     moving: BTreeMap<u64, (Instant, Oid)>,
     /// When each of those was noted, oldest first.
     noted: VecDeque<(Instant, u64)>,
+    /// For each origin that is watched, how many watch it, and how often its session has come back.
+    returns: BTreeMap<u64, (usize, u64)>,
+}
+
+/// Tells whether a session with temporary objects has been resumed, on any node.
+pub(crate) struct Returns<'r> {
+    registry: &'r Registry,
+    origin: u64,
+    seen: u64,
+}
+
+impl Returns<'_> {
+    /// Whether it has been since the last call.
+    pub fn take(&mut self) -> bool {
+        let (_, count) = self.registry.sessions.lock().returns[&self.origin];
+        std::mem::replace(&mut self.seen, count) != count
+    }
+}
+
+impl Drop for Returns<'_> {
+    fn drop(&mut self) {
+        let returns = &mut self.registry.sessions.lock().returns;
+        if let Some((watchers @ 2.., count)) = returns.remove(&self.origin) {
+            returns.insert(self.origin, (watchers - 1, count));
+        }
+    }
 }
 
 /// A demand that a session end. The stronger one stands.
@@ -207,6 +246,17 @@ impl Registry {
         self.sessions.lock().moving.remove(&connection);
     }
 
+    pub fn watch_returns(&self, origin: u64) -> Returns<'_> {
+        let mut sessions = self.sessions.lock();
+        let (watchers, count) = sessions.returns.entry(origin).or_default();
+        *watchers += 1;
+        Returns { registry: self, origin, seen: *count }
+    }
+
+    pub fn note_return(&self, origin: u64) {
+        self.sessions.lock().returns.entry(origin).and_modify(|(_, count)| *count += 1);
+    }
+
     pub fn report(&self, wanted: Which) -> Vec<Activity> {
         let mut found = Vec::from_iter(self.all().iter().filter_map(|it| it.report(wanted)));
         if let Which::Database(database) = wanted {
@@ -293,11 +343,8 @@ impl Handle {
     pub fn report(&self, wanted: Which) -> Option<Activity> {
         let canceller = self.canceller.lock().clone();
         let is_wanted = match wanted {
-            Which::All => true,
-            Which::Origin(origin) => origin == self.activity.lock().origin,
-            Which::Database(oid) => oid == self.activity.lock().database,
-            Which::Pid(pid) => pid == self.key.pid,
             Which::Connection(id) => canceller.as_ref().is_some_and(|it| it.connection() == id),
+            _ => wanted.includes(&self.activity.lock()),
         };
         let mut activity = is_wanted.then(|| self.activity.lock().clone())?;
         activity.query =

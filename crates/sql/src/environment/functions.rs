@@ -241,7 +241,7 @@ impl Environment {
     /// Cancels or ends a session on any node, if it belongs to a role whose rights this one has.
     pub async fn interrupt(&self, pid: i32, terminate: bool) -> Result<bool> {
         self.require_first_run("a signal to a session")?;
-        let Some(target) = self.sessions(Which::Pid(pid)).await?.pop() else {
+        let Some(target) = self.sessions_anywhere(Which::Pid(pid)).await?.pop() else {
             self.notice(sql_error!(WARNING, "PID {pid} is not a session"));
             return Ok(false);
         };
@@ -252,6 +252,27 @@ impl Environment {
             let message = "must be a member of the role whose session is being interrupted";
             return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{message}"));
         }
+        let has_reached = self.signal(pid, terminate).await?;
+        let same = Which::Origin(target.origin);
+        if !terminate {
+            return Ok(has_reached);
+        } else if !has_reached {
+            if self.absent_sessions(same).await?.is_empty() {
+                return Ok(false);
+            }
+            let storing = Box::pin(self.service.database.store_ending(target.origin));
+            self.connection.interruptible(storing).await.or_sql()?.or_sql()?;
+            self.service.peers.tell_keepers(crate::engine::Whereabouts::Ended(target.origin));
+        }
+        // A session that is resumed is listed before it looks for its ending. So one of us finds the other.
+        for moved in self.sessions(same).await?.iter().filter(|it| it.pid != pid) {
+            self.signal(moved.pid, terminate).await?;
+        }
+        Ok(true)
+    }
+
+    /// Says whether some node had the session.
+    async fn signal(&self, pid: i32, terminate: bool) -> Result<bool> {
         let answers = self.ask_all(Question::Interrupt { pid, terminate }).await?;
         Ok(answers.iter().any(|(_, answer)| matches!(answer, Answer::Done)))
     }
@@ -274,11 +295,22 @@ impl Environment {
     /// Those of every node.
     pub async fn sessions(&self, which: Which) -> Result<Vec<Activity>> {
         let answers = self.ask_all(Question::Activity(which)).await?.into_iter();
-        let sessions = answers.flat_map(|(_, answer)| match answer {
-            Answer::Activity(sessions) => sessions,
-            _ => Vec::new(),
-        });
-        Ok(sessions.collect())
+        Ok(answers.flat_map(|(_, answer)| answer.into_sessions()).collect())
+    }
+
+    /// The same, and those that are between two nodes.
+    pub async fn sessions_anywhere(&self, which: Which) -> Result<Vec<Activity>> {
+        let mut sessions = self.sessions(which).await?;
+        sessions.retain(|it| !it.is_moving());
+        let absent = self.absent_sessions(which).await?;
+        let mut seen = baton_model::HashSet::from_iter(sessions.iter().map(|it| it.origin));
+        sessions.extend(absent.into_iter().filter(|it| seen.insert(it.origin)));
+        Ok(sessions)
+    }
+
+    async fn absent_sessions(&self, which: Which) -> Result<Vec<Activity>> {
+        let absent = self.connection.interruptible(self.service.peers.absent(which));
+        absent.await.or_sql()?.map_err(|evicted| to_sql_error(evicted.into()))
     }
 
     pub async fn ask_all(&self, question: Question) -> Result<Vec<(baton_model::Member, Answer)>> {
@@ -294,6 +326,13 @@ impl Environment {
                 Question::Checkpoint => {
                     sql_error!(IO_ERROR, "node {node} could not checkpoint: {cause}")
                 }
+                Question::Interrupt { pid, .. } => sql_error!(
+                    IO_ERROR,
+                    "node {node} has ended session {pid}, but could not store that: {cause}"
+                )
+                .with_detail(
+                    "If its proxy is cut off, that may resume it once the node has stopped.",
+                ),
                 _ => sql_error!(PROGRAM_LIMIT_EXCEEDED, "node {node} could not answer: {cause}"),
             });
         }

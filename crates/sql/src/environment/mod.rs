@@ -267,7 +267,9 @@ impl Environment {
             return;
         }
         let limit = self.session.settings.borrow().current.statement_timeout;
-        let spent = || self.local.rerun.get().unwrap_or_default();
+        let spent = || {
+            self.local.rerun.get().filter(|_| !self.local.is_rerun_shared.get()).unwrap_or_default()
+        };
         self.connection.start_request(limit.map(|limit| limit.saturating_sub(spent())));
     }
 

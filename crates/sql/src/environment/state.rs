@@ -50,6 +50,8 @@ pub(crate) struct Local {
     pub stopwatch: Stopwatch,
     /// If this exchange was first sent to a node that was then lost, how long ago that was.
     pub rerun: Cell<Option<Duration>>,
+    /// Several statements may have shared that time, so none has it taken off its own timeout.
+    pub is_rerun_shared: Cell<bool>,
 }
 
 impl SessionState {
@@ -127,6 +129,7 @@ impl Local {
             statement_time,
             stopwatch,
             rerun,
+            is_rerun_shared: Cell::default(),
         }
     }
 

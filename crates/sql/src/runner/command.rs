@@ -184,10 +184,12 @@ impl Runner {
                     Box::pin(crate::analyze::run(env, named)).await?;
                 }
                 if *tag == "VACUUM" {
-                    block.commit(caller).await?;
                     if tables.is_empty() {
+                        block.commit(caller).await?;
                         env.connection.free_dropped_trees().await.or_sql()?;
+                        block.enter()?;
                     }
+                    self.commit_last(caller, tag).await?;
                 }
                 tag
             }
@@ -195,7 +197,7 @@ impl Runner {
                 self.require_alone("VACUUM", &call)?;
                 prepare_for_commits(caller).await?;
                 Box::pin(ddl::vacuum_full(env, tables)).await?;
-                block.commit(caller).await.map(|()| "VACUUM")?
+                self.commit_last(caller, "VACUUM").await.map(|()| "VACUUM")?
             }
             Command::Do { language, body } => {
                 self.offer_steps(&call);
@@ -343,7 +345,7 @@ impl Runner {
         env.change_channels(ChannelChange::Unlisten(None))?;
         env.set("session_authorization", None, SettingScope::Session)?;
         env.session.settings.borrow_mut().reset_all(&env.access.directory())?;
-        block.commit(caller).await
+        self.commit_last(caller, "DISCARD ALL").await
     }
 }
 

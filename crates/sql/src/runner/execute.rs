@@ -216,9 +216,15 @@ impl Runner {
         env.require_labels()?;
         log_definition(env, &tag, outline);
         if alone.is_some() {
-            self.block.commit(caller).await?;
+            self.commit_last(caller, &tag).await?;
         }
         Ok(tag.as_str().into())
+    }
+
+    /// Ends a statement that commits by itself.
+    pub(super) async fn commit_last(&self, caller: &mut impl Caller, tag: &str) -> Outcome {
+        caller.prepare_last_commit(tag).await?;
+        self.block.commit(caller).await
     }
 
     /// Lets reads that arrived together share one snapshot, and so one round trip: its tick was

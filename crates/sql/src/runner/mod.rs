@@ -76,6 +76,11 @@ pub(crate) trait Caller {
     /// back the statement's replies must pass this to [`Runner::undo`].
     fn note_undo(&mut self, name: &[u8], undo: Undo);
 
+    /// The running statement will commit the open transaction next, and then has only this tag to give.
+    async fn prepare_last_commit(&mut self, _tag: &str) -> Outcome {
+        Ok(())
+    }
+
     /// The open transaction is about to be stored, and has done all else.
     async fn prepare_commit(&mut self) -> Outcome {
         Ok(())

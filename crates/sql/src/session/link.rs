@@ -357,6 +357,10 @@ impl Caller for Link<'_> {
         self.replies.withheld.note_undo(|| (name.into(), undo));
     }
 
+    async fn prepare_last_commit(&mut self, tag: &str) -> Outcome {
+        if self.notes.is_some() { Box::pin(self.foresee_tag(tag)).await } else { Ok(()) }
+    }
+
     async fn prepare_commit(&mut self) -> Outcome {
         if self.notes.is_some() { Box::pin(self.sign_commit()).await } else { Ok(()) }
     }

@@ -50,6 +50,7 @@ impl<'c> Conversation<'c> {
 
     /// Buffers as many as make one flush.
     pub(super) fn pass_notifications(&mut self, listener: &Listener) {
+        self.link.notes.iter().for_each(|notes| notes.last.forget());
         let full = self.link.buffered() + FLUSH_BYTES;
         while self.link.buffered() < full
             && let Some(next) = listener.take()

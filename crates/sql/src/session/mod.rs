@@ -7,6 +7,7 @@
 //! - The [`SessionState`](crate::environment::SessionState) has what outlasts transactions.
 //! - `proxied` lets a session behind a proxy outlast its node.
 
+mod ahead;
 mod copying;
 mod errand;
 mod extended;
@@ -36,19 +37,19 @@ use baton_values::meter::metered;
 use baton_values::{ErrorCause, SqlError, SqlState, check_utf8, sql_error};
 use futures::FutureExt;
 
+use ahead::is_brief;
 pub(crate) use guest::receive_errands;
 pub(crate) use link::Link;
 use link::await_client;
-use listening::POSITION_PERIOD;
 pub(crate) use output::write_value;
 use output::{FLUSH_BYTES, Sink};
-use parting::{PARTING_SILENCE, check_signal, leaving};
+use parting::{check_signal, leaving};
 pub(crate) use proxied::lost;
 use proxied::{Forerunner, Notes, Sequel, Stage, Work};
-pub use proxied::{Identity, Resumption};
+pub use proxied::{Identity, Reminders, Resumption};
 use replies::Verdict;
 pub use resets::is_reset_text;
-use resets::{LONGEST_RESET, only_resets, purpose_of};
+use resets::{LONGEST_RESET, may_reset, only_resets, purpose_of};
 use tail::Tail;
 
 use crate::engine::{Phase, SHOWN_QUERY_BYTES};
@@ -120,6 +121,9 @@ impl Conversation<'_> {
         loop {
             baton_query::end_long_turn().await;
             if let Err(stop) = self.wait_for_request().await {
+                if matches!(stop, Stop::Evicted) && self.must_move() {
+                    Box::pin(self.renew_ticket()).await;
+                }
                 Box::pin(self.let_commit_sink_in(&stop)).await;
                 return Err(stop);
             }
@@ -132,7 +136,7 @@ impl Conversation<'_> {
             if self.link.notes.is_some() {
                 self.prepare_request().await?;
             }
-            if self.is_dismissed() {
+            if self.is_dismissed() || self.link.replies.is_admitted_as_reset() {
                 Box::pin(self.refuse_if_dismissed()).await?;
             }
             local.statement_time.set(wall_clock());
@@ -169,6 +173,9 @@ impl Conversation<'_> {
                 outcome = Box::pin(self.link.rerun_after(error)).await.map_err(Stop::from);
             }
             match outcome {
+                Err(Stop::Error(error)) if !ends_exchange => {
+                    Box::pin(self.fail_midway(error)).await?
+                }
                 Err(Stop::Error(error)) => Box::pin(self.fail(error)).await?,
                 other => other?,
             }
@@ -246,6 +253,11 @@ impl Conversation<'_> {
             metered(|| baton_syntax::parse_with_outlines(&env.database.name, sql))?;
         if statements.is_empty() {
             self.link.reply(Reply::EmptyQuery);
+        } else if statements.len() > 1 && !statements.iter().all(may_reset) {
+            self.link.replies.note_work();
+            if statements.iter().filter(|it| !is_brief(it)).nth(1).is_some() {
+                env.local.is_rerun_shared.set(true);
+            }
         }
         let text =
             Source::shown(&sql[..sql.floor_char_boundary(SHOWN_QUERY_BYTES)], &statements).into();
@@ -373,6 +385,21 @@ impl Conversation<'_> {
         self.link.flush().await
     }
 
+    /// An exchange that fails in a reset is no pool's if work was to follow.
+    async fn fail_midway(&mut self, error: SqlError) -> Outcome {
+        if error.is_trouble_of_cluster()
+            && self.link.replies.is_reset_so_far(self.runner.block.status())
+        {
+            self.runner.env.check_eviction(&error)?;
+            check_signal(&self.runner.env)?;
+            self.look_ahead_to(u64::MAX).await;
+            if self.has_work_ahead() {
+                self.link.replies.note_work();
+            }
+        }
+        self.fail(error).await
+    }
+
     /// Rolls back what the error spoils, and reports it.
     async fn fail(&mut self, mut error: SqlError) -> Outcome {
         let Runner { env, block } = self.runner;
@@ -457,17 +484,20 @@ impl Conversation<'_> {
         let limit = limit.map(|limit| limit.saturating_sub(spent()));
         let (mut timer, mut parting) = (limit.map(baton_host::sleep), None);
         loop {
-            let since = listener.and(self.link.notes.as_ref()).map(|_| baton_host::now());
-            let mut report = since.map(|since| baton_host::sleep_until(since + POSITION_PERIOD));
-            let arrival = poll_fn(|cx| {
+            let period = self.period_of_idle_notes();
+            let (since, mut report) =
+                (period.map(|_| baton_host::now()), period.map(baton_host::sleep));
+            let has_request = poll_fn(|cx| {
                 env.local.handle.waker.register(cx.waker());
                 check_signal(env)?;
+                // What arrives may be a recall.
+                let has_arrived = !self.must_move() && self.link.poll_receive(cx)?.is_ready();
                 if self.must_move() {
                     return Poll::Ready(Err(Stop::Evicted));
-                } else if self.link.poll_receive(cx)?.is_ready() {
-                    return Poll::Ready(Ok(None));
+                } else if has_arrived {
+                    return Poll::Ready(Ok(true));
                 }
-                let wait = || baton_host::sleep(PARTING_SILENCE);
+                let wait = || baton_host::sleep_until(self.end_of_silence());
                 if self.is_dismissed() && parting.get_or_insert_with(wait).poll_unpin(cx).is_ready()
                 {
                     return Poll::Ready(Err(Stop::Fatal(leaving())));
@@ -480,18 +510,18 @@ impl Conversation<'_> {
                     _ if self.has_notifications(cx.waker())?
                         || report.as_mut().is_some_and(|it| it.poll_unpin(cx).is_ready()) =>
                     {
-                        Poll::Ready(Ok(listener))
+                        Poll::Ready(Ok(false))
                     }
                     _ => Poll::Pending,
                 }
             });
-            let Some(listener) = Cause::Client.during(await_client(runner, arrival)).await? else {
+            if Cause::Client.during(await_client(runner, has_request)).await? {
                 break;
-            };
+            }
             if let Some((notes, since)) = self.link.notes.as_mut().zip(since) {
                 notes.carried.idle_time += since.elapsed();
             }
-            self.pass_notifications(listener);
+            listener.inspect(|it| self.pass_notifications(it));
             Box::pin(self.link.flush()).await?;
             baton_query::end_long_turn().await;
         }

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use baton_catalog::Temporary;
 use baton_continuity::FromNode;
+use baton_host::Instant;
 use baton_values::{SqlError, sql_error};
 use futures::FutureExt;
 
 use super::Conversation;
 use super::replies::{Dismissal, Ending};
-use super::resets::{is_reset_or_check, may_reset};
-use crate::engine::Signal;
+use crate::engine::{Signal, Whereabouts};
 use crate::environment::Environment;
 use crate::runner::{Outcome, Stop, terminated};
 use crate::{Reply, Request};
@@ -48,6 +48,17 @@ impl Conversation<'_> {
             && self.link.notes.as_ref().is_none_or(|notes| notes.is_tied())
     }
 
+    /// Until when a session that has just been dismissed waits for its client's next statement.
+    pub(super) fn end_of_silence(&self) -> Instant {
+        let soon = baton_host::now() + PARTING_SILENCE;
+        match self.runner.env.local.engine.draining.get() {
+            Some(drain) if self.link.replies.is_behind_commit() => {
+                soon.max(drain.end_of_reading(self.answered_at))
+            }
+            _ => soon,
+        }
+    }
+
     /// Whether the node is leaving or the proxy wants the session back, and that could go on elsewhere
     /// from its last note.
     pub(super) fn must_move(&mut self) -> bool {
@@ -73,21 +84,25 @@ impl Conversation<'_> {
                 && !self.link.proxy().has_said_goodbye()
     }
 
-    /// Call this only if the session [is dismissed](Self::is_dismissed).
-    pub(super) async fn refuse_if_dismissed(&mut self) -> Outcome {
+    fn is_statement_next(&self) -> bool {
         use Request::{Bind, Parse, Query};
-        let (env, link) = (&self.runner.env, &mut self.link);
-        let next = link.requests.front();
-        if !matches!(next, Some(Query(_) | Parse { .. } | Bind(_))) || link.replies.is_skipping() {
+        matches!(self.link.requests.front(), Some(Query(_) | Parse { .. } | Bind(_)))
+    }
+
+    /// Call this only if the session [is dismissed](Self::is_dismissed), or was so when this exchange
+    /// was let through.
+    pub(super) async fn refuse_if_dismissed(&mut self) -> Outcome {
+        if !self.is_statement_next() || self.link.replies.is_skipping() {
             return Ok(());
         }
-        match link.replies.dismiss(|| is_reset(env, next)) {
+        let (is_reset, link) = (!self.has_work_ahead(), &mut self.link);
+        match link.replies.dismiss(is_reset) {
             Dismissal::LetThrough => Ok(()),
             Dismissal::End => Err(Stop::Fatal(leaving())),
             Dismissal::Refuse => {
                 link.reply(Reply::Fatal(&leaving()));
                 // A simple query ends its own exchange.
-                if matches!(link.requests[0], Query(_)) {
+                if matches!(link.requests[0], Request::Query(_)) {
                     link.requests[0] = Request::Sync;
                 }
                 link.flush().await
@@ -138,6 +153,12 @@ impl Conversation<'_> {
             let connection = env.connection.handle().connection();
             env.local.engine.sessions.note_moving(connection, env.access.database());
         }
+        if self.link.notes.is_some() {
+            let origin = env.local.handle.activity.lock().origin;
+            let goes_on = self.is_resumable(&stop) && !env.local.handle.has(Signal::Terminate);
+            let news = if goes_on { Whereabouts::Left } else { Whereabouts::Ended };
+            env.service.peers.tell_keepers(news(origin));
+        }
         if self.is_handed_over(&stop) {
             if !env.local.engine.is_serving() || self.link.proxy().is_recalled() {
                 let has_tried = !self.link.is_at_note();
@@ -169,18 +190,9 @@ impl Conversation<'_> {
             }
             Stop::Fatal(error) | Stop::Error(error) => (Ending::Other, error),
         };
-        let is_reset_next = || is_reset(&self.runner.env, self.link.requests.front());
+        let is_reset_next = || self.is_statement_next() && !self.has_work_ahead();
         let status = self.runner.block.status();
         self.link.replies.may_say_why(ending, status, is_reset_next).then_some(error)
-    }
-}
-
-fn is_reset(env: &Environment, request: Option<&Request>) -> bool {
-    match request {
-        Some(Request::Query(sql) | Request::Parse { sql, .. }) => is_reset_or_check(sql),
-        Some(Request::Bind(bind)) => (env.session.statements.find(&bind.statement))
-            .is_some_and(|prepared| prepared.source.statement.as_deref().is_none_or(may_reset)),
-        _ => false,
     }
 }
 

@@ -31,21 +31,17 @@ pub(super) fn purpose_of(statement: &Statement) -> Purpose {
     }
 }
 
-/// Whether a pool or a driver may send all of this text by itself.
-pub(super) fn is_reset_or_check(sql: &[u8]) -> bool {
-    parse(sql).is_some_and(|all| all.iter().all(may_reset))
-}
-
-/// The same, unless it only checks the connection, as `SELECT 1` or an empty text does.
+/// Whether a pool or a driver may send all of this text by itself, and it does more than check the
+/// connection, as `SELECT 1` or an empty text does.
 pub fn is_reset_text(sql: &[u8]) -> bool {
     let is_check = |statement: &Statement| {
         plain_select(statement).is_some_and(|it| it.targets.iter().all(|it| is_given(&it.expr)))
     };
-    parse(sql).is_some_and(|all| all.iter().all(may_reset) && !all.iter().all(is_check))
+    parse_short(sql).is_some_and(|all| all.iter().all(may_reset) && !all.iter().all(is_check))
 }
 
-fn parse(sql: &[u8]) -> Option<Vec<Statement>> {
-    let sql = str::from_utf8(sql).ok()?;
+pub(super) fn parse_short(sql: &[u8]) -> Option<Vec<Statement>> {
+    let sql = str::from_utf8(sql).ok().filter(|sql| sql.len() <= LONGEST_RESET)?;
     metered(|| baton_syntax::parse(sql)).ok()
 }
 

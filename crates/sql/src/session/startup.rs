@@ -154,14 +154,7 @@ async fn require_room(env: &Environment, role: &Role) -> Result<()> {
     let Database { oid, name, connection_limit, .. } =
         directory.own_database().expect("the session is in it");
     if let Some(limit) = connection_limit.filter(|_| !role.superuser)
-        && env
-            .local
-            .engine
-            .for_login(env.sessions(Which::Database(*oid)))
-            .await?
-            .iter()
-            .filter(|it| !it.is_moving())
-            .count()
+        && env.local.engine.for_login(env.sessions_anywhere(Which::Database(*oid))).await?.len()
             > limit as usize
     {
         return Err(sql_error!(

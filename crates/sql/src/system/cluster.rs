@@ -106,7 +106,7 @@ pub async fn statements(env: &Environment, out: &mut Output) -> Result<()> {
 /// The sessions of all nodes. What one is doing is shown only to those with its role's rights.
 pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
     let directory = env.access.directory();
-    for session in env.sessions(Which::All).await? {
+    for session in env.sessions_anywhere(Which::All).await? {
         let database = directory.find_database(session.database);
         row!(out, datid = database.map(|it| it.oid), datname = database.map(|it| &it.name));
         set!(out, node_id = i32::from(session.node.0));

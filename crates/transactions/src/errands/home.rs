@@ -130,7 +130,7 @@ impl Connection {
             || leaves.gathering.as_ref().is_some_and(|it| it.is_among_pipelines);
         let patience = if is_patient { IN_A_CROWD } else { BEHIND_A_CLIENT };
         let stalled = self.is_errand().then(|| since.max(leaves.queue_moved) + patience);
-        self.0.timeouts.get().lock.map(|limit| since + limit).into_iter().chain(stalled).min()
+        self.lock_timeout(since).map(|limit| since + limit).into_iter().chain(stalled).min()
     }
 }
 

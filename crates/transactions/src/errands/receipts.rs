@@ -9,7 +9,7 @@
 //! - If the origin dies, whoever asks about one of its IDs first *honours* its receipts, by setting
 //!   their IDs' bits in the origin's outcome blocks.
 //! - A session behind a proxy has a place of its own, and keeps receipts on its own node too (see
-//!   `promises`). If it is told to end, a receipt with no reply says so to the nodes that outlive its own.
+//!   `promises`).
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -34,8 +34,6 @@ use crate::{
 
 /// The places below this one are shared by an origin's errands. From here on, each session has two.
 pub(crate) const FIRST_SESSION_PLACE: u32 = 1 << 31;
-/// The origin of the receipts for ended sessions. No life has this number.
-const ENDED: LifeId = LifeId(u32::MAX);
 /// What comes before the reply.
 const HEADER: usize = 16;
 const CONCURRENT_HONOURS: usize = 64;
@@ -70,27 +68,11 @@ fn parse_tree(row: &[u8]) -> Result<Tree> {
     baton_wire::decode(row).map_err(|_| Error::malformed("tree of receipts"))
 }
 
-async fn commit(statement: &Statement) -> Result<()> {
+pub(crate) async fn commit(statement: &Statement) -> Result<()> {
     statement.transaction().commit().await.map_err(|error| match error {
         CommitError::Aborted(error) => error,
         CommitError::Unknown(_) => Error::Evicted,
     })
-}
-
-impl Database {
-    /// Stores that this session of this life must never be resumed.
-    pub async fn store_ending(&self, pid: i32, connection: u64) -> Result<()> {
-        let stub = Stub { place: FIRST_SESSION_PLACE | pid as u32, promised: None };
-        let statement = self.0.own_statement();
-        self.0.write_receipt(statement.transaction(), ENDED, stub, connection, &[]).await?;
-        commit(&statement).await
-    }
-
-    /// Whether a dead life has [stored that](Self::store_ending).
-    pub async fn has_stored_ending(&self, life: LifeId, pid: i32, connection: u64) -> Result<bool> {
-        let key = key(ENDED, FIRST_SESSION_PLACE | pid as u32);
-        Ok(self.0.read_receipt_at(life, key, connection).await?.is_some())
-    }
 }
 
 impl NodeState {
@@ -102,7 +84,10 @@ impl NodeState {
     async fn plant_receipts(self: &Arc<Self>) -> Result<Tree> {
         let (statement, mut row) = (self.own_statement(), Vec::new());
         let _need = statement.transaction().connection().declare_need(crate::Need::Vital);
-        let tree = statement.transaction().create_system_tree().await?;
+        let tree = match baton_host::planted!("receipts-lie-in-slices") {
+            true => statement.transaction().create_tree().await?,
+            false => statement.transaction().create_system_tree().await?,
+        };
         baton_wire::encode(&tree, &mut row);
         statement.put(RECEIPT_TREES, &self.id.0.to_be_bytes(), &row).await?;
         commit(&statement).await.map(|()| tree)

@@ -33,6 +33,13 @@ pub struct Subscription {
     next: Position,
 }
 
+impl Subscription {
+    /// Whether only its position has changed since then.
+    pub fn is_further_than(&self, earlier: &Self) -> bool {
+        self.next > earlier.next && self.channels == earlier.channels
+    }
+}
+
 /// The listener may have missed a notification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Missed;

@@ -45,7 +45,7 @@ pub(super) struct Change {
 pub(super) struct Noted {
     settings: Option<Settings>,
     has_temporaries: bool,
-    subscription: Option<Subscription>,
+    pub subscription: Option<Subscription>,
     /// Nearly every payment draws, so that entry's size is kept apart from the others.
     drawn_size: usize,
     sizes: HashMap<Bytes, usize>,
@@ -55,6 +55,12 @@ pub(super) struct Noted {
 }
 
 impl Change {
+    pub fn of_channels(subscription: Option<&Subscription>) -> Self {
+        Self::encoded(&[CHANNELS], |out| {
+            subscription.iter().for_each(|it| baton_wire::encode(it, out))
+        })
+    }
+
     fn encoded(key: &'static [u8], encode: impl FnOnce(&mut Vec<u8>)) -> Self {
         let mut value = Vec::with_capacity(32);
         encode(&mut value);
@@ -101,9 +107,7 @@ impl Noted {
         }
         let subscription = env.notifications.subscription();
         if subscription != self.subscription {
-            changes.push(Change::encoded(&[CHANNELS], |out| {
-                subscription.iter().for_each(|it| baton_wire::encode(it, out))
-            }));
+            changes.push(Change::of_channels(subscription.as_ref()));
         }
         if env.temporaries.exist() != self.has_temporaries {
             changes.push(Change::encoded(&[TEMPORARIES], |out| {
@@ -177,6 +181,9 @@ impl Belongings {
     pub async fn claim(self, env: &Environment) -> Outcome<bool> {
         if let Some(subscription) = self.subscription {
             env.listener().resume(subscription).await.map_err(|_| Stop::Evicted)?;
+        }
+        if self.has_temporaries {
+            env.service.peers.announce_return(env.local.handle.activity.lock().origin);
         }
         Ok(!self.has_temporaries || env.claim_temporaries().await.map_err(|_| Stop::Evicted)?)
     }

@@ -6,6 +6,7 @@
 //! - `mark`: where a session stands, and which of its commits an echo puts in doubt.
 //! - `changes`: its state, as the proxy keeps it.
 //! - `notes`: telling the proxy of both, and keeping the reply of each commit.
+//! - `reminders`: a listener's position between notes.
 //! - `resume`: going on from there.
 //! - `affinity`: the node that it would do best on.
 
@@ -13,19 +14,37 @@ mod affinity;
 mod changes;
 mod mark;
 mod notes;
+mod reminders;
 mod resume;
 
 pub(super) use mark::{Stage, Work};
 pub(super) use notes::{Notes, Sequel};
+pub use reminders::Reminders;
 pub(super) use resume::Forerunner;
 pub(crate) use resume::lost;
 pub use resume::{Identity, Resumption};
 
+use std::time::Duration;
+
 use super::Conversation;
+use super::listening::POSITION_PERIOD;
 use crate::Request;
 use crate::runner::Outcome;
 
+/// How many times within its `transaction_timeout` the proxy is told the age of a block that has only begun.
+const AGE_NOTES: u32 = 16;
+
 impl Conversation<'_> {
+    /// How often the session sends a note while it waits for its client, if its next node would need that.
+    pub(super) fn period_of_idle_notes(&self) -> Option<Duration> {
+        if let Work::Begun(_) = self.link.notes.as_ref()?.mark.standing.work {
+            let limit = self.runner.env.session.settings.borrow().current.transaction_timeout?;
+            self.link.replies.is_ready().then(|| limit / AGE_NOTES)
+        } else {
+            self.waiting_listener().map(|_| POSITION_PERIOD)
+        }
+    }
+
     /// Call this before taking the next request of a session behind a proxy.
     pub(super) async fn prepare_request(&mut self) -> Outcome {
         let (runner, link) = (self.runner, &mut self.link);
@@ -36,6 +55,13 @@ impl Conversation<'_> {
         link.notes().carried.idle_time = Default::default();
         if link.prefetched == 0 && runner.env.session.statements.are_any_dormant() {
             self.wake_for_pipeline();
+        }
+        if std::mem::take(&mut self.link.notes().carried.has_time_to_charge) {
+            let tried = self.link.notes().carried.tried;
+            Box::pin(self.look_ahead_to(tried)).await;
+            self.wake_for_pipeline();
+            let is_known = self.link.requests.has_exchange_up_to(tried);
+            runner.env.local.is_rerun_shared.set(!is_known || self.has_several_ahead());
         }
         if self.link.notes().carried.untold_loss.is_some() && runner.block.is_idle() {
             Box::pin(self.fail_lost_exchange()).await?;

@@ -17,7 +17,9 @@ use serde::{Deserialize, Serialize};
 use super::affinity::Affinity;
 use super::changes::{Change, Noted};
 use super::mark::{Mark, Stage, Standing, Work};
-use crate::engine::Signal;
+use super::reminders::LastNote;
+use super::resume::Ticket;
+use crate::engine::{Signal, Whereabouts};
 use crate::environment::Environment;
 use crate::runner::{Outcome, Runner, Stop};
 use crate::session::Link;
@@ -32,13 +34,13 @@ const FRESH_ID: Duration = Duration::from_secs(1);
 
 pub(crate) struct Notes {
     pub promises: Promises,
-    /// Until the first note has carried it.
-    ticket: Option<Vec<u8>>,
+    pub(super) ticket: Ticket,
     /// That of the last note, and the position that it answered.
     pub(super) mark: Mark,
     answered: u64,
     promised: Promised,
     pub(super) noted: Noted,
+    pub last: Rc<LastNote>,
     pub carried: Carried,
     pub affinity: Affinity,
     /// What the next commit will be answered with, if that is known before it.
@@ -72,6 +74,8 @@ pub(crate) struct Carried {
     pub is_cancelled: bool,
     /// The requests before this position may have run on a lost node.
     pub tried: u64,
+    /// The next exchange is a rerun, and has not been searched for the statement that took its time.
+    pub(super) has_time_to_charge: bool,
     pub idle_time: Duration,
 }
 
@@ -115,16 +119,17 @@ async fn dropped_sequences(env: &Environment) -> Result<Vec<Oid>> {
 
 impl Notes {
     /// `ticket` is given the place of the session's receipts.
-    pub(super) fn new(env: &Environment, ticket: impl FnOnce(u32) -> Vec<u8>) -> Self {
+    pub(super) fn new(env: &Environment, ticket: impl FnOnce(u32) -> Ticket) -> Self {
         let promises = Promises::new(&env.connection);
         let (xid, since) = (Xid(0), baton_host::now());
         Self {
-            ticket: Some(ticket(promises.place())),
+            ticket: ticket(promises.place()),
             promises,
             mark: Mark { serial: 0, promise: 0, xid, standing: Standing::default() },
             answered: 0,
             promised: Promised { promise: 0, xid, since, is_echoed: false },
             noted: Noted::default(),
+            last: Rc::default(),
             carried: Carried::default(),
             affinity: Affinity::default(),
             sequel: None,
@@ -161,6 +166,7 @@ impl Notes {
             self.promised = Promised { promise, xid, since: baton_host::now(), is_echoed: false };
         }
         self.promised.promise = promise;
+        self.last.forget();
     }
 }
 
@@ -193,6 +199,7 @@ impl Link<'_> {
         let is_rerun = self.is_rerun_next();
         self.runner.env.local.rerun.set(is_rerun.then(Default::default));
         if let Some(notes) = &mut self.notes {
+            self.runner.env.connection.set_lost_run(None);
             // A cancel that did not stop a commit was for what the lost node ran next.
             notes.carried.is_cancelled &= is_rerun && self.replies.is_behind_commit();
         }
@@ -279,7 +286,11 @@ impl Link<'_> {
 
         notes.buffer.clear();
         baton_wire::encode(&notes.mark, &mut notes.buffer);
-        let (ticket, life) = (notes.ticket.take(), env.service.life.id());
+        let (ticket, life) = (notes.ticket.take_unsent(), env.service.life.id());
+        if ticket.is_some() {
+            let news = Whereabouts::seated(&env.local.handle.activity.lock());
+            env.service.peers.tell_keepers(news);
+        }
         let CancelKey { pid, secret } = env.local.handle.key;
         let is_busy = stage != Stage::Ready;
         let note = Note {
@@ -296,6 +307,7 @@ impl Link<'_> {
             changes: changes.iter().map(Change::entry).collect(),
             seat: ticket.as_deref().map(|it| Seat { life, pid, secret, ticket: Blob(it) }),
         };
+        notes.last.set(&note, notes.noted.subscription.as_ref());
         self.client.proxy().expect("the session is behind a proxy").append(&FromNode::Note(note));
     }
 
@@ -339,6 +351,18 @@ impl Link<'_> {
         self.clear_for_commit().await?;
         let connection = self.runner.env.connection.handle().connection();
         Ok(heading(connection, &self.notes().mark, Some(shapes)))
+    }
+
+    /// Lets the last commit of a statement that stands alone keep its tag.
+    pub(in crate::session) async fn foresee_tag(&mut self, tag: &str) -> Outcome {
+        // A receipt must follow a note, and needs a commit even if the earlier steps have done all the work.
+        if self.notes().promises.has_committed() {
+            self.runner.env.transaction().xid().or_sql()?;
+            self.flush_midway().await?;
+        }
+        let stage = if self.serving == Some(Stage::InQuery) { Stage::Ending } else { Stage::Open };
+        self.notes().sequel = Some(Sequel { tag: Some(tag.into()), stage, chains: false });
+        Ok(())
     }
 
     /// Has the open transaction's ID echoed, and writes its receipt.

@@ -25,9 +25,6 @@ use crate::session::{Conversation, Session};
 use crate::settings::Settings;
 use crate::{Engine, Request, Requests, TransactionStatus};
 
-/// No pipeline that was sent as an errand has more requests.
-const MAX_ERRAND_REQUESTS: usize = 1024;
-
 /// Whose a session is, and where it was. A node believes it only under the cluster's seal.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Identity {
@@ -45,6 +42,20 @@ pub struct Identity {
     password: [u8; 32],
     client: Option<SocketAddr>,
     connected: i64,
+}
+
+type Seal = dyn Fn(&Identity) -> Vec<u8>;
+
+pub(super) struct Ticket {
+    identity: Identity,
+    seal: Box<Seal>,
+    is_sent: bool,
+}
+
+impl Ticket {
+    pub fn take_unsent(&mut self) -> Option<Vec<u8>> {
+        (!std::mem::replace(&mut self.is_sent, true)).then(|| (self.seal)(&self.identity))
+    }
 }
 
 /// What a proxy has kept of a session.
@@ -120,7 +131,7 @@ impl Engine {
         self: &Arc<Self>,
         identity: Identity,
         kept: Resumption,
-        seal: impl FnOnce(&Identity) -> Vec<u8>,
+        seal: impl Fn(&Identity) -> Vec<u8> + 'static,
     ) -> Result<Session> {
         let (service, directory) = self.admit().await?;
         if identity.cluster != service.life.database() {
@@ -169,12 +180,16 @@ impl Session {
     pub fn behind_proxy(
         self,
         proved: &ScramVerifier,
-        seal: impl FnOnce(&Identity) -> Vec<u8>,
+        seal: impl Fn(&Identity) -> Vec<u8> + 'static,
     ) -> Self {
         self.with_ticket(digest_of(proved), seal)
     }
 
-    fn with_ticket(self, password: [u8; 32], seal: impl FnOnce(&Identity) -> Vec<u8>) -> Self {
+    fn with_ticket(
+        self,
+        password: [u8; 32],
+        seal: impl Fn(&Identity) -> Vec<u8> + 'static,
+    ) -> Self {
         let (life, activity) =
             (&self.env.service.life, self.env.local.handle.activity.lock().clone());
         let identity = |place| Identity {
@@ -192,7 +207,11 @@ impl Session {
         };
         self.env.temporaries.is_resumable.set(true);
         self.env.local.handle.note_ticket();
-        let notes = Notes::new(&self.env, |place| seal(&identity(place)));
+        let notes = Notes::new(&self.env, |place| Ticket {
+            identity: identity(place),
+            seal: Box::new(seal),
+            is_sent: false,
+        });
         Self { notes: Some(notes.into()), ..self }
     }
 }
@@ -205,7 +224,8 @@ impl Conversation<'_> {
         let env = &self.runner.env;
         self.link.notes().mark = kept.mark;
         self.link.requests = Requests::starting_at(kept.answered);
-        let releasing = env.service.peers.release(identity.life, identity.pid, identity.connection);
+        let Identity { life, pid, connection, origin, .. } = identity;
+        let releasing = env.service.peers.release(life, pid, connection, origin);
         let may_resume = releasing.await.map_err(|_| Stop::Evicted)?;
 
         let settlement = match kept.doubt {
@@ -249,7 +269,7 @@ impl Conversation<'_> {
                 // It follows a note that the proxy never got.
                 return Err(Stop::Close);
             } else {
-                self.receive_to_sync().await?;
+                self.receive_exchange_up_to(u64::MAX).await?;
                 self.answer_again(&receipt, |shapes| heading(Some(shapes))).await?;
                 rare!("proxy: a reply is read from an errand's receipt");
                 standing = Standing {
@@ -264,16 +284,39 @@ impl Conversation<'_> {
             env.local.rerun.set(is_rerun.then(Default::default));
             self.link.notes().carried.is_cancelled = kept.is_cancelled && is_rerun;
         } else {
-            env.local.rerun.set(self.link.is_rerun_next().then_some(kept.waited));
+            let lost_run = self.link.is_rerun_next().then_some(kept.waited);
+            env.local.rerun.set(lost_run);
+            env.connection.set_lost_run(lost_run);
             let carried = &mut self.link.notes().carried;
-            carried.is_cancelled = kept.is_cancelled;
+            (carried.is_cancelled, carried.has_time_to_charge) =
+                (kept.is_cancelled, lost_run.is_some());
             if !kept.has_sent {
                 carried.idle_time = kept.waited.saturating_add(standing.idle_time);
+            } else if let Work::Begun(_) = standing.work {
+                carried.idle_time = standing.idle_time;
             }
         }
         standing.is_tied |= !belongings.claim(env).await?;
         standing.is_tied |= kept.lacks_state;
         self.stand_at(standing).await
+    }
+
+    /// A new password voids the ticket, but ends no session. So one that leaves by plan gets another.
+    pub(in crate::session) async fn renew_ticket(&mut self) {
+        let (env, link) = (&self.runner.env, &mut self.link);
+        let renewal = async {
+            let access = env.service.begin();
+            access.refresh().await.ok()?;
+            let Ticket { identity, is_sent, .. } = &mut link.notes().ticket;
+            let password = digest_of(access.directory().role(identity.role)?.password.as_ref()?);
+            if password != identity.password {
+                (identity.password, *is_sent) = (password, false);
+                link.append_note();
+                poll_fn(|cx| link.client.poll_flush(cx)).await.ok()?;
+            }
+            Some(())
+        };
+        let _leaves_either_way = baton_host::timeout(PARTING_SILENCE, renewal).await;
     }
 
     /// Drops the requests that a receipt answers.
@@ -284,15 +327,6 @@ impl Conversation<'_> {
             }
         }
         if self.link.requests.taken() == position { Ok(()) } else { Err(Stop::Close) }
-    }
-
-    async fn receive_to_sync(&mut self) -> Outcome {
-        while self.link.requests.len() < MAX_ERRAND_REQUESTS
-            && !self.link.requests.iter().any(|it| matches!(it, Request::Sync | Request::Query(_)))
-        {
-            poll_fn(|cx| self.link.poll_receive(cx)).await?;
-        }
-        Ok(())
     }
 
     /// Puts the session where its client believes it to be, and sends the first note.
@@ -319,8 +353,9 @@ impl Conversation<'_> {
             Work::Begun(modes) => {
                 env.local.statement_time.set(crate::environment::wall_clock());
                 env.session.settings.borrow_mut().modes = modes;
+                let idle_time = self.link.notes().carried.idle_time;
                 block.enter_late(
-                    env.local.rerun.get().unwrap_or(self.link.notes().carried.idle_time),
+                    idle_time.saturating_add(env.local.rerun.get().unwrap_or_default()),
                 )?;
                 block.set_status(TransactionStatus::InTransaction);
                 self.link.notes().has_only_begun = true;
@@ -353,9 +388,8 @@ impl Conversation<'_> {
             _ => self.link.flush().await?,
         }
         if standing.is_tied && stage == Stage::Open {
-            // A `Sync` still gets its answer. But a client may send none until it has the replies so far.
-            let _ends_either_way =
-                baton_host::timeout(PARTING_SILENCE, self.receive_to_sync()).await;
+            // A `Sync` still gets its answer.
+            self.look_ahead_to(u64::MAX).await;
         }
         Ok(())
     }

@@ -58,7 +58,7 @@ enum Admission {
     /// No statement has run.
     #[default]
     Undecided,
-    /// The node is leaving, and has let it through because it resets the session.
+    /// The node is leaving, and has let it through because it only resets the session so far.
     AsReset,
     Running,
 }
@@ -75,7 +75,7 @@ enum LastCommit {
     Answered,
 }
 
-/// What a leaving node does with the first statement of an exchange.
+/// What a leaving node does with a statement of an exchange that it may still refuse.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Dismissal {
     LetThrough,
@@ -204,7 +204,7 @@ impl<U> Replies<U> {
     /// or taken back. `is_trouble` says that a timeout or a fault caused the error.
     pub fn fail(&mut self, is_trouble: bool, status: TransactionStatus) -> Verdict {
         // A pool ignores the failure of a reset, or reports it as that of the call before.
-        let has_stopped_reset = is_trouble && !self.exchange.has_worked && status == Idle;
+        let has_stopped_reset = is_trouble && self.is_reset_so_far(status);
         if self.last_commit == LastCommit::Untold || has_stopped_reset {
             return Verdict::Close;
         }
@@ -213,6 +213,15 @@ impl<U> Replies<U> {
         }
         self.exchange.phase = Phase::Skipping;
         Verdict::Report(std::mem::take(&mut self.exchange.purpose))
+    }
+
+    pub fn is_reset_so_far(&self, status: TransactionStatus) -> bool {
+        !self.exchange.has_worked && status == Idle
+    }
+
+    /// Whether a leaving node has let the exchange through. It must still judge each further statement.
+    pub fn is_admitted_as_reset(&self) -> bool {
+        self.exchange.admission == Admission::AsReset
     }
 
     /// Whether the exchange has yet to run a statement.
@@ -225,10 +234,10 @@ impl<U> Replies<U> {
     ///
     /// Some drivers report an error only if a `ReadyForQuery` follows it, so the first refusal
     /// leaves the connection open. Nothing runs after it, since it may have taken a `BEGIN`.
-    pub fn dismiss(&mut self, is_reset: impl FnOnce() -> bool) -> Dismissal {
+    pub fn dismiss(&mut self, is_reset: bool) -> Dismissal {
         if self.was_refused {
             Dismissal::End
-        } else if is_reset() {
+        } else if is_reset {
             self.exchange.admission = Admission::AsReset;
             Dismissal::LetThrough
         } else {

@@ -375,7 +375,7 @@ impl Step<'_> {
         if !(is_dismissed && is_statement && replies.may_be_refused() && !replies.is_skipping()) {
             return Ok(());
         }
-        if replies.dismiss(|| false) == Dismissal::End {
+        if replies.dismiss(false) == Dismissal::End {
             return Err(Stop::End(Ending::Other));
         }
         self.state.was_refused = true;

@@ -1,0 +1,40 @@
+//! Finds the exchanges that a stopping proxy still passes on: those that only reset a session.
+
+use baton_pgwire::decode;
+use baton_sql::is_reset_text;
+
+#[derive(PartialEq, Eq)]
+pub enum Next {
+    /// An exchange of so many bytes.
+    Reset(usize),
+    Other,
+    Incomplete,
+}
+
+/// What the first exchange among a client's `bytes` is.
+pub fn judge(bytes: &[u8]) -> Next {
+    let (mut rest, mut parsed) = (bytes.into(), Vec::new());
+    loop {
+        let (kind, mut body) = match decode::frame(&mut rest, decode::session_limit) {
+            Ok(Some(frame)) => frame,
+            Ok(None) => return Next::Incomplete,
+            Err(_) => return Next::Other,
+        };
+        let (first, second) = (body.string().ok(), body.string().ok());
+        let belongs = match kind {
+            b'Q' => first.is_some_and(|text| is_reset_text(&text)),
+            b'P' => {
+                parsed.extend(first);
+                second.is_some_and(|text| is_reset_text(&text))
+            }
+            b'B' => second.is_some_and(|statement| parsed.contains(&statement)),
+            b'C' | b'D' | b'E' | b'H' | b'S' => !parsed.is_empty(),
+            _ => false,
+        };
+        if !belongs {
+            return Next::Other;
+        } else if matches!(kind, b'Q' | b'S') {
+            return Next::Reset(bytes.len() - rest.len());
+        }
+    }
+}

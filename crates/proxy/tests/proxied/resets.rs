@@ -1,0 +1,79 @@
+//! An exchange passes for a pool's reset only if all of it is one.
+
+use crate::raw::{extended, query, sync};
+use crate::stage::{millis, tell};
+
+const TENANT: &str = "SELECT set_config('app.tenant', 'acme', true)";
+const PAY: &str = "INSERT INTO paid VALUES (1)";
+
+/// A payment that first chooses its tenant, in the two parts in which a driver may send it.
+fn payment(is_split: bool) -> (Vec<u8>, Vec<u8>) {
+    let (first, rest) = (extended(TENANT), [extended(PAY), sync()].concat());
+    if is_split { (first, rest) } else { (Vec::new(), [first, rest].concat()) }
+}
+
+#[test]
+fn a_stopping_proxy_passes_on_no_payment_behind_a_reset() {
+    for is_split in [false, true] {
+        tell(async move |stage| {
+            let (mut client, (first, rest)) = (stage.client().await, payment(is_split));
+            client.say("SELECT 1").await;
+            let _stopped = stage.proxy.stop();
+            client.send(&first).await;
+            millis(50).await;
+            assert_eq!(client.ask(&rest).await, "closed");
+            assert_eq!(stage.invoices().await, "");
+        });
+    }
+}
+
+#[test]
+fn a_stopping_proxy_judges_each_exchange_of_a_pipeline() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say("SELECT 1").await;
+        let _stopped = stage.proxy.stop();
+        millis(50).await;
+        let both = [extended("RESET ALL"), sync(), query(PAY)].concat();
+        assert_eq!(client.ask(&both).await, "1 2 C Z(I)");
+        assert_eq!(client.replies().await, "closed");
+        assert_eq!(stage.invoices().await, "");
+    });
+}
+
+#[test]
+fn a_stopping_node_refuses_a_payment_behind_a_reset() {
+    for is_split in [false, true] {
+        tell(async move |stage| {
+            let (mut client, (first, rest)) = (stage.direct_to(2).await, payment(is_split));
+            let _stopped = stage.nodes[2].stop();
+            millis(50).await;
+            client.send(&first).await;
+            millis(50).await;
+            let replies = client.ask(&rest).await;
+            assert!(replies.ends_with("E(57P01) Z(E)"), "{replies}");
+            assert_eq!(stage.invoices().await, "");
+        });
+    }
+}
+
+#[test]
+fn a_timeout_in_a_failover_closes_only_a_lone_reset() {
+    tell(async |stage| {
+        let text = (Vec::new(), query(&format!("{TENANT}; {PAY}")));
+        let lone = (extended(TENANT), sync());
+        for (at, (first, rest)) in [lone, payment(false), payment(true), text].iter().enumerate() {
+            let mut client = stage.client().await;
+            let node = stage.node_of(&mut client).await;
+            client.say("SET statement_timeout = 100").await;
+            node.pause();
+            client.send(first).await;
+            millis(10).await;
+            let replies = client.ask(rest).await;
+            let ending = if at == 0 { "closed" } else { "E(57014) Z(I)" };
+            assert!(replies.ends_with(ending), "{at}: {replies}");
+            node.kill();
+            stage.restart_the_dead().await;
+        }
+    });
+}
