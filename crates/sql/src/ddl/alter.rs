@@ -122,15 +122,24 @@ pub(super) async fn run_part(
             Box::pin(draft.change(change)).await?;
         }
     }
-    draft.save_columns_of(table).await
+    draft.save_columns_of(table, &|_| false).await
 }
 
 impl Draft<'_> {
     /// Saves the table, whose columns may differ from the `old` one's.
-    pub(super) async fn save_columns_of(&self, old: &Table) -> Result<()> {
+    pub(super) async fn save_columns_of(
+        &self,
+        old: &Table,
+        is_going: &dyn Fn(baton_values::Oid) -> bool,
+    ) -> Result<()> {
         self.save().await?;
-        Box::pin(super::types::reshape::follow(self.env, &old.clone().into(), &self.table.columns))
-            .await
+        Box::pin(super::types::reshape::follow(
+            self.env,
+            &old.clone().into(),
+            &self.table.columns,
+            is_going,
+        ))
+        .await
     }
 
     /// Returns their constraints, which may need a column or a key that comes later.

@@ -42,8 +42,13 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
         require_no_cycle(env, &view).await?;
         let columns = view.columns.clone();
         env.access.save(view).await?;
-        Box::pin(super::types::reshape::follow(env, &Relation::View(old.clone()), &columns))
-            .await?;
+        Box::pin(super::types::reshape::follow(
+            env,
+            &Relation::View(old.clone()),
+            &columns,
+            &|_| false,
+        ))
+        .await?;
         let changed = Some(&columns[..]).filter(|it| it.len() > old.columns.len());
         return match old.has_records() || changed.is_some() {
             true => require_none_broken(env, old.oid, changed).await,

@@ -164,3 +164,18 @@ fn a_cascade_goes_on_through_domains_that_read_a_field() {
         assert_eq!(session.ask(left).await, "checked|checked_check1, SELECT 1");
     });
 }
+
+#[test]
+fn a_circle_through_a_field_is_dropped() {
+    with_session(async |session| {
+        let circle = "CREATE FUNCTION f() RETURNS int RETURN 1; CREATE DOMAIN d int DEFAULT f();
+            CREATE TYPE pair AS (z int, a d); ALTER DOMAIN d SET DEFAULT f() + (NULL::pair).a;
+            CREATE OR REPLACE FUNCTION f() RETURNS int RETURN (NULL::pair).a::int";
+        session.run(circle).await;
+        session.run("DROP FUNCTION f CASCADE").await;
+        assert_eq!(
+            session.ask("SELECT '(1)'::pair, to_regtype('d') IS NULL").await,
+            "(1)|t, SELECT 1"
+        );
+    });
+}

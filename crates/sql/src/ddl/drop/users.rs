@@ -120,7 +120,13 @@ impl Dropping {
         env: &Env,
         depends: impl Fn(&Domain) -> bool,
     ) -> Result<()> {
-        for listed in env.access.directory().domains.iter().filter(|it| depends(it)) {
+        for listed in env
+            .access
+            .directory()
+            .domains
+            .iter()
+            .filter(|it| depends(it) && !self.has_begun(it.oid))
+        {
             env.access.seize(listed.oid).await?;
             if let Some(found) = env.access.directory().domain(listed.oid).filter(|it| depends(it))
             {
@@ -185,7 +191,9 @@ impl Dropping {
                     self.users_of_column(env, user, at).await?;
                     *field = Column::dropped(at);
                 }
-                types::composite::set_fields(env, old.clone(), columns).await.map(drop)
+                types::composite::set_fields(env, old.clone(), columns, &|it| self.has_begun(it))
+                    .await
+                    .map(drop)
             }
             Relation::View(view)
                 if view.query.objects().contains(&object)
@@ -195,6 +203,10 @@ impl Dropping {
             }
             _ => Ok(()),
         }
+    }
+
+    fn has_begun(&self, object: Oid) -> bool {
+        self.begun.borrow().contains(&object) || self.nesting.is_open(object)
     }
 
     async fn parts_of_table(&self, env: &Env, table: &Table, object: Oid) -> Result<()> {
@@ -225,7 +237,7 @@ impl Dropping {
             allow(format!("index {}", index.name))?;
             Box::pin(draft.drop_index(index.oid, self)).await?;
         }
-        draft.save_columns_of(table).await
+        draft.save_columns_of(table, &|it| self.has_begun(it)).await
     }
 
     /// Drops a routine, if it still depends on the subject once its name is held.

@@ -41,7 +41,7 @@ pub(super) async fn alter(env: &Env, name: &Name, how: &Alteration) -> Result<()
             for change in changes {
                 env.pace().await?;
                 let columns = changed_fields(env, &composite, change).await?;
-                composite = Box::pin(set_fields(env, composite, columns)).await?;
+                composite = Box::pin(set_fields(env, composite, columns, &|_| false)).await?;
             }
             Ok(())
         }
@@ -56,11 +56,12 @@ pub async fn set_fields(
     env: &Env,
     old: Arc<Composite>,
     columns: Vec<Column>,
+    is_going: &dyn Fn(baton_values::Oid) -> bool,
 ) -> Result<Arc<Composite>> {
     require_no_cursor(env, "ALTER TYPE", &old)?;
     let new = Arc::new(Composite { header: old.header.clone(), columns });
     env.access.save(Relation::Composite(new.clone())).await?;
-    reshape::follow(env, &Relation::Composite(old), &new.columns).await.map(|()| new)
+    reshape::follow(env, &Relation::Composite(old), &new.columns, is_going).await.map(|()| new)
 }
 
 async fn changed_fields(env: &Env, old: &Composite, change: &FieldChange) -> Result<Vec<Column>> {

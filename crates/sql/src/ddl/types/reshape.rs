@@ -20,7 +20,13 @@ use crate::ddl::refill::Refill;
 use crate::ddl::{Draft, Env, stored_sql, view};
 
 /// The relation has been saved with these `columns`, and is locked against new uses of its row type.
-pub async fn follow(env: &Env, old: &Relation, columns: &[Column]) -> Result<()> {
+/// The change may break the users that the statement is dropping, for which `is_going` holds.
+pub async fn follow(
+    env: &Env,
+    old: &Relation,
+    columns: &[Column],
+    is_going: &dyn Fn(Oid) -> bool,
+) -> Result<()> {
     let before = old.row_columns().unwrap_or_default();
     let is_retyped = |old: &Column, at: usize| {
         let ty = |it: &Column| (it.declared(), Collation::implied(it.collation, it.ty));
@@ -43,7 +49,7 @@ pub async fn follow(env: &Env, old: &Relation, columns: &[Column]) -> Result<()>
             "composite type {name} cannot be made a member of itself"
         ));
     }
-    let change = Change { env, old, bearers: &bearers, positions: &positions };
+    let change = Change { env, old, bearers: &bearers, positions: &positions, is_going };
     let objects = Vec::from_iter(bearers.iter().copied());
     Box::pin(change.check_lone_expressions(&listed, &objects)).await?;
     let is_harmed = |it: &Routine| !it.statements().iter().all(|sql| change.spares(sql));
@@ -135,6 +141,7 @@ struct Change<'a> {
     bearers: &'a HashSet<Oid>,
     /// Those of the columns that are new or have changed.
     positions: &'a [usize],
+    is_going: &'a dyn Fn(Oid) -> bool,
 }
 
 impl Change<'_> {
@@ -165,7 +172,8 @@ impl Change<'_> {
         !(sql.binding.iter().any(takes_changed) || sql.marks().iter().any(is_outdated))
     }
 
-    fn require(&self, holds: bool, kind: &str, user: &baton_catalog::Header) -> Result<()> {
+    fn require(&self, holds: bool, kind: &str, user: &Header) -> Result<()> {
+        let holds = holds || (self.is_going)(user.oid);
         let (name, user) = (&self.old.name, &user.name);
         match holds {
             true => Ok(()),
