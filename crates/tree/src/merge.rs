@@ -6,7 +6,7 @@
 
 use std::ops::Deref;
 
-use baton_cache::{Block, BlockMut, Mode};
+use baton_cache::{Block, BlockMut, Linger, Mode, Terms};
 use baton_model::BlockId;
 use futures::future::join_all;
 
@@ -16,6 +16,8 @@ use crate::split::Link;
 use crate::{Forest, Result, Tree};
 
 const LEAVES_AT_ONCE: usize = 128;
+/// Those that have come wait up to 16 ms for the rest.
+const PATIENCE: u8 = 3;
 
 enum Attempt {
     Merged,
@@ -52,15 +54,15 @@ impl Forest {
             drop(node);
             let parent = self.find(tree, level + 1, target, &read).await?;
             let index = parent.entry_for(target);
-            if level == 0 {
-                self.fetch_empty_leaves(&parent, index).await;
-            }
+            let kept =
+                if level == 0 { self.fetch_empty_leaves(&parent, index).await } else { Vec::new() };
             let rights = [index, index + 1].into_iter();
             for right in rights.filter(|right| (1..parent.len()).contains(right)) {
                 let ids = [parent.0.id(), parent.child(right - 1), parent.child(right)];
                 match self.merge_pair(tree, level, parent.key(right), ids).await? {
                     Attempt::Merged => {
                         merged = true;
+                        drop(kept);
                         Box::pin(self.merge(tree, level + 1, key)).await?;
                         continue 'again;
                     }
@@ -76,8 +78,8 @@ impl Forest {
     }
 
     /// Takes the locks of a run of empty leaves side by side. Scans on other nodes keep sharing them, so each
-    /// merge would otherwise wait for several round trips of its own.
-    async fn fetch_empty_leaves(&self, parent: &Node<Block>, index: usize) {
+    /// merge would otherwise wait for several round trips of its own. For the same reason, they linger.
+    async fn fetch_empty_leaves(&self, parent: &Node<Block>, index: usize) -> Vec<Linger> {
         let cache = self.cache();
         // The parent is a copy, so a child may have been freed since.
         let is_empty = |id: &BlockId| {
@@ -85,11 +87,16 @@ impl Forest {
         };
         let later = (index + 1..parent.len()).map(|at| parent.child(at));
         let mut ids = Vec::from_iter(later.take(LEAVES_AT_ONCE).take_while(is_empty));
-        if ids.len() > 1 && cache.mode(ids[0]) != Some(Mode::Exclusive) {
-            ids.extend([parent.0.id(), parent.child(index.saturating_sub(1)), parent.child(index)]);
-            // Whatever goes wrong will go wrong again for the merge.
-            join_all(ids.into_iter().map(async |id| drop(cache.write(id).await))).await;
+        if ids.len() <= 1 || cache.mode(ids[0]) == Some(Mode::Exclusive) {
+            return Vec::new();
         }
+        ids.extend([parent.0.id(), parent.child(index.saturating_sub(1)), parent.child(index)]);
+        // Of two nodes that merge the same leaves, the later gives way.
+        let terms = Terms { seniority: cache.seniority_now(), patience: PATIENCE, ..Linger::BRIEF };
+        // Whatever goes wrong will go wrong again for the merge.
+        let fetch =
+            async |id| Some(cache.write_as(id, terms.seniority).await.ok()?.linger_on(terms));
+        join_all(ids.into_iter().map(fetch)).await.into_iter().flatten().collect()
     }
 
     /// Moves the entries of the child that begins at `fence` to the child before it.
