@@ -209,7 +209,7 @@ impl Connection {
                 (false, false) => seniority,
             }
         };
-        let mut pinning = pin!(forest.write_among(tree, key, Some(seniority), is_own));
+        let mut pinning = pin!(self.node().pin_among_loads(tree, key, Some(seniority), is_own));
         if let Poll::Ready(leaf) = futures::poll!(&mut pinning) {
             return Ok(leaf?);
         }

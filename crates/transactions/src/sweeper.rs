@@ -315,7 +315,11 @@ impl NodeState {
         let mut revisions =
             rest.entries(&copy).map(|index| revision(copy.value(index), &mut edit, &mut encoded));
         let mut more = revisions.find_map(Result::transpose).transpose()?.is_some();
+        let is_sealed = copy.is_sealed();
         drop(copy);
+        if more && is_sealed {
+            Box::pin(self.forest().let_scans_pass(rest.tree, &rest.start)).await?;
+        }
         if more && self.cache.is_disk_full() {
             self.cache.wait_for_disk().await?;
         }

@@ -248,7 +248,11 @@ impl Forest {
     /// Whoever empties many leaves calls this between them, with no block pinned. Otherwise it could
     /// fill the queue, and a merge that is lost is asked for again only by a scan.
     pub async fn keep_pace_with_merges(&self) {
-        while self.0.chores.merges.unfinished() > MAX_WAITING / 2 {
+        self.until_merges_are_down_to(MAX_WAITING / 2).await;
+    }
+
+    pub(crate) async fn until_merges_are_down_to(&self, count: usize) {
+        while self.0.chores.merges.unfinished() > count {
             baton_host::sleep(MERGE_PAUSE).await;
         }
     }

@@ -7,11 +7,14 @@
 //!
 //! Every node that splits a child wants its parent, so a wait for a parent is a long one. Neither
 //! way changes a parent, and the quick way locks none: it leaves both to background chores.
+//!
+//! A load can add leaves faster than another node follows them. A descent that finds itself in such
+//! a chase keeps the parent on its own node, and the loader stops for that every few leaves.
 
 use std::ops::Deref;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use baton_cache::{BlockMut, CacheError};
+use baton_cache::{BlockMut, CacheError, Linger, Terms};
 use baton_model::waits::Cause;
 use baton_model::{BlockId, Damage};
 
@@ -22,6 +25,9 @@ use crate::{Forest, Result, Tree};
 /// How far the quick way goes to the right, and how many of those blocks it may have to fetch.
 const MOST_STEPS: usize = 64;
 const MOST_FETCHES: usize = 8;
+const RACES_BEFORE_A_STOP: usize = 8;
+/// A descent that chases a load holds it up for half a second at most.
+const CHASE: Terms = Terms { patience: 8, ..Linger::BRIEF };
 
 /// Where the last descent ended that began at a block and went on to the right. It takes a node
 /// that fills leaves straight to its newest, however far behind their parent is.
@@ -202,6 +208,18 @@ impl Forest {
         self.find(tree, level, Target::At(key), async |id| self.cache().write(id).await).await
     }
 
+    /// A loader calls this every few leaves, with no block pinned, so that others can catch up with `key`.
+    pub async fn wait_for_followers(&self, tree: Tree, key: &[u8]) {
+        drop(self.fetch_parent(tree, Target::At(key)).await);
+    }
+
+    /// Pins a leaf's parent, unless that fails or takes long. No answer depends on it.
+    async fn fetch_parent(&self, tree: Tree, target: Target<'_>) -> Option<Node<BlockMut>> {
+        let mut pinning =
+            Box::pin(self.find(tree, 1, target, async |id| self.cache().write(id).await));
+        baton_host::timeout(Linger::limit(CHASE.patience), &mut pinning).await.ok()?.ok()
+    }
+
     pub(crate) fn guess(&self, tree: Tree, level: u8, target: Target<'_>) -> Guess {
         let mut id = tree.root;
         let mut expected = None;
@@ -234,6 +252,7 @@ impl Forest {
         get: impl AsyncFn(BlockId) -> Result<B, CacheError>,
     ) -> Result<Node<B>> {
         let (mut last_failure, mut last_turn, mut most_steps) = (None, None, MOST_FETCHES);
+        let (mut lost_races, mut kept_parent) = (0, None);
         'descend: loop {
             let root = Node(self.cache().read_shared(tree.root).await?);
             if !root.is_in(tree.id) {
@@ -279,11 +298,22 @@ impl Forest {
                 id = sibling.child;
                 self.repair_later(sibling);
                 // A node that is loading makes leaves faster than another can follow, and only their
-                // parent can catch up. If that has got no further, the next walk is longer.
+                // parent can catch up. If that has got no further, the next walk is longer. If it has,
+                // and still ends too far behind, the loader must be stopped.
                 steps += 1;
-                if steps == most_steps {
-                    if last_turn.replace(start) == Some(start) {
+                if steps == most_steps.max(if kept_parent.is_some() { MOST_STEPS } else { 0 }) {
+                    if kept_parent.take().is_some() {
+                        // Small transactions don't stop, and the parent must keep up with them.
+                        last_turn = None;
+                    } else if last_turn.replace(start) == Some(start) {
                         most_steps *= 2;
+                    } else if level == 0 && !baton_host::planted!("descent-chases-a-load") {
+                        lost_races += 1;
+                        if lost_races % RACES_BEFORE_A_STOP == 0 {
+                            baton_host::rare!("tree-descent-stops-a-load");
+                            let parent = self.fetch_parent(tree, target).await;
+                            kept_parent = parent.map(|it| it.0.linger_on(CHASE));
+                        }
                     }
                     continue 'descend;
                 }

@@ -116,7 +116,7 @@ impl Forest {
 
     /// Pins the leaf that covers `key`.
     pub async fn write(&self, tree: Tree, key: &[u8]) -> Result<LeafMut<'_>> {
-        self.write_among(tree, key, None, |_| false).await
+        self.write_among(tree, key, None, |_| false, async |_| None).await
     }
 
     /// See [`Cache::write_as`].
@@ -126,17 +126,21 @@ impl Forest {
         key: &[u8],
         seniority: Seniority,
     ) -> Result<LeafMut<'_>> {
-        self.write_among(tree, key, Some(seniority), |_| false).await
+        self.write_among(tree, key, Some(seniority), |_| false, async |_| None).await
     }
 
     /// The same, but a leaf that lacks the key keeps its [seal](Self::seal) if `is_own` passes one of the
     /// sealer's values. The caller may then add only such a value.
+    ///
+    /// If the seal must be broken, `spare` is shown one of those values. If it gives a number, the leaves on
+    /// either side keep their seal, provided that they are so many.
     pub async fn write_among(
         &self,
         tree: Tree,
         key: &[u8],
         seniority: Option<Seniority>,
         is_own: impl Fn(&[u8]) -> bool,
+        spare: impl AsyncFn(&[u8]) -> Option<usize>,
     ) -> Result<LeafMut<'_>> {
         let pin = async |id| match seniority {
             Some(seniority) => self.cache().write_as(id, seniority).await,
@@ -144,7 +148,7 @@ impl Forest {
         };
         let mut node = self.find(tree, 0, Target::At(key), pin).await?;
         if node.is_sealed() {
-            node = Box::pin(self.unseal(tree, key, node, is_own)).await?;
+            node = Box::pin(self.unseal(tree, key, node, is_own, spare)).await?;
         }
         Ok(LeafMut { forest: self, tree, node })
     }

@@ -9,6 +9,7 @@
 //! reshaping.
 
 use std::ops::{Bound, Deref};
+use std::time::Duration;
 
 use baton_cache::{Block, BlockMut};
 use baton_host::{planted, rare};
@@ -24,6 +25,12 @@ const SEALED: u64 = 1 << 63;
 const SEALING: u64 = 1 << 62;
 /// They share a word with a leaf's pruned mark, or with the version at which a parent was reshaped.
 pub const SEAL_BITS: u64 = SEALED | SEALING;
+/// A sweep rests this long for each leaf of a parent, before it breaks its seal. That is about as long
+/// as it takes to sweep one.
+const REST_PER_LEAF: Duration = Duration::from_micros(250);
+/// Before that, it waits for the merges to catch up. Other work may keep asking for more of them.
+const FEW_MERGES: usize = 32;
+const LONGEST_WAIT_FOR_MERGES: Duration = Duration::from_secs(1);
 
 impl<B: Deref<Target = [u8]>> Node<B> {
     #[inline]
@@ -156,6 +163,19 @@ impl Forest {
         Ok(())
     }
 
+    /// A sweep calls this before it changes a sealed leaf, with no block pinned. If it broke one seal
+    /// after another, a scan could never get ahead of it, and would read every leaf that it empties.
+    pub async fn let_scans_pass(&self, tree: Tree, key: &[u8]) -> Result<()> {
+        let read = async |id| self.cache().read_shared(id).await;
+        let parent = self.find(tree, 1, Target::At(key), read).await?;
+        if parent.is_sealed() && !planted!("sweep-outruns-scans") {
+            let merged = self.until_merges_are_down_to(FEW_MERGES);
+            let _ = baton_host::timeout(LONGEST_WAIT_FOR_MERGES, merged).await;
+            baton_host::sleep(REST_PER_LEAF * parent.len() as u32).await;
+        }
+        Ok(())
+    }
+
     /// The parent of the key's leaf, if this node has a lock on it.
     fn current_parent(&self, tree: Tree, key: &[u8]) -> Option<Node<Block>> {
         let parent = Node(self.cache().try_read(self.guess_parent(tree, key)?)?);
@@ -199,6 +219,19 @@ impl Forest {
         sibling.is_some_and(|it| !it.is_empty() && test(it.value(0)))
     }
 
+    /// Gives the leaves before that of `key` a parent of their own, if there are `least` of them, and
+    /// likewise those after it.
+    async fn cut_around(&self, tree: Tree, parent: &Node<Block>, key: &[u8], least: usize) {
+        let at = parent.entry_for(Target::At(key));
+        for (fence, spared) in [(at + 1, parent.len() - at - 1), (at, at)] {
+            if spared >= least.max(1) && !planted!("write-breaks-a-whole-seal") {
+                rare!("tree-seal-is-cut-around-a-write");
+                // The write may well succeed without it, as on a full disk.
+                let _ = self.cut_at(tree, parent.full_key(fence), 2).await;
+            }
+        }
+    }
+
     /// Takes the pinned leaf of `key`, and gives that key's leaf back once it has no seal, or may keep
     /// it by the terms of [`Self::write_among`].
     pub(crate) async fn unseal(
@@ -207,7 +240,9 @@ impl Forest {
         key: &[u8],
         mut leaf: Node<BlockMut>,
         is_own: impl Fn(&[u8]) -> bool,
+        spare: impl AsyncFn(&[u8]) -> Option<usize>,
     ) -> Result<Node<BlockMut>> {
+        let mut has_fetched_parent = false;
         while leaf.is_sealed() {
             if leaf.get(key).is_none()
                 && self.is_sealed_for(tree, &leaf, &is_own)
@@ -219,9 +254,21 @@ impl Forest {
                 break;
             }
             let seen = (leaf.0.id(), leaf.0.version());
+            let sample = (!leaf.is_empty()).then(|| leaf.value(0).to_vec());
             drop(leaf);
             let read = async |id| self.cache().read_shared(id).await;
-            if self.find(tree, 1, Target::At(key), read).await?.seal() != 0 {
+            let parent = self.find(tree, 1, Target::At(key), read).await?;
+            // Only with the parent at hand can the sealer tell that an empty leaf is its own.
+            if !std::mem::replace(&mut has_fetched_parent, true) && sample.is_none() {
+                leaf = self.pin(tree, 0, key).await?;
+                continue;
+            }
+            if let Some(sample) = sample.filter(|it| parent.is_sealed() && !is_own(it))
+                && let Some(least) = spare(&sample).await
+            {
+                self.cut_around(tree, &parent, key, least).await;
+            }
+            if parent.seal() != 0 {
                 rare!("tree-seal-is-broken");
                 self.pin(tree, 1, key).await?.set_seal(0);
             }

@@ -64,7 +64,7 @@ impl NodeState {
         loop {
             // A sender that has aborted or died holds no lock on the table any more. If the tree has been
             // dropped since, this fails or finds a leaf that is yet to be freed, and either does no harm.
-            let mut leaf = forest.write_as(tree, key, seniority).await?;
+            let mut leaf = self.pin_among_loads(tree, key, Some(seniority), |_| false).await?;
             let id = leaf.block().id();
             // Its ending has overtaken it, so nobody would clean up.
             if self.standing(post.xid, LATEST) == Standing::Aborted {

@@ -31,9 +31,9 @@ impl Statement {
     /// Fetches the leaves of keys that are about to be written, side by side.
     pub async fn fetch_leaves(&self, keys: impl Iterator<Item = (Tree, &[u8])>) -> Result<()> {
         let connection = self.transaction().connection();
-        let forest = connection.node().forest();
+        let node = connection.node();
         // Whatever goes wrong will go wrong again for the real write, which also sees to any seal.
-        let fetch = async |(tree, key)| drop(forest.write_among(tree, key, None, |_| true).await);
+        let fetch = async |(tree, key)| drop(node.pin_among_loads(tree, key, None, |_| true).await);
         let lacking = keys.filter(|&(tree, key)| self.lacks_leaf(tree, key));
         connection.interruptible(join_all(lacking.map(&fetch))).await.map(drop)
     }
@@ -128,7 +128,7 @@ impl Statement {
                     Box::pin(self.fetch_leaves(coming)).await?;
                 }
                 let own = transaction.xid_if_assigned();
-                let pinning = forest.write_among(tree, key, None, is_only_of(own));
+                let pinning = connection.node().pin_among_loads(tree, key, None, is_only_of(own));
                 let mut leaf = connection.interruptible(pinning).await??;
                 transaction.check_running()?;
                 count = leaf.search(key).err().map_or(0, |index| leaf.insert_run(index, &run));

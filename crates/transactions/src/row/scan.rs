@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::ops::{Bound, Range};
+use std::time::Duration;
 
 use baton_model::Timestamp;
 use baton_tree::{Bounds, Leaf, Tree};
@@ -13,6 +14,8 @@ use crate::{Direction, Error, Result, Sight, Statement};
 
 /// How many entries' writers are asked about along with the one in hand.
 const LOOK_AHEAD: usize = 32;
+/// How long one scan stands back in all, for the chores that clear its way.
+const TIME_FOR_CHORES: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Entry<'a> {
@@ -39,6 +42,8 @@ pub struct Scan {
     /// The current value, if it doesn't lie whole in the leaf.
     value: Vec<u8>,
     skips_values: bool,
+    /// How much of [`TIME_FOR_CHORES`] it has given.
+    stood_back: Duration,
 }
 
 impl Statement {
@@ -74,6 +79,7 @@ impl Statement {
             covered: None,
             value: Vec::new(),
             skips_values: false,
+            stood_back: Duration::ZERO,
         }
     }
 }
@@ -193,9 +199,15 @@ impl Scan {
             node.sweeper.sweep_soon(covered);
         }
         // The chores that remove such a leaf take a turn for each. If scans passed many in theirs, a
-        // queue's consumers would keep the worker from ever clearing their way.
-        if std::mem::take(&mut reader.saw_litter) || was_empty {
+        // queue's consumers would keep the worker from ever clearing their way. But turns are long while a
+        // large load is swept away, and a scan that gave one for each leaf would last as long as the sweep.
+        if (std::mem::take(&mut reader.saw_litter) || was_empty)
+            && (self.stood_back < TIME_FOR_CHORES
+                || baton_host::planted!("scan-outwaits-the-chores"))
+        {
+            let began = baton_host::now();
             baton_host::yield_now().await;
+            self.stood_back += began.elapsed();
         }
         reader.trim();
         loop {

@@ -7,16 +7,20 @@
 
 use std::ops::Range;
 
-use baton_cache::Block;
+use baton_cache::{Block, Seniority};
 use baton_model::{BlockId, HashMap};
-use baton_tree::{Leaf, LeafMut, Node, Tree};
+use baton_tree::{Leaf, LeafMut, Node, Tree, TreeError};
 
 use crate::commit::knowledge::{LATEST, Standing};
-use crate::database::Config;
+use crate::commit::status::Inquiry;
+use crate::database::{Config, NodeState};
 use crate::row::cell::{Settled, newest_writer};
 use crate::row::read::Reader;
 use crate::spans::Span;
 use crate::{Connection, Direction, Result, Transaction, Xid};
+
+/// How many leaves a load adds to a tree before it lets those who follow it catch up.
+const LONGEST_LEAD: usize = 16;
 
 /// Where a transaction is filling whole leaves.
 #[derive(Default)]
@@ -26,12 +30,15 @@ pub struct Loading {
     trees: HashMap<Tree, Growth>,
     /// Its last insert has completed a leaf's worth of rows, in an unsealed leaf that it has to itself.
     has_filled: bool,
+    /// That insert has completed another [`LONGEST_LEAD`] in its tree.
+    is_far_ahead: bool,
 }
 
 #[derive(Default)]
 struct Growth {
     /// Since the last leaf's worth.
     rows: usize,
+    leaves: usize,
     /// The leaves that each parent has gained since the last try at sealing it.
     gains: HashMap<BlockId, usize>,
     last_parent: BlockId,
@@ -54,10 +61,12 @@ impl Loading {
     pub fn note_rows(&mut self, tree: Tree, rows: usize, leaf: &LeafMut<'_>, own: Option<Xid>) {
         let growth = self.trees.entry(tree).or_default();
         growth.rows += rows;
-        self.has_filled = false;
+        (self.has_filled, self.is_far_ahead) = (false, false);
         if growth.rows >= leaf.len() {
             growth.rows = 0;
+            growth.leaves += 1;
             self.leaves += 1;
+            self.is_far_ahead = growth.leaves.is_multiple_of(LONGEST_LEAD);
             self.has_filled = !leaf.is_sealed() && leaf.holds_only(is_only_of(own));
         }
     }
@@ -72,11 +81,41 @@ pub fn is_only_of(own: Option<Xid>) -> impl Fn(&[u8]) -> bool {
     }
 }
 
+impl NodeState {
+    /// Pins a leaf for a transaction's write. See [`baton_tree::Forest::write_among`].
+    pub fn pin_among_loads<'a>(
+        &'a self,
+        tree: Tree,
+        key: &[u8],
+        seniority: Option<Seniority>,
+        is_own: impl Fn(&[u8]) -> bool,
+    ) -> impl Future<Output = Result<LeafMut<'a>, TreeError>> {
+        let spare = async |cell: &[u8]| {
+            self.is_uncommitted(newest_writer(cell)?)
+                .await
+                .then_some(self.config.least_sealed_leaves)
+        };
+        self.forest().write_among(tree, key, seniority, is_own, spare)
+    }
+
+    /// The seals of a committed load serve no new reader, and are not worth more inner blocks.
+    async fn is_uncommitted(&self, loader: Xid) -> bool {
+        let standing = match self.standing(loader, LATEST) {
+            Standing::Unknown => self.inquire(loader, Inquiry::Now).await.map(Standing::from),
+            known => Ok(known),
+        };
+        standing.is_ok_and(|it| !it.is_committed())
+    }
+}
+
 impl Transaction {
     /// Call it after an insert at `key`, with no leaf pinned.
     pub(crate) async fn seal_behind(&self, tree: Tree, key: &[u8]) -> Result<()> {
         let forest = self.node().forest();
         let Config { leaves_before_seals, least_sealed_leaves: least, .. } = self.node().config;
+        if std::mem::take(&mut self.0.writes.borrow_mut().loading.is_far_ahead) {
+            self.connection().interruptible(Box::pin(forest.wait_for_followers(tree, key))).await?;
+        }
         let due = || {
             let loading = &mut self.0.writes.borrow_mut().loading;
             let counts =
@@ -114,6 +153,9 @@ impl Walk {
 
     /// Call it when the reader has done with a leaf. Returns its parent, if the walk goes on beyond that.
     pub async fn leave(&mut self, leaf: Leaf, reader: &mut Reader) -> Result<Option<Node<Block>>> {
+        // To tidy one leaf would break the seal of hundreds. Their loader's sweeper or the vacuum has all.
+        let saw_litter = reader.saw_litter;
+        reader.saw_litter &= !leaf.is_sealed() || baton_host::planted!("glance-breaks-a-seal");
         if reader.is_latest() || leaf.is_empty() {
             return Ok(None);
         }
@@ -133,8 +175,8 @@ impl Walk {
             return Ok(None);
         }
         let parent = connection.interruptible(Box::pin(self.leaves.pass_sealed(&leaf))).await??;
-        // To tidy this one leaf would only break the seal. Its loader's sweeper or the vacuum has all.
-        reader.saw_litter &= parent.is_none() && !self.leaves.is_finished();
+        // If the scan has to walk on, that seal is broken already.
+        reader.saw_litter = saw_litter && parent.is_none() && !self.leaves.is_finished();
         Ok(parent)
     }
 }

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Included, Unbounded};
+use std::pin::pin;
 
 use baton_host::sleep;
 use baton_simhost::times_reached;
 use baton_transactions::Isolation::{ReadCommitted, RepeatableRead, Serializable};
 use baton_transactions::*;
+use futures::future::select;
 
 use crate::harness::*;
 use crate::space::census;
@@ -336,4 +338,168 @@ fn of_two_loads_in_one_range_only_the_committed_one_is_seen() {
             assert_eq!(keys(&reader, END).await, [&[1, 2], &won[..]].concat());
         });
     }
+}
+
+#[test]
+fn the_end_of_a_table_is_reached_although_a_load_keeps_moving_it() {
+    catches(&["descent-chases-a-load"], async |cluster| {
+        let [loader, reader, writer] = cluster.clients(ReadCommitted).await;
+        for (from, to) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
+            let link = cluster.nodes[from].machine.link_to(cluster.nodes[to].machine);
+            link.set_delay(baton_simhost::Delay::exactly_micros(1000));
+        }
+        // It fills about three leaves while another node fetches one.
+        let loading = loader.run(async |statement, tree| {
+            for first in (10..END).step_by(15) {
+                let (keys, value) = (Vec::from_iter((first..first + 15).map(key)), row(0));
+                let rows = Vec::from_iter(keys.iter().map(|key| (&key[..], &value[..])));
+                assert_eq!(statement.insert_all(tree, &mut &rows[..]).await?, Inserted::Done);
+                sleep(millis(1)).await;
+            }
+            Ok(())
+        });
+        sleep(millis(100)).await;
+        let began = baton_host::now();
+        assert_eq!(reader.get(2 * END).await, Ok(None));
+        assert_eq!(writer.insert(2 * END, 1).await, Ok(Inserted::Done));
+        assert!(began.elapsed() < millis(1000), "{:?}", began.elapsed());
+        loading.blocks().await.await.unwrap();
+    });
+}
+
+#[test]
+fn a_scan_of_a_dead_load_does_not_wait_a_long_turn_for_each_leaf() {
+    let unsealed = || Config { leaves_before_seals: usize::MAX, ..Config::tiny() };
+    catches_with(unsealed, &["scan-outwaits-the-chores"], async |cluster| {
+        let [loader, reader] = cluster.clients(RepeatableRead).await;
+        load(&loader).await.unwrap();
+        assert_eq!(keys(&reader, END).await, [1, 2]);
+        loader.machine.kill();
+        sleep(millis(1000)).await;
+        // Simulated work takes no time, so a pause stands for each of another task's long turns.
+        let scanning = reader.run(async |statement, tree| {
+            let long_turns = async {
+                loop {
+                    baton_simhost::Machine::current().pause();
+                    baton_host::yield_now().await;
+                }
+            };
+            let scan = entries(statement, tree, Sight::Snapshot);
+            select(pin!(scan), pin!(long_turns)).await.factor_first().0
+        });
+        let end_turns = async {
+            loop {
+                sleep(millis(5)).await;
+                reader.machine.resume();
+            }
+        };
+        let began = baton_host::now();
+        let rows = select(scanning, pin!(end_turns)).await.factor_first().0;
+        assert_eq!(rows.unwrap().len(), 2);
+        assert!(began.elapsed() < millis(750), "{:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn a_write_among_an_open_or_dead_load_exposes_few_of_its_leaves() {
+    for dies in [false, true] {
+        catches(&["write-breaks-a-whole-seal"], async move |cluster| {
+            let [loader, writer, reader] = cluster.clients(ReadCommitted).await;
+            load(&loader).await.unwrap();
+            let loaded = held(&loader).await;
+            if dies {
+                kill_with_its_log_flushed(&cluster).await;
+            }
+            let among = Vec::from_iter((1_005..END).step_by(2_000));
+            for &at in &among {
+                assert_eq!(writer.insert(at, 1).await, Ok(Inserted::Done));
+            }
+            writer.commit().await.unwrap();
+            let before = held(&reader).await;
+            assert_eq!(keys(&reader, END).await[2..], among);
+            let fetched = held(&reader).await - before;
+            assert!(fetched < loaded / 2, "{fetched} of {loaded}");
+            // Recovery may have brought blocks to the reader, so those alone prove little.
+            assert!(times_reached(PASSED) > 2 * among.len() as u64);
+        });
+    }
+}
+
+/// Expected to fail: see journal/bugs/readers-walk-a-bulk-load.md.
+#[test]
+#[should_panic(expected = "the scan read most of the load")]
+fn a_load_is_passed_over_between_old_keys_that_lie_a_few_leaves_apart() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start(2).await;
+        let [loader, reader] = cluster.clients(ReadCommitted).await;
+        let old = Vec::from_iter((5..END).step_by(200));
+        for &at in &old {
+            assert_eq!(loader.insert(at, 1).await, Ok(Inserted::Done));
+        }
+        loader.commit().await.unwrap();
+        load(&loader).await.unwrap();
+        let (loaded, before) = (held(&loader).await, held(&reader).await);
+        assert_eq!(keys(&reader, END).await[2..], old);
+        assert!(held(&reader).await - before < loaded / 2, "the scan read most of the load");
+    });
+}
+
+#[test]
+fn writes_among_a_committed_load_cut_no_parents() {
+    near_and_far(async |cluster| {
+        let [loader, writer] = cluster.clients(ReadCommitted).await;
+        load(&loader).await.unwrap();
+        loader.commit().await.unwrap();
+        for at in (1_005..END).step_by(2_000) {
+            assert_eq!(writer.insert(at, 1).await, Ok(Inserted::Done));
+        }
+        assert!(times_reached("tree-seal-is-broken") > 0);
+        assert_eq!(times_reached("tree-seal-is-cut-around-a-write"), 0);
+    });
+}
+
+#[test]
+fn a_scan_overtakes_the_sweep_of_a_load_that_has_rolled_back() {
+    let many_spans = || Config { max_spans: 1 << 17, ..Config::tiny() };
+    catches_with(many_spans, &["sweep-outruns-scans"], async |cluster| {
+        let [loader, reader] = cluster.clients(ReadCommitted).await;
+        load(&loader).await.unwrap();
+        let broken = || times_reached("tree-seal-is-broken");
+        let before = broken();
+        loader.rollback();
+        while broken() < before + 2 {
+            sleep(millis(1)).await;
+        }
+        assert_eq!(reader.scan().await, Ok(vec![(1, 10), (2, 20)]));
+        assert!(times_reached(PASSED) > 4, "{} passed", times_reached(PASSED));
+    });
+}
+
+/// The first node's open load must outlive it.
+async fn kill_with_its_log_flushed(cluster: &Cluster) {
+    let neighbour = cluster.client(0).await;
+    assert_eq!(neighbour.set(1, 10).await, WRITTEN);
+    neighbour.commit().await.unwrap();
+    neighbour.machine.kill();
+}
+
+#[test]
+fn a_sample_of_a_dead_load_leaves_its_seals_alone() {
+    catches(&["glance-breaks-a-seal"], async |cluster| {
+        let [loader, sampler] = cluster.clients(ReadCommitted).await;
+        load(&loader).await.unwrap();
+        kill_with_its_log_flushed(&cluster).await;
+        let broken = times_reached("tree-seal-is-broken");
+        let sampling = sampler.run(async |statement, tree| {
+            for at in (5_000..END - 5_000).step_by(1_000) {
+                let [from, to] = [at, at + 20].map(|it| Included(key(it).to_vec()));
+                let scan = statement.scan(tree, from, to, Direction::Forward, Sight::Latest);
+                assert_eq!(drain(scan).await?, []);
+            }
+            Ok(())
+        });
+        sampling.await.unwrap();
+        sleep(millis(200)).await;
+        assert_eq!(times_reached("tree-seal-is-broken"), broken);
+    });
 }
