@@ -28,8 +28,12 @@ and `hot_blocks_that_such_a_log_shares_with_a_survivor_do_not_each_cost_a_readin
 
 **Cost.** Up to two more readings of such a log, one of the other logs, and two reads of each hot block.
 
-**Still open.** A hot block for which the pages have no room still costs a reading of its parts of the log, so a transaction that needs hundreds of them can pass 5 s. A node of 300 MiB has room for about 4,000 pages.
-Cache `long_logs::hot_blocks_that_the_reader_has_no_room_for_do_not_each_cost_a_reading_of_the_log` shows it, and is expected to fail.
+**A further fix.** A hot block for which the pages had no room still cost a reading of its parts of the log, and a node of 300 MiB has room for about 4,000 pages. The caches have far more.
+So the reader now has the masters replay the blocks that it has rebuilt, drops their pages, and rebuilds the next lot in one more reading.
+Its tests are `hot_pages_go_to_the_caches_to_make_room_for_more` and `hot_blocks_that_the_reader_has_no_room_for_do_not_each_cost_a_reading_of_the_log`, which was an expected failure.
+
+**Still open.** Those blocks are dirty until they are stored, so the reader stops at half of its cache. Each hot block beyond that costs a reading as before, until the background replay has got to it.
+Cache `long_logs::hot_blocks_that_would_fill_a_cache_do_not_each_cost_a_reading_of_the_log` shows it, and is expected to fail.
 
 The pages also take a few readings to make, and requests that come meanwhile compete with those. So `memory/shared-hot` still takes over 5 s on a busy machine. It was not run on an idle one.
 

@@ -92,7 +92,21 @@ impl HotPages {
     /// Drops the pages that have stayed behind. Call it at the end of the log.
     pub fn finish(&mut self) {
         self.pages.retain(|_, (page, last)| page.version == *last);
+        self.count_bytes();
+    }
+
+    pub fn retain(&mut self, stays: impl Fn(BlockId) -> bool) {
+        self.pages.retain(|&block, _| stays(block));
+        self.pages.shrink_to_fit();
+        self.count_bytes();
+    }
+
+    fn count_bytes(&mut self) {
         self.bytes.set(self.pages.values().map(|(page, _)| page.body().len()).sum());
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.pages.keys().copied()
     }
 
     /// The block as the log's last change left it.

@@ -4,59 +4,99 @@
 //! The others are rebuilt afterwards, with the logs of all lives read side by side. A survivor's log
 //! has its changes too, until the block is stored (rule 9). Those that come before a dead life's
 //! change are durable, or the block would not have moved on (rule 8).
+//!
+//! The caches have far more room than these pages do. So if hot blocks are left over, the reader has the
+//! masters replay those that it has rebuilt, and uses the room for the next lot.
 
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use baton_host::rare;
-use baton_model::{BlockId, Damage, LifeId, Lsn, Page, Version};
+use baton_model::{BlockId, Damage, HashSet, LifeId, Lsn, Page, Version};
 use baton_recovery::{Cursor, HotPages, LogIndex};
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::logs::{Followed, unless_outdated};
 use crate::Cache;
 
 const BLOCK_READS_IN_FLIGHT: usize = 16;
+const REPLAYS_IN_FLIGHT: usize = 64;
 /// A log gets this many pages though other logs have taken all the room, since the changes to its
 /// very hottest blocks would take far more.
 const LEAST_PAGES: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Hot {
-    own: OnceCell<HotPages>,
-    shared: OnceCell<HotPages>,
+    own: OnceCell<()>,
+    shared: OnceCell<()>,
+    /// Those of each reading.
+    pages: Mutex<Vec<HotPages>>,
+    /// The blocks that no further reading is to rebuild.
+    done: Mutex<HashSet<BlockId>>,
+    /// How many blocks have been brought into the caches to make room for others.
+    pub handed_over: AtomicUsize,
 }
 
 impl Hot {
     /// The block at its last version in the log, if it has been rebuilt.
-    pub(super) fn page(&self, block: BlockId) -> Option<&Page> {
-        [&self.own, &self.shared].into_iter().find_map(|pages| pages.get()?.page(block))
+    pub(super) fn page(&self, block: BlockId) -> Option<Page> {
+        self.pages.lock().iter().find_map(|pages| pages.page(block).cloned())
+    }
+
+    fn left_in(&self, whole: &LogIndex) -> impl Iterator<Item = (BlockId, Version)> {
+        whole.most_scattered().filter(|(block, _)| !self.done.lock().contains(block))
     }
 }
 
 impl Cache {
-    pub(super) async fn own_pages<'a>(
-        &self,
-        log: LifeId,
-        followed: &'a Followed,
-        whole: &LogIndex,
-    ) -> &'a HotPages {
-        followed.hot.own.get_or_init(|| self.rebuild(log, followed, whole, Vec::new())).await
+    pub(super) async fn own_pages(&self, log: LifeId, followed: &Followed, whole: &LogIndex) {
+        followed.hot.own.get_or_init(|| self.rebuild(log, followed, whole, Vec::new())).await;
     }
 
     pub(super) async fn shared_pages(&self, log: LifeId, followed: &Followed, whole: &LogIndex) {
         self.own_pages(log, followed, whole).await;
-        let rebuild = async || {
-            // A part of every log is in memory meanwhile.
-            let _turn = self.0.recovery.merging.lock().await;
-            let view = self.0.life.view();
-            let others = view.lives().chain(view.unretired.clone()).filter(|&other| other != log);
-            self.rebuild(log, followed, whole, others.collect()).await
-        };
-        followed.hot.shared.get_or_init(rebuild).await;
+        followed.hot.shared.get_or_init(|| self.rebuild_from_all(log, followed, whole)).await;
+    }
+
+    /// Rebuilds the hot blocks that the first readings had no room for.
+    pub(super) async fn further_pages(&self, log: LifeId, followed: &Followed, whole: &LogIndex) {
+        let hot = &followed.hot;
+        // If its master dies, such a block's changes could not be read again within the ration.
+        let stays = |block| self.has_huge_changes(whole, block);
+        while hot.left_in(whole).next().is_some() {
+            let mut leaving = Vec::from_iter(hot.pages.lock().iter().flat_map(HotPages::blocks));
+            leaving.retain(|&block| !stays(block));
+            leaving.sort_unstable();
+            // They are dirty until a disk that may be slow has taken them, and users need frames too.
+            if self.0.recovery.logs.handed_over() + leaving.len() > self.0.occupancy.capacity() / 2
+            {
+                return;
+            }
+            let replays = stream::iter(&leaving).map(|&block| self.read(block));
+            if replays.buffer_unordered(REPLAYS_IN_FLIGHT).any(async |it| it.is_err()).await {
+                return;
+            }
+            rare!("hot pages make room for others");
+            hot.handed_over.fetch_add(leaving.len(), Relaxed);
+            hot.pages.lock().retain_mut(|pages| {
+                pages.retain(stays);
+                !pages.is_empty()
+            });
+            self.rebuild_from_all(log, followed, whole).await;
+        }
+    }
+
+    async fn rebuild_from_all(&self, log: LifeId, followed: &Followed, whole: &LogIndex) {
+        // A part of every log is in memory meanwhile.
+        let _turn = self.0.recovery.merging.lock().await;
+        let view = self.0.life.view();
+        let others = view.lives().chain(view.unretired.clone()).filter(|&other| other != log);
+        self.rebuild(log, followed, whole, others.collect()).await
     }
 
     /// The pages take the place of the copy that `whole` has shed, as far as other dead logs leave room.
@@ -66,22 +106,23 @@ impl Cache {
         followed: &Followed,
         whole: &LogIndex,
         others: Vec<LifeId>,
-    ) -> HotPages {
-        let (logs, allowance) = (&self.0.recovery.logs, self.0.config.replay_bytes);
-        let (block_size, kept) =
-            (self.0.life.storage().block_size(), followed.hot.own.get().map_or(0, HotPages::bytes));
+    ) {
+        let (logs, allowance, hot) =
+            (&self.0.recovery.logs, self.0.config.replay_bytes, &followed.hot);
+        let (block_size, is_last_try) = (self.0.life.storage().block_size(), !others.is_empty());
+        let kept = hot.pages.lock().iter().map(HotPages::bytes).sum();
         // A third is left for one more dead log at its bound.
         let room = (allowance / 3 * 2).saturating_sub(logs.count(followed, kept));
-        let blocks =
-            whole.most_scattered().filter(|&(block, _)| followed.hot.page(block).is_none());
-        let blocks = Vec::from_iter(blocks.take(LEAST_PAGES.max(room / block_size)));
+        let blocks = Vec::from_iter(hot.left_in(whole).take(LEAST_PAGES.max(room / block_size)));
         logs.count(followed, kept + blocks.len() * block_size);
-        let mut pages = self.read_bases(blocks).await;
+        let mut pages = self.read_bases(blocks.clone()).await;
         // An error is left for the blocks' replay to meet.
         let _ = self.apply_logs(&mut pages, log, others).await;
         pages.finish();
         logs.count(followed, kept + pages.bytes());
-        pages
+        let tried = blocks.into_iter().map(|(block, _)| block);
+        hot.done.lock().extend(tried.filter(|&block| is_last_try || pages.page(block).is_some()));
+        hot.pages.lock().push(pages);
     }
 
     async fn read_bases(&self, blocks: Vec<(BlockId, Version)>) -> HotPages {

@@ -82,6 +82,11 @@ impl Logs {
             .sum()
     }
 
+    /// The sum of [`Hot::handed_over`].
+    pub(super) fn handed_over(&self) -> usize {
+        self.0.lock().values().map(|any| any.hot.handed_over.load(Relaxed)).sum()
+    }
+
     /// How many are read in slices.
     pub(super) fn sliced(&self) -> usize {
         self.0.lock().values().filter(|any| any.whole.get().is_some_and(LogIndex::has_shed)).count()

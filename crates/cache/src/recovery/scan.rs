@@ -49,6 +49,7 @@ impl Cache {
         }
         if index.has_shed() {
             self.shared_pages(log, &followed, index).await;
+            self.further_pages(log, &followed, index).await;
         }
     }
 

@@ -98,7 +98,7 @@ impl Slice {
 fn at_hand(followed: &Followed, whole: &LogIndex, block: BlockId) -> Option<Source> {
     if let Some(page) = followed.hot.page(block) {
         rare!("a hot page stands for a dead log's changes");
-        return Some(Source::Page(page.clone()));
+        return Some(Source::Page(page));
     }
     let last = followed.slices.last.lock();
     let (_, part) = last.as_ref().filter(|(slice, _)| slice.has(whole, block))?;
@@ -119,6 +119,11 @@ impl Queue {
 }
 
 impl Cache {
+    /// Whether no reading has room for the changes to this block.
+    pub(super) fn has_huge_changes(&self, whole: &LogIndex, block: BlockId) -> bool {
+        whole.shed_bytes(block) > self.0.config.ration()
+    }
+
     /// For a log whose index, `whole`, has shed its changes.
     pub(super) async fn find_shed_changes(
         &self,
@@ -130,7 +135,7 @@ impl Cache {
     ) -> Result<Source, Damage> {
         // A user waits for the hot pages only if no reading has room for the block's changes, since
         // a slow disk may take long to read them all.
-        let is_huge = whole.shed_bytes(block) > self.0.config.ration();
+        let is_huge = self.has_huge_changes(whole, block);
         if is_huge || !is_awaited {
             self.own_pages(log, followed, whole).await;
         }

@@ -137,9 +137,8 @@ fn hot_blocks_that_such_a_log_shares_with_a_survivor_do_not_each_cost_a_reading_
     });
 }
 
-/// Expected to fail: the reader has room for the pages of only a fifth of the blocks.
+/// The reader has room for the pages of only a fifth of the blocks.
 #[test]
-#[should_panic(expected = "the log was read again for each hot block")]
 fn hot_blocks_that_the_reader_has_no_room_for_do_not_each_cost_a_reading_of_the_log() {
     run(1, async {
         let (horizon, replay_bytes) = (Duration::from_secs(3600), 16 << 10);
@@ -148,6 +147,41 @@ fn hot_blocks_that_the_reader_has_no_room_for_do_not_each_cost_a_reading_of_the_
         let parts = churn(&nodes[1], 100, 100).await / Config::default().read_bytes;
         read_hot_blocks_of_the_dead(&cluster, &nodes, 1, parts).await;
     });
+}
+
+/// A node dies whose log has 2,000 hot blocks, of which its reader can rebuild a few hundred at a time.
+/// The survivors have caches of `capacity_bytes`, and nothing can be stored.
+async fn read_some_of_many_hot_blocks(capacity_bytes: usize) {
+    let (hour, replay_bytes) = (Duration::from_secs(3600), 1 << 20);
+    let config = Config { horizon: hour, grace: hour, replay_bytes, ..Config::default() };
+    let (mut cluster, nodes) = start(Config { capacity_bytes, ..config.clone() }, 2).await;
+    cluster.config = config;
+    let writer = cluster.start_node(3, |_, _| ()).await;
+    let parts = churn(&writer, 2000, 10).await / Config::default().read_bytes;
+    cluster.storage.disk().set_write_rate("/data/blocks".as_ref(), Some(1));
+    writer.machine.kill();
+    baton_host::sleep(Duration::from_secs(2)).await;
+    let before = times_reached("a part of a dead log is read");
+    for id in (0..2000).step_by(4).map(BlockId) {
+        assert_eq!(read(&nodes[1], id).await, 10);
+    }
+    let readings = (times_reached("a part of a dead log is read") - before) / parts;
+    assert!(readings < 10, "the log was read again for each hot block");
+}
+
+#[test]
+fn hot_pages_go_to_the_caches_to_make_room_for_more() {
+    run(1, async {
+        read_some_of_many_hot_blocks(Config::default().capacity_bytes).await;
+        assert!(times_reached("hot pages make room for others") > 0);
+    });
+}
+
+/// Expected to fail: see journal/bugs/unfitting-log-of-updates-stalls.md.
+#[test]
+#[should_panic(expected = "the log was read again for each hot block")]
+fn hot_blocks_that_would_fill_a_cache_do_not_each_cost_a_reading_of_the_log() {
+    run(1, read_some_of_many_hot_blocks(1000 * BLOCK_SIZE));
 }
 
 #[test]
