@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use baton_host::sleep;
+use baton_host::{now, sleep, timeout};
 use baton_simhost::Delay;
 use baton_simhost::random::within;
 use baton_sql::Request;
@@ -33,7 +33,18 @@ enum Shape {
     Locking,
     /// Statement by statement, into a ledger with foreign keys to the accounts.
     Stepwise,
+    /// As one call of a function that locks both rows, and then updates them.
+    Calling,
 }
+
+const FUNCTION: &str = "CREATE FUNCTION pay(low bigint, high bigint) RETURNS int AS $$ BEGIN
+    PERFORM FROM account WHERE id = low FOR UPDATE;
+    PERFORM FROM account WHERE id = high FOR UPDATE;
+    UPDATE account SET balance = balance + 1 WHERE id = low;
+    UPDATE account SET balance = balance - 1 WHERE id = high;
+    INSERT INTO ledger (payer, payee) VALUES (high, low);
+    RETURN 0;
+END $$ LANGUAGE plpgsql";
 
 impl Shape {
     async fn connect(self, node: &Node) -> Connection {
@@ -48,6 +59,9 @@ impl Shape {
             Request::Sync,
         ];
         session.exchange(statements).await;
+        if self == Self::Calling {
+            session.exchange([parse("pay", "SELECT pay($1, $2)"), Request::Sync]).await;
+        }
         session
     }
 
@@ -56,6 +70,10 @@ impl Shape {
         let [payer, payee] = ids.map(|id| id.to_string());
         ids.sort_unstable();
         let [low, high] = ids.map(|id| id.to_string());
+        if self == Self::Calling {
+            session.send([bind("", "pay", &[&low, &high]), execute("", 0), Request::Sync]);
+            return assert_eq!(session.answer().await, "0, SELECT 1");
+        }
         let updated = if self == Self::Locking { "0, UPDATE 1" } else { "UPDATE 1" };
         let steps: [(_, &[&str], _); 5] = [
             ("begin", &[], "BEGIN"),
@@ -73,9 +91,8 @@ impl Shape {
     }
 }
 
-/// The payments of the second before a client holds a hot account for 2.5 s, and of the second that
-/// begins a second after its commit.
-async fn rates_around_a_long_hold(shape: Shape, clients: usize) -> [u32; 2] {
+/// A session of the tables' owner, and those of the clients, on eight nodes.
+async fn open_bank(shape: Shape, clients: usize) -> (Connection, Vec<Connection>) {
     let (cluster, mut nodes) = (Cluster::with_large_journal(), Vec::new());
     for id in 1..=8 {
         nodes.push(cluster.start_node(id).await);
@@ -94,7 +111,17 @@ async fn rates_around_a_long_hold(shape: Shape, clients: usize) -> [u32; 2] {
             .run(&format!("ALTER TABLE ledger ADD FOREIGN KEY ({column}) REFERENCES account"))
             .await;
     }
+    if shape == Shape::Calling {
+        holder.run(FUNCTION).await;
+    }
     let sessions = join_all(nodes.iter().cycle().take(clients).map(|it| shape.connect(it))).await;
+    (holder, sessions)
+}
+
+/// The payments of the second before a client holds a hot account for 2.5 s, and of the second that
+/// begins a second after its commit.
+async fn rates_around_a_long_hold(shape: Shape, clients: usize) -> [u32; 2] {
+    let (mut holder, sessions) = open_bank(shape, clients).await;
     let (paid, is_over) = (Cell::new(0), Cell::new(false));
     let pay = async |mut session: Connection| {
         while !is_over.get() {
@@ -124,12 +151,15 @@ async fn rates_around_a_long_hold(shape: Shape, clients: usize) -> [u32; 2] {
     rates
 }
 
-fn leaves_no_convoy(shape: Shape, clients: usize) {
+fn between_machines<T: 'static>(story: impl Future<Output = T> + 'static) -> T {
     let (network_delay, disk_delay) = (Delay::micros(1250, 3750), Delay::micros(2000, 6000));
     let config =
         baton_simhost::Config { network_delay, disk_delay, ..baton_simhost::Config::new(1) };
-    let [before, after] =
-        baton_simhost::run_with(config, rates_around_a_long_hold(shape, clients)).output;
+    baton_simhost::run_with(config, story).output
+}
+
+fn leaves_no_convoy(shape: Shape, clients: usize) {
+    let [before, after] = between_machines(rates_around_a_long_hold(shape, clients));
     println!("{before} payments a second before, and {after} after");
     assert!(after > before / 2, "the rate fell");
 }
@@ -147,4 +177,33 @@ fn nor_does_it_among_pipelines_that_lock_their_rows() {
 #[test]
 fn nor_among_clients_whose_foreign_keys_have_locked_the_rows_first() {
     leaves_no_convoy(Shape::Stepwise, 500);
+}
+
+/// All clients begin at once, and go on for two seconds.
+fn first_queue_is_short(shape: Shape, clients: usize) {
+    between_machines(async move {
+        let (_owner, sessions) = open_bank(shape, clients).await;
+        let end = now() + Duration::from_secs(2);
+        let pay = async |mut session: Connection| {
+            while now() < end {
+                let paid = timeout(Duration::from_secs(5), shape.pay(&mut session)).await;
+                assert!(paid.is_ok(), "a payment took over 5 s");
+            }
+        };
+        join_all(sessions.into_iter().map(pay)).await;
+    });
+}
+
+/// Expected to fail: see journal/bugs/first-queues-pass-five-seconds.md.
+#[test]
+#[should_panic(expected = "a payment took over 5 s")]
+fn nobody_waits_five_seconds_when_thousands_begin_to_lock_hot_rows() {
+    first_queue_is_short(Shape::Stepwise, 2000);
+}
+
+/// Expected to fail: see journal/bugs/first-queues-pass-five-seconds.md.
+#[test]
+#[should_panic(expected = "a payment took over 5 s")]
+fn nobody_waits_five_seconds_when_thousands_begin_to_call_a_locking_function() {
+    first_queue_is_short(Shape::Calling, 2000);
 }

@@ -309,3 +309,49 @@ fn a_bystander_commits_at_once_while_another_node_is_silent() {
         }
     });
 }
+
+/// Expected to fail: see journal/bugs/slow-nodes-keep-their-clients.md.
+#[test]
+#[should_panic(expected = "its client has fallen 5 s behind")]
+fn a_slow_node_keeps_up_with_its_client_or_sends_it_away() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start(3).await;
+        let (client, storage) = (cluster.client(0).await, cluster.bed.storage);
+        // It returns once its node has left, or it has made all its payments.
+        let pay_each_10_ms = async |complaint| {
+            let start = baton_host::now();
+            for due in (0..1000).map(|nth| start + millis(10 * nth)) {
+                baton_host::sleep_until(due).await;
+                if client.add(1, 1).await.is_err() || client.commit().await.is_err() {
+                    return;
+                }
+                assert!(due.elapsed() < Duration::from_secs(5), "{complaint}");
+            }
+        };
+        pay_each_10_ms("a sound node can't keep this pace").await;
+        client.machine.link_to(storage).set_delay(Delay::exactly_micros(10_000));
+        pay_each_10_ms("its client has fallen 5 s behind").await;
+    });
+}
+
+/// Expected to fail: see journal/bugs/slow-nodes-keep-their-clients.md.
+#[test]
+#[should_panic(expected = "a sound node was evicted")]
+fn a_node_outlasts_a_short_stall_of_its_network() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start(3).await;
+        let Node { machine, life, .. } = &cluster.nodes[0];
+        for (stall, complaint) in
+            [(150, "it had less than its time"), (400, "a sound node was evicted")]
+        {
+            for other in Machine::all().filter(|other| other != machine) {
+                machine.link_to(other).hold();
+                other.link_to(*machine).hold();
+            }
+            sleep(millis(stall)).await;
+            baton_simhost::heal_network();
+            sleep(millis(1000)).await;
+            assert!(!life.is_ended(), "{complaint}");
+        }
+    });
+}
