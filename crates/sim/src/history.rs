@@ -167,6 +167,8 @@ pub struct History {
     pub heard: Vec<Vec<Register>>,
     pub silences: Vec<Silence>,
     pub outages: Vec<Outage>,
+    /// Those whose victims could hear no other node from their first moment, and ran transactions.
+    pub minorities: Vec<Outage>,
     /// The attempts whose connection a sound proxy has reset, which it may do only behind a commit.
     pub resets: Vec<AttemptId>,
     /// Times with no fault, in which no client holds its locks for long.

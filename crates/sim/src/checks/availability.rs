@@ -9,7 +9,7 @@ use super::{Checker, Verdict, require};
 use crate::history::{Ending, History};
 
 pub const LONGEST_STALL: Duration = Duration::from_secs(5);
-/// A minority may commit until the others have noticed it and fenced it.
+/// A victim that still hears the others, or whose clients change blocks directly, goes on until it is fenced.
 const TIME_TO_FENCE: Duration = Duration::from_secs(3);
 
 pub fn survivors_keep_answering(history: &History) -> Verdict {
@@ -40,8 +40,9 @@ pub fn nobody_waits_long_in_a_calm(history: &History) -> Verdict {
 }
 
 pub fn victims_stop_committing(history: &History) -> Verdict {
-    for outage in &history.outages {
-        let fenced = outage.during.start + TIME_TO_FENCE..outage.during.end;
+    let minorities = history.minorities.iter().map(|outage| (outage, Duration::ZERO));
+    for (outage, grace) in history.outages.iter().map(|it| (it, TIME_TO_FENCE)).chain(minorities) {
+        let fenced = outage.during.start + grace..outage.during.end;
         for attempt in history.attempts.iter().filter(|a| outage.victims.contains(&a.node)) {
             let committed = matches!(attempt.ending, Ending::Acknowledged(at) if fenced.contains(&at))
                 && attempt.commit_sent.is_some_and(|sent| fenced.contains(&sent))

@@ -8,6 +8,7 @@ use baton_simhost::{Link, Machine};
 
 use super::network::links_between;
 use super::{Injector, at_least_one_of, crash, some_of};
+use crate::Stack;
 use crate::checks::LONGEST_STALL;
 use crate::history::Outage;
 
@@ -106,7 +107,11 @@ impl Injector {
         let survivor = (0..).find(|node| !victims.contains(node)).expect("a majority is left");
         let end = async {
             sleep(Duration::from_millis(500)).await;
-            cluster.history().outages.push(Outage { victims, during: began..now() });
+            let outage = Outage { victims, during: began..now() };
+            if cluster.scenario.stack == Stack::Sql {
+                cluster.history().minorities.push(outage.clone());
+            }
+            cluster.history().outages.push(outage);
             cluster.heal();
         };
         // Writing every register can take a tiny cache seconds, and holds up all other writers.

@@ -5,6 +5,7 @@ pub mod horizon;
 pub mod knowledge;
 pub mod outcomes;
 pub mod pipeline;
+pub mod quorum;
 pub mod rounds;
 pub mod status;
 pub mod writers;

@@ -1,7 +1,7 @@
 //! The commit pipeline, which also hands out snapshots.
 //!
 //! One task takes everything that is waiting, asks storage for that many timestamps in one round
-//! trip, and appends the commit records in queue order. Several ticks may be in flight, and their
+//! trip, and appends the commit records in queue order, once a [`Quorum`] has answered too. Several ticks may be in flight, and their
 //! batches are served in order. A second task ends the transactions as the
 //! log becomes durable.
 //!
@@ -22,7 +22,7 @@ use baton_host::Instant;
 use baton_model::waits::Cause;
 use baton_model::{Lsn, Timestamp};
 use baton_storage::Ticks;
-use futures::future::{Either, select};
+use futures::future::{Either, OptionFuture, select, try_join};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -30,6 +30,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::commit::knowledge::LATEST;
 use crate::commit::outcomes::{Recorder, Verdict};
+use crate::commit::quorum::Quorum;
 use crate::commit::rounds::{Round, Rounds};
 use crate::commit::writers::{Phase, Writer};
 use crate::database::NodeState;
@@ -302,7 +303,7 @@ impl NodeState {
 
     /// Serves the queue until the life ends.
     pub async fn run_pipeline(&self) -> Result<()> {
-        let mut recorder = Recorder::new(self);
+        let (mut recorder, quorum) = (Recorder::new(self), Quorum::new(self));
         let (mut ticking, mut last_sent, mut highest) =
             (FuturesOrdered::new(), Instant::default(), None);
         loop {
@@ -310,9 +311,10 @@ impl NodeState {
             if (ticking.is_empty() || has_room && last_sent.elapsed() >= TICK_SPACING)
                 && let Some((batch, last)) = self.pipeline.take_batch()
             {
-                ticking.push_back(
-                    self.tick(batch.timestamps_needed()).map(move |it| (batch, last, it)),
-                );
+                let half = (!batch.commits.is_empty()).then(|| quorum.hear_from_half());
+                let half = OptionFuture::from(half).map(Option::transpose);
+                let both = try_join(self.tick(batch.timestamps_needed()), half);
+                ticking.push_back(both.map(move |it| (batch, last, it)));
                 last_sent = baton_host::now();
             }
             let arrival = pin!(self.pipeline.work.notified());
@@ -325,7 +327,7 @@ impl NodeState {
             else {
                 continue;
             };
-            let mut fresh = fresh?;
+            let (mut fresh, _) = fresh?;
             batch.round.inspect(|&round| self.pipeline.rounds.answer(round));
             // Mirrors order only ticks that don't overlap, and timestamps must rise in queue order.
             if fresh.clone().next().is_some_and(|lowest| Some(lowest) <= highest)

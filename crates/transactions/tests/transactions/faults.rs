@@ -278,36 +278,44 @@ fn a_node_that_is_cut_off_shows_nothing_from_its_cache() {
     });
 }
 
-#[test]
-fn a_bystander_commits_at_once_while_another_node_is_silent() {
-    catches(&["rule-23-outcome-blocks-locked-late"], async |mut cluster| {
-        // Enough scratch blocks for the whole silence, in which the horizon stands still.
-        cluster.config.spare_blocks = 256;
-        cluster.cold_start().await;
-        sleep(millis(1000)).await;
-        let clients = cluster.clients::<3>(ReadCommitted).await;
-        let relies_on_another = |(Node { life, .. }, client): (&Node, &Client)| {
+/// Silences the master of the committer's next outcome block, or else the third node. Without both, the
+/// committer would be a minority.
+async fn commit_beside_a_silent_node(mut cluster: Cluster, is_master_silent: bool) {
+    // Enough scratch blocks for the whole silence, in which the horizon stands still.
+    cluster.config.spare_blocks = 256;
+    cluster.cold_start().await;
+    sleep(millis(1000)).await;
+    let clients = cluster.clients::<3>(ReadCommitted).await;
+    let relying_on_another =
+        cluster.nodes.iter().zip(&clients).find_map(|(Node { life, .. }, client)| {
             let first = client.transaction().xid().unwrap().serial() / IDS_PER_OUTCOME_BLOCK;
             client.rollback();
             let outcome_block = BlockId((1 << 56) + (u64::from(life.id().0) << 24) + first + 1);
-            life.view().assignment(outcome_block.bucket(baton_testbed::BUCKETS)).master != life.id()
-        };
-        let chosen = cluster.nodes.iter().zip(&clients).position(relies_on_another);
-        let client = &clients[chosen.unwrap()];
-        assert_eq!(client.add(1, 1).await, WRITTEN);
-        client.commit().await.unwrap();
-        let others = cluster.nodes.iter().filter(|node| node.machine != client.machine);
-        others.for_each(|node| node.machine.pause());
-        for _ in 0..40 {
-            // IDs go by fast, as on a busy node, and take the commits to new outcome blocks.
-            for _ in 0..60 {
-                client.transaction().xid().unwrap();
-                client.rollback();
-            }
-            assert_eq!(timeout(millis(30), client.add(1, 1)).await, Ok(WRITTEN));
-            assert_eq!(timeout(millis(30), client.commit()).await, Ok(Ok(())));
+            let master =
+                life.view().assignment(outcome_block.bucket(baton_testbed::BUCKETS)).master;
+            (master != life.id()).then_some((client, master))
+        });
+    let (client, master) = relying_on_another.unwrap();
+    assert_eq!(client.add(1, 1).await, WRITTEN);
+    client.commit().await.unwrap();
+    let mut others = cluster.nodes.iter().filter(|node| node.machine != client.machine);
+    others.find(|node| (node.life.id() == master) == is_master_silent).unwrap().machine.pause();
+    for _ in 0..40 {
+        // IDs go by fast, as on a busy node, and take the commits to new outcome blocks.
+        for _ in 0..60 {
+            client.transaction().xid().unwrap();
+            client.rollback();
         }
-    });
+        assert_eq!(timeout(millis(30), client.add(1, 1)).await, Ok(WRITTEN));
+        assert_eq!(timeout(millis(30), client.commit()).await, Ok(Ok(())));
+    }
+}
+
+#[test]
+fn a_bystander_commits_at_once_while_another_node_is_silent() {
+    let bugs = ["rule-23-outcome-blocks-locked-late"];
+    catches(&bugs, async |cluster| commit_beside_a_silent_node(cluster, true).await);
+    catches(&[], async |cluster| commit_beside_a_silent_node(cluster, false).await);
 }
 
 /// Expected to fail: see journal/bugs/slow-nodes-keep-their-clients.md.

@@ -9,6 +9,7 @@ mod harness;
 mod isolation;
 mod lines;
 mod lock_groups;
+mod minority;
 mod model;
 mod posts;
 mod row_locks;
