@@ -17,7 +17,6 @@ use baton_storage::map::{ExtentSize, Map};
 use crate::faults::{self, seeds, until_in_sync};
 use crate::spread;
 use crate::stage::{FOLDER, HOLD_BYTES, SIZES, Stage, read_counters, start_mirror};
-use crate::stalls::journal_bytes;
 
 const SECOND: Duration = Duration::from_secs(1);
 const RARELY: Duration = Duration::from_secs(1000);
@@ -182,36 +181,25 @@ fn every_second_can_be_restored_though_the_store_is_slow() {
 
 #[test]
 fn the_log_that_a_stalled_archive_holds_does_not_lengthen_the_pause_after_a_kill() {
-    const SHORT: Duration = Duration::from_secs(2);
     let pause = async |is_archived: bool, stall: Duration, limit: u64| {
         let stage = Stage::holding(limit, 1, None).await;
         if is_archived {
             until_healthy(&start(&stage, RARELY).await.1).await;
             stage.bucket.is_stalled.store(true, Relaxed);
         }
-        let (has_lapsed, has_passed_limit) = (Rc::new(Cell::new(false)), Cell::new(false));
-        let lapse = has_lapsed.clone();
         baton_simhost::on_observation(move |name, _| {
-            lapse.update(|it| it || name == "hold-lapsed")
+            assert!(limit < HOLD_BYTES || name != "hold-lapsed")
         });
-        let watch_for = async |time: Duration| {
-            let end = now() + time;
-            while now() < end {
-                sleep(SECOND / 200).await;
-                has_passed_limit.update(|it| it || journal_bytes(stage.mirrors[0]) > limit);
-                assert!(has_passed_limit.get() || !has_lapsed.get(), "the hold lapsed early");
-            }
-        };
-        watch_for(stall).await;
-        assert!(stall > SHORT || !has_lapsed.get(), "no log is held at the kill");
+        sleep(stall).await;
         let killed = now();
         stage.nodes.borrow()[0].machine.kill();
-        watch_for(SECOND).await;
-        assert!(limit == HOLD_BYTES || !has_lapsed.get(), "no log is held after the kill");
+        sleep(SECOND).await;
         stage.books.longest_wait_since(killed)
     };
-    // Where the load reaches the hold's limit, it does so after the kill, before it, and never.
-    for (stall, limit) in [(SHORT, HOLD_BYTES), (5 * SECOND, HOLD_BYTES), (SHORT, 2 * HOLD_BYTES)] {
+    // The longer stall has its log packed, and passes the lower limit.
+    for (stall, limit) in
+        [(2 * SECOND, HOLD_BYTES), (5 * SECOND, HOLD_BYTES), (5 * SECOND, 1 << 20)]
+    {
         let [without, with]: [Duration; 2] = [false, true].map(|is_archived| {
             seeds(4).map(|seed| baton_simhost::run(seed, pause(is_archived, stall, limit))).sum()
         });

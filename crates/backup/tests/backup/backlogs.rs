@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use baton_host::sleep;
 use baton_model::Lsn;
-use baton_simhost::Machine;
-use baton_simhost::random::millis;
+use baton_simhost::random::{below, millis};
+use baton_simhost::{Machine, times_reached};
 use baton_storage::{End, Follower, MAX_LOG_READ, Storage, Wanted};
 use baton_testbed::secret;
 
 use crate::archive::catches;
 use crate::faults::seeds;
-use crate::stage::{HOLD_BYTES, Stage, server_config, start_mirror};
+use crate::stage::{HOLD_BYTES, SMALL_HOLD, Stage, server_config, start_mirror};
 
 /// Holds the logs, and copies none.
 pub struct Laggard(pub Follower, pub Wanted);
@@ -24,6 +24,16 @@ impl Laggard {
         let wanted = follower.begin().await.unwrap();
         follower.hold(&wanted).await.unwrap();
         Self(follower, wanted)
+    }
+
+    async fn fall_behind_by(&self, bytes: u64) {
+        let Self(follower, wanted) = self;
+        let length = |(life, End::AtLeast(end) | End::Final(end))| {
+            end.0.saturating_sub(wanted.from.get(&life).map_or(0, |from| from.0))
+        };
+        while follower.hold(wanted).await.unwrap().into_iter().map(length).sum::<u64>() < bytes {
+            sleep(millis(10..20)).await;
+        }
     }
 
     async fn catch_up(&self) {
@@ -87,6 +97,34 @@ fn a_backlog_outlasts_restarts_of_storage_until_it_is_released() {
     catches(restarts, "storage-drops-a-backlog", &["NotHeld"]);
 }
 
+#[test]
+fn a_backlog_is_whole_though_the_power_fails_while_it_is_packed() {
+    let story = async || {
+        let stage = Stage::start(1).await;
+        let (laggard, mirror) = (Laggard::begin(&stage).await, stage.mirrors[0]);
+        for _ in 0..6 {
+            let packed = times_reached("storage-packs-a-segment");
+            while times_reached("storage-packs-a-segment") < packed + 50 {
+                sleep(millis(1..2)).await;
+            }
+            mirror.disk().cut_power_after(1 + below(20) as u32);
+            sleep(millis(10..20)).await;
+            restart_storage(&stage).await;
+        }
+        stage.crash_a_node().await;
+        // As it was written, this much takes twice the room that a hold may have.
+        laggard.fall_behind_by(HOLD_BYTES / 12).await;
+        assert!(journal_bytes(&stage) < HOLD_BYTES);
+        stage.books.close();
+        assert_eq!(stage.connect().await.verify().await.unwrap().problems, [""; 0]);
+        laggard.catch_up().await;
+        laggard.0.release().await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert!(journal_bytes(&stage) < HOLD_BYTES / 4, "the backlog is kept for good");
+    };
+    seeds(2).for_each(|seed| baton_simhost::run(seed, story()));
+}
+
 /// A simulated read takes no time, so a bad sector shows whether the backlog is read.
 async fn unreadable_backlog(_: u64) {
     let stage = Stage::start(1).await;
@@ -105,9 +143,9 @@ fn storage_starts_without_reading_a_backlog() {
 }
 
 async fn two_laggards(_: u64) {
-    let stage = Stage::start(1).await;
+    let stage = Stage::holding(SMALL_HOLD, 1, None).await;
     let first = Laggard::begin(&stage).await;
-    until_journal_has(&stage, HOLD_BYTES * 3 / 4).await;
+    first.fall_behind_by(SMALL_HOLD * 3 / 4).await;
     let second = Laggard::begin(&stage).await;
     while first.0.finds_hold(first.0.hold_id()).await.unwrap() {
         sleep(millis(10..20)).await;

@@ -24,6 +24,8 @@ pub const SIZES: Sizes =
     Sizes { part_blocks: 4, run_bytes: 8 << 10, run_pieces: 3, frame_bytes: 1 << 10 };
 pub const FOLDER: &str = "/data";
 pub const HOLD_BYTES: u64 = 24 << 20;
+/// The load writes this much log well within a lease.
+pub const SMALL_HOLD: u64 = 4 << 20;
 
 type Node = baton_testbed::Node<()>;
 

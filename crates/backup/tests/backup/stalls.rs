@@ -10,7 +10,7 @@ use baton_simhost::{Machine, on_observation, run};
 use baton_storage::{End, Server, ServerError};
 
 use crate::backlogs::Laggard;
-use crate::stage::{FOLDER, HOLD_BYTES, Stage, server_config};
+use crate::stage::{FOLDER, HOLD_BYTES, SMALL_HOLD, Stage, server_config};
 
 pub fn journal_bytes(mirror: Machine) -> u64 {
     let files = mirror.disk().files().into_iter();
@@ -50,7 +50,7 @@ async fn stall(stage: &Stage, meanwhile: impl FnOnce()) -> Duration {
 #[test]
 fn a_stalled_backup_is_given_up_when_it_holds_too_much_and_commits_go_on() {
     run(1, async {
-        let stage = Stage::start(1).await;
+        let stage = Stage::holding(SMALL_HOLD, 1, None).await;
         let before = stage.books.len();
         assert!(stall(&stage, || ()).await < Duration::from_secs(30));
         assert!(stage.books.len() > before + 1000);
@@ -66,9 +66,7 @@ fn a_stalled_backup_of_an_idle_cluster_is_given_up_after_its_lease() {
     });
 }
 
-/// Expected to fail: the limit counts the journal's bytes, and each group of commits fills whole pages there.
 #[test]
-#[should_panic(expected = "the hold has lapsed with only")]
 fn a_hold_keeps_as_much_log_as_its_limit_though_commits_are_small() {
     run(1, async {
         let stage = Stage::start(1).await;

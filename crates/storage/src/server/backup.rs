@@ -99,6 +99,9 @@ impl Service {
 
     /// Ends the holds that are due to lapse, and frees what they kept.
     pub fn review_holds(self: &Arc<Self>, limit: u64) {
+        if self.decree().view.level >= baton_model::Level::SECOND {
+            self.logs.pack_beyond(limit / 4 * 3);
+        }
         let is_too_much = self.logs.held_bytes() > limit
             || self.health.is_disk_full() && planted!("a-passing-lack-of-room-ends-holds");
         // A mirror that is called in sync must be fit to go on, and its next pass frees the logs anyway.

@@ -152,3 +152,19 @@ fn a_failed_sync_stops_the_server_before_it_confirms() {
         assert_eq!(session.log_extent(session.life()).await, Ok(Lsn(0)..Lsn(8)));
     });
 }
+
+/// Expected to fail: a small database's ballast lacks the room that its list of writes grows into.
+#[test]
+#[should_panic(expected = "a block that has its room is refused")]
+fn a_small_database_goes_on_rewriting_its_blocks_on_a_full_disk() {
+    baton_simhost::run(1, async {
+        let (rig, _storage, session) = Rig::with_session().await;
+        session.reserve(BlockId(0)..BlockId(8), false).await.unwrap();
+        rig.machine.disk().set_room(Some(0));
+        for version in 1..300 {
+            let write = session.write_blocks(vec![page(1, version)]);
+            let written = baton_host::timeout(std::time::Duration::from_secs(5), write).await;
+            assert!(matches!(written, Ok(Ok(_))), "a block that has its room is refused");
+        }
+    });
+}

@@ -1,4 +1,7 @@
 //! Where each durable append lies in the journal, and the bytes of the newest ones.
+//!
+//! A backup may hold tens of millions of appends. So that part of a log is *thinned*: only some are listed,
+//! and the others are found by reading on from those.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -7,6 +10,9 @@ use baton_model::{LifeId, Lsn};
 use bytes::Bytes;
 
 use super::journal::Append;
+
+/// An append that is not listed lies within this many bytes of the journal after one that is.
+const STRIDE: u64 = 1 << 20;
 
 struct Entry {
     at: Lsn,
@@ -17,6 +23,8 @@ struct Entry {
 /// The durable part of one life's log.
 pub struct Log {
     entries: VecDeque<Entry>,
+    /// How many of the first entries may be followed by appends that are not listed.
+    thinned: usize,
     /// The bytes of the last few entries.
     recent: VecDeque<Bytes>,
     recent_bytes: usize,
@@ -25,7 +33,13 @@ pub struct Log {
 
 impl Log {
     fn starting_at(start: Lsn) -> Self {
-        Self { entries: VecDeque::new(), recent: VecDeque::new(), recent_bytes: 0, end: start }
+        Self {
+            entries: VecDeque::new(),
+            thinned: 0,
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+            end: start,
+        }
     }
 
     pub fn extent(&self) -> Range<Lsn> {
@@ -33,6 +47,7 @@ impl Log {
     }
 
     /// The start of the first append that ends after `lsn`, and its group, or else the log's end.
+    /// Where the log is thinned, it may be an earlier append.
     pub fn first_after(&self, lsn: Lsn) -> (Lsn, Option<u64>) {
         let index = self.entries.partition_point(|entry| entry.at <= lsn).saturating_sub(1);
         match self.entries.get(index) {
@@ -46,34 +61,59 @@ impl Log {
     }
 
     fn trim(&mut self, start: Lsn) {
-        self.entries.drain(..self.entries.partition_point(|entry| entry.at < start));
+        let count = self.entries.partition_point(|entry| entry.at < start);
+        self.entries.drain(..count);
+        self.thinned = self.thinned.saturating_sub(count);
         while self.recent.len() > self.entries.len() {
             self.forget_oldest_bytes();
         }
     }
 
+    /// Thins the groups before `position`. The last append stays listed, and so do those in memory.
+    fn thin(&mut self, position: u64) {
+        let on_disk = self.entries.len().saturating_sub(self.recent.len().max(1));
+        let end = self.entries.partition_point(|entry| entry.group < position).min(on_disk);
+        let start = self.thinned;
+        for index in start..end {
+            let last = self.thinned.checked_sub(1).map(|last| self.entries[last].group);
+            if last.is_none_or(|last| self.entries[index].group >= last + STRIDE) {
+                self.entries.swap(self.thinned, index);
+                self.thinned += 1;
+            }
+        }
+        self.entries.drain(self.thinned..end.max(self.thinned));
+    }
+
     pub fn find(&self, range: &Range<Lsn>) -> Found {
         let index = |lsn| self.entries.partition_point(|entry| entry.at < lsn);
-        let (first, end) = (index(range.start), index(range.end.max(range.start)));
+        let start_of = |index| self.entries.get(index).map_or(self.end, |entry: &Entry| entry.at);
+        let range = range.start..range.end.max(range.start);
+        let (mut first, end) = (index(range.start), index(range.end));
+        if (1..=self.thinned).contains(&first) && start_of(first) > range.start {
+            first -= 1;
+        }
         let first_recent = self.entries.len() - self.recent.len();
         let split = first_recent.clamp(first, end);
         let on_disk = (first < split).then(|| {
             let (first_entry, last_entry) = (&self.entries[first], &self.entries[split - 1]);
+            let last_group = match self.entries.get(split).filter(|_| split <= self.thinned) {
+                Some(next) => next.group.min(last_entry.group + STRIDE),
+                None => last_entry.group,
+            };
             OnDisk {
-                groups: first_entry.group..last_entry.group + 1,
-                starts: first_entry.at..last_entry.at.next(),
-                count: split - first,
+                groups: first_entry.group..last_group + 1,
+                listed: first_entry.at,
+                starts: range.start..range.end.min(start_of(split)),
             }
         });
         let in_memory = (split..end).map(|index| self.recent[index - first_recent].clone());
-        let at = self.entries.get(first).map_or(self.end, |entry| entry.at);
-        Found { at, on_disk, in_memory: in_memory.collect() }
+        Found { at: start_of(first), on_disk, in_memory: in_memory.collect() }
     }
 }
 
 /// A run of appends. The older ones may have to be read from the journal.
 pub struct Found {
-    /// Where the first begins.
+    /// Where the first begins, or a listed one before it if it is on disk.
     pub at: Lsn,
     pub on_disk: Option<OnDisk>,
     pub in_memory: Vec<Bytes>,
@@ -81,8 +121,9 @@ pub struct Found {
 
 pub struct OnDisk {
     pub groups: Range<u64>,
+    /// The start of an append in the first of those groups, from which the others follow.
+    pub listed: Lsn,
     pub starts: Range<Lsn>,
-    pub count: usize,
 }
 
 pub struct Index {
@@ -107,6 +148,10 @@ impl Index {
             self.logs.entry(life).or_insert_with(|| Log::starting_at(start)).trim(start);
         }
         self.logs.extract_if(.., |life, _| !starts.contains_key(life)).collect()
+    }
+
+    pub fn thin(&mut self, position: u64) {
+        self.logs.values_mut().for_each(|log| log.thin(position));
     }
 
     /// Like [`Self::add`], for a group that an earlier run wrote. Lives up to `skipped` ended in an epoch.

@@ -19,18 +19,19 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::segment::Segment;
 use crate::server::ServerError;
-use crate::server::file::{File, list_numbered, numbered, sync_folder};
+use crate::server::file::{File, list_numbered, numbered, remove_if_present, sync_folder};
 use crate::server::frame::{self, Flaw, Sector, Stamp};
 
 /// How much a scan reads at a time.
 const READ_AHEAD: u64 = 1 << 20;
-/// How many used segments are kept for reuse. The rest are deleted.
-const KEPT_FOR_REUSE: usize = 16;
 /// The stamp of a page that no group has used yet. No group starts at this position.
 const UNUSED: Stamp = Stamp { run: 0, place: 1 };
 /// How many unused pages are written at a time.
 const UNUSED_AT_ONCE: usize = 64;
+/// The name of a packed segment, until it takes the place of the whole one.
+const BEING_PACKED: &str = "packed";
 
 /// The payload of one frame of the journal.
 #[derive(Serialize)]
@@ -76,7 +77,7 @@ impl Append {
 pub struct Journal {
     folder: PathBuf,
     pub segment_size: u64,
-    segments: Mutex<BTreeMap<u64, File>>,
+    segments: Mutex<BTreeMap<u64, Segment>>,
 }
 
 impl Journal {
@@ -94,20 +95,31 @@ impl Journal {
             if number > expected {
                 return Err(missing(expected));
             }
-            if file.size()? != segment_size {
-                return Err(ServerError::damaged(file.path(), "it has the wrong size"));
+            let packed_size = Some(file.size()?).filter(|&size| size != segment_size);
+            let segment = Segment { file, packed_size };
+            if packed_size.is_some() && number >= wanted.start / segment_size {
+                segment.bounds()?;
             }
             expected = expected.max(number + 1);
-            segments.insert(number, file);
+            segments.insert(number, segment);
         }
         if expected * segment_size < wanted.end && !planted!("journal-segments-not-counted") {
             return Err(missing(expected));
+        }
+        if segments.values().any(|segment| segment.packed_size.is_some()) {
+            remove_if_present(&folder.join(BEING_PACKED))?;
         }
         Ok(Self { folder, segment_size, segments: Mutex::new(segments) })
     }
 
     pub fn size(&self) -> u64 {
-        self.segments.lock().len() as u64 * self.segment_size
+        self.size_of(0..self.limit())
+    }
+
+    /// The room that a part of the journal takes on disk.
+    pub fn size_of(&self, range: Range<u64>) -> u64 {
+        let parts = self.parts(range.start, (range.end - range.start) as usize).into_iter();
+        parts.map(|(it, _, share)| it.packed_size.unwrap_or(u64::MAX).min(share.len() as u64)).sum()
     }
 
     /// Where the last segment ends.
@@ -115,12 +127,12 @@ impl Journal {
         self.segments.lock().last_key_value().map_or(0, |(last, _)| (last + 1) * self.segment_size)
     }
 
-    /// The parts of `len` bytes at `position`: each one's file, offset there, and share of the bytes.
-    fn parts(&self, position: u64, len: usize) -> Vec<(File, u64, Range<usize>)> {
+    /// The parts of `len` bytes at `position`: each one's segment, offset there, and share of the bytes.
+    fn parts(&self, position: u64, len: usize) -> Vec<(Segment, u64, Range<usize>)> {
         let (size, end) = (self.segment_size, position + len as u64);
-        let part = |(number, file): (&u64, &File)| {
+        let part = |(number, segment): (&u64, &Segment)| {
             let (from, to) = (position.max(number * size), end.min((number + 1) * size));
-            (file.clone(), from % size, (from - position) as usize..(to - position) as usize)
+            (segment.clone(), from % size, (from - position) as usize..(to - position) as usize)
         };
         self.segments.lock().range(position / size..end.div_ceil(size)).map(part).collect()
     }
@@ -128,18 +140,18 @@ impl Journal {
     pub fn write(&self, position: u64, group: &[u8]) -> Result<(), ServerError> {
         assert!(position + group.len() as u64 <= self.limit(), "a group outruns the segments");
         let parts = self.parts(position, group.len());
-        parts.into_iter().try_for_each(|(file, offset, share)| file.write(&group[share], offset))
+        parts.into_iter().try_for_each(|(it, offset, share)| it.file.write(&group[share], offset))
     }
 
     pub fn sync(&self, position: u64, len: usize) -> Result<(), ServerError> {
-        self.parts(position, len).iter().try_for_each(|(file, ..)| file.sync())
+        self.parts(position, len).iter().try_for_each(|(it, ..)| it.file.sync())
     }
 
     /// Whatever lies outside the segments reads as zeros.
     fn read(&self, position: u64, len: usize) -> Result<AlignedBuffer, ServerError> {
         let mut bytes = AlignedBuffer::zeroed(len);
-        for (file, offset, share) in self.parts(position, len) {
-            file.read(&mut bytes[share], offset)?;
+        for (segment, offset, share) in self.parts(position, len) {
+            segment.read(&mut bytes[share], offset)?;
         }
         Ok(bytes)
     }
@@ -147,7 +159,7 @@ impl Journal {
     /// Adds a segment at the end, reusing one that lies wholly before `start` if there is one.
     pub fn extend(&self, start: u64) -> Result<(), ServerError> {
         let number = self.limit() / self.segment_size;
-        let used = self.used(start).first().copied();
+        let used = self.first_whole(0).filter(|&it| it < start / self.segment_size);
         let source = match used {
             Some(used) => numbered(&self.folder, used),
             None => {
@@ -164,7 +176,7 @@ impl Journal {
         sync_folder(&self.folder)?;
         let file = File::open(path, ALIGNMENT)?;
         let mut segments = self.segments.lock();
-        segments.insert(number, file);
+        segments.insert(number, Segment::whole(file));
         if let Some(used) = used {
             baton_host::rare!("storage-segment-reused");
             segments.remove(&used);
@@ -172,20 +184,44 @@ impl Journal {
         Ok(())
     }
 
-    pub fn has_surplus(&self, start: u64, is_tight: bool) -> bool {
-        self.used(start).len() > if is_tight { 1 } else { KEPT_FOR_REUSE }
+    pub fn has_surplus(&self, start: u64, kept: usize) -> bool {
+        let segments = self.segments.lock();
+        let mut used = segments.range(..start / self.segment_size).enumerate();
+        used.any(|(earlier, (_, segment))| earlier >= kept || segment.packed_size.is_some())
     }
 
     /// Deletes the oldest segment, which the caller has found to be surplus.
     pub fn delete_oldest(&self) -> Result<(), ServerError> {
-        let (_, file) = self.segments.lock().pop_first().expect("there is a surplus");
+        let (_, Segment { file, .. }) =
+            self.segments.lock().pop_first().expect("there is a surplus");
         disk::remove(file.path()).map_err(ServerError::io(file.path()))
     }
 
-    fn used(&self, start: u64) -> Vec<u64> {
+    /// The first segment from this number on that is not packed.
+    pub fn first_whole(&self, from: u64) -> Option<u64> {
         let segments = self.segments.lock();
-        let used = segments.range(..start / self.segment_size).map(|(&number, _)| number);
-        used.take(KEPT_FOR_REUSE + 1).collect()
+        segments.range(from..).find(|(_, it)| it.packed_size.is_none()).map(|(&number, _)| number)
+    }
+
+    /// Makes a packed copy of a segment that is no longer written, and returns its size.
+    pub fn pack(&self, number: u64) -> Result<Option<u64>, ServerError> {
+        let Some(segment) = self.segments.lock().get(&number).cloned() else { return Ok(None) };
+        let copy = self.folder.join(BEING_PACKED);
+        segment.pack_into(copy.clone()).or_else(|error| remove_if_present(&copy).and(Err(error)))
+    }
+
+    /// Gives that copy its segment's place. None may be reused or deleted meanwhile.
+    pub fn swap_in(&self, number: u64, size: u64) -> Result<(), ServerError> {
+        let (copy, path) = (self.folder.join(BEING_PACKED), numbered(&self.folder, number));
+        if !self.segments.lock().contains_key(&number) {
+            return remove_if_present(&copy);
+        }
+        disk::rename(&copy, &path).map_err(ServerError::io(&path))?;
+        sync_folder(&self.folder)?;
+        let packed = Segment { file: File::open(path, ALIGNMENT)?, packed_size: Some(size) };
+        // Closing the whole one frees its room, which no commit should wait for.
+        let _whole = self.segments.lock().insert(number, packed);
+        Ok(())
     }
 
     /// Calls `visit` with the position and contents of each group that starts in `range`. Returns
@@ -249,8 +285,8 @@ impl Journal {
         }
         // Zeros further on have cost nothing yet, but a later start would take them for a loss.
         if tail.chunks(ALIGNMENT).any(is_blank) {
-            for (file, offset, share) in self.parts(end, tail.len()) {
-                mark_unused(&file, offset..offset + share.len() as u64)?;
+            for (segment, offset, share) in self.parts(end, tail.len()) {
+                mark_unused(&segment.file, offset..offset + share.len() as u64)?;
             }
         }
         Ok(())

@@ -6,8 +6,10 @@
 mod index;
 mod intake;
 mod journal;
+mod packing;
 mod pause;
 mod retention;
+mod segment;
 mod writer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -49,6 +51,10 @@ pub struct Logs {
     segment_added: Notify,
     /// Wakes those who wait for a group to finish.
     committed: Notify,
+    /// Wakes the task that packs segments.
+    packing_wanted: Notify,
+    /// Held while a segment is added, replaced or deleted.
+    renaming: tokio::sync::Mutex<()>,
 }
 
 struct State {
@@ -63,8 +69,13 @@ struct State {
     recorded_limit: u64,
     /// The journal must reach this far for the first queued append to fit.
     needed: u64,
-    /// How much of the extent only backups want, as of the last save.
-    held_bytes: u64,
+    /// The part of the extent that only holds want, as of the last save, and the bytes of log that they keep.
+    held: Range<u64>,
+    held_log: u64,
+    /// How much room that part may take before it is packed.
+    unpacked_limit: u64,
+    /// The segments before this one have had their turn to be packed.
+    first_untried: u64,
     /// The segments that only backups keep, likewise, and since when they have kept the first.
     held_segments: Option<(std::ops::Range<u64>, baton_host::Instant)>,
     backlog: Option<Arc<Backlog>>,
@@ -111,7 +122,10 @@ impl Logs {
             extent: record.backlog.as_ref().map_or(start, |backlog| backlog.journal)..end,
             recorded_limit: 0,
             needed: 0,
-            held_bytes: 0,
+            held: 0..0,
+            held_log: 0,
+            unpacked_limit: u64::MAX,
+            first_untried: 0,
             held_segments: None,
             backlog: Backlog::of(record, end),
             pause: None,
@@ -134,6 +148,8 @@ impl Logs {
             room_wanted: Notify::new(),
             segment_added: Notify::new(),
             committed: Notify::new(),
+            packing_wanted: Notify::new(),
+            renaming: Default::default(),
         })
     }
 
@@ -227,7 +243,7 @@ impl Logs {
             baton_host::rare!("storage-log-read-from-disk");
             let (logs, at, _turn) = (self.clone(), found.at, self.reading.acquire().await);
             match baton_host::blocking(move || logs.read_journal(life, &on_disk)).await {
-                Ok(older) => return Ok((at, [older, found.in_memory].concat())),
+                Ok((at, older)) => return Ok((at, [older, found.in_memory].concat())),
                 // A trim meanwhile lets the segments be reused under the reader.
                 Err(_) if self.extent(life)?.start > at => {}
                 Err(error) => {
@@ -238,17 +254,27 @@ impl Logs {
         }
     }
 
-    fn read_journal(&self, life: LifeId, wanted: &OnDisk) -> Result<Vec<Bytes>, ServerError> {
-        let mut found = Vec::new();
+    /// Returns where the first of the appends begins, too.
+    fn read_journal(
+        &self,
+        life: LifeId,
+        wanted: &OnDisk,
+    ) -> Result<(Lsn, Vec<Bytes>), ServerError> {
+        let (mut found, mut at, mut next) = (Vec::new(), wanted.listed, wanted.listed);
         let stopped = self.journal.scan(wanted.groups.clone(), |_, Group { appends, .. }| {
-            let is_wanted = |one: &Append| {
-                one.life == life && wanted.starts.contains(&one.at) && !one.bytes.is_empty()
-            };
-            found.extend(appends.into_iter().filter(is_wanted).map(|append| append.bytes));
+            for append in appends.into_iter().filter(|it| it.life == life && !it.bytes.is_empty()) {
+                if append.at == next && next < wanted.starts.end {
+                    next = append.end();
+                    match append.at < wanted.starts.start {
+                        true => at = next,
+                        false => found.push(append.bytes),
+                    }
+                }
+            }
             Ok(())
         })?;
-        if found.len() == wanted.count {
-            Ok(found)
+        if next >= wanted.starts.end {
+            Ok((at, found))
         } else {
             Err(self.journal.damaged(stopped, "is lost"))
         }

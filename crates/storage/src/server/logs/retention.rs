@@ -61,6 +61,7 @@ impl Backlog {
         index.keep(&self.starts.lives);
         let add = |position, Group { appends, .. }| {
             let added = index.add_stored(position, appends, self.skipped);
+            index.thin(position);
             added.map_err(|_| journal.damaged(position, "leaves a gap"))
         };
         if let Err(error) = journal.scan(self.starts.journal..self.journal_end, add) {
@@ -105,7 +106,12 @@ impl Logs {
                 kept.include(life, (start, Some(starts.journal)));
             }
         }
-        state.held_bytes = unheld.journal - kept.journal;
+        let held_of = |(life, from): (&LifeId, &Lsn)| {
+            let end = || Some(state.index.log(*life)?.extent().end);
+            Some(unheld.lives.get(life).copied().or_else(end)?.0.saturating_sub(from.0))
+        };
+        state.held_log = kept.lives.iter().filter_map(held_of).sum();
+        state.held = kept.journal..unheld.journal;
         let needed = state.with_held(unheld, &holds.without_backups());
         let [first, end] = [kept.journal, needed.journal].map(|at| at / self.journal.segment_size);
         let earlier = state.held_segments.take().filter(|(held, _)| held.start == first);
@@ -119,8 +125,13 @@ impl Logs {
         }
     }
 
+    /// The bytes of log that holds keep, or the room that those take if that is more.
     pub fn held_bytes(&self) -> u64 {
-        self.state.lock().held_bytes
+        let is_packing = self.next_to_pack().is_some();
+        let state = self.state.lock();
+        let room = self.journal.size_of(state.held.clone());
+        // One trim may leave many segments to the holds at once, and those need time to be packed.
+        state.held_log.max(if is_packing { room / 3 * 2 } else { room })
     }
 
     /// How many segments only backups keep, or 0 unless they have kept the first for this long.
@@ -130,9 +141,11 @@ impl Logs {
     }
 
     /// Drops what the saved record no longer needs.
-    pub fn saved(&self, Retention { indexed, backlog, .. }: &Retention) {
+    pub fn saved(&self, Retention { indexed, backlog, read_at_start }: &Retention) {
         let mut state = self.state.lock();
         let retired = state.index.keep(&indexed.lives);
+        let packed = state.first_untried * self.journal.segment_size;
+        state.index.thin(packed.min(read_at_start.journal));
         state.match_intakes(indexed);
         state.extent.start = backlog.as_ref().unwrap_or(indexed).journal;
         state.recorded_limit = indexed.limit;
@@ -143,6 +156,7 @@ impl Logs {
             drop(baton_host::blocking(move || drop(retired)));
         }
         self.room_wanted.notify_one();
+        self.packing_wanted.notify_waiters();
     }
 
     /// Like [`Self::read`], but it reaches into the backlog, and fails if part of `range` is gone.
@@ -195,6 +209,6 @@ impl Logs {
         let Some(on_disk) = found.on_disk else { return Some((found.at, Vec::new())) };
         let (logs, _turn) = (self.clone(), self.reading.acquire().await);
         let appends = baton_host::blocking(move || logs.read_journal(life, &on_disk));
-        Some((found.at, appends.await.ok()?))
+        appends.await.ok()
     }
 }

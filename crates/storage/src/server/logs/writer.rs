@@ -16,6 +16,8 @@ const FULL_GROUP: usize = 4 << 20;
 /// How many segments are kept ready past the end. When the disk fills, commits that are under way
 /// finish in this room, while new ones are refused.
 const SEGMENTS_AHEAD: u64 = 2;
+/// How many used segments are kept for reuse. The rest are deleted.
+const KEPT_FOR_REUSE: usize = 16;
 
 impl Logs {
     pub fn start(self: &Arc<Self>) {
@@ -105,7 +107,8 @@ impl Logs {
 
     fn has_surplus(&self) -> bool {
         let start = self.state.lock().extent.start;
-        self.journal.has_surplus(start, self.health.is_tight())
+        let kept = if self.health.is_tight() { 1 } else { KEPT_FOR_REUSE };
+        self.journal.has_surplus(start, kept)
     }
 
     /// Waits until the journal keeps no more used segments than a tight disk allows.
@@ -122,7 +125,8 @@ impl Logs {
                 self.room_wanted.notified().await;
                 continue;
             }
-            let step = || {
+            let step = async || {
+                let _alone = self.renaming.lock().await;
                 let (logs, start) = (self.clone(), self.state.lock().extent.start);
                 baton_host::blocking(move || {
                     if lacks_room {
@@ -131,6 +135,7 @@ impl Logs {
                         logs.journal.delete_oldest()
                     }
                 })
+                .await
             };
             // Nodes checkpoint when they hear of a full disk, which frees segments for reuse. But they
             // can't store a block before the appends that are waiting here are durable.
