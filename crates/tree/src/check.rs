@@ -27,7 +27,7 @@ use crate::layout::{Kind, POOL, get_u16};
 use crate::node::{CELL_HEADER, FENCES, LOW_SLOT, Node, Target, slot_at};
 use crate::{Forest, Result, Tree, TreeError, TreeId};
 
-const READ_AHEAD: usize = 64;
+pub const READ_AHEAD: usize = 64;
 /// The fewest and the most blocks in a range that one task checks.
 const RANGE_BLOCKS: (u64, u64) = (32, 4096);
 /// How many parents have about as many children as the longest range has blocks.

@@ -8,11 +8,14 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use baton_cache::{Block, BlockMut, Cache, CacheError};
+use baton_cache::{Block, BlockMut, Cache, CacheError, Mode};
+use baton_host::planted;
 use baton_model::{BlockId, Version};
 
+use crate::check::READ_AHEAD;
+use crate::descent::Guess;
 use crate::layout::{Kind, retire};
-use crate::node::{Node, Target};
+use crate::node::{Node, Place, Target};
 use crate::{Forest, Result, Tree, TreeError};
 
 /// Blocks that no cache and no server has, with their stored versions.
@@ -36,7 +39,7 @@ impl Forest {
         }
         self.finish_drops().await?;
         for space in &self.0.spaces {
-            while space.unlist(&lost).await? {}
+            while space.unlist(&lost).await? && self.may_list_any(&lost).await? {}
         }
         for (id, version) in self.unlisted_blocks(&lost).await? {
             self.free_unlisted(id, version, lost.get(&id) == Some(&version)).await?;
@@ -51,8 +54,28 @@ impl Forest {
         Ok(overwritten)
     }
 
-    /// Whether a walk over a tree ends at one of the `lost` blocks. It fails on any other damage.
+    /// Under load, something has always moved during a pass over the lists. This tells whether that mattered.
+    async fn may_list_any(&self, lost: &Lost) -> Result<bool> {
+        match self.sound_free_lists().await {
+            Ok(lists) => Ok(lost.keys().any(|&id| lists.has(id))),
+            Err(TreeError::Cache(CacheError::Damaged(_))) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Whether a walk over a tree and its side tree ends at one of the `lost` blocks. It fails on any other
+    /// damage.
     pub async fn has_any(&self, tree: Tree, lost: &Lost) -> Result<bool> {
+        let side = self.entry(tree.id.side()).await?.map(|entry| entry.tree);
+        for tree in [tree].into_iter().chain(side) {
+            if self.ends_at_any(tree, lost).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn ends_at_any(&self, tree: Tree, lost: &Lost) -> Result<bool> {
         let last = Cell::new(tree.root);
         let read = async |id| {
             last.set(id);
@@ -68,6 +91,7 @@ impl Forest {
     }
 
     /// Reads every block of a tree. A disk may give back one that was lost, so none counts as unused.
+    /// It goes from right to left, since a load may add leaves at the right faster than it could follow.
     async fn strike_blocks_of(
         &self,
         tree: Tree,
@@ -82,16 +106,36 @@ impl Forest {
         drop(root);
         lost.remove(&tree.root);
         for level in levels {
-            let mut next = Some(Vec::new());
-            while let Some(key) = next {
-                let node = self.find(tree, level, Target::At(&key), read).await?;
+            let mut end: Option<Vec<u8>> = None;
+            while end.as_ref().is_none_or(|end| !end.is_empty()) {
+                let target = end.as_deref().map_or(Target::End, Target::Before);
+                self.prefetch_before(tree, level, target);
+                let node = match self.find(tree, level, target, read).await {
+                    Err(error @ TreeError::Cache(CacheError::Damaged(_))) => {
+                        return retrace(tree, level, target, read).await.and(Err(error));
+                    }
+                    found => found?,
+                };
                 lost.remove(&node.0.id());
-                next = node.high().map(<[u8]>::to_vec);
+                end = Some(node.low().to_vec());
                 drop(node);
                 baton_host::yield_now().await;
             }
         }
         Ok(())
+    }
+
+    /// Starts to fetch the nodes before the target's, as the parent at hand has them.
+    fn prefetch_before(&self, tree: Tree, level: u8, target: Target<'_>) {
+        if let Guess::Try(id) = self.guess(tree, level + 1, target)
+            && let Some(parent) = self.cache().try_read_hint(id).map(Node)
+            && parent.place(tree.id, level + 1, target) == Place::Here
+        {
+            let count = READ_AHEAD.min(self.cache().capacity() / 8);
+            for index in (0..parent.entry_for(target)).rev().take(count) {
+                self.cache().prefetch(parent.child(index), Mode::Shared);
+            }
+        }
     }
 
     /// The blocks that were free or lost at some version, and on no list after that. A lost trunk
@@ -134,4 +178,23 @@ impl Forest {
         }
         Ok(())
     }
+}
+
+/// Goes the way of a descent that has failed, with no reads but by `read`, which so meets the same block.
+async fn retrace(
+    tree: Tree,
+    level: u8,
+    target: Target<'_>,
+    read: impl AsyncFn(BlockId) -> Result<Block, CacheError>,
+) -> Result<()> {
+    let mut id = tree.root;
+    while !planted!("lost-inner-block-goes-unnamed") {
+        let node = Node(read(id).await?);
+        id = match node.place(tree.id, node.level(), target) {
+            Place::Here if node.level() > level => node.child(node.entry_for(target)),
+            Place::Right(right) => right,
+            Place::Here | Place::Elsewhere => break,
+        };
+    }
+    Ok(())
 }

@@ -383,8 +383,33 @@ fn each_lost_block_of_notifications_is_built_anew() {
 }
 
 #[test]
+fn a_lost_block_in_the_middle_of_a_tall_tree_of_notifications_is_built_anew() {
+    const TREE: [u8; 8] = 14u64.to_le_bytes();
+    let story = async |stage: &Stage| {
+        let notify = "SELECT pg_notify('c', repeat('n', 99) || g) FROM generate_series(1, 200) g";
+        run(stage, 0, notify).await;
+        millis(5000).await;
+        let stored = flushed(stage).await;
+        let is_between =
+            |it: &&Stored| it.is_allocated(NODE) && it.body[1] == 1 && it.body[8..16] == TREE;
+        let victim = stored.iter().find(is_between).unwrap();
+        lose(stage, &[victim]).await;
+        assert_eq!(stage.mend(0).await.unwrap(), [victim.id]);
+        run(stage, 1, notify).await;
+        assert_eq!(stage.problems().await, [""; 0]);
+    };
+    tell_once(Scenario::story(Stack::Sql, 2, 0), story);
+    expose("lost-inner-block-goes-unnamed", Stack::Sql, 2, story);
+}
+
+#[test]
 fn lost_receipts_are_given_up_and_only_earlier_lives_outcomes_are_unknown() {
-    tell_once(Scenario { proxies: 1, ..Scenario::story(Stack::Sql, 1, 0) }, async |stage| {
+    // The longer reply lies outside its receipt's leaf.
+    [0, 1000].into_iter().for_each(lose_a_receipt);
+}
+
+fn lose_a_receipt(padding: usize) {
+    tell_once(Scenario { proxies: 1, ..Scenario::story(Stack::Sql, 1, 0) }, async move |stage| {
         let die_in_a_transaction = async || {
             let mut session = connect(stage, 0).await;
             session.query(&Query::new("BEGIN"), &[]).await.unwrap();
@@ -398,7 +423,8 @@ fn lost_receipts_are_given_up_and_only_earlier_lives_outcomes_are_unknown() {
         run(stage, 0, function).await;
         fill(stage, 0, "kept", 1).await;
         let earlier = die_in_a_transaction().await;
-        run(stage, 1, "UPDATE kept SET s = '' RETURNING reverse('ylper tpek a')").await;
+        let reply = format!("reverse('ylper tpek a') || repeat(' ', {padding})");
+        run(stage, 1, &format!("UPDATE kept SET s = '' RETURNING {reply}")).await;
         millis(5000).await;
         let stored = flushed(stage).await;
         let victim =
