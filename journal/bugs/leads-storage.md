@@ -25,7 +25,7 @@ to fail without it.
 | Clients are told that an awaited block's contents "are lost", though it may yet be read. | Reproduced and [fixed](awaited-block-is-called-lost.md). |
 | A blanked scratch block may hide versions from `wipe_versions`. | Reproduced and [fixed](blanked-version-block-hides-its-chunks.md). |
 | One damaged block of the catalog keeps a node from starting. | Reproduced, and [open](lost-system-block-stops-every-node.md). |
-| `unlist` may never finish under heavy allocation. | Not shown, and not ruled out. It starts again whenever the pool changes. The check's like loop settled in five passes, beside three loading nodes and 700 MB of free blocks. But no mend got as far as `unlist`: see the next line. It has no test. |
-| A mend is slow. | Seen, and not changed. It reads every tree one block at a time, at about 1,500 a second on a busy machine, and first waits for all dropped trees. Beside three nodes that kept loading and dropping tables, it had not ended after 500 s. It has no test. |
-| 4,096 lost pages may fill a mirror's list of damage. | Read, and not tried. Further damage would then be served from the others, and repaired only by `baton check`. |
+| `unlist` may never finish under heavy allocation. | Not shown, and [changed](repair-never-ends-under-load.md) so that it needs no quiet. |
+| A mend is slow. | It [reads ahead now](repair-never-ends-under-load.md), and still first waits for the trees that had been dropped when it began. |
+| 4,096 lost pages may fill a mirror's list of damage. | Reproduced and [fixed](lost-blocks-fill-the-list-of-damage.md). |
 | A 0.1.0 mirror that was stopped in mid-rebuild was once `forked` after the upgrade. | Not followed up. |

@@ -6,8 +6,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use baton_host::{sleep, timeout};
-use baton_simhost::random::{below, one_in, pick, within};
-use baton_simhost::{DiskImage, Machine};
+use baton_simhost::random::{below, millis, one_in, pick, within};
+use baton_simhost::{DiskImage, Machine, times_reached};
 use futures::future::select;
 
 use super::{Injector, OF_NODES, crash, draw};
@@ -65,12 +65,13 @@ impl Injector {
 
     /// A mirror comes back at another address, with its disk or with an empty one.
     pub async fn move_mirror(&self) {
-        let move_away = async |old: Machine| {
-            old.kill();
-            let disk = if one_in(2) { old.disk().image() } else { DiskImage::default() };
-            replace_disk(self.cluster.reseat(old), disk);
-        };
-        self.harm_a_disk("move_mirror", move_away).await;
+        self.harm_a_disk("move_mirror", async |old| self.move_away(old)).await;
+    }
+
+    fn move_away(&self, old: Machine) {
+        old.kill();
+        let disk = if one_in(2) { old.disk().image() } else { DiskImage::default() };
+        replace_disk(self.cluster.reseat(old), disk);
     }
 
     /// A mirror comes back with an older copy of its folder. Only the two others together can tell,
@@ -226,9 +227,24 @@ impl Injector {
         self.cluster.lacks_files.set(None);
     }
 
-    /// A lone server becomes three mirrors. Later faults strike while the new ones copy.
+    /// A lone server becomes three mirrors, of which a new one may move at once. Later faults strike while the new ones copy.
     pub async fn grow(&self) {
         self.cluster.pace.rush(self.rush).await;
+        let begun = times_reached("storage-begins-to-grow");
         self.cluster.add_mirrors();
+        let has_begun = async {
+            while times_reached("storage-begins-to-grow") == begun {
+                sleep(millis(1..5)).await;
+            }
+        };
+        // Until then, only the new servers' word shows that the first one's folder has never grown.
+        if one_in(2) && !self.disk_at_risk.replace(true) {
+            if timeout(PATIENCE, has_begun).await.is_ok() {
+                sleep(millis(0..300)).await;
+                self.move_away(pick(&self.cluster.mirrors()[1..]));
+                self.cluster.start_storage();
+            }
+            self.disk_at_risk.set(false);
+        }
     }
 }

@@ -203,6 +203,9 @@ impl Fan {
     }
 }
 
+/// How long a read that has failed on the other mirrors waits for the last, whose disk may hang.
+const LAST_HOPE: Duration = Duration::from_millis(4500);
+
 /// The requests of one operation.
 pub struct Round {
     fan: Fan,
@@ -294,16 +297,21 @@ impl Round {
         &mut self,
         decide: impl FnMut(&mut Self) -> Option<T>,
     ) -> Result<T, Error> {
-        self.until_hopeless(decide, |_| false).await
+        self.until_hopeless(decide, |_, _| false).await
     }
 
     /// Like [`Self::until`], where one mirror's page may be enough. So however many have failed, it
-    /// first hears out those that are connected.
+    /// first hears out those that are connected, for up to [`LAST_HOPE`].
     pub async fn until_read<T>(
         &mut self,
         decide: impl FnMut(&mut Self) -> Option<T>,
     ) -> Result<T, Error> {
-        let has_hope = |round: &Self| {
+        let mut deadline = None;
+        let has_hope = |round: &Self, cx: &mut Context<'_>| {
+            let deadline = deadline.get_or_insert_with(|| baton_host::sleep(LAST_HOPE));
+            if deadline.poll_unpin(cx).is_ready() && !planted!("reads-wait-for-a-hung-mirror") {
+                return false;
+            }
             let unheard = round.questions.iter().filter(|question| !question.has_replied);
             unheard.map(|question| &round.fan.lanes()[question.seat]).any(|it| it.is_connected())
         };
@@ -314,7 +322,7 @@ impl Round {
     async fn until_hopeless<T>(
         &mut self,
         mut decide: impl FnMut(&mut Self) -> Option<T>,
-        has_hope: impl Fn(&Self) -> bool,
+        mut has_hope: impl FnMut(&Self, &mut Context<'_>) -> bool,
     ) -> Result<T, Error> {
         poll_fn(|cx| {
             loop {
@@ -323,7 +331,7 @@ impl Round {
                 if let Some(result) = decide(self) {
                     return Poll::Ready(Ok(result));
                 } else if let Some(error) = self.failure(voters + 1 - self.quorum())
-                    && !has_hope(self)
+                    && !has_hope(self, cx)
                 {
                     return Poll::Ready(Err(error));
                 }

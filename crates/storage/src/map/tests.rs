@@ -162,3 +162,21 @@ fn a_new_server_takes_its_share_of_a_small_database_too() {
     let taken = (0..30).filter(is_taken).count();
     assert!((8..=12).contains(&taken), "{taken} of the first 30 slices");
 }
+
+/// Expected to fail: a team has one move at a time, and the planner doesn't know that one has stalled.
+#[test]
+#[should_panic(expected = "the drain waits for the dead newcomer")]
+fn a_new_server_that_has_died_holds_up_no_drain_of_another() {
+    let (mut map, dead) = (dealt(1, 3, &[""]), ServerId(3));
+    amend(&mut map, &enrolment(3, "", None));
+    amend(&mut map, &Amendment::Drain(ServerId(0)));
+    let living =
+        |map: &Map| Vec::from_iter(moves(map).into_iter().filter(|it| it.newcomer != dead));
+    while !living(&map).is_empty() {
+        for step in [Amendment::Seat, Amendment::Record] {
+            let amendment = step(living(&map));
+            amend(&mut map, &amendment);
+        }
+    }
+    assert_eq!(load(&map, ServerId(0)), 0, "the drain waits for the dead newcomer");
+}

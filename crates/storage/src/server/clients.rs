@@ -183,11 +183,16 @@ impl Clients {
 
     /// Shows everyone the seats as they have been saved.
     pub fn show_seats(&mut self, place: &Place) {
-        if self.seats == place.seats {
+        // A save that was stuck may be older than a claim that has been shown meanwhile.
+        let mut seats = place.seats.clone();
+        if seats.len() == self.seats.len() {
+            seats.merge(&self.seats);
+        }
+        if self.seats == seats {
             return;
         }
-        observe!("mirrors", place.seats.len() as u64);
-        self.seats = place.seats.clone();
+        observe!("mirrors", seats.len() as u64);
+        self.seats = seats;
         let message = ToClient::Seats(self.seats.clone());
         self.connections.values().for_each(|connection| connection.client.send(&message));
         let own = place.seat.map(|seat| self.seats.incarnation(seat));

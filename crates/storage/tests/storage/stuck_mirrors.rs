@@ -7,6 +7,7 @@ use baton_model::{BlockId, Lsn};
 use baton_simhost::{Delay, DiskImage, Machine};
 use baton_storage::{Error, MirrorState, Session, Storage};
 
+use crate::load::passes;
 use crate::rig::{BLOCK_SIZE, Rig, Set, admit, in_sync, page, pause, states};
 
 const A_WHILE: Duration = Duration::from_secs(5);
@@ -58,6 +59,39 @@ fn a_mirror_whose_disk_hangs_holds_up_no_restart_of_another() {
         a.restart();
         assert_eq!(timeout(A_WHILE, session.append(Lsn(5), "second".into())).await, Ok(Ok(())));
     });
+}
+
+/// The member has died, and can't vouch. With `is_rolled_back`, only the hung mirror has its last writes, and
+/// nobody knows that the restarted one had them.
+async fn restart_beside_a_hung_disk_and_a_dead_member(is_rolled_back: bool) {
+    let (Set([a, b, c]), storage) = Set::start().await;
+    let life = admit(&storage).await.life();
+    pause(1000).await;
+    let older = a.machine.disk().image();
+    [a.machine, c.machine, Machine::current()]
+        .iter()
+        .for_each(|it| it.link_to(b.machine).cut_both_ways());
+    a.machine.link_to(c.machine).cut_both_ways();
+    let session = storage.session(life);
+    session.append(Lsn(0), "first".into()).await.unwrap();
+    session.write_blocks(vec![page(1, 1)]).await.unwrap();
+    drop((session, storage));
+    c.machine.disk().set_delay(Some(Delay::micros(900_000_000, 900_000_000)));
+    match is_rolled_back {
+        true => a.restart_on(older),
+        false => a.restart(),
+    }
+    baton_simhost::heal_network();
+    let read = async { admit(&b.connect().await).await.read_block(BlockId(1)).await };
+    let read = timeout(2 * A_WHILE, read).await;
+    assert!(read == Ok(Ok(page(1, 1))) || is_rolled_back && read.is_err(), "{read:?}");
+}
+
+#[test]
+fn a_hung_disk_a_restart_and_a_members_death_together_stop_nothing_and_lose_nothing() {
+    let story = restart_beside_a_hung_disk_and_a_dead_member;
+    (0..8).for_each(|seed| baton_simhost::run(seed, story(seed % 2 == 1)));
+    assert!(!passes(0, Some("stuck-mirrors-are-not-asked"), story(false)));
 }
 
 #[test]

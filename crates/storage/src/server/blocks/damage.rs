@@ -46,6 +46,18 @@ impl Damage {
         self.blocks.lock().keys().copied().collect()
     }
 
+    /// Forgets some of the blocks that a repair has `tried` in vain, if they keep others off the list.
+    pub fn make_room(&self, tried: &[BlockId]) {
+        let mut blocks = self.blocks.lock();
+        if blocks.len() == MAX_DAMAGED && !baton_host::planted!("lost-blocks-fill-the-list") {
+            for id in tried.iter().filter(|_| baton_host::random_u64().is_multiple_of(2)) {
+                if blocks.get(id) == Some(&State::Found) {
+                    blocks.remove(id);
+                }
+            }
+        }
+    }
+
     /// Returns those of `ids` that are still listed.
     pub fn begin_repair(&self, ids: &[BlockId]) -> Vec<BlockId> {
         let mut blocks = self.blocks.lock();

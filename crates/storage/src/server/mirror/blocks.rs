@@ -105,7 +105,7 @@ impl Service {
     }
 
     /// Returns the blocks that the other mirror could not read.
-    async fn compare_all(&self, fan: &Fan, seat: usize) -> Result<Vec<BlockId>, Error> {
+    pub(super) async fn compare_all(&self, fan: &Fan, seat: usize) -> Result<Vec<BlockId>, Error> {
         let (mut from, mut unreadable) = (BlockId(0), Vec::new());
         loop {
             let scan = match fan.ask(seat, Request::ListBlocks(from)).await? {

@@ -7,16 +7,17 @@
 //! discards the only copy unawares.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use baton_host::{Instant, planted, rare, timeout, until_true};
-use baton_model::{BlockId, DamagedBlock, Page, Version};
+use baton_model::{BlockId, DamagedBlock, Level, Page, Version};
 use futures::future::join_all;
 
 use super::PERIOD;
 use crate::Error;
 use crate::client::Fan;
-use crate::protocol::{Answer, Request};
+use crate::protocol::{Answer, Request, Scan};
 use crate::server::blocks::Author;
 use crate::server::service::Service;
 
@@ -24,8 +25,13 @@ use crate::server::service::Service;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A disk may retry a bad sector for this long, before it reports the error.
 const SLOWEST_READ: Duration = Duration::from_secs(60);
-/// They are listed in the control record. If more can't be read, the mirror waits for the disk.
+/// About how many awaited blocks the control record lists.
 const MAX_AWAITED: usize = 1024;
+/// Stands in that list for any further ones, which are then looked for among the lost pages. A mirror at the
+/// first level waits for the disk instead.
+const UNLISTED: BlockId = BlockId(u64::MAX);
+/// How many blocks that search reads at a time.
+const SEARCH_STEP: u64 = 64;
 
 /// Why no other mirror can supply a block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,8 +51,12 @@ impl Service {
         ids: Vec<BlockId>,
         since: Instant,
     ) -> Result<Vec<BlockId>, Error> {
-        let may_go_on = since.elapsed() >= PATIENCE && ids.len() <= MAX_AWAITED && !self.is_whole();
-        let mut rest = Vec::new();
+        let may_await_any =
+            self.decree().view.level >= Level::SECOND && !planted!("mirrors-await-few-blocks");
+        let may_go_on = since.elapsed() >= PATIENCE
+            && (may_await_any || ids.len() <= MAX_AWAITED)
+            && !self.is_whole();
+        let (mut rest, mut is_unlisted_saved) = (Vec::new(), false);
         for id in ids {
             // The version is asked for first, so that it is not one that has replaced the damage.
             let version = match fan.ask(seat, Request::ListBlocks(id)).await? {
@@ -70,11 +80,15 @@ impl Service {
                     tracing::error!(block = %id, "a block is damaged on every other mirror, so it is damaged here too");
                     version
                 }
-                (Some(version), Some(Lack::Unreadable)) if may_go_on && has_room => {
+                (Some(version), Some(Lack::Unreadable))
+                    if may_go_on && (has_room || may_await_any) =>
+                {
                     rare!("storage-mirror-goes-on-without-a-block");
                     tracing::error!(block = %id, "no other mirror can read a block, so this one goes on without it, and is not in sync until one can");
-                    self.record.lock().awaited_blocks.insert(id);
-                    self.save_apart().await;
+                    self.record.lock().awaited_blocks.insert(if has_room { id } else { UNLISTED });
+                    if has_room || !std::mem::replace(&mut is_unlisted_saved, true) {
+                        self.save_apart().await;
+                    }
                     version
                 }
                 _ if self.blocks.recorded(id).ok() >= version && version.is_some() => continue,
@@ -113,7 +127,9 @@ impl Service {
     pub fn explain(&self, error: Error) -> Error {
         match error {
             Error::DamagedBlock(DamagedBlock { block, .. })
-                if self.record.lock().awaited_blocks.contains(&block) =>
+                if [block, UNLISTED]
+                    .iter()
+                    .any(|id| self.record.lock().awaited_blocks.contains(id)) =>
             {
                 let cause =
                     "its only copy is on a disk that failed to read it, and may yet succeed";
@@ -123,13 +139,37 @@ impl Service {
         }
     }
 
+    /// Lists the next blocks that this mirror can't read. `searched` says after how many unseatings, each of
+    /// which may bring more of them, and how far.
+    async fn list_more_awaited_blocks(self: &Arc<Self>, searched: &mut (u64, BlockId)) {
+        while self.mirroring.votes() && self.record.lock().awaited_blocks.len() < MAX_AWAITED {
+            let Ok(scan) = self.blocks.scan(searched.1, SEARCH_STEP).await else { return };
+            let unseatings = self.mirroring.unseatings.load(SeqCst);
+            let awaited = &mut self.record.lock().awaited_blocks;
+            if unseatings != searched.0 {
+                *searched = (unseatings, BlockId(0));
+            } else if let Some(Scan { found, next, .. }) = scan {
+                awaited.extend(found.iter().filter(|(_, read)| read.is_err()).map(|(id, _)| id));
+                searched.1 = next;
+            } else {
+                awaited.remove(&UNLISTED);
+                break;
+            }
+        }
+        self.save_soon();
+    }
+
     /// Stops awaiting a block once this mirror has it, or it is damaged on all the others too.
     pub(super) async fn review_awaited_blocks(self: Arc<Self>, fan: Fan) {
         let awaited = || self.record.lock().awaited_blocks.clone();
+        let mut searched = (0, BlockId(0));
         loop {
             // Until it votes, it may not know who the others are.
             until_true(&self.changed, || self.mirroring.votes() && !awaited().is_empty()).await;
-            for id in awaited() {
+            if awaited().first() == Some(&UNLISTED) {
+                self.list_more_awaited_blocks(&mut searched).await;
+            }
+            for id in awaited().into_iter().filter(|&id| id != UNLISTED) {
                 // After a restart, this read is also what tells the repair of the block.
                 let is_over = match self.blocks.read(id).await {
                     Ok(page) => page.version > Version(0),

@@ -15,6 +15,7 @@ mod salvage;
 mod seating;
 mod skew;
 mod slow_sectors;
+mod stuck;
 mod survey;
 mod survivor;
 mod vouching;

@@ -33,6 +33,7 @@ impl Service {
             if let Err(obstacle) = self.repair(&fan, &damaged).await {
                 tracing::debug!(%obstacle, "the repair must wait");
             }
+            self.blocks.damage.make_room(&damaged);
             baton_host::sleep(REPAIR_PAUSE).await;
         }
     }

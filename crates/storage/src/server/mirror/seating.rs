@@ -141,11 +141,16 @@ impl Service {
     /// Answers another mirror's claim.
     pub async fn bequeath(self: &Arc<Self>, seats: &Seats) -> Result<Answer, Error> {
         let is_listed = |seat: &Seat| self.link.seeds.contains(&seat.address);
-        if !seats.iter().skip(self.link.mirrors()).all(is_listed) {
+        // Once a growth has begun, a new mirror may move like any other.
+        let has_begun =
+            !self.is_alone() && !self.is_undecided() && !planted!("new-mirrors-cannot-move");
+        if !has_begun && !seats.iter().skip(self.link.mirrors()).all(is_listed) {
             let advice = "restart the servers that hold the database with the same --mirrors";
             return Err(Error::Invalid(advice.to_owned()));
         }
-        self.hear_of(seats).await;
+        if !self.show_unsaved_claim(seats) {
+            self.hear_of(seats).await;
+        }
         let seats = self.clients.lock().seats().clone();
         let acceptor = self.fence.read().clone();
         let clock = self.clock.lock().next();
@@ -267,6 +272,11 @@ impl Service {
         let claim = async {
             if seat == self.link.mirrors() {
                 while baton_host::timeout(SHORT_PASS, self.copy_from(helpers)).await.is_err() {}
+                // The other new mirror may have moved meanwhile, and so have come to go first.
+                let has_seat = self.record.lock().place.seat.is_some();
+                if !has_seat && self.vacant_seat(&self.survey().await)? != seat {
+                    return Err(Obstacle::NotNext);
+                }
             }
             self.claim(seat, helpers).await
         };
@@ -279,7 +289,8 @@ impl Service {
             Either::Left((claimed, _)) => claimed?,
             Either::Right(_) => return Err(Obstacle::NotNext),
         }
-        if others.iter().zip(was_vacated).any(|(&other, was)| was && !self.is_vacated(other)) {
+        let is_refilled = |(&other, was): (&usize, bool)| was && !self.is_vacated(other);
+        if others.iter().zip(was_vacated).any(is_refilled) || self.others() != others {
             return Err(Obstacle::NotNext);
         }
         Ok(())
@@ -336,8 +347,8 @@ impl Service {
         Err(Obstacle::NeedsAll)
     }
 
-    /// Waits until this mirror's vote is needed, and the members have vouched for its folder. Fails
-    /// once other mirrors can help than in the `first` survey.
+    /// Waits until this mirror's vote is needed, and the members have vouched for its folder, or it has
+    /// caught up with a stuck mirror. Fails once other mirrors can help than in the `first` survey.
     async fn await_vouchers(
         self: &Arc<Self>,
         others: &[usize],
@@ -383,7 +394,8 @@ impl Service {
                 everywhere.set(everywhere.get().max(held));
             }
         };
-        match select(pin!(vouched), pin!(watch)).await {
+        let compared = self.catch_up_with_the_stuck(others, first);
+        match select(select(pin!(vouched), pin!(compared)), pin!(watch)).await {
             Either::Left(_) => {
                 rare!("storage-mirror-is-vouched-for");
                 Ok(())
@@ -420,15 +432,7 @@ impl Service {
             helpers.iter().map(|&other| self.agreement.ask(other, Request::Claim(seats.clone())));
         let answers = baton_host::timeout(CLAIM_TIME, try_join_all(asked)).await;
         for answer in answers.map_err(|_| Obstacle::Silence)?? {
-            let Answer::Claimed(inheritance) = answer else { answer.mismatched() };
-            seats.merge(&inheritance.seats);
-            if !planted!("mirrors-forget-votes-and-clock") {
-                self.vote(|votes| votes.absorb(&inheritance.acceptor));
-                self.clock.lock().raise(inheritance.clock);
-            }
-            if !planted!("mirrors-forget-check-ins") {
-                self.check_ins.inherit(&inheritance.folders);
-            }
+            seats.merge(&self.inherit(answer));
         }
         self.hear_of(&seats).await;
         // The set may have grown meanwhile, or a rival may have claimed the seat.
@@ -437,6 +441,19 @@ impl Service {
         }
         self.mirroring.vouchers.lock().claims.push(incarnation);
         Ok(())
+    }
+
+    /// Takes on what another mirror has answered to a claim, and returns its list of seats.
+    pub(super) fn inherit(self: &Arc<Self>, answer: Answer) -> Seats {
+        let Answer::Claimed(inheritance) = answer else { answer.mismatched() };
+        if !planted!("mirrors-forget-votes-and-clock") {
+            self.vote(|votes| votes.absorb(&inheritance.acceptor));
+            self.clock.lock().raise(inheritance.clock);
+        }
+        if !planted!("mirrors-forget-check-ins") {
+            self.check_ins.inherit(&inheritance.folders);
+        }
+        inheritance.seats
     }
 
     /// Starts to take writes, having noted for good if the folder must be rebuilt.

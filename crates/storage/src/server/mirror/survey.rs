@@ -77,8 +77,10 @@ impl Service {
     /// the addresses of that set which have not been `asked`.
     fn moved_mirrors(&self, survey: &Survey, asked: &[String]) -> Vec<String> {
         let has_our_seat = |report: &&Report| {
+            let is_to_come = report.seats.len() == 2 && report.origin.is_some();
             !report.is_displaced
-                && report.seats.iter().any(|it| it.address == self.mirroring.address)
+                && (is_to_come
+                    || report.seats.iter().any(|it| it.address == self.mirroring.address))
         };
         let sets = survey.iter().map(|(_, report)| report).filter(has_our_seat);
         let addresses =
@@ -190,14 +192,18 @@ impl Service {
     }
 
     /// Servers without a seat take theirs in order of address, and only with all of the set in view.
+    /// One that has moved since the growth began goes first, since the other can't see it before that.
     fn check_is_next(&self, survey: &Survey) -> Result<(), Obstacle> {
         if survey.len() + 1 < self.link.seeds.len() {
             return Err(Obstacle::NeedsAll);
         }
-        let goes_first = |(address, report): &(String, Report)| {
-            report.seat.is_none() && *address < self.mirroring.address
-        };
-        if survey.iter().any(goes_first) { Err(Obstacle::NotNext) } else { Ok(()) }
+        let first = survey.iter().find(|(_, report)| report.seat == Some(0));
+        let origin = first.and_then(|(_, report)| report.origin.as_ref());
+        let rank = |address| (origin.is_some_and(|it| it.mirrors.contains(address)), address);
+        let goes_first = survey.iter().any(|(address, report)| {
+            report.seat.is_none() && rank(address) < rank(&self.mirroring.address)
+        });
+        if goes_first { Err(Obstacle::NotNext) } else { Ok(()) }
     }
 
     /// The first seat that none of the listed servers holds.

@@ -1,0 +1,62 @@
+//! A new mirror is lost or moved while one server grows to three.
+
+use std::time::Duration;
+
+use baton_host::{sleep, timeout};
+use baton_model::BlockId;
+use baton_simhost::{DiskImage, times_reached};
+
+use crate::load::passes;
+use crate::rig::{Rig, Set, admit, in_sync, page, pause, states};
+
+/// The others keep their options. The loss comes `delay` after the first server has begun to grow.
+async fn lose(victim: usize, moves: bool, keeps_disk: bool, delay: Duration) {
+    let (first, storage, session) = Rig::with_session().await;
+    session.write_blocks(vec![page(1, 1)]).await.unwrap();
+    let Set(mut rigs) = Set::of([first, Rig::new("b"), Rig::new("c")]);
+    rigs.iter().for_each(Rig::restart);
+    while times_reached("storage-begins-to-grow") == 0 {
+        pause(1).await;
+    }
+    sleep(delay).await;
+    rigs[victim].machine.kill();
+    let disk = if keeps_disk { rigs[victim].machine.disk().image() } else { DiskImage::default() };
+    if moves {
+        rigs[victim] = Rig::new("moved");
+    }
+    Set::of(rigs.clone()).0[victim].restart_on(disk);
+    let growth = async {
+        session.write_blocks(vec![page(2, 1)]).await.unwrap();
+        in_sync(&storage).await;
+    };
+    let grown = timeout(Duration::from_secs(20), growth).await;
+    let ends = (rigs.each_ref().map(Rig::stopped_by), states(&storage).await);
+    assert!(grown.is_ok(), "it never grows, after the loss of {victim} at {delay:?}: {ends:?}");
+    rigs[0].machine.kill();
+    for id in [1, 2] {
+        assert_eq!(admit(&storage).await.read_block(BlockId(id)).await, Ok(page(id, 1)));
+    }
+}
+
+fn at_any_time(moves: bool, keeps_disk: bool) {
+    for seed in 0..120 {
+        let delay = Duration::from_millis(seed / 2 * 9);
+        baton_simhost::run(seed, lose(1 + seed as usize % 2, moves, keeps_disk, delay));
+    }
+}
+
+#[test]
+fn a_new_mirrors_disk_can_be_replaced_during_a_growth() {
+    at_any_time(false, false);
+}
+
+#[test]
+fn a_new_mirror_can_be_replaced_at_another_address_during_a_growth() {
+    at_any_time(true, false);
+    assert!(!passes(0, Some("new-mirrors-cannot-move"), lose(2, true, false, Duration::ZERO)));
+}
+
+#[test]
+fn a_new_mirror_can_move_with_its_folder_during_a_growth() {
+    at_any_time(true, true);
+}

@@ -1,0 +1,15 @@
+# A growth stopped if a new mirror was moved or replaced
+
+**Found by:** the list of older faults. The simulator had met it, and its operator was changed to avoid it.
+
+**Cases:** None.
+
+**How it showed:** The set never reached three. If the lost mirror had its seat already, commits waited too.
+
+**Cause:** New mirrors take their seats in order of address, each with all of its `--mirrors` in view. One waited for the old address, and the moved one for its turn. The first server also refused a new seat at an address that it had not been given.
+
+**Fix:** A mirror whose address was not part of the growth goes first, and the other finds it through the first server. A server that has begun to grow accepts any address, as a full set does. Before it has begun, it still needs an answer from both addresses that it was given, since its folder may be from before an earlier growth.
+
+**Test:** `lost_newcomers`, at 60 moments for each new mirror. The simulated operator moves a new mirror in half of its growths.
+
+**Cost:** One more survey for each new mirror.
