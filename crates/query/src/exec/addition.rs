@@ -110,7 +110,8 @@ impl<'a> Cx<'a> {
         let addition = || compute(additive, &eval);
         let ground = if additive.is_reservable { Ground::Reservable } else { Ground::Tail };
         if let Some(offer) = statement.offer((tree, key), ground, addition)
-            && let decided @ Some(_) = Box::pin(decide(offer, &change.old.table, &passes)).await?
+            && let decided @ Some(_) =
+                Box::pin(decide(offer, (&change.old.table, key), &passes)).await?
         {
             if decided == Some(true) {
                 if additive.runs_checks {
@@ -126,7 +127,7 @@ impl<'a> Cx<'a> {
 
 async fn decide(
     mut offer: Offer<'_>,
-    table: &Table,
+    (table, key): (&Table, &[u8]),
     passes: impl AsyncFn(Look) -> Result<bool>,
 ) -> Result<Option<bool>> {
     let (mut added, mut looks) = (offer.try_now().await.or_sql()?, 0);
@@ -141,6 +142,8 @@ async fn decide(
             Err(Refusal::Barred) if passes(Look::Conditions).await? => {
                 Box::pin(offer.make_in_turn()).await.or_sql()?
             }
+            // The ordinary update says what has become of the row that it waited for.
+            Err(Refusal::Absent) if offer.statement.has_waited_for(table.tree, key) => break,
             Err(Refusal::Barred | Refusal::Absent) => return Ok(Some(false)),
             // Only the statement's own expressions can say how it fails. If they don't, the row has
             // changed since, or its number has outgrown what escrow can count.

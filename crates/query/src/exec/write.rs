@@ -181,7 +181,9 @@ impl<'a> Cx<'a> {
         let modified =
             writer.modify(&key, Sight::ByKey, weakest_lock(change), |old, _| decide(old)).await?;
         if matches!(modified, Modified::Absent) {
-            return no_row();
+            // A second run would go by the same mark, and would only let others at the tail's earlier rows.
+            let has_lost_row = self.statement().has_waited_for(change.old.table.tree, &key);
+            return if has_lost_row { Ok(()) } else { no_row() };
         } else if matches!(modified, Modified::Kept) {
             no_row()?;
         }

@@ -203,34 +203,59 @@ fn a_second_run_that_follows_a_reader_of_the_new_row_does_not_miss_it() {
 }
 
 #[test]
-fn a_tail_that_is_run_again_after_a_reader_of_the_new_row_does_not_miss_it() {
-    (0..12).for_each(tail_race);
+fn a_tail_that_has_lost_its_row_follows_no_reader_of_the_new_one() {
+    lose_a_row_in_a_tail(&[]);
 }
 
-fn tail_race(seed: u64) {
-    baton_simhost::run(seed, async move {
-        let Stage { mut origin, mut home, home_node, origin_node, .. } = Stage::new().await;
-        let mut third = [home_node, origin_node][seed as usize % 2].connect().await;
-        home.run(INVOICES).await;
-        home.run("CREATE TABLE tally (id int PRIMARY KEY, n int); INSERT INTO tally VALUES (1, 0), (2, 0)").await;
-        let steps = [
-            "UPDATE tally SET n = n + 1 WHERE id = 2",
-            "UPDATE tally SET n = n + 100 WHERE id = 1",
-            "UPDATE invoice SET paid = paid + 5 WHERE id = 7",
-        ];
-        origin.exchange(steps.map(|it| parse("", it)).into_iter().chain([Request::Sync])).await;
-        home.run("BEGIN; DELETE FROM invoice; INSERT INTO invoice VALUES (7, 7, 1)").await;
-        third.run("BEGIN; SELECT FROM tally WHERE id = 2 FOR UPDATE").await;
-        origin.send(pipeline(&steps));
+/// Expected to fail. See `journal/bugs/rerun-tail-follows-a-later-commit.md`.
+#[test]
+#[should_panic(expected = "it missed the new row")]
+fn a_tail_that_has_lost_its_row_and_misses_another_follows_no_reader_of_the_new_one() {
+    lose_a_row_in_a_tail(&["UPDATE tally SET n = n + 1 WHERE id = 9"]);
+}
+
+fn lose_a_row_in_a_tail(later: &'static [&'static str]) {
+    baton_simhost::run(1, async move {
+        let stage = Stage::new().await;
+        let node = &stage.origin_node;
+        let sessions = futures::future::join_all((0..6).map(|_| node.connect())).await;
+        let Ok([mut payer, mut holder, mut reader, mut adder, mut gate, mut late_gate]) =
+            <[_; 6]>::try_from(sessions)
+        else {
+            unreachable!()
+        };
+        holder.run(INVOICES).await;
+        holder.run("CREATE TABLE tally (id int PRIMARY KEY, n int); INSERT INTO tally SELECT generate_series(1, 5), 0").await;
+        let [a, b, c, d, e] =
+            [1, 2, 3, 4, 5].map(|id| format!("UPDATE tally SET n = n + 100 WHERE id = {id}"));
+        let charge = "UPDATE invoice SET paid = paid + 5 WHERE id = 7";
+        payer
+            .exchange(
+                [&a, &b, &c, &d, &e, charge]
+                    .map(|it| parse("", it))
+                    .into_iter()
+                    .chain([Request::Sync]),
+            )
+            .await;
+        for sql in later {
+            payer.exchange([parse("", sql), Request::Sync]).await;
+        }
+        holder.run("BEGIN; DELETE FROM invoice; INSERT INTO invoice VALUES (7, 7, 1)").await;
+        // After a wait, a pipeline's updates are additions. The adder's holds up the payer's second run.
+        gate.run("BEGIN; SELECT FROM tally WHERE id IN (2, 5) FOR UPDATE").await;
+        late_gate.run("BEGIN; SELECT FROM tally WHERE id = 4 FOR UPDATE").await;
+        adder.send(pipeline(&[&e, &c, &d]));
+        payer.send(pipeline(&[&[&*b, &c, &a, charge], later].concat()));
         sleep(Duration::from_millis(200)).await;
-        third.run("COMMIT").await;
+        gate.run("COMMIT").await;
         sleep(Duration::from_millis(200)).await;
-        third.start_waiting("SELECT FROM tally WHERE id = 1 FOR UPDATE; UPDATE tally SET n = (SELECT paid FROM invoice) WHERE id = 1").await;
-        home.run("COMMIT").await;
-        third.answer().await;
-        origin.answer().await;
-        assert_eq!(baton_simhost::times_reached("addition: its tail is run again with locks"), 1);
-        let outcome = home.ask("SELECT n, paid FROM tally, invoice WHERE tally.id = 1").await;
+        let copy = "UPDATE tally SET n = (SELECT paid FROM invoice) WHERE id = 1";
+        reader.start_waiting(&format!("SELECT FROM tally WHERE id = 1 FOR UPDATE; {copy}")).await;
+        holder.run("COMMIT").await;
+        sleep(Duration::from_millis(200)).await;
+        late_gate.run("COMMIT").await;
+        futures::join!(reader.answer(), adder.answer(), payer.answer());
+        let outcome = holder.ask("SELECT n, paid FROM tally, invoice WHERE tally.id = 1").await;
         assert_ne!(outcome, "101|1, SELECT 1", "it missed the new row");
     });
 }

@@ -72,6 +72,11 @@ impl Race {
         if one_in(2) {
             updates.push(update(pick(&[1, 2, 2, 4]), pick(&[7, 7, -500])));
         }
+        // A row that has gone is no cause to run a tail again, so one race always has another.
+        if (kind_of_holder, is_partitioned) == (0, false) {
+            let credit = |id| format!("UPDATE # SET balance = balance + 7 WHERE id = {id}");
+            updates.extend([3, 4].map(credit));
+        }
         let rows = "INSERT INTO # VALUES (1, 1, 'ann', 100), (2, 2, 'bob', 100), (3, 3, 'di', 100)";
         let (schema, hold_millis) = (format!("{tables}; {rows}"), pick(&[250, 250, 250, 1700]));
         Self { schema, holder, updates, hold_millis }
