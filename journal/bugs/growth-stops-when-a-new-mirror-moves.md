@@ -10,6 +10,8 @@
 
 **Fix:** A mirror whose address was not part of the growth goes first, and the other finds it through the first server. A server that has begun to grow accepts any address, as a full set does. Before it has begun, it still needs an answer from both addresses that it was given, since its folder may be from before an earlier growth.
 
-**Test:** `lost_newcomers`, at 60 moments for each new mirror. The simulated operator moves a new mirror in half of its growths.
+One moment is open. If the second mirror's disk is lost while the third has its seat and is making its last pass, only one of three folders is whole, and each new mirror waits for the other. Those two may have confirmed a write together.
+
+**Test:** `lost_newcomers`, at 60 moments for each new mirror. The two tests that lose a disk are expected to fail at that moment. The simulated operator moves a new mirror in half of its growths.
 
 **Cost:** One more survey for each new mirror.

@@ -9,6 +9,9 @@ use baton_simhost::{DiskImage, times_reached};
 use crate::load::passes;
 use crate::rig::{Rig, Set, admit, in_sync, page, pause, states};
 
+/// Stands for the moment at which the third mirror has its seat, and has yet to make its last pass.
+const AS_THE_THIRD_IS_SEATED: Duration = Duration::from_millis(1);
+
 /// The others keep their options. The loss comes `delay` after the first server has begun to grow.
 async fn lose(victim: usize, moves: bool, keeps_disk: bool, delay: Duration) {
     let (first, storage, session) = Rig::with_session().await;
@@ -19,6 +22,9 @@ async fn lose(victim: usize, moves: bool, keeps_disk: bool, delay: Duration) {
         pause(1).await;
     }
     sleep(delay).await;
+    while delay == AS_THE_THIRD_IS_SEATED && times_reached("storage-mirror-rebuilds") < 2 {
+        sleep(Duration::from_micros(1)).await;
+    }
     rigs[victim].machine.kill();
     let disk = if keeps_disk { rigs[victim].machine.disk().image() } else { DiskImage::default() };
     if moves {
@@ -43,17 +49,24 @@ fn at_any_time(moves: bool, keeps_disk: bool) {
         let delay = Duration::from_millis(seed / 2 * 9);
         baton_simhost::run(seed, lose(1 + seed as usize % 2, moves, keeps_disk, delay));
     }
+    if !keeps_disk {
+        baton_simhost::run(0, lose(1, moves, keeps_disk, AS_THE_THIRD_IS_SEATED));
+    }
 }
 
+/// Expected to fail: if the second disk is lost during the third mirror's last pass, each waits for the other.
 #[test]
+#[should_panic(expected = "it never grows, after the loss of 1")]
 fn a_new_mirrors_disk_can_be_replaced_during_a_growth() {
     at_any_time(false, false);
 }
 
+/// Expected to fail: if the second disk is lost during the third mirror's last pass, each waits for the other.
 #[test]
+#[should_panic(expected = "it never grows, after the loss of 1")]
 fn a_new_mirror_can_be_replaced_at_another_address_during_a_growth() {
-    at_any_time(true, false);
     assert!(!passes(0, Some("new-mirrors-cannot-move"), lose(2, true, false, Duration::ZERO)));
+    at_any_time(true, false);
 }
 
 #[test]
