@@ -10,8 +10,9 @@
 
 **Fix.** A pass of the planner writes such a column out where it is read, also from a `WITH` query that is read once.
 
-A column is still computed for each row of its subquery if it has a subquery or over 100 parts, if a subquery or a `LATERAL` reads it, or if an outer join may null it and it is not strict. So it is for [most conditions on a view that has a join or a subquery](condition-passes-a-views-guard.md). One statement grows by at most 10,000 parts.
+A column is still computed for each row of its subquery if it is nested over 100 deep, if a subquery or a `LATERAL` reads it, or if an outer join may null it and it is not strict. So it is for [most conditions on a view that has a join or a subquery](condition-passes-a-views-guard.md). One statement grows by at most 20,000 parts.
 
-**Test.** sql `scripts::query_computed_columns`, whose answers are PostgreSQL's.
+**Test.** sql `scripts::query_computed_columns`, whose answers are PostgreSQL's, and `plans::a_guard_spares_a_computed_column_that_is_long_or_has_a_subquery`.
+`open_differences::a_guard_spares_a_computed_column_that_a_subquery_reads` is expected to fail.
 
 **Cost.** As in PostgreSQL, a column that is used twice, or above a join that multiplies its rows, is computed each time.

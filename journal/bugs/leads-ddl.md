@@ -9,6 +9,5 @@ Ruled out:
 
 Left, since each gives an error or a name that differs, and neither loses data nor gives a wrong row:
 
-- A generated column with a stable assignment cast gets `42P17`, which PostgreSQL 15 accepts.
 
 Fixed: [any role could hold the directory's lock](any-role-holds-the-directory.md).

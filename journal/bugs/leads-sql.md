@@ -35,14 +35,9 @@ Ruled out, since Baton's answer is what the statement means:
 
 Open. Each has a test that is expected to fail, in `crates/sql/tests/sessions/open_differences.rs`:
 
-- A generated column gets `42P17` if the cast into its type depends on the session, as that of a `date` into `timestamptz` does. PostgreSQL 15 accepts it.
-  Baton computes the column at every update, so an update of another column from another time zone would change it. A `date` or a `timestamp` into text
-  is the same in every session, and is now accepted: `crates/sql/tests/scripts/create_table.sql`.
 - A correlated `EXISTS` keeps a `FROM` that locks rows or is volatile in one array, and so gets `54000` past 64 MiB: 1.5 million integers passed, and 3 million did not.
   Each outer row copies that array, so merely to lift the limit would endanger the node. A `WITH` for that `FROM` has no such limit.
-- Of about 1,500 statements with parameters, two are described otherwise. The parameter of `nextval($1)` is `text` and not `regclass`, and
-  that of `RANGE $1 PRECEDING` over a `smallint` is `bigint`. Drivers that check types send those today, and would stop working.
-  What a `regclass` would gain them is an OID in place of the name, and the text now takes that too: `parameters::a_sequence_may_be_given_by_its_oid`.
+- The parameter of `RANGE $1 PRECEDING` over a `smallint` is described as `bigint`. Drivers that check types send that today, and would stop working.
   The tester's own script for `parameters-are-typed-otherwise` was lost.
 
 Seen once or only read, in the repairs of 0.5.0, and not followed up:

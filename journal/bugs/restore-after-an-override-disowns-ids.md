@@ -1,4 +1,4 @@
-# Partly fixed: a restore disowned the IDs from after an override
+# A restore disowned the IDs from after an override
 
 **Found by:** the tester of the operator's tools.
 
@@ -12,7 +12,10 @@ from after the override "in the future" (`22023`) and not `aborted`, and new IDs
 **Fix:** A restore skips the room of two overrides as well. Only the first three restores in a row do, and every skip's random part is a tenth shorter, so that 127
 restores still fit in 24 bits. A shorter skip for overrides would have made them likelier to issue an ID again.
 
-**Test:** backup `epochs::a_restore_lies_above_the_lives_of_an_epoch_that_began_after_its_backup`, and the tests in `crates/model/src/ids.rs`.
+No skip clears every number of overrides. So a database that has skipped lives also calls an ID `aborted` if storage confirms that its life has not been admitted. That answer could
+change only if a later life got both that number and, from its random start, that serial number. Restores already have that chance of sharing an ID.
 
-**Still open:** Three or more overrides after the backup, or one in a database that has been restored three times. A backup can't know what came after it, and about 170
-overrides reach every life there is. So no ID is left that a restore could both keep for itself and call aborted for good, and only wider IDs would end that. The error is no wrong answer. `a_restore_clears_any_number_of_overrides` is expected to fail.
+**Test:** backup `epochs::a_restore_lies_above_the_lives_of_an_epoch_that_began_after_its_backup`, the tests in `crates/model/src/ids.rs`, and the story
+`disasters::a_database_that_has_skipped_lives_calls_an_id_of_any_later_life_aborted`.
+
+**Cost:** In such a database, a mistyped ID may get `aborted` in place of `22023`.

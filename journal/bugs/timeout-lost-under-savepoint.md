@@ -14,6 +14,6 @@ written.
 `COMMIT` fails too. So does [a wider rollback](stopped-rollback-to-loses-a-payment.md).
 
 **Test.** sql `interruptions::every_wait_for_silent_storage_ends_at_a_timeout_or_a_cancel`,
-`a_rollback_to_a_savepoint_goes_on_after_its_timeout` and `a_block_whose_clean_up_has_timed_out_does_not_end_silently`.
+`a_rollback_to_a_savepoint_goes_on_after_its_timeout` and `no_wider_rollback_succeeds_after_a_clean_up_has_timed_out`.
 
 **Cost.** A `ROLLBACK TO` that has much to undo can now meet `statement_timeout`.

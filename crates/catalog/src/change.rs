@@ -119,6 +119,9 @@ impl Access {
         if baton_host::planted!("ddl-panics-in-a-library") {
             drop(Vec::<u64>::with_capacity(std::hint::black_box(usize::MAX)));
         }
+        if let Relation::Table(table) = &relation {
+            Box::pin(self.deny_past_if_replacing(table, old.as_ref())).await?;
+        }
         store.put(&key, &relation).await
     }
 

@@ -12,6 +12,9 @@ const LONG: u8 = LENGTHS - 1;
 pub const INT: u8 = 2;
 /// A one-byte scale, then the coefficient.
 pub const SMALL_NUMERIC: u8 = 4;
+/// From level 2 on: the row is older than this column, as if it ended before it. It has no payload.
+pub const ABSENT: u8 = 21;
+pub const ABSENT_FIELD: &[u8] = &[ABSENT * LENGTHS];
 
 #[inline]
 pub fn write_tag(kind: u8, mut length: usize, out: &mut Vec<u8>) {

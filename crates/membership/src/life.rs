@@ -55,6 +55,8 @@ pub struct Life {
     member: Member,
     shared: Arc<Shared>,
     storage: Session,
+    /// The connections that outlast it.
+    control: Storage,
     database: u64,
     circle: RwLock<Circle>,
     /// The last view whose handlers have run.
@@ -77,6 +79,7 @@ impl Life {
             member: view.member(id).expect("the view admits this life").clone(),
             shared: on,
             storage: storage.session(id),
+            control: storage.clone(),
             database: storage.database(),
             circle: RwLock::new(Circle { view, links: HashMap::default() }),
             adopted: watch::Sender::default(),
@@ -106,6 +109,11 @@ impl Life {
 
     pub fn view(&self) -> Arc<View> {
         self.circle.read().view.clone()
+    }
+
+    /// The last life that has been admitted, by a round trip. [`Self::view`] may lag behind.
+    pub async fn last_admitted(&self) -> Result<LifeId, Evicted> {
+        Ok(self.until_ended(self.control.view()).await?.last_life)
     }
 
     /// How long a member may be silent before it is suspected.

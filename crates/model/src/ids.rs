@@ -92,6 +92,11 @@ impl LifeId {
         let spared = if self.0 < 3 * Self::OVERRIDES { Self::OVERRIDES } else { 0 };
         Self(self.0 + spared).skip_ahead(random)
     }
+
+    /// False if a database with this last life has never been restored or overridden.
+    pub fn may_follow_a_skip(self) -> bool {
+        self.0 >= Self::SKIPPED
+    }
 }
 
 impl BlockId {
@@ -116,14 +121,6 @@ mod tests {
     fn the_shortest_skip_of_a_restore_clears_two_overrides_and_65_536_lives() {
         let overridden = LifeId(9).skip_ahead(LONGEST).unwrap().skip_ahead(LONGEST).unwrap();
         assert!(LifeId(9).skip_for_restore(0).unwrap().0 >= overridden.0 + 65_536);
-    }
-
-    /// Expected to fail: a backup can't know how many came after it.
-    #[test]
-    #[should_panic(expected = "a life is used again")]
-    fn a_restore_clears_any_number_of_overrides() {
-        let overridden = (0..3).try_fold(LifeId(9), |life, _| life.skip_ahead(LONGEST)).unwrap();
-        assert!(LifeId(9).skip_for_restore(0).unwrap() >= overridden, "a life is used again");
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The part of `baton check` that compares indexes with their tables.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use crate::{Engine, Session};
 /// How long a piece waits for a lock that its expressions need. It may be queued behind a change
 /// that waits for the leader's lock, in a cycle that the search for deadlocks can't see.
 const PIECE_LOCK_WAIT: Duration = Duration::from_secs(2);
+const ATTEMPTS: usize = 3;
 
 /// A range of one of a table's trees, which any node can read while the check's leader holds the
 /// table's lock and the snapshot.
@@ -71,8 +73,7 @@ async fn relations_in(env: &Environment) -> Result<Arc<baton_catalog::Relations>
     relations
 }
 
-/// Describes each table whose keys or indexes disagree with its rows. Writers go on meanwhile. Temporary
-/// tables are left out, since their sessions would have to wait.
+/// Describes each table whose keys or indexes disagree with its rows. Writers go on meanwhile.
 pub async fn check_indexes(engine: &Arc<Engine>) -> Result<Vec<String>> {
     let tally = async |_: &str, pieces: Vec<TablePiece>| {
         let mut sum = Tally::default();
@@ -110,15 +111,20 @@ async fn check_database(
 ) -> Result<Vec<String>> {
     const PASSING: [SqlState; 2] = [SqlState::SERIALIZATION_FAILURE, SqlState::LOCK_NOT_AVAILABLE];
     let mut problems = Vec::new();
-    for relation in relations_in(env).await?.iter().filter(|it| !it.is_temporary()) {
+    let (relations, owners) = (relations_in(env).await?, sessions_by_schema(env).await?);
+    for relation in relations.iter() {
         let mut attempts = 0;
         problems.extend(loop {
             env.begin();
-            let checked = check_table(env, relation.oid, tally).await;
+            let checked = match owners.get(&relation.schema) {
+                Some(&session) => check_temporary(env, relation.oid, session, tally).await,
+                None if relation.is_temporary() => Ok(Vec::new()),
+                None => check_table(env, relation.oid, tally).await,
+            };
             env.end();
             attempts += 1;
             match checked {
-                Err(error) if PASSING.contains(&error.state) && attempts < 3 => {}
+                Err(error) if PASSING.contains(&error.state) && attempts < ATTEMPTS => {}
                 Err(error) if error.state == SqlState::DATA_CORRUPTED => {
                     break vec![format!("table {}: {}", relation.name, error.message)];
                 }
@@ -132,6 +138,37 @@ async fn check_database(
         });
     }
     Ok(problems)
+}
+
+async fn sessions_by_schema(env: &Environment) -> Result<BTreeMap<Oid, u64>> {
+    env.begin();
+    let schemas = env.access.all_temporary().await;
+    env.end();
+    Ok(schemas?.iter().map(|it| (it.schema, it.session)).collect())
+}
+
+/// It sees and locks as the table's own session does, which so never waits. That session may therefore
+/// redefine or drop the table meanwhile, and what was found in its old trees then means nothing.
+async fn check_temporary(
+    env: &Environment,
+    oid: Oid,
+    session: u64,
+    tally: &impl AsyncFn(&str, Vec<TablePiece>) -> Result<Tally>,
+) -> Result<Vec<String>> {
+    let definition = async || env.access.peek_at(oid).await.map(|it| it.map(|it| it.to_bytes()));
+    for _ in 0..ATTEMPTS {
+        let before = definition().await?;
+        env.access.see_temporary_of(Some(session));
+        let found = check_table(env, oid, tally).await;
+        env.access.see_temporary_of(None);
+        env.end();
+        env.begin();
+        if definition().await? == before {
+            return found;
+        }
+    }
+    // It keeps being made anew, and counts as a table that is younger than the check.
+    Ok(Vec::new())
 }
 
 async fn compare_trees(
@@ -152,7 +189,8 @@ async fn compare_trees(
         };
         pieces.extend(env.transaction().divide(tree).await.or_sql()?.into_iter().map(piece));
     }
-    if pieces.len() == Tally::trees(table).count() {
+    // No other session could see the temporary types and functions that an index may need.
+    if pieces.len() == Tally::trees(table).count() || table.is_temporary() {
         return Rows::new(table, &statement)
             .verify(&TableExpressions::bind(env, table).await?)
             .await;

@@ -28,6 +28,7 @@ mod mend;
 mod nested;
 mod notifications;
 mod observe;
+mod onlooker;
 mod peers;
 mod posts;
 mod promises;

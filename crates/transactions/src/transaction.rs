@@ -69,7 +69,9 @@ pub struct State {
     /// Kept at serializable only.
     reads: RefCell<Spans>,
     fresh_reads: RefCell<Spans>,
-    /// The trees that it has created or dropped, and those that it has loaded.
+    /// It is serializable, and already knows that one of its reads no longer holds.
+    pub has_outdated_read: Cell<bool>,
+    /// The trees that it has created, dropped or denied a past, and those that it has loaded.
     pub trees: RefCell<Vec<Tree>>,
     pub loaded: RefCell<Vec<Tree>>,
     dropped_sequences: RefCell<Vec<(Step, u64)>>,
@@ -171,6 +173,7 @@ impl Transaction {
             has_begun_writing: Cell::new(false),
             reads: RefCell::default(),
             fresh_reads: RefCell::default(),
+            has_outdated_read: Cell::new(false),
             trees: RefCell::default(),
             loaded: RefCell::default(),
             dropped_sequences: RefCell::default(),
@@ -548,17 +551,18 @@ impl Transaction {
         {
             Box::pin(self.await_posts()).await?;
         }
-        if self.0.notifying.borrow().is_some()
-            && !baton_host::planted!("notifications-durable-in-any-order")
-        {
-            Box::pin(self.lock_order_of_notifications()).await?;
-        }
-        let reads = self.0.reads.take().0;
-        if !reads.is_empty()
+        let (reads, notifies) = (self.0.reads.take().0, self.0.notifying.borrow().is_some());
+        if (!reads.is_empty() || self.0.has_outdated_read.get())
             && self.0.has_changed_shared_rows.get()
             && !baton_host::planted!("serializable-reads-not-checked")
         {
-            Box::pin(self.certify(writer, reads)).await?;
+            let certify = Box::pin(self.certify(writer, reads));
+            match notifies {
+                true => Box::pin(self.take_turn_to_notify_after(certify)).await?,
+                false => certify.await?,
+            }
+        } else if notifies && !baton_host::planted!("notifications-durable-in-any-order") {
+            Box::pin(self.lock_order_of_notifications()).await?;
         }
         let writes = Writes {
             lingers: connection.0.leaves.borrow_mut().hand_to_commit(),

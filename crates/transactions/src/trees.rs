@@ -119,8 +119,11 @@ impl Transaction {
         Ok(is_only_leaf && leaf.is_empty() && leaf.pruned() == Timestamp::default())
     }
 
-    /// Keeps the snapshots from before this transaction's commit out of a tree that it has created.
+    /// Keeps the snapshots from before this transaction's commit out of a tree that nobody else is using.
     pub async fn deny_past(&self, tree: Tree) -> Result<()> {
+        if !self.0.trees.borrow().iter().rev().any(|known| *known == tree) {
+            self.0.trees.borrow_mut().push(tree);
+        }
         self.put(OWNED_TREES, &tree.id.0.to_be_bytes(), HAS_NO_PAST).await
     }
 

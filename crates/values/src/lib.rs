@@ -37,7 +37,7 @@ pub use cast::{Cast, CastContext, common_type};
 pub use char_order::ORDER_KEY;
 pub use codec::binary::{parse_binary, write_binary};
 pub use codec::key::{SortOrder, encode_key};
-pub use codec::row::{decode_row, decode_whole_row, encode_row};
+pub use codec::row::{decode_row, decode_table_row, decode_whole_row, encode_row};
 pub use codec::text::{check_utf8, parse_literal, parse_text, to_text, write_text};
 pub use context::{Context, EnumType, NoSession};
 pub use ctype::Ctype;

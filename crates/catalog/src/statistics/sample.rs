@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use baton_transactions::{Direction, KeySpan, Sight, TableLock};
-use baton_values::{Result, Value, check_room, decode_row};
+use baton_values::{Result, Value, check_room, decode_table_row};
 
 use super::column::{ColumnStatistics, Sampled, is_sampled};
 use crate::{Access, OrSqlError, Pace, Table};
@@ -116,8 +116,9 @@ fn describe(
     {
         let mut values = Vec::with_capacity(rows.len());
         for (position, (leaf, bytes)) in rows.iter().enumerate() {
-            decoded[at] = holders[*leaf].columns[at].missing.clone();
-            decode_row(bytes, |column| column == at, &mut decoded[..=at])?;
+            let default = &holders[*leaf].columns[at].missing;
+            let missing = |column| if column == at { default } else { &Value::Null };
+            decode_table_row(bytes, |column| column == at, missing, &mut decoded[..=at])?;
             values.push(Sampled { value: std::mem::take(&mut decoded[at]), leaf: *leaf, position });
         }
         all.push(ColumnStatistics::of(at, column.ty, values, share));

@@ -12,7 +12,8 @@
 
 use baton_transactions::HUGE_VALUE;
 use baton_values::{
-    Result, SqlError, Value, decode_row, encode_key, encode_row, quote_ident, sql_error, to_text,
+    Result, SqlError, Value, decode_table_row, encode_key, encode_row, quote_ident, sql_error,
+    to_text,
 };
 
 use super::{IndexExpressions, RowKey, Wanted, long};
@@ -88,11 +89,12 @@ pub(super) fn decode_into(
     }
     let reach = wanted.reach(row.len());
     let (row, columns) = (&mut row[..reach], &table.columns[..reach]);
-    let stored = decode_row(bytes, |at| wanted.has(at) && !columns[at].dropped, row)?;
-    for at in stored..reach {
-        row[at].clone_from(&columns[at].missing);
-    }
-    Ok(())
+    decode_table_row(
+        bytes,
+        |at| wanted.has(at) && !columns[at].dropped,
+        |at| &columns[at].missing,
+        row,
+    )
 }
 
 /// Whether a row should go through [`decode_apart`].

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_catalog::{ColumnDefault, Declared, Key, StoredSql, Table, Timing};
 use baton_syntax::ast;
 use baton_transactions::TableLock;
-use baton_values::{Category, Result, SqlState, Type, Volatility, sql_error};
+use baton_values::{Result, SqlState, Type, Volatility, sql_error};
 
 use super::from::table_item;
 use super::{Binder, Bound, Place};
@@ -38,17 +38,14 @@ impl Binder<'_, '_> {
                 _ => error,
             }
         })?;
-        // Their text is the same in every session, since there is one `DateStyle`.
-        let is_printed = matches!(bound.ty, Type::Date | Type::Timestamp)
-            && target.is_some_and(|to| to.ty.category() == Category::String);
-        let uncast = is_printed.then(|| bound.volatility());
+        // As in PostgreSQL, the cast into a generated column's type may depend on the writer's session.
+        let volatility = bound.volatility();
         let mut bound = match target {
             Some(target) => self.assign(bound, target, "?")?,
             None => self.known(bound)?,
         };
         let is_fixed =
             matches!(purpose, Purpose::Generated | Purpose::IndexKey | Purpose::IndexPredicate);
-        let volatility = uncast.unwrap_or_else(|| bound.volatility());
         let needs_session = bound.any(&mut |it| matches!(it.kind, Kind::Apply(Op::Session(_), _)));
         if is_fixed && (volatility != Volatility::Immutable || needs_session) {
             return Err(sql_error!(

@@ -17,6 +17,8 @@ pub(super) struct Calls {
     /// Their positions, by [`Expr::fingerprint`].
     pub alike_aggregates: baton_model::HashMap<u64, Vec<usize>>,
     pub windows: Vec<Window>,
+    /// The positions of each one's calls, by its own position and their fingerprints.
+    pub alike_window_calls: baton_model::HashMap<(usize, u64), Vec<usize>>,
     pub sets: Vec<(Slot, SetCall)>,
     pub named_windows: Vec<(Text, ast::Window)>,
     /// The named windows that some call has used.

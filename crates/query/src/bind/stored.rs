@@ -484,7 +484,12 @@ impl Binder<'_, '_> {
         };
         // A literal of digits is an OID, though text of digits is a name.
         let is_oid = |it: &Value| matches!(it, Value::Text(text) if text.parse::<Oid>().is_ok());
-        if self.stored.is_none() && !sequence.as_constant().is_some_and(is_oid) {
+        let is_untyped_parameter =
+            matches!(sequence.kind, Kind::Param(_)) && sequence.ty == Type::Unknown;
+        if self.stored.is_none()
+            && !is_untyped_parameter
+            && !sequence.as_constant().is_some_and(is_oid)
+        {
             return Ok(());
         }
         *sequence = match &mut sequence.kind {

@@ -8,6 +8,7 @@ use baton_values::{
 };
 
 use super::scope::Source;
+use super::select::Calls;
 use super::{Binder, Place, refuse};
 use crate::plan::{
     AggregateCall, Expr, FrameEdge, FrameOffset, Op, SortKey, Window, WindowCall, WindowFunction,
@@ -33,6 +34,15 @@ fn window_function(name: &str) -> Option<WindowFunction> {
 
 pub(super) fn is_window_function(name: &str) -> bool {
     window_function(name).is_some()
+}
+
+fn fingerprint(call: &WindowCall) -> u64 {
+    let offsets = [&call.start, &call.end].into_iter().filter_map(|edge| match edge {
+        FrameEdge::Rows(offset) | FrameEdge::Groups(offset) => offset.as_ref().map(|it| &it.count),
+        FrameEdge::Range { edge, .. } => Some(edge),
+        FrameEdge::Unbounded => None,
+    });
+    Expr::fingerprint(call.args.iter().chain(&call.filter).chain(offsets))
 }
 
 impl Binder<'_, '_> {
@@ -121,7 +131,7 @@ impl Binder<'_, '_> {
         let call = WindowCall { function, args, filter, start, end };
 
         let fresh = self.new_slot(Source::Window);
-        let windows = &mut self.level().calls.windows;
+        let Calls { windows, alike_window_calls, .. } = &mut self.level().calls;
         let at =
             windows.iter().position(|other| other.partition == partition && other.order == order);
         let at = at.unwrap_or_else(|| {
@@ -129,9 +139,12 @@ impl Binder<'_, '_> {
             windows.len() - 1
         });
         let calls = &mut windows[at].calls;
-        let same =
-            calls.iter().find(|(_, other)| !is_volatile && *other == call).map(|(slot, _)| *slot);
-        calls.extend(same.is_none().then_some((fresh, call)));
+        let alike = alike_window_calls.entry((at, fingerprint(&call))).or_default();
+        let same = alike.iter().map(|&at| &calls[at]).find(|it| it.1 == call).map(|it| it.0);
+        if same.is_none() {
+            alike.extend((!is_volatile).then_some(calls.len()));
+            calls.push((fresh, call));
+        }
         Ok(Expr::slot(same.unwrap_or(fresh), ty).declared_as(result).collated(collation))
     }
 

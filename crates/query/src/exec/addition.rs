@@ -1,6 +1,8 @@
 //! Makes an update as an addition, if its column is reservable or its pipeline has foreseen that.
 
-use baton_catalog::{OrSqlError, Table, key_prefix};
+use std::sync::Arc;
+
+use baton_catalog::{Access, OrSqlError, Table, key_prefix};
 use baton_transactions::{
     Addition, Doubt, Exact, Ground, Moment, Offer, Refusal, Side, Transaction,
 };
@@ -111,7 +113,8 @@ impl<'a> Cx<'a> {
         let ground = if additive.is_reservable { Ground::Reservable } else { Ground::Tail };
         if let Some(offer) = statement.offer((tree, key), ground, addition)
             && let decided @ Some(_) =
-                Box::pin(decide(offer, (&change.old.table, key), &passes)).await?
+                Box::pin(decide(self.run.env.access(), offer, (&change.old.table, key), &passes))
+                    .await?
         {
             if decided == Some(true) {
                 if additive.runs_checks {
@@ -126,8 +129,9 @@ impl<'a> Cx<'a> {
 }
 
 async fn decide(
+    access: &Access,
     mut offer: Offer<'_>,
-    (table, key): (&Table, &[u8]),
+    (table, key): (&Arc<Table>, &[u8]),
     passes: impl AsyncFn(Look) -> Result<bool>,
 ) -> Result<Option<bool>> {
     let (mut added, mut looks) = (offer.try_now().await.or_sql()?, 0);
@@ -157,7 +161,12 @@ async fn decide(
             Err(Refusal::Unfit)
                 if offer.ground == Ground::Reservable && offer.defaults.is_none() =>
             {
-                let (columns, mut defaults) = (table.columns.iter(), Vec::new());
+                let lasting = match baton_host::planted!("row-takes-an-uncommitted-default") {
+                    true => Some(table.clone()),
+                    false => Box::pin(access.without_own_changes(table)).await?,
+                };
+                let (columns, mut defaults) =
+                    (lasting.iter().flat_map(|it| &it.columns), Vec::new());
                 encode_row(
                     columns.map(|it| if it.dropped { &Value::Null } else { &it.missing }),
                     &mut defaults,

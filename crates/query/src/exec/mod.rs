@@ -55,6 +55,7 @@ mod write;
 mod writer;
 
 use std::cell::{Cell, OnceCell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use baton_catalog::{Backlog, OrSqlError};
@@ -120,6 +121,8 @@ pub(crate) struct Run<'a> {
     computed: computed::ComputedTables,
     /// For each partitioned table that it has scanned, the partition that its snapshot no longer shows.
     gone_partitions: RefCell<Vec<(Oid, Option<Oid>)>>,
+    /// And the list that its snapshot shows, if that is not the plan's.
+    former_partitions: RefCell<Vec<(Oid, Option<Rc<baton_catalog::FormerPartitions>>)>>,
     relay: Relay,
     steps: Cell<u32>,
     /// When the clock was first read in this turn.
@@ -170,6 +173,7 @@ impl<'a> Run<'a> {
             materialized: materialize::Materialized::default(),
             computed: computed::ComputedTables::default(),
             gone_partitions: RefCell::default(),
+            former_partitions: RefCell::default(),
             relay: Relay::default(),
             steps: Cell::new(0),
             turn_start: Cell::new(None),

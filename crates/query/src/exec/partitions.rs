@@ -1,7 +1,13 @@
 //! Reads those of a table's partitions that may have the rows which a scan wants.
 
-use baton_catalog::{self as catalog, KeyRange, OrSqlError, Partition, Strategy, Wanted};
-use baton_transactions::Sight;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use baton_catalog::{
+    self as catalog, FormerPartitions, KeyRange, OrSqlError, Partition, Partitioning, Strategy,
+    Table, Wanted,
+};
+use baton_transactions::{Error, Sight};
 use baton_values::{Oid, Result, Value};
 
 use super::Cx;
@@ -29,13 +35,80 @@ struct Head {
     row: Vec<Value>,
 }
 
+/// The partitions that one run of a scan reads.
+#[derive(Default)]
+pub(super) struct Chosen {
+    /// Positions in the plan's list.
+    listed: Vec<usize>,
+    /// Those that have been detached since the snapshot.
+    detached: Vec<Arc<Table>>,
+}
+
 impl<'a> Cx<'a> {
-    /// The positions of the partitions to read, given the snapshot, the parameters and the outer rows.
-    pub(super) async fn prune(self, scan: &Scan, partitions: &'a Partitions) -> Result<Vec<usize>> {
-        let mut chosen = self.prune_by_keys(scan, partitions).await?;
-        let gone = self.gone_partition(scan.row.table.oid).await?;
+    /// The partitions to read, given the snapshot, the parameters and the outer rows.
+    pub(super) async fn prune(self, scan: &Scan, partitions: &'a Partitions) -> Result<Chosen> {
+        let parent = &scan.row.table;
+        let by = parent.partitioning.as_ref().expect("it has partitions");
+        let mut chosen = self.prune_by_keys(by, partitions).await?;
+        let gone = self.gone_partition(parent.oid).await?;
         chosen.retain(|at| Some(partitions.tables[*at].oid) != gone);
-        Ok(chosen)
+        match self.former_partitions(parent).await? {
+            Some(former) => {
+                Box::pin(self.choose_as_formerly(scan, chosen, &former, partitions)).await
+            }
+            None => Ok(Chosen { listed: chosen, detached: Vec::new() }),
+        }
+    }
+
+    /// The snapshot's rows lie where its own list says, and the transaction's where the latest does.
+    async fn choose_as_formerly(
+        self,
+        scan: &Scan,
+        by_latest: Vec<usize>,
+        former: &FormerPartitions,
+        partitions: &'a Partitions,
+    ) -> Result<Chosen> {
+        let (transaction, tables) = (self.statement().transaction(), &partitions.tables);
+        let (snapshot, mut chosen) = (self.statement().snapshot().await.or_sql()?, Vec::new());
+        for at in by_latest {
+            let table = &tables[at];
+            if former.gained.contains(&table.oid)
+                && transaction.had_rows(table.tree, snapshot).await.or_sql()?
+            {
+                transaction.read_as_formerly(table.tree).or_sql()?;
+            } else {
+                chosen.push(at);
+            }
+        }
+        let (parent, mut detached) = (&scan.row.table, Vec::new());
+        for at in self.prune_by_keys(&former.list, partitions).await? {
+            let oid = former.list.partitions[at].table;
+            if !former.lost.contains(&oid) {
+                // The plan lacks it if this transaction has removed it.
+                chosen.extend(tables.iter().position(|table| table.oid == oid));
+                continue;
+            }
+            // A row's key serves to lock or change it, or to name its partition, all by the plan's list.
+            let wants_keys = scan.wanted[parent.columns.len()];
+            let found = self.run.env.access().former_partition(parent, oid, snapshot).await?;
+            let table = found.filter(|_| !wants_keys).ok_or(Error::SnapshotTooOld).or_sql()?;
+            transaction.read_as_formerly(table.tree).or_sql()?;
+            detached.push(table);
+        }
+        chosen.sort_unstable();
+        chosen.dedup();
+        Ok(Chosen { listed: chosen, detached })
+    }
+
+    async fn former_partitions(self, parent: &Table) -> Result<Option<Rc<FormerPartitions>>> {
+        let known = &self.run.former_partitions;
+        if let Some((_, former)) = known.borrow().iter().find(|(of, _)| *of == parent.oid) {
+            return Ok(former.clone());
+        }
+        let snapshot = self.statement().snapshot().await.or_sql()?;
+        let former = self.run.env.access().former_partitions(parent, snapshot).await?.map(Rc::new);
+        known.borrow_mut().push((parent.oid, former.clone()));
+        Ok(former)
     }
 
     pub(super) async fn gone_partition(self, parent: Oid) -> Result<Option<Oid>> {
@@ -49,8 +122,11 @@ impl<'a> Cx<'a> {
         Ok(gone)
     }
 
-    async fn prune_by_keys(self, scan: &Scan, partitions: &'a Partitions) -> Result<Vec<usize>> {
-        let by = scan.row.table.partitioning.as_ref().expect("it has partitions");
+    async fn prune_by_keys(
+        self,
+        by: &Partitioning,
+        partitions: &'a Partitions,
+    ) -> Result<Vec<usize>> {
         let keys = &partitions.keys;
         if let Some(wanted) = keys.equal.first() {
             let values = self.matching(wanted).await?;
@@ -80,7 +156,7 @@ impl<'a> Cx<'a> {
     pub(super) async fn read_partitions(
         self,
         (scan, partitions): (&Scan, &Partitions),
-        chosen: &[usize],
+        Chosen { listed, detached }: &Chosen,
         range: Option<KeyRange<'_>>,
         expected: Option<usize>,
         sieve: &mut impl Sieve,
@@ -99,7 +175,10 @@ impl<'a> Cx<'a> {
         };
         let wanted: Wanted = wanted_columns(scan).chain(order.iter().map(|(at, _)| *at)).collect();
         let open = |at: usize| {
-            let table = &partitions.tables[at];
+            let table = partitions
+                .tables
+                .get(at)
+                .unwrap_or_else(|| &detached[at - partitions.tables.len()]);
             let own = |range: KeyRange<'_>| table.index_for(parent.indexes[range.index].oid);
             let range = range.map(|it| KeyRange { index: own(it).expect("all have it"), ..it });
             let mut rows = catalog::Scan::new(
@@ -117,10 +196,12 @@ impl<'a> Cx<'a> {
         // If the order starts with the key of the ranges, a LIMIT may spare the later partitions.
         let by = parent.partitioning.as_ref().expect("it has partitions");
         let are_ranges = by.strategy == Strategy::Range
-            && chosen.iter().all(|at| by.partitions[*at].bound.is_some());
+            && detached.is_empty()
+            && listed.iter().all(|at| by.partitions[*at].bound.is_some());
         let leading = order.get(range.map_or(0, |range| range.prefix.len()));
         let by_key = leading.filter(|(column, _)| are_ranges && *column == by.column);
-        let mut chosen = chosen.to_vec();
+        let mut chosen = listed.clone();
+        chosen.extend((partitions.tables.len()..).take(detached.len()));
         if by_key.is_some_and(|(_, order)| order.descending != is_backward) {
             chosen.reverse();
         }

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use baton_catalog::{Edit, Scan, Table, Wanted};
 use baton_transactions::{Direction, RowLock, Sight, Statement};
-use baton_values::{Result, Value};
+use baton_values::{Category, Result, Type, Value, Volatility};
 
 use super::Run;
 use super::writer::Writer;
 use crate::Environment;
 use crate::bind::{self, Binder, Lookups};
-use crate::plan::Rules;
+use crate::plan::{Expr, Kind, Op, Rules};
 
 /// Updates the rows that store another generated value than they would get now, under the table's
 /// constraints, and says how many there were. The `kept` columns stay as they are.
@@ -74,12 +74,29 @@ pub async fn find_stale(
     Ok(())
 }
 
+/// Whether the cast into the column's type went by a setting or a label, so that nobody can repeat it.
+fn depends_on_its_writer(value: &Expr) -> bool {
+    match &value.kind {
+        Kind::Apply(Op::Cast(cast), _) if cast.volatility() != Volatility::Immutable => {
+            // Their text is the same in every session, since there is one `DateStyle`.
+            !matches!(cast.from, Type::Date | Type::Timestamp)
+                || cast.to.category() != Category::String
+        }
+        Kind::Apply(Op::Cast(_) | Op::Fit(..) | Op::Constrain(_), args) => {
+            depends_on_its_writer(&args[0])
+        }
+        _ => false,
+    }
+}
+
 async fn rules_and_rows(
     env: &dyn Environment,
     table: &Arc<Table>,
     statement: &Statement,
 ) -> Result<(Rules, Scan)> {
-    let rules = bind::run(Lookups::new(env), |binder: &mut Binder| binder.own_rules(table)).await?;
+    let mut rules =
+        bind::run(Lookups::new(env), |binder: &mut Binder| binder.own_rules(table)).await?;
+    rules.generated.retain(|(_, value)| !depends_on_its_writer(value));
     if rules.names_relations() {
         env.load_relation_names().await?;
     }

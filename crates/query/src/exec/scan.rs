@@ -12,6 +12,7 @@ use futures::FutureExt;
 use smallvec::SmallVec;
 
 use super::Cx;
+use super::partitions::Chosen;
 use super::relay::Stream;
 use super::usage::Reading;
 use crate::plan::{Expr, IndexPath, KeyLimit, KeyMatch, Node, Operator, Scan};
@@ -110,7 +111,7 @@ impl<'a> Cx<'a> {
         }
         let chosen = match &scan.partitions {
             Some(partitions) => Box::pin(self.prune(scan, partitions)).await?,
-            None => Vec::new(),
+            None => Chosen::default(),
         };
         let Some(path) = &scan.path else {
             return self.read(scan, &chosen, None, expected, &mut sieve).await;
@@ -206,7 +207,7 @@ impl<'a> Cx<'a> {
     async fn read(
         self,
         scan: &Scan,
-        chosen: &[usize],
+        chosen: &Chosen,
         range: Option<KeyRange<'_>>,
         expected: Option<usize>,
         sieve: &mut impl Sieve,

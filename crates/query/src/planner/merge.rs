@@ -33,6 +33,11 @@ enum Place {
 }
 
 impl Column {
+    /// See [`Merger::parts_left`].
+    fn share(&self) -> usize {
+        usize::from(self.parts > 100)
+    }
+
     fn suits(&self, place: Place) -> bool {
         match place {
             Place::Value => true,
@@ -47,12 +52,17 @@ struct Merger {
     /// See [`Plan::merged`].
     merged: BTreeSet<Slot>,
     inlined: Vec<(Cte, Node)>,
-    parts_left: usize,
+    /// The subqueries that call a volatile function, by their positions.
+    volatile: Vec<bool>,
+    /// For short columns and for long ones, so that those can't use up the others' share.
+    parts_left: [usize; 2],
 }
 
 pub(super) fn merge(plan: &mut Plan) {
     let merged = plan.merged.drain(..).collect();
-    let mut merger = Merger { merged, inlined: Vec::new(), parts_left: MOST_PARTS_ADDED };
+    let volatile = plan.subqueries.iter().map(|it| it.calls_volatile).collect();
+    let mut merger =
+        Merger { merged, inlined: Vec::new(), volatile, parts_left: [MOST_PARTS_ADDED; 2] };
     merger.query(&mut plan.root, &mut plan.outputs);
     for Subquery { node, output, .. } in plan.subqueries.iter_mut().rev() {
         merger.query(node, std::slice::from_mut(output));
@@ -120,7 +130,7 @@ impl Merger {
             for (slot, value) in values {
                 self.write_out(value, &columns, Place::Value);
                 if self.merged.contains(slot)
-                    && let Some(parts) = size_if_movable(value)
+                    && let Some(parts) = size_if_movable(value, &self.volatile)
                 {
                     columns.insert(
                         *slot,
@@ -138,6 +148,10 @@ impl Merger {
             _ => Place::Value,
         };
         node.operator.each_expr(&mut |expr| self.write_out(expr, &columns, place));
+        // A subquery may read one of its CTEs, which end with it.
+        if let Operator::With { .. } = node.operator {
+            columns.retain(|_, it| !it.value.any(&mut |it| matches!(it.kind, Kind::Subquery(_))));
+        }
         match node.operator {
             Operator::Filter(_)
             | Operator::Join(_)
@@ -159,8 +173,10 @@ impl Merger {
         }
         match expr.as_slot().and_then(|slot| columns.get(&slot)) {
             _ if columns.is_empty() => {}
-            Some(column) if column.parts <= self.parts_left && column.suits(place) => {
-                self.parts_left -= column.parts;
+            Some(column)
+                if column.parts <= self.parts_left[column.share()] && column.suits(place) =>
+            {
+                self.parts_left[column.share()] -= column.parts;
                 expr.kind = column.value.kind.clone();
             }
             _ => expr.args_mut().iter_mut().for_each(|arg| self.write_out(arg, columns, place)),
@@ -181,16 +197,20 @@ fn has_late_guard(node: &Node) -> bool {
 }
 
 /// How many parts a value has, if it is computed from a row, and may as well be computed elsewhere.
-fn size_if_movable(value: &Expr) -> Option<usize> {
-    /// This also bounds how much deeper an expression gets.
-    const MOST_PARTS: usize = 100;
+fn size_if_movable(value: &Expr, volatile: &[bool]) -> Option<usize> {
+    /// This bounds how much deeper an expression gets.
+    const MOST_LEVELS: usize = 100;
     let mut parts = 0;
     let stays = value.any(&mut |part| {
         parts += 1;
-        parts > MOST_PARTS || matches!(part.kind, Kind::Subquery(_))
-    });
+        parts > MOST_PARTS_ADDED || matches!(&part.kind, Kind::Subquery(it) if volatile[it.id.0])
+    }) || is_deeper(value, MOST_LEVELS);
     let is_computed = value.as_slot().is_none() && value.reads(|_| true);
     (!stays && is_computed && !value.is_volatile()).then_some(parts)
+}
+
+fn is_deeper(value: &Expr, levels: usize) -> bool {
+    levels == 0 || value.args().iter().any(|arg| is_deeper(arg, levels - 1))
 }
 
 /// Whether `value` comes to NULL, with no error, where an outer join has made up the row of `side`.

@@ -7,6 +7,7 @@ use baton_sim::checks::Verdict;
 use baton_sim::disasters::{
     Lag, WayOn, cold_start_of_two, older_lone_folder, skewed_snapshots, sole_survivor,
 };
+use baton_sim::sql::Query;
 use baton_sim::{Scenario, Stack, simulate};
 use baton_simhost::{DiskImage, Link, Machine};
 
@@ -212,4 +213,19 @@ fn snapshots_of_different_instants_give_sql_no_wrong_answer() {
         let disaster = async move |stage: &Stage| skewed_snapshots(stage, lag).await;
         suffer((Stack::Sql, 3), 3, &[], disaster);
     }
+}
+
+/// The original may have been overridden any number of times since the backup, or since the survivor's copy.
+#[test]
+fn a_database_that_has_skipped_lives_calls_an_id_of_any_later_life_aborted() {
+    suffer((Stack::Sql, 3), 1, &[], async |stage| {
+        sole_survivor(stage).await?;
+        let mut session = baton_sim::sql::connect(stage, Some(0)).await;
+        for function in ["baton_outcome", "pg_xact_status"] {
+            let question = Query::new(format!("SELECT {function}('{}')", 9_000_000_u64 << 40));
+            let answer = session.query(&question, &[]).await;
+            assert_eq!(answer.expect("it has an outcome")[0][0], "aborted");
+        }
+        Ok(())
+    });
 }

@@ -325,6 +325,8 @@ impl Draft<'_> {
         for view in view::broken_views(env, oid, Some(&self.table.columns)).await? {
             dropping.relation(env, view.oid).await?;
         }
+        Box::pin(dropping.broken_policies(env, oid)).await?;
+        self.table.security = env.access.table(oid, TableLock::AccessShare).await?.security.clone();
         Ok(())
     }
 

@@ -237,7 +237,7 @@ impl Draft<'_> {
         };
         if index.kind == IndexKind::PrimaryKey {
             // A query that groups by the key may read the table's other columns.
-            self.saved_around(dropping.policies_of_key(env, table)).await?;
+            self.saved_around(dropping.broken_policies(env, table)).await?;
             for view in view::broken_views(env, table, None).await? {
                 dropping.relation(env, view.oid).await?;
             }

@@ -1,14 +1,15 @@
 //! Creates, alters and drops policies, which are part of their table's definition.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use baton_catalog::{Named, PUBLIC_ROLE, Policy, PolicyCommand, Relation, Table};
 use baton_syntax::Kind;
 use baton_syntax::code::{PolicyAction, PolicyClauses, PolicyStatement};
-use baton_transactions::TableLock;
+use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result, sql_error};
 
-use super::{Env, find_owned, no_relation, resolve, role, skip_or_fail, stored, wrong_kind};
+use super::{Env, find_owned, no_relation, resolve, role, skip_or_fail, stored, view, wrong_kind};
 
 pub(super) async fn run(env: &Env, statement: &PolicyStatement) -> Result<()> {
     let PolicyStatement { name, table: written, action } = statement;
@@ -103,4 +104,28 @@ fn find_roles(env: &Env, names: &[String]) -> Result<Vec<Oid>> {
 /// Whether a policy of `bearer` needs a column of another relation.
 pub(super) fn needs_column(bearer: &Relation, relation: Oid, column: usize) -> bool {
     bearer.oid != relation && bearer.policies().iter().any(|it| it.reads(relation, column))
+}
+
+/// The policies that a relation's saved definition no longer serves, with their tables. One may group by
+/// its primary key, or make or take apart a whole row of it.
+pub(super) async fn broken_by(env: &Env, relation: Oid) -> Result<Vec<(Arc<Table>, Policy)>> {
+    let views = view::readers(env, relation).await?;
+    let carriers = views.iter().filter(|it| it.has_records()).map(|it| it.oid);
+    let sources = BTreeSet::from_iter(carriers.chain([relation]));
+    let uses = |policy: &Policy| policy.objects().any(|it| sources.contains(&it));
+    let (mut bearers, mut broken) = (BTreeSet::from([relation]), Vec::new());
+    for &source in &sources {
+        bearers.extend(super::users_where(env, source, |it| it.policies().iter().any(uses)).await?);
+    }
+    for oid in bearers {
+        let found = env.access.by_oid(oid, TableLock::AccessShare, Wait::Block).await?;
+        let Some(Relation::Table(bearer)) = found else { continue };
+        for policy in bearer.security.policies.iter().filter(|it| oid == relation || uses(it)) {
+            let bound = baton_query::check_policy(&**env, &bearer, policy).await;
+            if view::unless_broken(bound)?.is_none() {
+                broken.push((bearer.clone(), policy.clone()));
+            }
+        }
+    }
+    Ok(broken)
 }

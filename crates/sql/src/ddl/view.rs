@@ -144,7 +144,7 @@ pub(super) fn unless_broken<T>(bound: Result<T>) -> Result<Option<T>> {
 }
 
 /// The views of a relation, and those that may get its whole rows from one of these in turn.
-async fn readers(env: &Env, relation: Oid) -> Result<Vec<Arc<View>>> {
+pub(super) async fn readers(env: &Env, relation: Oid) -> Result<Vec<Arc<View>>> {
     let (mut pending, mut readers) = (vec![relation], Vec::<Arc<View>>::new());
     while let Some(source) = pending.pop() {
         for oid in users_where(env, source, |it| is_view_of(it, source)).await? {
@@ -195,6 +195,13 @@ pub(super) async fn require_none_broken(
     relation: Oid,
     changed: Option<&[Column]>,
 ) -> Result<()> {
+    if let Some((table, policy)) = Box::pin(super::policy::broken_by(env, relation)).await?.first()
+    {
+        return Err(SqlError::unsupported(format_args!(
+            "a change after which policy \"{}\" on table \"{}\" would not be valid",
+            policy.name, table.name
+        )));
+    }
     match broken_views(env, relation, changed).await?.first() {
         Some(view) => Err(SqlError::unsupported(format_args!(
             "changing a relation whose whole rows view \"{}\" takes apart",

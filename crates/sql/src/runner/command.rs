@@ -65,7 +65,15 @@ impl Runner {
         }
         // A held cursor can go back by one `FETCH` only, so earlier replies must stand.
         caller.confirm().await?;
-        self.start_statement(caller).await?;
+        if matches!(command, Command::Close(_) | Command::Deallocate(_))
+            && block.status() == crate::TransactionStatus::InTransaction
+        {
+            // A failure would lose the block. So it reads nothing, and then has nothing to wait for.
+            block.enter()?;
+            env.transaction().check_running().or_sql()?;
+        } else {
+            self.start_statement(caller).await?;
+        }
         let is_in_transaction = call.among_several || env.frames.are_any_open();
         let require_block =
             |what| if is_in_transaction { Ok(()) } else { block.require_block(what) };

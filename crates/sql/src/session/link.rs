@@ -21,7 +21,7 @@ use super::proxied::{Notes, Sequel, Stage};
 use super::replies::{Position, Replies, Retraction};
 use super::rerun::Rerun;
 use crate::engine::Signal;
-use crate::runner::{Caller, Commit, Outcome, Progress, Ran, Runner, Undo};
+use crate::runner::{Caller, Commit, Outcome, Progress, Purpose, Ran, Runner, Undo};
 use crate::settings::{KNOWN, Values};
 use crate::{
     Client, Disconnected, Format, Reply, Request, Requests, TransactionStatus, copy, huge,
@@ -180,6 +180,8 @@ impl<'c> Link<'c> {
             Err(_) => {
                 baton_host::rare!("sql: replies taken back");
                 self.take_back_unconfirmed();
+                // The error takes the place of those replies, so a clean-up behind them has not begun.
+                self.replies.note_purpose(Purpose::Work, false);
             }
         }
         confirmed

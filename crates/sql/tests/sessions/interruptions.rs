@@ -98,43 +98,25 @@ fn a_rollback_to_a_savepoint_goes_on_after_its_timeout() {
     }
 }
 
-#[test]
-fn a_block_whose_clean_up_has_timed_out_does_not_end_silently() {
-    with_table(async |cluster, _, session| {
-        session.run("SET statement_timeout = 200; BEGIN; INSERT INTO t VALUES (3, '')").await;
-        session.run("DECLARE c CURSOR FOR TABLE t; SAVEPOINT s").await;
-        cluster.storage().pause();
-        assert_eq!(session.ask("SELECT setval('n', 5)").await, "ERROR:  57014");
-        session.run("ROLLBACK TO s").await;
-        assert_eq!(session.ask("CLOSE c").await, "ERROR:  57014");
-        cluster.storage().resume();
-        assert_eq!(session.ask("COMMIT").await, "ERROR:  57014");
-    });
-}
-
 /// psycopg swallows the failure, and then takes back the blocks around that one in its place.
 #[test]
 fn no_wider_rollback_succeeds_after_a_clean_up_has_timed_out() {
-    for clean_up in ["ROLLBACK TO fee", "DEALLOCATE ALL"] {
-        with_table(async move |cluster, _, session| {
-            let other = cluster.start_node(2).await;
-            let mut neighbour = other.connect().await;
-            session
-                .run("SET statement_timeout = 200; BEGIN; UPDATE t SET v = 'a' WHERE k = 1")
-                .await;
-            session.run("SAVEPOINT credit; SAVEPOINT fee; INSERT INTO t VALUES (3, 'b')").await;
-            neighbour.run("BEGIN; UPDATE t SET v = '' WHERE k = 2").await;
-            cluster.storage().pause();
-            neighbour.send([query("UPDATE t SET v = 'c' WHERE k = 2; COMMIT")]);
-            sleep(Duration::from_millis(50)).await;
-            assert_eq!(session.ask(clean_up).await, "ERROR:  57014");
-            cluster.storage().resume();
-            neighbour.answer().await;
-            assert_eq!(session.ask("ROLLBACK TO credit").await, "ERROR:  57014", "{clean_up}");
-            assert_eq!(session.ask("ROLLBACK").await, "FATAL:  57P01, <closed>", "{clean_up}");
-            assert_eq!(neighbour.ask("SELECT v FROM t WHERE k <> 2").await, ", SELECT 1");
-        });
-    }
+    with_table(async move |cluster, _, session| {
+        let other = cluster.start_node(2).await;
+        let mut neighbour = other.connect().await;
+        session.run("SET statement_timeout = 200; BEGIN; UPDATE t SET v = 'a' WHERE k = 1").await;
+        session.run("SAVEPOINT credit; SAVEPOINT fee; INSERT INTO t VALUES (3, 'b')").await;
+        neighbour.run("BEGIN; UPDATE t SET v = '' WHERE k = 2").await;
+        cluster.storage().pause();
+        neighbour.send([query("UPDATE t SET v = 'c' WHERE k = 2; COMMIT")]);
+        sleep(Duration::from_millis(50)).await;
+        assert_eq!(session.ask("ROLLBACK TO fee").await, "ERROR:  57014");
+        cluster.storage().resume();
+        neighbour.answer().await;
+        assert_eq!(session.ask("ROLLBACK TO credit").await, "ERROR:  57014");
+        assert_eq!(session.ask("ROLLBACK").await, "FATAL:  57P01, <closed>");
+        assert_eq!(neighbour.ask("SELECT v FROM t WHERE k <> 2").await, ", SELECT 1");
+    });
 }
 
 #[test]
@@ -243,4 +225,35 @@ fn a_transactions_advisory_lock_gives_its_replies_a_deadline() {
         session.run("BEGIN; SELECT pg_advisory_xact_lock(1)").await;
         assert_eq!(session.keepalive.lock().unwrap().user_timeout, Some(Duration::from_secs(30)));
     });
+}
+
+#[test]
+fn clean_ups_need_no_storage_and_so_meet_no_timeout() {
+    with_table(async |cluster, _, session| {
+        session.run("SET statement_timeout = 200; BEGIN; INSERT INTO t VALUES (3, '')").await;
+        session.run("DECLARE c CURSOR FOR TABLE t; PREPARE p AS SELECT; SAVEPOINT s").await;
+        cluster.storage().pause();
+        assert_eq!(session.ask("SELECT setval('n', 5)").await, "ERROR:  57014");
+        for clean_up in ["ROLLBACK TO s", "CLOSE c", "DEALLOCATE p", "CLOSE ALL; RELEASE s"] {
+            session.run(clean_up).await;
+        }
+        cluster.storage().resume();
+        assert_eq!(session.ask("COMMIT; SELECT count(*) FROM t").await, "COMMIT, 3, SELECT 1");
+    });
+}
+
+#[test]
+fn a_statement_that_is_stopped_while_a_clean_up_follows_it_fails_alone() {
+    for clean_up in ["RELEASE s", "CLOSE ALL", "DEALLOCATE ALL"] {
+        with_table(async move |cluster, node, session| {
+            session.run("BEGIN; INSERT INTO t VALUES (3, ''); SAVEPOINT s").await;
+            cluster.storage().pause();
+            session.start_waiting(&format!("INSERT INTO t VALUES (4, ''); {clean_up}")).await;
+            cancel(node, session).await;
+            assert_eq!(session.answer().await, "ERROR:  57014");
+            cluster.storage().resume();
+            session.run("ROLLBACK TO s; COMMIT").await;
+            assert_eq!(session.ask("SELECT max(k) FROM t").await, "3, SELECT 1");
+        });
+    }
 }

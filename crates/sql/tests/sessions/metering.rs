@@ -50,14 +50,11 @@ fn a_statement_may_have_tens_of_thousands_of_aggregates() {
     });
 }
 
-/// Expected to fail: the binder compares each call with all the earlier ones.
 #[test]
-#[should_panic(expected = "the calls took too long to bind")]
 fn a_statement_may_have_tens_of_thousands_of_window_calls() {
     with_session(async |session| {
         let calls = list(20_000, ",", |i| format!("lag(1, {i}) OVER ()"));
         let answer = session.ask(&format!("SELECT cardinality(ARRAY[{calls}])")).await;
-        assert_ne!(answer, "ERROR:  54000", "the calls took too long to bind");
         assert_eq!(answer, "20000, SELECT 1");
     });
 }

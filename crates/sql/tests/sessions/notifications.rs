@@ -173,3 +173,30 @@ fn an_exchange_does_not_end_as_if_an_evicted_listener_had_caught_up() {
         assert_eq!(sender.answer().await, "NOTIFY");
     });
 }
+
+#[test]
+fn a_long_certification_holds_up_no_other_notifying_commit_and_is_heard_after_it() {
+    simulate(None, async {
+        let cluster = Cluster::new();
+        let (nodes, mut listener, mut payer) = pair(&cluster).await;
+        let (slow, mut report) = (cluster.start_node(3).await, nodes[0].connect().await);
+        payer.run("CREATE TABLE ledger AS SELECT 1 n; CREATE TABLE total (n int)").await;
+        // The nodes have handed over their buckets by then.
+        sleep(Duration::from_secs(5)).await;
+        let mut locker = slow.connect().await;
+        locker.run("INSERT INTO ledger SELECT generate_series(1, 40000)").await;
+        report.run("BEGIN ISOLATION LEVEL SERIALIZABLE; NOTIFY jobs, 'report'").await;
+        report.run("INSERT INTO total SELECT count(*) FROM ledger").await;
+        // The report must fetch each leaf again, over a slow link.
+        locker.run("SELECT count(*) FROM (SELECT FROM ledger FOR UPDATE) locked").await;
+        slow.machine
+            .link_to(nodes[0].machine)
+            .set_delay(baton_simhost::Delay::micros(40_000, 40_000));
+        report.send([query("COMMIT")]);
+        sleep(Duration::from_millis(400)).await;
+        payer.run("SET lock_timeout = 100; NOTIFY jobs, 'payment'").await;
+        assert!(timeout(Duration::from_millis(1), report.next_reply()).await.is_err());
+        assert_eq!(report.answer().await, "COMMIT");
+        assert_eq!(heard(&mut listener).await, ["jobs(payment)", "jobs(report)"]);
+    });
+}

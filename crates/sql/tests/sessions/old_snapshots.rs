@@ -211,3 +211,100 @@ fn the_system_tables_can_be_read_while_enums_are_dropped() {
         futures::join!(migrate, read);
     });
 }
+
+const LEDGER: &str = "CREATE TABLE opening AS SELECT 0 cents;
+    CREATE TABLE entry (month int PRIMARY KEY, cents int) PARTITION BY LIST (month);
+    CREATE TABLE jan PARTITION OF entry FOR VALUES IN (1);
+    CREATE TABLE feb PARTITION OF entry FOR VALUES IN (2);
+    INSERT INTO entry VALUES (1, 70), (2, 30);
+    CREATE TABLE mar (LIKE entry INCLUDING ALL); INSERT INTO mar VALUES (3, 5)";
+const TOTAL: &str = "SELECT sum(cents) FROM entry";
+
+#[test]
+fn a_snapshot_does_not_miss_a_partition_that_has_gone_since() {
+    for removal in [
+        "DROP TABLE jan",
+        "ALTER TABLE entry DETACH PARTITION jan",
+        "ALTER TABLE entry DETACH PARTITION jan CONCURRENTLY",
+        "DROP TABLE jan; CREATE TABLE january PARTITION OF entry FOR VALUES IN (1)",
+    ] {
+        with_two(1, async move |_, job, audit| {
+            job.run(LEDGER).await;
+            audit.run(&format!("{SNAPSHOT}; SAVEPOINT s")).await;
+            job.run(removal).await;
+            assert_eq!(audit.ask(&format!("{TOTAL} WHERE month = 2")).await, "30, SELECT 1");
+            for own in ["", "CREATE TABLE may PARTITION OF entry FOR VALUES IN (5)"] {
+                for (sql, if_detached) in [
+                    (TOTAL, "100, SELECT 1"),
+                    ("SELECT cents FROM entry WHERE month < 3 ORDER BY month", "70, 30, SELECT 2"),
+                    ("SELECT cents FROM entry WHERE month = 1", "70, SELECT 1"),
+                    ("DELETE FROM entry WHERE month = 1", "ERROR:  40001"),
+                ] {
+                    let answer =
+                        if removal.contains("DETACH") { if_detached } else { "ERROR:  40001" };
+                    audit.run(own).await;
+                    assert_eq!(audit.ask(sql).await, answer, "{removal}: {own}: {sql}");
+                    audit.run("ROLLBACK TO s").await;
+                }
+            }
+            audit.run(&format!("COMMIT; {SNAPSHOT}; DROP TABLE feb")).await;
+            audit.run("ALTER TABLE entry ATTACH PARTITION mar FOR VALUES IN (3)").await;
+            assert_eq!(audit.ask(TOTAL).await, "5, SELECT 1");
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_does_not_count_the_rows_of_a_table_that_was_attached_since() {
+    for (level, next, answer) in [
+        ("SERIALIZABLE", "COMMIT", "COMMIT"),
+        ("SERIALIZABLE", "UPDATE opening SET cents = 100; COMMIT", "UPDATE 1, ERROR:  40001"),
+        (
+            "REPEATABLE READ",
+            "INSERT INTO entry VALUES (4); TABLE entry",
+            "INSERT 0 1, ERROR:  40001",
+        ),
+    ] {
+        with_two(1, async move |_, job, audit| {
+            job.run(LEDGER).await;
+            audit.run(&format!("BEGIN ISOLATION LEVEL {level}; SELECT")).await;
+            job.run("ALTER TABLE entry ATTACH PARTITION mar FOR VALUES IN (3, 4)").await;
+            assert_eq!(audit.ask(TOTAL).await, "100, SELECT 1");
+            assert_eq!(audit.ask(next).await, answer);
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_finds_the_rows_that_have_left_the_default_partition_since() {
+    with_two(1, async |_, job, audit| {
+        job.run(LEDGER).await;
+        job.run("CREATE TABLE rest PARTITION OF entry DEFAULT; INSERT INTO entry VALUES (4, 9)")
+            .await;
+        audit.run(SNAPSHOT).await;
+        let split = "DELETE FROM rest; CREATE TABLE apr PARTITION OF entry FOR VALUES IN (4, 5);
+            INSERT INTO entry VALUES (4, 9)";
+        job.run(split).await;
+        audit.run("INSERT INTO entry VALUES (5, 1)").await;
+        assert_eq!(audit.ask(&format!("{TOTAL} WHERE month IN (4, 5)")).await, "10, SELECT 1");
+    });
+}
+
+#[test]
+fn a_snapshot_cannot_read_a_table_that_has_taken_anothers_name_since() {
+    for change in [
+        "DROP TABLE payment; CREATE TABLE payment (id int PRIMARY KEY, cents int UNIQUE)",
+        "DROP TABLE payment; CREATE TABLE payment (id int, cents int) PARTITION BY LIST (id)",
+        "ALTER TABLE payment RENAME TO archive; ALTER TABLE next RENAME TO payment",
+    ] {
+        for sql in ["TABLE payment", "SELECT FROM payment WHERE cents = 100"] {
+            with_two(1, async move |_, job, audit| {
+                job.run(&format!("{PAYMENTS}; CREATE TABLE next (id int, cents int UNIQUE)")).await;
+                audit.run(SNAPSHOT).await;
+                job.run(&format!("{SNAPSHOT}; {change}; {sql}; COMMIT")).await;
+                assert_eq!(audit.ask(sql).await, "ERROR:  40001", "{change}: {sql}");
+                audit.run(&format!("ROLLBACK; {SNAPSHOT}; {sql}")).await;
+            });
+        }
+    }
+}

@@ -1,8 +1,6 @@
 //! Differences from PostgreSQL 15 that are still open. Each test is expected to fail.
 
-use baton_sql::Request;
-
-use crate::harness::{bytes, parse, with_session};
+use crate::harness::with_session;
 
 const OPEN: &str = "it still differs";
 
@@ -16,27 +14,9 @@ fn check(setup: &'static str, sql: &'static str, answer: &'static str) {
 
 #[test]
 #[should_panic(expected = "it still differs")]
-fn the_parameter_of_nextval_is_a_regclass() {
-    with_session(async |session| {
-        let describe = Request::DescribeStatement(bytes(""));
-        let replies =
-            session.exchange([parse("", "SELECT nextval($1)"), describe, Request::Sync]).await;
-        assert!(replies.concat().contains("2205"), "{OPEN}");
-    });
-}
-
-#[test]
-#[should_panic(expected = "it still differs")]
-fn a_generated_column_may_have_a_cast_that_depends_on_the_zone() {
-    let sql = "CREATE TABLE t (day date, midnight timestamptz GENERATED ALWAYS AS (day) STORED)";
-    check("SELECT", sql, "CREATE TABLE");
-}
-
-#[test]
-#[should_panic(expected = "it still differs")]
-fn a_guard_spares_a_computed_column_that_has_a_subquery() {
+fn a_guard_spares_a_computed_column_that_a_subquery_reads() {
     let setup = "CREATE TABLE t (n int); INSERT INTO t VALUES (0), (2)";
-    let sql =
-        "SELECT sum(share) FILTER (WHERE n <> 0) FROM (SELECT n, (SELECT 6) / n AS share FROM t) s";
+    let sql = "SELECT sum((SELECT share FROM t LIMIT 1)) FILTER (WHERE n <> 0)
+        FROM (SELECT n, 6 / n AS share FROM t) s";
     check(setup, sql, "3, SELECT 1");
 }

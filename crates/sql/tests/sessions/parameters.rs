@@ -78,3 +78,15 @@ fn a_sequence_may_be_given_by_its_oid() {
         assert_eq!(session.answer().await, "1, SELECT 1");
     });
 }
+
+#[test]
+fn the_parameter_of_nextval_is_a_regclass() {
+    with_session(async |session| {
+        session.run("CREATE SEQUENCE s").await;
+        let (draw, describe) =
+            (parse("", "SELECT nextval($1)"), Request::DescribeStatement(bytes("")));
+        assert!(session.exchange([draw, describe, Request::Sync]).await.concat().contains("2205"));
+        session.send([bind("", "", &["public.s"]), execute("", 0), Request::Sync]);
+        assert_eq!(session.answer().await, "1, SELECT 1");
+    });
+}

@@ -275,3 +275,18 @@ fn a_prepared_statement_is_explained_in_json_with_each_side_of_its_join() {
         );
     });
 }
+
+#[test]
+fn a_guard_spares_a_computed_column_that_is_long_or_has_a_subquery() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (n int); INSERT INTO t VALUES (0), (2)").await;
+        let long = format!("coalesce(6 / n{})", ", n + 1".repeat(60));
+        for share in ["(SELECT 6) / n", "(SELECT 6 / t.n FROM t u WHERE u.n = t.n)", &long] {
+            let sql = format!(
+                "SELECT sum(share) FILTER (WHERE n <> 0), max(CASE WHEN n <> 0 THEN share END)
+                FROM (SELECT n, {share} AS share FROM t) s"
+            );
+            assert_eq!(session.ask(&sql).await, "3|3, SELECT 1", "{share}");
+        }
+    });
+}

@@ -247,3 +247,27 @@ fn a_false_guard_spares_the_value_that_an_index_would_look_for() {
         }
     });
 }
+
+#[test]
+fn no_change_of_a_column_breaks_a_policy_that_uses_whole_rows() {
+    const FIELD: &str = "EXISTS (SELECT FROM (SELECT a AS r FROM a) s WHERE (r).y = m)";
+    for (policy, change, answer) in [
+        (FIELD, "a DROP y", "ERROR:  2BP01"),
+        (FIELD, "a DROP y CASCADE", "ALTER TABLE"),
+        (FIELD, "a RENAME y TO w", "ERROR:  0A000"),
+        (FIELD, "a ALTER y TYPE text", "ERROR:  0A000"),
+        (FIELD, "a ADD z int, DROP x", "ALTER TABLE"),
+        ("t = ROW(1, 2)::t", "t ADD z int", "ERROR:  0A000"),
+        ("t = ROW(1, 2)::t", "t DROP m CASCADE", "ALTER TABLE"),
+    ] {
+        with_session(async move |session| {
+            let schema =
+                "CREATE TABLE a (x int, y int); CREATE TABLE t (n int, m int); CREATE ROLE u;
+                GRANT ALL ON a, t TO u; ALTER TABLE t ENABLE ROW LEVEL SECURITY";
+            session.run(&format!("{schema}; CREATE POLICY p ON t USING ({policy})")).await;
+            let got = session.ask(&format!("ALTER TABLE {change}")).await;
+            assert!(got.ends_with(answer), "{change}: {got}");
+            session.run("SET ROLE u; TABLE t").await;
+        });
+    }
+}

@@ -17,6 +17,9 @@ use crate::{Direction, Error, Result, Transaction};
 
 impl Transaction {
     pub(crate) async fn certify(&self, writer: &Arc<Writer>, reads: Vec<Span>) -> Result<()> {
+        if self.0.has_outdated_read.get() {
+            return Err(Error::ReadsChanged);
+        }
         let connection = self.connection();
         let snapshot = self.snapshot_if_taken().expect("it has read");
         let at = connection.interruptible(self.node().pipeline.timestamp(writer)).await??;

@@ -5,7 +5,6 @@
 //! the asker's, so it holds only for snapshots taken before the question was sent (rule 20).
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use baton_model::Timestamp;
 use futures::future::try_join_all;
@@ -17,9 +16,6 @@ use crate::database::NodeState;
 use crate::locks::deadlock::Party;
 use crate::peers::{Answer, Question};
 use crate::{Connection, Error, Result, Xid};
-
-/// How long a life that this node has not heard of may take to show up in its view.
-const VIEW_LAG: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
@@ -174,7 +170,9 @@ impl Connection {
     pub async fn outcome_sparing_others(&self, xid: Xid) -> Result<Status> {
         let inquiry = Inquiry::Decide(Some(self.0.session.user.load(Ordering::Relaxed)));
         // The search for deadlocks asks the transaction's life, so that life must exist.
-        self.await_life_of(xid).await?;
+        if !self.has_life_of(xid).await? {
+            return Ok(Status::Aborted);
+        }
         // This wait is for no lock, so observers must not be shown the last one that was wanted.
         *self.0.session.wanted.lock() = Default::default();
         self.unless_deadlocked(Party::End(xid), self.look_up(xid, inquiry)).await
@@ -185,16 +183,25 @@ impl Connection {
         self.0.session.user.store(user, Ordering::Relaxed);
     }
 
-    async fn await_life_of(&self, xid: Xid) -> Result<()> {
-        let admitted = self.node().life.wait_for_view(|view| xid.life() <= view.last_life);
-        let admitted = self.interruptible(baton_host::timeout(VIEW_LAG, admitted)).await?;
-        admitted.map_err(|_| Error::FutureXid(xid))??;
-        Ok(())
+    /// False for an ID from a history that a restore or an override has left behind. No skip can clear all
+    /// of that one's lives. If a life here ever gets the same number, its random first serial keeps them apart.
+    async fn has_life_of(&self, xid: Xid) -> Result<bool> {
+        let life = &self.node().life;
+        if xid.life() > life.view().last_life {
+            let last = self.interruptible(Box::pin(life.last_admitted())).await??;
+            if xid.life() > last {
+                return last.may_follow_a_skip().then_some(false).ok_or(Error::FutureXid(xid));
+            }
+        }
+        self.interruptible(life.wait_for_view(|view| xid.life() <= view.last_life)).await??;
+        Ok(true)
     }
 
     async fn look_up(&self, xid: Xid, inquiry: Inquiry) -> Result<Status> {
         let node = self.node();
-        self.await_life_of(xid).await?;
+        if !self.has_life_of(xid).await? {
+            return Ok(Status::Aborted);
+        }
         self.note_data();
         let mut report = self.interruptible(node.inquire(xid, inquiry)).await??;
         if report == Report::Ended(Verdict::Aborted) && node.life.view().fences(xid.life()) {

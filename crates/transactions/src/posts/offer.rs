@@ -12,7 +12,6 @@ use futures::FutureExt;
 use super::Posted;
 use crate::commit::knowledge::LATEST;
 use crate::commit::pipeline::Dependency;
-use crate::database::system;
 use crate::locks::deadlock::Awaited;
 use crate::locks::mode::Mode;
 use crate::row::request::{Base, Edit, Expects, Request};
@@ -99,14 +98,9 @@ impl Offer<'_> {
 
     /// Tries again after [`Refusal::Unfit`]. From now on it fetches the leaf, and brings the fields that it
     /// needs into the cell. `defaults` is a row of the values that columns have in rows older than they are.
-    pub async fn try_with_defaults(&mut self, mut defaults: Vec<u8>) -> Result<Added> {
+    /// Those go into a committed version, so they must be from a committed definition.
+    pub async fn try_with_defaults(&mut self, defaults: Vec<u8>) -> Result<Added> {
         let transaction = self.statement.transaction();
-        // Those go into a committed version, so the columns must be there to stay.
-        if transaction.0.writes.borrow().spans.0.iter().any(|span| span.tree == system::ROOT)
-            && !baton_host::planted!("row-takes-an-uncommitted-default")
-        {
-            defaults.clear();
-        }
         let pipeline = &transaction.node().pipeline;
         let durable = transaction.node().life.until_ended(pipeline.settle(pipeline.all_queued()));
         transaction.connection().interruptible(durable).await??;

@@ -142,7 +142,7 @@ impl Attempt<'_> {
                     let level = || self.requester.node.life.view().level;
                     if let Some(defaults) =
                         defaults.filter(|_| large.is_none() || level() >= Level::SECOND)
-                        && cell.bring_in(addition, value, defaults).and(large).is_some()
+                        && cell.bring_in(addition, value, defaults, level()).and(large).is_some()
                     {
                         baton_host::observe!("written-at", Level::SECOND.0.into());
                     }

@@ -7,15 +7,15 @@
 use std::sync::Arc;
 
 use baton_fields::{
-    Exact, INT, SMALL_NUMERIC, VERSION, read_integer, read_last_integer, take_field, write_field,
-    write_integer, write_tag,
+    ABSENT, Exact, INT, SMALL_NUMERIC, VERSION, read_integer, read_last_integer, take_field,
+    write_field, write_integer, write_tag,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::limits::MAX_DEPTH;
 use crate::{Array, Interval, Jsonb, Numeric, Result, SqlError, Text, Type, Value, sql_error};
 
-// These numbers are stored, and never change. `baton_fields` has 2 and 4.
+// These numbers are stored, and never change. `baton_fields` has 2, 4 and 21.
 const NULL: u8 = 0;
 const BOOL: u8 = 1;
 const FLOAT: u8 = 3;
@@ -250,11 +250,36 @@ fn damaged() -> SqlError {
 }
 
 /// Sets `out[i]` for each stored column `i < out.len()` for which `wanted(i)`, leaving the rest.
-/// Returns how many of `out`'s columns the row has: those beyond were added after it was written.
+/// Returns how many of `out`'s columns the row has.
 #[inline(always)]
 pub fn decode_row(
     bytes: &[u8],
     wanted: impl Fn(usize) -> bool,
+    out: &mut [Value],
+) -> Result<usize> {
+    decode_fields(bytes, wanted, |_| None, out)
+}
+
+/// The same for a table's row. `missing` gives the value of a column that the row is too old for.
+#[inline(always)]
+pub fn decode_table_row<'v>(
+    bytes: &[u8],
+    wanted: impl Fn(usize) -> bool,
+    missing: impl Fn(usize) -> &'v Value,
+    out: &mut [Value],
+) -> Result<()> {
+    let stored = decode_fields(bytes, wanted, |column| Some(missing(column)), out)?;
+    for (column, slot) in out.iter_mut().enumerate().skip(stored) {
+        slot.clone_from(missing(column));
+    }
+    Ok(())
+}
+
+#[inline(always)]
+fn decode_fields<'v>(
+    bytes: &[u8],
+    wanted: impl Fn(usize) -> bool,
+    missing: impl Fn(usize) -> Option<&'v Value>,
     out: &mut [Value],
 ) -> Result<usize> {
     let mut fields = Fields::of_row(bytes)?;
@@ -286,6 +311,7 @@ pub fn decode_row(
                     *text = read_text(payload).ok_or_else(damaged)?;
                 }
             }
+            _ if kind == ABSENT => slot.clone_from(missing(column).ok_or_else(damaged)?),
             _ => *slot = read_value(kind, payload, MAX_DEPTH).ok_or_else(damaged)?,
         }
     }

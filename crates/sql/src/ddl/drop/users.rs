@@ -4,11 +4,11 @@
 use baton_catalog::{
     Column, ColumnDefault, Domain, Policy, Relation, Routine, StoredSql, Table, Trigger,
 };
-use baton_transactions::{TableLock, Wait};
+use baton_transactions::Wait;
 use baton_values::{Oid, Result};
 
 use super::{Dropping, LOCK, Removal};
-use crate::ddl::{Draft, Env, policy, routine, stored, types, view};
+use crate::ddl::{Draft, Env, policy, routine, stored, types};
 
 fn draws(column: &Column, object: Oid) -> bool {
     matches!(column.default, Some(ColumnDefault::Sequence { sequence, .. }) if sequence == object)
@@ -94,22 +94,12 @@ impl Dropping {
         Ok(())
     }
 
-    /// Drops the policies that group by a primary key which the table's saved definition has lost.
-    pub async fn policies_of_key(&self, env: &Env, keyed: Oid) -> Result<()> {
-        let reads = |policy: &&Policy| policy_needs(policy, keyed);
-        let is_reader = |it: &Relation| it.policies().iter().any(|policy| reads(&policy));
-        let candidates = self.candidates(env, keyed).await?;
-        for reader in env.access.relations_using(&candidates, &[keyed], is_reader).await? {
-            let found = env.access.by_oid(reader.oid, TableLock::AccessShare, Wait::Block).await?;
-            let Some(Relation::Table(bearer)) = found else { continue };
-            for policy in bearer.security.policies.iter().filter(reads) {
-                let bound = baton_query::check_policy(&**env, &bearer, policy).await;
-                if view::unless_broken(bound)?.is_none() {
-                    let mut table = Table::clone(&*env.access.table(bearer.oid, LOCK).await?);
-                    self.policies(env, &mut table, |it| it.oid == policy.oid)?;
-                    env.access.save(table).await?;
-                }
-            }
+    /// Drops the policies that a relation's saved definition no longer serves.
+    pub async fn broken_policies(&self, env: &Env, relation: Oid) -> Result<()> {
+        for (bearer, broken) in policy::broken_by(env, relation).await? {
+            let mut table = Table::clone(&*env.access.table(bearer.oid, LOCK).await?);
+            self.policies(env, &mut table, |it| it.oid == broken.oid)?;
+            env.access.save(table).await?;
         }
         Ok(())
     }

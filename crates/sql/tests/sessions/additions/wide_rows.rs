@@ -92,3 +92,47 @@ fn a_column_that_is_rolled_back_leaves_nothing_in_the_row() {
         assert_eq!(stage.keeper.ask("SELECT later, bonus FROM account").await, "7|9, SELECT 1");
     });
 }
+
+#[test]
+fn an_old_row_takes_additions_past_long_defaults_and_after_other_ddl() {
+    for (memo, terms, ddl) in [
+        (3000, 1400, ""),
+        (0, 9000, ""),
+        (0, 0, "CREATE TEMP TABLE batch ()"),
+        (0, 0, "COMMENT ON TABLE old IS 'old'"),
+    ] {
+        baton_simhost::run(1, async move {
+            let mut stage = Stage::new().await;
+            let schema = format!(
+                "CREATE TABLE old (id int PRIMARY KEY, memo text);
+                INSERT INTO old VALUES (1, repeat('x', {memo}));
+                ALTER TABLE old ADD terms text DEFAULT repeat('t', {terms}),
+                    ADD tag text DEFAULT repeat('g', 20), ADD held bigint DEFAULT 0;
+                ALTER TABLE old ALTER held SET (reservable)"
+            );
+            stage.keeper.run(&schema).await;
+            let (mut first, mut second) = (connect(&stage, 0).await, connect(&stage, 1).await);
+            first.run(&format!("BEGIN; {ddl}; UPDATE old SET held = held + 1 WHERE id = 1")).await;
+            let read = "SELECT length(terms), length(tag), held FROM old";
+            assert_eq!(second.ask(read).await, format!("{terms}|20|0, SELECT 1"));
+            second.run("UPDATE old SET held = held + 1, tag = 'new' WHERE id = 1").await;
+            first.run("COMMIT; ANALYZE old").await;
+            for change in ["", "CREATE INDEX ON old (md5(terms))", "VACUUM FULL old"] {
+                second.run(change).await;
+                assert_eq!(second.ask(read).await, format!("{terms}|3|2, SELECT 1"));
+            }
+        });
+    }
+}
+
+#[test]
+fn a_drop_of_a_column_that_is_rolled_back_leaves_its_default() {
+    baton_simhost::run(1, async {
+        let mut stage = Stage::new().await;
+        create(&mut stage, 10).await;
+        let undone = "BEGIN; ALTER TABLE wide DROP between_them;
+            UPDATE wide SET c = c + 1 WHERE id = 1; ROLLBACK";
+        stage.keeper.run(undone).await;
+        assert_eq!(stage.keeper.ask("SELECT between_them, c FROM wide").await, "kept|0, SELECT 1");
+    });
+}

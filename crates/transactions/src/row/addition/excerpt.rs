@@ -1,13 +1,14 @@
 //! Makes a row fit for an addition whose fields its cell lacks.
 //!
-//! A row that is older than a column gets the fields that its readers assume. A row in overflow gets an
-//! *excerpt* in its [recipe](crate::row::recipe): a short row whose fields replace the stored ones, except
-//! where they are NULL. Escrow and folds then work on the excerpt as they would on a whole row.
+//! A row that is older than a column gets the fields that its readers assume, or marks in place of long ones.
+//! A row in overflow gets an *excerpt* in its [recipe](crate::row::recipe): a short row whose fields replace the
+//! stored ones, except where they are NULL. Escrow and folds then work on the excerpt as they would on a whole row.
 //! Neither step changes what any reader sees, so both are made in the committed version itself.
 
 use std::collections::BTreeMap;
 
-use baton_fields::{VERSION, take_field};
+use baton_fields::{ABSENT_FIELD, VERSION, take_field};
+use baton_model::Level;
 
 use super::{Addition, terms};
 use crate::row::cell::{Body, Cell};
@@ -48,14 +49,30 @@ pub fn lay_over(excerpt: &[u8], row: &mut Vec<u8>) -> Option<()> {
 impl Cell<'_> {
     /// Brings the addition's fields into the newest version, whose value is `row`. `defaults` has those that
     /// the row is too old for. `None` if that has changed nothing.
-    pub fn bring_in(&mut self, addition: &Addition, row: &[u8], defaults: &[u8]) -> Option<()> {
+    pub fn bring_in(
+        &mut self,
+        addition: &Addition,
+        row: &[u8],
+        defaults: &[u8],
+        level: Level,
+    ) -> Option<()> {
         let newest =
             self.versions.first().filter(|it| it.stamp().is_some() && it.kind.is_live())?;
         let wanted = Vec::from_iter(terms::lengths(&addition.stored).map(|(column, _)| column));
         let (mut whole, width) = (fields(row)?, wanted.iter().max()? + 1);
         let stored = whole.len();
-        if stored < width {
-            whole.extend(fields(defaults)?.get(stored..width)?);
+        whole.resize(stored.max(width), ABSENT_FIELD);
+        let defaults = fields(defaults)?;
+        for column in wanted.iter().copied().chain(stored..width) {
+            if whole[column] == ABSENT_FIELD {
+                let default = *defaults.get(column)?;
+                if default.len() <= NUMBER_LEN || wanted.contains(&column) || level < Level::SECOND
+                {
+                    whole[column] = default;
+                } else {
+                    baton_host::observe!("written-at", Level::SECOND.0.into());
+                }
+            }
         }
         let mut kept = newest.body.at_hand().map_or(Some(Vec::new()), fields)?;
         kept.resize(kept.len().max(width), NULL);

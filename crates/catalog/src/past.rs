@@ -1,0 +1,140 @@
+//! Statements use the latest definitions, but read rows at snapshots that may be older. This keeps such a
+//! snapshot from seeing a change of which rows a name stands for, and not the rest of its transaction.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use baton_model::Timestamp;
+use baton_transactions::{Sight, TableLock, Wait};
+use baton_values::{Oid, Result};
+
+use crate::store::{self, Record, Store};
+use crate::{Access, IndexState, OrSqlError, Partitioning, Relation, Table};
+
+/// How others have changed a table's list of partitions since a snapshot.
+pub struct FormerPartitions {
+    /// The list at the snapshot.
+    pub list: Partitioning,
+    /// Those on it that have been dropped or detached.
+    pub lost: Vec<Oid>,
+    /// Those that have been created or attached.
+    pub gained: Vec<Oid>,
+}
+
+impl Access {
+    /// A record without this transaction's changes, at a snapshot or else as last committed.
+    async fn committed<T: Record>(&self, key: &[u8], at: Option<Timestamp>) -> Result<Option<T>> {
+        let sight = if at.is_some() { Sight::Snapshot } else { Sight::Latest };
+        let read = async |it| Store::new(it, self.database()).get_dated(key, sight).await;
+        Ok(self.transaction().as_onlooker(at, read).await.or_sql()??.map(|(record, _)| record))
+    }
+
+    async fn committed_table(&self, oid: Oid, at: Option<Timestamp>) -> Result<Option<Arc<Table>>> {
+        Ok(match self.committed(&store::relation_key(oid), at).await? {
+            Some(Relation::Table(table)) => Some(table),
+            _ => None,
+        })
+    }
+
+    /// The definition that a locked table's tree would have after a rollback.
+    pub async fn without_own_changes(&self, table: &Arc<Table>) -> Result<Option<Arc<Table>>> {
+        if !self.has_changes() {
+            return Ok(Some(table.clone()));
+        }
+        Ok(self.committed_table(table.oid, None).await?.filter(|it| it.tree == table.tree))
+    }
+
+    /// Without one whose concurrent detach has begun.
+    async fn partitions_at(&self, oid: Oid, at: Option<Timestamp>) -> Result<Option<Partitioning>> {
+        let mut list = self.committed_table(oid, at).await?.and_then(|it| it.partitioning.clone());
+        if let Some(list) = &mut list
+            && let Some(leaving) = list.leaving
+        {
+            list.remove(leaving.table);
+        }
+        Ok(list)
+    }
+
+    /// `None` if the list in a plan's `parent` is right for the snapshot.
+    pub async fn former_partitions(
+        &self,
+        parent: &Table,
+        snapshot: Timestamp,
+    ) -> Result<Option<FormerPartitions>> {
+        let since = self.cached(|cache| Some(cache.relations.get(&parent.oid)?.since));
+        if since.is_some_and(|since| since <= snapshot)
+            || parent.is_temporary()
+            || baton_host::planted!("detach-changes-a-snapshot")
+            || baton_host::planted!("detach-is-dated-late")
+        {
+            return Ok(None);
+        }
+        let Some(list) = self.partitions_at(parent.oid, Some(snapshot)).await? else {
+            // No scan reads a parent's own tree, which says whether the table has taken another's name.
+            return self.transaction().had_rows(parent.tree, snapshot).await.or_sql().map(|_| None);
+        };
+        let by_others = match self.has_changes() {
+            true => self.committed_table(parent.oid, None).await?,
+            false => None,
+        };
+        let latest = by_others.as_deref().unwrap_or(parent);
+        let latest = latest.partitioning.as_ref().expect("it has partitions");
+        let only_in = |one: &Partitioning, other: &Partitioning| {
+            let others = BTreeMap::from_iter(other.partitions.iter().map(|it| (it.table, it)));
+            let only = one.partitions.iter().filter(|it| others.get(&it.table) != Some(it));
+            Vec::from_iter(only.map(|it| it.table))
+        };
+        let (lost, gained) = (only_in(&list, latest), only_in(latest, &list));
+        Ok((lost.len() + gained.len() > 0).then_some(FormerPartitions { list, lost, gained }))
+    }
+
+    /// Locks a partition that has been detached since the snapshot, and gives its definition of that time.
+    /// `None` if it has changed too much to be read as a plan for `parent` would read it.
+    pub async fn former_partition(
+        &self,
+        parent: &Table,
+        oid: Oid,
+        snapshot: Timestamp,
+    ) -> Result<Option<Arc<Table>>> {
+        let now = self.only(oid, TableLock::AccessShare, Wait::Block).await?;
+        let (Some(Relation::Table(now)), Some(then)) =
+            (now, self.committed_table(oid, Some(snapshot)).await?)
+        else {
+            return Ok(None);
+        };
+        let mut columns = then.columns.iter().zip(&parent.columns);
+        let readable = self.readable(&then);
+        let is_ready = |at: usize| readable.indexes[at].state == IndexState::Ready;
+        let mut needed = parent.indexes.iter().filter(|it| it.state == IndexState::Ready);
+        let serves = then.has_shape_of(parent)
+            && now.has_shape_of(parent)
+            && columns.all(|(own, other)| own.not_null || !other.not_null)
+            && then.trees().all(|tree| now.trees().any(|it| it == tree))
+            && needed.all(|index| then.index_for(index.oid).is_some_and(is_ready));
+        Ok(serves.then_some(then))
+    }
+
+    /// Keeps older snapshots out of a table whose name this transaction has taken from another relation.
+    pub(crate) async fn deny_past_if_replacing(
+        &self,
+        table: &Table,
+        old: Option<&Relation>,
+    ) -> Result<()> {
+        let mut trees = Vec::from_iter(table.trees());
+        if let Some(Relation::Table(old)) = old
+            && (old.schema, &old.name) == (table.schema, &table.name)
+        {
+            trees.retain(|tree| old.trees().all(|it| it != *tree));
+        }
+        if trees.is_empty() || table.is_temporary() {
+            return Ok(());
+        }
+        let named = self.committed(&store::name_key(table.schema, &table.name), None).await?;
+        if named.is_some_and(|oid: Oid| oid != table.oid) {
+            for tree in trees {
+                self.transaction().deny_past(tree).await.or_sql()?;
+            }
+        }
+        Ok(())
+    }
+}
