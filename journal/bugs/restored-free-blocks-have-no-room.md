@@ -12,4 +12,4 @@
 
 **Test:** `a_restore_gives_free_blocks_their_room`, which fails with a planted bug that leaves the holes.
 
-**Cost:** A restored database takes as much disk as the original's blocks did, even if most are free.
+**Cost:** A restored database takes as much disk as the original's blocks did, even if most are free. That is [an open bug](restore-needs-room-for-free-blocks.md).
