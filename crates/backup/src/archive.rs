@@ -4,18 +4,24 @@
 //! ordinary backups are taken into the same place, as *bases*. A moment is a base that ended before
 //! its cut, and the stream from before that base began. Replay passes over what both of them hold.
 //! When a stream breaks, a new one begins with a new base, and the time between them is a gap.
+//!
+//! A cut can't be found afterwards, but its logs can be copied for as long as storage holds them. So the
+//! cuts go on while the store keeps the copy waiting.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
 use baton_host::{Instant, now, planted, sleep, sleep_until, timeout};
-use baton_storage::{Cut, Follower, Storage};
-use futures::StreamExt;
-use futures::channel::mpsc::{UnboundedReceiver, UnboundedSender, unbounded};
+use baton_model::LifeId;
+use baton_storage::{Cut, End, Follower, Storage, Wanted};
+use futures::channel::mpsc::{Receiver, Sender, channel};
 use futures::future::{select, try_join_all};
+use futures::{SinkExt, StreamExt};
 
+use crate::location::OUTAGE;
 use crate::manifest::new_id;
 use crate::moments::{self, Changes, Entry, Moment};
 use crate::search::{self, Ends};
@@ -26,6 +32,8 @@ use crate::{Error, Manifest, Progress, Result, Sizes, Store, Time};
 
 /// Two cuts in a row may fail before a second has none.
 const CUT_PERIOD: Duration = Duration::from_millis(250);
+/// A day of cuts. While so many wait for the store, no more are made, and the hold lapses.
+const MOST_UNCOPIED: usize = 4 * 86_400;
 /// Moments are gathered for this long into one record.
 const RECORD_PERIOD: Duration = Duration::from_secs(1);
 const MOST_IN_A_RECORD: usize = 256;
@@ -112,7 +120,9 @@ pub async fn archive(
     base_period: Duration,
     health: &Health,
 ) -> Error {
-    let patient = store.clone().outlasting_any_failure();
+    let patient = store.clone().outlasting_any_failure(Duration::MAX);
+    // A base that fails leaves no gap, and the health check then names the cause.
+    let for_bases = store.clone().outlasting_any_failure(OUTAGE);
     let writer = loop {
         match Writer::join(storage, store).await {
             Ok(writer) => break writer.through(&patient),
@@ -122,13 +132,14 @@ pub async fn archive(
             Err(error) => return error,
         }
     };
-    let streams = stream(&writer, sizes, base_period, health);
+    let streams = stream(&writer, &for_bases, sizes, base_period, health);
     select(pin!(writer.watch()), pin!(streams)).await.factor_first().0
 }
 
 /// Begins a new stream whenever one breaks.
 async fn stream(
     writer: &Writer<'_>,
+    for_bases: &Store,
     sizes: Sizes,
     base_period: Duration,
     health: &Health,
@@ -137,7 +148,7 @@ async fn stream(
     loop {
         let (follower, (base, open_run)) = (storage.follow(), Default::default());
         let stream = Stream { writer, storage, store, sizes, health, id: new_id(), base, open_run };
-        let Err(error) = stream.run(&follower, base_period).await;
+        let Err(error) = stream.run(&follower, for_bases, base_period).await;
         if !matches!(error, Error::Storage(_) | Error::Store { .. } | Error::Upload(_)) {
             return error;
         }
@@ -160,6 +171,14 @@ struct Stream<'a> {
     open_run: Cell<usize>,
 }
 
+/// How far the logs had got at one time.
+struct Step {
+    moment: Option<(Cut, Entry)>,
+    began: Instant,
+    /// What was settled a little after the cut.
+    ends: BTreeMap<LifeId, End>,
+}
+
 /// A moment whose objects are on their way.
 struct Pending {
     entry: Entry,
@@ -168,21 +187,33 @@ struct Pending {
 }
 
 impl Stream<'_> {
-    async fn run(&self, follower: &Follower, base_period: Duration) -> Result<Infallible> {
-        let tail = Tail::start(follower, self.store, &self.id, self.sizes).await?;
-        let (sender, receiver) = unbounded();
-        let (cuts, records) = (self.cut(tail, sender), self.record(receiver));
-        let Err(error) =
-            futures::future::try_join3(cuts, records, self.take_bases(base_period)).await;
+    async fn run(
+        &self,
+        follower: &Follower,
+        for_bases: &Store,
+        base_period: Duration,
+    ) -> Result<Infallible> {
+        // A cut has little time, and must not queue behind the reads.
+        let reader = self.storage.follow();
+        let tail = Tail::start(follower, self.store, &self.id, self.sizes).await?.through(&reader);
+        let ((found, uncopied), (copied, unrecorded)) =
+            (channel(MOST_UNCOPIED), channel(MOST_IN_A_RECORD));
+        let wanted = tail.wanted.clone();
+        let Err(error) = futures::try_join!(
+            self.cut(follower, &wanted, found),
+            copy(tail, uncopied, copied, &self.open_run),
+            self.record(unrecorded),
+            self.take_bases(for_bases, base_period),
+        );
         Err(error)
     }
 
-    async fn take_bases(&self, period: Duration) -> Result<Infallible> {
+    async fn take_bases(&self, store: &Store, period: Duration) -> Result<Infallible> {
         let mut retry = BASE_RETRY;
         loop {
             let mut first_run = self.open_run.get();
             tracing::info!("copying a base");
-            let taken = take_base(self.storage, self.store, self.sizes, &|_, _| ()).await;
+            let taken = take_base(self.storage, store, self.sizes, &|_, _| ()).await;
             self.health.base_failure.replace(taken.as_ref().err().map(Error::to_string));
             match taken {
                 Ok((base, _)) => {
@@ -207,30 +238,35 @@ impl Stream<'_> {
         }
     }
 
-    async fn cut(&self, mut tail: Tail<'_>, found: UnboundedSender<Pending>) -> Result<Infallible> {
+    async fn cut(
+        &self,
+        follower: &Follower,
+        wanted: &RefCell<Wanted>,
+        mut found: Sender<Step>,
+    ) -> Result<Infallible> {
         let mut last = Ends::read(self.store).await?.of_streams();
         loop {
             // The base is chosen first, so that none of it is ahead of the cut.
             let (began, base) = (now(), self.base.borrow().clone());
+            let (wanted, mut moment) = (wanted.borrow().clone(), None);
             if let Some((base, first_run)) = base
-                && let Some((cut, uploads)) = tail.mark().await?
+                && let Some(cut) = follower.try_cut(&wanted).await?
             {
-                let (id, runs) = (self.id.clone(), first_run..tail.runs());
-                let changes = Changes { id, runs, pieces: tail.pieces };
-                let level = level(self.storage).await?;
-                let moment = Moment::new(&cut, level, base, changes).after(last);
-                last = moment.latest;
-                self.health.postdated.set(moment.is_postdated().then_some(last));
-                let entry = Entry::new(moment, cut, self.storage);
-                found.unbounded_send(Pending { entry, began, uploads }).expect("both end together");
+                let changes =
+                    Changes { id: self.id.clone(), runs: first_run..first_run, pieces: 0 };
+                let named =
+                    Moment::new(&cut, level(self.storage).await?, base, changes).after(last);
+                last = named.latest;
+                self.health.postdated.set(named.is_postdated().then_some(last));
+                moment = Some((cut.clone(), Entry::new(named, cut, self.storage)));
             }
-            tail.catch_up().await?;
-            self.open_run.set(tail.runs());
+            let ends = follower.hold(&wanted).await?;
+            found.send(Step { moment, began, ends }).await.expect("both end together");
             sleep_until(began + CUT_PERIOD).await;
         }
     }
 
-    async fn record(&self, found: UnboundedReceiver<Pending>) -> Result<Infallible> {
+    async fn record(&self, found: Receiver<Pending>) -> Result<Infallible> {
         let mut batches = found.ready_chunks(MOST_IN_A_RECORD);
         loop {
             let batch = batches.next().await.expect("both end together");
@@ -245,5 +281,28 @@ impl Stream<'_> {
             self.health.reached.set(reached);
             sleep_until(next).await;
         }
+    }
+}
+
+/// Copies the logs up to each step in turn, and tells its moment which objects hold them.
+async fn copy(
+    mut tail: Tail<'_>,
+    mut steps: Receiver<Step>,
+    mut copied: Sender<Pending>,
+    open_run: &Cell<usize>,
+) -> Result<Infallible> {
+    loop {
+        let Step { moment, began, ends } = steps.next().await.expect("both end together");
+        if let Some((cut, mut entry)) = moment {
+            tail.copy_up_to(&cut).await?;
+            if planted!("archive-copies-past-its-cut") {
+                tail.catch_up(&ends).await?;
+            }
+            let (uploads, changes) = (tail.mark().await?, &mut entry.moment.changes);
+            (changes.runs.end, changes.pieces) = (tail.runs(), tail.pieces);
+            copied.send(Pending { entry, began, uploads }).await.expect("both end together");
+        }
+        tail.catch_up(&ends).await?;
+        open_run.set(tail.runs());
     }
 }

@@ -73,8 +73,8 @@ impl Store {
     }
 
     /// For an archive, which has nobody to give up to, and would be left with a gap.
-    pub(crate) fn outlasting_any_failure(self) -> Self {
-        Self { patience: (Failure::Lasting, OUTAGE), ..self }
+    pub(crate) fn outlasting_any_failure(self, limit: Duration) -> Self {
+        Self { patience: (Failure::Lasting, limit), ..self }
     }
 
     pub(crate) fn probed_through(self, probe: impl ObjectStore) -> Self {

@@ -3,18 +3,19 @@
 //! Storage holds the logs only as far back as they are still to be copied, and only for a while. So
 //! nothing here trusts the hold: each log must go on exactly where its copy ends.
 
-use std::cell::Cell;
-use std::collections::VecDeque;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_host::{Task, planted, spawn_task};
+use baton_host::{Task, spawn_task};
 use baton_model::{HashSet, LifeId, Lsn};
 use baton_storage::map::ExtentSize;
 use baton_storage::{Cut, End, Follower, MAX_LOG_READ, Wanted};
-use futures::future::{Either, Shared, select};
-use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use futures::future::{Shared, select};
+use futures::{FutureExt, StreamExt, stream};
 
 use crate::changes::Unsorted;
 use crate::manifest::{changes_name, piece_name};
@@ -34,7 +35,9 @@ pub struct Tail<'a> {
     store: &'a Store,
     id: &'a str,
     sizes: Sizes,
-    wanted: Wanted,
+    /// What is still to be copied. Only one task at a time may renew the hold with it, since a hold
+    /// can't go back.
+    pub wanted: Rc<RefCell<Wanted>>,
     unsorted: Unsorted,
     uploading: VecDeque<Upload>,
     uploaded: Vec<u64>,
@@ -60,7 +63,7 @@ impl<'a> Tail<'a> {
             store,
             id,
             sizes,
-            wanted,
+            wanted: Rc::new(wanted.into()),
             unsorted,
             uploading,
             uploaded,
@@ -69,24 +72,45 @@ impl<'a> Tail<'a> {
         })
     }
 
+    /// From now on it reads over other connections. The caller renews the hold.
+    pub fn through(self, follower: &'a Follower) -> Self {
+        Self { follower, ..self }
+    }
+
     /// Copies the logs as they grow, until `is_enough` is set.
     pub async fn follow(&mut self, is_enough: &Cell<bool>) -> Result<()> {
         while !is_enough.get() {
             let next_poll = baton_host::now() + POLL;
-            self.catch_up().await?;
+            let wanted = self.wanted.borrow().clone();
+            let ends = self.follower.hold(&wanted).await?;
+            self.holding(async |tail| tail.catch_up(&ends).await).await?;
             baton_host::sleep_until(next_poll).await;
         }
         Ok(())
     }
 
-    /// Copies what is settled by now.
-    pub async fn catch_up(&mut self) -> Result<()> {
-        for (life, end) in self.follower.hold(&self.wanted).await? {
+    /// Renews the hold while `work` goes on.
+    async fn holding(&mut self, work: impl AsyncFnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let (follower, wanted) = (self.follower, self.wanted.clone());
+        let renew = async {
+            loop {
+                baton_host::sleep(RENEWAL).await;
+                let wanted = wanted.borrow().clone();
+                follower.hold(&wanted).await?;
+            }
+        };
+        select(pin!(work(self)), pin!(renew)).await.factor_first().0
+    }
+
+    /// Copies what was settled at some time.
+    pub async fn catch_up(&mut self, ends: &BTreeMap<LifeId, End>) -> Result<()> {
+        for (&life, &end) in ends {
             match end {
+                _ if self.has_finished(life) => {}
                 End::AtLeast(end) => self.copy(life, end).await?,
                 End::Final(end) => {
                     self.copy_exactly(life, end).await?;
-                    self.wanted.from.remove(&life);
+                    self.wanted.borrow_mut().from.remove(&life);
                 }
             }
         }
@@ -95,8 +119,9 @@ impl<'a> Tail<'a> {
 
     /// Copies the logs up to a cut. Returns it, the length of each run, and the extents that they change.
     pub async fn finish(mut self) -> Result<(Cut, Vec<u64>, HashSet<u64>)> {
-        let cut = self.follower.cut(&self.wanted).await?;
-        self.copy_up_to(&cut).await?;
+        let wanted = self.wanted.borrow().clone();
+        let cut = self.follower.cut(&wanted).await?;
+        self.holding(async |tail| tail.copy_up_to(&cut).await).await?;
         self.follower.release().await?;
         if self.unsorted.bytes() > 0 {
             self.close_run();
@@ -107,14 +132,8 @@ impl<'a> Tail<'a> {
         Ok((cut, self.uploaded, self.changed))
     }
 
-    /// Tries for a cut, and goes on. Once the uploads have ended, the closed runs and the open one's
-    /// pieces hold the logs up to it.
-    pub async fn mark(&mut self) -> Result<Option<(Cut, Vec<Upload>)>> {
-        let Some(cut) = self.follower.try_cut(&self.wanted).await? else { return Ok(None) };
-        self.copy_up_to(&cut).await?;
-        if planted!("archive-copies-past-its-cut") {
-            self.catch_up().await?;
-        }
+    /// Once these uploads have ended, the closed runs and the open one's pieces hold all that is copied.
+    pub async fn mark(&mut self) -> Result<Vec<Upload>> {
         if self.pieces == self.sizes.run_pieces {
             self.make_room().await?;
             self.close_run();
@@ -122,7 +141,7 @@ impl<'a> Tail<'a> {
         let name = piece_name(self.id, self.runs(), self.pieces);
         let piece = self.unsorted.next_piece().map(|piece| self.upload(name, piece));
         self.pieces += usize::from(piece.is_some());
-        Ok(Some((cut, self.uploading.iter().cloned().chain(piece).collect())))
+        Ok(self.uploading.iter().cloned().chain(piece).collect())
     }
 
     /// How many runs are closed.
@@ -130,27 +149,38 @@ impl<'a> Tail<'a> {
         self.uploaded.len() + self.uploading.len()
     }
 
-    async fn copy_up_to(&mut self, cut: &Cut) -> Result<()> {
+    /// Whether all of a dead life's log is copied. What was found before that still names it.
+    fn has_finished(&self, life: LifeId) -> bool {
+        let wanted = self.wanted.borrow();
+        life <= wanted.last_life && !wanted.from.contains_key(&life)
+    }
+
+    pub async fn copy_up_to(&mut self, cut: &Cut) -> Result<()> {
         for (&life, &end) in &cut.ends {
-            self.copy_exactly(life, end).await?;
+            if !self.has_finished(life) {
+                self.copy_exactly(life, end).await?;
+            }
         }
         Ok(())
     }
 
     async fn copy_exactly(&mut self, life: LifeId, end: Lsn) -> Result<()> {
         self.copy(life, end).await?;
-        assert_eq!(self.wanted.from[&life], end, "life {life}'s log ends before its settled part");
+        let reached = self.wanted.borrow().from[&life];
+        assert_eq!(reached, end, "life {life}'s log ends before its settled part");
         Ok(())
     }
 
     /// Does nothing if the copy has got that far.
     async fn copy(&mut self, life: LifeId, end: Lsn) -> Result<()> {
-        self.wanted.last_life = self.wanted.last_life.max(life);
-        let (follower, from) = (self.follower, *self.wanted.from.entry(life).or_default());
+        let (follower, from) = {
+            let mut wanted = self.wanted.borrow_mut();
+            wanted.last_life = wanted.last_life.max(life);
+            (self.follower, *wanted.from.entry(life).or_default())
+        };
         let read = |start| follower.read_log(life, Lsn(start)..end.min(Lsn(start + MAX_LOG_READ)));
         let starts = stream::iter((from.0..end.0).step_by(MAX_LOG_READ as usize));
         let (mut pieces, mut at) = (starts.map(read).buffered(READS_IN_FLIGHT), from);
-        let mut renewed = baton_host::now();
         while let Some(appends) = pieces.next().await {
             for append in appends? {
                 self.unsorted.add(&append).map_err(|cause| Error::BadLog { life, cause })?;
@@ -160,30 +190,17 @@ impl<'a> Tail<'a> {
                     self.close_run();
                 }
             }
-            if renewed.elapsed() > RENEWAL {
-                renewed = baton_host::now();
-                follower.hold(&self.wanted).await?;
-            }
         }
         assert_eq!(at, end.max(from), "the copy of life {life}'s log is not the log");
-        self.wanted.from.insert(life, at);
+        self.wanted.borrow_mut().from.insert(life, at);
         Ok(())
     }
 
     async fn make_room(&mut self) -> Result<()> {
-        if self.uploading.len() < RUNS_IN_FLIGHT {
-            return Ok(());
+        if self.uploading.len() >= RUNS_IN_FLIGHT {
+            let oldest = self.uploading.pop_front().expect("runs are in flight");
+            self.uploaded.push(oldest.await?);
         }
-        let renew = async {
-            loop {
-                baton_host::sleep(RENEWAL).await;
-                self.follower.hold(&self.wanted).await?;
-            }
-        };
-        let oldest = self.uploading.pop_front().expect("runs are in flight");
-        let (Either::Left((length, _)) | Either::Right((length, _))) =
-            select(oldest.err_into::<Error>(), pin!(renew)).await;
-        self.uploaded.push(length?);
         Ok(())
     }
 

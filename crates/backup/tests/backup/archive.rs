@@ -303,6 +303,43 @@ fn an_archive_that_falls_behind_is_unhealthy_until_it_has_caught_up_and_commits_
     assert_eq!(failure(bad_store, 2, None), None);
 }
 
+async fn outage_under_load(seed: u64) {
+    let stage = Stage::holding(4 * HOLD_BYTES, [1, 3][seed as usize % 2], None).await;
+    let (_, health) = start_with(&stage, RARELY, 16 << 10).await;
+    until_healthy(&health).await;
+    stage.bucket.is_stalled.store(true, Relaxed);
+    let times = choose_during(&stage, async || stage.crash_a_node().await).await;
+    stage.bucket.is_stalled.store(false, Relaxed);
+    sleep(5 * SECOND).await;
+    for chosen in times {
+        chosen.judge(&stage).await.unwrap();
+    }
+}
+
+#[test]
+fn an_outage_of_the_store_leaves_no_gap_while_storage_holds_the_log() {
+    assert_eq!(failure(outage_under_load, 2, None), None);
+}
+
+#[test]
+fn a_store_that_is_full_for_twenty_minutes_leaves_no_gap() {
+    run_with(Config { time_limit: 1500 * SECOND, ..Config::new(1) }, async {
+        let stage = Stage::start(1).await;
+        stage.books.close();
+        let (_, health) = start(&stage, RARELY).await;
+        until_healthy(&health).await;
+        stage.bucket.is_full.store(true, Relaxed);
+        stage.raise_once().await;
+        stage.nodes.take().iter().for_each(|node| node.machine.kill());
+        sleep(600 * SECOND).await;
+        let chosen = Chosen::now();
+        sleep(600 * SECOND).await;
+        stage.bucket.is_full.store(false, Relaxed);
+        until_healthy(&health).await;
+        chosen.judge(&stage).await.unwrap();
+    });
+}
+
 async fn from_afar(_: u64) {
     let stage = Stage::start(3).await;
     let (storage, health) = start(&stage, RARELY).await;
