@@ -28,6 +28,13 @@ struct Search<'a> {
 /// For each extent, how many of its blocks each place holds.
 type Holdings = BTreeMap<u64, BTreeMap<u64, usize>>;
 
+/// A place that could not all be read.
+struct Unread {
+    error: ServerError,
+    /// The extents of the pages that could.
+    shown: Vec<u64>,
+}
+
 /// The `staged` pages are about to be written again. The blocks of an extent that is found nowhere read as
 /// damaged. But while they may lie in a place that can't be read, this fails and changes nothing, since that
 /// place would be given out and overwritten. Blocks.
@@ -47,8 +54,18 @@ pub fn check_places(table: &Table, files: &BlockFiles, staged: &[Page]) -> Resul
         let found = chosen.get(&extent).map_or(0, |place| holdings[&extent][place]);
         found >= search.expected(extent).len()
     };
-    match unread.filter(|_| !planted!("slices-vacate-an-unread-place")) {
-        Some(error) if !table.extents(places.size, BlockId(0)).all(is_whole) => Err(error),
+    // A page that a place has shown may be one that an earlier extent left behind.
+    let proven = chosen
+        .iter()
+        .filter(|&(extent, place)| unread.get(place).is_some_and(|it| it.shown.contains(extent)));
+    let proven = BTreeSet::from_iter(proven.map(|(_, &place)| place));
+    let doubtful = unread.into_iter().find(|(place, _)| !proven.contains(place));
+    match doubtful.filter(|_| !planted!("slices-vacate-an-unread-place")) {
+        Some((_, Unread { error, .. }))
+            if !table.extents(places.size, BlockId(0)).all(is_whole) =>
+        {
+            Err(error)
+        }
         _ => places.replace_all(chosen),
     }
 }
@@ -80,9 +97,8 @@ impl Search<'_> {
             || planted!("slices-trust-the-list-of-extents")
     }
 
-    /// Also returns the error of a place that has shown no block, and could not all be read.
-    fn weigh(&self) -> (Holdings, Option<ServerError>) {
-        let mut unread = None;
+    fn weigh(&self) -> (Holdings, BTreeMap<u64, Unread>) {
+        let mut unread = BTreeMap::new();
         let (size, mut holdings) = (self.places.size, Holdings::new());
         let mut listed = BTreeMap::new();
         for (extent, place) in self.places.all() {
@@ -104,7 +120,8 @@ impl Search<'_> {
                 Err(_) => (first..first + size.0).filter_map(owner).flat_map(owners).collect(),
             };
             let presumed = listed.get(&place).map(|&extent| vec![extent; errors.len()]);
-            unread = unread.or(errors.pop().filter(|_| found.is_empty()));
+            unread
+                .extend(errors.pop().map(|error| (place, Unread { error, shown: found.clone() })));
             found.extend(presumed.unwrap_or_default());
             for extent in found {
                 *holdings.entry(extent).or_default().entry(place).or_default() += 1;

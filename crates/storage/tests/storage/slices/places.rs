@@ -50,7 +50,7 @@ fn an_older_list_is_found_out_after_extents_have_left_and_come_back() {
 
 #[test]
 fn a_place_is_not_given_to_an_extent_that_has_only_left_pages_in_it() {
-    tell(&[], async || {
+    let story = async |do_reads_fail: bool| {
         // In another database, the first place holds the extent that is second here.
         let other = Stage::start(1, 1).await;
         other.session.write_blocks(vec![page(EXTENT, 1)]).await.unwrap();
@@ -61,10 +61,18 @@ fn a_place_is_not_given_to_an_extent_that_has_only_left_pages_in_it() {
         let (disk, past) = (server.machine.disk(), other.holders[0].machine.disk().image());
         disk.roll_back(&file(BLOCKS), 0..BLOCK_SIZE as u64, &past);
         disk.lose(&file("extents"));
+        if do_reads_fail {
+            disk.spoil_sector(&file(BLOCKS), BLOCK_SIZE as u64);
+            server.restart();
+            server.exits_with(BLOCKS).await;
+            disk.mend_sectors();
+        }
         server.restart();
         stage.assert_reads(1).await;
         assert_eq!(read(&stage.session, 3 * EXTENT + 1).await, Ok(1));
-    });
+    };
+    tell(&[], move || async move { story(false).await });
+    tell(&["slices-vacate-an-unread-place"], move || async move { story(true).await });
 }
 
 #[test]
