@@ -190,3 +190,10 @@ fn expressions_mean_what_they_mean_in_postgresql() {
     }
     assert!(checked > 0 && wrong == 0, "{wrong} of {checked} cases differ");
 }
+
+/// Expected to fail: a unit without a number is passed over.
+#[test]
+#[should_panic(expected = "it is taken for an interval")]
+fn a_unit_that_runs_into_a_number_is_refused() {
+    assert!(baton_values::Interval::parse(":day1", -1).is_err(), "it is taken for an interval");
+}

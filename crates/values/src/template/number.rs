@@ -196,8 +196,9 @@ pub fn parse(text: &str, template: &str) -> Result<Option<Numeric>> {
                 sign = sign.or_else(|| chars.next_if(|c| template.has("S") && is_sign(c)));
             }
             "," => drop(chars.next_if_eq(&',')),
-            "MI" | "SG" | "PL" => {
-                let next = chars.next_if(|c| matches!(c, '+' | '-') || !is_data(c));
+            place @ ("MI" | "SG" | "PL") => {
+                let is_own = |c| matches!((place, c), ("MI" | "SG", '-') | ("PL" | "SG", '+'));
+                let next = chars.next_if(|c| is_own(*c) || !is_data(c));
                 sign = next.filter(is_data).or(sign);
             }
             "L" => drop(chars.next_if(|c| !is_data(c))),
