@@ -118,6 +118,8 @@ fn a_backlog_is_whole_though_the_power_fails_while_it_is_packed() {
         stage.books.close();
         assert_eq!(stage.connect().await.verify().await.unwrap().problems, [""; 0]);
         laggard.catch_up().await;
+        let (open, all) = (mirror.disk().most_open(), segments(mirror).len());
+        assert!(open < all * 3 / 4, "{open} files were open at once, for {all} segments");
         laggard.0.release().await.unwrap();
         sleep(Duration::from_secs(5)).await;
         assert!(journal_bytes(&stage) < HOLD_BYTES / 4, "the backlog is kept for good");

@@ -12,13 +12,16 @@ use baton_storage::{End, Server, ServerError};
 use crate::backlogs::Laggard;
 use crate::stage::{FOLDER, HOLD_BYTES, SMALL_HOLD, Stage, server_config};
 
-pub fn journal_bytes(mirror: Machine) -> u64 {
+/// The most that the journal takes under the load, if nothing is held.
+const UNHELD: u64 = 6 << 20;
+
+fn journal_bytes(mirror: Machine) -> u64 {
     let files = mirror.disk().files().into_iter();
     files.filter(|(path, _)| path.starts_with(format!("{FOLDER}/journal"))).map(|(_, n)| n).sum()
 }
 
 /// Freezes a backup once it has begun, and waits for storage to give it up.
-async fn stall(stage: &Stage, meanwhile: impl FnOnce()) -> Duration {
+async fn stall(stage: &Stage, limit: u64, meanwhile: impl FnOnce()) -> Duration {
     let (storage, operator, mirror) = (stage.connect().await, stage.operator, stage.mirrors[0]);
     let [has_begun, has_lapsed] = [(); 2].map(|()| Rc::new(Cell::new(false)));
     let (note, lapse) = (has_begun.clone(), has_lapsed.clone());
@@ -32,12 +35,12 @@ async fn stall(stage: &Stage, meanwhile: impl FnOnce()) -> Duration {
     stage.crash_a_node().await;
     meanwhile();
     while !has_lapsed.get() {
-        assert!(journal_bytes(mirror) < 2 * HOLD_BYTES, "the hold has no bound");
+        assert!(journal_bytes(mirror) < UNHELD + limit * 3 / 2, "the hold has no bound");
         sleep(Duration::from_millis(100)).await;
     }
     let held_for = frozen.elapsed();
     sleep(Duration::from_secs(1)).await;
-    assert!(journal_bytes(mirror) < HOLD_BYTES / 4, "the room is not given back");
+    assert!(journal_bytes(mirror) < UNHELD, "the room is not given back");
 
     operator.resume();
     let refusal = backup.await.unwrap().unwrap_err();
@@ -52,7 +55,7 @@ fn a_stalled_backup_is_given_up_when_it_holds_too_much_and_commits_go_on() {
     run(1, async {
         let stage = Stage::holding(SMALL_HOLD, 1, None).await;
         let before = stage.books.len();
-        assert!(stall(&stage, || ()).await < Duration::from_secs(30));
+        assert!(stall(&stage, SMALL_HOLD, || ()).await < Duration::from_secs(30));
         assert!(stage.books.len() > before + 1000);
     });
 }
@@ -61,7 +64,7 @@ fn a_stalled_backup_is_given_up_when_it_holds_too_much_and_commits_go_on() {
 fn a_stalled_backup_of_an_idle_cluster_is_given_up_after_its_lease() {
     run(2, async {
         let stage = Stage::start(1).await;
-        let held_for = stall(&stage, || stage.books.close()).await;
+        let held_for = stall(&stage, HOLD_BYTES, || stage.books.close()).await;
         assert!((29..32).contains(&held_for.as_secs()), "{held_for:?}");
     });
 }

@@ -25,8 +25,17 @@ pub struct File {
 impl File {
     /// Opens or creates a file whose reads and writes are all multiples of `unit`.
     pub fn open(path: PathBuf, unit: usize) -> Result<Self, ServerError> {
+        Self::open_with(path, unit, true)
+    }
+
+    /// The same, but it fails if the file is missing.
+    pub fn open_existing(path: PathBuf, unit: usize) -> Result<Self, ServerError> {
+        Self::open_with(path, unit, false)
+    }
+
+    fn open_with(path: PathBuf, unit: usize, create: bool) -> Result<Self, ServerError> {
         let direct = unit.is_multiple_of(ALIGNMENT);
-        let options = OpenOptions { create: true, direct, sync_writes: false };
+        let options = OpenOptions { create, direct, sync_writes: false };
         let file = disk::open(&path, options).map_err(ServerError::io(&path))?;
         // What a failed sync left in the page cache would pass for durable.
         file.drop_cache().map_err(ServerError::io(&path))?;

@@ -19,7 +19,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::segment::Segment;
+use super::segment::{Packed, Segment};
 use crate::server::ServerError;
 use crate::server::file::{File, list_numbered, numbered, remove_if_present, sync_folder};
 use crate::server::frame::{self, Flaw, Sector, Stamp};
@@ -95,18 +95,23 @@ impl Journal {
             if number > expected {
                 return Err(missing(expected));
             }
-            let packed_size = Some(file.size()?).filter(|&size| size != segment_size);
-            let segment = Segment { file, packed_size };
-            if packed_size.is_some() && number >= wanted.start / segment_size {
-                segment.bounds()?;
-            }
+            let size = file.size()?;
+            let segment = if size == segment_size {
+                Segment::Whole(file)
+            } else {
+                let path = file.path().into();
+                if number >= wanted.start / segment_size {
+                    Packed(file).bounds()?;
+                }
+                Segment::Packed { path, size }
+            };
             expected = expected.max(number + 1);
             segments.insert(number, segment);
         }
         if expected * segment_size < wanted.end && !planted!("journal-segments-not-counted") {
             return Err(missing(expected));
         }
-        if segments.values().any(|segment| segment.packed_size.is_some()) {
+        if segments.values().any(|segment| segment.packed_size().is_some()) {
             remove_if_present(&folder.join(BEING_PACKED))?;
         }
         Ok(Self { folder, segment_size, segments: Mutex::new(segments) })
@@ -119,7 +124,9 @@ impl Journal {
     /// The room that a part of the journal takes on disk.
     pub fn size_of(&self, range: Range<u64>) -> u64 {
         let parts = self.parts(range.start, (range.end - range.start) as usize).into_iter();
-        parts.map(|(it, _, share)| it.packed_size.unwrap_or(u64::MAX).min(share.len() as u64)).sum()
+        parts
+            .map(|(it, _, share)| it.packed_size().unwrap_or(u64::MAX).min(share.len() as u64))
+            .sum()
     }
 
     /// Where the last segment ends.
@@ -140,11 +147,13 @@ impl Journal {
     pub fn write(&self, position: u64, group: &[u8]) -> Result<(), ServerError> {
         assert!(position + group.len() as u64 <= self.limit(), "a group outruns the segments");
         let parts = self.parts(position, group.len());
-        parts.into_iter().try_for_each(|(it, offset, share)| it.file.write(&group[share], offset))
+        parts
+            .into_iter()
+            .try_for_each(|(it, offset, share)| it.file()?.write(&group[share], offset))
     }
 
     pub fn sync(&self, position: u64, len: usize) -> Result<(), ServerError> {
-        self.parts(position, len).iter().try_for_each(|(it, ..)| it.file.sync())
+        self.parts(position, len).iter().try_for_each(|(it, ..)| it.file()?.sync())
     }
 
     /// Whatever lies outside the segments reads as zeros.
@@ -176,7 +185,7 @@ impl Journal {
         sync_folder(&self.folder)?;
         let file = File::open(path, ALIGNMENT)?;
         let mut segments = self.segments.lock();
-        segments.insert(number, Segment::whole(file));
+        segments.insert(number, Segment::Whole(file));
         if let Some(used) = used {
             baton_host::rare!("storage-segment-reused");
             segments.remove(&used);
@@ -187,20 +196,20 @@ impl Journal {
     pub fn has_surplus(&self, start: u64, kept: usize) -> bool {
         let segments = self.segments.lock();
         let mut used = segments.range(..start / self.segment_size).enumerate();
-        used.any(|(earlier, (_, segment))| earlier >= kept || segment.packed_size.is_some())
+        used.any(|(earlier, (_, segment))| earlier >= kept || segment.packed_size().is_some())
     }
 
     /// Deletes the oldest segment, which the caller has found to be surplus.
     pub fn delete_oldest(&self) -> Result<(), ServerError> {
-        let (_, Segment { file, .. }) =
-            self.segments.lock().pop_first().expect("there is a surplus");
-        disk::remove(file.path()).map_err(ServerError::io(file.path()))
+        let (number, _segment) = self.segments.lock().pop_first().expect("there is a surplus");
+        let path = numbered(&self.folder, number);
+        disk::remove(&path).map_err(ServerError::io(&path))
     }
 
     /// The first segment from this number on that is not packed.
     pub fn first_whole(&self, from: u64) -> Option<u64> {
         let segments = self.segments.lock();
-        segments.range(from..).find(|(_, it)| it.packed_size.is_none()).map(|(&number, _)| number)
+        segments.range(from..).find(|(_, it)| it.packed_size().is_none()).map(|(&number, _)| number)
     }
 
     /// Makes a packed copy of a segment that is no longer written, and returns its size.
@@ -218,7 +227,7 @@ impl Journal {
         }
         disk::rename(&copy, &path).map_err(ServerError::io(&path))?;
         sync_folder(&self.folder)?;
-        let packed = Segment { file: File::open(path, ALIGNMENT)?, packed_size: Some(size) };
+        let packed = Segment::Packed { path: path.into(), size };
         // Closing the whole one frees its room, which no commit should wait for.
         let _whole = self.segments.lock().insert(number, packed);
         Ok(())
@@ -286,7 +295,7 @@ impl Journal {
         // Zeros further on have cost nothing yet, but a later start would take them for a loss.
         if tail.chunks(ALIGNMENT).any(is_blank) {
             for (segment, offset, share) in self.parts(end, tail.len()) {
-                mark_unused(&segment.file, offset..offset + share.len() as u64)?;
+                mark_unused(&segment.file()?, offset..offset + share.len() as u64)?;
             }
         }
         Ok(())
