@@ -58,9 +58,8 @@ pub fn heeding<F: Future>(
     let mut own = Some(interruption);
     std::future::poll_fn(move |cx| {
         let outer = INTERRUPTION.replace(own.take());
-        let polled = work.as_mut().poll(cx);
-        own = INTERRUPTION.replace(outer);
-        polled
+        let _lent = scopeguard::guard(outer, |outer| own = INTERRUPTION.replace(outer));
+        work.as_mut().poll(cx)
     })
 }
 

@@ -194,7 +194,7 @@ fn the_level_is_not_raised_on_the_last_word_of_a_block_server_that_has_died() {
 
 #[test]
 fn the_level_is_not_raised_while_an_older_program_follows_the_logs() {
-    baton_simhost::run(1, async {
+    for_seeds(|| async {
         let cluster = Mixture::start(OLD).await;
         let [old, new] =
             [cluster.operator(OLD).await.unwrap(), cluster.operator(NEW).await.unwrap()];

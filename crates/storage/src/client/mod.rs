@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::until;
-use baton_model::{Levels, LifeId, View, WrongLevel};
+use baton_model::{Level, Levels, LifeId, View, ViewNumber, WrongLevel};
 use baton_wire::Secret;
 
 use crate::protocol::{Answer, Purpose, Request, ToServer};
@@ -129,6 +129,12 @@ impl Storage {
         joiners.sort();
         if joiners != roster.joiners || next.number > roster.view.number.next() {
             return Ok(Swap::Outdated(roster));
+        }
+        if roster.view.level != Level::UNSET && next.level > roster.view.level {
+            // A follower's hold is only sure to be on a majority, so a majority must allow the level.
+            // No mirror installs a view with an old number.
+            let trial = Arc::new(View { number: ViewNumber(0), ..View::clone(&next) });
+            self.fan.on_majority(Request::SwapView(trial, Vec::new())).await?;
         }
         // Each mirror checks the part of the list that came from it.
         let request = |seat: usize| {

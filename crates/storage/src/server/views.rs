@@ -51,18 +51,19 @@ impl Service {
                 || self.awaits_block_servers(&last, &next)
             {
                 return Err(Error::Behind);
-            } else if next.number < number || joiners != self.clients.lock().joiners() {
+            }
+            self.check_followers(last.view.level, next.level)?;
+            if next.number < number || joiners != self.clients.lock().joiners() {
                 return Ok(false);
             }
             check_succession(&last.view, &next).map_err(|rule| Error::Invalid(rule.to_owned()))?;
-            self.check_followers(last.view.level, next.level)?;
             self.decide(&last, &next, &last).await;
         }
     }
 
     /// A new level would stop a backup or an archive that lacks it, and only storage knows of those.
     fn check_followers(&self, level: Level, next: Level) -> Result<(), Error> {
-        if next == level || level == Level::UNSET || self.holds.lock().all_support(next) {
+        if next <= level || level == Level::UNSET || self.holds.lock().all_support(next) {
             return Ok(());
         }
         Err(Error::OldFollower(next))
