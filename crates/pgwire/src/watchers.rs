@@ -25,9 +25,12 @@ const PATIENCE: Keepalive = Keepalive {
     count: 1,
     user_timeout: Some(Duration::from_secs(2)),
 };
-/// What a write fails with after that. A reset, by contrast, comes from a living machine.
+/// What a write fails with after that.
 const SILENCE: [ErrorKind; 3] =
     [ErrorKind::TimedOut, ErrorKind::HostUnreachable, ErrorKind::NetworkUnreachable];
+/// A reset may come from a machine that has restarted, or has taken over the proxy's address. A living
+/// proxy watches again within this time.
+const TIME_TO_RETURN: Duration = Duration::from_secs(2);
 
 pub struct Watchers {
     proxies: Mutex<BTreeMap<PublicKey, Proxy>>,
@@ -76,9 +79,15 @@ impl Watchers {
         let goes_on = || began.elapsed() < self.limit || self.with(key, has_sessions);
         let end = push_views(engine, stream, goes_on).await;
         self.with(key, |proxy| proxy.watches -= 1);
-        if end.is_err_and(|it| SILENCE.contains(&it.kind()))
+        if let Err(error) = end
             && !planted!("proxy-vanishes-unnoticed")
         {
+            if !SILENCE.contains(&error.kind()) {
+                if planted!("proxy-that-resets-its-watch-lives") {
+                    return;
+                }
+                baton_host::sleep(TIME_TO_RETURN).await;
+            }
             while self.with(key, |proxy| proxy.watches == 0 && has_sessions(proxy)) {
                 let blockers = engine.blockers().await;
                 if self.with(key, |proxy| proxy.end_sessions_if_among(&blockers)) {

@@ -162,6 +162,18 @@ fn a_proxy_that_loses_power_keeps_nobody_waiting_for_long() {
 }
 
 #[test]
+fn a_proxy_whose_machine_is_back_at_once_keeps_nobody_waiting_for_long() {
+    tell_against(&["proxy-that-resets-its-watch-lives"], async |stage| {
+        let mut client = stage.client().await;
+        client.say(&format!("BEGIN; LOCK paid; {PAY}")).await;
+        stage.proxy.machine.cut_power();
+        millis(500).await;
+        stage.start_proxy();
+        assert_eq!(within(4000, stage.invoices()).await, "");
+    });
+}
+
+#[test]
 fn a_proxy_that_is_frozen_or_has_come_back_keeps_the_locks_that_others_wait_for() {
     tell(async |stage| {
         let (mut client, proxy) = (stage.client().await, stage.proxy.machine);

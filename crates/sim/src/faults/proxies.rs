@@ -10,6 +10,9 @@ use super::network::some_ways;
 use super::{Injector, crash};
 use crate::proxies::ProxyMachine;
 
+/// The longest that a session's default keepalive takes to give its peer up.
+const KEEPALIVE: Duration = Duration::from_secs(30);
+
 impl Injector {
     fn any_proxy(&self) -> &ProxyMachine {
         &self.cluster.proxies[below(self.cluster.proxies.len())]
@@ -25,7 +28,11 @@ impl Injector {
         self.last().await;
         self.cluster.start_proxies();
         // After a power cut, only these tell a node that its idle sessions have lost their proxy.
-        self.cluster.machines().into_iter().for_each(baton_simhost::Machine::send_keepalives);
+        let nodes = self.cluster.machines();
+        baton_host::spawn(async move {
+            sleep(KEEPALIVE).await;
+            nodes.into_iter().for_each(baton_simhost::Machine::send_keepalives);
+        });
     }
 
     pub async fn pause_proxy(&self) {
