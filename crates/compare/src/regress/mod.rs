@@ -138,6 +138,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         let text = std::fs::read(folder.join(format!("sql/{test}.sql")))?;
         let mut pair = Pair::connect(&options.servers).await?;
         for (line, statement) in script::statements(&String::from_utf8_lossy(&text), &folder) {
+            let statement = Statement { sql: without_estimate(statement.sql), ..statement };
             let subject = format!("{test} {line}: {}", statement.sql);
             let verdict = match pair.ask(&statement).await {
                 Err(error) => {
@@ -185,6 +186,12 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// That function reads a count out of PostgreSQL's plans, and finds none in Baton's. Its query can be compared.
+fn without_estimate(sql: String) -> String {
+    let call = regex!(r"(?is)^select \* from check_estimated_rows\('(.*)'\);?$").captures(&sql);
+    call.map(|it| it[1].replace("''", "'")).unwrap_or(sql)
+}
+
 const LOST: &str = "lost their connection";
 
 /// `None` if the answers differ for no reason that the statement shows.
@@ -200,12 +207,12 @@ fn judge(sql: &str, expected: &Answer, actual: &Answer) -> Option<&'static str> 
         }
         _ if actual.state().starts_with("XX") => None,
         (Answer::Success(_), _) if actual.state() == "42601" => None,
-        _ if actual.is_success()
-            && expected.is_success()
-            && regex!(r"(?i)^explain|\b(explain_\w+|check_estimated_rows|hash_join_batches)\(")
-                .is_match(sql) =>
+        (Answer::Success(expected), Answer::Success(actual))
+            if regex!(r"(?i)^explain|\b(explain_\w+|hash_join_batches)\(").is_match(sql) =>
         {
-            Some("show each server's own plan")
+            let are_alike = expected.description == actual.description
+                && expected.rows.is_empty() == actual.rows.is_empty();
+            are_alike.then_some("show each server's own plan")
         }
         _ => is_about_server(sql).then_some("differ, and tell of the server itself"),
     }
@@ -219,4 +226,28 @@ fn outermost(sql: &str) -> String {
         depth == 0
     });
     outside.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::Success;
+
+    #[test]
+    fn plans_may_differ_but_both_servers_must_show_one() {
+        let answer = |column: &str, lines: &[&str]| {
+            let rows = lines.iter().map(|&line| vec![Some(line.into())]).collect();
+            Answer::Success(Success { description: vec![column.into()], rows, count: 1 })
+        };
+        let (sql, expected) = ("SELECT explain_filter(q)", answer("plan", &["Result"]));
+        assert!(judge(sql, &expected, &answer("plan", &["Seq Scan"])).is_some());
+        assert_eq!(judge(sql, &expected, &answer("other", &["Seq Scan"])), None);
+        assert_eq!(judge(sql, &expected, &answer("plan", &[])), None);
+    }
+
+    #[test]
+    fn a_query_whose_rows_are_counted_in_its_plan_is_run_itself() {
+        let call = "SELECT * FROM check_estimated_rows('SELECT ''a''');";
+        assert_eq!(without_estimate(call.into()), "SELECT 'a'");
+    }
 }
