@@ -80,11 +80,14 @@ impl Archive {
             _ => time,
         };
         let backup = Backup::open_at(self.store.clone(), time).await?;
+        let named: Time = backup.manifest.taken_at.parse().expect("a moment has a time");
         let replica = cluster.start_restored(backup).await.expect("the faults are over")?;
         let registers = sql::read_registers_at(replica.start_node(0)).await;
         // The archive's times are whole milliseconds.
-        let asked = self.began.0 + Duration::from_millis(time.0 - self.began.1.0);
-        Ok(Restored { within: asked - PRECISION - Duration::from_millis(1)..asked, registers })
+        let [asked, named] =
+            [time, named].map(|it| self.began.0 + Duration::from_millis(it.0 - self.began.1.0));
+        let within = asked - PRECISION - Duration::from_millis(1)..asked.min(named);
+        Ok(Restored { within, registers })
     }
 
     fn time_of(&self, instant: Instant) -> Time {

@@ -63,9 +63,11 @@ pub struct Cluster {
     pub(crate) saved_lives: RefCell<BTreeMap<Machine, LifeId>>,
     /// The last of each session, by its key.
     pub(crate) given_up: RefCell<BTreeMap<(i32, i32), GivenUp>>,
+    /// When the session of the client at each port last began to store a commit, and under which ID.
+    pub(crate) last_commits: RefCell<BTreeMap<u16, (baton_host::Instant, u64)>>,
     /// The options of storage's next start.
     pub(crate) sole_survivor: Cell<bool>,
-    pub(crate) accept_older: Cell<bool>,
+    pub accept_older: Cell<bool>,
     history: RefCell<History>,
     observer: RefCell<Option<Storage>>,
 }
@@ -132,6 +134,7 @@ impl Cluster {
             history: RefCell::default(),
             copies: RefCell::default(),
             data_is_lost: Cell::new(false),
+            last_commits: RefCell::default(),
             sole_survivor: Cell::new(false),
             accept_older: Cell::new(false),
             observer: RefCell::default(),

@@ -97,8 +97,6 @@ pub struct Attempt {
     pub writes: Vec<Write>,
     pub added: Vec<Row>,
     pub removed: Vec<Row>,
-    /// Whether it has sent anything but reads that lock nothing.
-    pub may_store: bool,
     pub commit_sent: Option<Instant>,
     pub ending: Ending,
     pub answers: Vec<Answer>,

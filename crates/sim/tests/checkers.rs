@@ -80,12 +80,16 @@ fn a_lost_commit() {
 }
 
 #[test]
-fn a_reset_is_excused_only_if_a_commit_may_have_left_no_trace() {
+fn a_reset_is_excused_only_behind_a_commit() {
     let blamed = Some(Checker::Continuity);
-    for (may_store, rows, verdict) in [(true, 0, None), (true, 1, blamed), (false, 0, blamed)] {
+    let (committed, aborted) = (Some(Outcome::Committed), Some(Outcome::Aborted));
+    for (outcome, rows, verdict) in
+        [(committed, 0, None), (aborted, 0, blamed), (None, 0, blamed), (None, 1, blamed)]
+    {
         let mut story = Story::new();
         let attempt = story.read(0, 1, &[(X, FIRST)]);
-        (attempt.may_store, attempt.ending) = (may_store, Ending::Unknown);
+        (attempt.commit_sent, attempt.ending) = (Some(at(1)), Ending::Unknown);
+        attempt.answers.extend(outcome.map(|outcome| Answer { during: at(2)..at(3), outcome }));
         attempt.added = vec![Row { table: "ledger", id: attempt.id }; rows];
         story.0.resets.push(AttemptId(1));
         assert_eq!(story.verdict(), verdict);

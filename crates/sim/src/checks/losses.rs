@@ -17,6 +17,12 @@ pub fn forgive(
     during: Range<Instant>,
     safe: Instant,
 ) {
+    // A reset behind a commit was due, even if that commit is struck now.
+    for attempt in &history.attempts {
+        if attempt.answers.iter().any(|said| said.outcome == Outcome::Committed) {
+            history.resets.retain(|&id| id != attempt.id);
+        }
+    }
     let mut rows = last.rows.clone();
     let attempts = history.attempts.iter_mut().filter(|attempt| during.contains(&attempt.began));
     for attempt in attempts.rev() {

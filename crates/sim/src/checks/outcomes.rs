@@ -53,13 +53,7 @@ pub fn ordered_values_rise(history: &History) -> Verdict {
 
 pub fn a_proxy_resets_only_behind_a_commit(history: &History) -> Verdict {
     for attempt in history.resets.iter().filter_map(|&id| history.get(id)) {
-        // One that only locks has a commit too, but without its ID or a row nothing can show that.
-        let is_traceless = attempt.may_store && attempt.xid.is_none() && attempt.added.is_empty();
-        require!(
-            Checker::Continuity,
-            is_traceless || history.committed(attempt),
-            "it was reset: {attempt:?}"
-        );
+        require!(Checker::Continuity, history.committed(attempt), "it was reset: {attempt:?}");
     }
     Ok(())
 }

@@ -126,6 +126,10 @@ pub(crate) fn watch(cluster: &Rc<Cluster>) {
             cluster.saved_lives.borrow_mut().insert(Machine::current(), LifeId(last_life as u32));
             return;
         }
+        if let ("session-commits", &[port, xid]) = (name, numbers) {
+            cluster.last_commits.borrow_mut().insert(port as u16, (baton_host::now(), xid));
+            return;
+        }
         if let ("request-given-up", &[pid, secret, _, second, third]) = (name, numbers) {
             let at = baton_host::now();
             let end = |life| rules.fenced_at.get(&life).copied().unwrap_or(at);

@@ -188,6 +188,10 @@ impl Connection {
         }
     }
 
+    pub fn port(&self) -> u16 {
+        self.stream.local_addr().port()
+    }
+
     pub fn in_transaction(&self) -> bool {
         self.in_transaction
     }

@@ -300,13 +300,6 @@ impl Session {
         if commits {
             self.cluster.history().attempt(id).commit_sent = Some(sent);
         }
-        let only_reads = |it: &Statement| {
-            matches!(
-                it.meaning,
-                Meaning::Reads { locked: false, .. } | Meaning::Repeats | Meaning::Audits
-            ) || ["BEGIN", "COMMIT"].iter().any(|word| it.query.sql.starts_with(word))
-        };
-        self.cluster.history().attempt(id).may_store |= !batch.iter().all(only_reads);
         let mut queries: Vec<_> = batch.iter().map(|statement| &statement.query).collect();
         let ends_block = queries.last().is_some_and(|last| last.sql == "COMMIT");
         let is_whole_block = ends_block && queries.len() > 1;
@@ -318,7 +311,7 @@ impl Session {
             .then(|| Query::new("SELECT pg_sleep($1)").bind(linger().as_secs_f64()));
         queries.extend(&behind);
         let is_whole = !connection.in_transaction() && split.is_none() && !self.holds_id;
-        let key = connection.key;
+        let (key, port) = (connection.key, connection.port());
         let exchange = async {
             connection.send(&queries, split).await?;
             connection.receive(&mut replies).await
@@ -338,7 +331,12 @@ impl Session {
             if behind.is_none() {
                 self.require_continuity(format_args!("{id} {queries:?} {replies:?}: {error}"));
             } else if self.is_behind_sound_proxy() {
-                self.cluster.history().resets.push(id);
+                // Only its ID can show that an attempt which left no row has committed.
+                let commit = self.cluster.last_commits.borrow().get(&port).copied();
+                let mut history = self.cluster.history();
+                let xid = &mut history.attempt(id).xid;
+                *xid = xid.or(commit.filter(|&(at, _)| at >= sent).map(|(_, xid)| xid));
+                history.resets.push(id);
             }
         }
         if is_whole && is_told_of_loss && !is_given_up {

@@ -550,6 +550,11 @@ impl Block {
         if stores {
             crate::ddl::upgrade::commits::require_sound_floats(env).await?;
             caller.prepare_commit().await?;
+            baton_host::observe!(
+                "session-commits",
+                env.local.handle.activity.lock().client.map_or(0, |it| it.port().into()),
+                env.transaction().xid_if_assigned().map_or(0, |it| it.0)
+            );
         }
         self.open().watchdog = None;
         match env.transaction().commit().await {
