@@ -33,5 +33,5 @@ Real processes, frozen nodes, block servers, backup and restore, `baton check`, 
 ## Leads
 
 - A holder that meets an error other than its eviction answers as if it had refused. If that post repeats one which a dead holder had stored, a conditional
-  update then tests its condition on a row that has its own addition. It could answer `UPDATE 0` and commit the amount. It takes a death and a storage error at once. Since closed: after such an answer, the sender visits the leaf itself.
+  update then tests its condition on a row that has its own addition. It could answer `UPDATE 0` and commit the amount. It takes a death and a storage error at once. Since closed: after such an answer, the sender visits the leaf itself (transactions `nor_is_it_called_refused_when_the_next_holder_meets_an_error`).
 - The sweeper and the vacuum don't fold. Additions that outlive their home stay pending until the row is next written.

@@ -52,4 +52,4 @@ The archive then caught up from the backlog, with no new base.
 - Seconds in which the root or the archive stood still are gaps, even if nothing committed in them.
 - While three runs wait for the store, no cut is made. So a stall of the store becomes a gap after 384 MiB of log, though storage keeps 4 GiB. When a stream breaks, the moments that it had not recorded are lost too.
 - With two archives in one place, a gap within one's record can hide the other's moment. This was only read.
-- The whole-cluster workload did not notice `archive-copies-past-its-cut` in five minutes of seeds. The backup's own tests do.
+- The whole-cluster workload did not notice `archive-copies-past-its-cut` in five minutes of seeds. The backup's own tests do. It now holds a restore to its moment's own time, and noticed the bug in one seed of twelve.

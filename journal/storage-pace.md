@@ -47,7 +47,7 @@ There are two, with different causes.
 Other nodes ask the hub to store the blocks that it holds, and nothing limits that, so its queue had up to 28,000 pages. Its own oldest blocks waited for room in that queue, though most were for other nodes to write.
 
 Now a pressing log waits for no room, and all sweeps together keep 1,536 pages under way (`6e9bc23`). At 46,000 a second with 3,000 connections, the log stayed under 135 MB and no writer waited. With that change alone off, it reached 196 MB and was still growing.
-The cost is that a busy hub's own sweeps can take 12 s, so its log stays near 128 MiB. A test of this in the simulator took five minutes, and was not kept.
+The cost is that a busy hub's own sweeps can take 12 s, so its log stays near 128 MiB. A test of this in the simulator took five minutes, and was not kept. A directed one now stands: cache `a_pressing_log_is_trimmed_though_others_keep_its_nodes_queue_full`.
 
 **Row locks.** With 9,000 connections and seconds of backlog at the hub, the rate can fall to 5,000 for good, with a short log and idle storage. The hub then asks 29,000 to 49,000 questions a second, and 5,000 sessions wait there.
 The old code did this at 60,000 offered, and the new at 40,000. It is not storage's, and is not fixed here.

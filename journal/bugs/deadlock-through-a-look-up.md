@@ -14,4 +14,4 @@
 
 **Cost.** A message between nodes changed.
 
-The tester of this fix (`t-log`) read that the search could open a link to a life that does not exist, for an ID from the future. The question now waits for that life first. That has no test.
+The tester of this fix (`t-log`) read that the search could open a link to a life that does not exist, for an ID from the future. The question now waits for that life first. Its test is `such_a_question_about_an_id_from_the_future_opens_no_link`.

@@ -10,6 +10,6 @@
 
 **Fix:** The search [has a snapshot](orphan-when-child-moves.md). Any other reader of the latest rows takes one when it must read again for the second time. In the case, the deletes now take 0.03 to 0.05 s.
 
-**Test:** The case. No test in the suites shows this wait itself, only that the search has a snapshot.
+**Test:** The case, and transactions `latest::a_scan_gets_past_a_leaf_in_which_another_node_keeps_committing`.
 
 **Cost:** None expected. Not measured.

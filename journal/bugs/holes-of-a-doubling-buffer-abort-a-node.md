@@ -9,6 +9,6 @@ of 4 GiB to 3.7 GiB, in 0.6.0 too. That this made an allocation fail is inferred
 
 **Fix:** Nodes with less than 8 GiB, and no longer 2, map each huge block by itself, so that it grows in place and leaves no hole.
 
-**Test:** `baton-compare scale`, which meets it only now and then.
+**Test:** `a_doubling_buffer_leaves_no_holes_on_a_node_of_4_gib` in `src/memory/mod.rs` measures the holes. `baton-compare scale` meets the abort only now and then.
 
 **Cost:** On those nodes, a block of 8 MiB or more pays for its first touch each time. Not measured.

@@ -18,6 +18,6 @@ The filters alone are not enough, since [a hot block's changes lie in every part
 **Test.** cache `long_logs::a_log_is_kept_short_enough_for_the_member_with_the_least_memory`, `two_dead_logs_at_their_bound_fit_in_one_reader` and `requests_for_a_long_dead_logs_blocks_do_not_each_read_all_of_it`,
 which read 44 parts for each block without the fix. sim `long_logs::survivors_answer_promptly_after_the_death_of_a_node_with_a_long_log`.
 
-A log of 1.7 GB that 18f433c left opened whole on a node with 1 GiB, with the right sums and a sound `baton check`. Its replay took 151 s. That was one run on real processes, and no test keeps it.
+A log of 1.7 GB that 18f433c left opened whole on a node with 1 GiB, with the right sums and a sound `baton check`. Its replay took 151 s. That was one run on real processes. `a_log_of_many_times_its_memory_opens_whole_on_a_lone_small_node` tells it in small.
 
 **Cost.** One node with little memory shortens every node's log, so all store their blocks more often. Two messages between nodes changed.

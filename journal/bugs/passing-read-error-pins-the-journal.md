@@ -13,6 +13,6 @@ journal, every survivor refused log-ins until the next view.
 newer past image no longer needs to read the stored block.
 
 **Test:** The two `cannot_be_read_for_a_while` stories in `crates/sim/tests/stories/damage.rs`. The planted bug `recovery-never-reads-again` is the
-old behaviour. No test covers the past image.
+old behaviour. The past image has `a_replay_from_a_past_image_needs_no_readable_block`.
 
 **Cost:** None.

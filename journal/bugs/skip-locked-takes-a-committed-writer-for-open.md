@@ -10,5 +10,5 @@ commit keeps its entry among the lockers, so `strangers_to_survey` noted it as o
 
 **Fix:** The survey leaves out a writer that has been written over, and the visit asks about it as about any writer.
 
-**Test:** `crates/sql/tests/sessions/shared_locks.rs`: `workers_that_skip_locked_rows_lose_no_update`. Without the fix about one seed in eight fails, and seed 6 did when this was
-written. So a change of timing can blunt the test. Four tries at an exact story failed to reach the fault, and where that was looked into, the leaf had been stamped first.
+**Test:** transactions `skipping::a_writer_that_was_open_at_the_survey_has_committed_once_it_is_written_over`, which meets the panic with the bug planted. It puts the unstamped cell back by hand,
+since the leaf is otherwise stamped first. sessions `shared_locks::workers_that_skip_locked_rows_lose_no_update` meets it in about one seed of eight.

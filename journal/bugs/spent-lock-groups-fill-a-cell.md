@@ -9,6 +9,6 @@
 it made each later sharer found another group.
 
 **Fix:** `Requester::others_locks` ends a group that it finds closed and empty, so the next visit drops it. It also passes over a group that another worker has ended
-during the visit, which was a second, much narrower way to the same refusal. That one was only read, and has no test.
+during the visit, which was a second, much narrower way to the same refusal.
 
-**Test:** `crates/sql/tests/sessions/shared_locks.rs`: `a_lock_that_nobody_holds_is_free_however_often_it_was_shared`.
+**Test:** `crates/sql/tests/sessions/shared_locks.rs`: `a_lock_that_nobody_holds_is_free_however_often_it_was_shared`. The second way has transactions `lock_groups::nor_is_one_that_ends_in_the_midst_of_a_visit`.

@@ -320,6 +320,42 @@ mod tests {
         super::cgroup_limit(mount.path(), membership)
     }
 
+    /// The allocator's mode is the whole process's, so the test runs again in one of its own. The
+    /// buffer is never touched, and takes only addresses.
+    #[test]
+    fn a_doubling_buffer_leaves_no_holes_on_a_node_of_4_gib() {
+        const ALONE: &str = "BATON_TEST_ALONE";
+        if std::env::var_os(ALONE).is_none() {
+            let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+            let output = again.arg("a_doubling_buffer").env(ALONE, "").output().unwrap();
+            let report = String::from_utf8_lossy(&output.stdout);
+            return assert!(report.contains(" 1 passed"), "{report}");
+        }
+        let limit = Some(4 << 30);
+        let limit = rustix::process::Rlimit { current: limit, maximum: limit };
+        rustix::process::setrlimit(super::Resource::Data, limit).unwrap();
+        super::expect_huge_values();
+        let mapped_kib = || -> usize {
+            let status = std::fs::read_to_string("/proc/self/status").unwrap();
+            status
+                .split_once("VmData:")
+                .unwrap()
+                .1
+                .split_whitespace()
+                .next()
+                .unwrap()
+                .parse()
+                .unwrap()
+        };
+        let (before, mut buffer) = (mapped_kib(), Vec::<u8>::new());
+        for power in 20..=30 {
+            std::hint::black_box(&mut buffer).try_reserve_exact(1 << power).unwrap();
+        }
+        drop(buffer);
+        let left = mapped_kib().saturating_sub(before) >> 10;
+        assert!(left < 256, "{left} MiB are left");
+    }
+
     #[test]
     fn a_container_must_hold_the_buffers_of_storage() {
         let check = |mebibytes: u64, extra| {

@@ -204,6 +204,18 @@ fn a_stored_nullif_keeps_the_type_that_its_release_gave_it() {
     }
 }
 
+#[test]
+fn a_stored_name_with_a_schema_keeps_the_alias_that_it_stood_for() {
+    let (_cluster, mut client) = open("stored-schema", "old");
+    let view = answer(&mut client, "SELECT pg_get_viewdef('newest')");
+    for query in ["TABLE newest", &view] {
+        assert_eq!(answer(&mut client, query), "2\n", "{query}");
+    }
+    let as_written = "SELECT (SELECT public.bill.n FROM bill bill ORDER BY 1 DESC LIMIT 1)
+        FROM bill WHERE n = 1";
+    assert_eq!(answer(&mut client, as_written), "1\n");
+}
+
 const FIRST_TRIP: &str = "SELECT id FROM trip WHERE at AT TIME ZONE 'MSK' = '2012-06-02 04:00'";
 pub const REPEAT_TRIP: &str = "INSERT INTO trip SELECT 1000, at FROM trip WHERE id = 50";
 

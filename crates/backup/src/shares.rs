@@ -106,6 +106,9 @@ pub async fn lead(
             while heard.get().elapsed() < SILENCE {
                 sleep(POLL).await;
             }
+            if planted!("silent-share-is-left-out") {
+                return Ok(Vec::new());
+            }
             let _turn = turn.lock().await;
             Copy { id: &new_id(), ..*copy }.all(parts, &advance).await
         });

@@ -24,7 +24,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use baton_host::rare;
+use baton_host::{planted, rare};
 use baton_locks::CheckpointPolicy;
 use baton_model::{BlockId, Evicted, Lsn};
 use futures::future::{join, select};
@@ -181,7 +181,7 @@ impl Cache {
     async fn round(&self, needed: Lsn, oldest: Vec<(Lsn, BlockId)>) -> Result<(), Evicted> {
         let store = async {
             for (_, block) in oldest {
-                if self.pressing_log().is_none() {
+                if self.pressing_log().is_none() || planted!("pressing-log-waits-for-room") {
                     self.room_to_write().await;
                 }
                 self.latch_block(block, |shard| shard.bucket.store(block, self.0.log.end()));

@@ -151,6 +151,9 @@ async fn answer(state: Arc<State>, sender: Sender, mut receiver: Receiver) {
             let tell = |progress| sender.send(&CheckNews::Progress(progress));
             match select(pin!(lead(&state, &tell)), pin!(receiver.recv::<()>())).await {
                 Either::Left((findings, _)) => sender.send(&CheckNews::Ended(findings)),
+                Either::Right((_, check)) if baton_host::planted!("check-outlives-its-command") => {
+                    drop(check.await);
+                }
                 Either::Right(_) => tracing::info!("the check stops, since its command has ended"),
             }
         }

@@ -246,3 +246,24 @@ fn a_burst_of_notifications_closes_only_a_listener_that_leaves_it_unread() {
     assert!(heard.starts_with("jobs(last)"), "{heard}");
     assert!(last_words.contains("57P01"), "{last_words}");
 }
+
+#[test]
+fn payments_and_a_sessions_first_32_statements_need_no_room() {
+    let _turn = LIMIT.lock();
+    let (made, paid) = baton_simhost::run(1, async {
+        let node = Cluster::new().start_node(1).await;
+        let mut session = node.connect().await;
+        session.run("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)").await;
+        let (pay, mut made) = ("UPDATE t SET v = v + 1 WHERE k = 1", Vec::new());
+        baton_model::heap::set_limit(0);
+        for name in 0..100 {
+            let requests = [harness::parse(&format!("s{name}"), pay), baton_sql::Request::Sync];
+            made.push(!session.exchange(requests).await.join(" ").contains("ERROR"));
+        }
+        let paid = session.ask(&format!("BEGIN; SAVEPOINT s; {pay}; COMMIT")).await;
+        baton_model::heap::set_limit(usize::MAX);
+        (made, paid)
+    });
+    assert_eq!(made.iter().position(|is_made| !is_made), Some(32));
+    assert_eq!(paid, "BEGIN, SAVEPOINT, UPDATE 1, COMMIT");
+}

@@ -82,8 +82,11 @@ impl Forest {
     async fn fetch_empty_leaves(&self, parent: &Node<Block>, index: usize) -> Vec<Linger> {
         let cache = self.cache();
         // The parent is a copy, so a child may have been freed since.
+        let is_child = |node: &Node<Block>| {
+            node.is_in(parent.tree()) || baton_host::planted!("merge-reads-a-freed-block")
+        };
         let is_empty = |id: &BlockId| {
-            cache.try_read(*id).map(Node).is_some_and(|it| it.is_in(parent.tree()) && it.is_bare())
+            cache.try_read(*id).map(Node).is_some_and(|it| is_child(&it) && it.is_bare())
         };
         let later = (index + 1..parent.len()).map(|at| parent.child(at));
         let mut ids = Vec::from_iter(later.take(LEAVES_AT_ONCE).take_while(is_empty));
@@ -176,5 +179,48 @@ fn is_worth_merging(left: &Node<BlockMut>, right: &Node<BlockMut>) -> bool {
         size <= room
     } else {
         (left.is_sparse() || right.is_sparse()) && size <= room * 3 / 4
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_model::{LifeId, Slot};
+
+    use super::*;
+
+    /// Another merge frees the leaves after this one has copied their parent.
+    fn look_ahead_from_an_old_parent(bug: Option<&str>) {
+        let planted = bug.map(String::from);
+        let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };
+        baton_simhost::run_with(config, async {
+            let (life, cache) = baton_testbed::solo("/data", 512).await;
+            life.start();
+            let forest = Forest::open(cache.clone(), LifeId(1), Slot(0)).await.unwrap();
+            let tree = forest.create_tree(b"").await.unwrap();
+            for key in 0..30 {
+                forest.put(tree, &[key], &[7; 80]).await.unwrap();
+            }
+            let read = async |id| cache.read(id).await;
+            let parent = forest.find(tree, 1, Target::At(&[0]), &read).await.unwrap();
+            for key in 0..30 {
+                forest.remove(tree, &[key]).await.unwrap();
+            }
+            assert!(forest.merge(tree, 0, &[0]).await.unwrap());
+            assert!(!Node(read(parent.child(1)).await.unwrap()).is_in(tree.id));
+            forest.fetch_empty_leaves(&parent, 0).await;
+            assert_eq!(forest.check().await.unwrap().problems, []);
+        });
+    }
+
+    #[test]
+    fn a_merge_that_looks_ahead_passes_over_freed_blocks() {
+        look_ahead_from_an_old_parent(None);
+    }
+
+    #[test]
+    #[cfg(debug_assertions)]
+    #[should_panic = "overflow"]
+    fn a_freed_block_that_is_read_as_a_leaf_is_noticed() {
+        look_ahead_from_an_old_parent(Some("merge-reads-a-freed-block"));
     }
 }

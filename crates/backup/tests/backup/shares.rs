@@ -73,6 +73,12 @@ fn a_backup_in_shares_holds_one_moment_though_helpers_and_servers_die() {
     }
 }
 
+#[test]
+fn a_backup_that_lacks_a_dead_helpers_share_is_caught() {
+    let symptoms = ["a raise is lost", "half of a", "it lacks version"];
+    catches(|_| story(2), "silent-share-is-left-out", &symptoms);
+}
+
 async fn aimed_at_a_copy(_: u64) {
     let (stage, copy) = (Stage::start(1).await, Machine::new("copy"));
     copy.disk().restore(stage.mirrors[0].disk().image());

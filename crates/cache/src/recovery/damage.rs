@@ -24,6 +24,7 @@ impl Cache {
         stored: Result<Found, Damage>,
         image: Option<&Page>,
     ) -> Result<Found, Damage> {
+        let image = image.filter(|_| !baton_host::planted!("past-image-needs-the-stored-block"));
         let (Err(_), Some(image)) = (&stored, image) else { return stored };
         let storage = self.0.life.storage();
         match storage.stored_versions(vec![image.id]).await.as_deref() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_cache::Config;
 use baton_model::BlockId;
-use baton_simhost::{run, times_reached};
+use baton_simhost::{run, run_with, times_reached};
 use baton_testbed::Cluster;
 
 use crate::{BLOCK_SIZE, Node, add, increment, lazy_cluster, on, read, recovered, start};
@@ -40,6 +40,76 @@ fn a_writer_cannot_outrun_the_checkpoints_of_a_large_cache() {
         let longest = churn(&nodes[0], 100, 250).await;
         assert!(longest < 4 * log_bytes + 100 * BLOCK_SIZE as u64, "{longest} bytes");
         assert!(times_reached("a writer waits for a checkpoint") > 0);
+    });
+}
+
+/// The hub's queue is full of what its peer has asked it to store, and its oldest blocks are the peer's to write.
+fn trim_behind_a_full_queue(bug: Option<&str>) {
+    const LOG_BYTES: u64 = 1 << 20;
+    let touch = async |node: &Node, ids: std::ops::Range<u64>| {
+        on(node, async move |cache| {
+            let mut end = Default::default();
+            for id in ids.map(BlockId) {
+                let mut block = cache.write(id).await.unwrap();
+                increment(&mut block);
+                end = block.finish();
+            }
+            cache.durable(end).await.unwrap();
+        })
+        .await;
+    };
+    let planted = bug.map(String::from);
+    run_with(baton_simhost::Config { planted, ..baton_simhost::Config::new(1) }, async move {
+        let horizon = Duration::from_secs(3600);
+        let (cluster, nodes) =
+            start(Config { horizon, log_bytes: LOG_BYTES, ..Config::default() }, 2).await;
+        let (hub, peer) = (&nodes[0], &nodes[1]);
+        touch(peer, 1000..3000).await;
+        while hub.cache.log_length() < LOG_BYTES * 7 / 4 {
+            churn(hub, 100, 1).await;
+        }
+        touch(hub, 1000..3000).await;
+        hub.machine.link_to(cluster.storage).hold_large_writes(16 * BLOCK_SIZE);
+        let cache = peer.cache.clone();
+        let _storing = peer.machine.call(async move { cache.checkpoint().await });
+        baton_host::sleep(Duration::from_millis(100)).await;
+        touch(peer, 0..100).await;
+        while times_reached("the oldest blocks are stored first") == 0
+            && hub.cache.log_length() <= 2 * LOG_BYTES
+        {
+            touch(hub, 3000..3100).await;
+        }
+        baton_host::sleep(Duration::from_millis(500)).await;
+        assert!(hub.cache.log_length() < LOG_BYTES, "the log was not trimmed");
+    });
+}
+
+#[test]
+fn a_pressing_log_is_trimmed_though_others_keep_its_nodes_queue_full() {
+    trim_behind_a_full_queue(None);
+}
+
+#[test]
+#[should_panic = "the log was not trimmed"]
+fn a_pressing_log_that_waits_for_room_is_noticed() {
+    trim_behind_a_full_queue(Some("pressing-log-waits-for-room"));
+}
+
+/// An earlier release, or a larger machine, can leave such a log.
+#[test]
+fn a_log_of_many_times_its_memory_opens_whole_on_a_lone_small_node() {
+    run(1, async {
+        let (mut cluster, nodes) = lazy_cluster(1).await;
+        cluster.config.replay_bytes = 128 << 10;
+        assert!(churn(&nodes[0], 1000, 8).await > 16 * cluster.config.replay_bytes as u64);
+        nodes[0].machine.kill();
+        let small = cluster.start_node(1, |_, _| ()).await;
+        recovered(&small, &nodes[0]).await;
+        for id in (0..1000).map(BlockId) {
+            assert_eq!(add(&small, id).await, 9);
+        }
+        let readings = times_reached("a dead log is read again for a slice");
+        assert!(readings < 100, "{readings} readings");
     });
 }
 

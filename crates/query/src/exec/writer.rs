@@ -215,7 +215,7 @@ impl<'a> Writer<'a> {
             let Rules { row: slots, policies, .. } = self.named();
             let is_update = old.is_some() || matches!(self.reached, Reached::ByMove(_));
             let policies = if is_update { &policies.updated } else { &policies.inserted };
-            if !policies.is_empty() {
+            if !policies.is_empty() && !baton_host::planted!("new-row-escapes-its-policies") {
                 cx.load(slots.all(), row.iter().cloned());
                 self.require_policies(policies, "").await?;
             }

@@ -55,7 +55,8 @@ fn neither_a_read_nor_a_recovery_waits_for_a_dead_zone() {
     }
 }
 
-async fn lose_a_majority(stage: &Stage, die: fn(Machine)) {
+/// The last of a slice's three servers answers reads alone while it is complete, which a restart ends.
+async fn lose_a_majority(stage: &Stage, die: fn(Machine), restarts_last: bool) {
     stage.mirrors_whole().await;
     let (mut dead, before) = (stage.team_of(block_of(2)), stage.view().await);
     let last = dead.split_off(dead.len() / 2 + 1).pop();
@@ -63,14 +64,18 @@ async fn lose_a_majority(stage: &Stage, die: fn(Machine)) {
     let left = keys_on(stage, &dead, |copies| copies < dead.len());
     put(stage, 0, lost[0]).await;
     dead.into_iter().for_each(die);
-    // The last of three would answer alone while it was complete, which a restart ends.
-    for survivor in last.into_iter().flat_map(|it| stage.zone_of(it)) {
+    for survivor in last.into_iter().filter(|_| restarts_last).flat_map(|it| stage.zone_of(it)) {
         survivor.kill();
         stage.start_mirror(survivor);
     }
     for (key, limit) in [(lost[1], 4500), (lost[1], 100), (lost[2], 400)] {
         let read = outcome(stage, async move |cache| cache.read(block_of(key)).await.map(drop));
-        assert_eq!(within(limit, read).await, Err(CacheError::Outage));
+        let due = if restarts_last { Err(CacheError::Outage) } else { Ok(()) };
+        assert_eq!(within(limit, read).await, due);
+    }
+    if !restarts_last {
+        let store = outcome(stage, async |cache| cache.checkpoint().await);
+        assert_eq!(within(4500, store).await, Err(CacheError::Outage));
     }
     // The cache is too small for these, so each is stored and read again, until the log is full.
     let mut written = 0;
@@ -92,15 +97,26 @@ async fn lose_a_majority(stage: &Stage, die: fn(Machine)) {
     within(5000, stage.write_through(0, lost[1]..lost[1] + 1)).await;
 }
 
+fn cramped(copies: usize, seed: u64) -> Scenario {
+    Scenario { cache_blocks: 16, log_limit: 8 << 10, ..scenario(copies, seed) }
+}
+
+#[test]
+fn a_slice_whose_last_server_keeps_running_is_read_but_not_stored_and_the_others_serve() {
+    for (seed, die) in (3..6).zip(DEATHS) {
+        tell_once(cramped(3, seed), async move |stage| lose_a_majority(stage, die, false).await);
+    }
+}
+
 #[test]
 fn a_slice_without_a_majority_is_refused_and_the_others_serve() {
-    let cramped =
-        |copies, seed| Scenario { cache_blocks: 16, log_limit: 8 << 10, ..scenario(copies, seed) };
     for (seed, die) in (0..6).zip(DEATHS.into_iter().cycle()) {
         let copies = if seed < 3 { 1 } else { 3 };
-        tell_once(cramped(copies, seed), async move |stage| lose_a_majority(stage, die).await);
+        tell_once(cramped(copies, seed), async move |stage| {
+            lose_a_majority(stage, die, true).await
+        });
     }
-    let story = async |stage: &Stage| lose_a_majority(stage, Machine::kill).await;
+    let story = async |stage: &Stage| lose_a_majority(stage, Machine::kill, true).await;
     expose_in("requests-wait-for-a-dead-team", |seed| cramped(1, seed), story);
 }
 

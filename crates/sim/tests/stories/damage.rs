@@ -57,6 +57,32 @@ fn a_block_that_cannot_be_read_for_a_while_is_recovered_in_full() {
 }
 
 #[test]
+fn a_replay_from_a_past_image_needs_no_readable_block() {
+    let story = async |stage: &Stage| {
+        put(stage, 0, KEY).await;
+        assert!(checkpoint(stage, 0).await);
+        flush_staging(stage).await;
+        cold_start(stage).await;
+        for node in [0, 1] {
+            put(stage, node, KEY).await;
+        }
+        // Storage forgets the block that it has read.
+        for key in (0..stage.scenario.registers).filter(|&key| key != KEY) {
+            put(stage, 2, key).await;
+        }
+        assert!(checkpoint(stage, 2).await);
+        let (disk, at) = (stage.storage.disk(), block_of(KEY).0 * stage.scenario.block_size as u64);
+        disk.spoil_sector("/data/blocks/0000000000000000".as_ref(), at);
+        stage.machine(1).kill();
+        assert_eq!(within(500, get(stage, 2, KEY)).await, 3);
+        assert!(disk.failed_reads() > 0);
+        disk.mend_sectors();
+    };
+    tell(Stack::Blocks, 3, story);
+    expose("past-image-needs-the-stored-block", Stack::Blocks, 3, story);
+}
+
+#[test]
 fn a_dead_log_that_cannot_be_read_for_a_while_is_recovered_with_no_further_view() {
     let story = async |stage: &Stage| {
         // The log outgrows what storage keeps in memory.

@@ -1,11 +1,13 @@
 //! Blocks that are damaged on every server, and what `baton check` and `VACUUM FULL` do about them.
 
 use std::path::PathBuf;
+use std::pin::pin;
 
 use baton_model::{BLOCK_HEADER, BlockId};
 use baton_sim::sql::{self, Query};
 use baton_sim::{Scenario, Stack};
 use baton_simhost::Machine;
+use futures::future::{Either, select};
 
 use crate::damage::flush_staging;
 use crate::stage::*;
@@ -437,4 +439,31 @@ fn lose_a_receipt(padding: usize) {
         assert_eq!(session.query(&later, &[]).await.unwrap(), [["aborted"]]);
         assert_eq!(session.query(&earlier, &[]).await.unwrap(), [["XX001"]]);
     });
+}
+
+#[test]
+fn a_check_whose_command_has_ended_lets_go_of_its_table() {
+    let story = async |stage: &Stage| {
+        fill(stage, 0, "kept", 3000).await;
+        let mut session = connect(stage, 1).await;
+        session.patience *= 10;
+        let probe = Query::new("DO $$ BEGIN LOCK kept NOWAIT; END $$");
+        let until_locked = async {
+            while session.query(&probe, &["55P03"]).await.is_ok() {
+                millis(1).await;
+            }
+        };
+        let slow = "CREATE FUNCTION slow(k int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_sleep(0.01) WHERE current_setting('app.hurry', true) IS NULL; RETURN k; END $$";
+        let mut builder = connect(stage, 0).await;
+        for sql in [slow, "SET app.hurry = on", "CREATE INDEX ON kept (slow(k))"] {
+            builder.query(&Query::new(sql), &[]).await.unwrap();
+        }
+        let is_cut_short =
+            matches!(select(pin!(stage.problems()), pin!(until_locked)).await, Either::Right(_));
+        assert!(is_cut_short);
+        run(stage, 1, "DROP TABLE kept").await;
+    };
+    tell(Stack::Sql, 2, story);
+    expose("check-outlives-its-command", Stack::Sql, 2, story);
 }

@@ -10,6 +10,7 @@ mod catalogs;
 mod concurrent_ddl;
 mod copy;
 mod databases;
+mod deadlocks;
 mod declared_types;
 mod defaults;
 mod endings;

@@ -155,6 +155,29 @@ fn an_addition_to_a_reservable_column_is_checked() {
 }
 
 #[test]
+fn no_kind_of_write_gives_a_row_to_another_tenant() {
+    with_two(1, async |_, owner, clerk| {
+        owner.run(ACCOUNTS).await;
+        clerk.run(AS_A).await;
+        for sql in [
+            "INSERT INTO accounts VALUES (3, 'b', 1)",
+            "UPDATE accounts SET tenant = 'b'",
+            "UPDATE accounts SET tenant = 'b' WHERE id = 1",
+            "INSERT INTO accounts VALUES (1, 'a', 1) ON CONFLICT (id) DO UPDATE SET tenant = 'b'",
+        ] {
+            assert_eq!(clerk.ask(sql).await, "ERROR:  42501", "{sql}");
+        }
+    });
+}
+
+#[test]
+#[should_panic = "INSERT 0 1"]
+fn a_new_row_that_escapes_its_policies_is_noticed() {
+    PLANTED.set(Some("new-row-escapes-its-policies"));
+    no_kind_of_write_gives_a_row_to_another_tenant();
+}
+
+#[test]
 fn the_key_of_a_wait_is_kept_from_a_role_that_policies_bind() {
     with_two(4, async |nodes, holder, waiter| {
         holder.run(ACCOUNTS).await;

@@ -170,7 +170,7 @@ impl Connection {
     pub async fn outcome_sparing_others(&self, xid: Xid) -> Result<Status> {
         let inquiry = Inquiry::Decide(Some(self.0.session.user.load(Ordering::Relaxed)));
         // The search for deadlocks asks the transaction's life, so that life must exist.
-        if !self.has_life_of(xid).await? {
+        if !baton_host::planted!("search-asks-a-future-life") && !self.has_life_of(xid).await? {
             return Ok(Status::Aborted);
         }
         // This wait is for no lock, so observers must not be shown the last one that was wanted.

@@ -90,8 +90,13 @@ impl Offer<'_> {
                 return Err(Error::LockTimeout);
             }
             // A holder that has met an error can't say whether an earlier one has made the addition.
-            let Some(refusal) = applied.refusal else { break };
-            return Ok(Err(refusal));
+            match applied.refusal {
+                Some(refusal) => return Ok(Err(refusal)),
+                None if baton_host::planted!("holders-error-is-a-refusal") => {
+                    return Ok(Err(Refusal::Unfit));
+                }
+                None => break,
+            }
         }
         self.write(Wait::Later).await
     }

@@ -157,7 +157,10 @@ impl Reader {
             return Ok(true);
         }
         // Each copy of a busy leaf has new writers, so reading it again might never end.
-        if std::mem::replace(&mut self.has_missed, true) && self.may_take_snapshot {
+        if std::mem::replace(&mut self.has_missed, true)
+            && self.may_take_snapshot
+            && !baton_host::planted!("latest-scan-reads-again-for-ever")
+        {
             self.take_snapshot().await?;
         }
         Ok(false)

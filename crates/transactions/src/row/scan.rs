@@ -153,7 +153,9 @@ impl Scan {
         }
         match picked.value(self.statement.transaction().node(), self.rest.tree).await {
             // The value has been replaced and freed since the leaf was copied.
-            Err(Error::SnapshotTooOld) if reader.is_latest() => {
+            Err(Error::SnapshotTooOld)
+                if reader.is_latest() && !baton_host::planted!("latest-scan-loses-a-value") =>
+            {
                 let row = Box::pin(self.statement.get(self.rest.tree, key, self.sight)).await?;
                 let Some(row) = row else { return Ok(None) };
                 self.value = row.value;

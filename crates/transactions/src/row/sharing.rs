@@ -94,7 +94,10 @@ impl Requester<'_> {
         holders.retain_mut(|(xid, held)| {
             let Some(group) = self.group_behind((*xid, *held)) else {
                 // Another worker may have ended its group since the look above.
-                let is_void = || self.node.standing(*xid, LATEST) == Standing::Aborted;
+                let is_void = || {
+                    self.node.standing(*xid, LATEST) == Standing::Aborted
+                        && !baton_host::planted!("group-that-has-just-ended-holds-its-lock")
+                };
                 let is_friend =
                     || self.node.writers.get(*xid).is_some_and(|it| self.is_friend(&it));
                 return !(can_be_grouped(*held) && is_void())

@@ -96,7 +96,11 @@ impl Requester<'_> {
         // One that has been written over has committed, though its lock may still be listed. The
         // visit asks how, as it does about any writer.
         let newest = cell.writers().next();
-        let is_written_over = |xid| Some(xid) != newest && cell.writers().any(|it| it == xid);
+        let is_written_over = |xid| {
+            Some(xid) != newest
+                && cell.writers().any(|it| it == xid)
+                && !baton_host::planted!("skipper-reopens-a-written-over-writer")
+        };
         for (xid, held) in cell.locks().filter(|&(xid, _)| !is_written_over(xid)) {
             if mode.conflicts_with(held)
                 && !Modes::BACKFILL.has(held)

@@ -283,6 +283,32 @@ fn an_addition_that_a_dead_holder_stored_is_made_once() {
     });
 }
 
+/// After a refusal, an update would test its condition on a row that has its own addition.
+#[test]
+fn nor_is_it_called_refused_when_the_next_holder_meets_an_error() {
+    catches(&["holders-error-is-a-refusal"], async |cluster| {
+        let parties @ Parties { sender, third, .. } = &hot_row(&cluster).await;
+        for Node { machine, cache, .. } in cluster.nodes.iter().cloned() {
+            machine.call(async move { cache.checkpoint().await.unwrap() }).await;
+        }
+        let (tree, disk) = (cluster.tree, cluster.bed.storage.disk());
+        let leaf = parties.holder.call(async move |connection| {
+            connection.database().forest().read(tree, &key(HOT)).await.unwrap().block().id()
+        });
+        disk.spoil_sector("/data/blocks/0000000000000000".as_ref(), leaf.await.0 * 2048);
+        let added = with_no_answer(parties, || sender.offer(-100, Some(0))).await;
+        assert!(disk.failed_reads() > 0 && times_reached("addition: its holder dies") > 0);
+        disk.mend_sectors();
+        sleep(millis(3000)).await;
+        match added {
+            Ok(Ok(())) => sender.commit().await.unwrap(),
+            Ok(Err(refusal)) => panic!("a stored addition is {refusal:?}"),
+            Err(_) => sender.rollback(),
+        }
+        assert_eq!(third.balance().await, if added == DONE { 0 } else { 100 });
+    });
+}
+
 #[test]
 fn a_posted_debit_does_not_count_on_a_credit_that_dies_with_its_holder() {
     catches(&["rule-25-post-rests-on-a-queued-commit"], async |cluster| {

@@ -334,14 +334,38 @@ pub async fn with_no_answer<T>(
 
 pub const WRITTEN: Result<Found<()>> = Ok(Found::Row(()));
 
-/// Tells a story with all its clients on one node, and with each on its own.
-pub fn near_and_far(story: impl AsyncFn(Cluster) + Copy + 'static) {
+/// Tells a story with all its clients on one node, and with each on its own. Nothing else happens, so it
+/// may count blocks and messages.
+pub fn near_and_far_alone(story: impl AsyncFn(Cluster) + Copy + 'static) {
     for (seed, nodes) in [(1, 1), (2, 3), (3, 3)] {
         baton_simhost::run(seed, async move { story(Cluster::start(nodes).await).await });
     }
 }
 
-/// The same on nodes that have no room for lock groups, so that each sharer takes a place in its cell.
+/// The same, and then beside an old snapshot, for which every node puts its history in the annex.
+pub fn near_and_far(story: impl AsyncFn(Cluster) + Copy + 'static) {
+    near_and_far_alone(story);
+    baton_simhost::run(4, async move {
+        let config = Config { ring_blocks: 1, ..Cluster::usual_config() };
+        let cluster = Cluster::start_with(3, baton_cache::Config::default(), config).await;
+        let ([reader], tree) =
+            (cluster.clients(Isolation::RepeatableRead).await, cluster.create_tree().await);
+        reader.get(1).await.unwrap();
+        let annexes = || baton_simhost::times_reached("history: an annex is opened");
+        for node in 0..3 {
+            let (writer, before) = (cluster.client(node).await, annexes());
+            for turn in 0..20 {
+                let put = writer.run(async move |it, _| it.put(tree, &key(1), &[turn; 60]).await);
+                put.await.unwrap();
+                writer.commit().await.unwrap();
+            }
+            assert!(annexes() > before);
+        }
+        story(cluster).await;
+    });
+}
+
+/// Like [`near_and_far_alone`], on nodes that have no room for lock groups, so that each sharer takes a place in its cell.
 pub fn near_and_far_ungrouped(story: impl AsyncFn(Cluster) + Copy + 'static) {
     for (seed, nodes) in [(1, 1), (2, 3), (3, 3)] {
         let config =

@@ -31,6 +31,52 @@ fn a_newcomer_does_not_take_a_free_row_from_its_line() {
 }
 
 #[test]
+fn the_oldest_waiter_goes_first() {
+    catches(&["line-serves-the-youngest"], async |cluster| {
+        let [holder, older, younger] = cluster.clients(ReadCommitted).await;
+        assert_eq!(holder.add(1, 1).await, WRITTEN);
+        let (first, _second) = (older.add(1, 1).blocks().await, younger.add(1, 1).blocks().await);
+        holder.commit().await.unwrap();
+        assert_eq!(in_time(first).await, WRITTEN);
+    });
+}
+
+#[test]
+fn a_nodes_run_leaves_out_those_who_come_after_it_began() {
+    catches(&["line-run-never-ends"], async |cluster| {
+        let [holder, first, stranger, _, late] = cluster.clients(ReadCommitted).await;
+        assert_eq!(holder.add(1, 1).await, WRITTEN);
+        // Longer waits would make the line slow, and a slow line has no runs.
+        let queue = async |client: &Client| (client.add(1, 1), sleep(millis(10)).await).0;
+        let (leading, waiting) = (queue(&first).await, queue(&stranger).await);
+        holder.commit().await.unwrap();
+        assert_eq!(leading.await, WRITTEN);
+        let _following = queue(&late).await;
+        first.commit().await.unwrap();
+        assert_eq!(in_time(waiting).await, WRITTEN);
+    });
+}
+
+#[test]
+fn a_holder_passes_a_waiter_that_must_wait_for_it() {
+    catches(&["line-holds-back-a-holder"], async |cluster| {
+        let [other, holder, waiter] = cluster.clients(ReadCommitted).await;
+        let advise = |client: &Client, mode| {
+            client.run(async move |statement, _| {
+                statement.transaction().advisory_lock(AdvisoryKey::One(5), mode, Wait::Block).await
+            })
+        };
+        for sharer in [&other, &holder] {
+            assert_eq!(advise(sharer, AdvisoryMode::Shared).await, Ok(true));
+        }
+        let _waiting = advise(&waiter, AdvisoryMode::Exclusive).blocks().await;
+        let upgrading = advise(&holder, AdvisoryMode::Exclusive).blocks().await;
+        other.commit().await.unwrap();
+        assert_eq!(timeout(millis(100), upgrading).await.unwrap(), Ok(true));
+    });
+}
+
+#[test]
 fn waiters_keep_their_order_when_their_keeper_dies() {
     catches(&["line-outlives-its-keeper"], async |cluster| {
         let [holder, founder, first, second] = cluster.clients(ReadCommitted).await;
@@ -90,7 +136,7 @@ fn a_line_moves_to_the_node_that_takes_its_locks() {
 
 #[test]
 fn nobody_waits_behind_a_waiter_for_a_holder_that_is_not_in_its_own_way() {
-    near_and_far(async |cluster| {
+    let story = async |cluster: Cluster| {
         let [child, holder, deleter, payer] = cluster.clients(ReadCommitted).await;
         child.lock(1, KeyShare, Wait::Block).await.unwrap();
         assert_eq!((holder.add(1, 1).await, payer.add(2, 1).await), (WRITTEN, WRITTEN));
@@ -102,7 +148,9 @@ fn nobody_waits_behind_a_waiter_for_a_holder_that_is_not_in_its_own_way() {
         assert_eq!(in_time(paying).await, WRITTEN);
         payer.commit().await.unwrap();
         assert_eq!(closing.await, WRITTEN);
-    });
+    };
+    near_and_far(story);
+    catches(&["line-holds-back-for-any-holder"], story);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use baton_simhost::random::{one_in, within};
 use baton_transactions::Isolation::{ReadCommitted, RepeatableRead};
 use baton_transactions::RowLock::{KeyShare, Share, Update};
 use baton_transactions::*;
+use futures::FutureExt;
 use futures::future::{join_all, select_all};
 
 use crate::harness::*;
@@ -37,7 +38,7 @@ fn a_delete_waits_for_each_of_more_sharers_than_a_cell_holds() {
 
 #[test]
 fn a_sharer_joins_its_nodes_group_without_a_message() {
-    near_and_far(async |cluster| {
+    near_and_far_alone(async |cluster| {
         let clients: [_; 90] = cluster.clients(ReadCommitted).await;
         share(&clients[..12], KeyShare).await;
         let messages = || {
@@ -65,6 +66,28 @@ fn a_group_with_no_members_is_in_nobodys_way() {
         }
         clients[8].commit().await.unwrap();
         assert!(matches!(clients[0].lock(1, Update, Wait::NoWait).await, Ok(Found::Row(_))));
+    });
+}
+
+#[test]
+fn nor_is_one_that_ends_in_the_midst_of_a_visit() {
+    catches(&["group-that-has-just-ended-holds-its-lock"], async |cluster| {
+        let sharers = [cluster.client(0).await, cluster.client(0).await];
+        let (deleter, asker) = (cluster.client(0).await, cluster.client(0).await.connection);
+        share(&sharers, KeyShare).await;
+        let group = Xid(sharers[1].transaction().xid().unwrap().0 + 1);
+        assert_eq!(deleter.status(group).await, Ok(Status::InProgress));
+        sharers.iter().for_each(Client::rollback);
+        let deleting = deleter.run(async move |statement, tree| {
+            let approach = Approach { wait: Wait::NoWait, ..by_key(RowLock::NoKeyUpdate) };
+            // The question ends the group, as another worker could. The visit then takes a stronger lock.
+            let delete = |_: Current<'_>| {
+                assert_eq!(asker.status(group).now_or_never(), Some(Ok(Status::Aborted)));
+                Ok(Change::Delete)
+            };
+            statement.change(tree, &key(1), approach, delete).await
+        });
+        assert_eq!(deleting.await, WRITTEN);
     });
 }
 

@@ -7,6 +7,7 @@ mod faults;
 mod full_cells;
 mod harness;
 mod isolation;
+mod latest;
 mod lines;
 mod lock_groups;
 mod minority;

@@ -109,9 +109,9 @@ async fn transact(connection: Connection, tree: Tree, before: Map, keys: usize) 
     map
 }
 
-async fn run() {
+async fn run(config: Config) {
     let cache = baton_cache::Config::tiny(BLOCK_SIZE, 96);
-    let cluster = Cluster::start_with(2, cache, Config::tiny()).await;
+    let cluster = Cluster::start_with(2, cache, config).await;
     let (tree, keys) = (cluster.create_tree().await, pick(&[3, 12, 80]));
     let (mut map, mut onlookers) = (Map::new(), Vec::new());
     for _ in 0..30 {
@@ -149,6 +149,17 @@ async fn run() {
 #[test]
 fn transactions_match_a_map() {
     for seed in seeds(8) {
-        baton_simhost::run(seed, run());
+        baton_simhost::run(seed, run(Config::tiny()));
     }
+}
+
+#[test]
+fn they_still_do_when_their_history_lies_in_the_annex() {
+    let annexes = seeds(4).map(|seed| {
+        baton_simhost::run(seed, async {
+            run(Config { ring_blocks: 1, ..Config::tiny() }).await;
+            baton_simhost::times_reached("history: an annex is opened")
+        })
+    });
+    assert!(annexes.sum::<u64>() > 0);
 }

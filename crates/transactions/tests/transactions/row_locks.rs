@@ -399,6 +399,23 @@ fn a_deadlock_through_a_question_about_another_users_transaction_is_found() {
 }
 
 #[test]
+fn such_a_question_about_an_id_from_the_future_opens_no_link() {
+    catches(&["search-asks-a-future-life"], async |cluster| {
+        let (client, future) = (cluster.client(0).await, Xid::from_parts(1000, 1).unwrap());
+        let links = || baton_simhost::times_reached("membership-link-before-view");
+        let before = links();
+        // The search would begin before storage has said which lives there are.
+        let slow = baton_simhost::Delay::micros(30_000, 30_001);
+        client.machine.link_to(cluster.bed.storage).set_delay(slow);
+        let asking = client.call(async move |asker| {
+            asker.set_timeouts(Timeouts { deadlock: millis(10), ..Timeouts::default() });
+            asker.outcome_sparing_others(future).await
+        });
+        assert_eq!((asking.await, links()), (Err(Error::FutureXid(future)), before));
+    });
+}
+
+#[test]
 fn a_dead_nodes_locks_are_void() {
     catches(&[], async |cluster| {
         let [a, b, c] = cluster.clients(ReadCommitted).await;

@@ -39,6 +39,43 @@ fn a_lock_that_has_ended_is_not_skipped() {
 }
 
 #[test]
+fn a_writer_that_was_open_at_the_survey_has_committed_once_it_is_written_over() {
+    catches(&["skipper-reopens-a-written-over-writer"], async |cluster| {
+        let ([holder, worker], tree) = (cluster.clients(ReadCommitted).await, cluster.tree);
+        let (first, second) = (cluster.client(0).await, cluster.client(0).await);
+        assert_eq!(holder.run(take_job).await, Ok(Some(1)));
+        assert_eq!(first.run(take_job).await, Ok(Some(2)));
+        assert_eq!(first.add(2, 1).await, WRITTEN);
+        let working = worker.run(async |statement, tree| {
+            assert_eq!(statement.lock(tree, &key(1), SKIP).await?, Found::Skipped);
+            sleep(millis(300)).await;
+            statement.lock(tree, &key(2), SKIP).await
+        });
+        sleep(millis(100)).await;
+
+        // The second writes over the first while that one's commit is queued.
+        let (earlier, later) = (first.transaction(), second.transaction());
+        let xid = later.xid().unwrap();
+        let overwrite = first.call(async move |connection| {
+            let forest = connection.database().forest().clone();
+            drop(forest.write(tree, &key(2)).await.unwrap());
+            let (committed, unstamped) = futures::join!(earlier.commit(), async {
+                assert_eq!(add(&later.statement(), tree, 2, Sight::ByKey, 1).await, WRITTEN);
+                forest.read(tree, &key(2)).await.unwrap().get(&key(2)).unwrap().to_vec()
+            });
+            committed.and(later.commit().await).unwrap();
+            // So the cell would have stayed, had its leaf left before it could be stamped.
+            sleep(millis(50)).await;
+            forest.put(tree, &key(2), &unstamped).await.unwrap();
+        });
+        overwrite.await;
+        assert_eq!(cluster.client(1).await.status(xid).await, Ok(Status::Committed));
+        let Ok(Found::Row(locked)) = working.await else { panic!("a free row was skipped") };
+        assert_eq!(number(&locked.value), 22);
+    });
+}
+
+#[test]
 fn a_cursor_does_not_skip_by_what_an_earlier_fetch_found() {
     near_and_far(async |cluster| {
         let [holder, worker] = &cluster.clients(ReadCommitted).await;

@@ -29,7 +29,7 @@ fn fill(client: &Client, len: usize) -> Step<Result<()>> {
 
 #[test]
 fn deleted_and_aborted_rows_go_with_their_big_values() {
-    near_and_far(async |cluster| {
+    near_and_far_alone(async |cluster| {
         let [a, b] = cluster.clients(ReadCommitted).await;
         fill(&a, 700).await.unwrap();
         a.rollback();
@@ -353,7 +353,7 @@ fn a_new_life_skips_the_versions_that_an_old_snapshot_keeps_in_its_slot() {
 
 #[test]
 fn a_small_change_to_a_big_value_does_not_copy_it() {
-    near_and_far(async |cluster| {
+    near_and_far_alone(async |cluster| {
         let [writer, old] = cluster.clients(RepeatableRead).await;
         let value = |count: u32| {
             let filler = (0..5000u32).flat_map(|n| (n * n).to_le_bytes());

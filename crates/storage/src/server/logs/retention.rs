@@ -60,7 +60,10 @@ impl Backlog {
         let mut index = Index::new(0);
         index.keep(&self.starts.lives);
         let add = |position, Group { appends, .. }| {
-            let added = index.add_stored(position, appends, self.skipped);
+            let added = match planted!("backlog-takes-a-stale-piece-for-a-gap") {
+                true => index.add(position, appends),
+                false => index.add_stored(position, appends, self.skipped),
+            };
             index.thin(position);
             added.map_err(|_| journal.damaged(position, "leaves a gap"))
         };
@@ -210,5 +213,45 @@ impl Logs {
         let (logs, _turn) = (self.clone(), self.reading.acquire().await);
         let appends = baton_host::blocking(move || logs.read_journal(life, &on_disk));
         appends.await.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::journal::Append;
+    use super::*;
+    use crate::server::frame::{self, Stamp};
+
+    /// What a backlog has of two logs. An epoch has brought the first back, and a piece of its
+    /// earlier copy lies before the fresh one.
+    fn extents_behind_a_stale_piece() -> [Range<Lsn>; 2] {
+        let journal = Journal::open("/data/journal".into(), 64 << 10, 0..0).unwrap();
+        journal.extend(0).unwrap();
+        let mut journal_end = 0;
+        for (life, at) in [(1, 20), (1, 0), (2, 0), (1, 10), (1, 20), (2, 10)] {
+            let append = Append { life: LifeId(life), at: Lsn(at), bytes: vec![7; 10].into() };
+            let group = Group { appends: vec![append], follows: 0 };
+            let payload = postcard::to_extend(&group, Vec::new()).unwrap();
+            let frame = frame::seal(Stamp { run: 1, place: journal_end }, &payload);
+            journal.write(journal_end, &frame).unwrap();
+            journal_end += frame.len() as u64;
+        }
+        let lives = [LifeId(1), LifeId(2)];
+        let starts = LogStarts { lives: lives.map(|it| (it, Lsn(0))).into(), ..Default::default() };
+        let (ends, index) = Default::default();
+        let index = Backlog { starts, ends, journal_end, skipped: lives[0], index }.scan(&journal);
+        lives.map(|life| index.log(life).unwrap().extent())
+    }
+
+    #[test]
+    fn a_stale_piece_of_a_log_does_not_end_a_backlog() {
+        for bug in [None, Some("backlog-takes-a-stale-piece-for-a-gap")] {
+            let planted = bug.map(String::from);
+            let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };
+            let scan = async { baton_host::blocking(extents_behind_a_stale_piece).await };
+            let extents = baton_simhost::run_with(config, scan).output;
+            let is_whole = extents == [Lsn(0)..Lsn(30), Lsn(0)..Lsn(20)];
+            assert_eq!(is_whole, bug.is_none(), "{bug:?}: {extents:?}");
+        }
     }
 }
