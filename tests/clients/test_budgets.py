@@ -125,12 +125,14 @@ def test_the_catalog_can_be_read_beside_more_definitions_than_fit(small: Node) -
 
 @pytest.mark.parametrize("each", [2, 25])
 def test_the_end_of_wide_temporary_tables_stops_no_node(small: Node, each: int) -> None:
-    with ExitStack() as stack:
-        for _ in range(20):
-            session = stack.enter_context(psycopg.connect(small.url(), autocommit=True))
-            for n in range(each):
-                if is_served(session, f"CREATE TEMP TABLE t{n} (LIKE wide)"):
-                    is_served(session, f"TABLE t{n}")
-    left = "SELECT count(*) <= {} FROM pg_class WHERE relpersistence = 't'"
-    for sessions in reversed(range(20)):
-        eventually(partial(small.answers, left.format(sessions * each), "t"))
+    with psycopg.connect(small.url(), autocommit=True) as bystander:
+        with ExitStack() as stack:
+            for _ in range(20):
+                session = stack.enter_context(psycopg.connect(small.url(), autocommit=True))
+                for n in range(each):
+                    if is_served(session, f"CREATE TEMP TABLE t{n} (LIKE wide)"):
+                        is_served(session, f"TABLE t{n}")
+        left = "SELECT count(*) <= {} FROM pg_class WHERE relpersistence = 't'"
+        for sessions in reversed(range(20)):
+            eventually(partial(small.answers, left.format(sessions * each), "t"))
+        bystander.execute(SCAN)
