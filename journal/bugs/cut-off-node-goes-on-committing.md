@@ -18,3 +18,4 @@ Reads, sequences and the storing of blocks don't ask, since they commit no trans
 `a_bystander_commits_at_once_while_another_node_is_silent` had one node of three commit while both others were frozen. It now freezes each of them in turn.
 
 **Cost:** With three or four nodes, each batch of commits sends one question and gets one answer. With sixteen it is seven of each. The batch, and the snapshots in it and behind it, wait for the slowest of those if that takes longer than the tick.
+So busy members slow an idle node's commits. With 40 long queries on each of the other two nodes, one worker each, its median update took 20 ms, against 2 ms before. That is one run on a crowded machine. With idle members it showed no difference.
