@@ -56,7 +56,8 @@ struct Kept {
     /// `None` while it is due.
     statement: Option<Step>,
     /// Whether a new row at its key may be the right one for the next run. That is so for another transaction,
-    /// and if the statement got its row as it had been, since its wait has then shown it nothing.
+    /// behind a statement that is run again, and if the statement got its row as it had been, since its wait has
+    /// then shown it nothing.
     is_in_doubt: bool,
 }
 
@@ -148,6 +149,8 @@ impl Marks {
         self.next_place = self.tail_from.take().expect("a tail has begun");
         for kept in self.kept.iter_mut().filter(|it| it.mark.place >= self.next_place) {
             kept.statement = None;
+            // The statements before it may now follow a commit that has seen a new row at its key.
+            kept.is_in_doubt |= kept.mark.place > self.next_place;
         }
     }
 }

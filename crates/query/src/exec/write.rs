@@ -118,6 +118,7 @@ impl<'a> Cx<'a> {
     /// Changes the one row of a key in one visit to its leaf, with no snapshot at read committed.
     pub(super) async fn change_by_key(self, change: &'a Change, input: &'a Node) -> Result<()> {
         self.statement().take_place();
+        self.statement().leave_tail_if_row_was_lost().or_sql()?;
         let (scan, conditions) = input.as_lookup().expect("the planner found a look-up");
         let Some(key) = self.named_key(scan).await? else { return Ok(()) };
         let writer = Writer::new(self, &change.rules);
@@ -182,8 +183,11 @@ impl<'a> Cx<'a> {
             writer.modify(&key, Sight::ByKey, weakest_lock(change), |old, _| decide(old)).await?;
         if matches!(modified, Modified::Absent) {
             // A second run would go by the same mark, and would only let others at the tail's earlier rows.
-            let has_lost_row = self.statement().has_waited_for(change.old.table.tree, &key);
-            return if has_lost_row { Ok(()) } else { no_row() };
+            if self.statement().has_waited_for(change.old.table.tree, &key) {
+                self.statement().note_lost_row();
+                return Ok(());
+            }
+            return no_row();
         } else if matches!(modified, Modified::Kept) {
             no_row()?;
         }

@@ -207,9 +207,7 @@ fn a_tail_that_has_lost_its_row_follows_no_reader_of_the_new_one() {
     lose_a_row_in_a_tail(&[]);
 }
 
-/// Expected to fail. See `journal/bugs/rerun-tail-follows-a-later-commit.md`.
 #[test]
-#[should_panic(expected = "it missed the new row")]
 fn a_tail_that_has_lost_its_row_and_misses_another_follows_no_reader_of_the_new_one() {
     lose_a_row_in_a_tail(&["UPDATE tally SET n = n + 1 WHERE id = 9"]);
 }
@@ -257,5 +255,46 @@ fn lose_a_row_in_a_tail(later: &'static [&'static str]) {
         futures::join!(reader.answer(), adder.answer(), payer.answer());
         let outcome = holder.ask("SELECT n, paid FROM tally, invoice WHERE tally.id = 1").await;
         assert_ne!(outcome, "101|1, SELECT 1", "it missed the new row");
+    });
+}
+
+/// Both add to one row first, so the payer must find both of the opener's rows or neither.
+#[test]
+fn a_tail_that_has_lost_its_row_is_not_overtaken_by_another() {
+    baton_simhost::run(1, async {
+        let Stage { origin: mut payer, home: mut holder, origin_node: node, .. } =
+            Stage::new().await;
+        let (mut opener, mut gate, mut late_gate) =
+            futures::join!(node.connect(), node.connect(), node.connect());
+        holder.run(INVOICES).await;
+        holder.run("CREATE TABLE tally (id int PRIMARY KEY, n int); INSERT INTO tally SELECT generate_series(1, 4), 0").await;
+        let [a, b, c, d, new] =
+            [1, 2, 3, 4, 9].map(|id| format!("UPDATE tally SET n = n + 5 WHERE id = {id}"));
+        let pay = [&b, &a, "UPDATE invoice SET paid = paid + 5 WHERE id = 7", &d, &new];
+        let open =
+            [&c, &a, "INSERT INTO invoice VALUES (7, 7, 0)", "INSERT INTO tally VALUES (9, 0)"];
+        for (session, steps) in [(&mut payer, &pay[..]), (&mut opener, &open[..])] {
+            session.exchange(steps.iter().map(|it| parse("", it)).chain([Request::Sync])).await;
+        }
+        let pause = || sleep(Duration::from_millis(200));
+        holder.run("BEGIN; DELETE FROM invoice").await;
+        late_gate.run("BEGIN; SELECT FROM tally WHERE id = 4 FOR UPDATE").await;
+        // After a wait, a pipeline's updates are additions.
+        for (session, steps, id) in [(&mut payer, &pay[..], 2), (&mut opener, &open[..], 3)] {
+            gate.run(&format!("BEGIN; SELECT FROM tally WHERE id = {id} FOR UPDATE")).await;
+            session.send(pipeline(steps));
+            pause().await;
+            gate.run("COMMIT").await;
+            pause().await;
+            if id == 2 {
+                holder.run("COMMIT").await;
+                pause().await;
+            }
+        }
+        late_gate.run("COMMIT").await;
+        let answers = futures::join!(payer.answer(), opener.answer());
+        assert!(!format!("{answers:?}").contains("ERROR"), "{answers:?}");
+        let outcome = holder.ask("SELECT n - paid FROM tally, invoice WHERE tally.id = 9").await;
+        assert_eq!(outcome, "0, SELECT 1", "it found one of the new rows");
     });
 }

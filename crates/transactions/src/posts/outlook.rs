@@ -32,6 +32,8 @@ pub struct Outlook {
     /// Those that they have added to.
     pub(super) unlocked: Rows,
     is_in_tail: bool,
+    /// An update of the tail has waited for its row, and that has gone.
+    has_lost_row: bool,
 }
 
 impl Transaction {
@@ -141,6 +143,19 @@ impl Statement {
         let has_them = self.transaction().0.outlook.borrow().unlocked.is_empty()
             || planted!("rule-25-absence-read-without-locks");
         if has_them { Ok(()) } else { Err(Error::ConcurrentUpdate) }
+    }
+
+    /// Call this instead if the update has waited for its row. It then needs those locks only if another follows.
+    pub fn note_lost_row(&self) {
+        let mut outlook = self.transaction().0.outlook.borrow_mut();
+        outlook.has_lost_row |= outlook.is_in_tail;
+    }
+
+    /// Call this before an update by key. It might find the row of a transaction that has passed the tail's
+    /// additions, and has also filled the key of the lost one.
+    pub fn leave_tail_if_row_was_lost(&self) -> Result<()> {
+        let has_lost_row = self.transaction().0.outlook.borrow().has_lost_row;
+        if has_lost_row { self.leave_tail() } else { Ok(()) }
     }
 
     /// Call this before a statement that may read. A tail has one if its plan has changed during a wait.

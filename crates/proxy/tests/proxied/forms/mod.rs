@@ -3,6 +3,7 @@
 //! Each drawn race is run once in every form, and compared with the payment that is sent statement by
 //! statement: in its counts or its error, the rows, the session's role and settings, and `baton_outcome`.
 //! One that is handed back may get `40001` instead, if the holder has freed its key and filled it again.
+//! So may one whose tail is run again from before the update that waited.
 //! `SEEDS=n` runs more seeds.
 
 mod race;
@@ -158,6 +159,11 @@ async fn run(holder: &mut Raw, payer: &mut Raw, race: &Race, table: &str, form: 
     ending
 }
 
+fn tails_run_again() -> u64 {
+    times_reached("addition: its tail is run again with locks")
+        + times_reached("errand: its tail is run again with locks")
+}
+
 async fn compare_forms(stage: &Stage) {
     let mut holders = join_all((0..3).map(|node| stage.direct_to(node))).await;
     let mut payers = join_all((0..3).map(|node| stage.direct_to(node))).await;
@@ -178,12 +184,14 @@ async fn compare_forms(stage: &Stage) {
                 let form = Form { sending, place, is_reservable, is_proxied };
                 let payer = &mut payers[3 * usize::from(form.is_proxied) + below(3)];
                 let table = tables.next().unwrap();
+                let before = tails_run_again();
                 let ending = run(&mut holders[below(3)], payer, &race, &table, form).await;
+                let has_let_go = tails_run_again() > before && race.waits_between_updates();
                 match &plain {
                     None => plain = Some(ending),
                     Some(plain) if *plain == ending => {}
                     Some(plain)
-                        if place == Place::HandedBack
+                        if (place == Place::HandedBack || has_let_go)
                             && race.refills_key()
                             && ending.is_refusal_of(plain) => {}
                     Some(plain) => {

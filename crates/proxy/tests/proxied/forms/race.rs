@@ -42,6 +42,10 @@ impl Race {
         self.holder.1.contains("SET id = 2") || self.holder.1.ends_with("'cy', 100)")
     }
 
+    pub fn waits_between_updates(&self) -> bool {
+        self.updates.len() > 2 && !self.updates[0].contains(" = 2")
+    }
+
     pub fn draw(kind_of_holder: usize, is_partitioned: bool) -> Self {
         let (tables, (target, key)) = match is_partitioned {
             false => (
