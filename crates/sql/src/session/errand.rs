@@ -477,15 +477,20 @@ impl Conversation<'_> {
                 }
             }
         }
-        match outputs.next() {
-            Some(Ok(Output::Drawn(drawn))) => {
-                self.runner.env.session.drawn.borrow_mut().absorb(drawn)
+        while let Some(output) = outputs.next() {
+            match output {
+                Ok(Output::Notice(severity, ref notice)) => {
+                    self.link.reply(Reply::Notice { severity, notice })
+                }
+                Ok(Output::Drawn(drawn)) => {
+                    self.runner.env.session.drawn.borrow_mut().absorb(drawn);
+                    break;
+                }
+                Ok(Output::Raised(error, drawn)) => {
+                    return self.raise(false, (error, drawn), outputs.next().and_then(Result::ok));
+                }
+                _ => return unreadable(),
             }
-            Some(Ok(Output::Raised(error, drawn))) => {
-                return self.raise(false, (error, drawn), outputs.next().and_then(Result::ok));
-            }
-            None => {}
-            Some(_) => return unreadable(),
         }
         Ok(())
     }

@@ -91,6 +91,29 @@ fn a_routine_that_has_lost_its_row_ends_at_the_home() {
     }
 }
 
+#[test]
+fn a_deferred_triggers_notice_comes_before_its_error() {
+    baton_simhost::run(1, async {
+        let Stage { mut origin, mut home, .. } = Stage::new().await;
+        home.run(&format!(
+            "{INVOICES}; CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql
+                AS $$ BEGIN RAISE NOTICE 'unbalanced'; RAISE 'refused'; END $$;
+            CREATE CONSTRAINT TRIGGER late AFTER UPDATE ON invoice INITIALLY DEFERRED
+                FOR EACH ROW EXECUTE FUNCTION refuse()"
+        ))
+        .await;
+        let charge = "UPDATE invoice SET paid = 5 WHERE id = 7";
+        origin.exchange([parse("", charge), Request::Sync]).await;
+        home.run("BEGIN; SELECT FROM invoice FOR UPDATE").await;
+        origin.send([vec![bind("", "pay", &["0"]), execute("", 0)], pipeline(&[charge])].concat());
+        sleep(Duration::from_millis(200)).await;
+        home.run("COMMIT").await;
+        let answer = origin.answer().await;
+        assert!(answer.ends_with("NOTICE:  00000, ERROR:  P0001"), "{answer}");
+        assert_eq!(baton_simhost::times_reached("errand: a routine raises an error"), 1);
+    });
+}
+
 /// What has been paid once a forwarded routine has waited for a transaction, and been handed back.
 async fn paid_after(change: &str, body: &str) -> String {
     let Stage { mut origin, mut home, .. } = Stage::new().await;
