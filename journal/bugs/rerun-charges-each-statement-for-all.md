@@ -10,6 +10,6 @@
 
 **Fix:** The lost time is charged only if at most one statement of the exchange can have taken it. Transaction control and settings don't count as such.
 
-**Test:** `no_statement_is_charged_for_the_others` in `crates/proxy/tests/proxied/timeouts.rs`.
+**Test:** `no_statement_is_charged_for_the_others` in `crates/proxy/tests/proxied/timeouts.rs`. `a_stuck_statement_among_several_is_charged` is expected to fail.
 
 **Cost:** Among several statements, one that is stuck gets its whole `statement_timeout` again. Nobody knows when it began.

@@ -8,6 +8,6 @@
 
 **Fix:** The connection stays open until the client's next request, until 5 s after the reply, or until the drain's time is nearly up. No server can do more for a client that stalls past its exit, which ends the connection too.
 
-**Test:** `a_stop_sends_nothing_behind_a_commit_that_its_client_is_slow_to_read` in `crates/proxy/tests/proxied/moves.rs`. The payers of `tests/cli/rolling` use the blocking driver again.
+**Test:** `a_stop_sends_nothing_behind_a_commit_that_its_client_is_slow_to_read` in `crates/proxy/tests/proxied/moves.rs`. The payers of `tests/cli/rolling` use the blocking driver again. `a_stop_sends_nothing_behind_a_commit_whose_client_stalls_past_the_drain` is expected to fail.
 
 **Cost:** With a client that has just gone idle, a stop takes up to 1.75 s by default, where it took 0.5 s. The process takes no new client meanwhile.

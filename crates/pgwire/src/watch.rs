@@ -154,7 +154,8 @@ impl Proxy for Shared<'_> {
     }
 
     fn has_said_goodbye(&self) -> bool {
-        self.0.borrow().has_said_goodbye
+        let mut connection = self.0.borrow_mut();
+        connection.has_said_goodbye || connection.is_abandoned()
     }
 
     fn hand_over(&mut self) {

@@ -43,6 +43,8 @@ const PARTING_SILENCE: Duration = Duration::from_millis(500);
 const PARTING_BYTES: usize = 1 << 10;
 /// How long a node has to give back a free session, with a new ticket if that needs one.
 const FAREWELL_TIME: Duration = Duration::from_millis(250);
+/// How long a node's connection stays open behind the news that its client is gone.
+const ARRIVAL_TIME: Duration = Duration::from_millis(50);
 /// How long a client has to take its last replies.
 const PARTING_TIME: Duration = Duration::from_secs(30);
 
@@ -131,6 +133,17 @@ impl Relay<'_> {
             if matches!(departure, Departure::Dismissed) && Box::pin(self.take_reset()).await {
                 continue;
             }
+            if matches!(departure, Departure::Dismissed | Departure::Over(Ending::Reset)) {
+                poll_fn(|cx| {
+                    self.abandon(cx, &mut node);
+                    Poll::Ready(())
+                })
+                .await;
+                if self.client.is_broken {
+                    // Closing with replies unread is a reset, which drops what has yet to arrive.
+                    sleep(ARRIVAL_TIME).await;
+                }
+            }
             let (counts, was_seated) = (&self.shared.counts, self.session.is_seated());
             self.listing.unseat();
             (self.recalled_for, self.farewell) = (None, None);
@@ -190,6 +203,7 @@ impl Relay<'_> {
             let sent = node.send(cx, self.session.for_node());
             self.session.sent_to_node(sent);
             if self.client.has_ended && self.is_hang_up_due(cx) {
+                self.abandon(cx, node);
                 node.finish(cx);
             }
             if !(has_heard || has_replied || has_asked || sent > 0) {
@@ -202,6 +216,14 @@ impl Relay<'_> {
         }
         let _pending = pin!(baton_host::yield_now()).poll(cx);
         Poll::Pending
+    }
+
+    /// Or else the session would be listed and counted for a while, as one between two nodes.
+    fn abandon(&mut self, cx: &mut Context<'_>, node: &mut Pipe) {
+        if self.session.abandon() {
+            let sent = node.send(cx, self.session.for_node());
+            self.session.sent_to_node(sent);
+        }
     }
 
     /// A client that has closed only its sending half may still await replies, whose commits need echoes.
@@ -438,8 +460,16 @@ impl Relay<'_> {
     async fn take_reset(&mut self) -> bool {
         self.await_last_words(|words| resets::judge(words) != Next::Incomplete).await;
         let words = self.last_words.get_or_insert_default();
-        let Next::Reset(size) = resets::judge(words) else { return false };
-        self.session.receive_requests(words.drain(..size).as_slice(), now());
+        match resets::judge(words) {
+            Next::Reset(size) => {
+                self.session.receive_requests(words.drain(..size).as_slice(), now())
+            }
+            Next::Preparation => {
+                self.session.receive_requests(words, now());
+                self.last_words = None;
+            }
+            Next::Other | Next::Incomplete => return false,
+        }
         true
     }
 

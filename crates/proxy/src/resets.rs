@@ -7,6 +7,8 @@ use baton_sql::is_reset_text;
 pub enum Next {
     /// An exchange of so many bytes.
     Reset(usize),
+    /// The client has prepared a reset, and sends the rest of the exchange once that is answered.
+    Preparation,
     Other,
     Incomplete,
 }
@@ -14,6 +16,7 @@ pub enum Next {
 /// What the first exchange among a client's `bytes` is.
 pub fn judge(bytes: &[u8]) -> Next {
     let (mut rest, mut parsed) = (bytes.into(), Vec::new());
+    let mut has_bound = false;
     loop {
         let (kind, mut body) = match decode::frame(&mut rest, decode::session_limit) {
             Ok(Some(frame)) => frame,
@@ -31,10 +34,17 @@ pub fn judge(bytes: &[u8]) -> Next {
             b'C' | b'D' | b'E' | b'H' | b'S' => !parsed.is_empty(),
             _ => false,
         };
+        has_bound |= kind == b'B';
         if !belongs {
             return Next::Other;
         } else if matches!(kind, b'Q' | b'S') {
             return Next::Reset(bytes.len() - rest.len());
+        } else if kind == b'H'
+            && !has_bound
+            && rest.is_empty()
+            && !baton_host::planted!("proxy-awaits-a-flushed-reset")
+        {
+            return Next::Preparation;
         }
     }
 }

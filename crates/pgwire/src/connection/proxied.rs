@@ -2,7 +2,7 @@
 //! picks the proxy's own messages out from among them.
 
 use std::future::poll_fn;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use baton_continuity::{FromNode, FromProxy, Gap, KIND, MAX_LEAD_BYTES, PublicKey, WINDOW_BYTES};
 use baton_sql::{Client, Disconnected, Reminders, Reply, Request, Requests};
@@ -122,6 +122,10 @@ impl Proxied {
 
 /// These serve [`baton_sql::Proxy`].
 impl Connection {
+    /// In [`FromProxy::Unkept`], it says that the client is gone, and the session will never be resumed.
+    /// Unlike a `Terminate`, it doesn't keep a running statement from being cancelled.
+    pub const ABANDONED: u64 = u64::MAX;
+
     fn proxied(&mut self) -> &mut Proxied {
         self.proxied.as_mut().expect("a proxy is at the other end")
     }
@@ -186,6 +190,14 @@ impl Connection {
     pub(crate) fn copy_replies(&self, out: &mut Vec<u8>) {
         self.earlier.iter().for_each(|part| out.extend_from_slice(part));
         out.extend_from_slice(&self.output);
+    }
+
+    /// For a session that is ending. A write may have failed before the proxy's last message was read.
+    pub(crate) fn is_abandoned(&mut self) -> bool {
+        let _as_far_as_it_came = self.poll_ahead(&mut Context::from_waker(Waker::noop()));
+        let mut last = Vec::new();
+        baton_continuity::encode(&FromProxy::Unkept(Self::ABANDONED), &mut last);
+        self.proxied().unkept == Self::ABANDONED || self.input.ends_with(&last)
     }
 
     pub(crate) fn hand_over(&mut self) {

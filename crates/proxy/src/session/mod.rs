@@ -129,6 +129,11 @@ impl Session {
         self.receive_requests(requests::TERMINATE, now);
     }
 
+    /// Has the node told that the session will never be resumed, and says whether that was possible.
+    pub fn abandon(&mut self) -> bool {
+        self.is_seated() && !planted!("proxy-abandons-in-silence") && self.requests.abandon()
+    }
+
     /// Call [`Self::next_event`] afterwards, until it gives none.
     pub fn receive_replies(&mut self, bytes: &[u8]) {
         self.from_node.push(bytes);

@@ -2,7 +2,7 @@
 
 use baton_continuity::{FromProxy, WINDOW_BYTES, encode};
 use baton_host::planted;
-use baton_pgwire::decode;
+use baton_pgwire::{Connection, decode};
 use baton_values::SqlError;
 
 use super::buffer::{Buffer, HEADER};
@@ -36,6 +36,8 @@ pub struct Requests {
     pub is_last_try: bool,
     /// An ID that is yet to be echoed, and whether the node may be waiting for that.
     owed: Option<(u64, bool)>,
+    /// The node has been sent a `Terminate`, or told that the client is gone.
+    has_ended: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +61,7 @@ impl Requests {
             recalls: false,
             is_last_try: false,
             owed: None,
+            has_ended: false,
         }
     }
 
@@ -114,6 +117,7 @@ impl Requests {
                 return;
             }
             self.echo();
+            self.has_ended |= kind == TERMINATE[0];
             let is_kept = self.unanswered.add(kind, size, &self.input[HEADER..needed]);
             self.rest = (size, if is_kept { Fate::Kept } else { Fate::Forwarded });
             if kind != b'd' && (!is_kept || self.is_last_try) {
@@ -126,6 +130,16 @@ impl Requests {
         if !planted!("proxy-hides-what-it-does-not-keep") {
             encode(&FromProxy::Unkept(self.unanswered.end), self.output.tail());
         }
+    }
+
+    /// Says whether there is now that to send, and nothing else. An unsent echo could let a commit through.
+    pub fn abandon(&mut self) -> bool {
+        let may_tell = !self.has_ended && self.output.is_empty() && self.rest.0 == 0;
+        if may_tell {
+            self.has_ended = true;
+            encode(&FromProxy::Unkept(Connection::ABANDONED), self.output.tail());
+        }
+        may_tell
     }
 
     pub fn promise(&mut self, id: u64, is_awaited: bool) {

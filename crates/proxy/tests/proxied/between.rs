@@ -2,7 +2,7 @@
 
 use crate::PASSWORD;
 use crate::raw::{Raw, opening, query};
-use crate::stage::{Stage, millis, tell, tell_once};
+use crate::stage::{Stage, millis, tell, tell_against, tell_once};
 
 const PAY: &str = "INSERT INTO paid VALUES (1)";
 
@@ -225,6 +225,34 @@ fn a_session_whose_proxy_has_died_is_soon_listed_no_more() {
         millis(4500).await;
         assert_eq!(operator.value("SELECT count(*) FROM pg_stat_activity").await, "1");
     });
+}
+
+#[test]
+fn the_sessions_of_a_stopped_proxy_are_not_listed() {
+    tell_against(&["proxy-abandons-in-silence"], async |stage| {
+        let (_client, mut operator) = (stage.client().await, stage.direct().await);
+        stage.proxy.stop().await;
+        millis(100).await;
+        assert_eq!(operator.value("SELECT count(*) FROM pg_stat_activity").await, "1");
+    });
+}
+
+#[test]
+fn a_busy_client_that_hangs_up_is_not_listed() {
+    for (work, patience) in [
+        ("INSERT INTO paid SELECT 1 FROM pg_sleep(60)", 2500),
+        ("SELECT repeat('x', 1000) FROM generate_series(1, 100000)", 500),
+    ] {
+        tell_against(&["proxy-abandons-in-silence"], async move |stage| {
+            let (mut client, mut operator) = (stage.client().await, stage.direct().await);
+            client.send(&query(work)).await;
+            millis(200).await;
+            drop(client);
+            millis(patience).await;
+            let listed = operator.value("SELECT count(*) FROM pg_stat_activity").await;
+            assert_eq!(listed, "1", "{work}");
+        });
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use futures::future::join_all;
 
 use crate::raw::{Raw, query, sync};
-use crate::stage::{millis, tell, tell_against, within};
+use crate::stage::{millis, tell, tell_against, tell_once, within};
 use crate::standing::{call, parse};
 
 async fn shares(clients: &mut [Raw]) -> [usize; 3] {
@@ -179,4 +179,20 @@ fn a_stop_sends_nothing_behind_a_commit_that_its_client_is_slow_to_read() {
             assert!(!within(500, client.is_reset()).await);
         });
     }
+}
+
+/// Expected to fail: the proxy's exit ends the connection, whether or not the reply has been read.
+#[test]
+#[should_panic(expected = "the end came right behind the reply")]
+fn a_stop_sends_nothing_behind_a_commit_whose_client_stalls_past_the_drain() {
+    tell_once(0, None, async |stage| {
+        let mut client = stage.client().await;
+        client.send(&query("INSERT INTO paid VALUES (1)")).await;
+        millis(100).await;
+        let _stopped = stage.proxy.stop();
+        millis(3000).await;
+        assert_eq!(client.replies().await, "C Z(I)");
+        let next = baton_host::timeout(std::time::Duration::from_millis(1), client.receive());
+        assert!(next.await.is_err(), "the end came right behind the reply");
+    });
 }

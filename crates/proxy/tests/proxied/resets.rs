@@ -1,7 +1,8 @@
 //! An exchange passes for a pool's reset only if all of it is one.
 
-use crate::raw::{extended, query, sync};
-use crate::stage::{millis, tell};
+use crate::raw::{extended, message, query, sync};
+use crate::stage::{millis, tell, tell_against, tell_once};
+use crate::standing::{call, parse, synced};
 
 const TENANT: &str = "SELECT set_config('app.tenant', 'acme', true)";
 const PAY: &str = "INSERT INTO paid VALUES (1)";
@@ -75,5 +76,35 @@ fn a_timeout_in_a_failover_closes_only_a_lone_reset() {
             node.kill();
             stage.restart_the_dead().await;
         }
+    });
+}
+
+#[test]
+fn a_stopping_proxy_passes_on_a_reset_that_is_prepared_first() {
+    tell_against(&["proxy-awaits-a-flushed-reset"], async |stage| {
+        let mut client = stage.client().await;
+        client.say(PAY).await;
+        let _stopped = stage.proxy.stop();
+        millis(50).await;
+        client.send(&[parse("reset", "RESET ALL"), message(b'H', &[])].concat()).await;
+        assert_eq!(client.receive().await, Some((b'1', Vec::new())));
+        assert_eq!(client.ask(&synced(&[call("reset")])).await, "2 n C Z(I)");
+        assert_eq!(client.say(PAY).await, "closed");
+        assert_eq!(stage.invoices().await, "1");
+    });
+}
+
+/// Expected to fail: the proxy doesn't know the text of a statement that was prepared earlier.
+#[test]
+#[should_panic(expected = "the reset was refused")]
+fn a_stopping_proxy_passes_on_a_reset_that_was_prepared_long_before() {
+    tell_once(0, None, async |stage| {
+        let mut client = stage.client().await;
+        assert_eq!(client.ask(&synced(&[parse("reset", "RESET ALL")])).await, "1 Z(I)");
+        client.say(PAY).await;
+        let _stopped = stage.proxy.stop();
+        millis(50).await;
+        let replies = client.ask(&synced(&[call("reset")])).await;
+        assert!(replies.ends_with("C Z(I)"), "the reset was refused");
     });
 }

@@ -1,7 +1,7 @@
 //! How much of the time on a lost node counts against each timeout on the next.
 
 use crate::raw::{extended, query};
-use crate::stage::{millis, tell, within};
+use crate::stage::{millis, tell, tell_once, within};
 use crate::standing::synced;
 
 const NAP: &str = "INSERT INTO paid SELECT 1 FROM pg_sleep(0.1)";
@@ -91,5 +91,22 @@ fn idle_time_counts_once_however_often_a_session_moves() {
         }
         millis(8000).await;
         assert_eq!(client.value("SELECT 1").await, "1");
+    });
+}
+
+/// Expected to fail: no note says when a pipeline's running statement began.
+#[test]
+#[should_panic(expected = "its timeout has started again")]
+fn a_stuck_statement_among_several_is_charged() {
+    tell_once(0, None, async |stage| {
+        let mut client = stage.client().await;
+        let node = stage.node_of(&mut client).await;
+        client.say("SET statement_timeout = '10s'").await;
+        let sent = baton_host::now();
+        client.send(&synced(&[NAP, "SELECT pg_sleep(100)"].map(extended))).await;
+        millis(6000).await;
+        node.kill();
+        assert!(client.replies().await.ends_with("E(57014) Z(I)"));
+        assert!(sent.elapsed().as_secs() < 12, "its timeout has started again");
     });
 }
