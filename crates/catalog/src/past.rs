@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_model::Timestamp;
-use baton_transactions::{Sight, TableLock, Wait};
+use baton_transactions::{Error, Sight, TableLock, Wait};
 use baton_values::{Oid, Result};
 
 use crate::store::{self, Record, Store};
@@ -69,22 +69,30 @@ impl Access {
         {
             return Ok(None);
         }
+        // No scan reads a parent's own tree, which says whether the table has taken another's name.
+        self.transaction().had_rows(parent.tree, snapshot).await.or_sql()?;
         let Some(list) = self.partitions_at(parent.oid, Some(snapshot)).await? else {
-            // No scan reads a parent's own tree, which says whether the table has taken another's name.
-            return self.transaction().had_rows(parent.tree, snapshot).await.or_sql().map(|_| None);
+            return Ok(None);
         };
         let by_others = match self.has_changes() {
             true => self.committed_table(parent.oid, None).await?,
             false => None,
         };
         let latest = by_others.as_deref().unwrap_or(parent);
-        let latest = latest.partitioning.as_ref().expect("it has partitions");
+        let is_rewritten = latest.tree != parent.tree;
+        let [latest, own] =
+            [latest, parent].map(|it| it.partitioning.as_ref().expect("it has partitions"));
         let only_in = |one: &Partitioning, other: &Partitioning| {
             let others = BTreeMap::from_iter(other.partitions.iter().map(|it| (it.table, it)));
             let only = one.partitions.iter().filter(|it| others.get(&it.table) != Some(it));
             Vec::from_iter(only.map(|it| it.table))
         };
         let (lost, gained) = (only_in(&list, latest), only_in(latest, &list));
+        // This transaction's DDL went by the latest list, so a lost partition's rows may not fit beside it.
+        let own_changes = [only_in(own, latest), only_in(latest, own)].concat();
+        if lost.iter().any(|oid| is_rewritten || own_changes.contains(oid)) {
+            return Err(Error::SnapshotTooOld).or_sql();
+        }
         Ok((lost.len() + gained.len() > 0).then_some(FormerPartitions { list, lost, gained }))
     }
 

@@ -257,3 +257,22 @@ fn a_statement_that_is_stopped_while_a_clean_up_follows_it_fails_alone() {
         });
     }
 }
+
+#[test]
+fn a_clean_up_does_not_wait_for_a_neighbours_stalled_commit() {
+    with_table(async |cluster, _, session| {
+        let other = cluster.start_node(2).await;
+        let mut neighbour = other.connect().await;
+        session.run("SET statement_timeout = 200; BEGIN; UPDATE t SET v = 'a' WHERE k = 1").await;
+        session.run("SAVEPOINT credit; SAVEPOINT fee; INSERT INTO t VALUES (3, 'b')").await;
+        neighbour.run("BEGIN; UPDATE t SET v = '' WHERE k = 2").await;
+        cluster.storage().pause();
+        neighbour.send([query("UPDATE t SET v = 'c' WHERE k = 2; COMMIT")]);
+        sleep(Duration::from_millis(50)).await;
+        session.run("DEALLOCATE ALL").await;
+        cluster.storage().resume();
+        neighbour.answer().await;
+        session.run("ROLLBACK TO credit; COMMIT").await;
+        assert_eq!(neighbour.ask("SELECT v FROM t WHERE k <> 2").await, "a, SELECT 1");
+    });
+}

@@ -308,3 +308,35 @@ fn a_snapshot_cannot_read_a_table_that_has_taken_anothers_name_since() {
         }
     }
 }
+
+#[test]
+fn a_snapshot_cannot_read_a_partitioned_table_that_was_prepared_under_another_name() {
+    with_two(1, async |_, job, audit| {
+        job.run(PAYMENTS).await;
+        job.run("CREATE TABLE next (LIKE payment) PARTITION BY LIST (id)").await;
+        job.run("CREATE TABLE rest PARTITION OF next DEFAULT").await;
+        audit.run(&format!("TABLE next; COMMIT; {SNAPSHOT}")).await;
+        let swap = "INSERT INTO next TABLE payment; DROP TABLE payment;
+            ALTER TABLE next RENAME TO payment; TABLE payment";
+        job.run(&format!("{SNAPSHOT}; {swap}; COMMIT")).await;
+        assert_eq!(audit.ask("TABLE payment").await, "ERROR:  40001");
+        audit.run(&format!("ROLLBACK; {SNAPSHOT}; TABLE payment")).await;
+    });
+}
+
+#[test]
+fn a_detached_partition_does_not_outlast_the_snapshots_own_changes() {
+    with_two(1, async |_, job, audit| {
+        job.run(LEDGER).await;
+        audit.run(&format!("{SNAPSHOT}; SAVEPOINT s")).await;
+        job.run("ALTER TABLE entry DETACH PARTITION jan").await;
+        let mut totals = Vec::new();
+        for own in ["ALTER TABLE entry ATTACH PARTITION jan FOR VALUES IN (1)", "TRUNCATE entry"] {
+            audit.run(own).await;
+            totals.push(audit.ask(TOTAL).await);
+            audit.run("ROLLBACK TO s").await;
+        }
+        assert_eq!(totals, ["ERROR:  40001"; 2]);
+        assert_eq!(audit.ask(TOTAL).await, "100, SELECT 1");
+    });
+}

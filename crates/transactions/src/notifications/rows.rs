@@ -69,21 +69,35 @@ impl Piece {
         parse().ok_or_else(|| Error::malformed("notification"))
     }
 
-    /// The earliest that its transaction's turn can be, which is exact if it is that one's last row.
+    /// Its transaction's turn, if it is that one's last row.
     async fn turn(&self, statement: &Statement) -> Result<Timestamp> {
         if self.number != TURN {
             return Ok(self.committed);
         }
-        let mut value = self.bytes.clone();
-        if value.is_empty() {
+        if self.bytes.is_empty() {
             rare!("notifications: a turn is read again");
-            let key = key(self.life, self.serial, TURN);
-            let row = Box::pin(statement.get(NOTIFICATIONS, &key, Sight::Latest)).await?;
-            value = row.ok_or(Error::SnapshotTooOld)?.value.to_vec();
+            return self.stored_turn(statement).await?.ok_or(Error::SnapshotTooOld);
         }
-        let turn = value.last_chunk().ok_or_else(|| Error::malformed("notification"))?;
-        Ok(Timestamp(u64::from_be_bytes(*turn)))
+        parse_turn(&self.bytes)
     }
+
+    async fn stored_turn(&self, statement: &Statement) -> Result<Option<Timestamp>> {
+        let key = key(self.life, self.serial, TURN);
+        let row = Box::pin(statement.get(NOTIFICATIONS, &key, Sight::Latest)).await?;
+        row.map(|row| parse_turn(&row.value)).transpose()
+    }
+
+    /// Whether its transaction's turn came after a time.
+    async fn is_after(&self, time: Timestamp, statement: &Statement) -> Result<bool> {
+        Ok(self.committed > time
+            || (!planted!("notifications-trimmed-before-their-turn")
+                && self.stored_turn(statement).await? > Some(time)))
+    }
+}
+
+fn parse_turn(value: &[u8]) -> Result<Timestamp> {
+    let turn = value.last_chunk().ok_or_else(|| Error::malformed("notification"))?;
+    Ok(Timestamp(u64::from_be_bytes(*turn)))
 }
 
 fn scan(statement: &Statement, from: Vec<u8>, to: Vec<u8>, direction: Direction) -> Scan {
@@ -303,7 +317,7 @@ impl NodeState {
         Ok(())
     }
 
-    /// Removes this life's rows that had committed by `due`. The oldest member takes the dead lives'
+    /// Removes this life's rows whose turns had come by `due`. The oldest member takes the dead lives'
     /// too. Says whether any of theirs are left.
     pub(super) async fn trim_notifications(self: &Arc<Self>, due: Timestamp) -> Result<bool> {
         let (view, statement) = (self.life.view(), self.own_statement());
@@ -319,7 +333,7 @@ impl NodeState {
             let piece @ Piece { life, .. } = Piece::of(row)?;
             if life != self.id && !view.fences(life) {
                 rows = from(next(life));
-            } else if piece.turn(&statement).await? > due {
+            } else if piece.is_after(due, &statement).await? {
                 are_any_left = true;
             } else {
                 if !std::mem::replace(&mut is_marked, true) {

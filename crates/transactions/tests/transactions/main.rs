@@ -12,6 +12,7 @@ mod lines;
 mod lock_groups;
 mod minority;
 mod model;
+mod notifications;
 mod posts;
 mod row_locks;
 mod seals;

@@ -1,0 +1,13 @@
+# A serializable writer's notifications were trimmed before their turn
+
+**Found by:** the tester of `repairs`, by reading. It was never released.
+
+**How it showed:** Only in virtual time. A listener that resumed just as its place was about to be trimmed missed a notification, and was not told.
+
+**Cause:** The trim went by the time of the commit, and listeners go by the later turn. The mark could lie between the two, and so let a listener pass whose place lay there too.
+
+**Fix:** A transaction's rows all stay until its turn is due.
+
+**Test:** transactions `notifications::a_certified_notification_is_kept_for_as_long_as_those_before_it`.
+
+**Cost:** The trim looks up one more key for each row.
