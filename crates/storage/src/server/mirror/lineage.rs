@@ -15,7 +15,7 @@ use crate::epoch::{CLOCK_LEAD, Epoch};
 use crate::history::Witness;
 use crate::hold::Positions;
 use crate::protocol::Report;
-use crate::seats::Seat;
+use crate::seats::{MAX_MIRRORS, Seat};
 use crate::server::control::Record;
 use crate::server::service::Service;
 
@@ -42,8 +42,12 @@ impl Lineage {
         // A folder that was still joining has the others' addresses, and not yet its own.
         let own = place.own_seat();
         let mut others = place.seats.iter().filter(|seat| seat.address != *address);
+        // Amid a growth, the third mirror has no seat yet, and only the saved list has its address.
+        let is_growing = own.is_some() && place.seats.len() < MAX_MIRRORS;
+        let is_still_listed = |it: &String| it != address && listed.contains(it);
         let is_at_home = own.is_none_or(|own| own.address == *address)
-            && others.any(|seat| listed.contains(&seat.address));
+            && (others.any(|seat| listed.contains(&seat.address))
+                || is_growing && self.listed.iter().any(is_still_listed));
         place.seats.len() > usize::from(own.is_some())
             && self.listed != listed
             && !is_at_home
