@@ -435,7 +435,7 @@ A model that had not written the change read each of these.
 | The simulator's pace | Each wait after healing is bounded in all unstarved runs. Those that thrash, or have triggers on the slowest links, get 120 s for their commits. | Stricter in the first, and looser by need in the second | The reader found that those runs had no pace left, and gave them this one. |
 | The simulator's `read_bytes` | Runs with logs of 1 MiB read 64 KiB at a time. | Rightly changed | Slices stay under test, and two thirds of the seeds keep 1 KiB. |
 | `backlogs::a_backlog_outlasts_...` | It watches the longest journal. | As strict, and its last check stricter | A mirror need not have the hold. |
-| `the_log_that_a_stalled_archive_holds_...` | It runs the old limit too, and no hold may lapse before its journal passes the limit. | Stricter than in 0.7.0, and weaker than at first | [The gap](bugs/hold-counts-padding.md) has an expected failure. |
+| `the_log_that_a_stalled_archive_holds_...` | It runs the old limit too, and no hold may lapse before its journal passes the limit. | Stricter than in 0.7.0, and weaker than at first | [The gap](bugs/hold-counts-padding.md) was closed later, as below. |
 | `frames::each_read_of_a_volatile_body_...` | A round is repeated if both reads come after the commit. | As strict | A stale read fails at once. |
 | `hot_rows::the_leader_of_a_queue_fetches_...` | It compares the best of three on each side. | Acceptable | It would miss a fault that shows in only some rounds. |
 | `faults::a_bystander_commits_at_once...`, `seals::random_writes_among_loads...` | One follows the random first ID, and the other has scattered loads too. | As strict | Their assertions are the same. |
@@ -447,3 +447,38 @@ A model that had not written the change read each of these.
 | `no_room::generated_values_are_computed_anew_...`, `rolls::generated_keys_and_checks_...` | They look at stored values through `baton check`, and a routine's values are kept. | Stricter, and as strict | The second required a wrong overwrite. |
 | `rolls::floats_come_from_the_c_library_...` | Three functions have a tolerance. | Was weaker, and is tightened | Two probes no longer told the libraries apart. They now use `exp(556)`, as the reader proposed. |
 | `tests/levels/by-hand.txt` | More encoders are recorded anew. | As strict | Their bytes are the same, and 0.7.0 never meets the new ones. |
+| `migrations::a_chain_of_dependents_...`, and former expected failures in `long_lists`, `huge_rows`, `long_logs`, `metering` and `open_differences` | They require the right result. | Stricter | Their inputs are the same. |
+| Two of `test_budgets.py` | Wide temporary tables had become expected failures, with no second reader. They are plain tests again. | Was weaker, and is tightened | The reader gave one its bystander back. |
+| `errands_after_waits`, `frames_in_errands`, proxied `forms` | `set_config` or `baton_node_id()` hands a transaction back, since `pg_backend_pid()` no longer does. One race ends with more credits. | Looser, by need | A handed-back run may get `40001`, but only if its key was refilled and nothing was paid. |
+| `partitions` | A parent takes a `NOT VALID` check. | Rightly changed | It is now supported. |
+| `faults::a_bystander_commits_at_once_...` | It freezes each other node in turn, and not both. | As strict | It required a minority to commit. |
+| The simulator's `Fencing` and `grow` | A minority gets 0 s, where it got 3 s. A new mirror may move. | Stricter | The move had been taken out to avoid a fault. |
+| `the_log_that_a_stalled_archive_holds_...`, `backlogs::two_laggards` | The first has its first limit again, with no lapse. The second counts log, and not journal. | As strict | The planted bug is still caught. |
+| `stalls::a_stalled_backup_is_given_up_...` | Its limit is 4 MiB. | Was weaker, and is tightened | The reader cut the journal's bound from 48 to 12 MiB. |
+| cli `rolling` | Its payers use the blocking driver again. | Stricter | That driver drops unread replies. |
+| The proxied stories' watchdog | 900 virtual seconds, where it had 600. | As strict | It only catches stuck stories. |
+| Two of `interruptions` | A clean-up now succeeds, where it timed out. | Was weaker, and is tightened | The reader restored `DEALLOCATE ALL`. |
+| `ids::a_restore_clears_any_number_of_overrides` | A story in `disasters` replaces it. | As strict on the answer | It no longer shows that a life's number can be used again. |
+
+## Older fixes and checks that got their tests
+
+A model that had not written them read each test and accepted it, unless the last column says otherwise. "Planted" means that the suite itself requires the test to fail with the old behaviour.
+
+| Fix or check | The test that now stands | Seen to fail | Remark |
+|-|-|-|-|
+| A merge read a freed block | tree `a_merge_that_looks_ahead_passes_over_freed_blocks` | Planted |  |
+| A stale piece of a backlog | storage `a_stale_piece_of_a_log_does_not_end_a_backlog` | Planted | Its journal is made up by the test. |
+| A killed `baton check` | `mending::a_check_whose_command_has_ended_...` | Planted |  |
+| A repeated post | `additions::nor_is_it_called_refused_when_the_next_holder_...` | Planted |  |
+| A doubling buffer | `a_doubling_buffer_leaves_no_holes_on_a_node_of_4_gib` | Yes | That the holes caused the abort is still inferred. |
+| A deep window of writes | `a_small_node_can_use_all_of_its_budgets_at_once`, unchanged | No | It passed 28 runs under load, at up to 190 of 200 MiB. No second reader. |
+| `SKIP LOCKED` | `skipping::a_writer_that_was_open_at_the_survey_...` | Planted |  |
+| An ended lock group | `lock_groups::nor_is_one_that_ends_in_the_midst_of_a_visit` | Planted |  |
+| An untrimmed log | `long_logs::a_pressing_log_is_trimmed_...` | Planted | The sweeps' shared limit has no test. |
+| Six older fixes | `latest::a_big_value_that_is_freed_...`, `latest::a_scan_gets_past_a_leaf_...`, `row_locks::such_a_question_about_an_id_...`, `damage::a_replay_from_a_past_image_...`, `upgrade::a_stored_name_with_a_schema_...`, `long_logs::a_log_of_many_times_its_memory_...` | The first four, planted | The last had lost a lower bound, which is back as the reader proposed. |
+| Plans in `compare regress` | Both servers must show a plan in the same columns, and the queries of `check_estimated_rows` are compared. | Yes | Sixteen excuses went, and one came. Rows of nulls from `explain_*` still agree. |
+| A kind `restart_proxy` | Keepalives come after 30 s. `disasters::a_proxy_that_outlives_a_return_...` | The first found [a bug](bugs/reset-watch-hides-a-dead-proxy.md). | The story takes any error. |
+| `Continuity`'s excuse | It is gone. `a_reset_is_excused_only_behind_a_commit` | On made-up histories | The new rule in `losses::forgive` is sound, and has no test. |
+| A slice's last server, and the annex | `block_servers::a_slice_whose_last_server_keeps_running_...`, `near_and_far` | No | The story allows 9 s in all, where one deadline of 4.5 s would be as strict as its twin. |
+| Bugs that nothing planted | Four stories in `lines.rs`, the workload `archived`, `row_security::no_kind_of_write_...`, `shares::a_backup_that_lacks_...` | Planted | Random runs still don't look for a line's order. |
+| Two loose rules of an outside checker | `deadlocks::a_deadlock_beside_nested_savepoints_...`, `payments_and_a_sessions_first_32_statements_need_no_room` | No | That checker is lost. |

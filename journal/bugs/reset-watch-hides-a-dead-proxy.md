@@ -12,4 +12,4 @@
 
 **Test:** proxied `failover::a_proxy_whose_machine_is_back_at_once_keeps_nobody_waiting_for_long`. The planted bug `proxy-that-resets-its-watch-lives` is the old behaviour.
 
-**Cost:** A living proxy that loses a watch and then can't renew it for 2 s may lose its transactions on that node, with `40001`.
+**Cost:** A living proxy that loses a watch and then can't renew it for 2 s may [lose its sessions there](reset-watch-ends-a-living-proxys-sessions.md).

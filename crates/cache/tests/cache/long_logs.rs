@@ -108,8 +108,9 @@ fn a_log_of_many_times_its_memory_opens_whole_on_a_lone_small_node() {
         for id in (0..1000).map(BlockId) {
             assert_eq!(add(&small, id).await, 9);
         }
-        let readings = times_reached("a dead log is read again for a slice");
-        assert!(readings < 100, "{readings} readings");
+        let readings = times_reached("a dead log is read again for a slice")
+            + times_reached("a dead log is read again for its hot blocks");
+        assert!((1..100).contains(&readings), "{readings} readings");
     });
 }
 
