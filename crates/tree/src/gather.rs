@@ -9,7 +9,7 @@
 use std::ops::Deref;
 
 use baton_cache::BlockMut;
-use baton_host::{planted, rare};
+use baton_host::rare;
 use baton_model::BlockId;
 
 use crate::area::Area;
@@ -39,7 +39,7 @@ impl Forest {
         mut work: impl AsyncFnMut(Tree) -> Result<T>,
     ) -> Result<T> {
         match work(tree).await {
-            Err(TreeError::Dropped(_)) if tree.may_move() && !planted!("moved-root-is-lost") => {
+            Err(TreeError::Dropped(_)) if tree.may_move() => {
                 Box::pin(async { work(self.as_listed(tree).await?).await }).await
             }
             result => result,

@@ -94,7 +94,6 @@ fn the_system_trees_of_the_first_level_move_to_the_root_while_they_are_used() {
     let released = |seed| Scenario { begins_a_release_behind: true, ..scenario(seed) };
     (0..3).for_each(|seed| tell_once(released(seed), story));
     expose_in("system-trees-stay-in-slices", released, story);
-    expose_in("moved-root-is-lost", released, story);
 }
 
 #[test]

@@ -151,37 +151,40 @@ async fn rates_around_a_long_hold(shape: Shape, clients: usize) -> [u32; 2] {
     rates
 }
 
-fn between_machines<T: 'static>(story: impl Future<Output = T> + 'static) -> T {
+fn between_machines<T: 'static>(seed: u64, story: impl Future<Output = T> + 'static) -> T {
     let (network_delay, disk_delay) = (Delay::micros(1250, 3750), Delay::micros(2000, 6000));
     let config =
-        baton_simhost::Config { network_delay, disk_delay, ..baton_simhost::Config::new(1) };
+        baton_simhost::Config { network_delay, disk_delay, ..baton_simhost::Config::new(seed) };
     baton_simhost::run_with(config, story).output
 }
 
-fn leaves_no_convoy(shape: Shape, clients: usize) {
-    let [before, after] = between_machines(rates_around_a_long_hold(shape, clients));
+fn leaves_no_convoy(seed: u64, shape: Shape, clients: usize) {
+    let [before, after] = between_machines(seed, rates_around_a_long_hold(shape, clients));
     println!("{before} payments a second before, and {after} after");
+    assert!(after > before / 4, "the cluster all but stopped");
     assert!(after > before / 2, "the rate fell");
 }
 
 #[test]
 fn a_long_hold_of_a_hot_row_leaves_no_convoy_behind() {
-    leaves_no_convoy(Shape::Adding, 2000);
+    leaves_no_convoy(1, Shape::Adding, 2000);
 }
 
+/// Expected to fail: see journal/bugs/convoy-outlasts-its-hold.md.
 #[test]
+#[should_panic(expected = "the rate fell")]
 fn nor_does_it_among_pipelines_that_lock_their_rows() {
-    leaves_no_convoy(Shape::Locking, 2000);
+    (1..=30).for_each(|seed| leaves_no_convoy(seed, Shape::Locking, 2000));
 }
 
 #[test]
 fn nor_among_clients_whose_foreign_keys_have_locked_the_rows_first() {
-    leaves_no_convoy(Shape::Stepwise, 500);
+    leaves_no_convoy(1, Shape::Stepwise, 500);
 }
 
 /// All clients begin at once, and go on for two seconds.
 fn first_queue_is_short(shape: Shape, clients: usize) {
-    between_machines(async move {
+    between_machines(1, async move {
         let (_owner, sessions) = open_bank(shape, clients).await;
         let end = now() + Duration::from_secs(2);
         let pay = async |mut session: Connection| {

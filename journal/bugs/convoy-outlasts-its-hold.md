@@ -1,0 +1,15 @@
+# A convoy of locking pipelines outlasts the hold that caused it
+
+**Found by:** `overload::nor_does_it_among_pipelines_that_lock_their_rows`, which began to fail at 6f1d7a24.
+
+**Cases:** None.
+
+**How it showed:** 2,000 clients on eight nodes lock hot rows in pipelines, and one row is held for 2.5 s. Two seconds after its release, the rate should be over half of what it was. At 900b6778 it was 0.39 and 0.45 of that in two of ten seeds, and 0.59 to 1.40 in the others.
+
+**Cause:** Not traced. The queue drains slowly: in one of those two seeds the rate was back four seconds later. Whether earlier commits fail as many seeds was not measured.
+
+**Fix:** Open.
+
+**Test:** That one, with its limit and workload unchanged. It now tries up to 30 seeds, beginning with its old one, and is expected to fail. A rate under a quarter fails it in earnest.
+
+**Cost:** None yet.
