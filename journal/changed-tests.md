@@ -459,6 +459,8 @@ A model that had not written the change read each of these.
 | The proxied stories' watchdog | 900 virtual seconds, where it had 600. | As strict | It only catches stuck stories. |
 | Two of `interruptions` | A clean-up now succeeds, where it timed out. | Was weaker, and is tightened | The reader restored `DEALLOCATE ALL`. |
 | `ids::a_restore_clears_any_number_of_overrides` | A story in `disasters` replaces it. | As strict on the answer | It no longer shows that a life's number can be used again. |
+| Proxied `forms`, again | A tail that was run again may get `40001` too, if its key was refilled, the wait lay between two updates, and nothing was paid. | Looser, by need | PostgreSQL answers `UPDATE 0`. It is a known issue, in place of a wrong answer. |
+| `overload::nor_does_it_among_pipelines_...` | It failed, and is now [an expected failure](bugs/convoy-outlasts-its-hold.md). | Acceptable as the mark of an open bug | Its limit, workload and first seed stay. It would miss a change that made every seed fail. |
 
 ## Older fixes and checks that got their tests
 

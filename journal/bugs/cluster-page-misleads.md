@@ -36,3 +36,5 @@
 **Test:** `tests/clients/test_page_troubles.py`, in a browser. A frozen majority stands for a partition there, and a block server's `catching up` is put into a real answer.
 
 **Cost:** One addition for each commit.
+
+The page was also watched in Chromium at 0d6ba606, once, while a packet filter cut one node of three off from its peers, from storage, and from both. Both sides' pages were red during each cut and green after it. The majority's named that node as out, while its own called what it couldn't reach silent or not in sync.

@@ -6,7 +6,7 @@
 
 **How it showed:** 2,000 clients on eight nodes lock hot rows in pipelines, and one row is held for 2.5 s. Two seconds after its release, the rate should be over half of what it was. At 900b6778 it was 0.39 and 0.45 of that in two of ten seeds, and 0.59 to 1.40 in the others.
 
-**Cause:** Not traced. The queue drains slowly: in one of those two seeds the rate was back four seconds later. Whether earlier commits fail as many seeds was not measured.
+**Cause:** Not traced. Seeds that pass show it too: four seconds later, three of them made under half the rate of a run that had recovered. Without the catalog read that 6f1d7a24 adds to the set-up, another seed of the ten fails. Earlier commits were not tried.
 
 **Fix:** Open.
 
