@@ -1,7 +1,8 @@
 //! Starts `baton` processes, and ends them when a test does.
 
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
@@ -65,9 +66,13 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
 /// so they are still free when a process restarts.
 fn free_ports(count: u16) -> u16 {
     static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let is_free = |port| {
-        TcpListener::bind(("127.0.0.1", port)).is_ok()
-            && UdpSocket::bind(("127.0.0.1", port)).is_ok()
+    // A child that another test is starting shares every socket until its `exec`, so closing one
+    // doesn't free its port. A listener that is shut down is in nobody's way.
+    let stop = |it| TcpStream::from(OwnedFd::from(it)).shutdown(Shutdown::Both);
+    let datagrams = std::fs::read_to_string("/proc/net/udp").unwrap();
+    let is_free = |port: u16| {
+        TcpListener::bind(("127.0.0.1", port)).and_then(stop).is_ok()
+            && !datagrams.contains(&format!(":{port:04X} "))
     };
     let base = 10_000 + (std::process::id() % 40) as u16 * 200;
     let mut candidates =
