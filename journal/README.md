@@ -145,7 +145,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Results of the large checks](measured-checks.md)
 - [The promises, listed again](promises-compared.md)
 - [Changed tests, checked by a model that wrote none of them](changed-tests.md)
-- [The final audit](final-audit.md)
+- [The audit of 0.7.0](audit-of-0.7.0.md)
 
 ## Attacks on new mechanisms
 

@@ -38,7 +38,7 @@ The archive then caught up from the backlog, with no new base.
 ## What held
 
 - The whole-cluster simulator now has the workload `archived`. 60 seeds on one server or three mirrors and 30 on block servers passed, with 360 restores.
-- On real processes, restores to a second, increments and backups in parts were held to clients' histories under every kind of fault. [The final audit](final-audit.md) has the counts.
+- On real processes, restores to a second, increments and backups in parts were held to clients' histories under every kind of fault. [The audit of 0.7.0](audit-of-0.7.0.md) has the counts.
   Those runs have up to five nodes and ten block servers, so they use the second follower, the shared connections and the gathered writes.
 - An archive of three mirrors had no gap while it copied a base of 870 MiB.
 - A root was rolled back by 10 s under a running archive, as one server and as three, with and without block servers. No node was admitted, and the archive failed its health check and recorded nothing.

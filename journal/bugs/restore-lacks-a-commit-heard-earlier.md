@@ -1,6 +1,6 @@
 # A restore lacked a commit that listeners had heard before one that it had
 
-**Found by:** [the final audit](../final-audit.md), whose check was then turned into a count.
+**Found by:** [the audit of 0.7.0](../audit-of-0.7.0.md), whose check was then turned into a count.
 
 **Cases:** None.
 

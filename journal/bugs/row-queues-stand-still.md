@@ -15,6 +15,6 @@ nearly always was.
 (`locks/deadlock.rs`).
 
 **Test:** transactions `table_locks::a_long_deadlock_through_a_table_gets_its_victim_at_once`, which gets no victim in time without the fix. The three seeds pass,
-which proves little, since the fix changes their runs. [The sweeps](../final-audit.md) prove more.
+which proves little, since the fix changes their runs. [The sweeps](../audit-of-0.7.0.md) prove more.
 
 **Cost:** None. A session that waits for no deadlock does no more than before.

@@ -1,4 +1,4 @@
-# The final audit
+# The audit of 0.7.0
 
 A model that wrote none of Baton, apart from [six fixes of its own finds](attack-on-archives.md), listed the promises afresh from the brief and the manual. It then recorded clients' histories on real processes under load and faults.
 
