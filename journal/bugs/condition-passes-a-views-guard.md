@@ -12,4 +12,4 @@ A short column still moves as it did in 0.7.0. The manual says that conditions m
 
 **Test:** sql `scripts::query_computed_columns`.
 
-**Cost:** Such a column is computed for each row of its view, as in 0.7.0, so the query's own guard doesn't spare it.
+**Cost:** Such a column is written out only in [a second round](guarded-column-of-a-view-fails.md), so its condition narrows no scan.

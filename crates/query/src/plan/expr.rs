@@ -360,6 +360,16 @@ impl Expr {
         });
     }
 
+    /// Visits the subqueries that it uses, apart from those within them.
+    pub fn each_subquery(&self, mut visit: impl FnMut(SubqueryId)) {
+        self.any(&mut |part| {
+            if let Kind::Subquery(used) = &part.kind {
+                visit(used.id);
+            }
+            false
+        });
+    }
+
     pub fn volatility(&self) -> Volatility {
         spend(1);
         self.args().iter().map(Expr::volatility).fold(self.own_volatility(), Ord::max)

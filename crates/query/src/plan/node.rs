@@ -139,6 +139,14 @@ impl Node {
         }
     }
 
+    /// How many inputs it has, without its re-check.
+    pub fn count_of_sources(&self) -> usize {
+        match self.operator {
+            Operator::Lock(_) | Operator::Change(_) => 1,
+            _ => self.inputs.len(),
+        }
+    }
+
     /// The scan and the conditions above it, if it reads at most the one row of a given key.
     pub fn as_lookup(&self) -> Option<(&Scan, &[Expr])> {
         let (source, conditions) = match &self.operator {

@@ -2,6 +2,10 @@
 //! subqueries out where they are used, as PostgreSQL does. A column then raises no error for a row that a
 //! join or a guard keeps from it.
 //!
+//! There are two rounds. The first leaves alone whatever could move past a guard of the column's own
+//! subquery. The second comes when the plan is settled, and so also covers those conditions, and the
+//! insides of subqueries and of a join's inner side.
+//!
 //! Where a column can't be written out, its slot is still read, and so is still computed below.
 
 use std::cell::LazyCell;
@@ -15,6 +19,7 @@ const MOST_PARTS_ADDED: usize = 10_000;
 /// The columns that may be computed from a node's row at any time.
 type Columns = BTreeMap<Slot, Column>;
 
+#[derive(Clone)]
 struct Column {
     value: Expr,
     parts: usize,
@@ -48,7 +53,7 @@ impl Column {
     }
 }
 
-struct Merger {
+pub(super) struct Merger {
     /// See [`Plan::merged`].
     merged: BTreeSet<Slot>,
     inlined: Vec<(Cte, Node)>,
@@ -56,20 +61,57 @@ struct Merger {
     volatile: Vec<bool>,
     /// For short columns and for long ones, so that those can't use up the others' share.
     parts_left: [usize; 2],
+    /// Whether this is the second round.
+    is_settled: bool,
+    /// In that round, the subqueries that it has yet to come to.
+    subqueries: Vec<Subquery>,
+    /// For each, whether its tree may be changed on behalf of its use: see [`open_subqueries`].
+    is_open: Vec<bool>,
 }
 
-pub(super) fn merge(plan: &mut Plan) {
+pub(super) fn merge(plan: &mut Plan) -> Merger {
     let merged = plan.merged.drain(..).collect();
     let volatile = plan.subqueries.iter().map(|it| it.calls_volatile).collect();
-    let mut merger =
-        Merger { merged, inlined: Vec::new(), volatile, parts_left: [MOST_PARTS_ADDED; 2] };
+    let mut merger = Merger {
+        merged,
+        inlined: Vec::new(),
+        volatile,
+        parts_left: [MOST_PARTS_ADDED; 2],
+        is_settled: false,
+        subqueries: Vec::new(),
+        is_open: Vec::new(),
+    };
     merger.query(&mut plan.root, &mut plan.outputs);
     for Subquery { node, output, .. } in plan.subqueries.iter_mut().rev() {
         merger.query(node, std::slice::from_mut(output));
     }
+    merger
 }
 
 impl Merger {
+    /// The second round. It leaves re-checks as they are, with their own copies of the columns.
+    pub(super) fn finish(mut self, plan: &mut Plan) {
+        let is_left = |operator: &Operator| match operator {
+            Operator::Extend(values) => values.iter().any(|it| self.merged.contains(&it.0)),
+            _ => false,
+        };
+        if self.merged.is_empty() || !plan.has(is_left) {
+            return;
+        }
+        (self.is_settled, self.is_open) = (true, open_subqueries(plan));
+        self.subqueries = std::mem::take(&mut plan.subqueries);
+        self.query(&mut plan.root, &mut plan.outputs);
+        let joined = BTreeSet::from_iter(plan.joined.iter().map(|id| id.0));
+        while let Some(mut subquery) = self.subqueries.pop() {
+            if !joined.contains(&self.subqueries.len()) {
+                self.query(&mut subquery.node, std::slice::from_mut(&mut subquery.output));
+            }
+            plan.subqueries.push(subquery);
+        }
+        plan.subqueries.reverse();
+        super::unread::drop_unread_values(plan, &self.merged);
+    }
+
     fn query(&mut self, node: &mut Node, outputs: &mut [Expr]) {
         let columns = self.node(node);
         outputs.iter_mut().for_each(|output| self.write_out(output, &columns, Place::Value));
@@ -109,7 +151,11 @@ impl Merger {
 
     fn operator(&mut self, node: &mut Node) -> Columns {
         let (main, mut columns) = (node.main_input(), Columns::new());
-        for (at, input) in node.inputs.iter_mut().enumerate() {
+        let count = node.count_of_sources();
+        for (at, input) in node.inputs[..count].iter_mut().enumerate() {
+            if self.is_settled && matches!(node.operator, Operator::Join(_)) {
+                self.write_into(input, &mut [], &columns);
+            }
             match &mut node.operator {
                 Operator::Combine(combine) => self.query(input, &mut combine.sources[at]),
                 Operator::With { ctes, .. } if Some(at) != main => {
@@ -128,14 +174,25 @@ impl Merger {
         if let Operator::Extend(values) = &mut node.operator {
             let is_guarded = LazyCell::new(|| has_late_guard(&node.inputs[0]));
             for (slot, value) in values {
+                let is_short =
+                    !self.is_settled && self.merged.contains(slot) && value.is_cheap_to_repeat();
+                let short = is_short.then(|| value.clone());
                 self.write_out(value, &columns, Place::Value);
                 if self.merged.contains(slot)
                     && let Some(parts) = size_if_movable(value, &self.volatile)
                 {
                     columns.insert(
                         *slot,
-                        Column { value: value.clone(), parts, has_late_guard: *is_guarded },
+                        Column {
+                            value: value.clone(),
+                            parts,
+                            has_late_guard: !self.is_settled && *is_guarded,
+                        },
                     );
+                }
+                // The planner takes a guard down past a short column only.
+                if let Some(short) = short.filter(|_| !value.is_cheap_to_repeat()) {
+                    *value = short;
                 }
             }
             return columns;
@@ -155,6 +212,7 @@ impl Merger {
         match node.operator {
             Operator::Filter(_)
             | Operator::Join(_)
+            | Operator::AutoIndex(_)
             | Operator::Sort(_)
             | Operator::Window(_)
             | Operator::Distinct { .. }
@@ -178,10 +236,59 @@ impl Merger {
             {
                 self.parts_left[column.share()] -= column.parts;
                 expr.kind = column.value.kind.clone();
+                if self.is_settled {
+                    expr.each_subquery(|id| self.is_open[id.0] = false);
+                }
             }
+            _ if let Kind::Subquery(used) = &mut expr.kind => self.write_into_use(used, columns),
             _ => expr.args_mut().iter_mut().for_each(|arg| self.write_out(arg, columns, place)),
         }
     }
+
+    fn write_into_use(&mut self, used: &mut SubqueryUse, columns: &Columns) {
+        let at = used.id.0;
+        let Some(subquery) = self.subqueries.get_mut(at) else { return };
+        if !self.is_open[at] || !used.outer.iter().any(|slot| columns.contains_key(slot)) {
+            return;
+        }
+        let (mut node, mut output) = (subquery.node.take(), subquery.output.take());
+        // A subquery must come before those that contain it.
+        let mut own = Columns::new();
+        for (slot, column) in used.outer.iter().filter_map(|slot| columns.get_key_value(slot)) {
+            let mut is_earlier = true;
+            column.value.each_subquery(|id| is_earlier &= id.0 < at);
+            own.extend(is_earlier.then(|| (*slot, column.clone())));
+        }
+        crate::with_stack(|| self.write_into(&mut node, std::slice::from_mut(&mut output), &own));
+        let mut read = BTreeSet::new();
+        node.each_expr(&mut |expr| expr.each_slot(|slot| _ = read.insert(slot)));
+        output.each_slot(|slot| _ = read.insert(slot));
+        let mut outer = BTreeSet::from_iter(used.outer.drain(..));
+        outer.retain(|slot| !own.contains_key(slot) || read.contains(slot));
+        own.values().for_each(|it| it.value.each_slot(|slot| outer.extend(read.get(&slot))));
+        used.outer.extend(outer);
+        (self.subqueries[at].node, self.subqueries[at].output) = (node, output);
+    }
+
+    /// Writes the columns of an outer row out in all of a tree that runs for that row.
+    fn write_into(&mut self, node: &mut Node, outputs: &mut [Expr], columns: &Columns) {
+        if columns.is_empty() {
+            return;
+        }
+        // What is kept from one run to the next goes by the slots that it reads now.
+        let keeps_rows = node.any(&mut |it| matches!(it.operator, Operator::Materialize(_)));
+        if !keeps_rows && !node.is_volatile() {
+            node.each_expr(&mut |expr| self.write_out(expr, columns, Place::Value));
+            outputs.iter_mut().for_each(|expr| self.write_out(expr, columns, Place::Value));
+        }
+    }
+}
+
+/// For each subquery, whether it has just one use, and nothing shows how often it runs.
+fn open_subqueries(plan: &mut Plan) -> Vec<bool> {
+    let mut uses = vec![0; plan.subqueries.len()];
+    plan.each_expr(&mut |expr| expr.each_subquery(|id| uses[id.0] += 1));
+    plan.subqueries.iter().zip(uses).map(|(it, uses)| uses == 1 && !it.calls_volatile).collect()
 }
 
 /// Whether `node` may drop a row only after a condition from above has been tested on it.
@@ -218,7 +325,16 @@ fn is_null_without(side: &Node, value: &Expr) -> bool {
     match &value.kind {
         Kind::Slot(slot) => side.defines(*slot),
         Kind::Apply(op, args) => {
-            (op.is_strict_call() || matches!(op, Op::Cast(_) | Op::Fit(..) | Op::Compare(_)))
+            (op.is_strict_call()
+                || matches!(
+                    op,
+                    Op::Cast(_)
+                        | Op::Fit(..)
+                        | Op::Compare(_)
+                        | Op::Not
+                        | Op::Field(_)
+                        | Op::Subscript
+                ))
                 && value.reads(|_| true)
                 && args.iter().all(|arg| arg.is_fixed() || is_null_without(side, arg))
         }

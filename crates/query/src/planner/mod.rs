@@ -6,6 +6,7 @@
 //! The first pass (`rescan`) settles how often each volatile subquery runs. The second (`merge`)
 //! writes plain subqueries' columns out. The third (`prune`) folds constants and drops what nothing
 //! reads. The fourth moves conditions down to the scans, and picks their indexes (`path`) and the joins (`join`).
+//! Then `merge` has a second round.
 
 mod batch;
 mod correlated;
@@ -78,7 +79,7 @@ pub(crate) fn plan(context: &dyn Context, known: &mut Known, plan: &mut Plan) ->
             conditions.iter_mut().for_each(|condition| known.settle_switches(condition));
         }
     });
-    merge::merge(plan);
+    let merger = merge::merge(plan);
     prune::prune(context, plan)?;
     if !known.tables.is_empty()
         && let Some(reads) = unread::count_reads(plan)
@@ -101,6 +102,7 @@ pub(crate) fn plan(context: &dyn Context, known: &mut Known, plan: &mut Plan) ->
         !plan.has(|it| matches!(it, Operator::Scan(scan) if !scan.policies.is_empty())),
         "the executor would pass over a scan's policies"
     );
+    merger.finish(plan);
     unread::drop_served_columns(plan);
     lazy::note_needs(plan);
     let mut sets = 0;

@@ -36,12 +36,7 @@ impl Pruner<'_> {
         fold(self.context, expr)?;
         expr.each_slot(|slot| self.is_read[slot.0] = true);
         if !self.is_used.is_empty() {
-            expr.any(&mut |part| {
-                if let Kind::Subquery(subquery) = &part.kind {
-                    self.is_used[subquery.id.0] = true;
-                }
-                false
-            });
+            expr.each_subquery(|id| self.is_used[id.0] = true);
         }
         Ok(())
     }

@@ -5,11 +5,7 @@ use crate::plan::*;
 
 /// Splits conditions into those for each input that is planned, and those that stay above.
 pub(super) fn through(node: &Node, conditions: Vec<Expr>) -> (Vec<Vec<Expr>>, Vec<Expr>) {
-    let inputs = match node.operator {
-        Operator::Lock(_) | Operator::Change(_) => 1,
-        _ => node.inputs.len(),
-    };
-    let (mut passed, mut kept) = (vec![Vec::new(); inputs], Vec::new());
+    let (mut passed, mut kept) = (vec![Vec::new(); node.count_of_sources()], Vec::new());
     for condition in conditions {
         if condition.is_volatile() {
             kept.push(condition);

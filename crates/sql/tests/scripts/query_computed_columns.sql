@@ -52,3 +52,52 @@ SELECT gross FROM (SELECT round((total * 100.0 + id * 2 - 1) / quantity * 1.2, 2
 -- => 362.00
 SELECT id FROM (SELECT id, sold, total / quantity AS unit FROM invoice JOIN pack ON size = quantity) p WHERE CASE WHEN sold THEN unit > 1 END;
 -- => 3
+-- A guard within a condition spares a column of a view that has a join or a subquery.
+CREATE VIEW packed AS SELECT id, quantity, total / quantity AS unit, round((total * 100.0 + id * 2 - 1) / quantity * 1.2, 2) AS gross FROM invoice JOIN pack ON size = quantity WHERE id < (SELECT 4);
+SELECT id FROM packed WHERE CASE WHEN quantity <> 0 THEN gross > 400 END;
+-- => 1
+SELECT id FROM packed WHERE quantity = 0 OR unit > 4 ORDER BY id;
+-- => 1
+-- => 2
+SELECT id, size FROM packed JOIN pack ON CASE WHEN quantity = size AND sold THEN gross > size END;
+-- => 3|3
+-- So does a guard around or within a subquery or a LATERAL that reads it.
+SELECT sum((SELECT unit FROM pack LIMIT 1)) FILTER (WHERE quantity <> 0) FROM packed;
+-- => 8
+SELECT id, (SELECT (SELECT unit + size) FROM pack WHERE size = quantity AND size > 0) FROM packed ORDER BY id;
+-- => 1|7
+-- => 2|NULL
+-- => 3|6
+SELECT id, CASE WHEN quantity <> 0 THEN (SELECT sold FROM pack WHERE size = unit) END FROM packed ORDER BY id;
+-- => 1|NULL
+-- => 2|NULL
+-- => 3|t
+SELECT id FROM packed WHERE quantity = 0 OR EXISTS (SELECT FROM pack WHERE size >= unit) ORDER BY id;
+-- => 2
+-- => 3
+SELECT id, more FROM packed, LATERAL (SELECT max(unit + size) AS more FROM pack WHERE size < quantity) m ORDER BY id;
+-- => 1|5
+-- => 2|NULL
+-- => 3|5
+SELECT id, n FROM packed, generate_series(5, CASE WHEN quantity <> 0 THEN unit END) n;
+-- => 1|5
+-- A subquery above a grouping reads the group's value.
+SELECT (SELECT unit + 1), sum((SELECT unit)) FROM packed WHERE quantity <> 0 GROUP BY unit ORDER BY 1;
+-- => 4|3
+-- => 6|5
+-- A guard passes two short columns, though together they are long.
+CREATE VIEW stacked AS SELECT id, quantity, unit + unit AS unit FROM (SELECT id, quantity, (total + id) / quantity + 1 AS unit FROM invoice WHERE id < (SELECT 4)) v;
+SELECT id FROM stacked WHERE CASE WHEN quantity <> 0 THEN unit > 10 END;
+-- => 1
+SELECT (2, 12) = (SELECT quantity, unit) FROM stacked WHERE CASE WHEN quantity <> 0 THEN unit > 10 END;
+-- => t
+-- The same goes for statements that lock or change rows.
+UPDATE pack SET sold = true FROM stacked WHERE size = quantity AND CASE WHEN quantity <> 0 THEN unit > 10 END RETURNING size, unit;
+-- => 2|12
+-- => UPDATE 1
+SELECT size FROM pack JOIN packed ON size = quantity WHERE quantity = 0 OR gross > 400 ORDER BY size FOR UPDATE OF pack;
+-- => 0
+-- => 2
+DELETE FROM pack USING packed WHERE size = quantity AND CASE WHEN quantity <> 0 THEN gross > 400 END RETURNING size;
+-- => 2
+-- => DELETE 1

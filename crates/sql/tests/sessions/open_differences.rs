@@ -14,9 +14,9 @@ fn check(setup: &'static str, sql: &'static str, answer: &'static str) {
 
 #[test]
 #[should_panic(expected = "it still differs")]
-fn a_guard_spares_a_computed_column_that_a_subquery_reads() {
+fn a_guard_spares_a_computed_column_that_a_subquery_of_two_columns_reads() {
     let setup = "CREATE TABLE t (n int); INSERT INTO t VALUES (0), (2)";
-    let sql = "SELECT sum((SELECT share FROM t LIMIT 1)) FILTER (WHERE n <> 0)
+    let sql = "SELECT bool_and((2, 3) = (SELECT n, share)) FILTER (WHERE n <> 0)
         FROM (SELECT n, 6 / n AS share FROM t) s";
-    check(setup, sql, "3, SELECT 1");
+    check(setup, sql, "t, SELECT 1");
 }
