@@ -1,15 +1,15 @@
-# An open cursor keeps every index of its table from being dropped
+# An open cursor kept every index of its table from being dropped
 
 **Found by:** the tester of `connectors`.
 
 **Cases:** `connectors/cursor_refuses_to_drop_an_unused_index`
 
-**How it showed:** `DROP INDEX` gets `55006` while its session has a cursor on the table that doesn't read that index.
+**How it showed:** `DROP INDEX` got `55006` while its session had a cursor on the table that didn't read that index.
 
-**Cause:** DDL knows only which tables the session's cursors read. A statement has several plans, and a cursor doesn't say which of them it runs.
+**Cause:** DDL knew only which tables the session's cursors read. A statement has several plans, and a cursor didn't say which of them it ran.
 
-**Fix:** Open. Ask each running query which indexes its own plan reads or writes.
+**Fix:** A query chooses its plan as it is opened, and no longer at its first row. `DROP INDEX` asks each open query whether that plan scans the index, or its parent's. A statement that writes keeps all indexes of its tables.
 
-**Test:** The case, which is expected to fail.
+**Test:** sql `scripts::cursors_and_indexes`, whose answers are PostgreSQL's, and a scene of `baton-compare answers`.
 
-**Cost:** None yet.
+**Cost:** A cursor that is never read is planned all the same.

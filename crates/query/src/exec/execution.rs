@@ -7,10 +7,10 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_catalog::OrSqlError;
+use baton_catalog::{OrSqlError, Table};
 use baton_spill::{Bookmark, Spool};
 use baton_transactions::{Isolation, Statement};
-use baton_values::{Result, Value};
+use baton_values::{Oid, Result, Value};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
@@ -19,7 +19,8 @@ use super::Run;
 use super::relay::Relay;
 use super::search::Searches;
 use crate::explain::{self, Measurements};
-use crate::plan::{Expr, Plan};
+use crate::plan::{Expr, Operator, Plan};
+use crate::variants::Variant;
 use crate::{Environment, Prepared};
 
 /// Nothing runs except within [`Execution::next`], so a portal is suspended by keeping this.
@@ -36,11 +37,25 @@ impl Watch {
     pub fn is_alive(&self) -> bool {
         self.0.strong_count() > 0
     }
+
+    /// Whether the execution, which is of `prepared`, is alive and scans this index of `table`.
+    pub fn reads_index(&self, prepared: &Prepared, table: &Table, index: Oid) -> bool {
+        let Some(outlet) = self.0.upgrade() else { return false };
+        // A scan of partitions names their parent's index.
+        let names = [Some(index), table.origin_of(index)];
+        outlet.plan(prepared).has(|operator| match operator {
+            Operator::Scan(scan) if let Some(path) = &scan.path => {
+                names.contains(&Some(scan.row.table.indexes[path.index].oid))
+            }
+            _ => false,
+        })
+    }
 }
 
 #[derive(Default)]
 struct Outlet {
     relay: Relay,
+    variant: Option<Arc<Variant>>,
     /// The row, on its way out, and then its emptied vector on the way back.
     row: Cell<Vec<Value>>,
     count: Cell<u64>,
@@ -57,11 +72,18 @@ impl Execution {
         statement: Statement,
     ) -> Self {
         assert_eq!(parameters.len(), prepared.parameters.len(), "each parameter needs a value");
-        let outlet = Rc::new(Outlet::default());
+        // The plan is chosen now, since DDL may ask a cursor for its indexes before the first fetch.
+        let chosen = prepared.variants.as_ref().filter(|_| prepared.failure.is_none());
+        let (variant, failure) = match chosen.map(|all| all.choose(&*env, &parameters)).transpose()
+        {
+            Ok(variant) => (variant, prepared.failure.clone()),
+            Err(error) => (None, Some(error)),
+        };
+        let outlet = Rc::new(Outlet { variant, ..Outlet::default() });
         let shared = outlet.clone();
         let producer = async move {
-            if let Some(failure) = &prepared.failure {
-                return Err(failure.clone());
+            if let Some(failure) = failure {
+                return Err(failure);
             }
             if prepared.only_calls {
                 statement.forgo_rows();
@@ -81,9 +103,7 @@ impl Execution {
             if replies_first && (!prepared.reads_rows || is_for_one_row) {
                 connection.start_confirming();
             }
-            let variant =
-                prepared.variants.as_ref().map(|all| all.choose(&*env, &parameters)).transpose()?;
-            let plan = variant.as_ref().and_then(|it| it.plan.as_ref()).unwrap_or(&prepared.plan);
+            let plan = shared.plan(&prepared);
             let mut run = Run::new(&*env, plan, parameters, statement);
             (run.is_for_one_row, run.may_be_bare) = (is_for_one_row, may_be_bare);
             run.ends_with_its_write = !prepared.runs_code
@@ -143,6 +163,10 @@ impl Execution {
 }
 
 impl Outlet {
+    fn plan<'p>(&'p self, prepared: &'p Prepared) -> &'p Plan {
+        self.variant.as_ref().and_then(|it| it.plan.as_ref()).unwrap_or(&prepared.plan)
+    }
+
     async fn send(&self, row: Vec<Value>) {
         self.row.set(row);
         self.relay.hand_over().await;

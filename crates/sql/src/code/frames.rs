@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use baton_catalog::Declared;
-use baton_catalog::Relation;
+use baton_catalog::{Relation, Table};
 use baton_plpgsql::Position;
 use baton_query::Expression;
 use baton_query::{Execution, Watch};
@@ -60,6 +60,8 @@ pub(crate) struct Frames {
     queries: RefCell<Vec<(Watch, Arc<Plan>)>>,
     /// The relations that running statements of other kinds are using.
     relations: RefCell<Vec<Oid>>,
+    /// How many of those were marked before the innermost DDL began.
+    marked_before_ddl: Cell<usize>,
 }
 
 impl Frames {
@@ -161,6 +163,17 @@ impl Frames {
         Ok(())
     }
 
+    /// Whether a cursor, or a statement around the running DDL, would go on using this index.
+    /// One that writes may need all of its tables' indexes.
+    pub fn use_index(&self, table: &Table, index: Oid) -> bool {
+        let uses = |(query, plan): &(Watch, Arc<Plan>)| match plan.prepared.changes_rows() {
+            true => query.is_alive() && plan.dependencies.relations().any(|it| it == table.oid),
+            false => query.reads_index(&plan.prepared, table, index),
+        };
+        self.relations.borrow()[..self.marked_before_ddl.get()].contains(&table.oid)
+            || self.queries.borrow().iter().any(uses)
+    }
+
     /// Those that the statements around the present one would go on using as they were.
     fn relations_in_use(&self) -> Vec<Oid> {
         if !self.are_any_open() || baton_host::planted!("ddl-ignores-enclosing-statements") {
@@ -209,8 +222,10 @@ impl Environment {
             || matches!(ddl, Some(Ddl::CreateTable(create)) if create.from_query.is_some());
         frames.is_under_ddl.set(!only_writes_rows);
         in_use.extend(frames.relations_in_use());
-        let outer = (self.read_by_cursors.replace(in_use), frames.marking());
-        Ok(scopeguard::guard(outer, |(in_use, _marking)| {
+        let marked = frames.marked_before_ddl.replace(frames.relations.borrow().len());
+        let outer = (self.read_by_cursors.replace(in_use), marked, frames.marking());
+        Ok(scopeguard::guard(outer, |(in_use, marked, _marking)| {
+            frames.marked_before_ddl.set(marked);
             self.read_by_cursors.replace(in_use);
             frames.is_under_ddl.set(false);
         }))

@@ -389,11 +389,11 @@ impl Dropping {
     async fn index(&self, env: &Env, table: &Table, at: usize) -> Result<()> {
         let index = &table.indexes[at];
         self.require_no_constraint(table, index)?;
-        super::require_no_cursor(env, "DROP INDEX", table)?;
+        super::require_unused_index(env, table, index.oid)?;
         let mut draft = Draft::of(env, &*env.access.table(table.oid, LOCK).await?);
         draft.drop_index(index.oid, self).await?;
         draft.save().await?;
-        super::partition::pass_on(env, table, LOCK, false).await
+        super::partition::pass_on_dropped_index(env, table, index.oid).await
     }
 
     /// Drops the foreign keys that refer to a table, or only to one of its indexes.

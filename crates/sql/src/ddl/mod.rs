@@ -287,6 +287,14 @@ fn require_no_cursor(env: &Env, action: &str, table: &Header) -> Result<()> {
     Ok(())
 }
 
+/// Like [`require_no_cursor`], for the removal of one index, which matters only to those who use it.
+fn require_unused_index(env: &Env, table: &Table, index: Oid) -> Result<()> {
+    match require_no_cursor(env, "DROP INDEX", table) {
+        Err(refusal) if env.frames.use_index(table, index) => Err(refusal),
+        _ => Ok(()),
+    }
+}
+
 /// Like [`require_no_cursor`], for a change that deferred events outlast, but no statement that writes the table.
 fn require_no_statement(env: &Env, action: &str, table: &Table) -> Result<()> {
     match env.deferred.is_held(table.oid) {

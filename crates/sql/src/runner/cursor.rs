@@ -30,6 +30,8 @@ pub(crate) struct Cursor {
     pub plan: Arc<Plan>,
     /// `None` once it has given its last row.
     execution: Option<Execution>,
+    /// From then on it is here, since it keeps its indexes from being dropped until the cursor closes.
+    ended: Option<Execution>,
     /// The last of the rows that were read. Rows are numbered from 1.
     kept: Spool,
     mark: Bookmark,
@@ -55,6 +57,7 @@ impl Cursor {
             failed: false,
             plan,
             execution,
+            ended: None,
             kept: Spool::default(),
             mark: Bookmark::default(),
             forgotten: 0,
@@ -137,7 +140,7 @@ impl Cursor {
     async fn read_one(&mut self, env: &Environment) -> Result<bool> {
         let Some(execution) = &mut self.execution else { return Ok(false) };
         let Some(row) = execution.next().await? else {
-            self.execution = None;
+            self.ended = self.execution.take();
             return Ok(false);
         };
         self.kept.push(env, row).await?;

@@ -162,6 +162,7 @@ scripts!(
     copy_formats,
     create_table,
     cursors,
+    cursors_and_indexes,
     declared_types,
     domains,
     enums_and_schemas,

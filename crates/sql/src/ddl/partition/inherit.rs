@@ -11,7 +11,7 @@ use baton_values::{Oid, Result, SqlError, sql_error};
 use crate::ddl::constraint::Contents;
 use crate::ddl::drop::Dropping;
 use crate::ddl::naming::has_constraint;
-use crate::ddl::{Draft, Env, require_no_statement, require_not_in_use};
+use crate::ddl::{Draft, Env, require_no_statement, require_not_in_use, require_unused_index};
 
 /// Follows a statement that has saved a new definition in place of `old`. With `only`, the partitions
 /// are left as they are.
@@ -21,20 +21,46 @@ pub(in crate::ddl) async fn pass_on(
     lock: TableLock,
     only: bool,
 ) -> Result<()> {
+    let permit = |parent: &Table, partition: &Table| {
+        // A statement that creates or drops a trigger changes nothing else.
+        match parent.triggers.len() != old.triggers.len() && parent.has_shape_of(old) {
+            true => require_no_statement(env, "change the triggers of", partition),
+            false => require_not_in_use(env, "ALTER TABLE", partition),
+        }
+    };
+    pass_on_if(env, old, lock, only, permit).await
+}
+
+/// Like [`pass_on`], after a `DROP INDEX`.
+pub(in crate::ddl) async fn pass_on_dropped_index(
+    env: &Env,
+    old: &Table,
+    index: Oid,
+) -> Result<()> {
+    let permit = |_: &Table, partition: &Table| match partition.index_for(index) {
+        Some(at) => require_unused_index(env, partition, partition.indexes[at].oid),
+        None => Ok(()),
+    };
+    pass_on_if(env, old, TableLock::AccessExclusive, false, permit).await
+}
+
+/// `permit` gets the new parent, and each partition before that is changed.
+async fn pass_on_if(
+    env: &Env,
+    old: &Table,
+    lock: TableLock,
+    only: bool,
+    permit: impl Fn(&Table, &Table) -> Result<()>,
+) -> Result<()> {
     let Some(by) = &old.partitioning else { return Ok(()) };
     let (parent, earlier) = (env.access.table(old.oid, lock).await?, old.heritage());
     super::rules::require_supported(&parent)?;
     if only || parent.heritage() == earlier {
         return Ok(());
     }
-    // A statement that creates or drops a trigger changes nothing else.
-    let is_of_trigger = parent.triggers.len() != old.triggers.len() && parent.has_shape_of(old);
     for oid in parent.partitions() {
         let partition = env.access.table(oid, lock).await?;
-        match is_of_trigger {
-            true => require_no_statement(env, "change the triggers of", &partition)?,
-            false => require_not_in_use(env, "ALTER TABLE", &partition)?,
-        }
+        permit(&parent, &partition)?;
         env.frames.note_relation(oid);
         let mut draft = Draft::of(env, &partition);
         if !by.is_leaving(oid) {

@@ -14,7 +14,7 @@ use baton_syntax::{BoundSpec, Constraint, ConstraintKind, Detaching, Kind, Name,
 use baton_transactions::{Need, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, Type, Value, sql_error};
 
-pub(super) use inherit::pass_on;
+pub(super) use inherit::{pass_on, pass_on_dropped_index};
 pub(super) use rules::{alter_table, require_own};
 
 use super::constraint::Contents;
