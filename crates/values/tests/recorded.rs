@@ -191,9 +191,22 @@ fn expressions_mean_what_they_mean_in_postgresql() {
     assert!(checked > 0 && wrong == 0, "{wrong} of {checked} cases differ");
 }
 
-/// Expected to fail: a unit without a number is passed over.
 #[test]
-#[should_panic(expected = "it is taken for an interval")]
 fn a_unit_that_runs_into_a_number_is_refused() {
     assert!(baton_values::Interval::parse(":day1", -1).is_err(), "it is taken for an interval");
+}
+
+/// Expected to fail: a slash is taken for punctuation, even right after a number.
+#[test]
+#[should_panic(expected = "it is taken for an interval")]
+fn a_number_that_runs_into_a_slash_is_refused() {
+    assert!(baton_values::Interval::parse("2/day", -1).is_err(), "it is taken for an interval");
+}
+
+/// PostgreSQL refuses these, but a routine or a text from release 0.7 may have them.
+#[test]
+fn fields_that_run_together_keep_their_meaning() {
+    let read = |text| baton_values::Value::from(baton_values::Interval::parse(text, -1).unwrap());
+    assert_eq!(read("1day2hours"), read("1 day 2 hours"));
+    assert_eq!(read("1 hr-30 min"), read("30 min"));
 }

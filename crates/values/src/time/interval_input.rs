@@ -224,6 +224,9 @@ fn words(text: &str) -> Result<Vec<String>, Fault> {
     let mut previous = ' ';
     for c in text.chars().map(|c| c.to_ascii_lowercase()) {
         let is_numeric = |c: char| matches!(c, '0'..='9' | '.' | ':' | '+' | '-');
+        if previous.is_ascii_alphabetic() && ends_in_stray_word(&words, c) {
+            return Err(Fault::Syntax);
+        }
         let joins = match c {
             'a'..='z' => previous.is_ascii_alphabetic(),
             '+' => false,
@@ -245,6 +248,20 @@ fn words(text: &str) -> Result<Vec<String>, Fault> {
         previous = c;
     }
     Ok(words)
+}
+
+/// Whether the last of the `words`, which is of letters, follows no number and runs into `next`.
+/// PostgreSQL refuses that after a number too, but `1day2h` has a plain meaning, which routines and
+/// stored text may rely on.
+fn ends_in_stray_word(words: &[String], next: char) -> bool {
+    // These are words of dates too, which may stand right before a number.
+    const OF_DATES: [&str; 7] = ["d", "dec", "h", "m", "mon", "s", "y"];
+    let [before @ .., last] = words else { return false };
+    let runs_on = match next {
+        '0'..='9' | '+' => !OF_DATES.contains(&last.as_str()),
+        _ => matches!(next, '-' | '.' | '/'),
+    };
+    runs_on && before.last().is_none_or(|it| it.starts_with(|c: char| c.is_ascii_alphabetic()))
 }
 
 impl Interval {
