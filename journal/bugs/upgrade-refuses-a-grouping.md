@@ -1,4 +1,4 @@
-# Some groupings fail while a generated column awaits its check
+# Some groupings failed while a generated column awaited its check
 
 **Found by:** the tester of `repairs`.
 
@@ -8,6 +8,8 @@
 
 **Cause:** Until the check, the column's name [stands for its expression](upgrade-leaves-old-generated-values.md). A subquery can take only plain columns from a group. By the code, grouping by a generated primary key doesn't free the other columns either.
 
-**Fix:** Open. The computed value needs a slot of its own above the scan. The error ends with the check, and loses nothing.
+**Fix:** The binder remembers which expressions stand for columns. If one is a key of a grouping, subqueries above that read the key's slot in its place, and it counts towards a grouped primary key.
 
-**Test:** sql `upgrade::a_subquery_reads_a_grouped_generated_column_before_its_check`, which is expected to fail.
+**Test:** sql `upgrade::a_subquery_reads_a_grouped_generated_column_before_its_check`, and the two after it.
+
+**Cost:** None once the column has been checked.

@@ -183,12 +183,13 @@ impl Binder<'_, '_> {
             }
         }
         let items = &self.levels[self.levels.len() - 1].items;
+        let is_key = |slot| keys.iter().any(|(_, key)| self.column_behind(key) == Some(slot));
         let mut determined = Vec::new();
         input.any(&mut |node| {
             if let Operator::Scan(scan) = &node.operator
                 && let Some(columns) =
                     scan.row.table.primary_key().and_then(|key| key.key_columns())
-                && columns.iter().all(|at| keys.iter().any(|key| key.0 == scan.row.column(*at)))
+                && columns.iter().all(|at| is_key(scan.row.column(*at)))
                 && items.iter().any(|item| {
                     item.slots.start == scan.row.first.0
                         && item.relation.is_some_and(|(oid, _)| oid == scan.row.table.oid)
@@ -206,7 +207,7 @@ impl Binder<'_, '_> {
     }
 
     /// Makes `expr` read the keys and aggregates of a group instead of its rows.
-    pub(super) fn regroup(&self, expr: &mut Expr, grouping: &mut Grouping) -> Result<()> {
+    pub(super) fn regroup(&mut self, expr: &mut Expr, grouping: &mut Grouping) -> Result<()> {
         let is_fixed = matches!(expr.kind, Kind::Const(_) | Kind::Param(_));
         if let Some((slot, _)) = grouping.keys.iter().find(|(_, key)| key.same_as(expr))
             && !is_fixed
@@ -217,6 +218,7 @@ impl Binder<'_, '_> {
         match &mut expr.kind {
             Kind::Slot(slot) => self.check_grouped(*slot, grouping),
             Kind::Subquery(subquery) => {
+                self.read_grouped_stand_ins(subquery, &grouping.keys);
                 subquery.outer.iter().try_for_each(|slot| self.check_grouped(*slot, grouping))
             }
             _ => expr.args_mut().iter_mut().try_for_each(|arg| self.regroup(arg, grouping)),

@@ -2,6 +2,8 @@
 //! up to date, its name stands for its expression. A key that other rows may refer to fails instead where it is
 //! wrong, since either value would mislead.
 
+use std::collections::BTreeSet;
+
 use baton_catalog::{Column, Meaning, StoredSql};
 use baton_transactions::TableLock;
 use baton_values::{Floats, Function, REQUIRE_CURRENT, Result, Type};
@@ -9,7 +11,7 @@ use baton_values::{Floats, Function, REQUIRE_CURRENT, Result, Type};
 use super::Binder;
 use super::scope::Item;
 use crate::Purpose;
-use crate::plan::{Expr, Op, TableSlots};
+use crate::plan::{Expr, Kind, Op, Slot, SubqueryUse, TableSlots};
 
 impl Binder<'_, '_> {
     /// Whether the upgrade may yet compute its values anew.
@@ -64,7 +66,10 @@ impl Binder<'_, '_> {
             };
             if holders.iter().any(|it| it.columns.get(at).is_some_and(|it| self.may_be_stale(it))) {
                 match self.current_value(row, at) {
-                    Ok(value) => output.expr.kind = guard(value).kind,
+                    Ok(value) => {
+                        output.expr.kind = guard(value).kind;
+                        self.stand_ins.push((row.column(at), output.expr.clone()));
+                    }
                     // Text that no longer binds has no meaning but what is stored.
                     Err(error) if ["0A", "22", "42"].contains(&&error.state.code()[..2]) => {}
                     Err(error) => return Err(error),
@@ -72,6 +77,52 @@ impl Binder<'_, '_> {
             }
         }
         Ok(item)
+    }
+
+    /// The slot of the column that `expr` is, or stands for.
+    pub(super) fn column_behind(&self, expr: &Expr) -> Option<Slot> {
+        expr.as_slot().or_else(|| Some(self.stand_ins.iter().find(|it| it.1.same_as(expr))?.0))
+    }
+
+    /// Has a subquery above a grouping read those of the `keys` that stand for columns.
+    pub(super) fn read_grouped_stand_ins(&mut self, used: &mut SubqueryUse, keys: &[(Slot, Expr)]) {
+        if self.stand_ins.is_empty() {
+            return;
+        }
+        // One that is part of a key also runs before there is a group.
+        let mut is_in_key = false;
+        keys.iter().for_each(|(_, key)| key.each_subquery(|id| is_in_key |= id == used.id));
+        let stands_in = |key: &Expr| key.as_slot().is_none() && self.column_behind(key).is_some();
+        let keys = Vec::from_iter(keys.iter().filter(|(_, key)| stands_in(key)));
+        if !is_in_key && !keys.is_empty() {
+            self.read_keys_within(used, &keys);
+        }
+    }
+
+    fn read_keys_within(&mut self, used: &mut SubqueryUse, keys: &[&(Slot, Expr)]) {
+        let subquery = &mut self.subqueries[used.id.0];
+        let (mut node, mut output) = (subquery.node.take(), subquery.output.take());
+        let mut read = BTreeSet::new();
+        let mut visit = |expr: &mut Expr| {
+            crate::with_stack(|| self.read_keys(expr, keys));
+            expr.each_slot(|slot| _ = read.insert(slot));
+        };
+        node.each_expr(&mut visit);
+        visit(&mut output);
+        used.outer.extend(keys.iter().map(|(slot, _)| slot));
+        used.outer.retain(|slot| read.remove(slot));
+        let subquery = &mut self.subqueries[used.id.0];
+        (subquery.node, subquery.output) = (node, output);
+    }
+
+    fn read_keys(&mut self, expr: &mut Expr, keys: &[&(Slot, Expr)]) {
+        if let Some((slot, _)) = keys.iter().find(|(_, key)| key.same_as(expr)) {
+            expr.kind = Kind::Slot(*slot);
+        } else if let Kind::Subquery(used) = &mut expr.kind {
+            self.read_keys_within(used, keys);
+        } else {
+            expr.args_mut().iter_mut().for_each(|arg| self.read_keys(arg, keys));
+        }
     }
 
     fn current_value(&mut self, row: &TableSlots, at: usize) -> Result<Expr> {

@@ -90,6 +90,8 @@ pub(crate) struct Binder<'a, 'e> {
     has_reruns: bool,
     /// See [`Plan::merged`].
     merged: Vec<crate::plan::Slot>,
+    /// The expressions that stand for [generated] columns, each with its column's slot.
+    stand_ins: Vec<(crate::plan::Slot, crate::plan::Expr)>,
     ctes: usize,
     /// The CTEs of subqueries that are to join the statement's own.
     moved_ctes: Vec<with::Definition>,
@@ -149,6 +151,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             partition_rows: Vec::new(),
             has_reruns: false,
             merged: Vec::new(),
+            stand_ins: Vec::new(),
             ctes: 0,
             moved_ctes: Vec::new(),
             depth: 0,

@@ -292,13 +292,43 @@ fn no_statement_gets_an_earlier_releases_generated_value() {
     }
 }
 
-/// Expected to fail: the column's name stands for its expression, which a subquery can't take from a group.
 #[test]
-#[should_panic(expected = "42803")]
 fn a_subquery_reads_a_grouped_generated_column_before_its_check() {
     during_upgrade_of(&[CODE], async |_, node| {
         let query = "SELECT (SELECT code) FROM form WHERE n = 2 GROUP BY code";
         assert_eq!(node.connect().await.ask(query).await, "2, SELECT 1");
+    });
+}
+
+#[test]
+fn a_group_has_the_present_value_of_a_generated_column_before_its_check() {
+    const GROUPS: &str = "FROM form f WHERE n < 3 GROUP BY code";
+    for (query, answer) in [
+        (
+            "SELECT (SELECT (SELECT code + g) FROM generate_series(1, 1) g) @ ORDER BY 1",
+            "2, 3, SELECT 2",
+        ),
+        ("SELECT code @ HAVING EXISTS (SELECT FROM form WHERE n = f.code - 1)", "2, SELECT 1"),
+        ("SELECT (2, 2) = (SELECT code, code) @ ORDER BY (SELECT -code)", "t, f, SELECT 2"),
+        ("SELECT (SELECT code), max((SELECT code)) @, 1 ORDER BY 1", "1|1, 2|2, SELECT 2"),
+        ("SELECT (SELECT code + n) @", "ERROR:  42803"),
+    ] {
+        during_upgrade_of(&[CODE], async move |_, node| {
+            let query = query.replace('@', GROUPS);
+            assert_eq!(node.connect().await.ask(&query).await, answer, "{query}");
+        });
+    }
+}
+
+#[test]
+fn a_grouped_generated_key_frees_the_other_columns_before_its_check() {
+    let keyed =
+        "CREATE TABLE later (n int, code int GENERATED ALWAYS AS (n * 7) STORED);
+        INSERT INTO later VALUES (2); ALTER TABLE later ADD PRIMARY KEY (code); CREATE INDEX ON later (n)";
+    during_upgrade_of(&[CODE, keyed], async |_, node| {
+        let query = "SELECT code, n, (SELECT n + code), count(*) FROM later GROUP BY code";
+        assert_eq!(node.connect().await.ask(query).await, "14|2|16|1, SELECT 1");
+        assert_eq!(node.engine.tables_to_upgrade(), 2);
     });
 }
 
