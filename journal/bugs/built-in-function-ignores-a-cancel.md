@@ -7,7 +7,7 @@
 **Cause:** The meter, which can stop any long computation, looked only at the heap and the processor time.
 
 **Fix:** Within an expression, an aggregate or a function in `FROM`, it also asks whether the session has been interrupted.
-A cancel request that arrives at the busy worker itself is still read only when that turn ends.
+A cancel request that arrives at the busy worker itself is still [read only when that turn ends](cancel-waits-for-a-busy-worker.md).
 
 **Test:** `metering::a_cancel_stops_a_built_in_function`.
 

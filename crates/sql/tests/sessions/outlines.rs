@@ -134,3 +134,23 @@ fn a_cursor_shows_a_huge_function_as_it_was_listed() {
         assert_eq!(reader.ask("FETCH ALL c").await, "f2|SELECT 1, f3|SELECT 1, FETCH 2");
     });
 }
+
+#[test]
+fn a_made_up_alias_avoids_the_columns_of_a_table_in_outline() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::with_large_journal();
+        let mut session = cluster.start_node(1).await.connect().await;
+        let setup = "CREATE SCHEMA other; CREATE TABLE t (a int); CREATE TABLE other.t (b int);
+            CREATE VIEW v AS SELECT public.t.a, other.t.b FROM public.t, other.t;
+            ALTER TABLE t RENAME TO renamed";
+        session.run(setup).await;
+        let alias = session.ask(r"SELECT substring(pg_get_viewdef('v'), 'table_\d+_1')").await;
+        let alias = alias.strip_suffix(", SELECT 1").unwrap();
+        session.run(&format!("ALTER TABLE other.t ADD {alias} int")).await;
+        let expected = session.ask("SELECT pg_get_viewdef('v')").await;
+        assert!(expected.contains(&format!("{}2", &alias[..alias.len() - 1])), "{expected}");
+        session.run(&format!("COMMENT ON TABLE other.t IS '{}'", "c".repeat(1 << 20))).await;
+        assert_eq!(session.ask("SELECT pg_get_viewdef('v')").await, expected);
+        assert!(times_reached("catalog: a definition is listed in outline") > 0);
+    });
+}
