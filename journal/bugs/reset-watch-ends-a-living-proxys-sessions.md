@@ -8,8 +8,10 @@
 
 **Cause:** A node waits only 2 s for a new watch, which the proxy may need to notice the loss. A new watch doesn't stop the first one's timer.
 
-**Fix:** Open. The fix that caused it stays, since its bug stopped commits for 30 s after one fault. Probing the sessions' own sockets would tell a restarted machine from a frozen proxy.
+**Fix:** A failed watch decides nothing. It has the kernel probe each session's own connection every second. A restarted machine resets those, and a living one acknowledges them. The proxy counts as silent only if all of them are: since the watch timed out, or else for 3.3 s. A later failure takes the inquiry over.
 
-**Test:** The case, which is expected to fail.
+The probes are keepalives. A message that is not acknowledged would turn the keepalive off, so that a dead proxy's idle sessions lasted 15 minutes, and would hold up replies after a cut.
 
-**Cost:** None yet.
+**Test:** `a_frozen_proxy_whose_watch_is_reset_keeps_its_locks` and the next two in `crates/proxy/tests/proxied/watches.rs`. The case's three scenes pass. On real processes, in one run of each, a waiter got its row 2.4 s after all packets to the proxy were dropped, and 0.13 s after all were answered with resets.
+
+**Cost:** A probe a second for each session, until 5 s after its proxy watches again. A session whose client had stopped reading gets only TCP's own, rarer probes, and so can outlast the quick restart of its proxy's machine by up to as long as it had been stalled.

@@ -8,8 +8,8 @@
 
 **Cause:** A node took only silence on a proxy's watch for [a sign of its death](../vanished-proxies.md). A machine that has forgotten the connection resets it, and says nothing on the idle ones.
 
-**Fix:** However a watch fails, a proxy that has no new one after 2 s counts as silent. Its sessions then end once somebody waits for one of their locks.
+**Fix:** However a watch fails, the node probes each session's connection, which such a machine resets. At first, a proxy with no new watch after 2 s counted as silent.
 
 **Test:** proxied `failover::a_proxy_whose_machine_is_back_at_once_keeps_nobody_waiting_for_long`. The planted bug `proxy-that-resets-its-watch-lives` is the old behaviour.
 
-**Cost:** A living proxy that loses a watch and then can't renew it for 2 s may [lose its sessions there](reset-watch-ends-a-living-proxys-sessions.md).
+**Cost:** That first fix could [end a living proxy's sessions](reset-watch-ends-a-living-proxys-sessions.md).

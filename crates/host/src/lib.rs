@@ -22,7 +22,7 @@ mod until;
 pub use bugs::{Bug, abort_on_panic, computing, contain, is_computing, is_crashing, not_computing};
 pub use crew::Crew;
 pub use net::{
-    Keepalive, TcpListener, TcpStream, UdpSocket, bind_udp, connect, connect_any, listen,
+    Keepalive, Silence, TcpListener, TcpStream, UdpSocket, bind_udp, connect, connect_any, listen,
     listen_any, resolve,
 };
 pub use os::{AwaitedMessage, cores, hurry, run, sleep_when_idle};

@@ -91,6 +91,31 @@ pub struct Keepalive {
     pub user_timeout: Option<Duration>,
 }
 
+impl Keepalive {
+    /// With as many probes as the kernel allows, up to one a second, and no less patience.
+    pub(crate) fn hastened(self) -> Self {
+        const MOST_PROBES: u64 = 127;
+        const LONGEST_INTERVAL: u64 = 32_767;
+        let patience = (self.idle + self.interval * self.count).as_secs().saturating_sub(1).max(1);
+        let interval = patience.div_ceil(MOST_PROBES);
+        Self {
+            idle: Duration::from_secs(1),
+            interval: Duration::from_secs(interval.min(LONGEST_INTERVAL)),
+            count: patience.div_ceil(interval) as u32,
+            ..self
+        }
+    }
+}
+
+/// What the kernel knows of the machine at the other end of a connection.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Silence {
+    /// The time since that last acknowledged anything.
+    pub lasted: Duration,
+    /// It has been asked to at least twice since.
+    pub is_ignoring: bool,
+}
+
 /// A connection, with Nagle's algorithm off.
 ///
 /// Clones share the connection, which closes when the last is dropped. Any thread may use it, and
@@ -112,6 +137,16 @@ impl TcpStream {
 
     pub fn set_keepalive(&self, keepalive: Keepalive) {
         self.0.set_keepalive(keepalive);
+    }
+
+    /// Whether the [keepalive](Self::set_keepalive) probes every second. It gives up no sooner for that.
+    /// A machine that has forgotten the connection answers a probe with a reset.
+    pub fn hasten_keepalive(&self, is_hastened: bool) {
+        self.0.hasten_keepalive(is_hastened);
+    }
+
+    pub fn silence(&self) -> Silence {
+        self.0.silence()
     }
 
     /// Turns on Nagle's algorithm: less than a full packet is held back until the last such one has been

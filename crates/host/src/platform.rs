@@ -81,6 +81,8 @@ pub trait Stream: Send + Sync {
     fn poll_writable(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>>;
     fn shutdown(&self, how: Shutdown);
     fn set_keepalive(&self, _: crate::Keepalive) {}
+    fn hasten_keepalive(&self, is_hastened: bool);
+    fn silence(&self) -> crate::Silence;
     fn gather_small_writes(&self) {}
     fn reset_on_close(&self, _: bool) {}
     fn has_unacknowledged(&self) -> bool {

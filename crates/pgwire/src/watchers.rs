@@ -2,15 +2,19 @@
 //!
 //! A machine that loses power closes nothing, and each session's own keepalive takes half a minute. But a
 //! proxy's watch gets a beat every 100 ms, which its kernel acknowledges however busy or frozen the proxy is.
-//! If that stops, its sessions end as soon as one of them keeps somebody waiting. Until then they do no
-//! harm, and the proxy may only be cut off for a while. A mistake costs `40001`, since it resumes them.
+//!
+//! A watch can also fail by itself, so its failure only starts an inquiry: the kernel probes each session's
+//! own connection every second. A machine that has restarted resets those, and a living one acknowledges
+//! them. If all are silent, the sessions end as soon as somebody wants one of their locks. Until then they
+//! do no harm, and the proxy may only be cut off for a while. A mistake costs `40001`, since it resumes them.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::net::IpAddr;
 use std::time::Duration;
 
 use baton_continuity::{BEAT, FromNode, Node, PublicKey, View};
-use baton_host::{Keepalive, TcpStream, planted, rare};
+use baton_host::{Instant, Keepalive, TcpStream, planted, rare};
 use baton_sql::Engine;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -28,9 +32,11 @@ const PATIENCE: Keepalive = Keepalive {
 /// What a write fails with after that.
 const SILENCE: [ErrorKind; 3] =
     [ErrorKind::TimedOut, ErrorKind::HostUnreachable, ErrorKind::NetworkUnreachable];
-/// A reset may come from a machine that has restarted, or has taken over the proxy's address. A living
-/// proxy watches again within this time.
-const TIME_TO_RETURN: Duration = Duration::from_secs(2);
+/// How long all sessions must be silent, if the watch was not. Two probes of each may be lost in that time.
+const LONGEST_SILENCE: Duration = Duration::from_millis(3300);
+/// An inquiry goes on for this long after the proxy is back, so that each session has a probe answered.
+/// The kernel would hold those that were lost in a cut against the few that its own keepalive allows.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(5);
 
 pub struct Watchers {
     proxies: Mutex<BTreeMap<PublicKey, Proxy>>,
@@ -41,6 +47,8 @@ pub struct Watchers {
 #[derive(Default)]
 struct Proxy {
     watches: usize,
+    /// When its last watch failed, while its sessions are being probed for that.
+    inquiry: Option<Instant>,
     /// By the numbers under which they hold locks.
     sessions: BTreeMap<u64, TcpStream>,
 }
@@ -62,7 +70,12 @@ impl Watchers {
 
     /// Counts a session among its proxy's, until the result is dropped.
     pub fn enlist(&self, key: PublicKey, session: u64, socket: TcpStream) -> impl Drop {
-        self.with(key, |proxy| proxy.sessions.insert(session, socket));
+        self.with(key, |proxy| {
+            if proxy.inquiry.is_some() {
+                socket.hasten_keepalive(true);
+            }
+            proxy.sessions.insert(session, socket)
+        });
         scopeguard::guard((), move |()| drop(self.with(key, |it| it.sessions.remove(&session))))
     }
 
@@ -82,33 +95,61 @@ impl Watchers {
         if let Err(error) = end
             && !planted!("proxy-vanishes-unnoticed")
         {
-            if !SILENCE.contains(&error.kind()) {
-                if planted!("proxy-that-resets-its-watch-lives") {
-                    return;
-                }
-                baton_host::sleep(TIME_TO_RETURN).await;
+            let was_silent = SILENCE.contains(&error.kind());
+            if was_silent || !planted!("proxy-that-resets-its-watch-lives") {
+                self.inquire(engine, key, socket.peer_addr().ip(), was_silent).await;
             }
-            while self.with(key, |proxy| proxy.watches == 0 && has_sessions(proxy)) {
+        }
+    }
+
+    /// For a watch that has just failed. A later failure takes the inquiry over.
+    async fn inquire(&self, engine: &Engine, key: PublicKey, proxy: IpAddr, was_silent: bool) {
+        let began = baton_host::now();
+        if self.with(key, |it| it.watches > 0) {
+            return;
+        }
+        self.with(key, |it| it.set_inquiry(Some(began)));
+        while self.with(key, |it| it.inquiry == Some(began)) {
+            baton_host::sleep(BEAT).await;
+            let is_gone = |it: &mut Proxy| it.is_gone(began, was_silent);
+            if self.with(key, |it| it.watches > 0) {
+                baton_host::sleep(TIME_TO_ANSWER).await;
+                self.with(key, |it| (it.inquiry == Some(began)).then(|| it.set_inquiry(None)));
+            } else if self.with(key, is_gone) {
                 let blockers = engine.blockers().await;
-                if self.with(key, |proxy| proxy.end_sessions_if_among(&blockers)) {
+                if self.with(key, |it| it.is_among(&blockers) && is_gone(it)) {
                     rare!("proxy: it is silent, and its locks are wanted");
-                    let proxy = socket.peer_addr().ip();
+                    // All of them end, or the next in the same queue would take the lock over.
+                    self.with(key, |it| it.sessions.values().for_each(TcpStream::close));
                     return tracing::warn!(%proxy, "a proxy is silent, so its sessions are ended");
                 }
-                baton_host::sleep(BEAT).await;
             }
         }
     }
 }
 
 impl Proxy {
-    /// All of them end, or the next in the same queue would take the lock over.
-    fn end_sessions_if_among(&self, blockers: &[u64]) -> bool {
-        let is_due = self.watches == 0 && blockers.iter().any(|it| self.sessions.contains_key(it));
-        if is_due {
-            self.sessions.values().for_each(TcpStream::close);
-        }
-        is_due
+    fn set_inquiry(&mut self, inquiry: Option<Instant>) {
+        self.inquiry = inquiry;
+        self.sessions.values().for_each(|it| it.hasten_keepalive(inquiry.is_some()));
+    }
+
+    /// By the inquiry that `began` when a watch failed, perhaps because it `was_silent`.
+    fn is_gone(&self, began: Instant, was_silent: bool) -> bool {
+        let silences = || self.sessions.values().map(TcpStream::silence);
+        let are_all_silent_for = |time| silences().all(|it| it.lasted >= time);
+        // A session whose client reads nothing is seldom probed, so its silence alone shows nothing.
+        let are_ignored = || {
+            began.elapsed() >= LONGEST_SILENCE
+                && are_all_silent_for(LONGEST_SILENCE)
+                && silences().any(|it| it.is_ignoring)
+        };
+        (self.watches, self.inquiry) == (0, Some(began))
+            && (was_silent && are_all_silent_for(began.elapsed() + SECOND) || are_ignored())
+    }
+
+    fn is_among(&self, blockers: &[u64]) -> bool {
+        blockers.iter().any(|it| self.sessions.contains_key(it))
     }
 }
 

@@ -17,6 +17,7 @@ pub enum Event {
     StallEnds(ThreadId),
     Wakes(Vec<TaskId>),
     Segments(EndId),
+    Probe(EndId),
     Datagram(Datagram),
 }
 

@@ -109,6 +109,7 @@ impl World {
                 Event::StallEnds(thread) => self.scheduler.end_stall(thread),
                 Event::Wakes(tasks) => crate::scheduler::wake_all(tasks),
                 Event::Segments(end) => self.deliver_segments(end),
+                Event::Probe(end) => self.probe_if_due(end),
                 Event::Datagram(datagram) => self.deliver_datagram(datagram),
             }
         }

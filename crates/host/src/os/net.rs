@@ -14,8 +14,8 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{Interest, ReadBuf};
 
-use crate::Keepalive;
 use crate::platform::{Datagrams, Listener, Stream};
+use crate::{Keepalive, Silence};
 
 const BACKLOG: i32 = 8192;
 const LARGEST_READ: usize = 64 << 10;
@@ -142,6 +142,29 @@ struct OsStream {
     writable: Watch<OwnedFd>,
     local: SocketAddr,
     peer: SocketAddr,
+    probes: Mutex<Probes>,
+}
+
+#[derive(Default)]
+struct Probes {
+    wanted: Option<Keepalive>,
+    is_hastened: bool,
+}
+
+impl OsStream {
+    fn change_probes(&self, change: impl FnOnce(&mut Probes)) {
+        let mut probes = self.probes.lock();
+        change(&mut probes);
+        let Some(wanted) = probes.wanted else { return };
+        let Keepalive { idle, interval, count, user_timeout } =
+            if probes.is_hastened { wanted.hastened() } else { wanted };
+        let socket = SockRef::from(&*self.readable.socket);
+        let times = TcpKeepalive::new().with_time(idle).with_interval(interval).with_retries(count);
+        let longest = Duration::from_millis(i32::MAX as u64);
+        // These fail only for values beyond the kernel's bounds.
+        let _ = socket.set_tcp_keepalive(&times);
+        let _ = socket.set_tcp_user_timeout(user_timeout.map(|limit| limit.min(longest)));
+    }
 }
 
 pub async fn connect(address: SocketAddr) -> io::Result<Arc<dyn Stream>> {
@@ -161,7 +184,8 @@ fn stream(socket: net::TcpStream, peer: SocketAddr) -> io::Result<Arc<dyn Stream
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
     let local = socket.local_addr()?;
-    Ok(Arc::new(OsStream { readable: Readable::new(socket), writable: Watch::new(), local, peer }))
+    let (readable, writable) = (Readable::new(socket), Watch::new());
+    Ok(Arc::new(OsStream { readable, writable, local, peer, probes: Mutex::default() }))
 }
 
 impl Stream for OsStream {
@@ -200,14 +224,32 @@ impl Stream for OsStream {
         let _ = self.readable.socket.set_nodelay(false);
     }
 
-    fn set_keepalive(&self, Keepalive { idle, interval, count, user_timeout }: Keepalive) {
-        let socket = SockRef::from(&*self.readable.socket);
-        let probes =
-            TcpKeepalive::new().with_time(idle).with_interval(interval).with_retries(count);
-        let longest = Duration::from_millis(i32::MAX as u64);
-        // These fail only for values beyond the kernel's bounds.
-        let _ = socket.set_tcp_keepalive(&probes);
-        let _ = socket.set_tcp_user_timeout(user_timeout.map(|limit| limit.min(longest)));
+    fn set_keepalive(&self, keepalive: Keepalive) {
+        self.change_probes(|probes| probes.wanted = Some(keepalive));
+    }
+
+    fn hasten_keepalive(&self, is_hastened: bool) {
+        self.change_probes(|probes| probes.is_hastened = is_hastened);
+    }
+
+    #[allow(unsafe_code, reason = "no library wraps this call")]
+    fn silence(&self) -> Silence {
+        let socket = self.readable.socket.as_raw_fd();
+        let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: The struct has only integers. The descriptor is open, and the kernel writes at most
+        // `size` bytes, or nothing if it fails.
+        let info = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let into = (&raw mut info).cast();
+            libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, into, &raw mut size);
+            info
+        };
+        // A packet with data and no new acknowledgement counts only as data.
+        let millis = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
+        Silence {
+            lasted: Duration::from_millis(millis.into()),
+            is_ignoring: info.tcpi_probes.max(info.tcpi_retransmits) >= 2,
+        }
     }
 
     fn reset_on_close(&self, resets: bool) {
@@ -285,6 +327,25 @@ impl Datagrams for OsDatagrams {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_hastened_keepalive_is_answered_by_a_peer_that_does_nothing() {
+        let listener = net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, seconds) = (listener.local_addr().unwrap(), Duration::from_secs);
+        let usual =
+            Keepalive { idle: seconds(100), interval: seconds(5), count: 3, user_timeout: None };
+        let [hastened, restored] = [true, false].map(|stays| {
+            let socket = stream(net::TcpStream::connect(address).unwrap(), address).unwrap();
+            socket.hasten_keepalive(true);
+            socket.set_keepalive(usual);
+            socket.hasten_keepalive(stays);
+            socket
+        });
+        std::thread::sleep(seconds(3));
+        let (hastened, restored) = (hastened.silence(), restored.silence());
+        assert!(hastened.lasted + seconds(1) / 2 < restored.lasted, "{hastened:?}, {restored:?}");
+        assert!(!hastened.is_ignoring);
+    }
 
     #[test]
     fn a_datagram_that_its_socket_refuses_leaves_by_another() {

@@ -20,5 +20,6 @@ mod stage;
 mod standing;
 mod timeouts;
 mod twins;
+mod watches;
 
 const PASSWORD: &str = "for the stories";

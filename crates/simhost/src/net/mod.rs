@@ -123,6 +123,11 @@ impl Link {
         world::with(|world| world.reset_connections(self, 2));
     }
 
+    /// The same, for those whose bytes it is keeping from arriving.
+    pub fn reset_held_connections(self) {
+        world::with(|world| world.reset_held_connections(self));
+    }
+
     fn change(self, change: impl FnOnce(&mut LinkState)) {
         world::with(|world| change(world.network.link(self)));
     }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use baton_host::Instant;
 use baton_host::platform::{Listener, Stream};
+use baton_host::{Instant, Silence};
 use tokio::io::ReadBuf;
 
 use super::Link;
@@ -20,6 +20,9 @@ use super::ports::Binding;
 use crate::machine::Machine;
 use crate::timeline::Event;
 use crate::world::{self, World};
+
+/// That of a hastened keepalive. Others probe only when a test says so.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One end of a connection. The two ends are neighbours, the caller's first.
 #[derive(Clone, Copy)]
@@ -66,6 +69,10 @@ pub struct End {
     resets_on_close: bool,
     /// A write fails if an earlier one has been kept from arriving for this long.
     user_timeout: Option<Duration>,
+    /// When the other end's machine was last heard, and when this end first sent anything after that.
+    heard: Instant,
+    asked: Option<Instant>,
+    next_probe: Option<Instant>,
     reader: Option<Waker>,
     writer: Option<Waker>,
 }
@@ -85,9 +92,16 @@ impl End {
             write_ended: false,
             resets_on_close: false,
             user_timeout: None,
+            heard: Instant::default(),
+            asked: None,
+            next_probe: None,
             reader: None,
             writer: None,
         }
+    }
+
+    fn hear(&mut self, now: Instant) {
+        (self.heard, self.asked) = (now, None);
     }
 
     fn wake_reader(&mut self) {
@@ -118,7 +132,8 @@ impl World {
     }
 
     fn send(&mut self, from: EndId, segment: Segment) {
-        let to = from.other();
+        let (to, now) = (from.other(), self.now);
+        self.end(from).asked.get_or_insert(now);
         let mut due = self.now + self.transit_time(self.link_into(to));
         let one_in = self.network.link(self.link_into(to)).resent_one_in;
         if one_in > 0 && self.rng.u32(..one_in) == 0 {
@@ -138,6 +153,10 @@ impl World {
         }
         let now = self.now;
         while let Some((_, segment)) = self.end(id).incoming.pop_front_if(|(due, _)| *due <= now) {
+            self.end(id).hear(now);
+            if self.end(id).state == State::Open && self.carries(link.reverse()) {
+                self.end(id.other()).hear(now);
+            }
             self.receive(id, segment);
         }
     }
@@ -217,15 +236,40 @@ impl World {
         }
     }
 
+    pub fn probe_if_due(&mut self, id: EndId) {
+        let now = self.now;
+        if self.end(id).state == State::Open && self.end(id).next_probe.is_some_and(|it| it <= now)
+        {
+            if self.end(id.other()).incoming.is_empty() {
+                self.send(id, Segment::Data(0));
+            }
+            self.end(id).next_probe = Some(now + PROBE_INTERVAL);
+            self.timeline.schedule(now + PROBE_INTERVAL, Event::Probe(id));
+        }
+    }
+
     pub(super) fn reset_connections(&mut self, link: Link, one_in: u32) {
         for id in (0..self.network.ends.len()).map(EndId) {
             let open = self.end(id).state == State::Open;
             if open && self.link_into(id) == link && self.rng.u32(..one_in) == 0 {
-                self.end(id).reset();
-                self.lose_unsent(id);
-                self.send(id, Segment::Reset);
+                self.reset_connection(id);
             }
         }
+    }
+
+    pub(super) fn reset_held_connections(&mut self, link: Link) {
+        for id in (0..self.network.ends.len()).map(EndId) {
+            let is_held = self.end(id).state == State::Open && self.end(id).blocked;
+            if is_held && self.link_into(id) == link {
+                self.reset_connection(id);
+            }
+        }
+    }
+
+    fn reset_connection(&mut self, id: EndId) {
+        self.end(id).reset();
+        self.lose_unsent(id);
+        self.send(id, Segment::Reset);
     }
 
     /// How many bytes `id` may write now.
@@ -337,6 +381,21 @@ impl Stream for Socket {
 
     fn set_keepalive(&self, keepalive: baton_host::Keepalive) {
         world::if_running(|world| world.end(self.0).user_timeout = keepalive.user_timeout);
+    }
+
+    fn hasten_keepalive(&self, is_hastened: bool) {
+        world::if_running(|world| {
+            world.end(self.0).next_probe = is_hastened.then_some(world.now);
+            world.probe_if_due(self.0);
+        });
+    }
+
+    fn silence(&self) -> Silence {
+        world::with(|world| {
+            let (now, end) = (world.now, world.end(self.0));
+            let is_ignoring = end.asked.is_some_and(|at| now - at >= PROBE_INTERVAL);
+            Silence { lasted: now - end.heard, is_ignoring }
+        })
     }
 
     fn reset_on_close(&self, resets: bool) {
