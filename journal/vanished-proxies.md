@@ -14,7 +14,7 @@
 These were weighed on paper. While a proxy is silent, each node asks all members every 100 ms whom they are waiting for. Nothing is added to a transaction's path.
 A watch used to end after a minute, which would have hidden a death in its last 2 s, so it now lasts while its proxy has sessions.
 
-**Left.** `NOWAIT`, `SKIP LOCKED` and `pg_try_advisory_lock` never wait, so for them the keepalive still decides.
+**Left.** `NOWAIT`, `SKIP LOCKED` and `pg_try_advisory_lock` never wait, so for them the keepalive still decided. That was [mended later](bugs/nowait-meets-a-dead-proxys-locks.md).
 
 **Measured.** On real processes with TLS, and all of the proxy's packets to the nodes dropped, a waiter got a row after 2.4 s, where it took 30.4 s at `dbbcbfab`. That was one run of each.
 A proxy that was frozen for 8 s kept its lock.

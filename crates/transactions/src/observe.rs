@@ -141,15 +141,18 @@ impl ConnectionHandle {
 }
 
 impl crate::database::NodeState {
-    /// The parties of one life that this node's sessions are waiting for. A line's head stands for the rest.
+    /// The parties of one life that this node's sessions are waiting for, or have been turned away by since
+    /// it last asked. A line's head stands for the rest.
     pub fn awaited_at(&self, life: baton_model::LifeId) -> Vec<Party> {
         let waits = self.sessions.all().into_iter().filter_map(|it| Some((*it.waiting.lock())?.on));
-        waits.filter(|party| party.life() == life && !matches!(party, Party::Line(..))).collect()
+        let waits = waits.filter(|party| party.life() == life && !matches!(party, Party::Line(..)));
+        waits.chain(self.refusals.take(life)).collect()
     }
 }
 
 impl crate::Database {
-    /// Each [`ConnectionHandle::connection`] of this node that one on any node is waiting for.
+    /// Each [`ConnectionHandle::connection`] of this node that one on any node is waiting for, or has been
+    /// turned away by since the last call.
     pub async fn blockers(&self) -> Result<Vec<u64>> {
         let (node, view) = (&self.0, self.0.life.view());
         let asking = view.lives().map(|life| node.ask(life, Question::Awaited(node.id)));
@@ -158,7 +161,11 @@ impl crate::Database {
             Some(Answer::Awaited(parties)) => parties,
             _ => Vec::new(),
         });
-        Ok(parties.filter_map(|party| Some(node.session_behind(party)?.0)).collect())
+        let sessions = parties.flat_map(|party| match party {
+            Party::End(xid) if let Some(group) = node.group(xid) => group.sessions(),
+            _ => Vec::from_iter(node.session_behind(party)),
+        });
+        Ok(sessions.map(|session| session.0).collect())
     }
 
     /// How many of this node's transactions have now waited this long for a lock.

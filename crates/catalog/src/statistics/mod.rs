@@ -151,7 +151,7 @@ impl Access {
             return Ok(());
         }
         self.refresh().await?;
-        match self.by_oid(table, TableLock::AccessShare, Wait::NoWait).await? {
+        match self.by_oid(table, TableLock::AccessShare, Wait::Later).await? {
             Some(Relation::Table(table)) if fresh.is_some() => {
                 self.statistics(&table).await.map(drop)
             }

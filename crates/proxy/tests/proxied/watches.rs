@@ -78,8 +78,8 @@ fn those_who_do_not_wait_soon_get_the_locks_of_a_proxy_that_has_lost_power() {
         let pairs = [
             ("UPDATE paid SET invoice = 2", 1, format!("{ROW} NOWAIT")),
             (ROW, 1, format!("{ROW} SKIP LOCKED")),
-            ("SELECT FROM paid FOR SHARE", 30, format!("{ROW} NOWAIT")),
-            ("SELECT FROM paid FOR KEY SHARE", 30, format!("{ROW} SKIP LOCKED")),
+            ("SELECT 1 FROM paid FOR SHARE", 30, format!("{ROW} NOWAIT")),
+            ("SELECT 1 FROM paid FOR KEY SHARE", 30, format!("{ROW} SKIP LOCKED")),
             ("LOCK paid", 1, table("ACCESS SHARE")),
             ("LOCK paid", 1, table("EXCLUSIVE")),
             ("TABLE paid", 3, table("ACCESS EXCLUSIVE")),
@@ -112,5 +112,24 @@ fn those_who_do_not_wait_soon_get_the_locks_of_a_proxy_that_has_lost_power() {
             stage.start_proxy();
             millis(3000).await;
         }
+    });
+}
+
+#[test]
+fn work_that_needs_none_of_its_locks_leaves_a_cut_off_proxy_its_sessions() {
+    tell(async |stage| {
+        let (mut holder, mut other) = (stage.client().await, stage.direct().await);
+        other.say("INSERT INTO paid SELECT generate_series(1, 5000)").await;
+        other.say("SELECT count(*) FROM paid a JOIN paid b USING (invoice)").await;
+        holder.say("BEGIN; ALTER TABLE paid ADD note text").await;
+        stage.nodes.iter().for_each(|it| stage.proxy.machine.link_to(it.machine).cut_both_ways());
+        for n in 0..15 {
+            millis(1000).await;
+            let work = format!("CREATE TABLE job{n} (id int); TABLE job{n} FOR UPDATE SKIP LOCKED");
+            assert_eq!(other.say(&work).await, "C T C Z(I)");
+        }
+        baton_simhost::heal_network();
+        millis(5000).await;
+        assert_eq!(holder.say("COMMIT").await, "C Z(I)");
     });
 }

@@ -264,7 +264,7 @@ impl Engine {
         }
     }
 
-    /// The [numbers](Session::number) of this node's sessions whose locks somebody is waiting for.
+    /// The [numbers](Session::number) of this node's sessions whose locks somebody wants.
     pub async fn blockers(&self) -> Vec<u64> {
         let Some(service) = self.service() else { return Vec::new() };
         service.database.blockers().await.unwrap_or_default()

@@ -8,5 +8,6 @@ pub mod deadlock;
 pub mod groups;
 pub mod line;
 pub mod mode;
+pub mod refusals;
 pub mod table_cells;
 pub mod tables;

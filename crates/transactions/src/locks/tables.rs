@@ -164,8 +164,8 @@ impl Transaction {
             }
             is_held |= used.mode == mode;
         }
-        let wait = if wait == Wait::Block { wait } else { Wait::NoWait };
         if lock > TableLock::RowExclusive {
+            let wait = if wait == Wait::Block { wait } else { Wait::NoWait };
             let version = Box::pin(self.lock_strongly(table, lock, wait, precedence)).await?;
             self.forget_schema_versions();
             return Ok(version);
@@ -208,6 +208,9 @@ impl Transaction {
             };
             drop(tentative);
             if wait != Wait::Block {
+                if wait != Wait::Later {
+                    self.node().refusals.note_holder(rival);
+                }
                 return Err(Error::LockNotAvailable);
             }
             if *first_rival.get_or_insert(rival) != rival {
@@ -390,6 +393,7 @@ impl Transaction {
             let Answer::Users(users) = answer else { unreachable!("asked for users: {answer:?}") };
             for user in users.into_iter().filter(|user| user.session != connection.0.session.id) {
                 if wait != Wait::Block {
+                    node.refusals.note_user(user);
                     return Err(Error::LockNotAvailable);
                 }
                 let ended = node.ask(user.life, Question::Outwait(user));

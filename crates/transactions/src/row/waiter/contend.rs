@@ -21,7 +21,7 @@ const MAX_TURNS_IN_VAIN: u8 = 2;
 
 /// What a request that doesn't block does about a rival.
 fn decline_to_wait(who: &mut Requester<'_>, rival: Xid) -> Result<Next> {
-    if who.look(rival) == Standing::Unknown { Ok(Next::Learn) } else { decline(who) }
+    if who.look(rival) == Standing::Unknown { Ok(Next::Learn) } else { yield_to(who, rival) }
 }
 
 /// What to do about an addition that is in the way, of which a hot row has dozens.
@@ -30,13 +30,21 @@ fn outwait_adder(who: &mut Requester<'_>, cell: &Cell<'_>, adder: Xid) -> Result
     match who.look(adder) {
         Standing::Unknown => Ok(Next::Learn),
         Standing::Queued(..) => Ok(Next::AwaitRecord(adder)),
-        _ if who.request.wait != Wait::Block => decline(who),
+        _ if who.request.wait != Wait::Block => yield_to(who, adder),
         _ => {
             // Most of the others will end meanwhile, and one round of questions then finds that out.
             cell.adders().for_each(|xid| who.knowledge.forget(xid));
             Ok(Next::Wait(Obstacle::Rival(adder, Mode::ADDITION)))
         }
     }
+}
+
+fn yield_to(who: &Requester<'_>, rival: Xid) -> Result<Next> {
+    // The catalog skips locked records only when it tidies up, which no client has asked for.
+    if who.request.wait != Wait::Later && who.request.tree != crate::database::system::ROOT {
+        who.node.refusals.note_holder(rival);
+    }
+    decline(who)
 }
 
 fn decline(who: &Requester<'_>) -> Result<Next> {
