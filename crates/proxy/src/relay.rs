@@ -435,7 +435,7 @@ impl Relay<'_> {
 
     /// Waits for a while after the last reply, until what the client has sent since is enough.
     /// Some drivers drop a reply that has the end right behind it, and report a failure.
-    async fn await_last_words(&mut self, is_enough: fn(&[u8]) -> bool) {
+    async fn await_last_words(&mut self, is_enough: fn(&Session, &[u8]) -> bool) {
         let mut words = self.last_words.take().unwrap_or_default();
         if let Some(answered_at) = self.session.answered_at()
             && let Some(drain) = self.shared.clients.drain()
@@ -443,7 +443,10 @@ impl Relay<'_> {
             let deadline = drain.end_of_reading(answered_at).max(answered_at + PARTING_SILENCE);
             let arrival = poll_fn(|cx| {
                 self.send_replies(cx);
-                while !is_enough(&words) && words.len() < PARTING_BYTES && !self.client.has_ended {
+                while !is_enough(&self.session, &words)
+                    && words.len() < PARTING_BYTES
+                    && !self.client.has_ended
+                {
                     if !self.client.receive(cx, PARTING_BYTES, |bytes| words.extend(bytes)) {
                         return Poll::Pending;
                     }
@@ -458,9 +461,9 @@ impl Relay<'_> {
     /// Takes one more exchange from a dismissed client if that only resets its session, as a leaving node
     /// does. A pool sends it within the call that has just committed, and would report that as failed.
     async fn take_reset(&mut self) -> bool {
-        self.await_last_words(|words| resets::judge(words) != Next::Incomplete).await;
+        self.await_last_words(|it, words| resets::judge(it, words) != Next::Incomplete).await;
         let words = self.last_words.get_or_insert_default();
-        match resets::judge(words) {
+        match resets::judge(&self.session, words) {
             Next::Reset(size) => {
                 self.session.receive_requests(words.drain(..size).as_slice(), now())
             }
@@ -483,7 +486,7 @@ impl Relay<'_> {
             return;
         }
         if self.ending() == Some(Ending::Close) {
-            self.await_last_words(|words| !words.is_empty()).await;
+            self.await_last_words(|_, words| !words.is_empty()).await;
         }
         let client = Connection::new(self.client.stream);
         match ending {

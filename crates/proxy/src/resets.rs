@@ -3,6 +3,8 @@
 use baton_pgwire::decode;
 use baton_sql::is_reset_text;
 
+use crate::session::Session;
+
 #[derive(PartialEq, Eq)]
 pub enum Next {
     /// An exchange of so many bytes.
@@ -13,8 +15,8 @@ pub enum Next {
     Incomplete,
 }
 
-/// What the first exchange among a client's `bytes` is.
-pub fn judge(bytes: &[u8]) -> Next {
+/// What the first exchange among a client's `bytes` is, if its session has no unanswered request.
+pub fn judge(session: &Session, bytes: &[u8]) -> Next {
     let (mut rest, mut parsed) = (bytes.into(), Vec::new());
     let mut has_bound = false;
     loop {
@@ -30,8 +32,11 @@ pub fn judge(bytes: &[u8]) -> Next {
                 parsed.extend(first);
                 second.is_some_and(|text| is_reset_text(&text))
             }
-            b'B' => second.is_some_and(|statement| parsed.contains(&statement)),
-            b'C' | b'D' | b'E' | b'H' | b'S' => !parsed.is_empty(),
+            b'B' => second.is_some_and(|statement| {
+                parsed.contains(&statement)
+                    || session.text_of(&statement).is_some_and(|it| is_reset_text(it.as_bytes()))
+            }),
+            b'C' | b'D' | b'E' | b'H' | b'S' => has_bound || !parsed.is_empty(),
             _ => false,
         };
         has_bound |= kind == b'B';

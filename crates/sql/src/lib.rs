@@ -33,7 +33,7 @@ pub use client::{
 pub use drain::Drain;
 pub use engine::{Attached, Config, Engine, SLOW_STATEMENT_MS, Statistics, Waits};
 pub use requests::Requests;
-pub use session::{Identity, Reminders, Resumption, Session, is_reset_text};
+pub use session::{Identity, Reminders, Resumption, Session, is_reset_text, kept_text};
 pub use system::{Recovery, rows_as_json};
 
 /// The crates whose bugs cost one connection, and not the node. See [`baton_host::abort_on_panic`].

@@ -288,6 +288,11 @@ impl Session {
         self.is_tied
     }
 
+    /// That of the prepared statement with this name, as of the last note.
+    pub fn text_of(&self, name: &[u8]) -> Option<&str> {
+        baton_sql::kept_text(name, |key| self.state.get(key))
+    }
+
     /// Whether the old node may still hold locks for it, or its client may be relying on them.
     pub fn may_have_locks(&self) -> bool {
         self.is_tied || self.replies.shown.is_in_transaction

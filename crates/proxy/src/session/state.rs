@@ -1,4 +1,4 @@
-//! What nodes have given the proxy to keep for a session. None of it means anything here.
+//! What nodes have given the proxy to keep for a session. Only `baton-sql` knows what it means.
 
 use std::collections::BTreeMap;
 
@@ -51,6 +51,10 @@ impl State {
 
     pub fn is_whole(&self) -> bool {
         self.entries.is_some()
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        Some(self.entries.as_ref()?.get(key)?)
     }
 
     pub fn entries(&self) -> Vec<Entry<'_>> {

@@ -1,7 +1,7 @@
 //! An exchange passes for a pool's reset only if all of it is one.
 
 use crate::raw::{extended, message, query, sync};
-use crate::stage::{millis, tell, tell_against, tell_once};
+use crate::stage::{millis, tell, tell_against};
 use crate::standing::{call, parse, synced};
 
 const TENANT: &str = "SELECT set_config('app.tenant', 'acme', true)";
@@ -94,11 +94,9 @@ fn a_stopping_proxy_passes_on_a_reset_that_is_prepared_first() {
     });
 }
 
-/// Expected to fail: the proxy doesn't know the text of a statement that was prepared earlier.
 #[test]
-#[should_panic(expected = "the reset was refused")]
 fn a_stopping_proxy_passes_on_a_reset_that_was_prepared_long_before() {
-    tell_once(0, None, async |stage| {
+    tell(async |stage| {
         let mut client = stage.client().await;
         assert_eq!(client.ask(&synced(&[parse("reset", "RESET ALL")])).await, "1 Z(I)");
         client.say(PAY).await;
@@ -107,4 +105,20 @@ fn a_stopping_proxy_passes_on_a_reset_that_was_prepared_long_before() {
         let replies = client.ask(&synced(&[call("reset")])).await;
         assert!(replies.ends_with("C Z(I)"), "the reset was refused");
     });
+}
+
+#[test]
+fn a_stopping_proxy_judges_a_prepared_statement_by_what_its_name_now_means() {
+    for (before, now, replies) in [(TENANT, PAY, "closed"), (PAY, TENANT, "2 T D(acme) C Z(I)")] {
+        tell(async move |stage| {
+            let mut client = stage.client().await;
+            client.ask(&synced(&[parse("it", before)])).await;
+            client.say("DEALLOCATE it").await;
+            assert_eq!(client.ask(&synced(&[parse("it", now)])).await, "1 Z(I)");
+            let _stopped = stage.proxy.stop();
+            millis(50).await;
+            assert_eq!(client.ask(&synced(&[call("it")])).await, replies);
+            assert_eq!(stage.invoices().await, "");
+        });
+    }
 }

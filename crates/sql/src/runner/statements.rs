@@ -183,6 +183,10 @@ impl PreparedStatements {
 }
 
 impl Kept {
+    pub fn text_of(definition: &[u8]) -> Option<&str> {
+        Some(Definition::decode(definition)?.0.sql)
+    }
+
     /// What [`Kept::Dormant`] takes. `None` if its text is longer than `limit`, or may hold a password.
     pub fn definition(self, limit: usize, level: Level) -> Option<Bytes> {
         let prepared = match self {

@@ -46,7 +46,7 @@ use output::{FLUSH_BYTES, Sink};
 use parting::{check_signal, leaving};
 pub(crate) use proxied::lost;
 use proxied::{Forerunner, Notes, Sequel, Stage, Work};
-pub use proxied::{Identity, Reminders, Resumption};
+pub use proxied::{Identity, Reminders, Resumption, kept_text};
 use replies::Verdict;
 pub use resets::is_reset_text;
 use resets::{LONGEST_RESET, may_reset, only_resets, purpose_of};

@@ -169,6 +169,14 @@ impl Noted {
     }
 }
 
+/// The text of a session's prepared statement, from the `state` that its proxy keeps.
+pub fn kept_text<'s>(
+    name: &[u8],
+    state: impl FnOnce(&[u8]) -> Option<&'s [u8]>,
+) -> Option<&'s str> {
+    Kept::text_of(state(&[&[STATEMENT], name].concat())?)
+}
+
 /// The parts of a restored state that lie in the database too, and have yet to be found there.
 #[derive(Default)]
 pub(super) struct Belongings {

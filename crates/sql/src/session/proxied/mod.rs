@@ -17,6 +17,7 @@ mod notes;
 mod reminders;
 mod resume;
 
+pub use changes::kept_text;
 pub(super) use mark::{Stage, Work};
 pub(super) use notes::{Notes, Sequel};
 pub use reminders::Reminders;
