@@ -56,6 +56,8 @@ struct Relay<'s> {
     /// The one that its client knows.
     key: CancelKey,
     listing: Listing<'s>,
+    /// That of the last node that has seated it.
+    database: u64,
     reply: Option<AwaitedMessage>,
     probe: Option<Sleep>,
     grace: Option<Fuse<Sleep>>,
@@ -110,6 +112,7 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         socket,
         key,
         listing,
+        database: place.node.database,
         reply: None,
         probe: None,
         grace: None,
@@ -154,6 +157,10 @@ impl Relay<'_> {
                     counts.moves.add(was_seated.into());
                     self.session.detach()?;
                     (wish, false)
+                }
+                // The proxy has given the session's database up, as after a restore, so no node will take it.
+                Departure::Lost if place.node.database != self.database => {
+                    return Err(Ending::Reset);
                 }
                 Departure::Lost => {
                     counts.losses.add(was_seated.into());
@@ -241,7 +248,7 @@ impl Relay<'_> {
                     nodes.correct(place, life, cx.waker());
                     self.session.settle_loss(|lost| nodes.has_ended(lost));
                     self.listing.seat(&place.node, key);
-                    self.held_since = None;
+                    (self.held_since, self.database) = (None, place.node.database);
                 }
                 Event::Keepalive(keepalive) => self.socket.set_keepalive(keepalive),
                 Event::Leaving if let Some(wish) = self.recalled_for => {
