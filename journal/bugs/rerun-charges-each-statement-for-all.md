@@ -12,4 +12,4 @@
 
 **Test:** `no_statement_is_charged_for_the_others` in `crates/proxy/tests/proxied/timeouts.rs`. `a_stuck_statement_among_several_is_charged` is expected to fail.
 
-**Cost:** Among several statements, one that is stuck gets its whole `statement_timeout` again. Nobody knows when it began.
+**Cost:** Among several statements, one that is stuck gets its whole `statement_timeout` again. Nobody knows when it began. A guess from the rerun's own pace would fail sound statements again. A repeated note can't say it either, since a proxy of 0.7.0 takes any note for the start of its wait. It needs a new message, sent as a statement begins.

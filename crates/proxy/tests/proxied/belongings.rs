@@ -135,3 +135,59 @@ fn a_listener_with_nothing_unread_can_move_however_long_it_has_been_busy() {
         assert!(std::panic::catch_unwind(planted).is_err());
     }
 }
+
+/// Expected to fail: no node can tell a frozen proxy from a dead one, whose tables must not stay for ever.
+#[test]
+#[should_panic(expected = "the idle session was ended")]
+fn an_idle_session_keeps_its_temporary_tables_however_long_it_has_no_node() {
+    tell_once(0, None, async |stage| {
+        let mut client = stage.client().await;
+        let node = stage.node_of(&mut client).await;
+        client.say("CREATE TEMP TABLE batch AS SELECT 7").await;
+        stage.proxy.machine.pause();
+        node.kill();
+        millis(90_000).await;
+        stage.proxy.machine.resume();
+        let replies = client.say("TABLE batch").await;
+        assert!(replies != "E(57P01) closed", "the idle session was ended");
+        assert_eq!(replies, "T D(7) C Z(I)");
+    });
+}
+
+#[test]
+fn temporary_tables_outlast_any_outage_of_all_nodes() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say("CREATE TEMP TABLE batch AS SELECT 7").await;
+        stage.nodes.iter().for_each(|node| node.machine.kill());
+        millis(200_000).await;
+        (0..3).for_each(|node| stage.start_node(node));
+        millis(70_000).await;
+        assert_eq!(client.value("TABLE batch").await, "7");
+    });
+}
+
+fn goes_on_through_a_stop(holding: &'static str) {
+    tell_once(0, None, async move |stage| {
+        let mut client = stage.client().await;
+        assert!(client.say(holding).await.ends_with("C Z(I)"));
+        stage.nodes[client.node().await].stop().await;
+        let replies = client.say("SELECT 1").await;
+        assert!(!replies.starts_with("E(57P01)"), "the session ended with its node");
+        assert_eq!(replies, "T D(1) C Z(I)");
+    });
+}
+
+/// Expected to fail: a lock can't be handed to another node.
+#[test]
+#[should_panic(expected = "the session ended with its node")]
+fn a_session_with_an_advisory_lock_goes_on_through_a_stop() {
+    goes_on_through_a_stop("SELECT pg_advisory_lock(1)");
+}
+
+/// Expected to fail: only its node has a cursor's rows.
+#[test]
+#[should_panic(expected = "the session ended with its node")]
+fn a_session_with_a_held_cursor_goes_on_through_a_stop() {
+    goes_on_through_a_stop("DECLARE rest CURSOR WITH HOLD FOR SELECT 1");
+}

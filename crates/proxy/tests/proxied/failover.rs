@@ -3,7 +3,7 @@
 use tokio::io::AsyncReadExt;
 
 use crate::raw::{extended, message, query, sync};
-use crate::stage::{HOLD_MS, millis, tell, tell_against, within};
+use crate::stage::{HOLD_MS, millis, tell, tell_against, tell_once, within};
 
 const PAY: &str = "INSERT INTO paid VALUES (1) RETURNING invoice";
 
@@ -17,6 +17,19 @@ fn a_commit_whose_reply_was_lost_gets_that_reply_and_is_not_repeated() {
         assert_eq!(stage.invoices().await, "1");
         let memo = client.value("SELECT memo FROM paid").await;
         assert_eq!(replies, format!("1 2 D({memo}) C Z(I)"));
+    });
+}
+
+/// Expected to fail: a receipt has room for 40 KiB.
+#[test]
+#[should_panic(expected = "the client got no outcome")]
+fn a_commit_gets_its_lost_reply_however_long_that_is() {
+    tell_once(0, None, async |stage| {
+        let mut client = stage.client().await;
+        stage.lose_replies(&mut client, &query(&format!("{PAY}, repeat('x', 45000)"))).await;
+        let replies = client.replies().await;
+        assert_eq!(stage.invoices().await, "1");
+        assert!(replies.ends_with("C Z(I)"), "the client got no outcome");
     });
 }
 
