@@ -36,7 +36,9 @@ pub fn judge(session: &Session, bytes: &[u8]) -> Next {
                 parsed.contains(&statement)
                     || session.text_of(&statement).is_some_and(|it| is_reset_text(it.as_bytes()))
             }),
-            b'C' | b'D' | b'E' | b'H' | b'S' => has_bound || !parsed.is_empty(),
+            b'D' | b'E' => has_bound || !parsed.is_empty(),
+            // These run nothing, and drivers end a call with them.
+            b'C' | b'H' | b'S' => true,
             _ => false,
         };
         has_bound |= kind == b'B';
@@ -46,6 +48,7 @@ pub fn judge(session: &Session, bytes: &[u8]) -> Next {
             return Next::Reset(bytes.len() - rest.len());
         } else if kind == b'H'
             && !has_bound
+            && !parsed.is_empty()
             && rest.is_empty()
             && !baton_host::planted!("proxy-awaits-a-flushed-reset")
         {

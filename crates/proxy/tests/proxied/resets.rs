@@ -122,3 +122,21 @@ fn a_stopping_proxy_judges_a_prepared_statement_by_what_its_name_now_means() {
         });
     }
 }
+
+/// Drivers end a call so, as psycopg 3 does when it leaves a pipeline.
+#[test]
+fn a_stopping_proxy_passes_on_an_exchange_that_runs_nothing() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        client.say(&format!("BEGIN; {PAY}")).await;
+        let _stopped = stage.proxy.stop();
+        assert_eq!(client.say("COMMIT").await, "C Z(I)");
+        assert_eq!(client.ask(&sync()).await, "Z(I)");
+        client.send(&message(b'H', &[])).await;
+        millis(50).await;
+        assert_eq!(client.ask(&synced(&[message(b'C', b"Sold\0")])).await, "3 Z(I)");
+        client.send(&message(b'H', &[])).await;
+        assert_eq!(client.ask(&synced(&[extended(PAY)])).await, "closed");
+        assert_eq!(stage.invoices().await, "1");
+    });
+}
