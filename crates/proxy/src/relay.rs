@@ -18,13 +18,14 @@ use baton_sql::CancelKey;
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture};
 
+use crate::Shared;
 use crate::cancel::{self, Listing};
 use crate::login::{self, LoggedIn};
 use crate::nodes::Place;
 use crate::pipe::Pipe;
 use crate::resets::{self, Next};
 use crate::session::{Ending, Event, Session};
-use crate::{Shared, spares};
+use crate::spares::{self, Opened};
 
 /// How many times a session reads and writes before the worker's others get a turn.
 const ROUNDS_A_TURN: usize = 16;
@@ -97,7 +98,7 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
     };
     // Boxed, as are the other rare steps, so that an idle session doesn't keep their memory.
     let arrived = Box::pin(shared.reception.run(&socket, &mut pass, log_in)).await;
-    let Some((client, ((logged_in, place), _visit))) = arrived else { return };
+    let Some((client, ((logged_in, place), visit))) = arrived else { return };
     let LoggedIn { mut session, link, key, keepalive, .. } = logged_in;
     // It is asked for now, so that it also holds if this process is killed during a commit.
     socket.reset_on_close(!planted!("proxy-dies-in-good-order"));
@@ -122,7 +123,33 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         last_words: None,
     };
     let Err(ending) = relay.run(place, Pipe::new({ link }.stream)).await;
-    Box::pin(relay.part(ending)).await;
+    let is_deserted = relay.client.has_ended || relay.client.is_broken;
+    let mut session = Box::pin(relay.part(ending)).await;
+    drop(visit);
+    if is_deserted && session.prepare_to_end() {
+        let _or_forgotten = Box::pin(timeout(LONGEST_DELAY, sign_off(&shared, session))).await;
+    }
+}
+
+/// Resumes a session only to end it. It would otherwise be listed and counted for some seconds more.
+async fn sign_off(shared: &Shared, mut session: Session) -> std::io::Result<()> {
+    let (_place, Opened { mut link, proof, .. }) = open_any(shared, None).await;
+    session.resume(&proof, now());
+    link.send(session.for_node()).await?;
+    loop {
+        link.receive().await?;
+    }
+}
+
+async fn open_any(shared: &Shared, wish: Option<LifeId>) -> (Place, Opened) {
+    loop {
+        let place = shared.nodes.place(wish).await;
+        let node = &place.node;
+        match shared.unless_lost(node, spares::take_or_open(shared, node)).await {
+            Ok(opened) => return (place, opened),
+            Err(_) => node.rest(),
+        }
+    }
 }
 
 impl Relay<'_> {
@@ -377,16 +404,7 @@ impl Relay<'_> {
             let turn = shared.nodes.until_open().then(|()| sleep(Duration::from_millis(delay)));
             self.while_idle(pin!(turn)).await?;
         }
-        let mut search = pin!(async {
-            loop {
-                let place = shared.nodes.place(wish).await;
-                let node = &place.node;
-                match shared.unless_lost(node, spares::take_or_open(shared, node)).await {
-                    Ok(opened) => return (place, opened),
-                    Err(_) => node.rest(),
-                }
-            }
-        });
+        let mut search = pin!(open_any(shared, wish));
         let found = match self.session.is_tied() {
             true => {
                 timeout(TIED_PATIENCE, self.while_idle(&mut search)).await.or(Err(Ending::Reset))?
@@ -483,14 +501,14 @@ impl Relay<'_> {
         true
     }
 
-    async fn part(mut self, ending: Ending) {
+    async fn part(mut self, ending: Ending) -> Session {
         let flush = poll_fn(|cx| {
             while self.send_replies(cx) {}
             let is_done = self.session.for_client().is_empty() && !self.client.needs_flush;
             if is_done { Poll::Ready(()) } else { Poll::Pending }
         });
         if timeout(PARTING_TIME, flush).await.is_err() || self.client.is_broken {
-            return;
+            return self.session;
         }
         if self.ending() == Some(Ending::Close) {
             self.await_last_words(|_, words| !words.is_empty()).await;
@@ -510,5 +528,6 @@ impl Relay<'_> {
                 }
             }
         }
+        self.session
     }
 }

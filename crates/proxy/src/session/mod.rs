@@ -134,6 +134,11 @@ impl Session {
         self.is_seated() && !planted!("proxy-abandons-in-silence") && self.requests.abandon()
     }
 
+    /// For a session whose client is gone. Says whether it has no node, and resuming it would only end it.
+    pub fn prepare_to_end(&mut self) -> bool {
+        !self.is_seated() && !self.is_busy && self.detach().is_ok() && self.requests.end_at_once()
+    }
+
     /// Call [`Self::next_event`] afterwards, until it gives none.
     pub fn receive_replies(&mut self, bytes: &[u8]) {
         self.from_node.push(bytes);

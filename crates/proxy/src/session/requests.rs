@@ -142,6 +142,15 @@ impl Requests {
         may_tell
     }
 
+    /// Puts a `Terminate` in the place of what has not been sent, and says whether the next node would
+    /// get nothing else.
+    pub fn end_at_once(&mut self) -> bool {
+        self.input.truncate(0);
+        self.input.push(TERMINATE);
+        let sent = self.unanswered.end - self.unanswered.start;
+        self.rest.0 == 0 && (sent == 0 || self.has_ended && sent == TERMINATE.len() as u64)
+    }
+
     pub fn promise(&mut self, id: u64, is_awaited: bool) {
         self.owed = (self.echoed != Some(id)).then_some((id, is_awaited));
     }

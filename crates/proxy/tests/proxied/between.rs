@@ -1,7 +1,7 @@
 //! A session that is between two nodes is still a session, and a slow client is no lost node.
 
 use crate::PASSWORD;
-use crate::raw::{Raw, opening, query};
+use crate::raw::{Raw, message, opening, query};
 use crate::stage::{Stage, millis, tell, tell_against, tell_once};
 
 const PAY: &str = "INSERT INTO paid VALUES (1)";
@@ -234,6 +234,27 @@ fn the_sessions_of_a_stopped_proxy_are_not_listed() {
         stage.proxy.stop().await;
         millis(100).await;
         assert_eq!(operator.value("SELECT count(*) FROM pg_stat_activity").await, "1");
+    });
+}
+
+#[test]
+fn an_idle_client_that_hangs_up_between_two_nodes_is_not_listed() {
+    tell(async |stage| {
+        for last_words in [Vec::new(), message(b'X', &[]), query(PAY)] {
+            let mut client = stage.client().await;
+            stage.node_of(&mut client).await.kill();
+            millis(200).await;
+            // The proxy finds the end right behind them.
+            stage.proxy.machine.pause();
+            client.send(&last_words).await;
+            drop(client);
+            millis(10).await;
+            stage.proxy.machine.resume();
+            millis(500).await;
+            let listed = stage.direct().await.value("SELECT count(*) FROM pg_stat_activity").await;
+            assert_eq!((listed, stage.invoices().await), ("1".into(), "".into()));
+            stage.restart_the_dead().await;
+        }
     });
 }
 
