@@ -120,7 +120,10 @@ impl Folder {
         let recorded = self.liaison.recorded().max(record.basis.recorded);
         record.basis = Basis { recorded, ..self.liaison.basis() };
         record.level = self.liaison.level().max(record.level);
-        record.served_at.take_if(|_| record.level < Level::SECOND);
+        record.root_addresses = self.liaison.root_addresses();
+        if record.level < Level::SECOND {
+            (record.served_at, record.root_addresses) = Default::default();
+        }
         files.save_frame(record.seal(self.health.run), record.saves, &self.health).await;
         self.health.control.store(record.saves, SeqCst);
     }

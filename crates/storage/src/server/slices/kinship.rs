@@ -3,7 +3,7 @@
 //! A mirror that lacks what a witness saw takes itself for an older copy, for good. But the folder of
 //! another copy of the database is in this root's map too, and it too has seen what this root lacks. So a
 //! folder that disagrees with the root may accuse it only if it is the very one that the root has
-//! recorded. Any other only refuses to start.
+//! recorded, and last served a root at these very addresses. Any other only refuses to start.
 
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ struct Poll {
     agreeing: usize,
     /// They can't vote without the third.
     unproven: usize,
+    /// Where they all have answered.
+    addresses: Vec<String>,
 }
 
 /// False if too few mirrors answer to tell. This process is reached at `address`.
@@ -42,7 +44,7 @@ pub async fn check(
     folder: &Folder,
     address: &str,
 ) -> Result<bool, ServerError> {
-    let Record { basis, served_at, .. } = folder.record.lock().clone();
+    let Record { basis, served_at, root_addresses, .. } = folder.record.lock().clone();
     let judge = async {
         loop {
             let link = &root.liaison.link;
@@ -51,7 +53,11 @@ pub async fn check(
                 return Ok(true);
             }
             let listed_at = root.liaison.map().server(id).address.clone();
-            let is_from_there = served_at.as_deref().unwrap_or(address) == listed_at;
+            let has_served_this_root = root_addresses.is_empty()
+                || root_addresses.iter().any(|it| poll.addresses.contains(it))
+                || planted!("slices-accuse-a-root-elsewhere");
+            let is_from_there =
+                has_served_this_root && served_at.as_deref().unwrap_or(address) == listed_at;
             if poll.voting >= quorum {
                 if is_from_there && folder.reaches(&root.record_of(id).await?) {
                     return Ok(true);
@@ -72,17 +78,20 @@ pub async fn check(
 /// or is known to be without the third.
 async fn poll(link: &Link, witnesses: &Witnesses) -> Poll {
     let database = Some(link.known().database);
-    let report_of = async |seat| {
-        let report = link.survey(link.addresses(seat).first()?).await.ok()?;
-        (report.database == database && report.seat == Some(seat) && report.is_whole)
-            .then_some((witnesses[seat], report))
-    };
+    let report_of =
+        async |seat| {
+            let address = link.addresses(seat).into_iter().next()?;
+            let report = link.survey(&address).await.ok()?;
+            (report.database == database && report.seat == Some(seat) && report.is_whole)
+                .then_some((witnesses[seat], address, report))
+        };
     let mut reports = FuturesUnordered::from_iter((0..link.mirrors()).map(report_of));
     let mut poll = Poll::default();
     while poll.agreeing.max(poll.unproven) < quorum(link.mirrors())
         && let Some(answer) = reports.next().await
     {
-        let Some((seen, report)) = answer else { continue };
+        let Some((seen, address, report)) = answer else { continue };
+        poll.addresses.push(address);
         let agrees = seen.is_none_or(|seen| {
             seen.incarnation < report.rebuilt_in
                 || report.history.contains(&seen, report.witness.progress)

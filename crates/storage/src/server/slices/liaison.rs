@@ -105,6 +105,11 @@ impl Liaison {
         self.state.lock().basis.clone()
     }
 
+    /// Where this process has reached the root's mirrors.
+    pub fn root_addresses(&self) -> Vec<String> {
+        self.link.known().mirrors.iter().filter_map(|it| it.reached_at.clone()).collect()
+    }
+
     pub fn level(&self) -> Level {
         self.state.lock().grant.level
     }

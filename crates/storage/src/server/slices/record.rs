@@ -32,6 +32,8 @@ pub struct Record {
     pub is_enrolled: bool,
     /// The address at which it last served. It is stored from level 2 on.
     pub served_at: Option<String>,
+    /// Where it then reached the root's mirrors. They too are stored from level 2 on.
+    pub root_addresses: Vec<String>,
     pub block_size: usize,
     pub extent_blocks: u64,
     /// These two are set by the folder's first run.
@@ -68,6 +70,7 @@ impl Identity {
             history: History::new(self.folder),
             is_enrolled: false,
             served_at: None,
+            root_addresses: Vec::new(),
             block_size,
             extent_blocks: self.extent_size.0,
             slots: 0,
@@ -133,6 +136,7 @@ message! {
         #[prost(message, repeated, tag = 12)] cursors: Vec<StoredCursor>,
         #[prost(uint64, tag = 13)] recorded_saves: u64,
         #[prost(string, optional, tag = 14)] served_at: Option<String>,
+        #[prost(string, repeated, tag = 15)] root_addresses: Vec<String>,
     }
     StoredBasis for Basis [Basis { witnesses, frontier: Frontier { view, logs }, recorded }] {
         #[prost(message, repeated, tag = 1)] witnesses: Vec<StoredSeen>,

@@ -5,7 +5,7 @@ use std::path::Path;
 use baton_model::Lsn;
 use baton_simhost::{DiskImage, Machine};
 
-use super::stage::{EXTENT, Holder, Stage, member, read, within};
+use super::stage::{EXTENT, Holder, Stage, member, read, soon, within};
 use super::tell;
 use crate::rig::{FOLDER, pause};
 
@@ -54,6 +54,24 @@ fn three_mirrors_that_were_all_rolled_back_serve_nothing() {
         let (machine, session) = member(&stage.roots[0]).await;
         let found = machine.call(async move { within(20_000, read(&session, EXTENT)).await }).await;
         assert_eq!(found, Some(Some(Ok(2))));
+    });
+}
+
+#[test]
+fn a_lone_root_that_was_rolled_back_at_its_address_is_stopped() {
+    tell(&[], async || {
+        let stage = Stage::start(1, 1).await;
+        stage.raise_level().await;
+        pause(6000).await;
+        let older = images(&stage);
+        stage.session.append(Lsn(0), "a change".into()).await.unwrap();
+        stage.holders[0].restart();
+        stage.write(1..3).await;
+        stage.holders[0].stop();
+        restart_root_on(&stage, older);
+        stage.holders[0].restart();
+        let is_stopped = || stage.roots[0].stopped_by().is_some_and(|it| it.contains("older"));
+        soon("the root finds itself older", is_stopped).await;
     });
 }
 

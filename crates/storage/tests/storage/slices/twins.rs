@@ -53,19 +53,29 @@ fn a_copy_that_lacks_a_mirror_and_a_server_does_not_turn_to_the_originals() {
     });
 }
 
-/// The original, and the folder of its copy's block server, which has taken other writes.
-async fn diverge(mirrors: usize) -> (Stage, DiskImage) {
+async fn start_original(mirrors: usize) -> Stage {
     let original =
         if mirrors == 1 { Stage::start(1, 1).await } else { Stage::mirrored(1, 1).await };
     original.write(1..2).await;
     pause(5000).await;
-    let (roots, holders) = copy_of(&original).await;
+    original
+}
+
+/// Runs a copy for a while, and returns the folder of its block server.
+async fn take_other_writes(roots: Vec<Rig>, holders: Vec<Holder>) -> DiskImage {
     let copy = serve(roots, holders).await;
     copy.raise_level().await;
     copy.write(2..4).await;
     pause(3000).await;
     copy.holders[0].stop();
-    (original, copy.holders[0].machine.disk().image())
+    copy.holders[0].machine.disk().image()
+}
+
+/// The original, and the folder of its copy's block server, which has taken other writes.
+async fn diverge(mirrors: usize) -> (Stage, DiskImage) {
+    let original = start_original(mirrors).await;
+    let (roots, holders) = copy_of(&original).await;
+    (original, take_other_writes(roots, holders).await)
 }
 
 async fn assert_goes_on(original: &Stage) {
@@ -99,6 +109,27 @@ fn a_server_that_is_given_a_copys_folder_only_exits() {
             server.exits_with("a copy of the database").await;
             server.restart_on(own);
             assert_goes_on(&original).await;
+        });
+    }
+}
+
+/// The original's root has all of this folder's past on record, and lists the address at which it served.
+#[test]
+fn a_copys_server_that_has_served_at_the_originals_address_only_exits() {
+    for mirrors in [1, 3] {
+        tell(&["slices-accuse-a-root-elsewhere"], move || async move {
+            let original = start_original(mirrors).await;
+            let server = &original.holders[0];
+            server.stop();
+            let own = server.machine.disk().image();
+            let (roots, mut holders) = copy_of(&original).await;
+            holders[0].machine = server.machine;
+            server.restart_on(take_other_writes(roots, holders).await);
+            pause(3000).await;
+            let refusal = server.stopped_by();
+            server.restart_on(own);
+            assert_goes_on(&original).await;
+            assert!(refusal.unwrap().contains("a copy of the database"));
         });
     }
 }
