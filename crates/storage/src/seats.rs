@@ -12,6 +12,7 @@
 use serde::{Deserialize, Serialize};
 
 pub const MAX_MIRRORS: usize = 3;
+pub const THIRD_SEAT: usize = 2;
 
 /// How many of `mirrors` make a majority.
 pub fn quorum(mirrors: usize) -> usize {
@@ -28,6 +29,11 @@ impl Incarnation {
     #[must_use]
     pub fn successor(self, random: u32) -> Self {
         Self(((self.0 >> 32) + 1) << 32 | u64::from(random))
+    }
+
+    /// Whether its holder knew of no earlier one.
+    pub fn is_first(self) -> bool {
+        self.0 >> 32 == 1
     }
 }
 
@@ -65,6 +71,13 @@ impl Seats {
             _ => return false,
         }
         true
+    }
+
+    /// Whether `claimed` would displace the third seat's holder by one that takes itself for the first, and
+    /// so might not copy what that holder has confirmed.
+    pub fn would_add_the_third_again(&self, claimed: &Self) -> bool {
+        let (held, claimed) = (self.incarnation(THIRD_SEAT), claimed.incarnation(THIRD_SEAT));
+        held.is_first() && claimed.is_first() && claimed > held
     }
 
     /// The same addresses, with incarnations that any holder's supersedes.

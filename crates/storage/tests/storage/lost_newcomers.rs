@@ -1,10 +1,11 @@
 //! A new mirror is lost or moved while one server grows to three.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use baton_host::{sleep, timeout};
 use baton_model::BlockId;
-use baton_simhost::{DiskImage, times_reached};
+use baton_simhost::{Delay, DiskImage, Machine, times_reached};
 
 use crate::load::passes;
 use crate::rig::{Rig, Set, admit, in_sync, page, pause, states};
@@ -54,16 +55,12 @@ fn at_any_time(moves: bool, keeps_disk: bool) {
     }
 }
 
-/// Expected to fail: if the second disk is lost during the third mirror's last pass, each waits for the other.
 #[test]
-#[should_panic(expected = "it never grows, after the loss of 1")]
 fn a_new_mirrors_disk_can_be_replaced_during_a_growth() {
     at_any_time(false, false);
 }
 
-/// Expected to fail: if the second disk is lost during the third mirror's last pass, each waits for the other.
 #[test]
-#[should_panic(expected = "it never grows, after the loss of 1")]
 fn a_new_mirror_can_be_replaced_at_another_address_during_a_growth() {
     assert!(!passes(0, Some("new-mirrors-cannot-move"), lose(2, true, false, Duration::ZERO)));
     at_any_time(true, false);
@@ -72,4 +69,50 @@ fn a_new_mirror_can_be_replaced_at_another_address_during_a_growth() {
 #[test]
 fn a_new_mirror_can_move_with_its_folder_during_a_growth() {
     at_any_time(true, true);
+}
+
+/// The second mirror's disk is lost `delay` after the third has begun to claim its seat. Meanwhile a
+/// member reaches only those two. Returns how many writes they confirmed.
+async fn lose_the_second_amid_writes(delay: Duration) -> u64 {
+    let (first, storage, session) = Rig::with_session().await;
+    let Set(rigs) = Set::of([first, Rig::new("b"), Rig::new("c")]);
+    rigs.iter().for_each(Rig::restart);
+    let (confirmed, is_over) = (Cell::new(0), Cell::new(false));
+    let writes = async {
+        while !is_over.get() {
+            session.write_blocks(vec![page(confirmed.get() + 1, 1)]).await.unwrap();
+            confirmed.update(|count| count + 1);
+        }
+    };
+    let loss = async {
+        while times_reached("storage-adds-the-third-seat") == 0 {
+            sleep(Duration::from_micros(20)).await;
+        }
+        let (before, link) = (confirmed.get(), Machine::current().link_to(rigs[0].machine));
+        link.cut();
+        // That draws out the third mirror's claim and its last pass.
+        rigs[1].machine.link_to(rigs[2].machine).set_delay(Delay::micros(20_000, 20_000));
+        sleep(delay).await;
+        rigs[1].restart_on(DiskImage::default());
+        let without_the_first = (confirmed.get() - before).saturating_sub(1);
+        link.heal();
+        is_over.set(true);
+        in_sync(&storage).await;
+        without_the_first
+    };
+    let grown = timeout(Duration::from_secs(30), futures::future::join(writes, loss)).await;
+    let ((), without_the_first) = grown.expect("it never grows");
+    rigs[2].machine.kill();
+    for id in 1..=confirmed.get() {
+        assert_eq!(session.read_block(BlockId(id)).await, Ok(page(id, 1)));
+    }
+    without_the_first
+}
+
+#[test]
+fn what_the_two_new_mirrors_have_confirmed_outlives_the_second() {
+    let story = |step| lose_the_second_amid_writes(Duration::from_millis(3 * step));
+    let confirmed: u64 = (0..50).map(|step| baton_simhost::run(step, story(step))).sum();
+    assert!(confirmed > 0);
+    assert!(!passes(0, Some("third-mirror-needs-the-second"), async move { _ = story(2).await }));
 }

@@ -2,6 +2,11 @@
 //!
 //! Usually it is to grow. But it may be a snapshot from before a growth, and lack all that the set has
 //! confirmed since. Only the other two servers can tell, so it serves nobody until both have answered.
+//!
+//! The mirror that adds the third seat is its *first holder*. Two seats confirm nothing without the server
+//! that grew, and three nothing without that or the first holder. So while the first holder keeps running,
+//! it needs only that server to become whole. Otherwise the loss of the second mirror would leave each of
+//! the new ones waiting for the other.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,6 +18,7 @@ use super::seating::Obstacle;
 use super::survey::Survey;
 use crate::origin::Origin;
 use crate::protocol::Report;
+use crate::seats::{Incarnation, THIRD_SEAT};
 use crate::server::ServerError;
 use crate::server::service::Service;
 
@@ -20,6 +26,17 @@ use crate::server::service::Service;
 const TIME_TO_OBJECT: Duration = Duration::from_millis(500);
 
 impl Service {
+    /// Whether this run is adding the third seat, and knows of no other claim to it.
+    pub(super) fn is_first_holder(&self) -> bool {
+        let first_claim = *self.mirroring.first_claim.lock();
+        let place = &self.record.lock().place;
+        first_claim == Some(place.claimed)
+            && !place.is_whole
+            && [Incarnation::default(), place.claimed]
+                .contains(&place.seats.incarnation(THIRD_SEAT))
+            && !planted!("third-mirror-needs-the-second")
+    }
+
     /// Whether this server has yet to find out what its lone server's folder is.
     pub fn is_undecided(&self) -> bool {
         !self.is_alone()

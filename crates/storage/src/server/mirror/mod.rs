@@ -89,6 +89,8 @@ pub struct Mirroring {
     introduced: Mutex<[Option<String>; MAX_MIRRORS]>,
     /// It has found that its lone server's folder is to grow ([`growth`]).
     is_growing: AtomicBool,
+    /// The claim with which this run has set out to add the third seat.
+    first_claim: Mutex<Option<Incarnation>>,
     /// It has waited in vain for the members to vouch for its folder.
     is_unproven: AtomicBool,
     /// The three folders together lack something that one of them depends on.

@@ -21,7 +21,7 @@ use super::PERIOD;
 use super::survey::Survey;
 use crate::epoch::{Epoch, HOLE, UNMET};
 use crate::protocol::{Answer, Inheritance, Report, Request};
-use crate::seats::{MAX_MIRRORS, Seat, Seats, quorum};
+use crate::seats::{MAX_MIRRORS, Seat, Seats, THIRD_SEAT, quorum};
 use crate::server::ServerError;
 use crate::server::control::Record;
 use crate::server::service::Service;
@@ -147,6 +147,8 @@ impl Service {
         if !has_begun && !seats.iter().skip(self.link.mirrors()).all(is_listed) {
             let advice = "restart the servers that hold the database with the same --mirrors";
             return Err(Error::Invalid(advice.to_owned()));
+        } else if self.record.lock().place.seats.would_add_the_third_again(seats) {
+            return Err(Error::Invalid("another mirror has added the third seat".to_owned()));
         }
         if !self.show_unsaved_claim(seats) {
             self.hear_of(seats).await;
@@ -194,7 +196,11 @@ impl Service {
         let mut others = self.others();
         others.retain(|&other| other != seat);
         let helpers = helpers_among(&others, &survey);
-        let is_spared = |other: usize| self.is_whole() && self.is_vacated(other);
+        let needs_only_the_first =
+            self.is_first_holder() && survey.iter().any(|(_, it)| it.seat == Some(0) && it.votes);
+        let is_spared = |other: usize| {
+            self.is_whole() && self.is_vacated(other) || needs_only_the_first && other != 0
+        };
         let has_all = others.iter().all(|&other| helpers.contains(&other) || is_spared(other));
         if (!has_all || helpers.is_empty()) && !self.is_whole() {
             return Err(Obstacle::NeedsAll);
@@ -355,7 +361,11 @@ impl Service {
         first: &Survey,
         has_all: bool,
     ) -> Result<(), Obstacle> {
-        if !self.is_whole() {
+        let (helpers, began) = (helpers_among(others, first), now());
+        if self.is_first_holder() {
+            while self.survey_again(others, &helpers).await.is_some() {}
+            return Err(Obstacle::NotNext);
+        } else if !self.is_whole() {
             return std::future::pending().await;
         }
         let departed_in = |survey: &Survey| {
@@ -363,7 +373,6 @@ impl Service {
         };
         let (departed, is_needed) = (Cell::new(departed_in(first)), Cell::new(!has_all));
         let everywhere = Cell::new(self.departed_for_all(others, first));
-        let (helpers, began) = (helpers_among(others, first), now());
         let watch = async {
             while let Some(survey) = self.survey_again(others, &helpers).await {
                 departed.set(departed.get().max(departed_in(&survey)));
@@ -419,13 +428,21 @@ impl Service {
         helpers: &[usize],
     ) -> Result<(), Obstacle> {
         let _turn = self.mirroring.claiming.lock().await;
+        // A first holder repeats its claim, since a later one would supersede a rival's unnoticed.
+        let is_repeated = self.is_first_holder();
         let (mut seats, incarnation) = {
             let Record { place, arriving_at, .. } = &mut *self.record.lock();
             *arriving_at = None;
-            let newest = place.claimed.max(place.seats.incarnation(seat));
-            (place.seat, place.claimed) = (Some(seat), newest.successor(random_u64() as u32));
+            if !is_repeated {
+                let newest = place.claimed.max(place.seats.incarnation(seat));
+                (place.seat, place.claimed) = (Some(seat), newest.successor(random_u64() as u32));
+            }
             (place.seats.clone(), place.claimed)
         };
+        if seat == THIRD_SEAT && incarnation.is_first() {
+            rare!("storage-adds-the-third-seat");
+            *self.mirroring.first_claim.lock() = Some(incarnation);
+        }
         seats.offer(seat, &Seat { incarnation, address: self.mirroring.address.clone() });
         self.save_apart().await;
         let asked =
