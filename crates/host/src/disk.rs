@@ -7,6 +7,7 @@ use std::io;
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use tokio::sync::oneshot;
 
@@ -71,6 +72,7 @@ pub trait Disk: Send + Sync {
     fn open_unnamed(&self, directory: &Path) -> io::Result<File>;
     fn create_dir_all(&self, path: &Path) -> io::Result<()>;
     fn list(&self, directory: &Path) -> io::Result<Vec<String>>;
+    fn made_at(&self, directory: &Path) -> Option<SystemTime>;
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
     fn sync_dir(&self, directory: &Path) -> io::Result<()>;
@@ -106,6 +108,12 @@ pub fn create_dir_all(path: &Path) -> io::Result<()> {
 /// The names in a directory, sorted.
 pub fn list(directory: &Path) -> io::Result<Vec<String>> {
     disk().list(directory)
+}
+
+/// When a directory was made, if the file system says. A copy of it has its own time, but a snapshot of the
+/// disk has the original's.
+pub fn made_at(directory: &Path) -> Option<SystemTime> {
+    disk().made_at(directory)
 }
 
 /// Renames a file, atomically replacing any at `to`.

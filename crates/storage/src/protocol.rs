@@ -102,6 +102,9 @@ pub enum Hello {
     /// For a block server, and answered by a [`Greeting`]. A copy of the database has the same map, with
     /// the same addresses, so the sender shows that it has met the same running root.
     OpenSlices(ServerId, Incarnation, Purpose, Fingerprint),
+    /// Answered by an `Option<SystemTime>`: when the folder was made or copied. It is sent only to a server
+    /// that supports level 2.
+    MadeAt,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_backup::{Backup, Error, Health, Sizes, Store, Time};
 use baton_host::{Instant, now, sleep, timeout};
 use baton_simhost::random::millis;
-use baton_simhost::{Delay, Machine};
+use baton_simhost::{Delay, DiskImage, Machine, Quirk};
 use baton_storage::Storage;
 use baton_testbed::secret;
 
@@ -241,10 +241,67 @@ fn a_copy_of_the_folder_adds_nothing_to_the_increments_of_the_original() {
     });
 }
 
+/// Stops everything, and starts the server on `disk`.
+async fn restart_on(stage: &Stage, disk: DiskImage) {
+    let (server, nodes) = (stage.mirrors[0], stage.nodes.take());
+    nodes.iter().for_each(|node| node.machine.kill());
+    server.kill();
+    server.disk().restore(disk);
+    start_mirror(server, &[]);
+    sleep(SECOND).await;
+}
+
+/// If the place `is_old`, its moment names no folder, like those of 0.7.0.
+async fn copied_files_at_the_same_address(is_old: bool) {
+    let stage = quiet_stage().await;
+    let (server, add) = (stage.mirrors[0], async || {
+        Writer::of(stage.mirrors[0], &stage).await.add().await.unwrap()
+    });
+    if is_old {
+        server.kill();
+        server.disk().set_quirk(Quirk::KeepsNoTimes);
+        start_mirror(server, &[]);
+        sleep(SECOND).await;
+    }
+    add().await.unwrap();
+    sleep(SECOND).await;
+    let copy = server.disk().image().copied_file_by_file();
+    work(&stage, 1).await;
+    let (done, original) = (now(), server.disk().image());
+    restart_on(&stage, copy).await;
+    assert_says(add().await.expect_err("the copy has taken the place"), "another copy");
+    restart_on(&stage, original).await;
+    add().await.unwrap();
+    judge_last(&stage, done).await;
+}
+
+#[test]
+fn copied_files_at_the_address_of_the_original_add_nothing_to_its_increments() {
+    let story = |seed| copied_files_at_the_same_address(seed == 0);
+    (0..2).for_each(|seed| baton_simhost::run(seed, story(seed)));
+    catches(story, "archive-takes-any-folder", &["the copy has taken the place"]);
+}
+
+#[test]
+fn a_folder_that_moves_to_another_disk_under_a_running_archive_keeps_its_place() {
+    baton_simhost::run(1, async {
+        let stage = quiet_stage().await;
+        let server = stage.mirrors[0];
+        let archive = Writer::archiving(server, &stage).await;
+        server.kill();
+        server.disk().restore(server.disk().image().copied_file_by_file());
+        start_mirror(server, &[]);
+        sleep(10 * SECOND).await;
+        archive.machine.kill();
+        restart_on(&stage, server.disk().image()).await;
+        Writer::of(server, &stage).await.add().await.unwrap().unwrap();
+    });
+}
+
 /// Expected to fail. See `journal/bugs/copy-writes-into-the-archive.md`.
 #[test]
 #[should_panic(expected = "the copy has taken the place")]
-fn a_copy_at_the_address_of_the_original_adds_nothing_to_its_increments() {
+fn a_snapshot_at_the_address_of_the_original_adds_nothing_to_its_increments() {
     baton_simhost::run(1, async {
         let stage = quiet_stage().await;
         let server = stage.mirrors[0];

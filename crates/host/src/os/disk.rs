@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::{Errno, retry_on_intr};
@@ -59,6 +60,11 @@ impl Disk for OsDisk {
             .collect::<io::Result<Vec<_>>>()?;
         names.sort();
         Ok(names)
+    }
+
+    fn made_at(&self, directory: &Path) -> Option<SystemTime> {
+        // Some file systems that keep no such time give zero.
+        fs::metadata(directory).ok()?.created().ok().filter(|&time| time > SystemTime::UNIX_EPOCH)
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use baton_host::disk::{ALIGNMENT, Disk, File, FileOps, OpenOptions};
 
@@ -55,7 +55,7 @@ fn require(condition: bool, otherwise: ErrorKind) -> io::Result<()> {
 
 impl DiskState {
     fn require_directory(&self, path: &Path) -> io::Result<()> {
-        require(path.parent().is_none() || self.directories.contains(path), ErrorKind::NotFound)
+        require(path.parent().is_none() || self.directories.contains_key(path), ErrorKind::NotFound)
     }
 }
 
@@ -92,8 +92,11 @@ impl Disk for Files {
     }
 
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
+        let now = baton_host::wall_clock();
         change(|disk| {
-            disk.directories.extend(path.ancestors().map(Path::to_owned));
+            for directory in path.ancestors() {
+                disk.directories.entry(directory.to_owned()).or_insert(now);
+            }
             Ok(())
         })
     }
@@ -101,13 +104,22 @@ impl Disk for Files {
     fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
         look(|disk| {
             disk.require_directory(directory)?;
-            let paths = disk.names.keys().chain(&disk.directories);
+            let paths = disk.names.keys().chain(disk.directories.keys());
             let mut names: Vec<_> = paths
                 .filter(|path| path.parent() == Some(directory))
                 .filter_map(|path| Some(path.file_name()?.to_string_lossy().into_owned()))
                 .collect();
             names.sort();
             Ok(names)
+        })
+    }
+
+    fn made_at(&self, directory: &Path) -> Option<SystemTime> {
+        look(|disk| {
+            disk.directories
+                .get(directory)
+                .copied()
+                .filter(|_| disk.quirk != Some(Quirk::KeepsNoTimes))
         })
     }
 

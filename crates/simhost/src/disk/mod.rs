@@ -3,11 +3,11 @@
 mod contents;
 mod files;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use fastrand::Rng;
 use parking_lot::Mutex;
@@ -20,6 +20,8 @@ use contents::Contents;
 pub use files::Files;
 
 type Inode = Arc<Mutex<Contents>>;
+/// Each with the time at which it was made.
+type Directories = BTreeMap<PathBuf, SystemTime>;
 type Names = BTreeMap<PathBuf, Inode>;
 
 /// A creation, a removal or a rename. It survives a power loss whole or not at all.
@@ -45,6 +47,8 @@ impl NameChange {
 /// How a file system differs from the usual.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Quirk {
+    /// It doesn't say when a directory was made.
+    KeepsNoTimes,
     /// It can't reserve room or make holes, as on ext3.
     NoReservations,
     /// While it is full, it refuses to reserve even the room that a file has, as XFS does.
@@ -61,7 +65,7 @@ pub struct DiskState {
     /// Each open file has a clone of this.
     handle: Arc<()>,
     most_open: usize,
-    directories: BTreeSet<PathBuf>,
+    directories: Directories,
     names: Names,
     synced_names: Names,
     unsynced_names: Vec<NameChange>,
@@ -129,8 +133,17 @@ impl world::World {
 /// A copy of a disk. The default is an empty one.
 #[derive(Clone, Default)]
 pub struct DiskImage {
-    directories: BTreeSet<PathBuf>,
+    directories: Directories,
     files: Vec<(PathBuf, Contents)>,
+}
+
+impl DiskImage {
+    /// What `cp -a` makes of it now, in place of a snapshot.
+    #[must_use]
+    pub fn copied_file_by_file(mut self) -> Self {
+        self.directories.values_mut().for_each(|made_at| *made_at = baton_host::wall_clock());
+        self
+    }
 }
 
 /// Injects faults into one machine's disk.

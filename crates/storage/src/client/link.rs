@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use baton_model::{Levels, LifeId, WrongLevel};
+use baton_model::{Level, Levels, LifeId, WrongLevel};
 use baton_wire::{Path, Receiver, Secret, Sender, WireError, test_path};
 use futures::StreamExt;
 use futures::future::ready;
@@ -106,6 +106,8 @@ pub struct Known {
     pub sources: Option<Vec<(Run, Incarnation)>>,
     /// On a block server, its folder, once the witnesses cover what that has seen.
     pub folder: Option<u64>,
+    /// On a backup's client, a run of a lone server, and when it said that its folder was made.
+    pub made_at: Option<(Run, Option<SystemTime>)>,
     pub block_size: usize,
     pub seats: Seats,
     pub mirrors: [KnownMirror; MAX_MIRRORS],
@@ -253,6 +255,20 @@ impl Link {
     ) -> Result<Report, ConnectError> {
         let database = self.known().database;
         self.ask_once(address, &Hello::Introduce(database, seat, at.to_owned())).await
+    }
+
+    /// Asks the server at `address` when its folder was made. None if it can't say.
+    pub async fn ask_when_made(&self, address: &str) -> Result<Option<SystemTime>, ConnectError> {
+        in_time(async {
+            let (sender, mut receiver) =
+                baton_wire::connect(address, &self.secret, protocol(self.levels)).await?;
+            if receiver.levels.newest < Level::SECOND {
+                return Ok(None);
+            }
+            sender.send(&Hello::MadeAt);
+            Ok(receiver.recv().await?)
+        })
+        .await
     }
 
     async fn ask_once(&self, address: &str, hello: &Hello) -> Result<Report, ConnectError> {

@@ -3,7 +3,7 @@
 //! A copy shares the original's past up to the instant at which it was taken, and then goes on in
 //! runs of its own ([`crate::history`]). So only one of them has passed any later point.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use baton_host::{sleep, timeout};
 use futures::StreamExt;
@@ -26,6 +26,9 @@ pub struct Milestone {
     witnesses: Witnesses,
     /// Where the server was reached, if it was a lone one.
     address: Option<String>,
+    /// When its folder was made, if it was a lone one that could say.
+    #[serde(default)]
+    pub made_at: Option<SystemTime>,
     /// The members' tokens.
     #[serde(default)]
     members: Vec<u64>,
@@ -54,7 +57,21 @@ impl Storage {
         let members = self.roster().view.members.iter().map(|it| it.token).collect();
         let (witnesses, known) = (self.link.witnesses(), self.link.known());
         let address = known.mirrors[0].reached_at.clone().filter(|_| known.seats.len() == 1);
-        Milestone { database: known.database, witnesses, address, members }
+        let made_at = known.made_at.and_then(|(_, time)| time).filter(|_| known.seats.len() == 1);
+        Milestone { database: known.database, witnesses, address, made_at, members }
+    }
+
+    /// When a lone server's folder was made or copied, if it can say. Later milestones have that time.
+    pub async fn learn_when_made(&self) -> Result<Option<SystemTime>, ConnectError> {
+        let asked_in = self.link.known().made_at.map(|(run, _)| run);
+        if let Milestone { address: Some(address), witnesses: [Some(seen), ..], .. } =
+            self.milestone()
+            && asked_in != Some(seen.run)
+        {
+            let made_at = self.link.ask_when_made(&address).await?;
+            self.link.known().made_at = Some((seen.run, made_at));
+        }
+        Ok(self.milestone().made_at)
     }
 
     /// Whether `milestone` is known to lie in this database's past, by most of the folders that can tell.
@@ -73,7 +90,7 @@ impl Storage {
     }
 
     /// A life never goes over to a copy, or to older folders.
-    async fn hears_a_member_of(&self, milestone: &Milestone) -> bool {
+    pub async fn hears_a_member_of(&self, milestone: &Milestone) -> bool {
         // A mirror counts a silence only from its own start.
         sleep(SILENCE).await;
         let (contacts, view) = (self.contacts().await, self.roster().view);

@@ -62,6 +62,10 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
             sender.send(&service.report());
             Err(None)
         }
+        Hello::MadeAt => {
+            sender.send(&service.made_at);
+            Err(None)
+        }
         Hello::OpenSlices(..) => Err(Some(Refusal::NotSeated)),
         Hello::Open(opening) => {
             check(&service, opening).await.map(|()| opening.purpose).map_err(Some)

@@ -68,6 +68,8 @@ pub struct Service {
     /// Wakes those who wait on the decree, the votes, a save or this mirror's standing.
     pub changed: Notify,
     pub started: baton_host::Instant,
+    /// When the folder was made or copied, if its file system says.
+    pub made_at: Option<std::time::SystemTime>,
     raising_ceiling: AtomicBool,
     saves_begun: AtomicU64,
     saving_since: Mutex<Option<baton_host::Instant>>,
@@ -154,6 +156,8 @@ impl Service {
             raising_ceiling: AtomicBool::new(false),
             saves_begun: AtomicU64::new(0),
             saving_since: Mutex::default(),
+            // The folder itself may be a mount point, and older than what it holds.
+            made_at: disk::made_at(&folder.join("journal")),
             saved_batch: AtomicU64::new(0),
             files: tokio::sync::Mutex::new(files),
             _folder_lock: lock,
