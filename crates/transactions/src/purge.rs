@@ -40,7 +40,7 @@ impl NodeState {
         }
         let now = self.pipeline.snapshot().await?.0;
         for &tree in &forgetful {
-            match self.forget_history(tree, now).await {
+            match self.following(tree, |tree| self.forget_history(tree, now)).await {
                 Ok(()) | Err(Error::TreeDropped) => {}
                 Err(error) => return Err(error),
             }

@@ -86,7 +86,7 @@ impl Forest {
         let mut leaf = self.write(Tree::DIRECTORY, &key).await?;
         if let Ok(index) = leaf.search(&key) {
             leaf.patch(index, DROPPED, &[1]);
-            self.fell_later(tree);
+            self.fell_later(Entry::decode(&key, leaf.value(index)).tree);
         }
         Ok(())
     }
@@ -144,7 +144,12 @@ impl Forest {
         self.cut_to_stump(tree).await?;
         if let Some(side) = self.entry(tree.id.side()).await? {
             self.cut_to_stump(side.tree).await?;
-            self.clear(side.tree).await?;
+            // A stump stays where it is, but the root may just have moved.
+            let listed = self.as_listed(side.tree).await?;
+            if listed != side.tree {
+                self.cut_to_stump(listed).await?;
+            }
+            self.clear(listed).await?;
         }
         self.clear(tree).await
     }

@@ -3,8 +3,8 @@
 //! A move is one record over the node, its new block, the blocks that link to it, and both reserves. To anyone
 //! who comes by a stale path, it looks like a merge. So it needs no quiet, and any nodes may do it at once.
 //!
-//! Only the directory names the root of a fixed tree's side tree, so that can move too. Its users then find
-//! the tree dropped, which such a tree never is, and look it up again. No other root moves.
+//! A system tree's root moves too, once at most, and the directory says where to. Its users then find the
+//! tree dropped, and must look it up again before they believe that. No other root moves.
 
 use std::ops::Deref;
 
@@ -13,6 +13,7 @@ use baton_host::rare;
 use baton_model::BlockId;
 
 use crate::area::Area;
+use crate::directory::Entry;
 use crate::edit::Frame;
 use crate::layout::{FIRST_ALLOCATED, link_bytes};
 use crate::node::{FENCES, Node, Place, RIGHT, Target};
@@ -27,7 +28,7 @@ pub fn is_astray(id: BlockId) -> bool {
 
 impl Tree {
     pub(crate) fn may_move(self) -> bool {
-        self.id.is_permanent() && is_astray(self.root)
+        self.id.is_of_the_system() && is_astray(self.root)
     }
 }
 
@@ -46,9 +47,25 @@ impl Forest {
         }
     }
 
-    pub(crate) async fn as_listed(&self, tree: Tree) -> Result<Tree> {
-        rare!("tree-root-has-moved");
-        Ok(self.entry(tree.id).await?.ok_or(TreeError::Dropped(tree.id))?.tree)
+    /// The same tree, with the root that it has now.
+    pub async fn as_listed(&self, tree: Tree) -> Result<Tree> {
+        if !(tree.may_move() && self.cache().is_spread()) {
+            return Ok(tree);
+        }
+        let listed = Box::pin(self.entry(tree.id)).await?.map_or(tree, |entry| entry.tree);
+        if listed != tree {
+            rare!("tree-root-has-moved");
+        }
+        Ok(listed)
+    }
+
+    /// Likewise, but it looks only once roots are due to move. Call it before a system tree is used, since
+    /// a former root lies in a slice, which may be away.
+    pub async fn locate(&self, tree: Tree) -> Result<Tree> {
+        match tree.may_move() && self.has_system_area_at(self.cache().level()) {
+            true => self.as_listed(tree).await,
+            false => Ok(tree),
+        }
     }
 
     /// Reads only the inner nodes of the trees that are in place.
@@ -177,11 +194,15 @@ impl Forest {
     }
 }
 
-/// Where a leaf of the directory lists the tree with this root, if it does.
+/// Where a leaf of the directory lists the tree with this root, if it does. A dropped tree's root must stay
+/// where its felling expects it.
 fn entry_of(leaf: &Node<impl Deref<Target = [u8]>>, tree: Tree) -> Option<usize> {
     let key = tree.id.key();
     let is_here = leaf.place(Tree::DIRECTORY.id, 0, Target::At(&key)) == Place::Here;
-    is_here.then(|| leaf.search(&key).ok())?.filter(|&index| leaf.child(index) == tree.root)
+    is_here.then(|| leaf.search(&key).ok())?.filter(|&index| {
+        let entry = Entry::decode(&key, leaf.value(index));
+        entry.tree == tree && !entry.dropped
+    })
 }
 
 /// Changes the address with which an entry's value begins.

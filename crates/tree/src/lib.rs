@@ -70,7 +70,7 @@ pub use split::shortest_fence;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TreeId(pub u64);
 
-/// All that is needed to reach a tree. Neither field changes during the life of one that a caller has.
+/// All that is needed to reach a tree. Neither field changes, but for a system tree's root ([`Forest::locate`]).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tree {
     pub id: TreeId,

@@ -35,6 +35,12 @@ async fn call(stage: &Stage, node: usize, number: usize) {
     assert_eq!(run(stage, node, &call).await, 1);
 }
 
+async fn upgrade_the_nodes(stage: &Stage) {
+    stage.machines().into_iter().for_each(|node| node.set_releases_ahead(0));
+    cold_start(stage).await;
+    stage.mirrors_whole().await;
+}
+
 async fn start_without_block_servers(stage: &Stage, defined: usize) {
     run(stage, 0, "CHECKPOINT").await;
     stage.block_servers().into_iter().for_each(Machine::kill);
@@ -84,9 +90,7 @@ fn the_system_trees_of_the_first_level_move_to_the_root_while_they_are_used() {
             millis(1500).await;
             is_over.set(true);
         };
-        stage.machines().into_iter().for_each(|node| node.set_releases_ahead(0));
-        cold_start(stage).await;
-        stage.mirrors_whole().await;
+        upgrade_the_nodes(stage).await;
         futures::join!(work, checks, operator);
         millis(3000).await;
         start_without_block_servers(stage, defined.get()).await;
@@ -96,36 +100,97 @@ fn the_system_trees_of_the_first_level_move_to_the_root_while_they_are_used() {
     expose_in("system-trees-stay-in-slices", released, story);
 }
 
+/// Each has committed, and so left a receipt.
+async fn proxied_sessions(stage: &Stage) -> Vec<sql::Session> {
+    const PROXY: usize = 2;
+    let mut sessions = Vec::new();
+    for _ in 0..4 {
+        let mut session = sql::connect(stage, Some(PROXY)).await;
+        session.patience = Duration::from_secs(10);
+        for text in ["LISTEN jobs", "NOTIFY other"] {
+            session.query(&Query::new(text), &[]).await.unwrap();
+        }
+        sessions.push(session);
+    }
+    sessions
+}
+
+async fn commit_and_move_without_slices(stage: &Stage) {
+    let sessions = proxied_sessions(stage).await;
+    run(stage, 0, "CHECKPOINT").await;
+    stage.block_servers().into_iter().for_each(Machine::kill);
+    stage.machines().into_iter().for_each(Machine::pause);
+    // Each commit is in doubt, so settling it takes both lives' receipts.
+    let commit = async |mut session: sql::Session| {
+        session.query(&Query::new("NOTIFY other"), &[]).await.unwrap();
+    };
+    let restart = async {
+        millis(50).await;
+        stage.machines().into_iter().for_each(Machine::kill);
+        stage.start_node(0);
+    };
+    futures::join!(futures::future::join_all(sessions.into_iter().map(commit)), restart);
+    stage.heal();
+    stage.whole().await;
+}
+
 #[test]
 fn proxied_sessions_commit_and_move_while_every_slice_is_away() {
-    const PROXY: usize = 2;
-    let story = async |stage: &Stage| {
-        let mut sessions = Vec::new();
-        for _ in 0..4 {
-            let mut session = sql::connect(stage, Some(PROXY)).await;
-            session.patience = Duration::from_secs(10);
-            for text in ["LISTEN jobs", "NOTIFY other"] {
-                session.query(&Query::new(text), &[]).await.unwrap();
-            }
-            sessions.push(session);
-        }
-        run(stage, 0, "CHECKPOINT").await;
-        stage.block_servers().into_iter().for_each(Machine::kill);
-        stage.machines().into_iter().for_each(Machine::pause);
-        // Each commit is in doubt, so settling it takes both lives' receipts.
-        let commit = async |mut session: sql::Session| {
-            session.query(&Query::new("NOTIFY other"), &[]).await.unwrap();
-        };
-        let restart = async {
-            millis(50).await;
-            stage.machines().into_iter().for_each(Machine::kill);
-            stage.start_node(0);
-        };
-        futures::join!(futures::future::join_all(sessions.into_iter().map(commit)), restart);
-        stage.heal();
-        stage.whole().await;
-    };
+    let story = commit_and_move_without_slices;
     let proxied = |seed| Scenario { proxies: 1, ..scenario(seed) };
     tell_once(proxied(0), story);
     expose_in("receipts-lie-in-slices", proxied, story);
+}
+
+fn proxied_and_behind(seed: u64) -> Scenario {
+    Scenario { proxies: 1, begins_a_release_behind: true, ..scenario(seed) }
+}
+
+#[test]
+fn receipts_that_were_begun_at_the_first_level_need_no_slice_either() {
+    tell_once(proxied_and_behind(0), async |stage| {
+        upgrade_the_nodes(stage).await;
+        drop(proxied_sessions(stage).await);
+        stage.finalize().await;
+        millis(3000).await;
+        commit_and_move_without_slices(stage).await;
+    });
+}
+
+/// A node dies at about the time of the move. A long reply is kept by a transaction, in a side tree.
+#[test]
+fn each_proxied_commit_counts_once_while_the_receipts_move() {
+    let story = async |stage: &Stage| {
+        upgrade_the_nodes(stage).await;
+        run(stage, 0, "CREATE TABLE tally (id int PRIMARY KEY, total int)").await;
+        run(stage, 0, "INSERT INTO tally VALUES (1, 0)").await;
+        let (total, is_over) = (Cell::new(0), Cell::new(false));
+        let add = async |mut session: sql::Session| {
+            while !is_over.get() {
+                let length = total.get() % 2 * stage.scenario.block_size;
+                let text = format!(
+                    "UPDATE tally SET total = total + 1 WHERE id = 1 RETURNING repeat('x', {length})"
+                );
+                assert_eq!(session.query(&Query::new(&text), &[]).await.unwrap().len(), 1);
+                total.update(|count| count + 1);
+            }
+        };
+        let operator = async {
+            millis(300).await;
+            stage.finalize().await;
+            millis(stage.scenario.host.seed % 20 * 10).await;
+            stage.machine(1).kill();
+            millis(1500).await;
+            is_over.set(true);
+        };
+        let sessions = proxied_sessions(stage).await;
+        futures::join!(futures::future::join_all(sessions.into_iter().map(add)), operator);
+        let check = format!("SELECT 1 FROM tally WHERE total = {}", total.get());
+        assert_eq!(run(stage, 0, &check).await, 1);
+        stage.heal();
+        stage.whole().await;
+        assert_eq!(stage.problems().await, [""; 0]);
+    };
+    (0..4).for_each(|seed| tell_once(proxied_and_behind(seed), story));
+    expose_in("moved-receipts-count-as-dropped", proxied_and_behind, story);
 }

@@ -19,7 +19,7 @@ use baton_model::{HashMap, HashSet, LifeId};
 use baton_tree::Tree;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, OnceCell};
 
 use super::Stub;
@@ -41,6 +41,8 @@ const CONCURRENT_HONOURS: usize = 64;
 #[derive(Default)]
 pub struct Receipts {
     own: OnceCell<Tree>,
+    /// The same tree, once its root has moved to the system area.
+    moved: OnceCell<Tree>,
     /// The dead origins whose receipts are known to have been honoured.
     honoured: Mutex<HashSet<LifeId>>,
     /// Until when the trees of these dead homes are kept for sessions.
@@ -62,10 +64,6 @@ fn parse(receipt: &[u8]) -> Result<(u64, Option<Xid>, &[u8])> {
     let (promised, reply) = word(rest)?;
     let promised = Some(u64::from_le_bytes(*promised)).filter(|&id| id != 0).map(Xid);
     Ok((u64::from_le_bytes(*number), promised, reply))
-}
-
-fn parse_tree(row: &[u8]) -> Result<Tree> {
-    baton_wire::decode(row).map_err(|_| Error::malformed("tree of receipts"))
 }
 
 pub(crate) async fn commit(statement: &Statement) -> Result<()> {
@@ -94,7 +92,37 @@ impl NodeState {
     }
 
     async fn own_receipts(self: &Arc<Self>) -> Result<Tree> {
-        self.errands.receipts.own.get_or_try_init(|| Box::pin(self.plant_receipts())).await.copied()
+        let Receipts { own, moved, .. } = &self.errands.receipts;
+        if let Some(&tree) = moved.get() {
+            return Ok(tree);
+        }
+        let planted = *own.get_or_try_init(|| Box::pin(self.plant_receipts())).await?;
+        let tree = self.forest().locate(planted).await?;
+        if tree != planted {
+            let _set_by_another = moved.set(tree);
+        }
+        Ok(tree)
+    }
+
+    /// Does `work` on a tree of receipts, and again if its root has moved. That looks like a drop, and a
+    /// reader who believed it would miss the proof of a commit.
+    pub(crate) async fn following<T, F: Future<Output = Result<T>>>(
+        &self,
+        tree: Tree,
+        work: impl Fn(Tree) -> F,
+    ) -> Result<T> {
+        match work(tree).await {
+            Err(Error::TreeDropped) if !baton_host::planted!("moved-receipts-count-as-dropped") => {
+            }
+            result => return result,
+        }
+        Box::pin(work(self.forest().as_listed(tree).await?)).await
+    }
+
+    /// The tree that a row of [`RECEIPT_TREES`] names.
+    async fn tree_in(&self, row: &[u8]) -> Result<Tree> {
+        let tree = baton_wire::decode(row).map_err(|_| Error::malformed("tree of receipts"))?;
+        Ok(self.forest().locate(tree).await?)
     }
 
     /// Keeps the reply to a transaction of a session's own, under its ID as the number.
@@ -115,7 +143,8 @@ impl NodeState {
         }
         let (tree, mut cell) = (self.own_receipts().await?, Vec::with_capacity(reply.len() + 32));
         encode_loaded_row(&receipt(number, None, reply), &mut cell);
-        Ok(forest.put(tree, &key(self.id, place), &cell).await?)
+        let (key, cell) = (&key(self.id, place), &cell);
+        self.following(tree, |tree| forest.put(tree, key, cell).err_into()).await
     }
 
     pub(super) async fn write_receipt(
@@ -127,8 +156,12 @@ impl NodeState {
         reply: &[u8],
     ) -> Result<()> {
         let (tree, receipt) = (self.own_receipts().await?, receipt(number, stub.promised, reply));
-        transaction.note_private([tree]);
-        transaction.put(tree, &key(origin, stub.place), &receipt).await
+        let key = key(origin, stub.place);
+        let put = |tree| {
+            transaction.note_private([tree]);
+            transaction.put(tree, &key, &receipt)
+        };
+        self.following(tree, put).await
     }
 
     /// The reply to one of this life's errands, if a home that is now dead committed it.
@@ -151,7 +184,9 @@ impl NodeState {
         let statement = self.own_statement();
         let get = async |tree, key: &[u8]| statement.get(tree, key, Sight::Latest).await;
         let receipt = match get(RECEIPT_TREES, &home.0.to_be_bytes()).await? {
-            Some(tree) => get(parse_tree(&tree.value)?, &key).await,
+            Some(row) => {
+                self.following(self.tree_in(&row.value).await?, |tree| get(tree, &key)).await
+            }
             None => Ok(None),
         };
         // A tree can be dropped under a life that has been evicted, and then its "no" is not true.
@@ -167,11 +202,10 @@ impl NodeState {
         xid: Xid,
         place: u32,
     ) -> Result<Option<Bytes>> {
-        let look_in = async |(tree, place)| match self
-            .own_statement()
-            .get(tree, &key(xid.life(), place), Sight::Latest)
-            .await
-        {
+        let get = async |tree, place| {
+            self.own_statement().get(tree, &key(xid.life(), place), Sight::Latest).await
+        };
+        let look_in = async |(tree, place)| match self.following(tree, |it| get(it, place)).await {
             Ok(Some(receipt)) => parse(&receipt.value).map(|(number, promised, reply)| {
                 (promised.unwrap_or(Xid(number)) == xid).then(|| Bytes::copy_from_slice(reply))
             }),
@@ -201,25 +235,29 @@ impl NodeState {
         );
         while let Some(row) = rows.next().await? {
             let home = row.key.try_into().map_err(|_| Error::malformed("home of receipts"))?;
-            trees.push((LifeId(u32::from_be_bytes(home)), parse_tree(row.value)?));
+            trees.push((LifeId(u32::from_be_bytes(home)), self.tree_in(row.value).await?));
         }
         Ok(trees)
     }
 
     /// Honours the receipts of the dead origins within a range.
     async fn honour(self: &Arc<Self>, tree: Tree, first: LifeId, last: LifeId) -> Result<()> {
-        let from = Bound::Included(key(first, 0).into());
-        let to = Bound::Included(key(last, u32::MAX).into());
-        let mut rows = self.own_statement().scan(tree, from, to, Direction::Forward, Sight::Latest);
-        let mut promised = Vec::new();
-        loop {
-            match rows.next().await {
-                Ok(Some(row)) => promised.extend(parse(row.value)?.1),
-                // Whoever dropped it had honoured them all, or marked their origins (`lost_receipts`).
-                Ok(None) | Err(Error::TreeDropped) => break,
-                Err(error) => return Err(error),
+        let promised_in = async |tree| {
+            let from = Bound::Included(key(first, 0).into());
+            let to = Bound::Included(key(last, u32::MAX).into());
+            let mut rows =
+                self.own_statement().scan(tree, from, to, Direction::Forward, Sight::Latest);
+            let mut promised = Vec::new();
+            while let Some(row) = rows.next().await? {
+                promised.extend(parse(row.value)?.1);
             }
-        }
+            Ok(promised)
+        };
+        let promised = match self.following(tree, &promised_in).await {
+            // Whoever dropped it had honoured them all, or marked their origins (`lost_receipts`).
+            Err(Error::TreeDropped) => return Ok(()),
+            promised => promised?,
+        };
         let view = self.life.view();
         let of_the_dead = stream::iter(promised.into_iter().filter(|xid| view.fences(xid.life())));
         let record = |xid| self.record_for_the_dead(xid);
@@ -243,7 +281,7 @@ impl NodeState {
     pub(crate) async fn forget_replies(self: &Arc<Self>) -> Result<Vec<Tree>> {
         let trees = self.receipt_trees().await?;
         for &(home, tree) in &trees {
-            match self.forget_replies_at(home, tree).await {
+            match self.following(tree, |tree| self.forget_replies_at(home, tree)).await {
                 Ok(()) | Err(Error::TreeDropped) => {}
                 Err(error) => return Err(error),
             }
@@ -333,7 +371,7 @@ impl NodeState {
     pub(crate) async fn drop_old_receipts(self: &Arc<Self>) -> Result<()> {
         let mut outcome = Ok(());
         for (home, tree) in self.receipt_trees().await? {
-            match self.drop_receipts_if_old(home, tree).await {
+            match self.following(tree, |tree| self.drop_receipts_if_old(home, tree)).await {
                 damaged @ Err(Error::Damaged(_)) => outcome = damaged,
                 other => other?,
             }
