@@ -12,15 +12,17 @@
 
 At first a new address was refused only while the original answered at the old one. A complete copy of a stopped original then took the place. Nothing can tell that from a move, so a moved server now needs a new place.
 
-A copy still passes in two cases, if it has all that the place holds and the original's archive is not running. No system could refuse it there and still admit the original:
+A copy still passed if it had the original's address, as `127.0.0.1` is on any machine, or if only 0.7.0 had written the place. Its bytes can't give it away, but the file system can: `cp`, `rsync` and `tar` make new folders, with new times of creation. A lone server now tells a backup that time, if the handshake shows that it can be asked, and the milestone records it. A writer with another time is refused, unless a node of the last moment is still a member, which makes it a move. Against a moment of 0.7.0, a folder is refused if it was made after that moment. Inode numbers were not used, since some file systems change them at each mount, which would lock the original out.
+
+A snapshot of the disk keeps those times, and so do files that are copied over the original's own. Three replicas are not asked, since each may be moved with its folder. Such a copy still passes in two cases, if the original's archive is not running. No system could refuse a snapshot there and still admit the original:
 
 - It has the original's address. A copy of the whole disk or machine then has the same bytes, names and peers as the original after a restart. Any token that the original keeps is in the copy too, and one that is kept elsewhere must be given to whoever shows those bytes.
-- Only 0.7.0 has written the place. That release recorded neither a run nor an address, so the place holds nothing that the two don't share.
+- Only 0.7.0 has written the place. That release recorded neither a run nor an address, so the place holds nothing that the two don't share. Files that were copied before its last moment pass too.
 
 The original's next backup or archive is then refused with an error that says so.
 
 Where an earlier release mixed two histories, a restore is refused without `--time`, and for the times at which both wrote. It can't tell a time at which only the copy wrote, or a mixture that ended before the place's last two hours.
 
-**Test:** `a_copy_of_the_folder_adds_nothing_to_the_increments_of_the_original` and `an_archive_ousts_that_of_a_copy_which_cannot_see_the_original` in `crates/backup/tests/backup/writers.rs`. `a_copy_at_the_address_of_the_original_adds_nothing_to_its_increments` is expected to fail.
+**Test:** `a_copy_of_the_folder_adds_nothing_to_the_increments_of_the_original` and `an_archive_ousts_that_of_a_copy_which_cannot_see_the_original` in `crates/backup/tests/backup/writers.rs`. `copied_files_at_the_address_of_the_original_add_nothing_to_its_increments` catches the planted `archive-takes-any-folder`. On real processes, a `cp -a` at the same address took the place before this fix and was refused after it, also where 0.7.0 had begun the place. `a_snapshot_at_the_address_of_the_original_adds_nothing_to_its_increments` is expected to fail.
 
-**Cost:** An archive makes two small listings every 2 s. A database that was rolled back behind its archive needs a new place.
+**Cost:** An archive makes two small listings every 2 s. A database that was rolled back behind its archive needs a new place. So does a lone server whose folder is copied to another disk while everything is stopped.

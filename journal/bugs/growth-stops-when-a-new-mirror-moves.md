@@ -12,8 +12,10 @@
 
 The simulated move then showed one more fault, in seeds 22 and 120 of `filling-mirrors` at 177c6c15. If the second mirror moved and the first restarted before the third had its seat, the first took itself for a copy, and the database got a new identity. Amid a growth, an address that is still listed now counts like a seat's.
 
-One moment is open. If the second mirror's disk is lost while the third has its seat and is making its last pass, only one of three folders is whole, and each new mirror waits for the other. Those two may have confirmed a write together.
+One moment stayed open at first. If the second mirror's disk was lost while the third claimed its seat or made its last pass, only one of three folders was whole, and each new mirror waited for the other. Those two may have confirmed a write together, so the second can't be rebuilt from the first alone. But two seats confirm nothing without the first server, and three nothing without it or the third. So the third now finishes from the first alone, and the second is then rebuilt from both.
 
-**Test:** `lost_newcomers`, at 60 moments for each new mirror. The two tests that lose a disk are expected to fail at that moment. The simulated operator moves a new mirror in half of its growths.
+That holds only for the seat's first holder, and only while it keeps running, since its disk could otherwise have been rolled back. So it repeats its first claim, and the others refuse a rival's first claim. If the third restarts in that moment too, two of three are in doubt, and `--sole-survivor` is the way on.
+
+**Test:** `lost_newcomers`, at 60 moments for each new mirror. `what_the_two_new_mirrors_have_confirmed_outlives_the_second` cuts a writer off from the first server, and catches the planted `third-mirror-needs-the-second`. No test has two rivals for the third seat. The simulated operator moves a new mirror in half of its growths.
 
 **Cost:** One more survey for each new mirror.

@@ -14,4 +14,4 @@ A database without block servers keeps to one area, because on a full disk the c
 
 **Test.** `stories::system_area`, with a planted bug for the new blocks and one for the move. No test yet meets a side tree's root that moves between its look-up and its use: with that retry switched off, the story still passed.
 
-**Cost.** The root reserves 8 MiB more, and holds all of the catalog. If only its disk is full, work that lengthens a system tree gets `53100`. Each life of a spread database reads the directory and the system trees' inner nodes once, in the background. The top block of a tree of receipts that was made before `baton finalize` stays in its slice until that node restarts.
+**Cost.** The root reserves 8 MiB more, and holds all of the catalog. If only its disk is full, work that lengthens a system tree gets `53100`. Each life of a spread database reads the directory and the system trees' inner nodes once, in the background.

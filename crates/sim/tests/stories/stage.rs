@@ -49,7 +49,7 @@ pub fn expose_in(
     (0..SEEDS).find_map(|seed| tell(seed).err()).unwrap_or_else(|| panic!("{bug} went unnoticed"))
 }
 
-fn verdict(scenario: Scenario, story: impl AsyncFn(&Stage) + 'static) -> Verdict {
+pub fn verdict(scenario: Scenario, story: impl AsyncFn(&Stage) + 'static) -> Verdict {
     if let Ok(filter) = std::env::var("BATON_SIM_LOG") {
         baton_sim::print_logs(filter.parse().expect("BATON_SIM_LOG is a level or a list of them"));
     }

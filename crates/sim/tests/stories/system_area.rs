@@ -192,5 +192,8 @@ fn each_proxied_commit_counts_once_while_the_receipts_move() {
         assert_eq!(stage.problems().await, [""; 0]);
     };
     (0..4).for_each(|seed| tell_once(proxied_and_behind(seed), story));
-    expose_in("moved-receipts-count-as-dropped", proxied_and_behind, story);
+    // The move overtakes a commit in about half of the seeds.
+    let planted = |seed| proxied_and_behind(seed).with_bug(Some("moved-receipts-count-as-dropped"));
+    let violation = (0..40).find_map(|seed| verdict(planted(seed), story).err());
+    assert!(violation.expect("the bug is caught").to_string().contains("was dropped"));
 }
