@@ -100,7 +100,9 @@ impl Binder<'_, '_> {
         }
         let expr = match (&expr.kind, expr.ty) {
             (&Kind::Param(at), Type::Unknown) if to.domain.is_some() && self.is_untyped(at) => {
-                return self.parameter_of_domain(at, to).map(Some);
+                let value = self.parameter_of_domain(at, to)?;
+                self.assigned_parameters.extend((context == CastContext::Assignment).then_some(at));
+                return Ok(Some(value));
             }
             (_, Type::Unknown) if to.steers_literals(&self.env.access().directory()) => {
                 self.fitted_literal(expr, to, context)?
@@ -132,7 +134,7 @@ impl Binder<'_, '_> {
         self.parameters.as_ref().is_some_and(|types| types[parameter] == Type::Unknown)
     }
 
-    /// From now on the parameter is a value of the domain, wherever it stands.
+    /// From now on the parameter is a value of the domain. But see [`Binder::assigned_parameters`].
     fn parameter_of_domain(&mut self, at: usize, domain: Declared) -> Result<Expr> {
         self.look_up_rows_of(domain.ty)?;
         self.infer_parameter(at, domain.ty)?;

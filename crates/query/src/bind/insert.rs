@@ -83,6 +83,8 @@ impl Binder<'_, '_> {
 
         let mut rules = self.rules(&table)?;
         let written = self.target_item(&rules.row, alias.clone(), *span);
+        // As in PostgreSQL, the later clauses see the domains that the columns gave to parameters.
+        self.assigned_parameters.clear();
         let on_conflict =
             on_conflict.as_ref().map(|on| self.on_conflict(on, &rules, insert)).transpose()?;
         self.add_triggers(&mut rules, Events::INSERT, &[])?;

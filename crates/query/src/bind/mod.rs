@@ -73,6 +73,8 @@ pub(crate) struct Binder<'a, 'e> {
     parameters: Option<Vec<Type>>,
     /// Those that the client gave a type, and those that were inferred to be of a domain.
     declared_parameters: Vec<Option<Declared>>,
+    /// Those that got their domain from a column. It must not round what the other columns get.
+    assigned_parameters: std::collections::BTreeSet<usize>,
     slots: Vec<SlotInfo>,
     /// The enclosing queries, outermost first.
     levels: Vec<Level>,
@@ -141,6 +143,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             lookups,
             parameters: None,
             declared_parameters: Vec::new(),
+            assigned_parameters: Default::default(),
             slots: Vec::new(),
             levels: Vec::new(),
             subqueries: Vec::new(),

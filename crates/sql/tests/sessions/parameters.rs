@@ -90,3 +90,31 @@ fn the_parameter_of_nextval_is_a_regclass() {
         assert_eq!(session.answer().await, "1, SELECT 1");
     });
 }
+
+/// PostgreSQL refuses these with `42P08`.
+#[test]
+fn a_columns_domain_does_not_round_a_parameter_for_other_columns() {
+    with_session(async |session| {
+        session.run("CREATE DOMAIN cents numeric(12, 2)").await;
+        session.run("CREATE TABLE fee (billed cents, exact numeric)").await;
+        for sql in [
+            "INSERT INTO fee VALUES ($1, $1::numeric)",
+            "INSERT INTO fee VALUES ($1, $1), ($1, $1)",
+            "UPDATE fee SET billed = $1, exact = $1::numeric",
+            "UPDATE fee SET billed = $1, exact = $1",
+        ] {
+            session.send([
+                parse("", sql),
+                bind("", "", &["0.0049"]),
+                execute("", 0),
+                Request::Sync,
+            ]);
+            assert!(!session.answer().await.contains("ERROR"), "{sql}");
+            assert_eq!(
+                session.ask("SELECT DISTINCT * FROM fee").await,
+                "0.00|0.0049, SELECT 1",
+                "{sql}"
+            );
+        }
+    });
+}
