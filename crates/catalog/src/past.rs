@@ -71,17 +71,27 @@ impl Access {
         }
         // No scan reads a parent's own tree, which says whether the table has taken another's name.
         self.transaction().had_rows(parent.tree, snapshot).await.or_sql()?;
-        let Some(list) = self.partitions_at(parent.oid, Some(snapshot)).await? else {
-            return Ok(None);
-        };
         let by_others = match self.has_changes() {
             true => self.committed_table(parent.oid, None).await?,
             false => None,
         };
+        if self.has_changes() && by_others.is_none() {
+            return Ok(None);
+        }
         let latest = by_others.as_deref().unwrap_or(parent);
         let is_rewritten = latest.tree != parent.tree;
         let [latest, own] =
             [latest, parent].map(|it| it.partitioning.as_ref().expect("it has partitions"));
+        // A parent that others have made since had no partitions.
+        let list = self.partitions_at(parent.oid, Some(snapshot)).await?;
+        let list = list.unwrap_or(Partitioning { partitions: Vec::new(), leaving: None, ..*own });
+        // It is not this transaction's doing if the plan passes over a partition that is leaving.
+        let latest = &mut latest.clone();
+        if let Some(leaving) = latest.leaving
+            && own.partitions.iter().all(|it| it.table != leaving.table)
+        {
+            latest.remove(leaving.table);
+        }
         let only_in = |one: &Partitioning, other: &Partitioning| {
             let others = BTreeMap::from_iter(other.partitions.iter().map(|it| (it.table, it)));
             let only = one.partitions.iter().filter(|it| others.get(&it.table) != Some(it));

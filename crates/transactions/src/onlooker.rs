@@ -32,7 +32,7 @@ impl Transaction {
     /// Call it if a read leaves out a tree which a newer snapshot would include, or the reverse. It fails
     /// if the transaction has written there, since its own rows belong where the tree does now.
     pub fn read_as_formerly(&self, tree: Tree) -> Result<()> {
-        if self.0.writes.borrow().spans.0.iter().any(|span| span.tree == tree) {
+        if self.has_written(tree) {
             return Err(Error::SnapshotTooOld);
         }
         self.0.has_outdated_read.set(self.isolation() == Isolation::Serializable);

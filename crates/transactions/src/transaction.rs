@@ -278,6 +278,7 @@ impl Transaction {
 
     pub fn has_written(&self, tree: baton_tree::Tree) -> bool {
         self.0.writes.borrow().spans.0.iter().any(|span| span.tree == tree)
+            || self.0.posts.borrow().go_to(tree)
     }
 
     /// A snapshot for a statement: a new one at read committed, and otherwise always the first.

@@ -136,6 +136,10 @@ impl<'a> Cx<'a> {
             if conflict.after_snapshot {
                 return Err(to_sql_error(Error::ConcurrentUpdate));
             }
+            let named = &insert.rules.row.table;
+            if named.partitioning.is_some() {
+                Box::pin(self.require_in_snapshot(named, table)).await?;
+            }
             let Some(update) = &on_conflict.update else { return Ok(false) };
             if conflict.already_written {
                 return Err(twice());

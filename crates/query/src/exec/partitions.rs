@@ -13,7 +13,7 @@ use baton_values::{Oid, Result, Value};
 use super::Cx;
 use super::scan::{Sieve, direction, wanted_columns};
 use super::usage::Reading;
-use crate::plan::{Partitions, Scan};
+use crate::plan::{Node, Operator, Partitions, Scan};
 
 /// Takes a key from a scan of partitions apart, into a partition's position and a key within that.
 pub(super) fn split_key(key: &[u8]) -> (usize, &[u8]) {
@@ -91,13 +91,48 @@ impl<'a> Cx<'a> {
             // A row's key serves to lock or change it, or to name its partition, all by the plan's list.
             let wants_keys = scan.wanted[parent.columns.len()];
             let found = self.run.env.access().former_partition(parent, oid, snapshot).await?;
-            let table = found.filter(|_| !wants_keys).ok_or(Error::SnapshotTooOld).or_sql()?;
+            // A statement that names it too, as a new view may, takes it to have left.
+            let table = found
+                .filter(|_| !wants_keys && !self.scans(oid))
+                .ok_or(Error::SnapshotTooOld)
+                .or_sql()?;
             transaction.read_as_formerly(table.tree).or_sql()?;
             detached.push(table);
         }
         chosen.sort_unstable();
         chosen.dedup();
+        // The transaction may have put a detached row's key into a partition that has taken over.
+        if !detached.is_empty() && parent.indexes.iter().any(|it| it.is_unique()) {
+            let by = parent.partitioning.as_ref().expect("it has partitions");
+            let is_heir =
+                |it: &Partition| it.bound.is_none() || !former.list.partitions.contains(it);
+            let mut written = chosen.iter().filter(|at| transaction.has_written(tables[**at].tree));
+            if written.any(|at| is_heir(&by.partitions[*at])) {
+                return Err(Error::SnapshotTooOld).or_sql();
+            }
+        }
         Ok(Chosen { listed: chosen, detached })
+    }
+
+    /// Whether the statement reads this table under its own name.
+    fn scans(self, table: Oid) -> bool {
+        let mut is_scan =
+            |it: &Node| matches!(&it.operator, Operator::Scan(it) if it.row.table.oid == table);
+        let mut trees = self.run.subqueries.iter().map(|it| &it.node).chain(self.run.root);
+        trees.any(|tree| tree.any(&mut is_scan))
+    }
+
+    /// Above read committed, fails if the snapshot passes over the rows of this `partition` of `parent`.
+    pub(super) async fn require_in_snapshot(self, parent: &Table, partition: &Table) -> Result<()> {
+        let transaction = self.statement().transaction();
+        if let Some(snapshot) = transaction.snapshot_if_taken()
+            && let Some(former) = self.former_partitions(parent).await?
+            && former.gained.contains(&partition.oid)
+            && transaction.had_rows(partition.tree, snapshot).await.or_sql()?
+        {
+            return Err(Error::SnapshotTooOld).or_sql();
+        }
+        Ok(())
     }
 
     async fn former_partitions(self, parent: &Table) -> Result<Option<Rc<FormerPartitions>>> {

@@ -340,3 +340,88 @@ fn a_detached_partition_does_not_outlast_the_snapshots_own_changes() {
         assert_eq!(audit.ask(TOTAL).await, "100, SELECT 1");
     });
 }
+
+/// What a snapshot of the ledger answers to `sql`, once another session has committed `change`.
+fn check_after(change: &'static str, sql: &'static str, answer: &'static str) {
+    with_two(1, async move |_, job, audit| {
+        job.run(&format!("{LEDGER}; CREATE TABLE rest PARTITION OF entry DEFAULT")).await;
+        job.run("CREATE VIEW books AS TABLE entry").await;
+        audit.run(SNAPSHOT).await;
+        job.run(change).await;
+        assert_eq!(audit.ask(sql).await, answer, "the snapshot is misled by {change}: {sql}");
+    });
+}
+
+#[test]
+fn a_snapshot_does_not_show_a_detached_key_beside_its_own() {
+    const DETACH: &str = "ALTER TABLE entry DETACH PARTITION jan";
+    const REPLACE: &str = "ALTER TABLE entry DETACH PARTITION jan;
+        CREATE TABLE heir PARTITION OF entry FOR VALUES IN (1)";
+    const REFUSED: &str = "INSERT 0 1, ERROR:  40001";
+    check_after(
+        DETACH,
+        "INSERT INTO entry VALUES (1) ON CONFLICT DO NOTHING; TABLE entry",
+        REFUSED,
+    );
+    check_after(DETACH, "INSERT INTO rest VALUES (1); SELECT FROM entry WHERE month = 1", REFUSED);
+    check_after(REPLACE, "INSERT INTO entry VALUES (1); TABLE entry", REFUSED);
+    let beside = "UPDATE entry SET cents = 31 WHERE month = 2; SELECT sum(cents) FROM entry";
+    check_after(REPLACE, beside, "UPDATE 1, 101, SELECT 1");
+}
+
+#[test]
+fn an_upsert_does_not_meet_a_row_that_was_attached_after_its_snapshot() {
+    const ATTACH: &str = "ALTER TABLE entry ATTACH PARTITION mar FOR VALUES IN (3)";
+    check_after(ATTACH, "INSERT INTO entry VALUES (3) ON CONFLICT DO NOTHING", "ERROR:  40001");
+    let update = "INSERT INTO entry VALUES (3) ON CONFLICT (month) DO UPDATE SET cents = 0";
+    check_after(ATTACH, update, "ERROR:  40001");
+    check_after(ATTACH, "INSERT INTO entry VALUES (2) ON CONFLICT DO NOTHING", "INSERT 0 0");
+    check_after(ATTACH, "INSERT INTO mar VALUES (3) ON CONFLICT DO NOTHING", "INSERT 0 0");
+    let create = "CREATE TABLE apr PARTITION OF entry FOR VALUES IN (4)";
+    check_after(create, "INSERT INTO entry VALUES (4), (4) ON CONFLICT DO NOTHING", "INSERT 0 1");
+}
+
+#[test]
+fn a_snapshot_does_not_count_an_archived_partition_twice() {
+    let to_parent = "ALTER TABLE entry DETACH PARTITION jan;
+        CREATE TABLE archive (LIKE entry) PARTITION BY LIST (month);
+        ALTER TABLE archive ATTACH PARTITION jan FOR VALUES IN (1)";
+    let both = "SELECT sum(cents) FROM (TABLE entry UNION ALL TABLE archive) t";
+    check_after(to_parent, both, "100, SELECT 1");
+    let to_view = "ALTER TABLE entry DETACH PARTITION jan;
+        CREATE OR REPLACE VIEW books AS TABLE entry UNION ALL TABLE jan";
+    check_after(to_view, "SELECT sum(cents) FROM books", "ERROR:  40001");
+    let own = "CREATE TABLE mine (LIKE entry) PARTITION BY LIST (month);
+        ALTER TABLE mine ATTACH PARTITION mar DEFAULT; TABLE mine";
+    check_after(to_parent, own, "CREATE TABLE, ALTER TABLE, 3|5, SELECT 1");
+}
+
+#[test]
+fn a_snapshots_own_ddl_does_not_hide_a_leaving_partition() {
+    with_two(1, async |_, job, audit| {
+        job.run(LEDGER).await;
+        audit.run(&format!("{SNAPSHOT}; SAVEPOINT s; TABLE entry")).await;
+        job.run("SET statement_timeout = 1000").await;
+        let detach = "ALTER TABLE entry DETACH PARTITION jan CONCURRENTLY";
+        assert_eq!(job.ask(detach).await, "ERROR:  57014");
+        audit.run("ROLLBACK TO s").await;
+        job.run("ALTER TABLE entry ADD memo text").await;
+        audit.run("CREATE TEMP TABLE scratch (n int)").await;
+        assert_eq!(audit.ask(TOTAL).await, "ERROR:  40001");
+    });
+}
+
+/// Expected to fail: an insert looks for its key only in the partition that takes it now.
+#[test]
+#[should_panic(expected = "the key shows twice")]
+fn a_snapshot_does_not_show_a_key_of_the_default_partition_beside_its_own() {
+    with_two(1, async |_, job, audit| {
+        job.run(LEDGER).await;
+        job.run("CREATE TABLE rest PARTITION OF entry DEFAULT; INSERT INTO rest VALUES (4)").await;
+        audit.run(SNAPSHOT).await;
+        job.run("DELETE FROM rest; CREATE TABLE apr PARTITION OF entry FOR VALUES IN (4)").await;
+        let answer =
+            audit.ask("INSERT INTO entry VALUES (4); SELECT FROM entry WHERE month = 4").await;
+        assert!(!answer.ends_with("SELECT 2"), "the key shows twice");
+    });
+}

@@ -130,19 +130,25 @@ async fn keep_altering(node: &Node, end: Instant) {
     }
 }
 
+async fn start_posting_nodes(cluster: &Cluster) -> Vec<Node> {
+    let mut nodes = Vec::new();
+    let config = baton_transactions::Config {
+        queue_for_posts: 1e-3,
+        placement_period: Duration::from_millis(50),
+        ..Default::default()
+    };
+    for id in 1..=3 {
+        nodes.push(cluster.start_node_with(id, config.clone()).await);
+    }
+    nodes
+}
+
 #[test]
 fn posted_rows_are_there_exactly_if_their_commits_were_confirmed() {
     for seed in seeds(1..3) {
         baton_simhost::run(seed, async move {
-            let (cluster, mut nodes) = (Cluster::new(), Vec::new());
-            let config = baton_transactions::Config {
-                queue_for_posts: 1e-3,
-                placement_period: Duration::from_millis(50),
-                ..Default::default()
-            };
-            for id in 1..=3 {
-                nodes.push(cluster.start_node_with(id, config.clone()).await);
-            }
+            let cluster = Cluster::new();
+            let nodes = start_posting_nodes(&cluster).await;
             nodes[0].connect().await.run(SCHEMA).await;
             let (record, end) = (Record::default(), now() + Duration::from_secs(10));
             let clients = nodes.iter().cycle().take(9).map(|it| keep_entering(it, &record, end));
@@ -166,4 +172,40 @@ fn posted_rows_are_there_exactly_if_their_commits_were_confirmed() {
             }
         });
     }
+}
+
+#[test]
+fn a_row_that_was_posted_to_a_newly_attached_table_is_not_hidden_from_its_writer() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::new();
+        let nodes = start_posting_nodes(&cluster).await;
+        let mut admin = nodes[0].connect().await;
+        let schema = "CREATE TABLE ledger (id serial PRIMARY KEY) PARTITION BY RANGE (id);
+            CREATE TABLE part (LIKE ledger INCLUDING ALL)";
+        admin.run(schema).await;
+        let is_done = Cell::new(false);
+        let load = nodes.iter().cycle().take(9).map(async |node| {
+            let mut session = node.connect().await;
+            while !is_done.get() {
+                session.ask("INSERT INTO part DEFAULT VALUES").await;
+            }
+        });
+        let story = async {
+            sleep(Duration::from_secs(1)).await;
+            for node in nodes.iter().cycle().take(9) {
+                let mut writer = node.connect().await;
+                writer.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT").await;
+                admin.run("ALTER TABLE ledger ATTACH PARTITION part DEFAULT").await;
+                sleep(Duration::from_millis(300)).await;
+                writer.run("INSERT INTO ledger DEFAULT VALUES").await;
+                let own = "SELECT FROM ledger WHERE id = (SELECT lastval())";
+                assert_eq!(writer.ask(own).await, "ERROR:  40001");
+                writer.run("ROLLBACK").await;
+                admin.run("ALTER TABLE ledger DETACH PARTITION part").await;
+            }
+            is_done.set(true);
+        };
+        futures::join!(join_all(load), story);
+        assert!(times_reached("post: the holder splits a leaf") > 0);
+    });
 }

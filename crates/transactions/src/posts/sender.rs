@@ -87,6 +87,10 @@ impl Posts {
         }
     }
 
+    pub fn go_to(&self, tree: Tree) -> bool {
+        self.to(tree).next().is_some()
+    }
+
     fn to(&self, tree: Tree) -> impl Iterator<Item = &Sent> {
         self.0.iter().map(Rc::as_ref).filter(move |sent| sent.post.tree == tree)
     }
