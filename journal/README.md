@@ -144,6 +144,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [How the cluster is simulated](simulator.md)
 - [Results of the large checks](measured-checks.md)
 - [The promises, listed again](promises-compared.md)
+- [What became of the narrowed promises](narrowed-promises.md)
 - [Changed tests, checked by a model that wrote none of them](changed-tests.md)
 - [The audit of 0.7.0](audit-of-0.7.0.md)
 

@@ -43,3 +43,8 @@ Open. Each has a test that is expected to fail, in `crates/sql/tests/sessions/op
 Seen once or only read, in the repairs of 0.5.0, and not followed up:
 
 - sqlx's `describe` gets `0A000` for `EXPLAIN (FORMAT JSON)`.
+
+## Followed up
+
+- `EXCEPTION WHEN query_canceled` catches a statement's timeout in PostgreSQL 15, and not in Baton. The manual says so, and `frames::an_endless_loop_lets_others_run_and_meets_a_timeout_or_a_cancel` requires it. Both catch a `RAISE query_canceled`.
+- `fresh_alias` may read an outline, but `shown` asks for each of the same relations whole, so the text is then made again. `outlines::a_made_up_alias_avoids_the_columns_of_a_table_in_outline` holds that.
