@@ -8,9 +8,9 @@
 
 **Cause:** The report took the lock that orders notifications before it checked its reads, because that check begins by fixing the commit's timestamp, and listeners went by timestamps.
 
-**Fix:** It checks its reads first. Then it takes the lock and a second timestamp, which it stores in a row after its notifications, and by which listeners hear it.
-To check only the changed leaves under the lock would not do, since it takes a read of each leaf to know which those are.
+**Fix:** It checks its reads first. Under the lock it checks only the leaves that its cache can't vouch for.
+The first fix gave its notifications a second timestamp instead, and so [broke their order](serializable-notification-is-heard-late.md).
 
 **Test:** sql `notifications::a_long_certification_holds_up_no_other_notifying_commit_and_is_heard_after_it`.
 
-**Cost:** One more round trip and one more row for a serializable writer that notifies. That row needs level 2. Until `baton finalize` such a commit takes no turn, as in 0.7.0.
+**Cost:** One more round trip for a serializable writer that notifies. A report still holds the others up while it reads what its node's cache could not keep.

@@ -557,10 +557,9 @@ impl Transaction {
             && self.0.has_changed_shared_rows.get()
             && !baton_host::planted!("serializable-reads-not-checked")
         {
-            let certify = Box::pin(self.certify(writer, reads));
             match notifies {
-                true => Box::pin(self.take_turn_to_notify_after(certify)).await?,
-                false => certify.await?,
+                true => Box::pin(self.certify_in_turn(writer, reads)).await?,
+                false => Box::pin(self.certify(writer, reads)).await?,
             }
         } else if notifies && !baton_host::planted!("notifications-durable-in-any-order") {
             Box::pin(self.lock_order_of_notifications()).await?;

@@ -11,7 +11,7 @@ use std::ops::Range;
 use baton_host::Instant;
 use baton_model::HashMap;
 
-use super::{Checker, Verdict, require};
+use super::{Checker, Verdict, Violation, require};
 use crate::history::{Attempt, AttemptId, History, Isolation, Reading};
 
 const NEVER: Instant = Instant::from_nanos(u64::MAX);
@@ -37,7 +37,16 @@ pub fn commits_and_snapshots_fit_one_timeline(history: &History) -> Verdict {
     let mut order = Order::default();
     order.add_commits(history);
     history.attempts.iter().for_each(|attempt| order.add_snapshots(attempt));
-    order.place()
+    order.place()?;
+    if history.heard.is_empty() {
+        return Ok(());
+    }
+    // Listeners hear the commits in the order of those same instants.
+    for pair in history.heard.iter().flat_map(|heard| heard.windows(2)) {
+        let [first, next] = [0, 1].map(|at| order.commits.get(&pair[at].writer).copied());
+        order.precede(first, next);
+    }
+    order.place().map_err(|misfit| Violation { checker: Checker::Notifications, ..misfit })
 }
 
 impl Order {

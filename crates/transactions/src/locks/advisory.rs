@@ -110,7 +110,7 @@ impl Transaction {
         }
     }
 
-    /// Takes the lock that a realm's notifying commits pass on, before each gets its turn. They
+    /// Takes the lock that a realm's notifying commits pass on, before each gets its timestamp. They
     /// so become durable in the order in which listeners hear them, and no backup has only a later one.
     /// Its key is too short to be a client's. Whoever holds it waits for no other lock.
     pub(crate) async fn lock_order_of_notifications(&self) -> Result<()> {

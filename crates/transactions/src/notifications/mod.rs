@@ -46,7 +46,6 @@ impl Notification {
 /// A place in the order of all notifications.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Position {
-    /// Its transaction's turn. See `rows`.
     committed: Timestamp,
     /// Among those of its transaction.
     index: usize,

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::Level;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -34,7 +33,6 @@ struct Serials {
 pub(crate) struct Unfinished {
     node: Arc<NodeState>,
     serial: u64,
-    floor: u64,
 }
 
 impl Drop for Unfinished {
@@ -61,33 +59,10 @@ impl Transaction {
             unfinished.insert(*last);
             (*last, *unfinished.first().expect("it has one"))
         };
-        let earlier =
-            self.0.notifying.replace(Some(Unfinished { node: node.clone(), serial, floor }));
+        let earlier = self.0.notifying.replace(Some(Unfinished { node: node.clone(), serial }));
         assert!(earlier.is_none(), "a transaction writes its notifications once");
         self.note_private([system::NOTIFICATIONS]);
         rows::write(self, serial, floor, notifications).await
-    }
-
-    /// A certification fixes the commit's timestamp and may then take long, so it must not hold the lock
-    /// that orders notifications. They get a later timestamp of their own, under that lock.
-    pub(crate) async fn take_turn_to_notify_after(
-        &self,
-        certify: impl Future<Output = Result<()>>,
-    ) -> Result<()> {
-        let node = self.node();
-        // Programs of level 1 can't read a turn. Nor do they take the lock, so there is no order to keep.
-        if node.life.view().level < Level::SECOND {
-            return certify.await;
-        }
-        baton_host::observe!("written-at", Level::SECOND.0.into());
-        let numbers = self.0.notifying.borrow().as_ref().map(|it| (it.serial, it.floor));
-        let (serial, floor) = numbers.expect("it notifies");
-        rows::write_turn(self, serial, floor, None).await?;
-        certify.await?;
-        self.lock_order_of_notifications().await?;
-        let ticking = node.pipeline.unique_timestamp(self.writer()?);
-        let turn = self.connection().interruptible(ticking).await??;
-        rows::write_turn(self, serial, floor, Some(turn)).await
     }
 }
 

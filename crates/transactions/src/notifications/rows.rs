@@ -6,10 +6,6 @@
 //! given out. All are big-endian. Whatever lies below the floor of a row has committed before it, if
 //! at all. So a reader goes back from each life's end, and stops at the floor of a row that it has had.
 //!
-//! Listeners hear a transaction at its *turn*, which is the time of its commit unless it was certified.
-//! Then, from level 2 on, it has a last row with a later time in place of a piece's bytes. That row is
-//! empty until after the commit has its timestamp, so a reader's copy of the leaf may lack the time.
-//!
 //! Old rows are removed outside any transaction, after a mark has been raised to their timestamps.
 
 use std::ops::Bound;
@@ -32,8 +28,6 @@ use crate::{
 
 /// The key of the mark. It lies before those of the first life.
 const TRIMMED: &[u8] = &[0];
-/// The number of the row that holds a transaction's turn.
-const TURN: u32 = u32::MAX;
 const FIRST_LIFE: LifeId = LifeId(1);
 /// A reader keeps this much of the newest rows that it lists for each member, and fetches the others again
 /// in their turn. The newest lie in a leaf that its writer keeps taking back.
@@ -68,36 +62,6 @@ impl Piece {
         };
         parse().ok_or_else(|| Error::malformed("notification"))
     }
-
-    /// Its transaction's turn, if it is that one's last row.
-    async fn turn(&self, statement: &Statement) -> Result<Timestamp> {
-        if self.number != TURN {
-            return Ok(self.committed);
-        }
-        if self.bytes.is_empty() {
-            rare!("notifications: a turn is read again");
-            return self.stored_turn(statement).await?.ok_or(Error::SnapshotTooOld);
-        }
-        parse_turn(&self.bytes)
-    }
-
-    async fn stored_turn(&self, statement: &Statement) -> Result<Option<Timestamp>> {
-        let key = key(self.life, self.serial, TURN);
-        let row = Box::pin(statement.get(NOTIFICATIONS, &key, Sight::Latest)).await?;
-        row.map(|row| parse_turn(&row.value)).transpose()
-    }
-
-    /// Whether its transaction's turn came after a time.
-    async fn is_after(&self, time: Timestamp, statement: &Statement) -> Result<bool> {
-        Ok(self.committed > time
-            || (!planted!("notifications-trimmed-before-their-turn")
-                && self.stored_turn(statement).await? > Some(time)))
-    }
-}
-
-fn parse_turn(value: &[u8]) -> Result<Timestamp> {
-    let turn = value.last_chunk().ok_or_else(|| Error::malformed("notification"))?;
-    Ok(Timestamp(u64::from_be_bytes(*turn)))
 }
 
 fn scan(statement: &Statement, from: Vec<u8>, to: Vec<u8>, direction: Direction) -> Scan {
@@ -121,22 +85,11 @@ pub(super) async fn write(
     Ok(())
 }
 
-pub(super) async fn write_turn(
-    transaction: &Transaction,
-    serial: u64,
-    floor: u64,
-    turn: Option<Timestamp>,
-) -> Result<()> {
-    let mut value = floor.to_be_bytes().to_vec();
-    value.extend(turn.iter().flat_map(|turn| turn.0.to_be_bytes()));
-    transaction.put(NOTIFICATIONS, &key(transaction.node().id, serial, TURN), &value).await
-}
-
 /// One transaction's notifications, which have been found but not read.
 struct Batch {
     life: LifeId,
     serial: u64,
-    turn: Timestamp,
+    committed: Timestamp,
     pieces: u32,
     /// The last of the pieces, in falling order.
     kept: Vec<Vec<u8>>,
@@ -145,7 +98,7 @@ struct Batch {
 impl Batch {
     /// It holds little more than one notification at a time.
     async fn read(self, statement: &Statement, take: &mut impl AsyncFnMut(Placed)) -> Result<()> {
-        let Self { life, serial, turn, pieces, mut kept } = self;
+        let Self { life, serial, committed, pieces, mut kept } = self;
         let unkept = pieces - kept.len() as u32;
         let (from, to) = (key(life, serial, 0), key(life, serial, unkept));
         let mut rows = scan(statement, from, to, Direction::Forward);
@@ -161,7 +114,7 @@ impl Batch {
             encoded.extend(bytes.ok_or(Error::SnapshotTooOld)?);
             let mut rest = &encoded[..];
             while let Some(notification) = take_first(&mut rest)? {
-                take((Position { committed: turn, index }, Arc::new(notification))).await;
+                take((Position { committed, index }, Arc::new(notification))).await;
                 index += 1;
                 statement.transaction().connection().pace().await?;
             }
@@ -183,7 +136,7 @@ fn take_first(encoded: &mut &[u8]) -> Result<Option<Notification>> {
     }
 }
 
-/// Gives `take`, in order, those whose turns came `after` a time and by the statement's snapshot. They
+/// Gives `take`, in order, those that the statement's snapshot shows and that committed `after` a time. They
 /// are durable. It fails with [`Error::SnapshotTooOld`] unless it can tell which those are.
 pub(super) async fn read(
     statement: &Statement,
@@ -207,7 +160,7 @@ pub(super) async fn read(
         connection.confirm().await?;
     }
     if !planted!("notifications-in-order-of-keys") {
-        batches.sort_by_key(|batch| batch.turn);
+        batches.sort_by_key(|batch| batch.committed);
     }
     for batch in batches {
         batch.read(statement, &mut take).await?;
@@ -224,19 +177,13 @@ async fn list(
 ) -> Result<Vec<Batch>> {
     let before = |end| scan(statement, key(first, 0, 0), key(end, 0, 0), Direction::Backward);
     let (mut rows, mut new, mut bytes, mut stop) = (before(end), Vec::<Batch>::new(), 0, None);
-    let (snapshot, mut last, mut turn) = (statement.snapshot().await?, None, Timestamp(0));
     while let Some(piece) = rows.next().await?.map(Piece::of).transpose()? {
         let (life, serial) = (piece.life, piece.serial);
         stop = stop.filter(|(known, _)| *known == life);
-        if last.replace((life, serial)) != last {
-            turn = piece.turn(statement).await?;
-        }
-        if piece.number == TURN || turn > snapshot {
-            continue;
-        }
-        if turn > after {
+        if piece.committed > after {
             if new.last().is_none_or(|batch| (batch.life, batch.serial) != (life, serial)) {
-                new.push(Batch { life, serial, turn, pieces: piece.number + 1, kept: Vec::new() });
+                let (committed, pieces) = (piece.committed, piece.number + 1);
+                new.push(Batch { life, serial, committed, pieces, kept: Vec::new() });
             }
             bytes += piece.bytes.len();
             if let Some(batch) = new.last_mut().filter(|_| bytes <= KEPT_BYTES) {
@@ -317,7 +264,7 @@ impl NodeState {
         Ok(())
     }
 
-    /// Removes this life's rows whose turns had come by `due`. The oldest member takes the dead lives'
+    /// Removes this life's rows that had committed by `due`. The oldest member takes the dead lives'
     /// too. Says whether any of theirs are left.
     pub(super) async fn trim_notifications(self: &Arc<Self>, due: Timestamp) -> Result<bool> {
         let (view, statement) = (self.life.view(), self.own_statement());
@@ -330,10 +277,10 @@ impl NodeState {
         let (mut rows, mut is_marked, mut are_any_left) = (from(first), false, false);
         let logged = baton_cache::Tally::default();
         while let Some(row) = rows.next().await? {
-            let piece @ Piece { life, .. } = Piece::of(row)?;
+            let Piece { life, committed, .. } = Piece::of(row)?;
             if life != self.id && !view.fences(life) {
                 rows = from(next(life));
-            } else if piece.is_after(due, &statement).await? {
+            } else if committed > due {
                 are_any_left = true;
             } else {
                 if !std::mem::replace(&mut is_marked, true) {
