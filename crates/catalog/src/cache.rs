@@ -51,6 +51,8 @@ pub(crate) struct Cached {
 #[derive(Default)]
 pub(crate) struct Definitions {
     pub directory: Option<(SchemaVersion, Arc<Directory>)>,
+    /// No earlier than the commit of that version of the database's own directory.
+    pub schemas_since: Option<(SchemaVersion, Timestamp)>,
     pub relations: HashMap<Oid, Cached>,
     /// Only hints: the relation itself says what its name is now.
     pub names: HashMap<Vec<u8>, Oid>,

@@ -14,6 +14,7 @@ mod databases;
 mod decoy;
 mod due;
 mod error;
+mod former_names;
 mod lists;
 mod load;
 mod outline;

@@ -157,6 +157,11 @@ impl Access {
     /// snapshots that would get the same answer. Work that is not recorded, such as `COPY FROM` or a
     /// foreign key's action, never reads at an older snapshot than its transaction's.
     fn may_rely_on(&self, time: Timestamp) -> bool {
+        self.snapshot_before(time).is_none()
+    }
+
+    /// The plan's snapshot, if it [may not rely](Access::may_rely_on) on this time.
+    pub(crate) fn snapshot_before(&self, time: Timestamp) -> Option<Timestamp> {
         let snapshot = match &*self.recording.borrow() {
             Some(recording) => recording.snapshot,
             None => self.transaction().snapshot_if_taken(),
@@ -167,7 +172,7 @@ impl Access {
             Some(Recording { since, .. }) => *since = Some(time).max(*since),
             None => {}
         }
-        older.is_none()
+        older
     }
 
     /// Notes each relation that is locked from now until [`Access::finish_recording`], for a plan

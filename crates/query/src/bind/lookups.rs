@@ -26,6 +26,8 @@ enum Question {
 #[derive(Clone, PartialEq)]
 enum Sought {
     Name(Name),
+    /// That of an insert, which reads no earlier rows.
+    Destination(Name),
     Oid(Oid),
 }
 
@@ -60,6 +62,12 @@ impl Question {
             Question::Relation(sought, lock) => {
                 let found = match sought {
                     Sought::Name(name) => {
+                        let (qualifier, name) = (name.qualifier(), &name.name);
+                        let found = access.relation(qualifier, name, lock).await?;
+                        Box::pin(access.require_no_swap(qualifier, name, &found)).await?;
+                        found
+                    }
+                    Sought::Destination(name) => {
                         access.relation(name.qualifier(), &name.name, lock).await?
                     }
                     Sought::Oid(oid) => {
@@ -77,7 +85,7 @@ impl Question {
                 Box::new(access.type_named(name.qualifier(), &name.name).await?)
             }
             Question::RowType(relation) => Box::new(access.find_row_type(relation).await?),
-            Question::Routines(Sought::Name(name)) => {
+            Question::Routines(Sought::Name(name) | Sought::Destination(name)) => {
                 Box::new(access.routines(name.qualifier(), &name.name).await?)
             }
             Question::Routines(Sought::Oid(oid)) => Box::new(vec![access.routine(oid).await?]),
@@ -207,7 +215,11 @@ impl Binder<'_, '_> {
         lock: TableLock,
         privileges: Privileges,
     ) -> Result<Relation> {
-        let about = recorded.map_or_else(|| Sought::Name(name.clone()), Sought::Oid);
+        let about = match recorded {
+            Some(oid) => Sought::Oid(oid),
+            None if privileges == Privileges::INSERT => Sought::Destination(name.clone()),
+            None => Sought::Name(name.clone()),
+        };
         let relation: Relation = self.lookups.ask(Question::Relation(about, lock))?;
         self.require(privileges, &relation)?;
         if !self.is_in_stored_text() && !self.relations.iter().any(|seen| seen.oid == relation.oid)

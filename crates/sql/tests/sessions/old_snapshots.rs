@@ -425,3 +425,39 @@ fn a_snapshot_does_not_show_a_key_of_the_default_partition_beside_its_own() {
         assert!(!answer.ends_with("SELECT 2"), "the key shows twice");
     });
 }
+
+#[test]
+fn a_snapshot_cannot_read_what_has_taken_a_tables_place() {
+    for swap in [
+        "CREATE SCHEMA next; CREATE TABLE next.opening AS TABLE opening;
+            ALTER SCHEMA public RENAME TO former; ALTER SCHEMA next RENAME TO public",
+        "DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE TABLE opening (cents int)",
+        "CREATE TABLE copy AS TABLE opening; DROP TABLE opening; CREATE VIEW opening AS TABLE copy",
+        "DROP TABLE opening; COMMIT; CREATE TABLE opening (cents int)",
+    ] {
+        check_after(swap, "TABLE public.opening", "ERROR:  40001");
+        check_after(swap, "TABLE opening", "ERROR:  40001");
+    }
+}
+
+#[test]
+fn a_plan_from_after_a_swap_does_not_serve_an_older_snapshot() {
+    with_two(1, async |_, job, audit| {
+        job.run("CREATE SCHEMA next; CREATE TABLE next.t (); CREATE TABLE t AS SELECT").await;
+        audit.run(SNAPSHOT).await;
+        job.run("ALTER SCHEMA public RENAME TO former; ALTER SCHEMA next RENAME TO public").await;
+        job.run("CREATE FUNCTION n() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t'")
+            .await;
+        job.run("SELECT n()").await;
+        assert_eq!(audit.ask("SELECT n()").await, "ERROR:  40001");
+    });
+}
+
+#[test]
+fn a_swap_spares_inserts_new_views_and_its_own_transaction() {
+    const ANEW: &str = "DROP TABLE opening; COMMIT; CREATE TABLE opening (cents int)";
+    check_after(ANEW, "INSERT INTO opening VALUES (1)", "INSERT 0 1");
+    check_after("DROP VIEW books; CREATE VIEW books AS SELECT 7", "TABLE books", "7, SELECT 1");
+    let own = "DROP TABLE opening; CREATE TABLE opening (); TABLE opening";
+    check_after("CREATE SCHEMA other", own, "DROP TABLE, CREATE TABLE, SELECT 0");
+}
