@@ -185,6 +185,25 @@ fn an_index_with_an_interval_that_is_now_read_otherwise_awaits_its_check() {
 }
 
 #[test]
+fn an_index_that_reads_text_by_a_template_awaits_its_check() {
+    for call in ["to_date($1, 'IYYY-IW')", "to_number($1, '999PL')", "to_timestamp($1, 'DDD')"] {
+        baton_simhost::run(1, async move {
+            let setup = format!(
+                "CREATE FUNCTION f(text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT {call}::text$$;
+                CREATE TABLE t (s text); CREATE INDEX wrapped ON t (f(s))"
+            );
+            let cluster = Cluster::new();
+            let (old, new) = begin_roll(&cluster, &setup).await;
+            let mut session = new.connect().await;
+            let lookup = "EXPLAIN SELECT FROM t WHERE f(s) = ''";
+            assert!(!session.ask(lookup).await.contains("wrapped"), "{call}");
+            end_roll(&cluster, old).await;
+            assert!(session.ask(lookup).await.contains("wrapped"), "{call}");
+        });
+    }
+}
+
+#[test]
 fn floats_come_from_the_c_library_amid_a_roll_and_from_the_program_after_it() {
     baton_simhost::run(1, async {
         let setup = "CREATE TABLE t (x float8, y float8 GENERATED ALWAYS AS (exp(x)) STORED);

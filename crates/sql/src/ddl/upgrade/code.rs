@@ -25,6 +25,8 @@ use crate::ddl::{Draft, Env};
 
 /// With these, a body may meet a declared type that it doesn't name.
 const SUSPICIOUS_WORDS: &str = "execute from interval pg_typeof record";
+/// Release 0.7 read odd text otherwise with these.
+const TEMPLATE_READERS: [&str; 3] = ["to_date", "to_number", "to_timestamp"];
 const VARYING_WORDS: &str =
     "execute now clock_timestamp localtimestamp random gen_random_uuid nextval";
 
@@ -118,6 +120,7 @@ impl Code {
             reach.may_vary |=
                 has_any(VARYING_WORDS) || words.iter().any(|it| it.starts_with("current_"));
             reach.may_have_changed |= has_any(SUSPICIOUS_WORDS)
+                || TEMPLATE_READERS.iter().any(|name| words.contains(*name))
                 || texts.clone().any(may_mean_otherwise)
                 || types.any(|it| {
                     it.object().is_some()

@@ -1,0 +1,15 @@
+# The upgrade trusts a routine that reads text by a template
+
+**Found by:** the tester of the operator's tools.
+
+**Cases:** `upgrade-repeats-a-wrapped-key`, `roll-trusts-a-wrapped-to-date`
+
+**How it showed:** An immutable routine called `to_date` or `to_number`, and 0.7.0 had stored odd text, such as week `2026-00`. Until `baton finalize` an index on it missed rows. Afterwards a generated unique key took a duplicate, and a failing check stayed valid.
+
+**Cause:** This release reads such text as PostgreSQL does, but the upgrade's list of what has changed lacked those functions. It is in no release.
+
+**Fix:** A routine that names one of them, or `to_timestamp`, is affected. None is immutable, so only a routine can bring it into an index. In 24,000 calls of the 661 immutable functions, the tester found that only `power` differs between the releases, which the list has.
+
+**Test:** sql `rolls::an_index_that_reads_text_by_a_template_awaits_its_check`.
+
+**Cost:** No query uses such an index during the roll.
