@@ -484,3 +484,10 @@ A model that had not written them read each test and accepted it, unless the las
 | A slice's last server, and the annex | `block_servers::a_slice_whose_last_server_keeps_running_...`, `near_and_far` | No | The story allows 9 s in all, where one deadline of 4.5 s would be as strict as its twin. |
 | Bugs that nothing planted | Four stories in `lines.rs`, the workload `archived`, `row_security::no_kind_of_write_...`, `shares::a_backup_that_lacks_...` | Planted | Random runs still don't look for a line's order. |
 | Two loose rules of an outside checker | `deadlocks::a_deadlock_beside_nested_savepoints_...`, `payments_and_a_sessions_first_32_statements_need_no_room` | No | That checker is lost. |
+
+## Changed for 0.8.0 with no second reader
+
+- `every_form_of_a_waiting_payment_ends_the_same` leaves [one difference](bugs/pipeline-passes-a-row-that-left-its-partition.md) to an expected failure.
+- `a_certified_notification_is_kept_for_as_long_as_those_before_it` lost its planted bug, whose code is gone.
+- The expected failure for a view's guarded column has another query, since its first one was fixed.
+- The story of an older folder allows its proxied sessions 10 s, where it allowed 31.

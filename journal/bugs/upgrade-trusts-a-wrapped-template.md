@@ -10,6 +10,8 @@
 
 **Fix:** A routine that names one of them, or `to_timestamp`, is affected. None is immutable, so only a routine can bring it into an index. In 24,000 calls of the 661 immutable functions, the tester found that only `power` differs between the releases, which the list has.
 
+Open, and only read: the list also lacks the intervals that are now refused, such as `'day1'` and `'-:30'`, checks that cast stored text to `interval`, and literal arrays of intervals with fields.
+
 **Test:** sql `rolls::an_index_that_reads_text_by_a_template_awaits_its_check`.
 
 **Cost:** No query uses such an index during the roll.

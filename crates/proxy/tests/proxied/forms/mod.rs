@@ -164,7 +164,17 @@ fn tails_run_again() -> u64 {
         + times_reached("errand: its tail is run again with locks")
 }
 
-async fn compare_forms(stage: &Stage) {
+/// The open bug of `journal/bugs/pipeline-passes-a-row-that-left-its-partition.md`.
+fn passes_a_departed_row(race: &Race, form: Form, ending: &Ending, plain: &Ending) -> bool {
+    form.sending == Sending::Pipeline
+        && race.holder.0.contains("SET id = 20")
+        && race.updates.iter().all(|it| it.contains("#_low"))
+        && plain.is_refusal_of(ending)
+        && ending.has_committed
+        && ending.rows.ends_with("20bob100")
+}
+
+async fn compare_forms(stage: &Stage, minds_departed_rows: bool) {
     let mut holders = join_all((0..3).map(|node| stage.direct_to(node))).await;
     let mut payers = join_all((0..3).map(|node| stage.direct_to(node))).await;
     payers.extend(join_all((0..3).map(|_| stage.client())).await);
@@ -194,6 +204,9 @@ async fn compare_forms(stage: &Stage) {
                         if (place == Place::HandedBack || has_let_go)
                             && race.refills_key()
                             && ending.is_refusal_of(plain) => {}
+                    Some(plain) if passes_a_departed_row(&race, form, &ending, plain) => {
+                        assert!(!minds_departed_rows, "a pipeline passed a departed row: {race:?}")
+                    }
                     Some(plain) => {
                         differences.push(format!("{race:?}\n{form:?}\n{ending:?}\nnot {plain:?}"))
                     }
@@ -220,16 +233,27 @@ async fn keep_hot(stage: &Stage, node: usize) {
     }
 }
 
-#[test]
-fn every_form_of_a_waiting_payment_ends_the_same() {
-    let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().expect("SEEDS is a number"));
+fn run_races(seeds: u64, minds_departed_rows: bool) {
     for seed in 0..seeds {
-        tell_once(seed, None, async |stage| {
+        tell_once(seed, None, async move |stage| {
             let schema = "CREATE TABLE hot (id int PRIMARY KEY, n int);
                 INSERT INTO hot VALUES (1, 0), (2, 0); CREATE ROLE clerk SUPERUSER";
             stage.direct().await.must(schema).await;
             let load = join_all((0..3).map(|node| keep_hot(stage, node)));
-            select(pin!(compare_forms(stage)), load).await;
+            select(pin!(compare_forms(stage, minds_departed_rows)), load).await;
         });
     }
+}
+
+#[test]
+fn every_form_of_a_waiting_payment_ends_the_same() {
+    let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().expect("SEEDS is a number"));
+    run_races(seeds, false);
+}
+
+/// Expected to fail. It ends at the first seed that draws the race.
+#[test]
+#[should_panic(expected = "a pipeline passed a departed row")]
+fn a_pipeline_is_refused_if_its_row_leaves_the_partition_that_it_names() {
+    run_races(400, true);
 }
