@@ -490,4 +490,4 @@ A model that had not written them read each test and accepted it, unless the las
 - `every_form_of_a_waiting_payment_ends_the_same` leaves [one difference](bugs/pipeline-passes-a-row-that-left-its-partition.md) to an expected failure.
 - `a_certified_notification_is_kept_for_as_long_as_those_before_it` lost its planted bug, whose code is gone.
 - The expected failure for a view's guarded column has another query, since its first one was fixed.
-- The story of an older folder allows its proxied sessions 10 s, where it allowed 31.
+- The simulator's filling of the disks goes on with larger inserts after 15 s. In seed 10 of `lodgers`, small ones met a full disk only as the step ran out. Its deadline and its end are the same.

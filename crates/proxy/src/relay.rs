@@ -57,8 +57,6 @@ struct Relay<'s> {
     /// The one that its client knows.
     key: CancelKey,
     listing: Listing<'s>,
-    /// That of the last node that has seated it.
-    database: u64,
     reply: Option<AwaitedMessage>,
     probe: Option<Sleep>,
     grace: Option<Fuse<Sleep>>,
@@ -113,7 +111,6 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         socket,
         key,
         listing,
-        database: place.node.database,
         reply: None,
         probe: None,
         grace: None,
@@ -184,10 +181,6 @@ impl Relay<'_> {
                     counts.moves.add(was_seated.into());
                     self.session.detach()?;
                     (wish, false)
-                }
-                // The proxy has given the session's database up, as after a restore, so no node will take it.
-                Departure::Lost if place.node.database != self.database => {
-                    return Err(Ending::Reset);
                 }
                 Departure::Lost => {
                     counts.losses.add(was_seated.into());
@@ -275,7 +268,7 @@ impl Relay<'_> {
                     nodes.correct(place, life, cx.waker());
                     self.session.settle_loss(|lost| nodes.has_ended(lost));
                     self.listing.seat(&place.node, key);
-                    (self.held_since, self.database) = (None, place.node.database);
+                    self.held_since = None;
                 }
                 Event::Keepalive(keepalive) => self.socket.set_keepalive(keepalive),
                 Event::Leaving if let Some(wish) = self.recalled_for => {

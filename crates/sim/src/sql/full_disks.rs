@@ -16,6 +16,9 @@ const TABLES: [&str; 4] = ["deleted", "truncated", "dropped", "kept"];
 const WAYS_OUT: [&str; 3] =
     ["DELETE FROM deleted", "TRUNCATE truncated", "DROP TABLE IF EXISTS dropped"];
 const GROW: &str = "INSERT INTO filler SELECT repeat('x', 100) FROM generate_series(1, 20)";
+/// A trimmed log or a dropped database can free more room than [`GROW`] fills within a step.
+const GROW_MUCH: &str = "INSERT INTO filler SELECT repeat('x', 100) FROM generate_series(1, 400)";
+const SLOW_FILL: Duration = Duration::from_secs(15);
 
 pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
     let rows = cluster.scenario.block_size / 2;
@@ -31,7 +34,14 @@ pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
     cluster.disk_has_been_full.set(true);
     for way_out in WAYS_OUT {
         let node = below(cluster.scenario.nodes);
-        let fill = async || while answer(cluster, node, GROW).await.is_some() {};
+        let fill = async || {
+            let began = baton_host::now();
+            while answer(cluster, node, GROW).await.is_some() {
+                if began.elapsed() > SLOW_FILL {
+                    answer(cluster, node, GROW_MUCH).await;
+                }
+            }
+        };
         leave_room(Some(0));
         step("filling the disks", fill()).await?;
         for _ in 0..5 {

@@ -233,8 +233,8 @@ fn a_database_that_has_skipped_lives_calls_an_id_of_any_later_life_aborted() {
 /// Its views and lives go back too. One session is idle, one has a block, and one waits for that block.
 #[test]
 fn a_proxy_that_outlives_a_return_to_an_older_folder_confirms_only_what_is_stored() {
-    // An accepted folder counts as another database, so the sessions are reset, long before their hold runs out.
-    const HOLD: u64 = baton_proxy::HOLD_SECONDS * 1000 / 3;
+    // An accepted folder counts as another database, so no node takes the sessions, and their hold runs out.
+    const HOLD: u64 = (baton_proxy::HOLD_SECONDS + 1) * 1000;
     let story = async |stage: &Stage, is_accepted| {
         let connect = async || {
             let mut session = sql::connect(stage, Some(stage.scenario.nodes)).await;
