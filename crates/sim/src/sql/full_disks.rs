@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use baton_host::sleep;
+use baton_host::{sleep, timeout};
 use baton_simhost::random::{below, millis};
 
 use super::session::DISK_FULL;
@@ -16,9 +16,6 @@ const TABLES: [&str; 4] = ["deleted", "truncated", "dropped", "kept"];
 const WAYS_OUT: [&str; 3] =
     ["DELETE FROM deleted", "TRUNCATE truncated", "DROP TABLE IF EXISTS dropped"];
 const GROW: &str = "INSERT INTO filler SELECT repeat('x', 100) FROM generate_series(1, 20)";
-/// A trimmed log or a dropped database can free more room than [`GROW`] fills within a step.
-const GROW_MUCH: &str = "INSERT INTO filler SELECT repeat('x', 100) FROM generate_series(1, 400)";
-const SLOW_FILL: Duration = Duration::from_secs(15);
 
 pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
     let rows = cluster.scenario.block_size / 2;
@@ -34,16 +31,8 @@ pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
     cluster.disk_has_been_full.set(true);
     for way_out in WAYS_OUT {
         let node = below(cluster.scenario.nodes);
-        let fill = async || {
-            let began = baton_host::now();
-            while answer(cluster, node, GROW).await.is_some() {
-                if began.elapsed() > SLOW_FILL {
-                    answer(cluster, node, GROW_MUCH).await;
-                }
-            }
-        };
         leave_room(Some(0));
-        step("filling the disks", fill()).await?;
+        fill(cluster, node).await?;
         for _ in 0..5 {
             cluster.pace.rush(40).await;
             sleep(millis(0..400)).await;
@@ -53,7 +42,7 @@ pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
             let is_right = count == Some(vec![rows.to_string()]);
             require!(Checker::Availability, is_right, "a read on a full disk gives {count:?}");
         }
-        step("filling the disks", fill()).await?;
+        fill(cluster, node).await?;
         let is_done = run(node, way_out).await?.is_some();
         require!(Checker::Availability, is_done, "a full disk refuses {way_out}");
     }
@@ -62,6 +51,21 @@ pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
     sleep(Duration::from_secs(2)).await;
     require!(Checker::Progress, run(0, GROW).await?.is_some(), "the new room is not used");
     Ok(())
+}
+
+/// How long this takes depends on the free blocks and the log's bound, so each insert has its own deadline.
+async fn fill(cluster: &Rc<Cluster>, node: usize) -> Verdict {
+    for inserts in 0..10_000 {
+        match timeout(Duration::from_secs(5), answer(cluster, node, GROW)).await {
+            Ok(Some(_)) => {}
+            Ok(None) => {
+                tracing::info!(inserts, "the disks are filled");
+                return Ok(());
+            }
+            Err(_) => return Err(Checker::Progress.violation("stuck filling the disks".to_owned())),
+        }
+    }
+    Err(Checker::Progress.violation("the disks never fill".to_owned()))
 }
 
 /// The values that a statement returns on a new connection, or none if it is refused for lack of room.

@@ -171,7 +171,8 @@ fn passes_a_departed_row(race: &Race, form: Form, ending: &Ending, plain: &Endin
         && race.updates.iter().all(|it| it.contains("#_low"))
         && plain.is_refusal_of(ending)
         && ending.has_committed
-        && ending.rows.ends_with("20bob100")
+        && ending.answer == "100"
+        && ending.rows == "1ann95 3di100 20bob100"
 }
 
 async fn compare_forms(stage: &Stage, minds_departed_rows: bool) {
