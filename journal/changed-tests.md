@@ -485,9 +485,9 @@ A model that had not written them read each test and accepted it, unless the las
 | Bugs that nothing planted | Four stories in `lines.rs`, the workload `archived`, `row_security::no_kind_of_write_...`, `shares::a_backup_that_lacks_...` | Planted | Random runs still don't look for a line's order. |
 | Two loose rules of an outside checker | `deadlocks::a_deadlock_beside_nested_savepoints_...`, `payments_and_a_sessions_first_32_statements_need_no_room` | No | That checker is lost. |
 
-## Changed for 0.8.0 with no second reader
+## Changed just before 0.8.0
 
-- `every_form_of_a_waiting_payment_ends_the_same` leaves [one difference](bugs/pipeline-passes-a-row-that-left-its-partition.md) to an expected failure.
-- `a_certified_notification_is_kept_for_as_long_as_those_before_it` lost its planted bug, whose code is gone.
-- The expected failure for a view's guarded column has another query, since its first one was fixed.
-- The simulator's filling of the disks goes on with larger inserts after 15 s. In seed 10 of `lodgers`, small ones met a full disk only as the step ran out. Its deadline and its end are the same.
+- `every_form_of_a_waiting_payment_ends_the_same` leaves [one difference](bugs/pipeline-passes-a-row-that-left-its-partition.md) to an expected failure. A second reader found that exception too wide, so it now names the exact counts and rows.
+- `a_certified_notification_is_kept_for_as_long_as_those_before_it` lost its planted bug, whose code is gone. That reader found it as strict, but nothing now shows that it can fail.
+- The expected failure for a view's guarded column has another query, since its first one was fixed. It had no second reader.
+- The simulator gave the filling of the disks 30 s in all. Seed 10 of `lodgers`, with a log of 4 KiB, failed because its 1,386 inserts took 30.02 s. Each insert now has 5 s, and 10,000 must fill the disks. That is stricter about a stall, and looser about the total time.

@@ -10,6 +10,6 @@
 
 **Fix:** Open. Not attempted.
 
-**Test:** proxy `forms::a_pipeline_is_refused_if_its_row_leaves_the_partition_that_it_names`, which is expected to fail. `every_form_of_a_waiting_payment_ends_the_same` leaves this one difference to it. Nobody else has checked that split.
+**Test:** proxy `forms::a_pipeline_is_refused_if_its_row_leaves_the_partition_that_it_names`, which is expected to fail. `every_form_of_a_waiting_payment_ends_the_same` leaves this one difference to it.
 
 **Cost:** None yet.
