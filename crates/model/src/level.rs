@@ -19,6 +19,14 @@ impl Level {
     pub const FIRST: Self = Self(1);
     /// That of release 0.8.
     pub const SECOND: Self = Self(2);
+    /// That of release 0.9.
+    pub const THIRD: Self = Self(3);
+
+    /// Refuses a `feature` that stores or sends what only programs of the `needed` level can read,
+    /// unless this level, which is the view's, has reached that.
+    pub fn allow(self, needed: Self, feature: &'static str) -> Result<(), NotFinalized> {
+        if self >= needed { Ok(()) } else { Err(NotFinalized { feature, needed, level: self }) }
+    }
 }
 
 /// The levels that a program supports. Both ends are included.
@@ -30,7 +38,7 @@ pub struct Levels {
 
 impl Levels {
     /// This release's. A release supports its own level and the one before it.
-    pub const SUPPORTED: Self = Self { oldest: Level::FIRST, newest: Level::SECOND };
+    pub const SUPPORTED: Self = Self { oldest: Level::FIRST, newest: Level::THIRD };
 
     /// This process's. They are [`Self::SUPPORTED`], except in a [rehearsal](crate::rehearsal).
     pub fn ours() -> Self {
@@ -103,4 +111,15 @@ pub enum WrongLevel {
          {ours}: upgrade one release at a time, and run `baton finalize` after each"
     )]
     TooNew { what: &'static str, reached: Level, ours: Levels },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "{feature} needs level {needed}, and the cluster is at level {level}: upgrade every process, and \
+     then run `baton finalize`"
+)]
+pub struct NotFinalized {
+    feature: &'static str,
+    needed: Level,
+    level: Level,
 }

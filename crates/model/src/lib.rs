@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use ids::{
     BlockId, BucketId, Level, LifeId, Lsn, NodeId, Slot, Timestamp, Version, ViewNumber,
 };
-pub use level::{Levels, WrongLevel};
+pub use level::{Levels, NotFinalized, WrongLevel};
 pub use maps::{BlockMap, HashMap, HashSet};
 pub use page::{BLOCK_HEADER, DamagedBlock, Page, checksum};
 pub use view::{Assignment, MAX_MEMBERS, Member, View};

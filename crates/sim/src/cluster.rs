@@ -147,7 +147,7 @@ impl Cluster {
             self.add_block_server(None);
         }
         if self.scenario.begins_a_release_behind {
-            self.machines().into_iter().for_each(|node| node.set_releases_ahead(-1));
+            self.machines().into_iter().for_each(|node| node.set_releases_ahead(-2));
         }
         self.heal();
         Machine::current().set_releases_ahead(self.scenario.upgrades.into());

@@ -74,6 +74,12 @@ macro_rules! setters {
     )+};
 }
 
+impl From<baton_model::NotFinalized> for SqlError {
+    fn from(refusal: baton_model::NotFinalized) -> Self {
+        Self::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, refusal.to_string())
+    }
+}
+
 impl SqlError {
     #[cold]
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {

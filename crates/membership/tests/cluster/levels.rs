@@ -19,7 +19,7 @@ use futures::future::{Either, select};
 
 use crate::harness::{for_seeds, ms, secret};
 
-/// Releases, counted from this one. They have level 1, levels 1 to 2, and levels 2 to 3.
+/// Releases, counted from this one. They have level 2, 3 and 4 as their newest.
 const OLD: i32 = -1;
 const NEW: i32 = 0;
 const NEWER: i32 = 1;
@@ -147,7 +147,7 @@ async fn run_node(config: Config) -> String {
 fn a_new_database_starts_at_the_newest_level() {
     baton_simhost::run(1, async {
         let cluster = Mixture::start(NEW).await;
-        assert_eq!(cluster.finalize().await, Ok(Finalized::Already(Level(2))));
+        assert_eq!(cluster.finalize().await, Ok(Finalized::Already(Level(3))));
     });
 }
 
@@ -157,9 +157,9 @@ async fn go_forward_back_and_forward() {
     cluster.roll([a, b, c, x, y], NEW).await;
     cluster.roll([y, c], OLD).await;
     let behind = vec![format!("the mirror at {}", c.address(1)), "node 1".to_owned()];
-    let refusal = FinalizeError::Behind { level: Level(2), behind };
+    let refusal = FinalizeError::Behind { level: Level(3), behind };
     assert_eq!(cluster.finalize().await, Err(refusal), "a process was left behind");
-    assert_eq!(cluster.settle().await, Level(1));
+    assert_eq!(cluster.settle().await, Level(2));
 
     cluster.roll([y], NEW).await;
     c.kill();
@@ -167,10 +167,10 @@ async fn go_forward_back_and_forward() {
     cluster.roll([c], NEW).await;
     let members = async || cluster.operator(NEW).await.unwrap().view().await.members.clone();
     let before = members().await;
-    assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(2))));
-    assert_eq!((cluster.settle().await, members().await), (Level(2), before));
+    assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(3))));
+    assert_eq!((cluster.settle().await, members().await), (Level(3), before));
     cluster.all().for_each(|machine| cluster.run(machine, NEWER));
-    assert_eq!(cluster.settle().await, Level(2));
+    assert_eq!(cluster.settle().await, Level(3));
 }
 
 #[test]
@@ -188,7 +188,7 @@ fn the_level_is_not_raised_on_the_last_word_of_a_block_server_that_has_died() {
         let refusal = FinalizeError::Unreachable(server.address(1).to_string());
         assert_eq!(cluster.finalize().await, Err(refusal));
         cluster.roll([server], NEW).await;
-        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(2))));
+        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(3))));
     });
 }
 
@@ -209,7 +209,7 @@ fn the_level_is_not_raised_while_an_older_program_follows_the_logs() {
         }
         new.begin().await.unwrap();
         old.release().await.unwrap();
-        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(2))));
+        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level(3))));
     });
 }
 
@@ -231,7 +231,7 @@ fn an_older_program_that_has_stopped_following_is_waited_out() {
         let refusal = finalize_patiently(&new, || {}).await.unwrap_err().to_string();
         assert!(refusal.contains("an archive"), "{refusal}");
         drop(following);
-        assert_eq!(finalize_patiently(&new, || {}).await, Ok(Finalized::Raised(Level(2))));
+        assert_eq!(finalize_patiently(&new, || {}).await, Ok(Finalized::Raised(Level(3))));
     });
 }
 
@@ -297,7 +297,7 @@ fn a_process_that_goes_back_while_the_level_is_raised_never_runs_above_its_own()
         };
         match futures::join!(finalize(&operator), go_back).0 {
             Ok(_) => cluster.assert_refused(victim, "this program is too old").await,
-            Err(_) => assert_eq!(cluster.settle().await, Level(1)),
+            Err(_) => assert_eq!(cluster.settle().await, Level(2)),
         }
     });
 }

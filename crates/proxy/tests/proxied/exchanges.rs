@@ -1,7 +1,7 @@
 //! Exchanges that lose their node between two requests, or behind a commit.
 
 use crate::raw::{Raw, extended, message, opening, query, startup, sync};
-use crate::stage::{Stage, millis, tell, tell_at_the_level_before, within};
+use crate::stage::{Stage, millis, tell, tell_at_the_first_level, within};
 use crate::standing::{call, parse, synced};
 
 const PAY: &str = "INSERT INTO paid VALUES (1)";
@@ -156,7 +156,7 @@ fn the_literals_of_a_prepared_statement_keep_their_meaning() {
 
 #[test]
 fn what_an_older_node_could_not_be_told_ends_the_session() {
-    tell_at_the_level_before(async |stage| {
+    tell_at_the_first_level(async |stage| {
         let prepare = "PREPARE p AS SELECT 1 WHERE now() < '2030-01-01'";
         for (zone, replies) in [("UTC", "T D(1) C Z(I)"), ("Asia/Tokyo", "E(57P01) closed")] {
             let mut client = stage.client().await;

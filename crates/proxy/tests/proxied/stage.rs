@@ -61,8 +61,13 @@ pub fn tell_once(seed: u64, bug: Option<&str>, story: impl AsyncFn(&Stage) + 'st
 }
 
 /// As in a rolling upgrade, before `baton finalize`.
+#[allow(dead_code)]
 pub fn tell_at_the_level_before(story: impl AsyncFn(&Stage) + 'static) {
     tell_in_release(-1, 0, None, story);
+}
+
+pub fn tell_at_the_first_level(story: impl AsyncFn(&Stage) + 'static) {
+    tell_in_release(-2, 0, None, story);
 }
 
 fn tell_in_release(

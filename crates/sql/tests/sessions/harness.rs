@@ -226,7 +226,7 @@ impl Node {
             let ((keepalive, constraint, window), buffer) = (given, Vec::new());
             let mut client = Pipe { incoming, outgoing, buffer, keepalive, constraint, window };
             baton_host::spawn(async move { session.serve(&mut client).await });
-            Ok(())
+            Ok::<_, baton_values::SqlError>(())
         });
         connected.await.expect("the node is running")?;
         let key = replies.recv().await.expect("a session starts with its key");

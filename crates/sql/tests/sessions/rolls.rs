@@ -19,7 +19,7 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
             plan.contains(&format!("by_{key}"))
         };
         let cluster = Cluster::new();
-        Machine::current().set_releases_ahead(-1);
+        Machine::current().set_releases_ahead(-2);
         let old = cluster.start_node(1).await;
         old.connect().await.run("CREATE DATABASE other").await;
         let mut session = old.connect_to("other").await;
@@ -64,7 +64,7 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
 
 /// A node of the earlier release that has run `sql`, and one of this release that has joined it since.
 pub async fn begin_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
-    Machine::current().set_releases_ahead(-1);
+    Machine::current().set_releases_ahead(-2);
     let old = cluster.start_node(1).await;
     old.connect().await.run(sql).await;
     Machine::current().set_releases_ahead(0);
@@ -315,7 +315,7 @@ fn generated_keys_and_checks_are_compared_with_their_code_once_the_level_is_rais
 fn a_unique_index_that_cannot_be_compared_amid_a_roll_goes_on_taking_keys() {
     baton_simhost::run(1, async {
         let cluster = Cluster::new();
-        Machine::current().set_releases_ahead(-1);
+        Machine::current().set_releases_ahead(-2);
         let old = cluster.start_node(1).await;
         let mut session = old.connect().await;
         let setup =
