@@ -169,15 +169,34 @@ pub fn format(ty: Type, value: &Value, template: &str) -> Result<String> {
     Ok(out)
 }
 
+/// Typeset amounts have no-break spaces and a true minus.
+fn plain(c: char) -> char {
+    match c {
+        '\u{a0}' | '\u{2007}' | '\u{2009}' | '\u{202f}' => ' ',
+        '\u{2212}' => '-',
+        _ => c,
+    }
+}
+
+/// A literal in the template skips one character. Unlike PostgreSQL's, it skips no digit, sign or
+/// decimal point but itself, since the amount would change. An `X` before the number skips anything.
 pub fn parse(text: &str, template: &str) -> Result<Option<Numeric>> {
     if template.is_empty() {
         return Ok(None);
     }
     let template = Template::new(template)?;
-    let (mut chars, mut number, mut sign) = (text.chars().peekable(), String::new(), None);
+    let (mut chars, mut number, mut sign) =
+        (text.chars().map(plain).peekable(), String::new(), None);
     let is_data = |c: &char| matches!(c, '0'..='9' | '.' | ',' | '+' | '-');
     let has_sign = ["S", "MI", "PL", "SG"].iter().any(|sign| template.has(sign));
-    for token in &template.tokens {
+    let has_point = template.has(".");
+    let first_digit = template.tokens.iter().position(|it| is_digit(it) || keyword(it) == ".");
+    for (place, token) in template.tokens.iter().enumerate() {
+        if let Token::Plain(literal) | Token::Quoted(literal) = *token {
+            let skips_any = matches!(literal, 'X' | 'x') && Some(place) < first_digit;
+            let counts = |c: char| matches!(c, '0'..='9' | '+' | '-') || c == '.' && has_point;
+            chars.next_if(|c| skips_any || *c == plain(literal) || !counts(*c));
+        }
         match keyword(token) {
             "9" | "0" | "." => {
                 chars.next_if_eq(&' ');
@@ -189,7 +208,7 @@ pub fn parse(text: &str, template: &str) -> Result<Option<Numeric>> {
                     Some(digit @ '0'..='9') if decimals != Some(template.after) => {
                         number.push(digit)
                     }
-                    Some('.') if decimals.is_none() && template.has(".") => number.push('.'),
+                    Some('.') if decimals.is_none() && has_point => number.push('.'),
                     Some(c @ ('+' | '-')) if has_sign => sign = sign.or(Some(c)),
                     _ => {}
                 }
@@ -202,7 +221,6 @@ pub fn parse(text: &str, template: &str) -> Result<Option<Numeric>> {
                 sign = next.filter(is_data).or(sign);
             }
             "L" => drop(chars.next_if(|c| !is_data(c))),
-            "" => drop(chars.next()),
             _ => {}
         }
     }
