@@ -16,6 +16,8 @@ const MAX_FIELDS: usize = 2000;
 
 pub(super) struct Decoder<'o> {
     options: &'o Options,
+    /// In CSV, `\.` is data. But psql 17 and earlier send it after the last row of a script's data.
+    may_end_in_marker: bool,
     /// The bytes that have arrived, of which those before `start` are used up.
     input: Vec<u8>,
     start: usize,
@@ -42,9 +44,10 @@ fn malformed(message: &str) -> SqlError {
 }
 
 impl<'o> Decoder<'o> {
-    pub fn new(options: &'o Options) -> Self {
+    pub fn new(options: &'o Options, may_end_in_marker: bool) -> Self {
         Self {
             options,
+            may_end_in_marker,
             input: Vec::new(),
             start: 0,
             scanned: 0,
@@ -115,6 +118,16 @@ impl<'o> Decoder<'o> {
         let Some(line) = (!self.ended).then(|| self.next_line(last)).transpose()?.flatten() else {
             return Ok(false);
         };
+        // The marker needs its line end. Without one it is data, which only CSV can hold.
+        let is_marker = &self.input[line.clone()] == b"\\.";
+        let may_end = self.options.layout == Layout::Text
+            || self.may_end_in_marker && self.start == self.input.len();
+        self.ended = is_marker && line.end < self.start && may_end;
+        if self.ended && self.options.layout == Layout::Csv && !last {
+            // Whether it is the last line is not known yet.
+            (self.ended, self.start) = (false, line.start);
+            return Ok(false);
+        }
         // As in PostgreSQL, a record with quoted line breaks goes by the number of its last line.
         if self.options.layout == Layout::Csv {
             self.line += memchr::memchr_iter(counted, &self.input[line.clone()]).count() as u64;
@@ -122,9 +135,6 @@ impl<'o> Decoder<'o> {
         self.next_line = self.line + 1;
         baton_values::check_room(line.len())?;
         self.bytes.reserve(line.len());
-        // The marker needs its line end. Without one it is data, which only CSV can hold.
-        let is_marker = &self.input[line.clone()] == b"\\.";
-        self.ended = is_marker && line.end < self.start;
         match self.options.layout {
             _ if self.ended => return Ok(false),
             Layout::Text if is_marker => return Err(malformed("end-of-copy marker corrupt")),

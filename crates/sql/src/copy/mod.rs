@@ -215,8 +215,11 @@ impl Import<'_> {
         env.note_query(&statement).await?;
         let mut loader = Loader::new(env, self.table, self.columns, statement).await?;
         client.ask_for_data(format(self.options), self.columns.len()).await?;
+        // A last line of `\.` could be no row of several columns, and only psql adds one by itself.
+        let may_end_in_marker = self.columns.len() > 1
+            || env.session.settings.borrow().get("application_name")?.1 == "psql";
         let (mut decoder, mut header, mut count) =
-            (Decoder::new(self.options), self.options.header, 0);
+            (Decoder::new(self.options, may_end_in_marker), self.options.header, 0);
         loop {
             let last = match client.next_data().await? {
                 Request::CopyData(data) => decoder.feed(&data).map(|()| false),

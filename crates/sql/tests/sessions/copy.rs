@@ -88,11 +88,35 @@ fn the_largest_value_that_a_function_makes_loads_again() {
 }
 
 #[test]
+fn no_line_of_csv_hides_those_after_it() {
+    with_session(async |session| {
+        session.run("CREATE TABLE t (v text, w text)").await;
+        for (piece, end) in [(1, "\n"), (100, "\n"), (1, "\r\n"), (100, "\r\n")] {
+            for (client, columns, lines, answer) in [
+                ("loader", "(v)", "a \\. b c", "COPY 4"),
+                ("loader", "(v)", "a \\.", "COPY 2"),
+                ("loader", "", "a,b \\. c,d", "ERROR:  22P04 <COPY t, line 2>"),
+                ("loader", "", "a,b \\.", "COPY 1"),
+                ("psql", "(v)", "a \\. b c", "COPY 4"),
+                ("psql", "(v)", "a \\. \\.", "COPY 2"),
+            ] {
+                session.run(&format!("SET application_name = {client}")).await;
+                session.send([query(&format!("COPY t {columns} FROM STDIN CSV"))]);
+                let data = lines.replace(' ', end) + end;
+                let pieces = data.as_bytes().chunks(piece).map(Bytes::copy_from_slice);
+                session.send(pieces.map(CopyData).chain([CopyDone]));
+                assert_eq!(session.answer().await, answer, "{client} sent {data:?}");
+            }
+        }
+    });
+}
+
+#[test]
 fn an_end_marker_needs_its_line_end() {
     with_session(async |session| {
         session.run("CREATE TABLE t (v text)").await;
         for piece in [1, 100] {
-            assert_eq!(load(session, "CSV", b"a\n\\.\n", piece).await, "COPY 1");
+            assert_eq!(load(session, "", b"a\n\\.\n", piece).await, "COPY 1");
             assert_eq!(load(session, "CSV", b"a\n\\.", piece).await, "COPY 2");
             let refusal = load(session, "", b"a\n\\.", piece).await;
             assert_eq!(refusal, "ERROR:  22P04 <COPY t, line 2>");
