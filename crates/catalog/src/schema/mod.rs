@@ -104,6 +104,8 @@ pub struct VirtualTable {
     pub columns: Vec<Column>,
     /// The columns by which rows can be found without computing all of them.
     pub keys: Vec<usize>,
+    /// The columns that PostgreSQL fills, and Baton can't.
+    pub unfilled: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

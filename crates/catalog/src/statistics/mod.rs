@@ -39,7 +39,7 @@ pub struct Survey {
     pub rows: f64,
     pub leaves: f64,
     /// In microseconds since 1970.
-    pub(crate) taken: u64,
+    pub taken: u64,
     pub(crate) lifetime_seconds: u64,
 }
 

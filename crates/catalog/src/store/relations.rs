@@ -178,6 +178,7 @@ message! {
         #[prost(message, required, tag = 1)] header: StoredHeader,
         #[prost(message, repeated, tag = 2)] columns: Vec<StoredColumn>,
         #[prost(uint64, repeated, tag = 3)] keys: Vec<u64>,
+        #[prost(uint64, repeated, tag = 4)] unfilled: Vec<u64>,
     }
 
     StoredTree for Tree [Tree { id: TreeId(id), root }] {

@@ -294,8 +294,21 @@ impl Binder<'_, '_> {
             Some(output) => output,
             None => self.implicit_column(qualifier, name)?,
         };
+        self.require_filled(&output)?;
         self.mark_named(&output.expr);
         Ok(output)
+    }
+
+    /// A null there would read as PostgreSQL's null. A view that an earlier release stored still opens.
+    fn require_filled(&self, column: &Output) -> Result<()> {
+        let Some((oid @ ..FIRST_USER_OID, at)) = column.origin else { return Ok(()) };
+        match self.env.access().catalog().virtual_tables().iter().find(|it| it.oid == oid) {
+            Some(table) if table.unfilled.contains(&at) && !self.is_replaying() => {
+                let name = &table.columns[at].name;
+                Err(SqlError::unsupported(format!("the column {name} of {}", table.name)))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn mark_named(&mut self, expr: &Expr) {

@@ -314,6 +314,11 @@ impl Settings {
         }
     }
 
+    /// The value that the session started with, by the setting's proper name.
+    pub fn initial(&self, name: &str) -> Option<&str> {
+        self.initial.get(name)
+    }
+
     /// `None` restores the value that the session started with.
     pub fn set(
         &mut self,

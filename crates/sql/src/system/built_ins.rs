@@ -12,8 +12,14 @@ use super::table::{Output, row, set, vector};
 /// The language that they are written in.
 pub const INTERNAL: Oid = 12;
 
-/// Codecs take these two types, which no SQL value can have.
-const CODEC_TYPES: [(Oid, &str); 2] = [(2275, "cstring"), (2281, "internal")];
+/// Codecs and handlers take and give these types, which no SQL value can have.
+pub const INNER_TYPES: [(Oid, &str); 5] = [
+    (2275, "cstring"),
+    (2281, "internal"),
+    (269, "table_am_handler"),
+    (325, "index_am_handler"),
+    (2280, "language_handler"),
+];
 
 /// A type's OID and name.
 type TypeName = (Oid, String);
@@ -76,7 +82,7 @@ fn codecs(ty: Type) -> impl Iterator<Item = Procedure> {
         | Record => (&[Oid, Int4], ty),
         _ => (&[], ty),
     };
-    let [cstring, internal] = CODEC_TYPES.map(|(oid, name)| (oid, name.to_owned()));
+    let [cstring, internal, ..] = inner_types();
     let [input, output, receive, send] = codec_names(ty);
     let reader = |name: &str, source| {
         let mut reader = Procedure::new(name, "f", more, own);
@@ -86,6 +92,27 @@ fn codecs(ty: Type) -> impl Iterator<Item = Procedure> {
     let writer = |name: &str| Procedure::new(name, "f", &[own], Bytea);
     let output = Procedure { result: cstring.clone(), ..writer(&output) };
     [reader(&input, cstring), output, reader(&receive, internal), writer(&send)].into_iter()
+}
+
+fn inner_types() -> [TypeName; 5] {
+    INNER_TYPES.map(|(oid, name)| (oid, name.to_owned()))
+}
+
+/// What `pg_am` and `pg_language` refer to.
+fn handlers() -> [Procedure; 4] {
+    let [_, internal, table, index, language] = inner_types();
+    [
+        ("heap_tableam_handler", vec![internal.clone()], table),
+        ("bthandler", vec![internal.clone()], index.clone()),
+        ("ginhandler", vec![internal], index),
+        ("plpgsql_call_handler", vec![], language),
+    ]
+    .map(|(name, params, result)| Procedure {
+        params,
+        result,
+        volatility: Volatility::Volatile,
+        ..Procedure::new(name, "f", &[], Type::Void)
+    })
 }
 
 fn window_functions() -> impl Iterator<Item = Procedure> {
@@ -106,7 +133,7 @@ fn window_functions() -> impl Iterator<Item = Procedure> {
 static PROCEDURES: LazyLock<BTreeMap<Oid, Procedure>> = LazyLock::new(|| {
     let types = Type::BUILT_IN.iter().copied().chain([Type::TEXT_ARRAY, Type::Enum(0)]);
     let codecs: Vec<_> = types.flat_map(codecs).collect();
-    let mut all: Vec<_> = window_functions().collect();
+    let mut all: Vec<_> = window_functions().chain(handlers()).collect();
     for kind in [FunctionKind::Scalar, FunctionKind::Set, FunctionKind::Aggregate] {
         let letter = if kind == FunctionKind::Aggregate { "a" } else { "f" };
         all.extend(BuiltIn::functions(kind).into_iter().map(|it| Procedure {
@@ -150,7 +177,7 @@ pub fn inputs_of(name: &str) -> impl Iterator<Item = (Oid, Vec<Oid>)> {
 }
 
 pub fn codec_type(name: &str) -> Option<Oid> {
-    CODEC_TYPES.iter().find(|(_, known)| known.eq_ignore_ascii_case(name)).map(|(oid, _)| *oid)
+    INNER_TYPES.iter().find(|(_, known)| known.eq_ignore_ascii_case(name)).map(|(oid, _)| *oid)
 }
 
 pub fn volatility_code(volatility: Volatility) -> &'static str {

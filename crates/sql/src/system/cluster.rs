@@ -1,13 +1,12 @@
-//! The views of what is running: the members, their recoveries, the sessions, and the settings.
+//! The views of what is running: the members, their recoveries, and the sessions.
 
 use baton_model::waits::Cause;
 use baton_values::{Result, Value, timestamp_from_unix_micros};
 
 use super::Recovery;
-use super::table::{Output, array, row, set};
+use super::table::{Output, row, set};
 use crate::engine::{Answer, Phase, Question, Which, add_costs};
 use crate::environment::Environment;
-use crate::settings::{Form, KNOWN, duration};
 
 const HIDDEN: &str = "<insufficient privilege>";
 
@@ -140,31 +139,6 @@ pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
             wait_event_type = session.lock_wait().map(|_| "Lock"),
             wait_event = session.lock_wait().map(|wait| super::contention::event(env, wait)),
         );
-    }
-    Ok(())
-}
-
-pub fn settings(env: &Environment, out: &mut Output) -> Result<()> {
-    let settings = env.session.settings.borrow();
-    for known in KNOWN {
-        let value = settings.get(known.name)?.1;
-        let in_base_unit = |value: &str| match duration(value) {
-            Some(time) if known.form == Form::Milliseconds => time.as_millis().to_string(),
-            _ => value.to_owned(),
-        };
-        row!(out, name = known.name, setting = in_base_unit(value));
-        set!(out, boot_val = in_base_unit(known.default), vartype = "string");
-        set!(out, context = if known.form == Form::ReadOnly { "internal" } else { "user" });
-        set!(out, source = if value == known.default { "default" } else { "session" });
-        match known.form {
-            Form::Bool => set!(out, vartype = "bool"),
-            Form::Choice(choices) => {
-                set!(out, vartype = "enum", enumvals = array(choices.iter().copied()))
-            }
-            Form::Milliseconds => set!(out, vartype = "integer", unit = "ms"),
-            Form::Whole { unit, .. } => set!(out, vartype = "integer", unit = unit),
-            _ => {}
-        }
     }
     Ok(())
 }

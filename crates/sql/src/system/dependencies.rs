@@ -8,7 +8,7 @@ use baton_values::{Oid, Type};
 
 use super::Source;
 use super::listing::{Constraint, columns_of};
-use super::relations::has_row_type;
+use super::relations::row_type;
 use super::routines::language_oid;
 use super::table::{Output, class, row, set};
 
@@ -53,8 +53,11 @@ impl Source<'_> {
                 _ if directory.has(oid) => type_of(oid),
                 _ if self.listing.routine(oid).is_some() => ("pg_proc", oid, 0),
                 Some(Relation::Composite(_)) => type_of(Type::Composite(oid).oid()),
-                Some(relation) if object.0 == "pg_proc" && has_row_type(relation) => {
-                    type_of(Type::Composite(oid).oid())
+                Some(relation)
+                    if object.0 == "pg_proc"
+                        && let Some(ty) = row_type(relation) =>
+                {
+                    type_of(ty)
                 }
                 _ => whole(oid),
             };

@@ -7,6 +7,7 @@ use baton_catalog::{DefaultScope, Relation, SUPERUSER, Schema};
 use baton_values::{Oid, Type, Value};
 
 use super::Source;
+use super::built_ins::first_procedure_named;
 use super::listing::columns_of;
 use super::table::{Output, array, class, row, set};
 
@@ -24,9 +25,14 @@ pub fn assignments(settings: &[(String, String)]) -> Value {
 
 /// Tables go by PostgreSQL's default method, so that a dump of them loads there.
 pub fn access_methods(out: &mut Output) {
-    row!(out, oid = HEAP, amname = "heap", amtype = "t");
-    row!(out, oid = BTREE, amname = "btree", amtype = "i");
-    row!(out, oid = GIN, amname = "gin", amtype = "i");
+    for (oid, name, kind, handler) in [
+        (HEAP, "heap", "t", "heap_tableam_handler"),
+        (BTREE, "btree", "i", "bthandler"),
+        (GIN, "gin", "i", "ginhandler"),
+    ] {
+        row!(out, oid = oid, amname = name, amtype = kind);
+        set!(out, amhandler = first_procedure_named(handler));
+    }
 }
 
 pub fn tablespace(out: &mut Output) {

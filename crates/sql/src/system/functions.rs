@@ -207,7 +207,11 @@ impl Source<'_> {
             "pg_type_is_visible" if oid() >= FIRST_USER_OID => {
                 names.is_type_visible(oid() & !1).into()
             }
-            "pg_type_is_visible" => Type::from_oid(oid()).map(|_| true).into(),
+            "pg_type_is_visible" => match Type::from_oid(oid()) {
+                Some(_) => true.into(),
+                None if built_ins::INNER_TYPES.iter().any(|it| it.0 == oid()) => true.into(),
+                None => names.is_type_visible(oid()).into(),
+            },
             "pg_function_is_visible" => match listing.routine(oid()) {
                 Some(routine) => names.is_routine_visible(routine).into(),
                 None => built_ins::procedure(oid()).map(|_| true).into(),

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use baton_catalog::{Relation, Relations, StoredSql};
 use baton_model::{HashMap, HashSet};
-use baton_values::{Oid, Type};
+use baton_values::Oid;
 
 use super::listing::Constraint;
-use super::relations::has_row_type;
+use super::relations::row_type;
 use crate::ddl::stored_sql;
 
 /// The shared maps are made anew once one relation in this many has changed.
@@ -47,8 +47,7 @@ impl Maps {
             }
             owners.extend(relation.triggers().iter().map(|trigger| (trigger.oid, owner)));
             owners.extend(relation.policies().iter().map(|policy| (policy.oid, owner)));
-            if has_row_type(relation) {
-                let row_type = Type::Composite(owner).oid();
+            if let Some(row_type) = row_type(relation).filter(|it| *it != owner) {
                 owners.extend([(row_type, owner), (row_type + 1, owner)]);
             }
             if let Relation::Table(table) = relation {

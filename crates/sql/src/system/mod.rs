@@ -27,6 +27,7 @@ mod recoveries;
 mod relations;
 mod routines;
 mod samples;
+mod settings;
 mod sizes;
 mod standard;
 mod table;
@@ -164,7 +165,7 @@ async fn rows_in_parts<'a>(
         "baton_recoveries" => cluster::recoveries(env, out).await?,
         "pg_stat_activity" => cluster::activity(env, out).await?,
         "pg_stat_statements" => cluster::statements(env, out).await?,
-        "pg_settings" => cluster::settings(env, out)?,
+        "pg_settings" => settings::settings(env, out)?,
         name => {
             let shown = env.shown_to(statement).await?;
             let parts = iter(parts::of(name, &shown.0, key));
@@ -239,6 +240,7 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
             source.available_extensions(out)
         }
         "pg_opclass" => types::operator_classes(out),
+        "pg_opfamily" => types::operator_families(out),
         "pg_collation" => types::collations(out),
 
         "pg_namespace" => source.namespaces(out),

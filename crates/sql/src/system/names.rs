@@ -8,7 +8,7 @@ use baton_values::{
     Context, Oid, Postgres, Result, SqlError, Type, parse_type, quote_ident, sql_error, to_text,
 };
 
-use super::relations::has_row_type;
+use super::relations::row_type;
 use super::{Listing, built_ins};
 
 /// Names from one session's point of view.
@@ -61,9 +61,10 @@ impl<'a> Names<'a> {
 
     /// The schema and name of an enum, a domain or a row type.
     pub(super) fn users_type(&self, oid: Oid) -> Option<(Oid, &str)> {
-        let header = match (Type::from_oid(oid)?, self.directory.enum_type(oid)) {
+        let header = match (Type::from_oid(oid), self.directory.enum_type(oid)) {
             (_, Some(found)) => return Some((found.schema, &found.definition.name)),
-            (Type::Composite(relation), _) => &**self.listing?.relation(relation)?,
+            (Some(Type::Composite(relation)), _) => &**self.listing?.relation(relation)?,
+            (None, _) => &**self.listing?.relation(oid)?,
             _ => &self.directory.domain(oid)?.header,
         };
         Some((header.schema, &header.name))
@@ -71,11 +72,11 @@ impl<'a> Names<'a> {
 
     pub(super) fn find_type(&self, schemas: &[Oid], name: &str) -> Option<Oid> {
         schemas.iter().find_map(|&schema| {
-            let row_type = || {
+            let of_rows = || {
                 let relation = self.listing?.relation(self.listing?.find(&[schema], name)?)?;
-                has_row_type(relation).then(|| Type::Composite(relation.oid).oid())
+                row_type(relation)
             };
-            self.directory.type_named(schema, name).map(|found| found.oid()).or_else(row_type)
+            self.directory.type_named(schema, name).map(|found| found.oid()).or_else(of_rows)
         })
     }
 
@@ -132,6 +133,9 @@ impl<'a> Names<'a> {
                 let inputs: Vec<_> =
                     inputs.map(|ty| to_text(context, Type::RegType, &ty.into())).collect();
                 Some(format!("{}({})", self.routine(oid)?, inputs.join(",")))
+            }
+            _ if let Some(inner) = built_ins::INNER_TYPES.iter().find(|it| it.0 == oid) => {
+                Some(inner.1.into())
             }
             _ => {
                 let (schema, name) = self.users_type(oid)?;

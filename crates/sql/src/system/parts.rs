@@ -47,7 +47,7 @@ fn shows_details(table: &str, relation: &Relation) -> bool {
             Relation::Table(it),
         ) => it.constraints().next().is_some(),
         ("pg_attrdef", Relation::Table(_))
-        | ("pg_rewrite" | "pg_views" | "views", Relation::View(_))
+        | ("pg_views" | "views", Relation::View(_))
         | ("sequences", Relation::Sequence(_))
         | ("attributes", Relation::Composite(_)) => true,
         _ => false,

@@ -8,7 +8,7 @@ use baton_values::{Oid, Result, Type};
 
 use super::directory::{HEAP, index_method};
 use super::listing::{Constraint, columns_of};
-use super::table::{Output, array, row, set, vector};
+use super::table::{Output, array, is_shared, is_view, row, set, vector};
 use super::{Source, types};
 
 /// Columns' defaults have no OIDs of their own, so they are numbered from here as they are listed.
@@ -49,8 +49,13 @@ fn action_code(action: ReferentialAction) -> &'static str {
     }
 }
 
-pub(super) fn has_row_type(relation: &Relation) -> bool {
-    matches!(relation, Relation::Table(_) | Relation::View(_) | Relation::Composite(_))
+pub(super) fn row_type(relation: &Relation) -> Option<Oid> {
+    match relation {
+        Relation::Sequence(_) => None,
+        // No value has this type. No built-in type has its OID, and tools take a higher one for a user's.
+        Relation::Virtual(_) => Some(relation.oid),
+        _ => Some(Type::Composite(relation.oid).oid()),
+    }
 }
 
 impl Source<'_> {
@@ -65,9 +70,7 @@ impl Source<'_> {
             );
             let persistence = if relation.is_temporary() { "t" } else { "p" };
             set!(out, relpersistence = persistence);
-            if has_row_type(relation) {
-                set!(out, reltype = Type::Composite(*oid).oid());
-            }
+            set!(out, reltype = row_type(relation).unwrap_or(0));
             match relation {
                 Relation::Table(table) => {
                     set!(out, relkind = "r", relam = HEAP, relfilenode = *oid, relreplident = "d");
@@ -85,11 +88,9 @@ impl Source<'_> {
                         set!(out, relkind = "p", relam = 0, relfilenode = 0);
                         set!(out, relhassubclass = !by.partitions.is_empty());
                     }
-                    if let Ok(at) = surveys.binary_search_by_key(oid, |survey| survey.table)
-                        && surveys[at].is_of(table)
-                    {
-                        let rows = super::samples::float4(surveys[at].rows);
-                        set!(out, reltuples = rows, relpages = surveys[at].leaves as i32);
+                    if let Some(survey) = super::samples::survey_of(surveys, table) {
+                        let rows = super::samples::float4(survey.rows);
+                        set!(out, reltuples = rows, relpages = survey.leaves as i32);
                     }
                 }
                 Relation::View(view) => set!(
@@ -100,7 +101,10 @@ impl Source<'_> {
                     relhastriggers = !view.triggers.is_empty()
                 ),
                 Relation::Sequence(_) => set!(out, relkind = "S", relfilenode = *oid),
-                Relation::Virtual(_) => set!(out, relkind = "r"),
+                Relation::Virtual(it) if is_view(it) => set!(out, relkind = "v"),
+                Relation::Virtual(it) => {
+                    set!(out, relkind = "r", relam = HEAP, relisshared = is_shared(it))
+                }
                 Relation::Composite(_) => set!(out, relkind = "c"),
             }
             for index in relation.indexes() {
@@ -310,7 +314,7 @@ impl Source<'_> {
     /// A view's rule has the OID after the view's.
     pub(super) fn rules(&self, out: &mut Output) {
         for view in self.each_view() {
-            row!(out, oid = view.oid + 1, ev_class = view.oid, ev_action = &view.query.text);
+            row!(out, oid = view.oid + 1, ev_class = view.oid);
         }
     }
 
@@ -327,8 +331,8 @@ impl Source<'_> {
         for relation in self.scope {
             let has_triggers = match relation {
                 Relation::Table(table) => has_triggers(table),
-                Relation::Virtual(_) => false,
-                Relation::View(_) | Relation::Sequence(_) | Relation::Composite(_) => continue,
+                Relation::Virtual(it) if !is_view(it) => false,
+                _ => continue,
             };
             row!(out, schemaname = self.names.schema(relation.schema), tablename = &relation.name);
             set!(out, tableowner = self.names.role(relation.owner), hastriggers = has_triggers);
@@ -341,6 +345,12 @@ impl Source<'_> {
     }
 
     pub(super) async fn view_summaries(&self, out: &mut Output) -> Result<()> {
+        for view in
+            self.scope.iter().filter(|it| matches!(it, Relation::Virtual(it) if is_view(it)))
+        {
+            row!(out, schemaname = self.names.schema(view.schema), viewname = &view.name);
+            set!(out, viewowner = self.names.role(view.owner));
+        }
         for view in self.each_view() {
             row!(out, schemaname = self.names.schema(view.schema), viewname = &view.name);
             set!(out, viewowner = self.names.role(view.owner), definition = self.view_text(view)?);

@@ -1,8 +1,8 @@
 //! Users' functions and procedures in the catalogs, and as the SQL that would create them.
 
 use baton_catalog::{
-    Declared, Language, PLPGSQL_EXTENSION, PUBLIC_ROLE, Parallel, Parameter, ParameterMode,
-    Privileges, Routine, SUPERUSER,
+    Declared, Language, PUBLIC_ROLE, Parallel, Parameter, ParameterMode, Privileges, Routine,
+    SUPERUSER,
 };
 use baton_syntax::read_name_list;
 use baton_values::{Oid, Type, Value, Volatility, quote_ident, quote_literal};
@@ -29,7 +29,11 @@ pub fn languages(out: &mut Output) {
         set!(out, lanpltrusted = true);
         if language == Language::PlPgSql {
             // psql lists only the languages that have a handler.
-            set!(out, lanispl = true, lanplcallfoid = PLPGSQL_EXTENSION + 1);
+            set!(
+                out,
+                lanispl = true,
+                lanplcallfoid = built_ins::first_procedure_named("plpgsql_call_handler")
+            );
         }
     }
 }

@@ -1,6 +1,6 @@
 //! `pg_stats`: what this node's last sample of each table showed.
 
-use baton_catalog::{ColumnStatistics, Relation, Table};
+use baton_catalog::{ColumnStatistics, Relation, Survey, Table};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Result, Value, to_text};
 
@@ -10,6 +10,12 @@ use super::table::{Output, array, row, set};
 /// As a `float4` holds it.
 pub(super) fn float4(number: f64) -> f64 {
     f64::from(number as f32)
+}
+
+/// `surveys` are in the order of their tables' OIDs.
+pub(super) fn survey_of<'s>(surveys: &'s [Survey], table: &Table) -> Option<&'s Survey> {
+    let at = surveys.binary_search_by_key(&table.oid, |survey| survey.table).ok()?;
+    Some(&surveys[at]).filter(|survey| survey.is_of(table))
 }
 
 impl Source<'_> {

@@ -2,15 +2,15 @@
 //! one of that view's privileges.
 
 use baton_catalog::{
-    Collation, Column, ColumnDefault, Declared, Deferral, ForeignKey, Header, Identity, IndexKind,
-    PG_CATALOG, PUBLIC_ROLE, Privileges, Relation, Sequence, Table,
+    Collation, Column, ColumnDefault, Declared, Deferral, Events, ForeignKey, Header, Identity,
+    IndexKind, PG_CATALOG, PUBLIC_ROLE, Privileges, Relation, Sequence, Table, Timing,
 };
 use baton_values::{Result, Type, format_type};
 
 use super::Source;
 use super::definitions::{action_name, enclosed};
 use super::listing::{Constraint, columns_of};
-use super::table::{Output, row, set};
+use super::table::{Output, is_view, row, set};
 
 /// Those that PostgreSQL can grant on a column.
 const ON_COLUMNS: Privileges = Privileges::SELECT
@@ -75,7 +75,8 @@ impl Source<'_> {
         for relation in self.visible_tables() {
             let is_table = matches!(relation, Relation::Table(_));
             self.start_table_row(relation, out);
-            let kind = if is_table { "BASE TABLE" } else { "VIEW" };
+            let is_catalog = matches!(relation, Relation::Virtual(it) if !is_view(it));
+            let kind = if is_table || is_catalog { "BASE TABLE" } else { "VIEW" };
             set!(out, table_type = if relation.is_temporary() { "LOCAL TEMPORARY" } else { kind });
             set!(out, is_insertable_into = yes_or_no(is_table));
         }
@@ -88,6 +89,15 @@ impl Source<'_> {
                 out,
                 view_definition = self.is_own(view).then(|| self.view_text(view)).transpose()?
             );
+            let has_instead = |event| {
+                let mut triggers = view.triggers.iter();
+                yes_or_no(
+                    triggers.any(|it| it.timing == Timing::InsteadOf && it.events.contains(event)),
+                )
+            };
+            set!(out, is_trigger_updatable = has_instead(Events::UPDATE));
+            set!(out, is_trigger_deletable = has_instead(Events::DELETE));
+            set!(out, is_trigger_insertable_into = has_instead(Events::INSERT));
             self.env.pace().await?;
         }
         Ok(())

@@ -10,6 +10,9 @@ use baton_values::{Category, NoSession, Oid, Type, Value, parse_text};
 
 use crate::environment::Environment;
 
+const UNFILLED: &str = "=?";
+const FIRST_VIEW: Oid = 9000;
+
 struct Declared {
     table: Arc<VirtualTable>,
     blank_row: Vec<Value>,
@@ -29,6 +32,18 @@ pub fn class(name: &str) -> Option<Oid> {
     TABLES.iter().find(|declared| declared.table.name == name).map(|declared| declared.table.oid)
 }
 
+/// Whether PostgreSQL has a system table as a view.
+pub fn is_view(table: &VirtualTable) -> bool {
+    table.header.oid >= FIRST_VIEW
+}
+
+/// Whether all databases show the same rows in a system table.
+pub fn is_shared(table: &VirtualTable) -> bool {
+    let shared = "pg_auth_members pg_authid pg_database pg_db_role_setting pg_parameter_acl \
+                  pg_shdescription pg_shseclabel pg_subscription pg_tablespace";
+    shared.split(' ').any(|name| name == table.name)
+}
+
 fn declare(paragraph: &str) -> Declared {
     let words: Vec<_> = paragraph.split_whitespace().collect();
     let [schema, name, oid, columns @ ..] = &words[..] else { panic!("no table: {paragraph}") };
@@ -39,9 +54,10 @@ fn declare(paragraph: &str) -> Declared {
         header.acl.grant(PUBLIC_ROLE, Privileges::SELECT);
     }
     let keys = (0..columns.len()).filter(|at| columns[*at].starts_with('*')).collect();
+    let unfilled = (0..columns.len()).filter(|at| columns[*at].ends_with(UNFILLED)).collect();
     let (columns, blank_row) =
         columns.iter().map(|word| declare_column(word.trim_start_matches('*'))).unzip();
-    Declared { table: Arc::new(VirtualTable { header, columns, keys }), blank_row }
+    Declared { table: Arc::new(VirtualTable { header, columns, keys, unfilled }), blank_row }
 }
 
 fn declare_column(word: &str) -> (Column, Value) {
@@ -52,7 +68,7 @@ fn declare_column(word: &str) -> (Column, Value) {
         scalar.and_then(|scalar| if ty.starts_with('_') { scalar.array() } else { Some(*scalar) });
     let ty = ty.expect("a built-in type");
     let text = match (default, ty.category()) {
-        ("", _) => return (Column::new(name, ty), Value::Null),
+        ("" | UNFILLED, _) => return (Column::new(name, ty), Value::Null),
         ("!", _) if matches!(ty, Type::Array(_)) => "{}",
         ("!", Category::Numeric | Category::Boolean) => "0",
         ("!", _) if ty == Type::Xid => "0",

@@ -1,13 +1,13 @@
 //! The catalogs of types, and of the collations that `pg_type` refers to.
 
-use baton_catalog::{Collation, Column, Domain, OperatorClass, PG_CATALOG, SUPERUSER};
+use baton_catalog::{Collation, Column, Domain, OperatorClass, PG_CATALOG, Relation, SUPERUSER};
 use baton_values::{Category, Oid, Type};
 
 use super::Source;
-use super::built_ins::{codec_names, first_procedure_named};
+use super::built_ins::{INNER_TYPES, codec_names, first_procedure_named};
 use super::definitions::enclosed;
 use super::directory::index_method;
-use super::relations::has_row_type;
+use super::relations::row_type;
 use super::table::{Output, row, set};
 
 /// Enums' labels have no OIDs of their own, so they are numbered from here as they are listed.
@@ -107,8 +107,32 @@ pub fn named_class(class: OperatorClass) -> Oid {
     }
 }
 
-/// Each type has one order, which all of its classes give.
+/// Each class is alone in a family, which has its OID and its name.
+pub fn operator_families(out: &mut Output) {
+    for Class { oid, name, is_inverted, .. } in classes() {
+        row!(out, oid = oid, opfmethod = index_method(is_inverted), opfname = name);
+        set!(out, opfnamespace = PG_CATALOG, opfowner = SUPERUSER);
+    }
+}
+
 pub fn operator_classes(out: &mut Output) {
+    for Class { oid, name, input, is_inverted, is_default } in classes() {
+        row!(out, oid = oid, opcmethod = index_method(is_inverted), opcname = name);
+        set!(out, opcnamespace = PG_CATALOG, opcowner = SUPERUSER, opcfamily = oid);
+        set!(out, opcintype = input.oid(), opcdefault = is_default);
+    }
+}
+
+struct Class {
+    oid: Oid,
+    name: String,
+    input: Type,
+    is_inverted: bool,
+    is_default: bool,
+}
+
+/// Each type has one order, which all of its classes give.
+fn classes() -> impl Iterator<Item = Class> {
     let has_class = |ty: &&Type| match ty {
         Type::AnyEnum | Type::AnyArray | Type::Record => true,
         _ => {
@@ -117,27 +141,20 @@ pub fn operator_classes(out: &mut Output) {
                 && !matches!(ty.category(), Category::Pseudo | Category::Unknown)
         }
     };
-    for &ty in Type::BUILT_IN.iter().filter(has_class) {
-        let name = format!("{}_ops", ty.name().trim_start_matches("any"));
-        row!(
-            out,
-            oid = operator_class(ty),
-            opcmethod = index_method(false),
-            opcname = name,
-            opcintype = ty.oid()
-        );
-        set!(out, opcnamespace = PG_CATALOG, opcowner = SUPERUSER, opcdefault = true);
-    }
-    for class in OperatorClass::ALL {
-        row!(
-            out,
-            oid = named_class(class),
-            opcname = class.name(),
-            opcdefault = class.is_default()
-        );
-        set!(out, opcmethod = index_method(class.is_inverted()));
-        set!(out, opcnamespace = PG_CATALOG, opcowner = SUPERUSER, opcintype = class.input().oid());
-    }
+    let orders = Type::BUILT_IN.iter().filter(has_class).map(|&input| Class {
+        oid: operator_class(input),
+        name: format!("{}_ops", input.name().trim_start_matches("any")),
+        input,
+        is_inverted: false,
+        is_default: true,
+    });
+    orders.chain(OperatorClass::ALL.map(|class| Class {
+        oid: named_class(class),
+        name: class.name().into(),
+        input: class.input(),
+        is_inverted: class.is_inverted(),
+        is_default: class.is_default(),
+    }))
 }
 
 impl Source<'_> {
@@ -164,19 +181,30 @@ impl Source<'_> {
         let directory = &self.names.directory;
         let built_in = Type::BUILT_IN.iter().map(|&ty| (ty, SUPERUSER));
         let enums = directory.enums.iter().map(|it| (Type::Enum(it.oid), it.owner));
-        let rows = self.scope.iter().filter(|it| has_row_type(it));
-        let rows = rows.map(|it| (Type::Composite(it.oid), it.owner));
+        let (system, users): (Vec<_>, Vec<_>) = (self.scope.iter())
+            .filter(|it| row_type(it).is_some())
+            .partition(|it| matches!(it, Relation::Virtual(_)));
+        let rows = users.iter().map(|it| (Type::Composite(it.oid), it.owner));
         for (scalar, owner) in built_in.chain(enums).chain(rows) {
             for ty in [scalar].into_iter().chain(scalar.array()) {
                 self.start_type_row(ty.oid(), ty, owner, out);
+                set!(out, typrelid = ty.relation().filter(|_| ty.is_row()).unwrap_or(0));
             }
+        }
+        for table in system {
+            self.start_type_row(table.oid, Type::Composite(table.oid), table.owner, out);
+            set!(out, typrelid = table.oid, typarray = 0);
+        }
+        for (oid, name) in INNER_TYPES {
+            self.start_type_row(Type::Void.oid(), Type::Void, SUPERUSER, out);
+            set!(out, oid = oid, typname = name);
         }
         for domain @ Domain { base, .. } in &directory.domains {
             let collation = domain.collation.map_or_else(|| collation(base.ty), collation_oid);
             let default = self.domain_default_text(domain);
             self.start_type_row(domain.oid, base.ty, domain.owner, out);
             set!(out, typtype = "d", typbasetype = base.oid(), typnotnull = domain.not_null);
-            set!(out, typelem = 0, typrelid = 0, typarray = domain.oid + 1, typispreferred = false);
+            set!(out, typelem = 0, typarray = domain.oid + 1, typispreferred = false);
             set!(
                 out,
                 typtypmod = base.own_typmod(),
@@ -211,7 +239,6 @@ impl Source<'_> {
         set!(out, typarray = ty.array().map_or(0, Type::oid), typbyval = layout.by_value);
         set!(out, typalign = layout.align, typstorage = layout.storage);
         set!(out, typinput = input, typoutput = output, typreceive = receive, typsend = send);
-        set!(out, typrelid = ty.relation().filter(|_| ty.is_row()).unwrap_or(0));
     }
 
     pub(super) fn enum_labels(&self, out: &mut Output) {

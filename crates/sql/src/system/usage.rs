@@ -3,9 +3,10 @@
 use baton_catalog::{Relation, Table};
 use baton_model::HashMap;
 use baton_query::Usage;
-use baton_values::{Oid, Result};
+use baton_values::{Oid, Result, Value, timestamp_from_unix_micros};
 
 use super::Source;
+use super::samples::survey_of;
 use super::table::{Output, row, set};
 use crate::engine::{Answer, Question};
 
@@ -46,11 +47,18 @@ impl Source<'_> {
     }
 
     pub(super) async fn table_usage(&self, out: &mut Output) -> Result<()> {
-        let usage = self.usage().await?;
+        let (usage, surveys) = (self.usage().await?, self.env.access.surveys().await?);
         self.used_tables(out, |table, out| {
             let Usage { scans, read, inserted, updated, deleted } = usage(table.oid);
             set!(out, seq_scan = scans, seq_tup_read = read);
             set!(out, n_tup_ins = inserted, n_tup_upd = updated, n_tup_del = deleted);
+            // No table is ever vacuumed.
+            set!(out, n_ins_since_vacuum = inserted, n_live_tup = inserted.saturating_sub(deleted));
+            if let Some(survey) = survey_of(&surveys, table) {
+                let taken = || Value::Timestamp(timestamp_from_unix_micros(survey.taken as i64));
+                set!(out, n_live_tup = survey.rows.round() as u64);
+                set!(out, last_analyze = taken(), last_autoanalyze = taken());
+            }
             let mut indexed = Usage::default();
             for index in &table.indexes {
                 indexed.add(usage(index.oid));

@@ -79,5 +79,6 @@ mod stopped_errands;
 mod stored_queries;
 mod temporary;
 mod timeouts;
+mod true_catalogs;
 mod upgrade;
 mod upserts;

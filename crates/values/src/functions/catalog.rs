@@ -14,7 +14,7 @@ fn name_type(c: &Call<'_>) -> Option<String> {
     }
     Some(match (Type::from_oid(oid), c.optional(1).map(Value::as_int)) {
         _ if oid == 0 => "-".into(),
-        (None, _) => "???".into(),
+        (None, _) => c.cx.object_name(Type::RegType, oid).unwrap_or_else(|| "???".into()),
         (Some(ty), Some(..0)) => crate::unlimited_type_name(c.cx, ty),
         (Some(ty), typmod) => format_type(c.cx, ty, typmod.map_or(NO_TYPMOD, |bits| bits as i32)),
     })
