@@ -28,7 +28,7 @@ pub const DIRECTORY_LOCK: Oid = 0;
 /// Later than every snapshot.
 pub(crate) const NEVER: Timestamp = Timestamp(u64::MAX);
 
-/// What decides the meaning of a name, and what may be done with it.
+/// What decides the meaning of a name, what may be done with it, and what follows from a write.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Viewpoint {
     pub role: Oid,
@@ -36,6 +36,8 @@ pub struct Viewpoint {
     pub search_path: Vec<String>,
     /// If not, a statement that policies would bind fails.
     pub row_security: bool,
+    /// The session repeats writes whose triggers and foreign keys have acted elsewhere.
+    pub is_replica: bool,
 }
 
 impl Default for Viewpoint {
@@ -44,6 +46,7 @@ impl Default for Viewpoint {
             role: SUPERUSER,
             search_path: vec!["$user".into(), "public".into()],
             row_security: true,
+            is_replica: false,
         }
     }
 }
@@ -120,6 +123,11 @@ impl Access {
 
     pub fn viewpoint(&self) -> Arc<Viewpoint> {
         self.viewpoint.borrow().clone()
+    }
+
+    /// Whether `session_replication_role` is `replica`.
+    pub fn is_replica(&self) -> bool {
+        self.viewpoint.borrow().is_replica
     }
 
     pub fn set_viewpoint(&self, viewpoint: Arc<Viewpoint>) {

@@ -39,9 +39,9 @@ impl DdlEvent {
 }
 
 impl EventTrigger {
-    pub fn fires_on(&self, event: DdlEvent, tag: &str) -> bool {
+    pub fn fires_on(&self, event: DdlEvent, tag: &str, is_replica: bool) -> bool {
         self.event == event
-            && self.enabled.fires()
+            && self.enabled.fires(is_replica)
             && (self.tags.is_empty() || self.tags.iter().any(|it| it == tag))
     }
 }

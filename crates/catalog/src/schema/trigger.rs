@@ -56,10 +56,6 @@ pub enum Enabled {
 }
 
 impl Trigger {
-    pub fn is_enabled(&self) -> bool {
-        self.enabled.fires()
-    }
-
     /// The names of the old rows and of the new ones.
     pub fn transition_tables(&self) -> [Option<&str>; 2] {
         [self.old_table.as_deref(), self.new_table.as_deref()]
@@ -67,9 +63,13 @@ impl Trigger {
 }
 
 impl Enabled {
-    /// No session is a replica's.
-    pub fn fires(self) -> bool {
-        matches!(self, Self::OnOrigin | Self::Always)
+    pub fn fires(self, is_replica: bool) -> bool {
+        match self {
+            Self::OnOrigin => !is_replica,
+            Self::OnReplica => is_replica,
+            Self::Always => true,
+            Self::Never => false,
+        }
     }
 }
 
@@ -86,7 +86,7 @@ impl Timing {
 impl View {
     pub fn has_trigger_instead_of(&self, event: Events) -> bool {
         let replaces = |it: &Trigger| it.timing == Timing::InsteadOf && it.events.contains(event);
-        self.triggers.iter().any(|it| replaces(it) && it.is_enabled())
+        self.triggers.iter().any(|it| replaces(it) && it.enabled.fires(false))
     }
 
     /// A table with its columns and triggers, for binding a write that those triggers carry out. Its

@@ -191,3 +191,16 @@ fn a_session_with_an_advisory_lock_goes_on_through_a_stop() {
 fn a_session_with_a_held_cursor_goes_on_through_a_stop() {
     goes_on_through_a_stop("DECLARE rest CURSOR WITH HOLD FOR SELECT 1");
 }
+
+#[test]
+fn a_replicas_session_is_one_on_its_next_node_too() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        let schema = "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent)";
+        client.say(schema).await;
+        client.say("SET session_replication_role = replica").await;
+        stage.lose_requests(&mut client, &query("INSERT INTO child VALUES (1)")).await;
+        assert_eq!(client.replies().await, "C Z(I)");
+        assert_eq!(client.value("SELECT count(*) FROM child").await, "1");
+    });
+}

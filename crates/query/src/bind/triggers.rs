@@ -51,14 +51,19 @@ impl Binder<'_, '_> {
             rules.kept =
                 rules.generated.iter().map(|(column, _)| *column).filter(is_kept).collect();
         }
-        for trigger in for_event().filter(|it| it.is_enabled()) {
+        for trigger in for_event() {
+            let fires = trigger.enabled.fires(self.env.access().is_replica());
+            // A view has no rows to write, so its trigger takes the write's place even if it does nothing.
+            if !fires && trigger.timing != Timing::InsteadOf {
+                continue;
+            }
             let columns = if event == Events::UPDATE { &trigger.columns[..] } else { &[] };
             let is_listed = columns.is_empty() || columns.iter().any(is_updated);
             // A statement's trigger has one turn among all the writes of its table, fire or not.
             if !is_listed && trigger.for_each_row {
                 continue;
             }
-            let condition = match is_listed {
+            let condition = match is_listed && fires {
                 true => self.stored_condition(&table, trigger)?,
                 false => Some(Expr::constant(false, Type::Bool)),
             };

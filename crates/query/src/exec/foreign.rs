@@ -5,6 +5,7 @@
 //! children at a snapshot that is taken once it is locked, whatever the isolation level. Whatever
 //! can't be settled at once is queued for the end of the statement, or of the transaction, and is
 //! then settled in order. A child's queued check names its row, and judges the row as it is by then.
+//! A replica's session queues nothing and locks no parent, but settles what was queued before.
 
 use std::sync::Arc;
 
@@ -72,7 +73,8 @@ impl Cx<'_> {
         old: &[Value],
         new: &[Value],
     ) -> Result<()> {
-        if rules.row_triggers(Timing::Before).next().is_none() {
+        if rules.row_triggers(Timing::Before).next().is_none() || self.run.env.access().is_replica()
+        {
             return Ok(());
         }
         let table = &*rules.row.table;
@@ -145,6 +147,9 @@ impl Cx<'_> {
         Transition { old, new }: Transition<'_>,
     ) -> Result<()> {
         let (env, pending, table) = (self.run.env, &self.run.pending, &*rules.row.table);
+        if env.access().is_replica() {
+            return Ok(());
+        }
         let is_kept = |columns: &[usize], same: fn(&Value, &Value) -> bool| {
             old.zip(new)
                 .is_some_and(|(old, new)| columns.iter().all(|at| same(&old[*at], &new[*at])))

@@ -339,6 +339,9 @@ impl Environment {
         }
         let before = self.session.modes();
         Settings::require_right(self.access.role(), name, &self.access.directory())?;
+        value.map_or(Ok(()), |it| {
+            Settings::require_level(self.service.life.view().level, name, it)
+        })?;
         self.session.settings.borrow_mut().set(name, value, scope, &self.access.directory())?;
         self.apply_settings();
         self.local.handle.activity.lock().application =

@@ -142,7 +142,7 @@ pub(crate) static KNOWN: &[Known] = &[
     reported("server_version", SERVER_VERSION, Form::ReadOnly),
     quiet("server_version_num", "150000", Form::ReadOnly),
     reported("session_authorization", "", Form::Text),
-    quiet("session_replication_role", "origin", Form::Fixed(&[])),
+    quiet("session_replication_role", "origin", Form::Choice(&["origin", "replica", "local"])),
     reported("standard_conforming_strings", "on", Form::Fixed(TRUE)),
     quiet("statement_timeout", "0", Form::Milliseconds),
     quiet("synchronize_seqscans", "on", Form::Bool),

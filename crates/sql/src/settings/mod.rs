@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use baton_catalog::{Directory, Role, Viewpoint};
 use baton_host::Keepalive;
+use baton_model::Level;
 use baton_syntax::{SettingScope, read_name_list};
 use baton_transactions::{Isolation, Timeouts};
 use baton_values::{IntervalStyle, Oid, Result, SqlError, TimeZone, sql_error};
@@ -227,6 +228,9 @@ impl Values {
                 Arc::make_mut(&mut self.viewpoint).search_path = path;
             }
             "row_security" => Arc::make_mut(&mut self.viewpoint).row_security = value == "on",
+            "session_replication_role" => {
+                Arc::make_mut(&mut self.viewpoint).is_replica = value == "replica";
+            }
             "session_authorization" => self.put("role", "none", directory)?,
             "role" => {
                 let (me, role) = (self.session_role, (value != "none").then(role).transpose()?);
@@ -293,13 +297,24 @@ impl Settings {
 
     /// Fails unless the role may choose this setting's value.
     pub fn require_right(role: Oid, name: &str, directory: &Directory) -> Result<()> {
-        if ["deadlock_timeout", "plpgsql.variable_conflict"]
+        if ["deadlock_timeout", "plpgsql.variable_conflict", "session_replication_role"]
             .iter()
             .any(|it| it.eq_ignore_ascii_case(name))
             && !directory.is_superuser(role)
         {
             let denied = format!("permission denied to set parameter \"{name}\"");
             return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{denied}"));
+        }
+        Ok(())
+    }
+
+    /// Fails unless every node that may get the session's work would obey this value. A guest of 0.8.0
+    /// would take any `session_replication_role` without a word, and fire the triggers all the same.
+    pub fn require_level(level: Level, name: &str, value: &str) -> Result<()> {
+        if name.eq_ignore_ascii_case("session_replication_role")
+            && !value.eq_ignore_ascii_case("origin")
+        {
+            level.allow(Level::THIRD, "session_replication_role")?;
         }
         Ok(())
     }

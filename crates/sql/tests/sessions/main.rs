@@ -60,6 +60,7 @@ mod query_limits;
 mod raised_level;
 mod rechecks;
 mod remade_definitions;
+mod replicas;
 mod rights;
 mod roles;
 mod rolls;

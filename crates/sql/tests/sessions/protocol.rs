@@ -252,7 +252,6 @@ fn what_is_not_implemented_is_refused_as_such() {
             "GRANT SELECT (k) ON t TO public",
             "COPY t FROM '/etc/hostname'",
             "SET datestyle = german",
-            "SET session_replication_role = replica",
             "PREPARE TRANSACTION 'x'",
             "CLUSTER t",
         ] {

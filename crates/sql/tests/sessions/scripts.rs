@@ -196,6 +196,7 @@ scripts!(
     retyped_meaning,
     rights_to_names,
     rights_to_see,
+    replica_sessions,
     reshaped_rows,
     roles,
     routine_definitions,

@@ -71,7 +71,8 @@ pub(super) async fn before_rewrite(
 async fn fire(env: &Env, event: DdlEvent, tag: &str, report: Vec<Vec<Value>>) -> Result<()> {
     let outer = env.frames.event.replace(Some((event, report)));
     let _restore = scopeguard::guard(outer, |outer| drop(env.frames.event.replace(outer)));
-    for trigger in env.access.directory().event_triggers.iter().filter(|it| it.fires_on(event, tag))
+    let (directory, is_replica) = (env.access.directory(), env.access.is_replica());
+    for trigger in directory.event_triggers.iter().filter(|it| it.fires_on(event, tag, is_replica))
     {
         // It may have been dropped since, together with its function.
         let Some(routine) = env.access.find_routine(trigger.function).await? else { continue };
