@@ -45,6 +45,9 @@ struct Options {
     /// Prints how often each fault was injected and each mark reached.
     #[arg(long)]
     coverage: bool,
+    /// Runs Ferrowing on this many nodes with no faults, as `tests/instructions` does under callgrind.
+    #[arg(long, value_name = "N")]
+    counted_nodes: Option<usize>,
 }
 
 fn main() -> ExitCode {
@@ -59,6 +62,10 @@ fn main() -> ExitCode {
         return ExitCode::from(2);
     }
     let first = options.seed.unwrap_or_else(|| baton_host::random_u64() >> 24);
+    if let Some(nodes) = options.counted_nodes {
+        println!("{}", baton_sim::sql::run_counted(nodes, first));
+        return ExitCode::SUCCESS;
+    }
     let sweep = Sweep {
         stack: options.stack,
         workload: options.workload,

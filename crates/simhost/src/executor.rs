@@ -13,7 +13,7 @@ use crate::machine::Machine;
 use crate::scheduler::{self, Body, TaskId};
 use crate::timeline::Event;
 use crate::world::{self, BEGINNING, World};
-use crate::{marks, platform};
+use crate::{counting, marks, platform};
 
 /// What a poll costs. Without a cost, a task that keeps yielding would stop the clock.
 const POLL_COST: Duration = Duration::from_nanos(500);
@@ -60,7 +60,7 @@ pub fn run_with<T: 'static>(config: Config, main: impl Future<Output = T> + 'sta
 
 fn poll(id: TaskId, mut body: Body) {
     let polled = catch_unwind(AssertUnwindSafe(|| {
-        body.future.as_mut().poll(&mut Context::from_waker(&body.waker))
+        counting::poll(|| body.future.as_mut().poll(&mut Context::from_waker(&body.waker)))
     }));
     let must_bury = world::with(|world| {
         match polled {

@@ -24,6 +24,7 @@
 //! thread-local, so threads can run seeds side by side.
 
 mod config;
+mod counting;
 mod disk;
 mod executor;
 mod machine;
@@ -36,6 +37,7 @@ mod timeline;
 mod world;
 
 pub use config::{Config, Delay};
+pub use counting::count_polls_of;
 pub use disk::{DiskControl, DiskImage, Quirk};
 pub use executor::{Report, panic_message, run, run_with};
 pub use machine::{Machine, Stuck};

@@ -2,6 +2,7 @@
 
 mod code;
 mod connection;
+mod cost;
 mod full_disks;
 mod impatience;
 mod listeners;
@@ -33,6 +34,7 @@ use statement::{SCHEMA, SCRATCH, TABLES};
 
 pub use connection::PASSWORD;
 pub use connection::{Failure, Query};
+pub use cost::run_counted;
 pub(crate) use full_disks::fill_and_free_disks;
 pub(crate) use impatience::stop_long_transactions;
 pub(crate) use listeners::listener;
