@@ -18,4 +18,4 @@ Each is a gap in [the rule that a snapshot keeps its partitions](snapshot-miscou
 
 **Cost:** The second and third rules go by partitions and not by keys, so their `40001` can be needless.
 
-**Open:** A key can still show twice if it was deleted from the default partition, which then lost that value to a new partition. `old_snapshots::a_snapshot_does_not_show_a_key_of_the_default_partition_beside_its_own` is expected to fail. The rule by partitions would refuse reads there that are right today, so the insert must look the key up.
+**A sixth, fixed later:** A key showed twice if it was deleted from the default partition, which then lost that value to a new partition. The rule by partitions would refuse reads there that are right. So a write to a partition that is newer than the snapshot looks its unique keys up in the default partition, and gets `40001` if the snapshot shows one. A transaction could also make that partition itself, with the key already in it, so `CREATE` and `ATTACH` test bounds at its snapshot too. The tests are `old_snapshots::a_snapshot_does_not_show_a_key_of_the_default_partition_beside_its_own` and the one after it.

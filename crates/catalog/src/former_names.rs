@@ -7,11 +7,11 @@ use baton_values::{Oid, Result};
 
 use crate::access::NEVER;
 use crate::store::{self, Store};
-use crate::{Access, Directory, OrSqlError, Relation};
+use crate::{Access, Directory, OrSqlError, Relation, Schema};
 
 impl Access {
     /// Fails if others have put `found` in the place of what the name stood for at the plan's snapshot.
-    /// A view may take a view's place, as it does when it is replaced.
+    /// A view may take a view's place in a schema of the same name, as it does when it is replaced.
     pub async fn require_no_swap(
         &self,
         qualifier: Option<&str>,
@@ -22,20 +22,49 @@ impl Access {
             return Ok(());
         }
         let defined = self.cached(|cache| Some(cache.relations.get(&found.oid)?.since));
-        let since = defined.unwrap_or(NEVER).max(self.schemas_since().await?);
+        let mut since = defined.unwrap_or(NEVER).max(self.schemas_since().await?);
+        let earlier = self.schemas_for(qualifier)?.into_iter().take_while(|it| *it != found.schema);
+        let earlier = earlier.filter(|it| !Schema::is_system(*it) && !Schema::is_temporary(*it));
+        let passed = Vec::from_iter(earlier.map(|schema| store::name_key(schema, name)));
+        if self.had_any_name(&passed, self.planned_snapshot()).await? {
+            since = NEVER;
+        }
+        if let Some(recording) = &mut *self.recording.borrow_mut() {
+            recording.passed_over.extend(passed);
+        }
         let Some(snapshot) = self.snapshot_before(since) else { return Ok(()) };
         let is_other = match self.named_at(qualifier, name, Some(snapshot)).await? {
-            Some(Relation::View(_)) => !matches!(found, Relation::View(_)),
-            Some(Relation::Table(former)) => former.oid != found.oid,
-            _ => false,
+            Some((former, _)) if former.oid == found.oid => false,
+            Some((Relation::View(_), schema)) if matches!(found, Relation::View(_)) => {
+                schema != self.directory().schema_name(found.schema)
+            }
+            Some((former, _)) => matches!(former, Relation::Table(_) | Relation::View(_)),
+            None => false,
         };
         // If the last commit left the name to something else, the swap is this transaction's own.
         if is_other
-            && self.named_at(qualifier, name, None).await?.is_some_and(|it| it.oid == found.oid)
+            && self.named_at(qualifier, name, None).await?.is_some_and(|it| it.0.oid == found.oid)
         {
             return Err(Error::SnapshotTooOld).or_sql();
         }
         Ok(())
+    }
+
+    /// Whether a snapshot shows any of the names with these keys. A name that has been given up leaves no
+    /// date behind, and no lock has a version for it, so each run at a snapshot must ask again.
+    pub(crate) async fn had_any_name(
+        &self,
+        keys: &[Vec<u8>],
+        at: Option<Timestamp>,
+    ) -> Result<bool> {
+        if at.is_some() {
+            for key in keys {
+                if Box::pin(self.committed::<Oid>(key, at)).await?.is_some() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// No earlier than the last change of the schemas.
@@ -58,13 +87,13 @@ impl Access {
         Ok(since)
     }
 
-    /// Without this transaction's changes, at a snapshot or else as last committed.
+    /// With its schema's name. Without this transaction's changes, at a snapshot or else as last committed.
     async fn named_at(
         &self,
         qualifier: Option<&str>,
         name: &str,
         at: Option<Timestamp>,
-    ) -> Result<Option<Relation>> {
+    ) -> Result<Option<(Relation, String)>> {
         let viewpoint = self.viewpoint();
         let read = async |statement| {
             let store = Store::new(statement, self.database());
@@ -78,7 +107,9 @@ impl Access {
                 let key = store::name_key(schema, name);
                 if let Some((oid, _)) = store.get_dated::<Oid>(&key, Sight::Snapshot).await? {
                     let found = store.get_dated(&store::relation_key(oid), Sight::Snapshot).await?;
-                    return Ok(found.map(|(relation, _)| relation));
+                    return Ok(
+                        found.map(|(relation, _)| (relation, then.schema_name(schema).into()))
+                    );
                 }
             }
             Ok(None)

@@ -9,7 +9,7 @@ use baton_transactions::{Error, Sight, TableLock, Wait};
 use baton_values::{Oid, Result};
 
 use crate::store::{self, Record, Store};
-use crate::{Access, IndexState, OrSqlError, Partitioning, Relation, Table};
+use crate::{Access, Index, IndexState, OrSqlError, Partition, Partitioning, Relation, Table};
 
 /// How others have changed a table's list of partitions since a snapshot.
 pub struct FormerPartitions {
@@ -23,7 +23,11 @@ pub struct FormerPartitions {
 
 impl Access {
     /// A record without this transaction's changes, at a snapshot or else as last committed.
-    async fn committed<T: Record>(&self, key: &[u8], at: Option<Timestamp>) -> Result<Option<T>> {
+    pub(crate) async fn committed<T: Record>(
+        &self,
+        key: &[u8],
+        at: Option<Timestamp>,
+    ) -> Result<Option<T>> {
         let sight = if at.is_some() { Sight::Snapshot } else { Sight::Latest };
         let read = async |it| Store::new(it, self.database()).get_dated(key, sight).await;
         Ok(self.transaction().as_onlooker(at, read).await.or_sql()??.map(|(record, _)| record))
@@ -61,8 +65,7 @@ impl Access {
         parent: &Table,
         snapshot: Timestamp,
     ) -> Result<Option<FormerPartitions>> {
-        let since = self.cached(|cache| Some(cache.relations.get(&parent.oid)?.since));
-        if since.is_some_and(|since| since <= snapshot)
+        if self.is_unchanged_since(parent, snapshot)
             || parent.is_temporary()
             || baton_host::planted!("detach-changes-a-snapshot")
             || baton_host::planted!("detach-is-dated-late")
@@ -130,6 +133,46 @@ impl Access {
             && then.trees().all(|tree| now.trees().any(|it| it == tree))
             && needed.all(|index| then.index_for(index.oid).is_some_and(is_ready));
         Ok(serves.then_some(then))
+    }
+
+    /// Locks the default partition in which the snapshot may show rows that now belong in `partition`.
+    pub async fn former_default(
+        &self,
+        partition: &Table,
+        snapshot: Timestamp,
+    ) -> Result<Option<Arc<Table>>> {
+        let Some(of) = partition.partition_of.as_ref().filter(|of| !of.is_default) else {
+            return Ok(None);
+        };
+        if self.is_unchanged_since(partition, snapshot)
+            || !partition.indexes.iter().any(Index::is_unique)
+        {
+            return Ok(None);
+        }
+        let Some(list) = self.partitions_at(of.parent, Some(snapshot)).await? else {
+            return Ok(None);
+        };
+        let is_same =
+            |it: &Partition| it.table == partition.oid && it.bound.as_slice() == of.bounds;
+        let Some(default) =
+            list.default_partition().filter(|_| !list.partitions.iter().any(is_same))
+        else {
+            return Ok(None);
+        };
+        // One that has left is not read beside its heirs at all.
+        Ok(match self.only(default, TableLock::AccessShare, Wait::Block).await? {
+            Some(Relation::Table(it))
+                if it.is_partition_of(of.parent) && it.oid != partition.oid =>
+            {
+                Some(self.readable(&it))
+            }
+            _ => None,
+        })
+    }
+
+    fn is_unchanged_since(&self, table: &Table, snapshot: Timestamp) -> bool {
+        let since = self.cached(|cache| Some(cache.relations.get(&table.oid)?.since));
+        since.is_some_and(|since| since <= snapshot)
     }
 
     /// Keeps older snapshots out of a table whose name this transaction has taken from another relation.

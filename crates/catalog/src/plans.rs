@@ -70,6 +70,8 @@ pub(crate) struct Recording {
     /// The keys of names that were looked for in vain. No lock keeps a relation from taking one,
     /// and so hiding the relation that was found further along the search path.
     pub absent: Vec<Vec<u8>>,
+    /// Those of them that may have stood for a table which the plan's snapshot should read instead.
+    pub passed_over: Vec<Vec<u8>>,
     /// The oldest snapshot whose rows agree with all the indexes and rules that the plan may use.
     since: Option<Timestamp>,
     /// The one that the plan is made for, unless that has yet to be taken.
@@ -160,13 +162,16 @@ impl Access {
         self.snapshot_before(time).is_none()
     }
 
-    /// The plan's snapshot, if it [may not rely](Access::may_rely_on) on this time.
-    pub(crate) fn snapshot_before(&self, time: Timestamp) -> Option<Timestamp> {
-        let snapshot = match &*self.recording.borrow() {
+    pub(crate) fn planned_snapshot(&self) -> Option<Timestamp> {
+        match &*self.recording.borrow() {
             Some(recording) => recording.snapshot,
             None => self.transaction().snapshot_if_taken(),
-        };
-        let older = snapshot.filter(|snapshot| *snapshot < time);
+        }
+    }
+
+    /// The plan's snapshot, if it [may not rely](Access::may_rely_on) on this time.
+    pub(crate) fn snapshot_before(&self, time: Timestamp) -> Option<Timestamp> {
+        let older = self.planned_snapshot().filter(|snapshot| *snapshot < time);
         match &mut *self.recording.borrow_mut() {
             Some(Recording { only_for, .. }) if older.is_some() => *only_for = older,
             Some(Recording { since, .. }) => *since = Some(time).max(*since),
@@ -178,13 +183,14 @@ impl Access {
     /// Notes each relation that is locked from now until [`Access::finish_recording`], for a plan
     /// that will read at `snapshot`, or else at one that is taken later.
     pub fn start_recording(&self, snapshot: Option<Timestamp>) {
-        let (locks, row_types, absent, since, only_for) = Default::default();
+        let (locks, row_types, absent, passed_over, since, only_for) = Default::default();
         let directory = self.directory();
         self.recording.replace(Some(Recording {
             directory,
             locks,
             row_types,
             absent,
+            passed_over,
             since,
             snapshot,
             only_for,
@@ -222,7 +228,8 @@ impl Access {
         plan: &Dependencies,
         snapshot: Option<Timestamp>,
     ) -> Result<bool> {
-        let Recording { directory, locks, row_types, absent, .. } = &plan.recording;
+        let Recording { directory, locks, row_types, absent, passed_over, only_for, .. } =
+            &plan.recording;
         let has_same_directory = || Arc::ptr_eq(directory, &self.directory.borrow().1);
         if plan.generation.is_some_and(|planned| self.generation.get() != Some(planned))
             || !has_same_directory()
@@ -242,6 +249,8 @@ impl Access {
         row_types.iter().for_each(|row| self.keep_row_type(row));
         // A schema may have been renamed during a wait for one of those locks.
         self.refresh_once().await?;
-        Ok(has_same_directory() && self.are_absent(absent).await?)
+        Ok(has_same_directory()
+            && self.are_absent(absent).await?
+            && (only_for.is_some() || !self.had_any_name(passed_over, snapshot).await?))
     }
 }

@@ -3,14 +3,18 @@
 //! Defaults, NOT NULL, CHECK and foreign keys are the caller's business. After an error, part of
 //! a row may have been written, so the statement must be rolled back.
 
-use baton_transactions::{Approach, Change, ComingRange, Duplicate, Found, Inserted, Sight, Tree};
+use std::sync::Arc;
+
+use baton_transactions::{
+    Approach, Change, ComingRange, Direction, Duplicate, Error, Found, Inserted, Sight, Tree,
+};
 use baton_values::{Result, SqlError, Value, sql_error};
 
 use super::backlog::Upkeep;
 use super::layout::{self, Entry};
-use super::{IndexExpressions, RowKey, Rows, Wanted, long};
+use super::{IndexExpressions, KeyRange, RowKey, Rows, Scan, Wanted, long};
 use crate::error::Failure;
-use crate::{Index, IndexState, Key, OrSqlError};
+use crate::{Index, IndexState, Key, OrSqlError, Table};
 
 /// The row that an `INSERT ... ON CONFLICT` ran into. It is not locked.
 #[derive(Clone, Debug)]
@@ -113,7 +117,7 @@ impl Rows<'_> {
             let tree = table.indexes[at].tree;
             let entry = match tree == table.tree {
                 true => Some(Entry { key: key.clone(), value: Vec::new() }),
-                false if self.has_distinct_null(at, row, expressions)? => None,
+                false if self.unique_values(at, row, expressions)?.is_none() => None,
                 false => layout::entry(table, at, &key, row, expressions)?,
             };
             if let Some(entry) = entry {
@@ -179,28 +183,53 @@ impl Rows<'_> {
         Ok(None)
     }
 
-    /// Whether a NULL keeps the row from conflicting in a unique index. Its entry then ends in the
-    /// row's key, and so equals that of another row which has the same primary key.
-    fn has_distinct_null(
+    /// A row's values in a unique index, unless it can't conflict there. With a distinct NULL, its entry
+    /// ends in the row's key, and so equals that of another row which has the same primary key.
+    fn unique_values(
         &self,
         at: usize,
         row: &[Value],
         expressions: &dyn IndexExpressions,
-    ) -> Result<bool> {
-        let index = &self.table.indexes[at];
-        if !index.nulls_distinct || index.predicate.is_some() && !expressions.predicate(at, row)? {
-            return Ok(false);
+    ) -> Result<Option<Vec<Value>>> {
+        let (index, mut values) = (&self.table.indexes[at], Vec::new());
+        if index.predicate.is_some() && !expressions.predicate(at, row)? {
+            return Ok(None);
         }
         for (number, part) in index.parts.iter().enumerate() {
-            let is_null = match part.key {
-                Key::Column(column) => row[column].is_null(),
-                Key::Expression { .. } => expressions.part(at, number, row)?.is_null(),
+            let value = match part.key {
+                Key::Column(column) => row[column].clone(),
+                Key::Expression { .. } => expressions.part(at, number, row)?,
             };
-            if is_null {
-                return Ok(true);
+            if value.is_null() && index.nulls_distinct {
+                return Ok(None);
+            }
+            values.push(value);
+        }
+        Ok(Some(values))
+    }
+
+    /// Fails with `40001` if the snapshot shows one of the row's keys in another partition of its parent.
+    pub async fn require_unseen_in(
+        &self,
+        other: &Arc<Table>,
+        row: &[Value],
+        expressions: &dyn IndexExpressions,
+    ) -> Result<()> {
+        for (at, index) in self.table.indexes.iter().enumerate().filter(|it| it.1.is_unique()) {
+            let twin = self.table.origin_of(index.oid).and_then(|origin| other.index_for(origin));
+            if let Some(twin) = twin.filter(|twin| other.indexes[*twin].state == IndexState::Ready)
+                && let Some(values) = self.unique_values(at, row, expressions)?
+            {
+                let (key, forward) =
+                    (Some(KeyRange::with_prefix(twin, &values)), Direction::Forward);
+                let mut rows =
+                    Scan::new(other, self.statement, key, forward, Sight::Snapshot, Wanted::NONE);
+                if rows.next_into(&mut vec![Value::Null; other.columns.len()]).await? {
+                    return Err(Error::ConcurrentUpdate).or_sql();
+                }
             }
         }
-        Ok(false)
+        Ok(())
     }
 
     fn conflict(&self, tree: Tree, entry: &Entry, other: Duplicate) -> Result<Conflict> {

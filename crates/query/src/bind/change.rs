@@ -44,12 +44,13 @@ impl Binder<'_, '_> {
         &mut self,
         (name, span): (&Name, ast::Span),
         (privileges, event): (Privileges, Events),
+        reads_rows: bool,
     ) -> Result<(Arc<Table>, Option<Arc<View>>)> {
         if self.transition_table(name).is_some() {
             return Err(SqlError::unsupported("changing a transition table"));
         }
         let recorded = self.recorded_relation(span).map(|source| source.oid);
-        match self.relation(name, recorded, TableLock::RowExclusive, privileges)? {
+        match self.relation(name, recorded, TableLock::RowExclusive, (privileges, reads_rows))? {
             Relation::Table(table) => Ok((table, None)),
             Relation::View(view) if view.has_trigger_instead_of(event) => {
                 Ok((Arc::new(view.as_table()), Some(view)))
@@ -78,7 +79,8 @@ impl Binder<'_, '_> {
     fn rows_to_change(&mut self, change: &ast::Change) -> Result<(TableSlots, Node)> {
         let ast::Change { table, alias, span, assignments, others, condition, returning: _ } =
             change;
-        let (table, view) = self.target_table((table, *span), action(assignments.is_some()))?;
+        let (table, view) =
+            self.target_table((table, *span), action(assignments.is_some()), true)?;
         let viewed = view.map(|view| self.view(&view)).transpose()?;
         let row = self.table_slots(&table);
         let scan = match viewed {

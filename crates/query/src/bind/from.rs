@@ -150,7 +150,8 @@ impl Binder<'_, '_> {
             return self.array_item(rows, &written.name);
         }
         let recorded = self.recorded_relation(span).map(|source| source.oid);
-        let relation = self.relation(written, recorded, self.table_lock, Privileges::SELECT)?;
+        let relation =
+            self.relation(written, recorded, self.table_lock, (Privileges::SELECT, true))?;
         let is_noting = self.is_noting();
         let mut computed = |columns: &[Column]| {
             let first = self.new_slots(columns.len());

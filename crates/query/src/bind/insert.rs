@@ -52,7 +52,11 @@ impl Binder<'_, '_> {
     pub(super) fn insert(&mut self, insert: &ast::Insert) -> Result<Bound> {
         let ast::Insert { table, alias, span, columns, overriding, source, on_conflict, returning } =
             insert;
-        let (table, _) = self.target_table((table, *span), (Privileges::INSERT, Events::INSERT))?;
+        let (table, _) = self.target_table(
+            (table, *span),
+            (Privileges::INSERT, Events::INSERT),
+            on_conflict.is_some(),
+        )?;
         let mut positions = Vec::new();
         for column in columns {
             let at = whole_column(&table, column)?;

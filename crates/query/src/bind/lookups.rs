@@ -26,7 +26,7 @@ enum Question {
 #[derive(Clone, PartialEq)]
 enum Sought {
     Name(Name),
-    /// That of an insert, which reads no earlier rows.
+    /// That of an insert with no `ON CONFLICT`, which reads no earlier rows.
     Destination(Name),
     Oid(Oid),
 }
@@ -213,12 +213,12 @@ impl Binder<'_, '_> {
         name: &Name,
         recorded: Option<Oid>,
         lock: TableLock,
-        privileges: Privileges,
+        (privileges, reads_rows): (Privileges, bool),
     ) -> Result<Relation> {
         let about = match recorded {
             Some(oid) => Sought::Oid(oid),
-            None if privileges == Privileges::INSERT => Sought::Destination(name.clone()),
-            None => Sought::Name(name.clone()),
+            None if reads_rows => Sought::Name(name.clone()),
+            None => Sought::Destination(name.clone()),
         };
         let relation: Relation = self.lookups.ask(Question::Relation(about, lock))?;
         self.require(privileges, &relation)?;

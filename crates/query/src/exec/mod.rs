@@ -56,6 +56,7 @@ mod writer;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::{Backlog, OrSqlError};
@@ -123,6 +124,8 @@ pub(crate) struct Run<'a> {
     gone_partitions: RefCell<Vec<(Oid, Option<Oid>)>>,
     /// And the list that its snapshot shows, if that is not the plan's.
     former_partitions: RefCell<Vec<(Oid, Option<Rc<baton_catalog::FormerPartitions>>)>>,
+    /// For each partition that it has written to, the default partition that its snapshot shows instead.
+    former_defaults: RefCell<Vec<(Oid, Option<Arc<baton_catalog::Table>>)>>,
     relay: Relay,
     steps: Cell<u32>,
     /// When the clock was first read in this turn.
@@ -174,6 +177,7 @@ impl<'a> Run<'a> {
             computed: computed::ComputedTables::default(),
             gone_partitions: RefCell::default(),
             former_partitions: RefCell::default(),
+            former_defaults: RefCell::default(),
             relay: Relay::default(),
             steps: Cell::new(0),
             turn_start: Cell::new(None),

@@ -135,6 +135,20 @@ impl<'a> Cx<'a> {
         Ok(())
     }
 
+    /// Above read committed, the default partition in which the snapshot may show this one's keys.
+    pub(super) async fn former_default(self, partition: &Table) -> Result<Option<Arc<Table>>> {
+        let Some(snapshot) = self.statement().transaction().snapshot_if_taken() else {
+            return Ok(None);
+        };
+        let known = &self.run.former_defaults;
+        if let Some((_, default)) = known.borrow().iter().find(|(of, _)| *of == partition.oid) {
+            return Ok(default.clone());
+        }
+        let default = Box::pin(self.run.env.access().former_default(partition, snapshot)).await?;
+        known.borrow_mut().push((partition.oid, default.clone()));
+        Ok(default)
+    }
+
     async fn former_partitions(self, parent: &Table) -> Result<Option<Rc<FormerPartitions>>> {
         let known = &self.run.former_partitions;
         if let Some((_, former)) = known.borrow().iter().find(|(of, _)| *of == parent.oid) {

@@ -314,7 +314,12 @@ impl<'a> Writer<'a> {
         old: Option<&[Value]>,
         new: Option<&[Value]>,
     ) -> Result<()> {
-        let Table { foreign_keys, referenced_by, .. } = self.table;
+        let Table { foreign_keys, referenced_by, partition_of, .. } = self.table;
+        if let (Some(new), Some(_)) = (new, partition_of)
+            && let Some(default) = self.cx.former_default(self.table).await?
+        {
+            Box::pin(self.rows.require_unseen_in(&default, new, &self.expressions)).await?;
+        }
         self.cx
             .run
             .env

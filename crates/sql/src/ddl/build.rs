@@ -175,6 +175,14 @@ impl Draft<'_> {
     pub(super) async fn each_row(&self, visit: impl AsyncFn(&[Value]) -> Result<()>) -> Result<()> {
         // Writers may go on, so the rows are read at one snapshot, whose labels are all known.
         let statement = self.env.transaction().fresh_statement().await.or_sql()?;
+        self.each_row_in(statement, visit).await
+    }
+
+    pub(super) async fn each_row_in(
+        &self,
+        statement: baton_transactions::Statement,
+        visit: impl AsyncFn(&[Value]) -> Result<()>,
+    ) -> Result<()> {
         self.env.access.refresh().await?;
         let table = self.snapshot();
         let mut rows =

@@ -411,19 +411,89 @@ fn a_snapshots_own_ddl_does_not_hide_a_leaving_partition() {
     });
 }
 
-/// Expected to fail: an insert looks for its key only in the partition that takes it now.
-#[test]
-#[should_panic(expected = "the key shows twice")]
-fn a_snapshot_does_not_show_a_key_of_the_default_partition_beside_its_own() {
-    with_two(1, async |_, job, audit| {
+/// What a snapshot answers to `sql`, once a row that it shows has left the default partition, before `change`.
+fn check_beside_default(change: &'static str, sql: &'static str, answer: &'static str) {
+    with_two(1, async move |_, job, audit| {
         job.run(LEDGER).await;
-        job.run("CREATE TABLE rest PARTITION OF entry DEFAULT; INSERT INTO rest VALUES (4)").await;
+        job.run("ALTER TABLE entry ADD ref text; CREATE UNIQUE INDEX ON entry (month, lower(ref));
+            ALTER TABLE entry DROP CONSTRAINT entry_pkey, ADD PRIMARY KEY (month, cents);
+            CREATE TABLE rest PARTITION OF entry DEFAULT; INSERT INTO rest VALUES (4, 1, 'a'), (4, 2, NULL)").await;
         audit.run(SNAPSHOT).await;
-        job.run("DELETE FROM rest; CREATE TABLE apr PARTITION OF entry FOR VALUES IN (4)").await;
-        let answer =
-            audit.ask("INSERT INTO entry VALUES (4); SELECT FROM entry WHERE month = 4").await;
-        assert!(!answer.ends_with("SELECT 2"), "the key shows twice");
+        job.run(&format!("DELETE FROM rest; {change}")).await;
+        let got = audit.ask(sql).await;
+        assert!(got.ends_with(answer), "{sql} gives {got}");
     });
+}
+
+#[test]
+fn a_snapshot_does_not_show_a_key_of_the_default_partition_beside_its_own() {
+    const SPLIT: &str = "CREATE TABLE apr PARTITION OF entry FOR VALUES IN (4)";
+    for write in [
+        "INSERT INTO entry VALUES (4, 1)",
+        "INSERT INTO apr VALUES (4, 1)",
+        "INSERT INTO entry VALUES (4, 3, 'A')",
+        "INSERT INTO entry VALUES (4, 1) ON CONFLICT DO NOTHING",
+        "INSERT INTO entry SELECT 4, generate_series(100, 2, -1)",
+        "UPDATE entry SET month = 4, cents = 1 WHERE month = 1",
+        "INSERT INTO apr VALUES (4, 3); UPDATE apr SET ref = 'a' WHERE (month, cents) = (4, 3)",
+    ] {
+        check_beside_default(SPLIT, write, "ERROR:  40001");
+    }
+    let other_keys = "INSERT INTO entry VALUES (4, 3, 'b'), (4, 4, NULL); SELECT count(*) FROM entry WHERE month = 4";
+    check_beside_default(SPLIT, other_keys, "INSERT 0 2, 4, SELECT 1");
+}
+
+#[test]
+fn a_snapshot_cannot_itself_take_rows_that_it_shows_from_the_default_partition() {
+    check_beside_default("", "CREATE TABLE apr PARTITION OF entry FOR VALUES IN (4)", "40001");
+    check_beside_default(
+        "",
+        "CREATE TABLE may PARTITION OF entry FOR VALUES IN (5)",
+        "CREATE TABLE",
+    );
+}
+
+#[test]
+fn a_snapshot_does_not_fall_through_its_search_path() {
+    for (first, removal) in [
+        ("TABLE", "DROP TABLE tenant.rate"),
+        ("TABLE", "ALTER TABLE tenant.rate RENAME TO last_rate"),
+        ("VIEW", "DROP VIEW tenant.rate"),
+    ] {
+        // A plan that was made while the name was free must not serve the snapshot either.
+        for is_prepared in [false, true] {
+            with_two(1, async move |_, job, audit| {
+                job.run(&format!(
+                    "{LEDGER}; CREATE SCHEMA tenant; CREATE {first} rate AS SELECT 9"
+                ))
+                .await;
+                audit.run("SET search_path = tenant, public; TABLE public.rate").await;
+                if is_prepared {
+                    audit.run("PREPARE rate AS TABLE rate; EXECUTE rate").await;
+                }
+                job.run(&format!("CREATE {first} tenant.rate AS SELECT 2")).await;
+                audit.run(SNAPSHOT).await;
+                job.run(removal).await;
+                assert_eq!(audit.ask("TABLE public.rate").await, "9, SELECT 1");
+                let read = if is_prepared { "EXECUTE rate" } else { "TABLE rate" };
+                assert_eq!(audit.ask(read).await, "ERROR:  40001", "after {removal}");
+                audit.run("ROLLBACK").await;
+                audit.run(SNAPSHOT).await;
+                assert_eq!(audit.ask(read).await, "9, SELECT 1");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_cannot_upsert_into_what_has_taken_a_tables_place() {
+    const SWAP: &str =
+        "ALTER TABLE opening RENAME TO former; COMMIT; ALTER TABLE mar RENAME TO opening";
+    check_after(SWAP, "INSERT INTO opening VALUES (3) ON CONFLICT DO NOTHING", "ERROR:  40001");
+    let upsert =
+        "INSERT INTO opening VALUES (3) ON CONFLICT (month) DO UPDATE SET month = 3 RETURNING *";
+    check_after(SWAP, upsert, "ERROR:  40001");
+    check_after(SWAP, "INSERT INTO opening VALUES (4)", "INSERT 0 1");
 }
 
 #[test]

@@ -142,7 +142,16 @@ impl Draft<'_> {
                 "partition constraint of relation \"{name}\" is violated by some row"
             )
         };
-        self.each_row(async |row| if self.table.admits(row) { Ok(()) } else { Err(stray()) }).await
+        self.each_row(async |row| if self.table.admits(row) { Ok(()) } else { Err(stray()) })
+            .await?;
+        // The transaction goes on reading at its snapshot, which may show strays that others have removed.
+        let transaction = self.env.transaction();
+        if transaction.snapshot_if_taken().is_none() {
+            return Ok(());
+        }
+        let outdated = || Err(baton_transactions::Error::ConcurrentUpdate).or_sql();
+        let visit = async |row: &[Value]| if self.table.admits(row) { Ok(()) } else { outdated() };
+        self.each_row_in(transaction.statement(), visit).await
     }
 }
 
