@@ -1,6 +1,9 @@
 //! Users' domains and composite types, and types as declarations name them.
 
-use baton_values::{NO_TYPMOD, Oid, RowField, RowType, Type, Typmod};
+use baton_values::{
+    CastContext, Category, Context, NO_TYPMOD, Oid, Result, RowField, RowType, Type, Typmod, Value,
+    parse_literal,
+};
 
 use super::{Check, Collation, Column, Directory, Header, Relation, StoredSql};
 
@@ -62,10 +65,34 @@ impl Declared {
         Some(Self { ty: array.ty.element()?, domain: array.domain.map(|oid| oid & !1), ..array })
     }
 
-    /// Whether its modifier steers how a literal is read, and is not just applied afterwards. `'3'` may be
-    /// days or seconds, and an array's text is refused if an item is too long for its domain.
-    pub fn steers_literals(self, directory: &Directory) -> bool {
-        self.ty == Type::Interval || self.element(directory).is_some_and(|it| it.domain.is_some())
+    /// The array of its items' domain, if they have one. That is not itself if it is a domain over that array.
+    pub fn array_of_domain(self, directory: &Directory) -> Option<Self> {
+        Some(Self { domain: Some(self.element(directory)?.domain? + 1), ..self })
+    }
+
+    /// Whether a value of type `from` comes in as input, for [`Declared::read`], even by an explicit cast.
+    /// Any other is converted to the base type, and only then fitted to the modifier.
+    pub fn takes_as_input(self, from: Type, directory: &Directory) -> bool {
+        let is_text = matches!(from.category(), Category::String | Category::Unknown);
+        self.typmod != NO_TYPMOD
+            && (from == Type::Unknown && self.ty == Type::Interval
+                || is_text && self.array_of_domain(directory).is_some())
+    }
+
+    /// Reads input under its modifier, which says whether `3` is days or seconds. An item that is too long
+    /// is refused, and never cut. A domain's rules are the caller's business.
+    pub fn read(self, context: &dyn Context, text: &str) -> Result<Value> {
+        parse_literal(context, self.ty, self.typmod, text, CastContext::Assignment)
+    }
+
+    /// As much of it as a default needs when it is defined. The rest is applied each time that it is used.
+    #[must_use]
+    pub fn for_default(self, directory: &Directory) -> Self {
+        match self.ty {
+            _ if !self.takes_as_input(Type::Unknown, directory) => self.ty.into(),
+            Type::Interval => Self { domain: None, ..self },
+            _ => self.array_of_domain(directory).unwrap_or(self),
+        }
     }
 
     /// Without its modifier, unless that is a domain's.

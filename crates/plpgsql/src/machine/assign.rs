@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use baton_catalog::Declared;
 use baton_query::Shape;
-use baton_values::{Result, SqlError, Type, Value, set_element, sql_error, subscript};
+use baton_values::meter::metered;
+use baton_values::{Result, SqlError, Type, Value, set_element, sql_error, subscript, to_text};
 
 use super::{Machine, Operand};
 use crate::layout::Layout;
@@ -184,7 +185,17 @@ impl<H: Host> Machine<H> {
         if !descent.path.is_empty() {
             return Box::pin(self.store_part(host, place, ty, None, descent)).await;
         }
-        *place = self.convert(host, descent.operand, ty).await?;
+        let operand = match descent.operand {
+            // Only a whole variable takes an anonymous row field by field.
+            Operand { value: row @ Value::Record(_), ty: Type::Record, .. }
+                if ty.ty.relation().is_some() =>
+            {
+                let text = metered(|| Result::<_>::Ok(to_text(host.env(), Type::Record, &row)))?;
+                Operand::new(text.into(), Type::Unknown)
+            }
+            operand => operand,
+        };
+        *place = self.convert(host, operand, ty).await?;
         Ok(())
     }
 

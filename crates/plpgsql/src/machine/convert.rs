@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use baton_catalog::Declared;
+use baton_catalog::{Access, Declared};
 use baton_values::meter::metered;
 use baton_values::{
-    Cast, CastContext, Context, Oid, Result, SqlError, Text, Type, Value, apply_typmod,
-    parse_literal, parse_text, sql_error, to_text,
+    Cast, CastContext, Context, Oid, Result, SqlError, Text, Type, Value, apply_typmod, parse_text,
+    sql_error, to_text,
 };
 
 use super::{Machine, Operand};
@@ -59,6 +59,12 @@ pub(super) fn bare_types(shape: &[(Text, Type)]) -> impl Iterator<Item = Declare
     shape.iter().map(|&(_, ty)| ty.into())
 }
 
+/// As in SQL, and also for anonymous rows that are not taken apart.
+fn goes_as_input(access: &Access, from: Type, to: Declared) -> bool {
+    to.takes_as_input(from, &access.directory())
+        || from.element().unwrap_or(from) == Type::Record && from != to.ty
+}
+
 pub(super) fn not_composite() -> SqlError {
     sql_error!(DATATYPE_MISMATCH, "cannot assign non-composite value to a record variable")
 }
@@ -88,10 +94,8 @@ impl<H: Host> Machine<H> {
                     (self.row_type(host, oid).await?, Arc::unwrap_or_clone(record));
                 self.convert_row(host, bare_types(&record.shape), record.fields, &layout).await?
             }
-            (Value::Text(text), _)
-                if from.ty == Type::Unknown && to.steers_literals(&env.access().directory()) =>
-            {
-                metered(|| parse_literal(env, to.ty, to.typmod, &text, CastContext::Assignment))?
+            (value, _) if !value.is_null() && goes_as_input(env.access(), from.ty, to) => {
+                metered(|| to.read(env, &to_text(env, from.ty, &value)))?
             }
             (value, _) => Operand { value, ..from }.into_scalar(env, to)?,
         };

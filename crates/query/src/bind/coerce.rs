@@ -3,7 +3,7 @@
 use baton_catalog::Declared;
 use baton_values::{
     Cast, CastContext, NO_TYPMOD, Result, SqlError, Type, Typmod, Value, common_type, format_type,
-    parse_literal, sql_error,
+    sql_error,
 };
 
 use super::domains::common_domain;
@@ -104,9 +104,15 @@ impl Binder<'_, '_> {
                 self.assigned_parameters.extend((context == CastContext::Assignment).then_some(at));
                 return Ok(Some(value));
             }
-            (_, Type::Unknown) if to.steers_literals(&self.env.access().directory()) => {
-                self.fitted_literal(expr, to, context)?
-            }
+            (_, from) if to.takes_as_input(from, &self.env.access().directory()) => match from {
+                Type::Unknown => self.fitted_literal(expr, to, context)?,
+                _ if context != CastContext::Explicit => return Ok(None),
+                _ => {
+                    let collation = Collated::derived(to.ty, [&expr]);
+                    let read = Expr::apply(Op::Read(to), vec![expr], to.ty);
+                    read.with_typmod(to.typmod).collated(collation)
+                }
+            },
             _ => expr,
         };
         let expr = self.bits_of_integer(expr, to, context)?;
@@ -148,17 +154,29 @@ impl Binder<'_, '_> {
     pub(super) fn fitted_literal(
         &mut self,
         expr: Expr,
-        Declared { ty, typmod, .. }: Declared,
+        to @ Declared { ty, typmod, .. }: Declared,
         context: CastContext,
     ) -> Result<Expr> {
         let (Some(text @ Value::Text(_)), 0..) = (expr.as_constant(), typmod) else {
             return Ok(expr);
         };
         let env = self.env;
-        let read =
-            |text: Value| parse_literal(env, ty, typmod, text.as_str(), CastContext::Assignment);
+        let read = |text: Value| to.read(env, text.as_str());
         let value = self.read_literal(text.clone(), (ty, context), read)?;
         Ok(Expr::constant(value, ty).with_typmod(typmod).collated(Collated::derived(ty, [&expr])))
+    }
+
+    /// Converts a value to a domain that its neighbours have, and that its own text doesn't name.
+    pub(super) fn lend_domain(&mut self, expr: Expr, to: Declared) -> Result<Expr> {
+        // Stored text records a literal with its base type, so it must be fitted by then.
+        let start = self.start_of_literal(&expr);
+        let expr = match expr.ty {
+            Type::Unknown => self.fitted_literal(expr, to, CastContext::Implicit)?,
+            _ => expr,
+        };
+        let value = self.assign(expr, to, "?")?;
+        start.into_iter().for_each(|start| self.keep_domain_of_literal(start, to));
+        Ok(value)
     }
 
     /// Converts a value that is stored in a column, which `target` describes in an error.
@@ -189,8 +207,17 @@ impl Binder<'_, '_> {
     pub(super) fn unify(&mut self, construct: &str, mut exprs: Vec<&mut Expr>) -> Result<Declared> {
         let ty = common_type(construct, &exprs.iter().map(|expr| expr.ty).collect::<Vec<_>>())?;
         self.note_unified(ty, exprs.len());
+        // A domain counts as its base type here, but the array of a domain is a type of its own.
+        let first = exprs.iter().find(|it| it.ty != Type::Unknown).map(|it| it.declared());
+        let directory = self.env.access().directory();
+        let array = first.filter(|it| it.ty == ty).and_then(|it| it.array_of_domain(&directory));
         for expr in &mut exprs {
-            **expr = self.coerce(expr.take(), ty)?;
+            **expr = match array {
+                Some(array) if expr.declared().array_of_domain(&directory) != Some(array) => {
+                    self.lend_domain(expr.take(), array)?
+                }
+                _ => self.coerce(expr.take(), ty)?,
+            };
         }
         let is_shapeless = |expr: &&&mut Expr| ty == Type::Record && expr.as_constant().is_some();
         let mut shaped = exprs.iter().filter(|expr| !is_shapeless(expr));
@@ -203,7 +230,8 @@ impl Binder<'_, '_> {
             }
             _ => NO_TYPMOD,
         };
-        Ok(Declared { ty, typmod, domain: common_domain(exprs.iter().map(|expr| &**expr)) })
+        let domain = common_domain(exprs.iter().map(|expr| &**expr));
+        Ok(Declared { ty, typmod, domain: domain.or(array.and_then(|it| it.domain)) })
     }
 
     /// Takes a value whose place gives it no type as text.

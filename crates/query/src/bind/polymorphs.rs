@@ -4,7 +4,7 @@
 //! a domain, then the family's literals and parameters are read as that domain, and its results have it.
 
 use baton_catalog::Declared;
-use baton_values::{CastContext, Result, Signature, Type};
+use baton_values::{Result, Signature, Type};
 
 use super::Binder;
 use crate::plan::Expr;
@@ -68,11 +68,7 @@ impl Binder<'_, '_> {
     ) -> Result<()> {
         let to = polymorphs.declared(param.into(), resolved);
         if arg.ty == Type::Unknown && to.domain.is_some() {
-            // Stored text records the literal with its base type, so it must be fitted by then.
-            let start = self.start_of_literal(arg);
-            let value = self.fitted_literal(arg.take(), to, CastContext::Implicit)?;
-            *arg = self.assign(value, to, "?")?.declared_as(resolved.into());
-            start.into_iter().for_each(|start| self.keep_domain_of_literal(start, to));
+            *arg = self.lend_domain(arg.take(), to)?.declared_as(resolved.into());
         }
         Ok(())
     }

@@ -263,6 +263,10 @@ impl<'v> Inputs<'v> {
                 }
                 return progress.wait_for(expr, args);
             }
+            Op::Read(to) => match self.eval(&args[0], progress)? {
+                Value::Null => Value::Null,
+                text => to.read(self.context, text.as_str())?,
+            },
             Op::Fit(ty, typmod, context) => {
                 apply_typmod(self.eval(&args[0], progress)?, *ty, *typmod, *context)?
             }

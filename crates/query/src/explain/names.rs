@@ -121,6 +121,7 @@ impl<'a> Names<'a> {
         let arg = |at: usize| self.expr(&args[at]);
         match op {
             Op::Cast(cast) => format!("({})::{}", arg(0), cast.to),
+            Op::Read(to) => format!("({})::{}", arg(0), to.ty),
             Op::Fit(..) | Op::Constrain(_) => arg(0),
             Op::Call(function)
                 if args.len() == 2 && !function.name.starts_with(char::is_alphabetic) =>

@@ -67,6 +67,8 @@ pub enum Kind {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Op {
     Cast(Cast),
+    /// Takes a string as input: see [`Declared::read`].
+    Read(Declared),
     /// Fits the argument to a type modifier.
     Fit(Type, Typmod, CastContext),
     /// The first argument, unless it breaks a rule. Each of the others is one rule's condition.
@@ -381,6 +383,7 @@ impl Expr {
             Kind::Apply(Op::Session(function), _) => function.volatility,
             Kind::Apply(Op::Routine(call), _) => call.routine.volatility,
             Kind::Apply(Op::Cast(cast), _) => cast.volatility(),
+            Kind::Apply(Op::Read(_), _) => Volatility::Stable,
             Kind::Apply(Op::NextValue(..) | Op::Serial, _) => Volatility::Volatile,
             Kind::Subquery(subquery) if subquery.volatile => Volatility::Volatile,
             Kind::Subquery(_) => Volatility::Stable,

@@ -5,7 +5,7 @@ use baton_query::{Expression, Purpose, resolve_type};
 use baton_syntax::ast::{BaseType, TypeName};
 use baton_syntax::{ColumnDefinition, Generation, SequenceOption};
 use baton_transactions::{TableLock, Wait};
-use baton_values::{Category, NO_TYPMOD, Result, SqlError, Type, sql_error};
+use baton_values::{Category, Result, SqlError, Type, sql_error};
 
 use super::{Draft, Env, resolve, sequence};
 use crate::environment::Environment;
@@ -172,9 +172,8 @@ impl Draft<'_> {
     }
 
     pub(super) async fn set_default(&mut self, at: usize, text: &str) -> Result<()> {
-        let Column { ty, typmod, domain, .. } = self.table.columns[at];
-        // An interval's modifier steers how a literal is read. Any other is applied to each row.
-        let target = Some((ty, if ty == Type::Interval { typmod } else { NO_TYPMOD }).into());
+        let declared @ Declared { ty, domain, .. } = self.table.columns[at].declared();
+        let target = Some(declared.for_default(&self.env.access.directory()));
         // Tools compare these as text with the lower case that PostgreSQL shows.
         let truth = ["true", "false"].into_iter().find(|it| it.eq_ignore_ascii_case(text));
         let (sql, bound) = self.store(truth.unwrap_or(text), Purpose::Default, target).await?;

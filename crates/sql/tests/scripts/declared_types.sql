@@ -157,3 +157,58 @@ SELECT is_refused('UPDATE vectors SET v[5] = 5'), is_refused($q$DO 'DECLARE v oi
 -- => t|t
 SELECT * FROM vectors;
 -- => 1 2
+
+-- An array's text is input for its items' domain, wherever that text comes from.
+CREATE DOMAIN currency AS char(3);
+CREATE DOMAIN currencies AS currency[];
+CREATE DOMAIN nibble AS bit(4);
+CREATE TYPE term AS (grace days);
+SELECT '{EURO}'::text::currency[];
+-- => ERROR:  22001
+SELECT '{EURO}'::varchar::currencies;
+-- => ERROR:  22001
+SELECT '{1}'::name::nibble[];
+-- => ERROR:  22026
+SELECT '{EU}'::text::currency[], '{30}'::text::days[], NULL::text::days[], '{EURO}'::text::char(3)[], 'EURO'::text::currency;
+-- => {"EU "}|{"30 days"}|NULL|{EUR}|EUR
+INSERT INTO t (codes) VALUES ('{EUR}'::text);
+-- => ERROR:  42804
+CREATE TABLE imported AS SELECT '{EURO}'::text AS codes;
+-- => SELECT 1
+ALTER TABLE imported ALTER codes TYPE currency[] USING codes::currency[];
+-- => ERROR:  22001
+CREATE FUNCTION read_steps(given text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE first days[] := '{30}'; second days[]; terms term[] := ARRAY[ROW('30')]; whole term;
+BEGIN
+    second := given;
+    SELECT ROW('30') INTO whole;
+    RETURN concat(first, second, terms, whole);
+END $$;
+SELECT read_steps('{31}');
+-- => {"30 days"}{"31 days"}{"(\"30 days\")"}("30 days")
+
+-- So is a default.
+CREATE DOMAIN usual_steps AS days[] DEFAULT '{32}';
+CREATE TABLE plan (steps days[] DEFAULT '{30}', usual usual_steps);
+INSERT INTO plan DEFAULT VALUES RETURNING *;
+-- => {"30 days"}|{"32 days"}
+-- => INSERT 0 1
+ALTER TABLE plan ADD more days[] DEFAULT '{31}';
+TABLE plan;
+-- => {"30 days"}|{"32 days"}|{"31 days"}
+CREATE FUNCTION usual(one days DEFAULT '30', more days[] DEFAULT '{31}') RETURNS text LANGUAGE sql AS 'SELECT one || more::text';
+SELECT usual();
+-- => 30 days{"31 days"}
+
+-- The array of a domain is a type of its own, which the other branches take if it comes first.
+SELECT coalesce(NULL::cents[], '{1.005}'), coalesce('{1.005}', NULL::cents[]), coalesce(NULL::cents[], ARRAY[1.005]), coalesce(ARRAY[1.005], NULL::cents[]);
+-- => {1.01}|{1.01}|{1.01}|{1.005}
+SELECT pg_typeof(coalesce(NULL::currencies, '{EUR}')), pg_typeof(coalesce(NULL::currencies, NULL::currencies));
+-- => currency[]|currencies
+SELECT NULL::currency[] UNION ALL SELECT '{EURO}';
+-- => ERROR:  22001
+SELECT CASE WHEN true THEN '{-1}' ELSE NULL::cents[] END;
+-- => ERROR:  23514
+CREATE VIEW fallback AS SELECT coalesce('{1.005}', NULL::cents[]) AS parts, coalesce(NULL::days[], '{30}') AS steps;
+SELECT *, pg_typeof(parts) FROM fallback;
+-- => {1.01}|{"30 days"}|cents[]

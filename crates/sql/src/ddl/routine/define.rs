@@ -146,7 +146,7 @@ async fn parameters(env: &Env, create: &CreateRoutine) -> Result<Vec<Parameter>>
         }
         let (ty, mut default) = (signature_type(env, &argument.ty).await?, None);
         if let Some(text) = &argument.default {
-            let target = Some(Declared::from(ty.ty)).filter(|_| family(ty.ty).is_none());
+            let target = family(ty.ty).is_none().then(|| ty.for_default(&env.access.directory()));
             default = Some(stored::expression(env, None, text, Purpose::Default, target).await?);
         }
         parameters.push(Parameter { name: argument.name.clone(), mode, ty, default });

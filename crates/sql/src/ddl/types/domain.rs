@@ -61,14 +61,8 @@ pub async fn create(env: &Env, create: &CreateDomain) -> Result<()> {
 }
 
 async fn default(env: &Env, base: Declared, text: &str) -> Result<Option<StoredSql>> {
-    let sql = stored::expression(
-        env,
-        None,
-        text,
-        Purpose::Default,
-        Some(Declared { domain: None, ..base }),
-    )
-    .await?;
+    let target = base.for_default(&env.access.directory());
+    let sql = stored::expression(env, None, text, Purpose::Default, Some(target)).await?;
     let is_null = Expression::stored(&**env, None, &sql, Purpose::Default, None).await?.is_null();
     Ok((!is_null).then_some(sql))
 }
