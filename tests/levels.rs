@@ -293,13 +293,13 @@ fn an_encoder_is_known_by_its_body_and_its_constants() {
 
 #[test]
 fn released_types_change_only_by_growing_at_a_new_level() {
-    let (Levels { oldest, newest }, now) = (Levels::SUPPORTED, facts_of_the_program(facts_of));
+    let (newest, now) = (Levels::SUPPORTED.newest, facts_of_the_program(facts_of));
     for sample in
         ["model View (", "model LifeId(u32)", "storage StoredRecord #", "catalog IndexKind"]
     {
         assert!(now.iter().any(|fact| fact.starts_with(sample)), "{sample} was not found");
     }
-    for level in (oldest.0..=newest.0).map(Level) {
+    for level in (Level::FIRST.0..=newest.0).map(Level) {
         let record =
             recorded(&level.to_string(), (level == newest).then_some(&now), &["RECORD_LEVEL"]);
         let faults = record.map_or(Vec::new(), |record| faults(&record, &now, level < newest));

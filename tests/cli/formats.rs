@@ -1,7 +1,8 @@
 //! What the releases since 0.1.0 stored opens whole. `release-0.1.0/make` made the archives: killed
 //! clusters, whose logs must be replayed, and their backups. The program of commit 18f433c (0.2.0)
 //! wrote `format-3/`, that of 388f378 (0.3.0) `format-4/`, that of d6201bc (0.4.0) `format-5/`, that
-//! of a20f037 (0.5.0) `format-6/`, and that of 234857e (0.6.0) `release-0.6.0/` and `definitions/`.
+//! of a20f037 (0.5.0) `format-6/`, that of 234857e (0.6.0) `release-0.6.0/` and `definitions/`, that of
+//! 59c682ee `release-0.7.0/`, and that of efba5669 `release-0.8.0/`.
 
 use std::io::{Read, Write};
 use std::net::TcpListener;
@@ -10,12 +11,14 @@ use std::process::Command;
 use crate::harness::{Cluster, Process, baton, eventually, output};
 use crate::upgrade::{GUARD_PORT, Release, answer, hold_ports, open};
 
-const RELEASES: [Release; 5] = [
+const RELEASES: [Release; 7] = [
     Release { folder: "format-3", answers: include_str!("format-3/answers.txt") },
     Release { folder: "format-4", answers: include_str!("format-4/answers.txt") },
     Release { folder: "format-5", answers: include_str!("format-5/answers.txt") },
     Release { folder: "format-6", answers: include_str!("format-6/answers.txt") },
     Release { folder: "release-0.6.0", answers: include_str!("release-0.6.0/answers.txt") },
+    Release { folder: "release-0.7.0", answers: include_str!("release-0.7.0/answers.txt") },
+    Release { folder: "release-0.8.0", answers: include_str!("release-0.8.0/answers.txt") },
 ];
 
 #[test]
@@ -35,9 +38,11 @@ fn one_server_and_three_mirrors_open_whole_and_the_one_grows() {
                 eventually("the mirrors", || (in_sync() == usize::from(after)).then_some(()));
             }
             assert!(cluster.operate("check").ends_with("sound\n"));
+            assert_eq!(cluster.status()["level"], 2);
             release.assert_answers(&cluster);
             // Their indexes may hold what `lower` gave then.
-            assert_eq!(answer(&mut cluster.connect(0), "SELECT lower('ÉA')"), "Éa\n");
+            let lowered = if release.folder < "release-0.7.0" { "Éa\n" } else { "éa\n" };
+            assert_eq!(answer(&mut cluster.connect(0), "SELECT lower('ÉA')"), lowered);
         }
     }
 }
@@ -66,7 +71,12 @@ fn a_mirror_leaves_its_folder_as_it_is_beside_one_of_an_earlier_protocol() {
 
 #[test]
 fn their_backups_restore_whole() {
-    RELEASES.iter().for_each(Release::assert_backups_restore);
+    RELEASES.iter().for_each(|release| release.assert_restores("backup"));
+}
+
+#[test]
+fn their_continuous_archives_restore_whole() {
+    RELEASES[5..].iter().for_each(|release| release.assert_restores("archive"));
 }
 
 #[test]

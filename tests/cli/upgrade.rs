@@ -78,13 +78,13 @@ impl Release {
         assert!(cluster.operate("check").ends_with("sound\n"));
     }
 
-    pub fn assert_backups_restore(&self) {
+    pub fn assert_restores(&self, source: &str) {
         for (servers, mut cluster) in
             [(1, Cluster::plan(2).with_three_mirrors()), (3, Cluster::plan(2))]
         {
             let unpacked = tempfile::tempdir().unwrap();
             self.unpack(servers, unpacked.path());
-            let backup = unpacked.path().join("backup");
+            let backup = unpacked.path().join(source);
             output(baton("restore --from").arg(backup).arg("--dir").arg(cluster.folder()));
             self.assert_whole(&mut cluster);
         }
@@ -116,7 +116,7 @@ fn one_of_their_mirrors_does_not_go_on_alone_since_nothing_proves_it_whole() {
 
 #[test]
 fn their_backups_restore_whole() {
-    FIRST.assert_backups_restore();
+    FIRST.assert_restores("backup");
 }
 
 /// Restores one of the backups that the script `make` in this folder describes.

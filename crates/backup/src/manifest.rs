@@ -133,7 +133,8 @@ impl Manifest {
             level: Option<Level>,
         }
         let sealed: Sealed<AnyLevel> = serde_json::from_slice(bytes).map_err(unreadable)?;
-        Levels::ours().require(sealed.backup.level.unwrap_or(Level::FIRST), "the backup")?;
+        Levels::ours()
+            .require_readable(sealed.backup.level.unwrap_or(Level::FIRST), "the backup")?;
         let sealed: Sealed<Self> = serde_json::from_slice(bytes).map_err(unreadable)?;
         if sealed.checksum != sealed.backup.checksum() {
             return Err(Error::damaged(format!("{name} fails its checksum")));

@@ -71,7 +71,7 @@ impl Moment {
     }
 
     pub async fn read_base(&self, store: &Store) -> Result<Manifest> {
-        Levels::ours().require(self.level, "the archive")?;
+        Levels::ours().require_readable(self.level, "the archive")?;
         let name = base_name(&self.base);
         let bytes = store.get(&name).await?.ok_or_else(|| Error::lacks(&name))?;
         // Unlike a frame's checksum, a manifest's does not cover the object's name.

@@ -11,8 +11,9 @@ use baton_model::HashMap;
 use baton_wire::Secret;
 
 use crate::acquaintances::Acquaintances;
-use crate::port::VERSION;
 use crate::protocol::Heartbeat;
+
+const VERSION: u32 = baton_storage::peer_protocol(baton_model::Levels::SUPPORTED).version;
 
 /// Ample for the heartbeat of the largest cluster.
 const LONGEST: usize = 8 << 10;

@@ -4,20 +4,13 @@ use std::sync::Arc;
 
 use baton_host::{TcpListener, TcpStream};
 use baton_model::{Levels, LifeId, View};
-use baton_storage::{Fingerprint, Storage};
-use baton_wire::{HANDSHAKE_TIME, Lobby, Path, Protocol, Receiver, Secret, Sender, WireError};
+use baton_storage::{Fingerprint, Storage, peer_protocol};
+use baton_wire::{HANDSHAKE_TIME, Lobby, Path, Receiver, Secret, Sender, WireError};
 use serde::{Deserialize, Serialize};
 
 use crate::link::Connection;
 use crate::membership::Shared;
 use crate::{Config, Life};
-
-/// Covers heartbeats, and every message of every channel.
-pub(crate) const VERSION: u32 = 8;
-
-fn protocol(levels: Levels) -> Protocol {
-    Protocol { name: "peer", version: VERSION, levels }
-}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {
@@ -36,20 +29,26 @@ pub(crate) async fn call(
     secret: &Secret,
     purpose: Purpose,
 ) -> Result<(Sender, Receiver), WireError> {
-    let (sender, receiver) = baton_wire::connect(peer, secret, protocol(Levels::ours())).await?;
+    let (sender, receiver) =
+        baton_wire::connect(peer, secret, peer_protocol(Levels::ours())).await?;
     sender.send(&purpose);
     Ok((sender, receiver))
 }
 
 /// Whether a connection to `peer` can be made, and soon.
 pub(crate) async fn probe(peer: &str, config: &Config) -> bool {
-    let connect = baton_wire::connect(peer, &config.secret, protocol(Levels::ours()));
+    let connect = baton_wire::connect(peer, &config.secret, peer_protocol(Levels::ours()));
     matches!(baton_host::timeout(config.timing.give_up(), connect).await, Ok(Ok(_)))
 }
 
 pub(crate) async fn test_path(peer: &str, config: &Config) -> Path {
-    baton_wire::test_path(peer, &config.secret, protocol(Levels::ours()), config.timing.silence)
-        .await
+    baton_wire::test_path(
+        peer,
+        &config.secret,
+        peer_protocol(Levels::ours()),
+        config.timing.silence,
+    )
+    .await
 }
 
 pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>, storage: Storage) {
@@ -79,7 +78,7 @@ async fn has_same_storage(config: &Config, storage: &Storage, theirs: &Fingerpri
 }
 
 async fn greet(stream: TcpStream, shared: Arc<Shared>, storage: Storage) -> Result<(), WireError> {
-    let protocol = protocol(Levels::ours().since(shared.view.borrow().level));
+    let protocol = peer_protocol(Levels::ours().since(shared.view.borrow().level));
     let (sender, mut receiver) =
         baton_wire::accept(stream, &shared.config.secret, protocol).await?;
     match receiver.recv().await? {

@@ -1,8 +1,10 @@
 //! Levels, which let programs of two releases share one cluster.
 //!
-//! 1. The view has one level, which only `baton finalize` raises, and which never falls.
-//! 2. A program reads every level that it supports, and writes at the view's, on the wire and on disk.
-//! 3. A program that doesn't support the view's level is refused before it touches any data.
+//! 1. The view has one level, which never falls. Only `baton finalize` raises a running cluster's.
+//! 2. A program reads what was stored at any level up to its newest. It writes at the view's, on the wire
+//!    and on disk.
+//! 3. A program that doesn't support a running cluster's level is refused before it touches any data.
+//!    A stopped database of an earlier level rises to the program's oldest.
 //! 4. A released type is frozen. A change is a new last variant or a new numbered field, which is
 //!    written only from its level on.
 
@@ -22,6 +24,10 @@ impl Level {
     /// That of release 0.9.
     pub const THIRD: Self = Self(3);
 
+    fn release(self) -> &'static str {
+        if self == Self::SECOND { "release 0.8" } else { "the release before this one" }
+    }
+
     /// Refuses a `feature` that stores or sends what only programs of the `needed` level can read,
     /// unless this level, which is the view's, has reached that.
     pub fn allow(self, needed: Self, feature: &'static str) -> Result<(), NotFinalized> {
@@ -29,7 +35,7 @@ impl Level {
     }
 }
 
-/// The levels that a program supports. Both ends are included.
+/// The levels that a program supports, which are those that it can run at. Both ends are included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Levels {
     pub oldest: Level,
@@ -38,7 +44,7 @@ pub struct Levels {
 
 impl Levels {
     /// This release's. A release supports its own level and the one before it.
-    pub const SUPPORTED: Self = Self { oldest: Level::FIRST, newest: Level::THIRD };
+    pub const SUPPORTED: Self = Self { oldest: Level::SECOND, newest: Level::THIRD };
 
     /// This process's. They are [`Self::SUPPORTED`], except in a [rehearsal](crate::rehearsal).
     pub fn ours() -> Self {
@@ -57,6 +63,11 @@ impl Levels {
 
     pub fn supports(self, level: Level) -> bool {
         level == Level::UNSET || self.meet(Self::only(level))
+    }
+
+    /// Whether all of them are later than `level`.
+    pub fn are_past(self, level: Level) -> bool {
+        level != Level::UNSET && level < self.oldest
     }
 
     /// Whether they have a level in common.
@@ -78,7 +89,12 @@ impl Levels {
         }
     }
 
-    /// Likewise, where any of several levels would do.
+    /// Fails unless this program can read `what`, which was stored at `level`.
+    pub fn require_readable(self, level: Level, what: &'static str) -> Result<(), WrongLevel> {
+        self.require(level.max(self.oldest), what)
+    }
+
+    /// Like [`Self::require`], where any of several levels would do.
     pub fn require_any(self, theirs: Self, what: &'static str) -> Result<(), WrongLevel> {
         if self.newest < theirs.oldest {
             Err(WrongLevel::TooOld { what, needed: theirs.oldest, ours: self })
@@ -108,7 +124,9 @@ pub enum WrongLevel {
     TooOld { what: &'static str, needed: Level, ours: Levels },
     #[error(
         "this program is too new for {what}, which has only reached level {reached}, while it needs \
-         {ours}: upgrade one release at a time, and run `baton finalize` after each"
+         {ours}: first upgrade to {} and run its `baton finalize`, or else stop every process, and \
+         start this release on the same folders",
+        ours.oldest.release()
     )]
     TooNew { what: &'static str, reached: Level, ours: Levels },
 }

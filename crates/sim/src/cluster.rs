@@ -147,10 +147,16 @@ impl Cluster {
             self.add_block_server(None);
         }
         if self.scenario.begins_a_release_behind {
+            self.machines().into_iter().for_each(|node| node.set_releases_ahead(-1));
+        }
+        if self.scenario.begins_at_the_first_level {
+            Machine::all().for_each(|machine| machine.set_releases_ahead(-1));
             self.machines().into_iter().for_each(|node| node.set_releases_ahead(-2));
         }
         self.heal();
-        Machine::current().set_releases_ahead(self.scenario.upgrades.into());
+        if self.scenario.upgrades {
+            Machine::current().set_releases_ahead(1);
+        }
         self.connect_observer().await;
         self.whole().await;
     }

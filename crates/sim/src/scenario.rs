@@ -125,6 +125,8 @@ pub struct Scenario {
     pub upgrades: bool,
     /// The nodes begin with the last release, and so make the database at its level.
     pub begins_a_release_behind: bool,
+    /// The nodes begin with the release before that, and every other machine has the last.
+    pub begins_at_the_first_level: bool,
     pub tiny_transaction_limits: bool,
     /// Older snapshots may lose their row versions.
     pub snapshot_lifetime: Duration,
@@ -186,6 +188,7 @@ impl Scenario {
             longest_filler: pick(&[1, 40, 40, 300, 3000]),
             upgrades: false,
             begins_a_release_behind: false,
+            begins_at_the_first_level: false,
             changes_schema: pick(&[0, 0, 1]) == 1,
             has_drivers: true,
             has_impatience: false,
@@ -233,6 +236,7 @@ impl Scenario {
             longest_filler: 1,
             upgrades: false,
             begins_a_release_behind: false,
+            begins_at_the_first_level: false,
             changes_schema: false,
             has_drivers: false,
             has_impatience: false,

@@ -38,7 +38,9 @@ pub use client::{
 pub use error::Error;
 pub use frontier::{Frontier, VectorClock};
 pub use hold::{End, Wanted};
-pub use protocol::{LEASE, MAX_APPEND, MAX_LOG_READ, MAX_TICKS, MAX_WRITE, Verification};
+pub use protocol::{
+    LEASE, MAX_APPEND, MAX_LOG_READ, MAX_TICKS, MAX_WRITE, Verification, peer_protocol,
+};
 pub use roster::{Contact, Joiner, Roster, Swap};
 pub use server::{
     BlockServer, BlockServerConfig, BlockServerFigures, NotAdmitted, Part, Seed, Seeding, Seeds,

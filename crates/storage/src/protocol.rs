@@ -29,6 +29,11 @@ pub fn protocol(levels: Levels) -> Protocol {
     Protocol { name: "storage", version: 7, levels }
 }
 
+/// The one between nodes. Its version covers heartbeats, and every message of every channel.
+pub const fn peer_protocol(levels: Levels) -> Protocol {
+    Protocol { name: "peer", version: 8, levels }
+}
+
 /// The most bytes that one append may hold.
 pub const MAX_APPEND: usize = 16 << 20;
 /// The most timestamps that one tick may take.

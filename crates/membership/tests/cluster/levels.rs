@@ -19,7 +19,8 @@ use futures::future::{Either, select};
 
 use crate::harness::{for_seeds, ms, secret};
 
-/// Releases, counted from this one. They have level 2, 3 and 4 as their newest.
+/// Releases, counted from this one. They have level 1, 2, 3 and 4 as their newest.
+const OLDER: i32 = -2;
 const OLD: i32 = -1;
 const NEW: i32 = 0;
 const NEWER: i32 = 1;
@@ -109,7 +110,8 @@ impl Mixture {
     async fn settle(&self) -> Level {
         sleep(ms(3000)).await;
         assert_eq!(*self.last_words.borrow(), BTreeMap::new());
-        let storage = self.operator(NEW).await.unwrap();
+        let storage =
+            self.operator(self.mirrors[0].releases_ahead().clamp(OLD, NEW)).await.unwrap();
         assert!(storage.mirrors().await.iter().all(|mirror| mirror.state == MirrorState::InSync));
         let view = storage.view().await;
         assert_eq!((view.members.len(), storage.roster().joiners.len()), (2, 0));
@@ -259,11 +261,10 @@ fn a_program_that_is_too_old_or_too_new_says_so_and_leaves_its_folder_alone() {
 
             mirror.kill();
             let disk = mirror.disk();
-            let contents = || Vec::from_iter(disk.files().iter().map(|(path, _)| disk.read(path)));
-            let before = contents();
+            let before = contents(mirror);
             cluster.run(mirror, refused);
             cluster.assert_refused(mirror, cause).await;
-            assert!(contents() == before, "the folder was changed");
+            assert!(contents(mirror) == before, "the folder was changed");
 
             disk.restore(Machine::new("blank").disk().image());
             cluster.run(mirror, refused);
@@ -299,5 +300,92 @@ fn a_process_that_goes_back_while_the_level_is_raised_never_runs_above_its_own()
             Ok(_) => cluster.assert_refused(victim, "this program is too old").await,
             Err(_) => assert_eq!(cluster.settle().await, Level(2)),
         }
+    });
+}
+
+fn contents(machine: Machine) -> impl PartialEq {
+    let disk = machine.disk();
+    Vec::from_iter(disk.files().iter().map(|(path, _)| disk.read(path)))
+}
+
+#[test]
+fn a_running_cluster_of_the_first_level_refuses_this_release_and_names_the_step() {
+    for running in [OLDER, OLD] {
+        baton_simhost::run(1, async move {
+            let cluster = Mixture::start_with(Some(Machine::new("blocks")), OLDER).await;
+            cluster.roll(cluster.all(), running).await;
+            for machine in [cluster.mirrors[0], cluster.blocks.unwrap(), cluster.nodes[0]] {
+                machine.kill();
+                let before = contents(machine);
+                cluster.run(machine, NEW);
+                sleep(ms(3000)).await;
+                let words = cluster.last_words.borrow()[&machine].clone();
+                assert!(words.contains("release 0.8 and run its `baton finalize`"), "{words}");
+                assert!(contents(machine) == before, "the folder was changed");
+                cluster.roll([machine], running).await;
+            }
+
+            let mirror = cluster.mirrors[0];
+            mirror.kill();
+            mirror.disk().restore(Machine::new("blank").disk().image());
+            cluster.run(mirror, NEW);
+            cluster.assert_refused(mirror, "this program is too new").await;
+            cluster.roll([mirror], running).await;
+
+            // Its nodes alone hold the level too.
+            cluster.mirrors.into_iter().for_each(Machine::kill);
+            cluster.run(mirror, NEW);
+            cluster.assert_refused(mirror, "this program is too new").await;
+            cluster.mirrors.into_iter().for_each(|it| cluster.run(it, running));
+            assert_eq!(cluster.settle().await, Level::FIRST);
+        });
+    }
+}
+
+#[test]
+fn a_stopped_database_of_the_first_level_rises_to_the_second_whenever_it_crashes() {
+    for_seeds(|| async {
+        let cluster = Mixture::start_with(Some(Machine::new("blocks")), OLDER).await;
+        for _ in 0..4 {
+            cluster.all().for_each(Machine::kill);
+            cluster.all().for_each(|machine| cluster.run(machine, NEW));
+            sleep(ms(baton_host::random_u64() % 150)).await;
+            assert_eq!(*cluster.last_words.borrow(), BTreeMap::new());
+        }
+        assert_eq!(cluster.settle().await, Level::SECOND);
+        cluster.roll(cluster.all(), OLD).await;
+        cluster.roll(cluster.all(), NEW).await;
+        assert_eq!(cluster.finalize().await, Ok(Finalized::Raised(Level::THIRD)));
+    });
+}
+
+#[test]
+fn a_mirror_that_dies_while_the_level_rises_follows_the_others() {
+    for_seeds(|| async {
+        let cluster = Mixture::start(OLDER).await;
+        let late = cluster.mirrors[0];
+        cluster.all().for_each(Machine::kill);
+        cluster.all().for_each(|machine| cluster.run(machine, NEW));
+        sleep(ms(baton_host::random_u64() % 150)).await;
+        late.kill();
+        sleep(ms(3000)).await;
+        cluster.run(late, NEW);
+        assert_eq!(cluster.settle().await, Level::SECOND);
+    });
+}
+
+/// The new mirror starts first, and so can't tell that the others are of the last release.
+#[test]
+fn a_mirror_that_starts_before_a_cluster_of_the_first_level_does_not_break_it() {
+    for_seeds(|| async {
+        let cluster = Mixture::start(OLDER).await;
+        let first = cluster.mirrors[0];
+        cluster.all().for_each(Machine::kill);
+        cluster.run(first, NEW);
+        sleep(ms(3000)).await;
+        cluster.all().filter(|it| *it != first).for_each(|machine| cluster.run(machine, OLD));
+        sleep(ms(3000)).await;
+        cluster.run(first, OLD);
+        assert!(cluster.settle().await <= Level::SECOND);
     });
 }

@@ -36,7 +36,7 @@ async fn call(stage: &Stage, node: usize, number: usize) {
 }
 
 async fn upgrade_the_nodes(stage: &Stage) {
-    stage.machines().into_iter().for_each(|node| node.set_releases_ahead(0));
+    stage.machines().into_iter().for_each(|node| node.set_releases_ahead(-1));
     cold_start(stage).await;
     stage.mirrors_whole().await;
 }
@@ -95,7 +95,7 @@ fn the_system_trees_of_the_first_level_move_to_the_root_while_they_are_used() {
         millis(3000).await;
         start_without_block_servers(stage, defined.get()).await;
     };
-    let released = |seed| Scenario { begins_a_release_behind: true, ..scenario(seed) };
+    let released = |seed| Scenario { begins_at_the_first_level: true, ..scenario(seed) };
     (0..3).for_each(|seed| tell_once(released(seed), story));
     expose_in("system-trees-stay-in-slices", released, story);
 }
@@ -143,7 +143,7 @@ fn proxied_sessions_commit_and_move_while_every_slice_is_away() {
 }
 
 fn proxied_and_behind(seed: u64) -> Scenario {
-    Scenario { proxies: 1, begins_a_release_behind: true, ..scenario(seed) }
+    Scenario { proxies: 1, begins_at_the_first_level: true, ..scenario(seed) }
 }
 
 #[test]

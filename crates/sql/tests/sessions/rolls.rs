@@ -19,6 +19,7 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
             plan.contains(&format!("by_{key}"))
         };
         let cluster = Cluster::new();
+        cluster.storage().set_releases_ahead(-1);
         Machine::current().set_releases_ahead(-2);
         let old = cluster.start_node(1).await;
         old.connect().await.run("CREATE DATABASE other").await;
@@ -38,7 +39,7 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
         }
         session.run(&define("changed", "cents", 1)).await;
 
-        Machine::current().set_releases_ahead(0);
+        Machine::current().set_releases_ahead(-1);
         let new = cluster.start_node(2).await;
         for (key, is_read) in
             [("relay", false), ("changed", false), ("same", false), ("plain", true)]
@@ -62,12 +63,23 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
     });
 }
 
-/// A node of the earlier release that has run `sql`, and one of this release that has joined it since.
+/// A node of the last release that has run `sql`, and one of this release that has joined it since.
+#[allow(dead_code)]
 pub async fn begin_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
-    Machine::current().set_releases_ahead(-2);
+    Machine::current().set_releases_ahead(-1);
     let old = cluster.start_node(1).await;
     old.connect().await.run(sql).await;
     Machine::current().set_releases_ahead(0);
+    (old, cluster.start_node(2).await)
+}
+
+/// A node of the earlier release that has run `sql`, and one of this release that has joined it since.
+pub async fn begin_first_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
+    cluster.storage().set_releases_ahead(-1);
+    Machine::current().set_releases_ahead(-2);
+    let old = cluster.start_node(1).await;
+    old.connect().await.run(sql).await;
+    Machine::current().set_releases_ahead(-1);
     (old, cluster.start_node(2).await)
 }
 
@@ -81,7 +93,8 @@ fn a_unique_index_whose_code_needs_its_schema_on_the_path_takes_keys_throughout_
         let (cluster, path) = (Cluster::new(), "SET search_path = app");
         let index = "CREATE UNIQUE INDEX ON t (rounded(n))";
         let (old, new) =
-            begin_roll(&cluster, &format!("CREATE SCHEMA app; {path}; {ROUNDED}; {index}")).await;
+            begin_first_roll(&cluster, &format!("CREATE SCHEMA app; {path}; {ROUNDED}; {index}"))
+                .await;
         let mut session = new.connect().await;
         session.run(&format!("{path}; INSERT INTO t VALUES (501)")).await;
         old.machine.kill();
@@ -97,7 +110,7 @@ fn a_node_that_starts_amid_the_check_of_code_leaves_no_index_in_doubt() {
     baton_simhost::run(1, async {
         let cluster = Cluster::new();
         let rest = "CREATE INDEX first ON t (rounded(n)); CREATE TABLE u (n int); CREATE INDEX ON u (rounded(n))";
-        let (old, new) = begin_roll(&cluster, &format!("{ROUNDED}; {rest}")).await;
+        let (old, new) = begin_first_roll(&cluster, &format!("{ROUNDED}; {rest}")).await;
         let (mut session, mut holder) = futures::join!(new.connect(), new.connect());
         let mut is_read_soon = async || {
             baton_host::sleep(Duration::from_secs(10)).await;
@@ -120,7 +133,7 @@ fn a_node_that_starts_amid_the_check_of_code_leaves_no_index_in_doubt() {
 fn an_index_that_is_built_amid_a_roll_is_not_read_until_the_level_is_raised() {
     baton_simhost::run(1, async {
         let cluster = Cluster::new();
-        let (old, new) = begin_roll(&cluster, ROUNDED).await;
+        let (old, new) = begin_first_roll(&cluster, ROUNDED).await;
         let (mut earlier, mut session) = futures::join!(old.connect(), new.connect());
         let is_read = async |session: &mut Connection| {
             assert_eq!(session.ask("SELECT n FROM t WHERE rounded(n) = 7").await, "7, SELECT 1");
@@ -162,7 +175,7 @@ fn every_index_on_code_is_checked_once_the_level_is_raised() {
             {define} 'BEGIN RETURN -$1; END'"
         );
         let cluster = Cluster::new();
-        let (old, new) = begin_roll(&cluster, &setup).await;
+        let (old, new) = begin_first_roll(&cluster, &setup).await;
         end_roll(&cluster, old).await;
         assert_eq!(new.connect().await.ask("INSERT INTO t VALUES (7)").await, "ERROR:  23505");
     });
@@ -174,7 +187,7 @@ fn an_index_with_an_interval_that_is_now_read_otherwise_awaits_its_check() {
         let setup = "CREATE TABLE t (d interval); CREATE INDEX odd ON t ((d + ':30'));
             CREATE INDEX plain ON t ((d + '0:45'))";
         let cluster = Cluster::new();
-        let (old, new) = begin_roll(&cluster, setup).await;
+        let (old, new) = begin_first_roll(&cluster, setup).await;
         let mut session = new.connect().await;
         let lookup = |text| format!("EXPLAIN SELECT FROM t WHERE d + '{text}' = '1:00'");
         assert!(session.ask(&lookup("0:45")).await.contains("plain"));
@@ -193,7 +206,7 @@ fn an_index_that_reads_text_by_a_template_awaits_its_check() {
                 CREATE TABLE t (s text); CREATE INDEX wrapped ON t (f(s))"
             );
             let cluster = Cluster::new();
-            let (old, new) = begin_roll(&cluster, &setup).await;
+            let (old, new) = begin_first_roll(&cluster, &setup).await;
             let mut session = new.connect().await;
             let lookup = "EXPLAIN SELECT FROM t WHERE f(s) = ''";
             assert!(!session.ask(lookup).await.contains("wrapped"), "{call}");
@@ -211,7 +224,7 @@ fn floats_come_from_the_c_library_amid_a_roll_and_from_the_program_after_it() {
             CREATE TABLE misrounded (LIKE t INCLUDING GENERATED); INSERT INTO misrounded VALUES (556);
             CREATE UNIQUE INDEX by_log ON t (log(x)); CREATE UNIQUE INDEX ON misrounded (exp(x))";
         let cluster = Cluster::new();
-        let (old, new) = begin_roll(&cluster, setup).await;
+        let (old, new) = begin_first_roll(&cluster, setup).await;
         let mut session = new.connect().await;
         for x in (1..50).map(|n| f64::from(n) / 8.0) {
             let is_same = format!("SELECT sinh({x}) = {}", std::hint::black_box(x).sinh());
@@ -264,7 +277,7 @@ fn a_check_and_an_index_from_before_a_change_of_type_ignore_trailing_spaces_agai
             ALTER TABLE t ALTER old TYPE varchar; ALTER TABLE t RENAME old TO state;
             INSERT INTO t VALUES (1, 'open ', '')";
         let cluster = Cluster::new();
-        let (old, new) = begin_roll(&cluster, setup).await;
+        let (old, new) = begin_first_roll(&cluster, setup).await;
         end_roll(&cluster, old).await;
         let mut session = new.connect().await;
         for (row, answer) in [
@@ -293,7 +306,7 @@ fn generated_keys_and_checks_are_compared_with_their_code_once_the_level_is_rais
             DELETE FROM t; {define} 'BEGIN RETURN ($1 / 2)::cents; END'"
         );
         let cluster = Cluster::new();
-        let (old, new) = begin_roll(&cluster, &setup).await;
+        let (old, new) = begin_first_roll(&cluster, &setup).await;
         end_roll(&cluster, old).await;
         let mut session = new.connect().await;
         for (query, answer) in [
@@ -315,6 +328,7 @@ fn generated_keys_and_checks_are_compared_with_their_code_once_the_level_is_rais
 fn a_unique_index_that_cannot_be_compared_amid_a_roll_goes_on_taking_keys() {
     baton_simhost::run(1, async {
         let cluster = Cluster::new();
+        cluster.storage().set_releases_ahead(-1);
         Machine::current().set_releases_ahead(-2);
         let old = cluster.start_node(1).await;
         let mut session = old.connect().await;
@@ -323,7 +337,7 @@ fn a_unique_index_that_cannot_be_compared_amid_a_roll_goes_on_taking_keys() {
                 AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN $1::cents; END';
             CREATE UNIQUE INDEX ON t (f(n)); SELECT pg_advisory_lock(1)";
         session.run(&format!("{ROUNDED}; {setup}")).await;
-        Machine::current().set_releases_ahead(0);
+        Machine::current().set_releases_ahead(-1);
         let _new = cluster.start_node(2).await;
         session.run("INSERT INTO t VALUES (501)").await;
     });
@@ -343,7 +357,7 @@ fn raising_the_level_keeps_the_generated_values_of_a_replaced_function() {
             {define} 'SELECT 10 * $1::cents'"
         );
         let cluster = Cluster::new();
-        let (old, new) = begin_roll(&cluster, &setup).await;
+        let (old, new) = begin_first_roll(&cluster, &setup).await;
         end_roll(&cluster, old).await;
         let mut session = new.connect().await;
         for (query, answer) in [
@@ -374,7 +388,7 @@ fn a_value_that_the_last_release_generated_wrongly_is_computed_anew() {
             INSERT INTO paid VALUES (1.234); {define} 'SELECT $1::cents'"
         );
         let cluster = Cluster::new();
-        let (old, new) = begin_roll(&cluster, &setup).await;
+        let (old, new) = begin_first_roll(&cluster, &setup).await;
         end_roll(&cluster, old).await;
         let fee = new.connect().await.ask("SELECT fee FROM paid").await;
         assert_ne!(fee, "1.234, SELECT 1", "the old value stays");
@@ -390,7 +404,7 @@ fn a_check_with_no_literal_from_before_a_change_of_type_ignores_trailing_spaces_
     baton_simhost::run_with(config, async {
         let setup = "CREATE TABLE t (a char(6), b varchar, CHECK (a <> b)); ALTER TABLE t ALTER a TYPE varchar";
         let cluster = Cluster::new();
-        let (old, new) = begin_roll(&cluster, setup).await;
+        let (old, new) = begin_first_roll(&cluster, setup).await;
         end_roll(&cluster, old).await;
         let answer = new.connect().await.ask("INSERT INTO t VALUES ('x ', 'x')").await;
         assert_ne!(answer, "INSERT 0 1", "it counts trailing spaces");

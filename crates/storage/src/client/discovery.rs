@@ -129,7 +129,7 @@ async fn reports(link: &Link) -> Result<Vec<(&String, Report)>, ConnectError> {
         None => surveys.next().await,
     } {
         match result {
-            Ok(report) if has_seat(&report) => {
+            Ok(report) if has_seat(&report) && !link.levels.are_past(report.decree.view.level) => {
                 deadline.get_or_insert(now() + PATIENCE);
                 reports.push((address, report));
             }

@@ -276,7 +276,13 @@ impl Link {
             let (sender, mut receiver) =
                 baton_wire::connect(address, &self.secret, protocol(self.levels)).await?;
             sender.send(hello);
-            Ok(receiver.recv().await?)
+            let report: Report = receiver.recv().await?;
+            let level = report.decree.view.level;
+            // A server that is past that level too is about to raise it.
+            if self.levels.are_past(level) && receiver.levels.supports(level) {
+                self.levels.require(level, "the cluster").map_err(WireError::from)?;
+            }
+            Ok(report)
         })
         .await
     }

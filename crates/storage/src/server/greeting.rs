@@ -145,7 +145,8 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
     }
     let is_ready = || {
         let is_seated = service.clients.lock().is_seated();
-        purpose.is_between_mirrors() || is_seated && purpose.life().is_none_or(is_known)
+        purpose.is_between_mirrors()
+            || is_seated && !service.awaits_rise() && purpose.life().is_none_or(is_known)
     };
     let ready = baton_host::timeout(BEAT, until_true(&service.changed, is_ready));
     ready.await.map_err(|_| Refusal::NotSeated)

@@ -103,8 +103,8 @@ pub enum ServerError {
         "this server started as {0} of --mirrors, but now {1} leads to it instead: start it again"
     )]
     Renamed(String, String),
-    #[error("the folder was left as it is, because of the mirror at {0}: {1}")]
-    OtherRelease(String, String),
+    #[error("{cause}. The folder was left as it is, because the {kind} at {address} is running")]
+    OtherRelease { cause: String, kind: &'static str, address: String },
     #[error("this is the folder of {is}: run `{command}` on it, or choose another --dir")]
     OtherKind { is: &'static str, command: &'static str },
     #[error(transparent)]

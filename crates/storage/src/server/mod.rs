@@ -20,6 +20,7 @@ mod health;
 mod holds;
 mod logs;
 mod mirror;
+mod rise;
 mod seed;
 mod seeds;
 mod service;
@@ -35,13 +36,12 @@ use std::time::Duration;
 
 use baton_host::disk::ALIGNMENT;
 use baton_host::{Task, TcpListener};
-use baton_model::Levels;
-use baton_wire::{Secret, WireError};
-use futures::future::{Either, select, try_join_all};
+use baton_wire::Secret;
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 use crate::map::Map;
-use crate::protocol::{BEAT, protocol};
+use crate::protocol::BEAT;
 use crate::seats::MAX_MIRRORS;
 use clients::Clients;
 use health::Health;
@@ -161,20 +161,6 @@ impl ServerConfig {
         }
     }
 
-    /// Call this before the folder is opened. That converts it, and its own release then refuses it.
-    async fn refuse_other_protocols(&self, own: &str) -> Result<(), ServerError> {
-        let greet = async |address: &String| {
-            let greeting = baton_wire::connect(address, &self.secret, protocol(Levels::ours()));
-            match baton_host::timeout(GREETING_TIME, greeting).await {
-                Ok(Err(cause @ WireError::WrongVersion { .. })) => {
-                    Err(ServerError::OtherRelease(address.clone(), cause.to_string()))
-                }
-                _ => Ok(()),
-            }
-        };
-        try_join_all(self.mirrors.iter().filter(|it| *it != own).map(greet)).await.map(drop)
-    }
-
     /// At a start, a stale name may lead to an address that another mirror had. The server then has that
     /// one's name, and would never ask it anything.
     async fn until_renamed(&self, own: String, bound: SocketAddr) -> ServerError {
@@ -205,7 +191,6 @@ impl ServerConfig {
     }
 }
 
-const GREETING_TIME: Duration = Duration::from_secs(2);
 /// How often a mirror resolves the names of its set again.
 const NAME_CHECK: Duration = Duration::from_secs(5);
 
@@ -227,12 +212,7 @@ impl Server {
         let listener = bind(&config.listen).await?;
         let address = listener.local_addr();
         let own_address = config.own_address(address).await?;
-        let folder = config.dir.clone();
-        if config.is_mirrored()
-            && baton_host::blocking(move || control::has_earlier_format(&folder)).await
-        {
-            config.refuse_other_protocols(&own_address).await?;
-        }
+        config.require_stopped(&own_address).await?;
         // Several machines may share options that list one server, and only that one is to create.
         let is_unlisted = config.mirrors.len() == 1 && config.entries_for(address).await.is_empty();
         let opening = ServerConfig { create: config.create && !is_unlisted, ..config.clone() };

@@ -212,8 +212,9 @@ impl Service {
         let (result, after) = (change(&mut acceptor), acceptor.clone());
         self.holds.lock().learn(&after.decree);
         drop(acceptor);
+        let level = after.newest().view.level;
         // The program was put back to an older release while `baton finalize` ran.
-        if let Err(error) = self.link.levels.require(after.newest().view.level, "the cluster") {
+        if let Err(error) = self.link.levels.require_readable(level, "the cluster") {
             self.health.fail(error.into());
         }
         self.logs.drop_fenced();

@@ -118,7 +118,9 @@ impl Service {
         loop {
             let is_due = || {
                 let is_open = self.fence.read().is_open();
-                is_open || self.awaits_cut()
+                is_open
+                    || self.awaits_cut()
+                    || self.awaits_rise() && self.may_follow(&self.decree())
             };
             until_true(&self.changed, || self.mirroring.votes() && is_due()).await;
             let last = self.decree();
@@ -138,6 +140,9 @@ impl Service {
                 self.decide(last, &view, &Decree { ended, ..Decree::clone(last) }).await;
             }
             return;
+        }
+        if self.link.levels.are_past(last.view.level) {
+            return self.decide(last, &self.risen(&last.view), last).await;
         }
         let wish = self.proposer.wish.lock().clone();
         let wish = wish.filter(|wish| {

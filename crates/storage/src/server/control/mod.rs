@@ -16,7 +16,7 @@ use std::sync::Arc;
 use baton_format::{Malformed, Stores};
 use baton_host::disk::{self, ALIGNMENT, AlignedBuffer};
 use baton_host::planted;
-use baton_model::{BlockId, Level, Levels, LifeId, Lsn};
+use baton_model::{BlockId, Levels, LifeId, Lsn, View};
 use futures::future::join;
 use prost::Message;
 
@@ -229,14 +229,14 @@ impl ControlFiles {
     }
 }
 
-/// Whether opening the folder would convert it. It writes nothing, and blocks.
-pub fn has_earlier_format(folder: &Path) -> bool {
-    let format =
-        |name| frame::unseal(&disk::read(&folder.join(name)).ok()?).ok()?.1.first().copied();
-    ["control.0", "control.1"]
-        .into_iter()
-        .filter_map(format)
-        .any(|it| legacy::FORMATS.contains(&it))
+/// The newest view that the folder has, if it can be read. It writes nothing, and blocks.
+pub fn saved_view(folder: &Path) -> Option<Arc<View>> {
+    let read = |name| {
+        let path = folder.join(name);
+        decode(&path, &frame::unseal(&disk::read(&path).ok()?).ok()?.1, Levels::ours()).ok()
+    };
+    let records = ["control.0", "control.1"].into_iter().filter_map(read);
+    Some(records.max_by_key(|it| it.progress.control)?.acceptor.newest().view.clone())
 }
 
 fn decode(path: &Path, payload: &[u8], levels: Levels) -> Result<Record, ServerError> {
@@ -246,13 +246,10 @@ fn decode(path: &Path, payload: &[u8], levels: Levels) -> Result<Record, ServerE
             let stored =
                 StoredRecord::decode(record).map_err(|error| damaged(Malformed::new(error)))?;
             // This comes first, since a later level may have variants that would pass for damage.
-            levels.require(stored.level(), "the folder")?;
+            levels.require_readable(stored.level(), "the folder")?;
             stored.load()
         }
-        (&format, record) if legacy::FORMATS.contains(&format) => {
-            levels.require(Level::FIRST, "the folder")?;
-            legacy::read(format, record)
-        }
+        (&format, record) if legacy::FORMATS.contains(&format) => legacy::read(format, record),
         (BLOCK_SERVER_FORMAT.., _) => {
             let (is, command) = ("a block server", "baton blocks");
             return Err(ServerError::OtherKind { is, command });

@@ -1,6 +1,6 @@
 //! A record in which every field is set, and no two are alike, survives each format.
 
-use baton_model::{Assignment, Member, NodeId, Slot, View, ViewNumber};
+use baton_model::{Assignment, Level, Member, NodeId, Slot, View, ViewNumber};
 
 use super::*;
 use crate::agreement::{Ballot, Decree};

@@ -95,7 +95,7 @@ impl Record {
             (&BLOCK_SERVER_FORMAT, record) => {
                 let stored =
                     StoredFolder::decode(record).map_err(|it| ServerError::damaged(path, it))?;
-                levels.require(Level(stored.level), "the folder")?;
+                levels.require_readable(Level(stored.level), "the folder")?;
                 stored.load().map_err(|error| ServerError::damaged(path, error))
             }
             (..BLOCK_SERVER_FORMAT, _) => {
