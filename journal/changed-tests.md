@@ -487,7 +487,7 @@ A model that had not written them read each test and accepted it, unless the las
 
 ## Changed just before 0.8.0
 
-- `every_form_of_a_waiting_payment_ends_the_same` leaves [one difference](bugs/pipeline-passes-a-row-that-left-its-partition.md) to an expected failure. A second reader found that exception too wide, so it now names the exact counts and rows.
+- `every_form_of_a_waiting_payment_ends_the_same` leaves [one difference](bugs/pipeline-passes-a-row-that-left-its-partition.md) to an expected failure. A second reader found that exception too wide, so it now names the exact counts and rows. In 0.9.0 the bug is fixed and the exception is gone: the test is the one from before it, with one more race at the end of each seed.
 - `a_certified_notification_is_kept_for_as_long_as_those_before_it` lost its planted bug, whose code is gone. That reader found it as strict, but nothing now shows that it can fail.
 - The expected failure for a view's guarded column has another query, since its first one was fixed. It had no second reader.
 - The simulator gave the filling of the disks 30 s in all. Seed 10 of `lodgers`, with a log of 4 KiB, failed because its 1,386 inserts took 30.02 s. Each insert now has 5 s, and 10,000 must fill the disks. That is stricter about a stall, and looser about the total time.

@@ -29,7 +29,7 @@ use crate::row::cell::Step;
 use crate::row::request::{Edit, Expects, Request};
 use crate::spans::Key;
 use crate::{
-    Approach, Error, Found, Isolation, Result, RowLock, Sight, Statement, Transaction, Wait,
+    Approach, Change, Error, Found, Isolation, Result, RowLock, Sight, Statement, Transaction, Wait,
 };
 
 /// A transaction forgets its oldest marks past this many.
@@ -68,6 +68,8 @@ pub struct Marks {
     /// The place of the tail's first statement, once that has begun.
     tail_from: Option<u64>,
     has_lost_track: bool,
+    /// The same since the tail began. Before that, a routine may have caught the error.
+    has_tail_lost_track: bool,
 }
 
 /// A statement, as its transaction's marks know it.
@@ -141,7 +143,7 @@ impl Marks {
     }
 
     pub fn begin_tail(&mut self) {
-        self.tail_from = Some(self.next_place);
+        (self.tail_from, self.has_tail_lost_track) = (Some(self.next_place), false);
     }
 
     /// Makes the marks of the tail's statements due.
@@ -192,13 +194,19 @@ impl Transaction {
 
     /// The error for a row that has gone where the statement can't follow, such as to another partition.
     pub(crate) fn lose_track(&self) -> Error {
-        self.0.marks.borrow_mut().has_lost_track = true;
+        let mut marks = self.0.marks.borrow_mut();
+        (marks.has_lost_track, marks.has_tail_lost_track) = (true, true);
         Error::ConcurrentUpdate
     }
 
     /// Whether it has met such a row. A second run's scan would only find nothing.
     pub fn has_lost_track(&self) -> bool {
         self.0.marks.borrow().has_lost_track
+    }
+
+    /// Whether its tail may be run again. Nothing may once it has lost track of its row.
+    pub fn may_run_tail_again(&self) -> bool {
+        !self.0.marks.borrow().has_tail_lost_track
     }
 
     /// For the origin of an errand that is about to be declined.
@@ -270,6 +278,9 @@ impl Statement {
             };
             let found = Box::pin(transaction.write(look, |_| Ok::<_, Error>(Edit::Leave))).await?;
             if matches!(found, Found::Absent | Found::Moved(..)) {
+                if !baton_host::planted!("second-run-passes-a-departed-row") {
+                    Box::pin(self.follow(tree, found)).await?;
+                }
                 return Ok(Aim::Lost);
             } else if transaction.isolation() != Isolation::ReadCommitted {
                 return Ok(Aim::Unmarked);
@@ -277,6 +288,15 @@ impl Statement {
         }
         transaction.0.marks.borrow_mut().claim(seeker, tree, key);
         Ok(Aim::Marked(at))
+    }
+
+    /// Fails if a row's moves lead out of its tree, as they would have failed the run that waited for it.
+    async fn follow(&self, tree: Tree, mut found: Found<()>) -> Result<()> {
+        while let Found::Moved(key, sight) = found {
+            let look = Approach { sight, lock: RowLock::KeyShare, wait: Wait::Later };
+            found = self.change(tree, &key, look, |_| Ok::<_, Error>(Change::Leave)).await?;
+        }
+        Ok(())
     }
 
     /// Call it when a try has come to a row that it could lock.

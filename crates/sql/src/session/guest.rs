@@ -304,9 +304,8 @@ impl<'r> Guest<'r> {
     }
 
     fn abandons_tail_for(&self, error: &SqlError) -> bool {
-        let Runner { env, block } = self.runner;
-        may_be_due_to_tail(error)
-            && block.is_open()
+        let env = &self.runner.env;
+        may_be_due_to_tail(self.runner, error)
             && env.transaction().has_marks()
             && env.transaction().abandon_tail()
     }

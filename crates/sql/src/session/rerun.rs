@@ -14,7 +14,7 @@ use baton_values::{ErrorCause, SqlError, SqlState};
 use super::Link;
 use super::output::FLUSH_BYTES;
 use crate::Requests;
-use crate::runner::Kept;
+use crate::runner::{Kept, Runner};
 
 /// Where a tail began.
 pub(super) struct Rerun {
@@ -28,8 +28,10 @@ pub(super) struct Rerun {
     has_overflowed: bool,
 }
 
-pub(super) fn may_be_due_to_tail(error: &SqlError) -> bool {
+pub(super) fn may_be_due_to_tail(Runner { env, block }: &Runner, error: &SqlError) -> bool {
     (error.cause() == ErrorCause::Conflict || error.state == SqlState::DEADLOCK_DETECTED)
+        && block.is_open()
+        && env.transaction().may_run_tail_again()
         && !baton_host::planted!("rule-25-tail-not-run-again")
 }
 
@@ -65,11 +67,11 @@ impl Link<'_> {
 
     /// Rewinds the session if the error may be due to the tail's additions, and otherwise returns it.
     pub(super) async fn rerun_after(&mut self, error: SqlError) -> Result<(), SqlError> {
-        let (env, block) = (&self.runner.env, &self.runner.block);
+        let env = &self.runner.env;
         let Some(rerun) = self
             .rerun
             .take()
-            .filter(|_| may_be_due_to_tail(&error) && block.is_open())
+            .filter(|_| may_be_due_to_tail(self.runner, &error))
             .filter(|it| it.has_overflowed || env.transaction().abandon_tail())
         else {
             return Err(error);

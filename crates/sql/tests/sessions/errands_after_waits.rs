@@ -91,6 +91,33 @@ fn a_routine_that_has_lost_its_row_ends_at_the_home() {
     }
 }
 
+/// The row leaves between the two runs of a payment that is handed back.
+#[test]
+fn a_second_run_does_not_pass_a_row_that_has_left_its_partition() {
+    let story = async || {
+        let Stage { mut origin, mut home, home_node, .. } = Stage::new().await;
+        let mut mover = home_node.connect().await;
+        home.run(
+            "CREATE TABLE bill (id int PRIMARY KEY, paid int) PARTITION BY RANGE (id);
+            CREATE TABLE low PARTITION OF bill FOR VALUES FROM (0) TO (10);
+            CREATE TABLE high PARTITION OF bill DEFAULT; INSERT INTO bill VALUES (7, 0)",
+        )
+        .await;
+        let steps = ["UPDATE low SET paid = 5 WHERE id = 7", HAND_BACK];
+        origin.exchange(steps.map(|it| parse("", it)).into_iter().chain([Request::Sync])).await;
+        home.run("BEGIN; SELECT FROM bill FOR UPDATE").await;
+        origin.send([vec![bind("", "pay", &["0"]), execute("", 0)], pipeline(&steps)].concat());
+        sleep(Duration::from_millis(200)).await;
+        let hold_up = "SELECT FROM account WHERE id = 1 FOR UPDATE";
+        mover.start_waiting(&format!("{hold_up}; UPDATE bill SET id = 20")).await;
+        home.run("COMMIT").await;
+        origin.answer().await
+    };
+    assert_eq!(with_bug(None, story()), "1|100, UPDATE 1, ERROR:  40001");
+    let passed = with_bug(Some("second-run-passes-a-departed-row"), story());
+    assert_eq!(passed, "1|100, UPDATE 1, UPDATE 0, t, SELECT 1");
+}
+
 #[test]
 fn a_deferred_triggers_notice_comes_before_its_error() {
     baton_simhost::run(1, async {

@@ -164,18 +164,7 @@ fn tails_run_again() -> u64 {
         + times_reached("errand: its tail is run again with locks")
 }
 
-/// The open bug of `journal/bugs/pipeline-passes-a-row-that-left-its-partition.md`.
-fn passes_a_departed_row(race: &Race, form: Form, ending: &Ending, plain: &Ending) -> bool {
-    form.sending == Sending::Pipeline
-        && race.holder.0.contains("SET id = 20")
-        && race.updates.iter().all(|it| it.contains("#_low"))
-        && plain.is_refusal_of(ending)
-        && ending.has_committed
-        && ending.answer == "100"
-        && ending.rows == "1ann95 3di100 20bob100"
-}
-
-async fn compare_forms(stage: &Stage, minds_departed_rows: bool) {
+async fn compare_forms(stage: &Stage) {
     let mut holders = join_all((0..3).map(|node| stage.direct_to(node))).await;
     let mut payers = join_all((0..3).map(|node| stage.direct_to(node))).await;
     payers.extend(join_all((0..3).map(|_| stage.client())).await);
@@ -187,8 +176,9 @@ async fn compare_forms(stage: &Stage, minds_departed_rows: bool) {
         ways.extend([(Sending::Pipeline, place), (Sending::Function, place)]);
     }
     let (mut tables, mut differences) = ((0..).map(|number| format!("account{number}")), vec![]);
-    for number in 0..2 * KINDS_OF_HOLDER {
-        let (race, mut plain) = (Race::draw(number / 2, number % 2 == 1), None);
+    let drawn = (0..2 * KINDS_OF_HOLDER).map(|number| Race::draw(number / 2, number % 2 == 1));
+    for race in drawn.chain(std::iter::once_with(Race::with_a_departing_row)) {
+        let mut plain = None;
         for is_reservable in [false, true] {
             for &(sending, place) in &ways {
                 let is_proxied = plain.is_some() && one_in(2);
@@ -205,9 +195,6 @@ async fn compare_forms(stage: &Stage, minds_departed_rows: bool) {
                         if (place == Place::HandedBack || has_let_go)
                             && race.refills_key()
                             && ending.is_refusal_of(plain) => {}
-                    Some(plain) if passes_a_departed_row(&race, form, &ending, plain) => {
-                        assert!(!minds_departed_rows, "a pipeline passed a departed row: {race:?}")
-                    }
                     Some(plain) => {
                         differences.push(format!("{race:?}\n{form:?}\n{ending:?}\nnot {plain:?}"))
                     }
@@ -234,27 +221,16 @@ async fn keep_hot(stage: &Stage, node: usize) {
     }
 }
 
-fn run_races(seeds: u64, minds_departed_rows: bool) {
+#[test]
+fn every_form_of_a_waiting_payment_ends_the_same() {
+    let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().expect("SEEDS is a number"));
     for seed in 0..seeds {
-        tell_once(seed, None, async move |stage| {
+        tell_once(seed, None, async |stage| {
             let schema = "CREATE TABLE hot (id int PRIMARY KEY, n int);
                 INSERT INTO hot VALUES (1, 0), (2, 0); CREATE ROLE clerk SUPERUSER";
             stage.direct().await.must(schema).await;
             let load = join_all((0..3).map(|node| keep_hot(stage, node)));
-            select(pin!(compare_forms(stage, minds_departed_rows)), load).await;
+            select(pin!(compare_forms(stage)), load).await;
         });
     }
-}
-
-#[test]
-fn every_form_of_a_waiting_payment_ends_the_same() {
-    let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().expect("SEEDS is a number"));
-    run_races(seeds, false);
-}
-
-/// Expected to fail. It ends at the first seed that draws the race.
-#[test]
-#[should_panic(expected = "a pipeline passed a departed row")]
-fn a_pipeline_is_refused_if_its_row_leaves_the_partition_that_it_names() {
-    run_races(400, true);
 }

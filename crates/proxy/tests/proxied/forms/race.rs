@@ -16,10 +16,11 @@ const HOLDERS: &[(&str, &str)] = &[
         "UPDATE # SET owner = 'away' WHERE id = 2",
         "UPDATE # SET id = 9 WHERE id = 2; UPDATE # SET id = 2 WHERE id = 9",
     ),
-    ("UPDATE # SET id = 20 WHERE id = 2", "SELECT"),
+    DEPARTER,
     ("UPDATE # SET balance = 3 WHERE id = 2", "SELECT"),
     ("DELETE FROM # WHERE id = 2", "INSERT INTO # VALUES (2, 2, 'cy', 100); ROLLBACK"),
 ];
+const DEPARTER: (&str, &str) = ("UPDATE # SET id = 20 WHERE id = 2", "SELECT");
 const SWAP: &str =
     "UPDATE # SET id = 9, number = 9 WHERE id = 2; UPDATE # SET id = 2, number = 2 WHERE id = 3";
 /// On a reservable column this holder only adds, so that only a debit has to wait for it.
@@ -44,6 +45,15 @@ impl Race {
 
     pub fn waits_between_updates(&self) -> bool {
         self.updates.len() > 2 && !self.updates[0].contains(" = 2")
+    }
+
+    /// A debit and a credit that name a partition, which the credit's row leaves.
+    pub fn with_a_departing_row() -> Self {
+        let update = |(who, amount)| {
+            format!("UPDATE #_low SET balance = balance + {amount} WHERE id = {who}")
+        };
+        let updates = [(1, -5), (2, 5)].map(update).into();
+        Self { updates, holder: DEPARTER, ..Self::draw(1, true) }
     }
 
     pub fn draw(kind_of_holder: usize, is_partitioned: bool) -> Self {
