@@ -10,6 +10,6 @@
 
 **Fix:** A domain that comes from a column doesn't apply to the parameter's other uses, except in an `INSERT`'s `ON CONFLICT` and `RETURNING`, as in PostgreSQL.
 
-**Test:** sql `parameters::a_columns_domain_does_not_round_a_parameter_for_other_columns`.
+**Test:** Replaced with [the second fix](shared-parameter-is-still-rounded.md), which took the place of this one.
 
 **Cost:** None.

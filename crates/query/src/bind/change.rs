@@ -151,8 +151,19 @@ impl Binder<'_, '_> {
     ) -> Result<Vec<(usize, Expr)>> {
         let mut assignments = Vec::<(usize, Expr)>::new();
         let mut has_elements = Vec::new();
-        for item in items {
-            if let ast::Assignment::One(column, value) = item
+        // As in PostgreSQL, no value sees the type that another's column gives to a parameter.
+        let values_of = |binder: &mut Self, item: &ast::Assignment| match item {
+            ast::Assignment::One(column, value) if !column.path.is_empty() => {
+                Ok(vec![Some(binder.expr(value)?)])
+            }
+            ast::Assignment::One(_, value) => Ok(vec![binder.value_or_default(value)?]),
+            ast::Assignment::Row(columns, row) => binder.row_of_values(row, columns.len()),
+        };
+        let values = self.in_place(Place::Clause("UPDATE"), |binder| {
+            items.iter().map(|item| values_of(binder, item)).collect::<Result<Vec<_>>>()
+        })?;
+        for (item, mut values) in items.iter().zip(values) {
+            if let ast::Assignment::One(column, _) = item
                 && !column.path.is_empty()
             {
                 let (at, path) = (target_column(table, &column.column)?, &column.path);
@@ -167,6 +178,7 @@ impl Binder<'_, '_> {
                     Some(_) => return Err(assigned_twice(&table.columns[at])),
                     None => self.target_value(at),
                 };
+                let value = values.pop().flatten().expect("a part has no default");
                 let set = |binder: &mut Self| {
                     binder.set_part(whole.declared_as(column.declared()), path, value, &column.name)
                 };
@@ -176,16 +188,11 @@ impl Binder<'_, '_> {
                 self.depth -= has_elements.len();
                 continue;
             }
-            let (columns, values) = self.in_place(Place::Clause("UPDATE"), |binder| match item {
-                ast::Assignment::One(column, value) => (
-                    std::slice::from_ref(column),
-                    binder.value_or_default(value).map(|it| vec![it]),
-                ),
-                ast::Assignment::Row(columns, row) => {
-                    (&columns[..], binder.row_of_values(row, columns.len()))
-                }
-            });
-            for (column, value) in columns.iter().zip(values?) {
+            let columns = match item {
+                ast::Assignment::One(column, _) => std::slice::from_ref(column),
+                ast::Assignment::Row(columns, _) => &columns[..],
+            };
+            for (column, value) in columns.iter().zip(values) {
                 let at = whole_column(table, column)?;
                 let column = &table.columns[at];
                 if assignments.iter().any(|(earlier, _)| *earlier == at) {
@@ -223,14 +230,14 @@ impl Binder<'_, '_> {
         &mut self,
         whole: Expr,
         path: &[ast::Access],
-        value: &ast::Expr,
+        value: Expr,
         column: &str,
     ) -> Result<Expr> {
         let (step, rest) = path.split_first().expect("there is a part to set");
         let new_part = |binder: &mut Self, old: Expr| {
             let ty = old.declared();
             if rest.is_empty() {
-                return binder.expr(value).and_then(|value| binder.assign(value, ty, column));
+                return binder.assign(value, ty, column);
             }
             let part = binder.nested(|it| it.set_part(old, rest, value, column))?;
             binder.constrain_parts(part, ty, true)

@@ -2,8 +2,8 @@
 
 use baton_catalog::Declared;
 use baton_values::{
-    Cast, CastContext, NO_TYPMOD, Result, SqlError, Type, Typmod, Value, common_type, format_type,
-    sql_error,
+    Cast, CastContext, NO_TYPMOD, Oid, Result, SqlError, Type, Typmod, Value, common_type,
+    format_type, sql_error,
 };
 
 use super::domains::common_domain;
@@ -30,7 +30,7 @@ impl Binder<'_, '_> {
                 return self.composite(items, relation, context).map(Some);
             }
             Kind::Param(at) if expr.ty == Type::Unknown => {
-                self.infer_parameter(at, to)?;
+                self.infer_parameter(at, to.into())?;
                 Expr::new(Kind::Param(at), to)
             }
             Kind::Const(text) if expr.ty == Type::Unknown => {
@@ -44,17 +44,25 @@ impl Binder<'_, '_> {
         self.constrain(converted.collated(collation), to.into()).map(Some)
     }
 
-    fn infer_parameter(&mut self, at: usize, ty: Type) -> Result<()> {
-        let known = &mut self.parameters.as_mut().expect("a parameter was accepted")[at];
-        if *known != Type::Unknown && *known != ty {
+    /// A parameter has one type, and so one value. A domain and its base type are two, since one may round.
+    fn infer_parameter(&mut self, at: usize, to: Declared) -> Result<()> {
+        let declared = &mut self.declared_parameters;
+        declared.resize(declared.len().max(at + 1), None);
+        let known = *declared[at].get_or_insert(to);
+        if (known.ty, known.domain) != (to.ty, to.domain) {
             let number = at + 1;
             let error = sql_error!(
                 AMBIGUOUS_PARAMETER,
                 "inconsistent types deduced for parameter ${number}"
             );
-            return Err(error.with_detail(format!("{known} versus {ty}")));
+            let directory = self.env.access().directory();
+            let name = |it: Declared| match it.domain.and_then(|oid| directory.domain(oid)) {
+                Some(domain) => domain.name.to_string(),
+                None => it.ty.to_string(),
+            };
+            return Err(error.with_detail(format!("{} versus {}", name(known), name(to))));
         }
-        *known = ty;
+        self.parameters.as_mut().expect("a parameter was accepted")[at] = to.ty;
         Ok(())
     }
 
@@ -99,10 +107,9 @@ impl Binder<'_, '_> {
             return Ok(Some(expr));
         }
         let expr = match (&expr.kind, expr.ty) {
-            (&Kind::Param(at), Type::Unknown) if to.domain.is_some() && self.is_untyped(at) => {
-                let value = self.parameter_of_domain(at, to)?;
-                self.assigned_parameters.extend((context == CastContext::Assignment).then_some(at));
-                return Ok(Some(value));
+            (&Kind::Param(at), Type::Unknown) if let Some(domain) = to.domain => {
+                let value = self.parameter_of_domain(at, domain)?;
+                return self.convert(value, to, context);
             }
             (_, from) if to.takes_as_input(from, &self.env.access().directory()) => match from {
                 Type::Unknown => self.fitted_literal(expr, to, context)?,
@@ -136,17 +143,11 @@ impl Binder<'_, '_> {
         }
     }
 
-    fn is_untyped(&self, parameter: usize) -> bool {
-        self.parameters.as_ref().is_some_and(|types| types[parameter] == Type::Unknown)
-    }
-
-    /// From now on the parameter is a value of the domain. But see [`Binder::assigned_parameters`].
-    fn parameter_of_domain(&mut self, at: usize, domain: Declared) -> Result<Expr> {
+    /// From now on the parameter is a value of the domain, wherever it stands.
+    fn parameter_of_domain(&mut self, at: usize, domain: Oid) -> Result<Expr> {
+        let domain = self.env.access().directory().declared(domain).expect("it was just found");
         self.look_up_rows_of(domain.ty)?;
-        self.infer_parameter(at, domain.ty)?;
-        let declared = &mut self.declared_parameters;
-        declared.resize(declared.len().max(at + 1), None);
-        declared[at] = Some(domain);
+        self.infer_parameter(at, domain)?;
         self.parameter(at + 1)
     }
 

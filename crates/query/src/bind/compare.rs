@@ -248,10 +248,16 @@ impl Binder<'_, '_> {
         bound
     }
 
-    /// A parameter as if it were written again here, with any type that it has got since.
+    /// A parameter as if it were written again here, with any base type that it has got since.
     fn as_inferred(&self, mut expr: Expr) -> Expr {
         if let (Kind::Param(at), Type::Unknown, Some(types)) =
             (&expr.kind, expr.ty, &self.parameters)
+            && self
+                .declared_parameters
+                .get(*at)
+                .copied()
+                .flatten()
+                .is_none_or(|it| it.domain.is_none())
         {
             expr.ty = types[*at];
         }

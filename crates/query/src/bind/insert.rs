@@ -87,8 +87,6 @@ impl Binder<'_, '_> {
 
         let mut rules = self.rules(&table)?;
         let written = self.target_item(&rules.row, alias.clone(), *span);
-        // As in PostgreSQL, the later clauses see the domains that the columns gave to parameters.
-        self.assigned_parameters.clear();
         let on_conflict =
             on_conflict.as_ref().map(|on| self.on_conflict(on, &rules, insert)).transpose()?;
         self.add_triggers(&mut rules, Events::INSERT, &[])?;
@@ -130,9 +128,10 @@ impl Binder<'_, '_> {
         };
         // A single row is a select list, which may have set-returning functions.
         let place = if values.len() == 1 { Place::SingleRow } else { Place::Clause("VALUES") };
-        let rows = self.value_rows(values, place, Self::value_or_default)?;
-        let rows = rows.into_iter().map(|row| self.given_row(row, columns));
-        let mut rows = rows.collect::<Result<Vec<_>>>()?;
+        // As in PostgreSQL, a row sees the types that the columns have given to the parameters before it.
+        let mut rows = self.value_rows(values, place, Self::value_or_default, |binder, row| {
+            binder.given_row(row, columns)
+        })?;
         if place == Place::SingleRow {
             let sets = std::mem::take(&mut self.level().calls.sets);
             return Ok((expand(Node::single(), sets), rows.swap_remove(0)));

@@ -54,7 +54,6 @@ impl Binder<'_, '_> {
         types.resize(types.len().max(number), Type::Unknown);
         let value = Expr::new(Kind::Param(number - 1), types[number - 1]);
         match self.declared_parameters.get(number - 1) {
-            _ if self.assigned_parameters.contains(&(number - 1)) => Ok(value),
             Some(&Some(to)) => self.constrain(fit(value, to.typmod, CastContext::Assignment), to),
             _ => Ok(value),
         }

@@ -71,10 +71,8 @@ pub(crate) struct Binder<'a, 'e> {
     role: Oid,
     /// `Unknown` until inferred. `None` where no parameter may stand.
     parameters: Option<Vec<Type>>,
-    /// Those that the client gave a type, and those that were inferred to be of a domain.
+    /// The same with their domains.
     declared_parameters: Vec<Option<Declared>>,
-    /// Those that got their domain from a column. It must not round what the other columns get.
-    assigned_parameters: std::collections::BTreeSet<usize>,
     slots: Vec<SlotInfo>,
     /// The enclosing queries, outermost first.
     levels: Vec<Level>,
@@ -143,7 +141,6 @@ impl<'a, 'e> Binder<'a, 'e> {
             lookups,
             parameters: None,
             declared_parameters: Vec::new(),
-            assigned_parameters: Default::default(),
             slots: Vec::new(),
             levels: Vec::new(),
             subqueries: Vec::new(),

@@ -69,18 +69,22 @@ impl Binder<'_, '_> {
         rows: &[Vec<ast::Expr>],
         place: Place,
         bind: impl Fn(&mut Self, &ast::Expr) -> Result<T>,
-    ) -> Result<Vec<Vec<T>>> {
-        let rows = self.in_place(place, |binder| {
-            rows.iter().map(|row| binder.row_items(row, &bind)).collect::<Result<Vec<_>>>()
-        })?;
-        if rows.iter().any(|row| row.len() != rows[0].len()) {
-            return Err(sql_error!(SYNTAX_ERROR, "VALUES lists must all be the same length"));
-        }
-        Ok(rows)
+        finish: impl Fn(&mut Self, Vec<T>) -> Result<Vec<Expr>>,
+    ) -> Result<Vec<Vec<Expr>>> {
+        let mut width = None;
+        let row = |row: &Vec<ast::Expr>| {
+            let items = self.in_place(place, |binder| binder.row_items(row, &bind))?;
+            if *width.get_or_insert(items.len()) != items.len() {
+                return Err(sql_error!(SYNTAX_ERROR, "VALUES lists must all be the same length"));
+            }
+            finish(self, items)
+        };
+        rows.iter().map(row).collect()
     }
 
     fn values(&mut self, values: &[Vec<ast::Expr>]) -> Result<Bound> {
-        let mut rows = self.value_rows(values, Place::Clause("VALUES"), Self::expr)?;
+        let mut rows =
+            self.value_rows(values, Place::Clause("VALUES"), Self::expr, |_, row| Ok(row))?;
         let (mut slots, mut columns) = (Vec::new(), Vec::new());
         for at in 0..rows[0].len() {
             let common = self.unify("VALUES", rows.iter_mut().map(|row| &mut row[at]).collect())?;

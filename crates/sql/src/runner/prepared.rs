@@ -109,7 +109,8 @@ impl Prepared {
     }
 
     async fn replan(&self, env: &Environment, last: &Plan) -> Result<Arc<Plan>> {
-        let plan = plan_again(env, &self.source, &self.types, last.result_type()).await?;
+        let told = (&self.types[..], last.result_type());
+        let plan = plan_again(env, &self.source, told, Some(last)).await?;
         let kept = self.plan.as_ref().expect("it was planned");
         if let Some(total) = &self.total {
             let before = self.plan_bytes.get();
@@ -138,17 +139,21 @@ fn declarations(env: &Environment, plan: Option<&Plan>, types: &[Type]) -> Vec<O
     (0..).zip(types).map(|(at, &ty)| Type::from_oid(declared(env, plan, at, ty).oid())).collect()
 }
 
-/// Plans a query whose client has been told the types of its parameters and of its result.
+/// Plans a query whose client has been told the types of its parameters and of its result. As in PostgreSQL,
+/// the parameters keep the domains of the `last` plan too. A statement from another node has none.
 pub(super) async fn plan_again(
     env: &Environment,
     source: &Source,
-    types: &[Type],
-    result_type: u64,
+    (types, result_type): (&[Type], u64),
+    last: Option<&Plan>,
 ) -> Result<Arc<Plan>> {
     let mut plan = source.plan(env).await;
-    if !plan.as_ref().is_ok_and(|plan| plan.prepared.parameters() == types) {
-        let types = declarations(env, plan.as_deref().ok(), types);
-        plan = Plan::new(env, source.query().expect("it was planned"), &types).await;
+    let kept = declarations(env, last.or(plan.as_deref().ok()), types);
+    let keeps_them = |plan: &Arc<Plan>| {
+        plan.prepared.parameters() == types && declarations(env, Some(plan), types) == kept
+    };
+    if !plan.as_ref().is_ok_and(keeps_them) {
+        plan = Plan::new(env, source.query().expect("it was planned"), &kept).await;
     }
     let plan = plan?;
     if plan.result_type() != result_type || plan.prepared.parameters().len() != types.len() {

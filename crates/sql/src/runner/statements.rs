@@ -266,7 +266,7 @@ impl Runner {
     pub async fn wake(&self, caller: &mut impl Caller, name: &[u8]) -> Outcome {
         if let Some(Waking { source, types, result_type, reading }) = self.start_waking(name)? {
             self.start_statement(caller).await?;
-            let planning = Box::pin(plan_again(&self.env, &source, &types, result_type));
+            let planning = Box::pin(plan_again(&self.env, &source, (&types, result_type), None));
             let plan = match reading {
                 Some(reading) => reading.repeat(&self.env, planning).await?,
                 None => planning.await?,

@@ -4,7 +4,7 @@
 
 use baton_sql::Request;
 
-use crate::harness::{bind, bytes, execute, parse, with_session};
+use crate::harness::{Connection, bind, bytes, execute, parse, with_session};
 
 const TABLE: &str = "CREATE TABLE t (id bigint PRIMARY KEY, n numeric(6, 2), v varchar(5), \
                      c char(3), at timestamptz, j jsonb, a int[], k smallint)";
@@ -91,30 +91,77 @@ fn the_parameter_of_nextval_is_a_regclass() {
     });
 }
 
-/// PostgreSQL refuses these with `42P08`.
+const FEES: &str = "CREATE DOMAIN cents numeric(12, 2); CREATE DOMAIN mills numeric(12, 3);
+    CREATE FUNCTION pair(cents, numeric) RETURNS numeric LANGUAGE sql AS 'SELECT $1 + $2';
+    CREATE TABLE fee (id serial PRIMARY KEY, billed cents, other cents, fine mills, exact numeric,
+        rough real, parts numeric[]);
+    INSERT INTO fee DEFAULT VALUES";
+
+/// Runs the statement `p` for 1.0054, and returns its error or all the fees. It leaves them as they were.
+async fn fees_after(session: &mut Connection, by_bind: bool) -> String {
+    session.run("BEGIN").await;
+    match by_bind {
+        true => session.send([bind("", "p", &["1.0054"]), execute("", 0), Request::Sync]),
+        false => session.send([Request::Query(bytes("EXECUTE p(1.0054)"))]),
+    }
+    let answer = session.answer().await;
+    let all = "SELECT string_agg(concat_ws(' ', billed, other, fine, exact, rough, parts), '; ' \
+               ORDER BY id) FROM fee";
+    let fees = if answer.contains("ERROR") { answer } else { session.ask(all).await };
+    session.run("ROLLBACK").await;
+    fees.trim_end_matches(", SELECT 1").into()
+}
+
+/// In `shared_parameters.txt`, each statement is followed by what PostgreSQL 15 makes of it.
 #[test]
-fn a_columns_domain_does_not_round_a_parameter_for_other_columns() {
+fn a_parameter_has_one_value_on_every_route() {
     with_session(async |session| {
-        session.run("CREATE DOMAIN cents numeric(12, 2)").await;
-        session.run("CREATE TABLE fee (billed cents, exact numeric)").await;
-        for sql in [
-            "INSERT INTO fee VALUES ($1, $1::numeric)",
-            "INSERT INTO fee VALUES ($1, $1), ($1, $1)",
-            "UPDATE fee SET billed = $1, exact = $1::numeric",
-            "UPDATE fee SET billed = $1, exact = $1",
-        ] {
-            session.send([
-                parse("", sql),
-                bind("", "", &["0.0049"]),
-                execute("", 0),
-                Request::Sync,
-            ]);
-            assert!(!session.answer().await.contains("ERROR"), "{sql}");
-            assert_eq!(
-                session.ask("SELECT DISTINCT * FROM fee").await,
-                "0.00|0.0049, SELECT 1",
-                "{sql}"
-            );
+        session.run(FEES).await;
+        let lines: Vec<_> = include_str!("shared_parameters.txt").lines().collect();
+        let mut differences = Vec::new();
+        for [sql, expected] in lines.as_chunks().0 {
+            for by_parse in [false, true] {
+                session.run("DEALLOCATE ALL").await;
+                match by_parse {
+                    true => session.send([parse("p", sql), Request::Sync]),
+                    false => session.send([Request::Query(format!("PREPARE p AS {sql}").into())]),
+                }
+                let prepared = session.answer().await;
+                let mut endings = Vec::from_iter(prepared.contains("ERROR").then_some(prepared));
+                if endings.is_empty() {
+                    for by_bind in [false, true] {
+                        endings.push(fees_after(session, by_bind).await);
+                        session
+                            .run("ALTER TABLE fee ADD added int; ALTER TABLE fee DROP added")
+                            .await;
+                        endings.push(fees_after(session, by_bind).await);
+                    }
+                }
+                if endings.iter().any(|it| it != expected.trim_start()) {
+                    differences.push(format!("{sql}: {endings:?}, not {expected}"));
+                }
+            }
         }
+        assert!(differences.is_empty(), "{}", differences.join("\n"));
     });
+}
+
+/// As in PostgreSQL, whichever way it is run first afterwards.
+#[test]
+fn a_migration_neither_gives_a_parameter_a_domain_nor_takes_it() {
+    for (before, after, fees) in
+        [("numeric", "cents", "1.01; 1.0054"), ("cents", "numeric", "1.01; 1.01")]
+    {
+        for by_bind in [false, true] {
+            with_session(async move |session| {
+                session.run(&format!("{FEES}; ALTER TABLE fee ALTER billed TYPE {before}")).await;
+                let sql =
+                    "WITH u AS (UPDATE fee SET billed = $1) INSERT INTO fee (exact) VALUES ($1)";
+                session.exchange([parse("p", sql), Request::Sync]).await;
+                session.run(&format!("ALTER TABLE fee ALTER billed TYPE {after}")).await;
+                assert_eq!(fees_after(session, by_bind).await, fees, "{before} to {after}");
+                assert_eq!(fees_after(session, !by_bind).await, fees, "{before} to {after}");
+            });
+        }
+    }
 }
