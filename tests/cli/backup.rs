@@ -333,6 +333,20 @@ fn a_listing_that_is_cut_short_is_asked_for_again() {
 }
 
 #[test]
+fn a_false_page_is_asked_for_again_and_a_listing_that_cannot_go_on_is_refused() {
+    let (cluster, bucket) = (Cluster::start(1), Bucket::start());
+    output(bucket.offer_to(backup(&cluster, "s3://ledger/a").arg("--incremental")));
+    // Releases up to 0.8 wrote no pointers, so there the pages alone can show it.
+    bucket.remove_all("/last/");
+    let mut verify = baton("restore --verify-only --from s3://ledger/a");
+    bucket.list_moments_as(&["<html><body>Please wait</body></html>", "<Error/>"]);
+    output(bucket.offer_to(&mut verify));
+    bucket
+        .list_moments_as(&["<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"]);
+    assert_advises(&mut verify, "lacks ListObjectsV2");
+}
+
+#[test]
 fn a_read_that_paused_is_sent_again() {
     let (cluster, bucket) = (Cluster::start(1), Bucket::start());
     output(bucket.offer_to(&mut backup(&cluster, "s3://ledger/monday")));

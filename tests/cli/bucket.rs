@@ -24,6 +24,8 @@ struct State {
     ignores_next: bool,
     cuts_listings: bool,
     has_cut: bool,
+    /// What takes the place of the next listings of moments.
+    false_pages: Vec<&'static str>,
     refusals: Vec<&'static str>,
     read_refusals: BTreeMap<String, &'static str>,
     authorization: String,
@@ -88,6 +90,11 @@ impl Bucket {
         self.state.lock().cuts_listings = true;
     }
 
+    /// Answers the next listings of an hour's moments with 200, and these.
+    pub fn list_moments_as(&self, pages: &[&'static str]) {
+        self.state.lock().false_pages.extend(pages);
+    }
+
     /// Answers the next puts with these codes.
     pub fn refuse_puts(&self, codes: &[&'static str]) {
         self.state.lock().refusals.extend(codes);
@@ -102,6 +109,10 @@ impl Bucket {
     /// Adds the empty object with which a console shows a new folder.
     pub fn mark_folder(&self, name: &str) {
         self.state.lock().objects.insert(format!("{name}/"), Vec::new());
+    }
+
+    pub fn remove_all(&self, containing: &str) {
+        self.state.lock().objects.retain(|name, _| !name.contains(containing));
     }
 
     pub fn last_authorization(&self) -> String {
@@ -171,6 +182,9 @@ impl State {
             return failure(503, "SlowDown");
         }
         match (method.as_str(), path.strip_prefix("/ledger/")) {
+            ("GET", _) if query.contains("moments%2F0") && !self.false_pages.is_empty() => {
+                (200, String::new(), self.false_pages.remove(0).into())
+            }
             ("GET", _) if path == "/ledger" => self.list(query),
             ("GET", Some(name)) => match self.read_refusals.remove(name) {
                 Some(code) => failure(400, code),

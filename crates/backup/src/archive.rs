@@ -7,6 +7,9 @@
 //!
 //! A cut can't be found afterwards, but its logs can be copied for as long as storage holds them. So the
 //! cuts go on while the store keeps the copy waiting.
+//!
+//! Others can delete what a stream has written, as a bucket's rule of expiry does. So it *audits* the place:
+//! it opens the last moment as a restore would, and breaks if that is its own and lacks an object.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -20,15 +23,16 @@ use baton_storage::{Cut, End, Follower, Storage, Wanted};
 use futures::channel::mpsc::{Receiver, Sender, channel};
 use futures::future::{select, try_join_all};
 use futures::{SinkExt, StreamExt};
+use tokio::sync::Notify;
 
 use crate::location::OUTAGE;
-use crate::manifest::new_id;
+use crate::manifest::{self, new_id};
 use crate::moments::{self, Changes, Entry, Moment};
 use crate::search::{self, Ends};
 use crate::tail::{Tail, Upload};
 use crate::take::{Job, level};
 use crate::writer::Writer;
-use crate::{Error, Manifest, Progress, Result, Sizes, Store, Time};
+use crate::{Backup, Error, Health, Manifest, Progress, Result, Sizes, Store, Time};
 
 /// Two cuts in a row may fail before a second has none.
 const CUT_PERIOD: Duration = Duration::from_millis(250);
@@ -37,38 +41,11 @@ const MOST_UNCOPIED: usize = 4 * 86_400;
 /// Moments are gathered for this long into one record.
 const RECORD_PERIOD: Duration = Duration::from_secs(1);
 const MOST_IN_A_RECORD: usize = 256;
-/// An archive whose last moment is older than this has fallen behind.
-const MOST_LAG: Duration = Duration::from_secs(10);
+/// The least wait between two audits. It grows so that they take a fifth of the time at most.
+const AUDIT_PERIOD: Duration = Duration::from_secs(5);
 const STREAM_RETRY: Duration = Duration::from_secs(1);
 /// The wait after a base fails. It doubles, since each attempt may leave much behind.
 const BASE_RETRY: Duration = Duration::from_secs(5);
-
-/// How an archive is doing.
-#[derive(Default)]
-pub struct Health {
-    /// When the last recorded moment was.
-    reached: Cell<Option<Instant>>,
-    base_failure: RefCell<Option<String>>,
-    /// The last moment's time, while the clock is behind that.
-    postdated: Cell<Option<Time>>,
-}
-
-impl Health {
-    /// Says what is wrong, if anything is.
-    pub fn check(&self) -> Result<(), String> {
-        if let Some(last) = self.postdated.get() {
-            return Err(format!("the clock is behind the archive, which has reached {last}"));
-        }
-        match (self.reached.get().map(Instant::elapsed), &*self.base_failure.borrow()) {
-            (Some(lag), _) if lag > MOST_LAG => {
-                Err(format!("the archive is {} s behind", lag.as_secs()))
-            }
-            (_, Some(failure)) => Err(format!("the archive cannot copy a base: {failure}")),
-            (None, None) => Err("the archive has yet to record a moment".into()),
-            (Some(_), None) => Ok(()),
-        }
-    }
-}
 
 /// Adds one backup to an archive, or begins one with it. Returns its time, and the room that it adds.
 pub async fn add_base(
@@ -83,6 +60,9 @@ pub async fn add_base(
     let time = moment.latest;
     writer.look_around().await?;
     writer.record(&[Entry::new(moment, cut, storage)]).await?;
+    // A writer that comes after this sees the moment.
+    writer.look_around().await?;
+    Backup::of_moment(store.clone(), search::last(store).await?).await?;
     base.require_no_loss()?;
     let objects = base.block_objects().chain(base.change_objects());
     let own = objects.filter(|(name, _)| name.starts_with(&base.id));
@@ -96,7 +76,7 @@ async fn take_base(
     progress: Progress<'_>,
 ) -> Result<(Manifest, Cut)> {
     // Without an earlier base that can be read, this one is a full copy.
-    let earlier = async { search::last(store).await?.read_base(store).await }.await.ok();
+    let earlier = async { search::last(store).await?.moment.read_base(store).await }.await.ok();
     let job = Job {
         storage,
         store,
@@ -146,10 +126,15 @@ async fn stream(
 ) -> Error {
     let Writer { storage, store, .. } = *writer;
     loop {
-        let (follower, (base, open_run)) = (storage.follow(), Default::default());
-        let stream = Stream { writer, storage, store, sizes, health, id: new_id(), base, open_run };
+        let (follower, id) = (storage.follow(), new_id());
+        let (base, open_run, has_recorded) = Default::default();
+        let stream =
+            Stream { writer, storage, store, sizes, health, id, base, open_run, has_recorded };
         let Err(error) = stream.run(&follower, for_bases, base_period).await;
-        if !matches!(error, Error::Storage(_) | Error::Store { .. } | Error::Upload(_)) {
+        let is_the_stores = matches!(error, Error::Store { .. } | Error::CutListing { .. });
+        if !is_the_stores
+            && !matches!(error, Error::Storage(_) | Error::Upload(_) | Error::Damaged(_))
+        {
             return error;
         }
         tracing::warn!(%error, "the archive has a gap from here until a new base is copied");
@@ -169,6 +154,7 @@ struct Stream<'a> {
     /// The last finished base, and a run that was open before it began.
     base: RefCell<Option<(String, usize)>>,
     open_run: Cell<usize>,
+    has_recorded: Notify,
 }
 
 /// How far the logs had got at one time.
@@ -204,8 +190,43 @@ impl Stream<'_> {
             copy(tail, uncopied, copied, &self.open_run),
             self.record(unrecorded),
             self.take_bases(for_bases, base_period),
+            self.audit(),
         );
         Err(error)
+    }
+
+    async fn audit(&self) -> Result<Infallible> {
+        let store = self.store.clone().impatient();
+        self.has_recorded.notified().await;
+        loop {
+            let (began, mut is_ours) = (now(), false);
+            let outcome = async {
+                self.writer.mend(&store).await?;
+                // A restore would take that backup instead.
+                if store.get(manifest::NAME).await?.is_some() {
+                    return Err(Error::NoArchive(store.place()));
+                }
+                let last = search::last(&store).await?;
+                is_ours = last.moment.changes.id == self.id;
+                Backup::of_moment(store.clone(), last).await.map(drop)
+            };
+            let outcome = outcome.await.or_else(|error| match planted!("archive-audits-nothing") {
+                true => Ok(()),
+                false => Err(error),
+            });
+            let verdict = outcome.as_ref().copied().map_err(Error::to_string);
+            let is_news = self.health.audit.replace(Some(verdict.clone())) != Some(verdict);
+            match outcome {
+                Err(error @ Error::OtherDatabase(_)) => return Err(error),
+                Err(error @ Error::Damaged(_)) if is_ours => {
+                    tracing::error!("the place has lost an object that its last moment needs");
+                    return Err(error);
+                }
+                Err(error) if is_news => tracing::error!(%error, "the archive cannot be restored"),
+                _ => {}
+            }
+            sleep(AUDIT_PERIOD.max(4 * began.elapsed())).await;
+        }
     }
 
     async fn take_bases(&self, store: &Store, period: Duration) -> Result<Infallible> {
@@ -279,6 +300,7 @@ impl Stream<'_> {
             try_join_all(uploads.concat()).await?;
             self.writer.record(&moments).await?;
             self.health.reached.set(reached);
+            self.has_recorded.notify_one();
             sleep_until(next).await;
         }
     }

@@ -8,7 +8,9 @@ use crate::Time;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("write the place of a backup as a folder, or as s3://BUCKET/PREFIX")]
+    #[error(
+        "write the place of a backup as a folder, or as s3://BUCKET/PREFIX; begin a folder that looks like a URL with ./"
+    )]
     BadLocation,
     #[error("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to the store's credentials")]
     NoCredentials,
@@ -18,6 +20,10 @@ pub enum Error {
         "cannot use {place}: {cause}; check its name, and that you can reach it and may use it"
     )]
     Store { place: String, cause: String },
+    #[error(
+        "the listings of {place} are not whole: {cause}; use a store whose listings are, or copy its objects to a folder"
+    )]
+    CutListing { place: String, cause: String },
     #[error("{0} is not empty; give each backup a place of its own")]
     NotEmpty(String),
     #[error("there is no backup in {0}; check the name")]
@@ -31,6 +37,10 @@ pub enum Error {
     Format { found: u32, known: u32 },
     #[error("the backup is damaged: {0}; use another copy or another backup")]
     Damaged(String),
+    #[error(
+        "the backup is damaged: {0}, as when a running archive is copied; for its last whole moment, give --time {1}"
+    )]
+    DamagedEnd(String, Time),
     #[error("the log of life {life} cannot be copied: {cause}; run the same release everywhere")]
     BadLog { life: LifeId, cause: baton_log::BadRecord },
     #[error("the database has used up its lives; move its data to a new one with pg_dump")]
@@ -60,6 +70,12 @@ pub enum Error {
          clock or a copy of the database; give a --time at which only the right one ran"
     )]
     Disagreement(Time),
+    #[error(
+        "two copies of the database have claimed {place}, and this moment may be the wrong one's; {}delete its object `{}` to accept the moments that it has",
+        .shared.map_or(String::new(), |time| format!("give --time {time}, which they share, or ")),
+        crate::rivals::NAME
+    )]
+    Disputed { place: String, shared: Option<Time> },
     #[error("the archive in {0} has no moment yet; wait until its first base is copied")]
     NoMoment(String),
     #[error("the archive begins at {0}; give that time or a later one")]

@@ -15,7 +15,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use url::{Host, Url};
 
-use crate::{Error, Result, Store};
+use crate::{Error, Result, Store, pages};
 
 const EVERY_HOST: &str = "*,0.0.0.0/0,::/0";
 const MAX_REQUESTS: usize = 64;
@@ -39,7 +39,7 @@ impl std::str::FromStr for Location {
 
     fn from_str(text: &str) -> Result<Self> {
         match text.split_once("://") {
-            None if !text.is_empty() => Ok(Self::Folder(text.into())),
+            None if !text.is_empty() && !is_mistyped_url(text) => Ok(Self::Folder(text.into())),
             Some(("s3", rest)) => {
                 let (name, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte);
@@ -50,6 +50,15 @@ impl std::str::FromStr for Location {
             _ => Err(Error::BadLocation),
         }
     }
+}
+
+/// Such a backup would stay on this machine, while its owner believes it safe elsewhere.
+fn is_mistyped_url(text: &str) -> bool {
+    let text = text.trim_start().to_ascii_lowercase();
+    let has_scheme = |(scheme, _): (&str, _)| scheme.bytes().all(|it| it.is_ascii_alphanumeric());
+    text.starts_with("s3:")
+        || text.starts_with("s3//")
+        || text.split_once(":/").is_some_and(has_scheme)
 }
 
 impl std::fmt::Display for Location {
@@ -117,6 +126,7 @@ fn bucket(name: &str, mut client: ClientOptions) -> Result<AmazonS3Builder> {
     let mut builder = AmazonS3Builder::new()
         // The store then refuses an upload that was damaged on its way. Object Lock requires it.
         .with_checksum_algorithm(Checksum::SHA256)
+        .with_http_connector(pages::Connector)
         .with_bucket_name(name)
         .with_access_key_id(key)
         .with_secret_access_key(secret);
@@ -165,7 +175,13 @@ mod tests {
         let shown = |text: &str| text.parse::<Location>().ok().map(|place| place.to_string());
         assert_eq!(shown("some/folder").as_deref(), Some("some/folder"));
         assert_eq!(shown("s3://ledger/2027/monday/").as_deref(), Some("s3://ledger/2027/monday"));
-        for wrong in ["", "s3://", "s3://a?b/c", "s3://a/../b", "gs://ledger"] {
+        for folder in ["./s3:/ledger", "s3/ledger", "2027-01-05T16:42:27Z", "/mnt/c:/monday"] {
+            assert_eq!(shown(folder).as_deref(), Some(folder));
+        }
+        let mistyped = ["s3:/ledger/a", "S3:ledger", " s3:/ledger", "s3//ledger", "https:/a/b"];
+        for wrong in
+            ["", "s3://", "s3://a?b/c", "s3://a/../b", "gs://a"].into_iter().chain(mistyped)
+        {
             assert_eq!(shown(wrong), None, "{wrong}");
         }
     }

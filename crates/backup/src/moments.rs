@@ -2,11 +2,15 @@
 //!
 //! A moment is recorded only once all of those are durable. The records' names hold their times, and
 //! each hour has a folder, so finding a moment takes a few listings however long the archive is.
+//!
+//! A listing that ended early would pass an old moment off as the last. So each of those folders has a
+//! *pointer*, which is read by its name, and says what was added last. A listing must show that.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use baton_host::planted;
 use baton_model::{Level, Levels, LifeId, Lsn, Timestamp};
 use baton_storage::{Cut, Milestone, Storage};
 use serde::{Deserialize, Serialize};
@@ -17,6 +21,8 @@ use crate::{Error, Manifest, Result, Store, Time};
 const FOLDER: &str = "moments";
 /// Names each hour that a writer has entered, in the order of storage's clock.
 const ENTERED: &str = "hours";
+/// An hour's records have a pointer of their own, since a bucket may bound the versions of one object.
+const POINTERS: &str = "last";
 /// In milliseconds, how far a restored moment may lie before the time that was asked for.
 pub const PRECISION: u64 = 1000;
 const HOUR: u64 = 3_600_000;
@@ -154,7 +160,32 @@ impl Record {
 
 pub async fn record(store: &Store, writer: &str, entries: &[Entry]) -> Result<()> {
     let (first, last) = (entries[0].moment.latest, entries[entries.len() - 1].moment.latest);
-    store.put_record(&Record { first, last, writer: writer.into() }.name(), &entries).await
+    let name = Record { first, last, writer: writer.into() }.name();
+    store.put_record(&name, &entries).await?;
+    point_to(store, &name).await
+}
+
+fn pointer_name(folder: &str) -> String {
+    format!("{POINTERS}/{folder}")
+}
+
+async fn point_to(store: &Store, object: &str) -> Result<()> {
+    let (folder, name) = object.rsplit_once('/').expect("it lies in a folder");
+    store.put_record(&pointer_name(folder), &name).await
+}
+
+/// The names in a folder, and the one in its pointer even if that object is gone. Releases up to 0.8
+/// wrote no pointers.
+async fn names_to_the_last(store: &Store, folder: &str) -> Result<BTreeSet<String>> {
+    let last: Option<String> = store.get_sound_record(&pointer_name(folder)).await?;
+    let mut names = store.names(folder).await?;
+    if let Some(last) = last.filter(|_| !planted!("archive-trusts-listings"))
+        && names.insert(last.clone())
+        && store.length(&format!("{folder}/{last}")).await?.is_some()
+    {
+        return store.names_with(folder, &last).await;
+    }
+    Ok(names)
 }
 
 pub async fn records(store: &Store, hour: u64) -> Result<Vec<Record>> {
@@ -163,7 +194,7 @@ pub async fn records(store: &Store, hour: u64) -> Result<Vec<Record>> {
         let mut time = || parts.next()?.parse().ok().map(Time);
         Some(Record { first: time()?, last: time()?, writer: parts.next()?.into() })
     };
-    Ok(store.names(&folder(hour)).await?.into_iter().filter_map(parse).collect())
+    Ok(names_to_the_last(store, &folder(hour)).await?.into_iter().filter_map(parse).collect())
 }
 
 pub fn hour(time: Time) -> u64 {
@@ -174,20 +205,23 @@ fn folder(hour: u64) -> String {
     format!("{FOLDER}/{hour:013}")
 }
 
-/// The hours that have records, in order.
+/// The hours that may have records, in order.
 pub async fn hours(store: &Store) -> Result<Vec<u64>> {
-    let parse = |folder: &String| folder.rsplit('/').next()?.parse().ok();
-    Ok(store.folders(FOLDER).await?.iter().filter_map(parse).collect())
+    let parse = |folder: &String| folder.rsplit('/').next()?.parse::<u64>().ok();
+    let mut hours = hours_entered_last(store, usize::MAX).await?;
+    hours.extend(store.folders(FOLDER).await?.iter().filter_map(parse));
+    Ok(Vec::from_iter(hours))
 }
 
 /// Says that a writer is about to record in this moment's hour.
 pub async fn note_hour(store: &Store, moment: &Moment) -> Result<()> {
     let name = format!("{ENTERED}/{:020}-{:013}", moment.clock.0, hour(moment.latest));
-    store.put(&name, moment.latest.to_string().into()).await.map(drop)
+    store.put(&name, moment.latest.to_string().into()).await?;
+    point_to(store, &name).await
 }
 
 pub async fn hours_entered_last(store: &Store, count: usize) -> Result<BTreeSet<u64>> {
-    let (mut names, mut hours) = (store.names(ENTERED).await?, BTreeSet::new());
+    let (mut names, mut hours) = (names_to_the_last(store, ENTERED).await?, BTreeSet::new());
     while hours.len() < count
         && let Some(name) = names.pop_last()
     {

@@ -15,8 +15,10 @@ use baton_storage::{Seeding, Seeds};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::changes::Merge;
-use crate::moments::Moment;
-use crate::{Error, Manifest, Progress, Result, Store, Time, claim, frame, manifest, search};
+use crate::moments::{Entry, Moment};
+use crate::{
+    Error, Manifest, Progress, Result, Store, Time, claim, frame, manifest, rivals, search,
+};
 
 const READS_IN_FLIGHT: usize = 8;
 const WRITES_IN_FLIGHT: usize = 5;
@@ -36,10 +38,7 @@ impl Backup {
     pub async fn open(store: Store) -> Result<Self> {
         match store.get_first(manifest::NAME).await? {
             Some(bytes) => Self::of(store, Manifest::decode(manifest::NAME, &bytes)?).await,
-            None if claim::owner(&store).await?.is_some() => {
-                let last = search::last(&store).await?;
-                Self::of_moment(store, last).await
-            }
+            None if claim::is_archive(&store).await? => Self::of_last_moment(store).await,
             None if store.is_empty().await? => Err(Error::Missing(store.place())),
             None => Err(Error::Unfinished(store.place())),
         }
@@ -47,9 +46,28 @@ impl Backup {
 
     /// Opens an archive at a moment that is not after `time`, and at most a second before it.
     pub async fn open_at(store: Store, time: Time) -> Result<Self> {
-        claim::owner(&store).await?.ok_or_else(|| Error::NoArchive(store.place()))?;
-        let moment = search::at(&store, time).await?;
-        Self::of_moment(store, moment).await
+        if !claim::is_archive(&store).await? {
+            return Err(Error::NoArchive(store.place()));
+        }
+        let entry = search::at(&store, time).await?;
+        Self::of_moment(store, entry).await
+    }
+
+    /// It never takes an earlier moment for the last, but its error names one.
+    async fn of_last_moment(store: Store) -> Result<Self> {
+        let open = async |entry| Self::of_moment(store.clone(), entry).await;
+        let earlier = || search::last_good(&store, async |entry| open(entry).await.is_ok());
+        Err(match async { open(search::last(&store).await?).await }.await {
+            Ok(backup) => return Ok(backup),
+            Err(Error::Disputed { place, .. }) => {
+                Error::Disputed { place, shared: earlier().await }
+            }
+            Err(Error::Damaged(cause)) => match earlier().await {
+                Some(time) => Error::DamagedEnd(cause, time),
+                None => Error::Damaged(cause),
+            },
+            Err(error) => error,
+        })
     }
 
     async fn of(store: Store, manifest: Manifest) -> Result<Self> {
@@ -63,7 +81,9 @@ impl Backup {
         Ok(Self { store, manifest, later: Vec::new() })
     }
 
-    async fn of_moment(store: Store, moment: Moment) -> Result<Self> {
+    pub(crate) async fn of_moment(store: Store, entry: Entry) -> Result<Self> {
+        rivals::require_undisputed(&store, &entry).await?;
+        let moment = entry.moment;
         let Moment { last_life, clock, level, .. } = moment;
         let (taken_at, base) = (moment.latest.to_string(), moment.read_base(&store).await?);
         let manifest = Manifest { taken_at, last_life, clock, level: Some(level), ..base };
@@ -187,11 +207,14 @@ async fn measure(store: &Store, names: Vec<String>) -> Result<Vec<(String, u64)>
         BTreeSet::from_iter(names.iter().filter_map(|name| Some(name.rsplit_once('/')?.0)));
     let lists = stream::iter(folders).map(|folder| store.list(folder));
     let present = lists.buffered(READS_IN_FLIGHT).try_concat().await?;
-    let measure = |name: String| match present.get(&name) {
+    let measure = async |name: String| match present.get(&name) {
         Some(&length) => Ok((name, length)),
-        None => Err(Error::lacks(&name)),
+        None => {
+            let length = store.length(&name).await?.ok_or_else(|| Error::lacks(&name))?;
+            Ok((name, length))
+        }
     };
-    names.into_iter().map(measure).collect()
+    stream::iter(names).map(&measure).buffered(READS_IN_FLIGHT).try_collect().await
 }
 
 /// Reads one object of blocks.

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use baton_host::planted;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::moments::{self, Entry, Moment, PRECISION, Record};
+use crate::moments::{self, Entry, PRECISION, Record};
 use crate::{Error, Result, Store, Time, writer};
 
 const READS_IN_FLIGHT: usize = 16;
@@ -19,11 +19,19 @@ const VICINITY: u64 = 3 * PRECISION;
 const HOURS_ENTERED: usize = 8;
 /// Releases up to 0.7 did not note the hours that they entered, so the highest are read too.
 const HIGHEST_HOURS: usize = 2;
+/// How many of a writer's records are tried, if its last ones are damaged.
+const LAST_RECORDS: usize = 16;
+/// How far back a moment is sought, to offer it in place of the last.
+const HOURS_SOUGHT: usize = 48;
 
 /// The records of an hour, less those of ousted writers.
-async fn listed(store: &Store, hour: u64, ousted: &BTreeSet<String>) -> Result<Vec<Record>> {
+async fn listed(store: &Store, hour: u64) -> Result<Vec<Record>> {
     let mut records = moments::records(store, hour).await?;
-    records.retain(|record| !ousted.contains(&record.writer));
+    for id in BTreeSet::from_iter(records.iter().map(|record| record.writer.clone())) {
+        if writer::is_ousted(store, &id).await? {
+            records.retain(|record| record.writer != id);
+        }
+    }
     Ok(records)
 }
 
@@ -48,7 +56,7 @@ async fn read(
 
 /// The last moment of each recent writer.
 pub struct Ends {
-    entries: Vec<Entry>,
+    entries: BTreeMap<String, Entry>,
     /// That of the record with the highest time.
     damage: Option<Error>,
 }
@@ -57,38 +65,53 @@ impl Ends {
     pub async fn read(store: &Store) -> Result<Self> {
         let mut hours = moments::hours_entered_last(store, HOURS_ENTERED).await?;
         hours.extend(moments::hours(store).await?.into_iter().rev().take(HIGHEST_HOURS));
-        let (ousted, mut records) = (writer::ousted(store).await?, Vec::new());
+        let mut records = Vec::new();
         for hour in hours {
-            records.extend(listed(store, hour, &ousted).await?);
+            records.extend(listed(store, hour).await?);
         }
         records.sort_by_key(|record| record.last);
-        let of_each = BTreeMap::from_iter(records.iter().map(|record| (&record.writer, record)));
-        let (sound, damage) = read(store, of_each.into_values().collect(), records.last()).await?;
-        Ok(Self { entries: sound.into_iter().filter_map(|mut it| it.pop()).collect(), damage })
+        let mut of_each = BTreeMap::<_, Vec<_>>::new();
+        records.iter().for_each(|it| of_each.entry(&it.writer).or_default().push(it));
+        let end_of = async |own: Vec<&Record>| {
+            let mut first_damage = None;
+            for &record in own.iter().rev().take(LAST_RECORDS) {
+                let (mut sound, damage) = read(store, vec![record], records.last()).await?;
+                first_damage = first_damage.or(damage);
+                if let Some(entry) = sound.pop().and_then(|mut it| it.pop()) {
+                    return Ok((Some((record.writer.clone(), entry)), first_damage));
+                }
+            }
+            Ok::<_, Error>((None, first_damage))
+        };
+        let ends = stream::iter(of_each.into_values()).map(&end_of).buffered(READS_IN_FLIGHT);
+        let (entries, damage): (Vec<_>, Vec<_>) = ends.try_collect().await?;
+        let damage = damage.into_iter().flatten().next();
+        Ok(Self { entries: entries.into_iter().flatten().collect(), damage })
     }
 
-    pub fn newest(&self) -> Option<&Entry> {
+    /// With its writer.
+    pub fn newest(&self) -> Option<(&String, &Entry)> {
         if planted!("archive-forgets-its-end") {
-            return self.entries.iter().max_by_key(|it| it.moment.latest);
+            return self.entries.iter().max_by_key(|(_, it)| it.moment.latest);
         }
         let rank = |it: &Entry| (it.moment.clock, it.moment.is_streamed(), it.moment.latest);
-        self.entries.iter().max_by(|a, b| a.compare_cuts(b).then(rank(a).cmp(&rank(b))))
+        self.entries.iter().max_by(|(_, a), (_, b)| a.compare_cuts(b).then(rank(a).cmp(&rank(b))))
     }
 
     /// The time that the streams have reached.
     pub fn of_streams(&self) -> Time {
-        let streamed = self.entries.iter().filter(|it| it.moment.is_streamed());
+        let streamed = self.entries.values().filter(|it| it.moment.is_streamed());
         let end = streamed.map(|it| it.moment.latest).max();
         end.filter(|_| !planted!("archive-forgets-its-end")).unwrap_or_default()
     }
 }
 
-pub async fn last(store: &Store) -> Result<Moment> {
+pub async fn last(store: &Store) -> Result<Entry> {
     let mut ends = Ends::read(store).await?;
     ends.damage.take().map_or(Ok(()), Err)?;
-    let newest = ends.newest().ok_or_else(|| Error::NoMoment(store.place()))?;
+    let (_, newest) = ends.newest().ok_or_else(|| Error::NoMoment(store.place()))?;
     // Releases up to 0.7 let a copy of the database stream beside the original.
-    let unproven = ends.entries.iter().filter(|it| it.milestone.is_none());
+    let unproven = ends.entries.values().filter(|it| it.milestone.is_none());
     let streams = unproven.map(|it| &it.moment).filter(|it| it.is_streamed());
     let streams = BTreeMap::from_iter(streams.map(|it| (&it.changes.id, it.earliest)));
     for (_, &end) in streams.iter().filter(|(id, _)| ***id != newest.moment.changes.id) {
@@ -98,19 +121,48 @@ pub async fn last(store: &Store) -> Result<Moment> {
             return Err(error);
         }
     }
-    Ok(newest.moment.clone())
+    Ok(newest.clone())
+}
+
+/// The time of the last moment that `is_good`, if those that follow a bad one are bad too.
+pub async fn last_good(store: &Store, is_good: impl AsyncFn(Entry) -> bool) -> Option<Time> {
+    let in_record = async |record: &Record| {
+        let entries = record.read(store).await.ok()?;
+        is_good(entries.first()?.clone()).await.then_some(entries)
+    };
+    for hour in moments::hours(store).await.ok()?.into_iter().rev().take(HOURS_SOUGHT) {
+        let mut records = listed(store, hour).await.ok()?;
+        records.sort_by_key(|record| record.last);
+        // It steps back ever further until it finds a good one, and then halves what lies between.
+        let (mut unknown, mut step, mut good) = (0..records.len(), 1, None);
+        while !unknown.is_empty() {
+            let back = if good.is_some() { unknown.len().div_ceil(2) } else { step };
+            let at = unknown.end.saturating_sub(back);
+            match in_record(&records[at]).await {
+                Some(entries) => (unknown.start, good) = (at + 1, Some(entries)),
+                None => (unknown.end, step) = (at, 2 * step),
+            }
+        }
+        for entry in good.into_iter().flatten().rev() {
+            let time = entry.moment.latest;
+            if is_good(entry).await {
+                return Some(time);
+            }
+        }
+    }
+    None
 }
 
 /// The moment that goes by `time`, or else the last that surely lies in the second before it.
-pub async fn at(store: &Store, time: Time) -> Result<Moment> {
+pub async fn at(store: &Store, time: Time) -> Result<Entry> {
     match near(store, time).await {
         // The highest time may be that of a fast clock.
-        Err(Error::TooLate(_)) => Err(Error::TooLate(last(store).await?.latest)),
+        Err(Error::TooLate(_)) => Err(Error::TooLate(last(store).await?.moment.latest)),
         result => result,
     }
 }
 
-async fn near(store: &Store, time: Time) -> Result<Moment> {
+async fn near(store: &Store, time: Time) -> Result<Entry> {
     let records = around(store, time).await?;
     let last_begun = records.iter().filter(|it| it.first <= time).max_by_key(|it| it.last);
     let matters = |it: &&Record| {
@@ -128,9 +180,9 @@ async fn near(store: &Store, time: Time) -> Result<Moment> {
     let near = Vec::from_iter(entries.iter().filter(is_past).filter(is_near));
     let trusted = near.iter().filter(|it| !entries.iter().any(|other| other.belies(it)));
     // Times go by the clock of the stream's machine.
-    let rank = |it: &&Moment| (it.latest == time, it.is_streamed(), it.latest);
-    if let Some(moment) = trusted.map(|it| &it.moment).max_by_key(rank) {
-        return Ok(moment.clone());
+    let rank = |Entry { moment: it, .. }: &&Entry| (it.latest == time, it.is_streamed(), it.latest);
+    if let Some(entry) = trusted.copied().max_by_key(rank) {
+        return Ok(entry.clone());
     } else if !near.is_empty() {
         return Err(Error::Disagreement(time));
     }
@@ -148,13 +200,13 @@ async fn near(store: &Store, time: Time) -> Result<Moment> {
 
 /// The records of enough hours to have those that are next to `time`, on both sides.
 async fn around(store: &Store, time: Time) -> Result<Vec<Record>> {
-    let (hours, ousted) = (moments::hours(store).await?, writer::ousted(store).await?);
+    let hours = moments::hours(store).await?;
     let (past, future) = hours.split_at(hours.partition_point(|&it| it <= moments::hour(time)));
     let (has_begun, mut records) = (|record: &Record| record.first <= time, Vec::new());
     for &hour in past.iter().rev() {
         // A record lies in the hour in which it begins, so another writer's may be in the one before.
         let is_last = records.iter().any(has_begun);
-        records.extend(listed(store, hour, &ousted).await?);
+        records.extend(listed(store, hour).await?);
         if is_last {
             break;
         }
@@ -163,7 +215,7 @@ async fn around(store: &Store, time: Time) -> Result<Vec<Record>> {
     while records.iter().all(has_begun)
         && let Some(&hour) = future.next()
     {
-        records.extend(listed(store, hour, &ousted).await?);
+        records.extend(listed(store, hour).await?);
     }
     Ok(records)
 }
@@ -176,7 +228,7 @@ mod tests {
     use object_store::memory::InMemory;
 
     use super::*;
-    use crate::moments::Changes;
+    use crate::moments::{Changes, Moment};
 
     /// Records a moment as release 0.7 did. Without a stream it is an increment's.
     async fn record(store: &Store, stream: &str, [earliest, latest]: [u64; 2], clock: u64) {
@@ -205,8 +257,8 @@ mod tests {
             let store = Store::new("memory".into(), Arc::new(InMemory::new()));
             stream(&store, "a", 1000..9001, 0).await;
             record(&store, "", [3000, 9001], 3000).await;
-            assert_eq!(last(&store).await.unwrap().clock, Timestamp(9000));
-            assert_eq!(at(&store, Time(9001)).await.unwrap().clock, Timestamp(9000));
+            assert_eq!(last(&store).await.unwrap().moment.clock, Timestamp(9000));
+            assert_eq!(at(&store, Time(9001)).await.unwrap().moment.clock, Timestamp(9000));
         });
     }
 
@@ -218,7 +270,7 @@ mod tests {
             stream(&store, "b", 5100..12_000, 1_000_000).await;
             assert!(matches!(last(&store).await, Err(Error::Disagreement(_))));
             assert!(matches!(at(&store, Time(7000)).await, Err(Error::Disagreement(_))));
-            assert_eq!(at(&store, Time(4000)).await.unwrap().clock, Timestamp(4000));
+            assert_eq!(at(&store, Time(4000)).await.unwrap().moment.clock, Timestamp(4000));
         });
     }
 }

@@ -15,6 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::location::{FIRST_OUTAGE, OUTAGE};
+use crate::pages::BadPage;
 use crate::{Error, Result, claim, frame};
 
 /// What a store answers when a request has paused, been damaged or been delayed on its way. It gives
@@ -64,17 +65,30 @@ pub struct Store {
     probe: Arc<dyn ObjectStore>,
     /// That of uploads.
     patience: Patience,
+    read_patience: Patience,
 }
 
 impl Store {
     /// `place` names `objects` in errors.
     pub fn new(place: String, objects: Arc<dyn ObjectStore>) -> Self {
-        Self { place, probe: objects.clone(), objects, patience: UNDER_WAY }
+        Self {
+            place,
+            probe: objects.clone(),
+            objects,
+            patience: UNDER_WAY,
+            read_patience: UNDER_WAY,
+        }
     }
 
     /// For an archive, which has nobody to give up to, and would be left with a gap.
     pub(crate) fn outlasting_any_failure(self, limit: Duration) -> Self {
         Self { patience: (Failure::Lasting, limit), ..self }
+    }
+
+    /// For a check, which must not wait out the failure that it is to report.
+    pub(crate) fn impatient(self) -> Self {
+        let patience = (Failure::Passing, FIRST_OUTAGE);
+        Self { objects: self.probe.clone(), patience, read_patience: patience, ..self }
     }
 
     pub(crate) fn probed_through(self, probe: impl ObjectStore) -> Self {
@@ -102,13 +116,14 @@ impl Store {
         Ok(true)
     }
 
-    /// The length of each object under `prefix`, by its name.
+    /// The length of each object under `prefix`, by its name. A store may leave some out, so no caller
+    /// may conclude from this alone that an object is not there.
     pub(crate) async fn list(&self, prefix: &str) -> Result<baton_model::HashMap<String, u64>> {
         let lengths = || {
             let objects = self.objects.list(Some(&prefix.into()));
             objects.map_ok(|object| (object.location.into(), object.size)).try_collect()
         };
-        self.persist(UNDER_WAY, lengths).await
+        self.persist(self.read_patience, lengths).await
     }
 
     /// The names of the objects in a folder, without the folder's.
@@ -117,11 +132,34 @@ impl Store {
         Ok(self.list(folder).await?.keys().filter_map(within).collect())
     }
 
+    /// The same, from a listing that shows `known`, which is there. A store may be slow to show it.
+    pub(crate) async fn names_with(&self, folder: &str, known: &str) -> Result<BTreeSet<String>> {
+        let began = baton_host::now();
+        loop {
+            let names = self.names(folder).await?;
+            if names.contains(known) {
+                return Ok(names);
+            } else if began.elapsed() >= FIRST_OUTAGE {
+                let cause = format!("they leave out {folder}/{known}");
+                return Err(Error::CutListing { place: self.place(), cause });
+            }
+            baton_host::sleep(RESEND_PAUSE).await;
+        }
+    }
+
+    /// None if the object is not there.
+    pub(crate) async fn length(&self, name: &str) -> Result<Option<u64>> {
+        let name = Path::from(name);
+        let length = || async { unless_missing(self.objects.head(&name).await.map(|it| it.size)) };
+        self.persist(self.read_patience, length).await
+    }
+
     /// The folders directly under `prefix`, in order.
     pub(crate) async fn folders(&self, prefix: &str) -> Result<Vec<String>> {
         let prefix = Path::from(prefix);
-        let top =
-            self.persist(UNDER_WAY, || self.objects.list_with_delimiter(Some(&prefix))).await?;
+        let top = self
+            .persist(self.read_patience, || self.objects.list_with_delimiter(Some(&prefix)))
+            .await?;
         let mut folders = Vec::from_iter(top.common_prefixes.into_iter().map(String::from));
         folders.sort_unstable();
         Ok(folders)
@@ -142,6 +180,17 @@ impl Store {
         let json: Vec<_> =
             std::iter::from_fn(|| frames.next().transpose()).collect::<Result<_>>()?;
         serde_json::from_slice(&json.concat()).map(Some).map_err(Error::unreadable(name))
+    }
+
+    /// For a record that no restore needs, so that a damaged one is as good as none.
+    pub(crate) async fn get_sound_record<T: DeserializeOwned>(
+        &self,
+        name: &str,
+    ) -> Result<Option<T>> {
+        match self.get_record(name).await {
+            Err(Error::Damaged(_)) => Ok(None),
+            result => result,
+        }
     }
 
     /// Returns the object's length, once it is durable.
@@ -167,6 +216,12 @@ impl Store {
         loop {
             let (failure, cause) = match request().await {
                 Ok(answer) => return Ok(answer),
+                Err(error)
+                    if causes(&error).any(|it| it.downcast_ref() == Some(&BadPage::DeadEnd)) =>
+                {
+                    let cause = BadPage::DeadEnd.to_string();
+                    return Err(Error::CutListing { place: self.place(), cause });
+                }
                 Err(error) => judge(&error),
             };
             let error = Error::Store { place: self.place(), cause };
@@ -185,7 +240,7 @@ impl Store {
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        self.get_from(&self.objects, UNDER_WAY, name).await
+        self.get_from(&self.objects, self.read_patience, name).await
     }
 
     async fn get_from(
@@ -195,21 +250,25 @@ impl Store {
         name: &str,
     ) -> Result<Option<Bytes>> {
         let name = Path::from(name);
-        let object = || async {
-            match async { objects.get(&name).await?.bytes().await }.await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                result => result.map(Some),
-            }
-        };
+        let object =
+            || async { unless_missing(async { objects.get(&name).await?.bytes().await }.await) };
         self.persist(patience, object).await
     }
 
     pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let path = Path::from(name);
-        let bytes =
-            self.persist(UNDER_WAY, || self.objects.get_range(&path, range.clone())).await?;
+        let bytes = self
+            .persist(self.read_patience, || self.objects.get_range(&path, range.clone()))
+            .await?;
         let is_whole = bytes.len() as u64 == range.end - range.start;
         is_whole.then_some(bytes).ok_or_else(|| Error::damaged(format!("{name} ends early")))
+    }
+}
+
+fn unless_missing<T>(answer: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match answer {
+        Err(object_store::Error::NotFound { .. }) => Ok(None),
+        answer => answer.map(Some),
     }
 }
 

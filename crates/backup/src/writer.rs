@@ -1,21 +1,22 @@
 //! Keeps an archive to one history, though the copies of a database's folders have its ID.
 //!
 //! A *writer* is one command that adds moments. It is let in only if its storage goes on from the
-//! archive's last moment, at the same address and in the same folder. A fresh copy may come before any
-//! moment. So each writer also announces itself, and
-//! asks its own storage about all that come after it. It *ousts* those of another history: they stop,
-//! and their moments no longer count.
+//! archive's last moment, at the same address and in the same folders. A fresh copy may come before any
+//! moment. So each writer also announces itself, and asks its own storage about all that come after it.
+//! It *ousts* those of another history: they stop, and their moments no longer count.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_host::{planted, sleep};
-use baton_storage::Storage;
+use baton_storage::{Milestone, Pedigree, Storage};
+use serde::{Deserialize, Serialize};
 
 use crate::manifest::new_id;
 use crate::moments::{self, Entry};
-use crate::{Error, Result, Store, Time, claim, search};
+use crate::search::Ends;
+use crate::{Error, Result, Store, Time, claim, rivals};
 
 const WRITERS: &str = "writers";
 const OUSTED: &str = "ousted";
@@ -25,52 +26,109 @@ pub struct Writer<'a> {
     pub storage: &'a Storage,
     pub store: &'a Store,
     id: String,
+    announced: RefCell<Announcement>,
     /// The writers that came earlier, and those that it has judged.
     known: RefCell<BTreeSet<String>>,
     /// The hour of its last record.
     hour: Cell<Option<u64>>,
 }
 
-/// The IDs of the writers whose moments are of another history.
-pub async fn ousted(store: &Store) -> Result<BTreeSet<String>> {
-    store.names(OUSTED).await
+/// What a writer says of its storage. Release 0.8 wrote only the milestone, and passes over the rest.
+#[derive(Clone, Serialize, Deserialize)]
+struct Announcement {
+    #[serde(flatten)]
+    milestone: Milestone,
+    #[serde(default)]
+    pedigree: Pedigree,
 }
 
-/// Whether `storage` is that of the moment `last`, and no copy of it.
-async fn goes_on_from(storage: &Storage, last: &Entry) -> Result<bool> {
-    if let Some(milestone) = &last.milestone
-        && !(storage.has_passed(milestone).await? && storage.is_still_at(milestone).await?)
-    {
-        return Ok(false);
+impl Announcement {
+    async fn of(storage: &Storage) -> Result<Self> {
+        Ok(Self { pedigree: storage.pedigree().await?, milestone: storage.milestone() })
     }
-    let made_at =
-        storage.learn_when_made().await?.filter(|_| !planted!("archive-takes-any-folder"));
-    let Some(made_at) = made_at else { return Ok(true) };
-    let is_same_folder = match last.milestone.as_ref().and_then(|it| it.made_at) {
-        Some(recorded) => made_at == recorded,
-        // Releases up to 0.7 recorded no folder, but one that is younger than the moment can't be its.
-        None => Time::before(made_at) <= last.moment.latest,
+
+    fn name(writer: &str) -> String {
+        format!("{WRITERS}/{writer}")
+    }
+}
+
+fn ousted_name(writer: &str) -> String {
+    format!("{OUSTED}/{writer}")
+}
+
+/// Whether this writer's moments are of another history.
+pub async fn is_ousted(store: &Store, writer: &str) -> Result<bool> {
+    Ok(store.get(&ousted_name(writer)).await?.is_some())
+}
+
+/// Whether one of our folders is one that had the moment `last`, and no copy of it. A set's others may
+/// have been moved or rebuilt since.
+fn shares_a_folder(ours: &Pedigree, theirs: &Pedigree, last: &Entry) -> bool {
+    let of_a_lone_server = last.milestone.as_ref().and_then(|it| it.made_at);
+    let recorded = Vec::from_iter(theirs.times_made().chain(of_a_lone_server));
+    // Earlier releases recorded less, but a folder that is younger than the moment can't be its.
+    let is_theirs = |made_at| match recorded.is_empty() {
+        true => Time::before(made_at) <= last.moment.latest,
+        false => recorded.contains(&made_at),
     };
-    Ok(match &last.milestone {
-        // If the nodes have gone along, the folder was moved.
-        Some(milestone) if !is_same_folder => storage.hears_a_member_of(milestone).await,
-        _ => is_same_folder,
-    })
+    ours.times_made().next().is_none()
+        || ours.times_made().any(is_theirs)
+        || planted!("archive-takes-any-folder")
+}
+
+/// Fails unless `storage` is that of the place's last moment, and no copy of it.
+async fn require_to_go_on(
+    storage: &Storage,
+    store: &Store,
+    ours: &Pedigree,
+    (writer, last): (&String, &Entry),
+) -> Result<()> {
+    let theirs = store.get_sound_record::<Announcement>(&Announcement::name(writer)).await?;
+    let theirs = theirs.map(|it| it.pedigree).unwrap_or_default();
+    let is_same_folder = shares_a_folder(ours, &theirs, last);
+    let goes_on = match &last.milestone {
+        Some(milestone) => {
+            let has_its_address = storage.is_still_at(milestone).await?;
+            let has_passed = storage.has_passed(milestone).await?;
+            if !has_passed {
+                rivals::dispute(store, ours, &theirs, has_its_address).await?;
+            }
+            // If the nodes have gone along, the folders were moved.
+            has_passed
+                && has_its_address
+                && (is_same_folder || storage.hears_a_member_of(milestone).await)
+        }
+        None => is_same_folder,
+    };
+    goes_on.then_some(()).ok_or_else(|| Error::OtherCopy(store.place()))
 }
 
 impl<'a> Writer<'a> {
     pub async fn join(storage: &'a Storage, store: &'a Store) -> Result<Self> {
-        claim::for_archive(store, storage.database()).await?;
-        let (id, mut known) = (new_id(), store.names(WRITERS).await?);
-        if let Some(last) = search::Ends::read(store).await?.newest()
-            && !goes_on_from(storage, last).await?
-        {
-            return Err(Error::OtherCopy(store.place()));
+        let claimed = claim::for_archive(store, storage.database()).await;
+        let ends = match claimed {
+            Ok(()) | Err(Error::NoArchive(_)) => Ends::read(store).await?,
+            Err(error) => return Err(error),
+        };
+        // A milestone says whose archive it is, if the label has expired.
+        if ends.newest().is_none_or(|(_, last)| last.milestone.is_none()) {
+            claimed?;
         }
-        storage.learn_when_made().await?;
-        store.put_record(&format!("{WRITERS}/{id}"), &storage.milestone()).await?;
+        let (id, mut known) = (new_id(), store.names(WRITERS).await?);
+        let announced = Announcement::of(storage).await?;
+        if let Some(last) = ends.newest() {
+            require_to_go_on(storage, store, &announced.pedigree, last).await?;
+        }
+        claim::renew(store, storage.database()).await?;
+        store.put_record(&Announcement::name(&id), &announced).await?;
+        // A writer that has ended meanwhile has not seen this one.
+        let judged = ends.newest().map(|(writer, _)| writer);
+        if let Some(last) = Ends::read(store).await?.newest().filter(|it| Some(it.0) != judged) {
+            require_to_go_on(storage, store, &announced.pedigree, last).await?;
+        }
         known.insert(id.clone());
-        Ok(Self { storage, store, id, known: known.into(), hour: Cell::default() })
+        let (announced, known) = (announced.into(), known.into());
+        Ok(Self { storage, store, id, announced, known, hour: Cell::default() })
     }
 
     /// From now on it uses another handle of the same place.
@@ -78,23 +136,48 @@ impl<'a> Writer<'a> {
         Self { store, ..self }
     }
 
+    /// Writes again what the place must hold beside the moments, if that is gone.
+    pub async fn mend(&self, store: &Store) -> Result<()> {
+        claim::renew(store, self.storage.database()).await?;
+        let (name, announced) = (Announcement::name(&self.id), self.announced.borrow().clone());
+        if store.get(&name).await?.is_none() {
+            store.put_record(&name, &announced).await?;
+            self.hour.set(None);
+        }
+        Ok(())
+    }
+
     /// Ousts the newcomers of another history. Fails if it has been ousted itself.
     pub async fn look_around(&self) -> Result<()> {
         let Self { storage, store, id, known, .. } = self;
-        let writers = store.names(WRITERS).await?;
-        if ousted(store).await?.contains(id) {
+        if is_ousted(store, id).await? {
             return Err(Error::OtherCopy(store.place()));
+        }
+        let mut writers = store.names(WRITERS).await?;
+        if !writers.contains(id) {
+            self.mend(store).await?;
+            writers = store.names_with(WRITERS, id).await?;
         }
         let newcomers = &writers - &known.borrow();
         for other in newcomers {
-            if let Some(milestone) = store.get_record(&format!("{WRITERS}/{other}")).await?
+            if let Some(milestone) = store.get_record(&Announcement::name(&other)).await?
                 && !storage.has_passed(&milestone).await?
                 && !planted!("archive-ousts-nobody")
             {
                 tracing::warn!(writer = other, "ousting a copy of the database from the archive");
-                store.put(&format!("{OUSTED}/{other}"), id.clone().into()).await?;
+                store.put(&ousted_name(&other), id.clone().into()).await?;
             }
             known.borrow_mut().insert(other);
+        }
+        Ok(())
+    }
+
+    /// A server that has restarted may have been moved to another folder.
+    async fn follow_restarts(&self) -> Result<()> {
+        if !self.announced.borrow().milestone.has_the_runs_of(&self.storage.milestone()) {
+            let announced = Announcement::of(self.storage).await?;
+            self.store.put_record(&Announcement::name(&self.id), &announced).await?;
+            self.announced.replace(announced);
         }
         Ok(())
     }
@@ -103,8 +186,8 @@ impl<'a> Writer<'a> {
     pub async fn watch(&self) -> Error {
         loop {
             sleep(WATCH_PERIOD).await;
-            // The server may have restarted on a moved folder. If it is down, it is asked next time.
-            let _ = self.storage.learn_when_made().await;
+            // If storage is down, it is asked next time.
+            let _ = self.follow_restarts().await;
             match self.look_around().await {
                 Ok(()) => {}
                 Err(error @ Error::OtherCopy(_)) => return error,

@@ -4,6 +4,8 @@
 //! seen, and in which run of the server. The folder remembers where each run began, so the server
 //! can tell whether that point is part of its past, even after it has moved on by itself.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
 
 use crate::seats::{Incarnation, MAX_MIRRORS};
@@ -138,6 +140,18 @@ impl History {
         let Some(shared) = shared.filter(|_| other.folder == self.folder) else { return true };
         let end = self.runs.get(shared + 1).map_or(self.last_start(), |next| next.began_at);
         progress.journal > end.journal || progress.blocks > end.blocks
+    }
+
+    /// Which of two copies of a folder went further in the last run that they share, if they share one.
+    pub fn outlasted(&self, other: &Self) -> Option<Ordering> {
+        let shared = self.runs.iter().rfind(|run| other.includes(run))?;
+        let end = |it: &Self| {
+            let next = it.runs.iter().skip_while(|run| *run != shared).nth(1);
+            let writes = |Progress { control, journal, blocks }| control + journal + blocks;
+            // A run that has not ended goes furthest.
+            next.map_or(u64::MAX, |next| writes(next.began_at))
+        };
+        (self.folder == other.folder).then(|| end(self).cmp(&end(other)))
     }
 
     /// Whether all that `witness` saw is part of this folder, which has reached `now`.

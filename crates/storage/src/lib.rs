@@ -32,8 +32,8 @@ pub mod ticks;
 
 pub use check_in::Condition;
 pub use client::{
-    AbandonError, ConnectError, Cut, Destination, Fingerprint, Follower, Found, Milestone, Session,
-    Storage, WRITES_IN_FLIGHT,
+    AbandonError, ConnectError, Cut, Destination, Fingerprint, Follower, Found, Milestone,
+    Pedigree, Session, Storage, WRITES_IN_FLIGHT,
 };
 pub use error::Error;
 pub use frontier::{Frontier, VectorClock};

@@ -381,10 +381,7 @@ async fn damage(_: u64) {
             let refusal = verify().await.map_or_else(|error| error.to_string(), |_| String::new());
             assert!(refusal.contains(&name), "{name} is not named: {refusal}");
         };
-        // Without its last record, the archive just ends sooner.
-        if kind != "moments/" {
-            is_refused().await;
-        }
+        is_refused().await;
         let mut flipped = sound.clone();
         flipped[sound.len() / 2] ^= 1;
         for damaged in [&flipped[..], &sound[..sound.len() - 1], &[]] {

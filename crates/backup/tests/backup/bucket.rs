@@ -1,12 +1,12 @@
-//! A store in memory, whose uploads can be slow, stall or fail.
+//! A store in memory, whose uploads can be slow, stall or fail, and whose listings can end early.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use baton_host::sleep;
 use baton_simhost::random::millis;
-use futures::TryStreamExt;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -21,12 +21,19 @@ pub struct Bucket {
     pub is_stalled: AtomicBool,
     pub stalls_manifests: AtomicBool,
     pub is_full: AtomicBool,
+    /// A listing whose prefix has this in it ends, with no sign, after so many entries.
+    pub cut: OnceLock<(&'static str, usize)>,
 }
 
 impl Bucket {
     /// The same objects, with faults of its own.
     pub fn another_way(&self) -> Self {
         Self { objects: self.objects.clone(), ..Self::default() }
+    }
+
+    fn most_listed(&self, prefix: Option<&Path>) -> usize {
+        let is_meant = |part| prefix.is_some_and(|it| it.as_ref().contains(part));
+        self.cut.get().filter(|it| is_meant(it.0)).map_or(usize::MAX, |it| it.1)
     }
 
     pub async fn names(&self, containing: &str) -> Vec<String> {
@@ -87,11 +94,13 @@ impl ObjectStore for Bucket {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.objects.list(prefix)
+        self.objects.list(prefix).take(self.most_listed(prefix)).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.objects.list_with_delimiter(prefix).await
+        let mut listing = self.objects.list_with_delimiter(prefix).await?;
+        listing.common_prefixes.truncate(self.most_listed(prefix));
+        Ok(listing)
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {

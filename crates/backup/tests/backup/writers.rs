@@ -16,6 +16,7 @@ use baton_testbed::secret;
 use crate::archive::{Chosen, catches, until_healthy};
 use crate::bucket::Bucket;
 use crate::faults::until_in_sync;
+use crate::losses::cut_store;
 use crate::stage::{SIZES, Stage, read_counters, server_config, start_mirror};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -25,7 +26,7 @@ const DAY: Duration = Duration::from_hours(24);
 pub struct Writer {
     pub machine: Machine,
     storage: Storage,
-    bucket: Arc<Bucket>,
+    pub bucket: Arc<Bucket>,
 }
 
 impl Writer {
@@ -37,7 +38,7 @@ impl Writer {
         Self { machine, storage, bucket: Arc::new(stage.bucket.another_way()) }
     }
 
-    fn ends(&self) -> (Storage, Store) {
+    pub fn ends(&self) -> (Storage, Store) {
         (self.storage.clone(), Store::new("memory".into(), self.bucket.clone()))
     }
 
@@ -47,7 +48,7 @@ impl Writer {
             .call(async move { baton_backup::add_base(&storage, &store, SIZES, &|_, _| ()).await })
     }
 
-    fn archive(&self) -> (Rc<Health>, impl Future<Output = Option<Error>>) {
+    pub fn archive(&self) -> (Rc<Health>, impl Future<Output = Option<Error>>) {
         let ((storage, store), health) = (self.ends(), Rc::new(Health::default()));
         let (sizes, watched) =
             (Sizes { run_bytes: 4 << 20, run_pieces: 99, ..SIZES }, health.clone());
@@ -55,7 +56,7 @@ impl Writer {
         (watched, self.machine.call(run))
     }
 
-    async fn archiving(server: Machine, stage: &Stage) -> Self {
+    pub async fn archiving(server: Machine, stage: &Stage) -> Self {
         let writer = Self::of(server, stage).await;
         until_healthy(&writer.archive().0).await;
         writer
@@ -69,7 +70,7 @@ pub async fn quiet_stage() -> Stage {
 }
 
 /// Raises counters for some seconds, and returns times among the raises.
-async fn work(stage: &Stage, seconds: u32) -> Vec<Chosen> {
+pub async fn work(stage: &Stage, seconds: u32) -> Vec<Chosen> {
     let (end, mut chosen) = (now() + seconds * SECOND, Vec::new());
     while now() < end {
         stage.raise_once().await;
@@ -96,7 +97,7 @@ async fn judge_all(stage: &Stage, chosen: Vec<Chosen>) {
     }
 }
 
-async fn start_copy(stage: &Stage) -> Machine {
+pub async fn start_copy(stage: &Stage) -> Machine {
     let copy = Machine::new("copy");
     copy.disk().restore(stage.mirrors[0].disk().image());
     start_mirror(copy, &[]);
@@ -341,6 +342,9 @@ async fn unseen_original(_: u64) {
     sleep(3 * SECOND).await;
     archive.machine.kill();
     judge_all(&stage, chosen).await;
+    // The mark counts though no listing shows it.
+    let last = async |store| Backup::open(store).await.unwrap().manifest;
+    assert_eq!(last(cut_store(&stage, "ousted", 0)).await, last(stage.store.clone()).await);
     assert_says(ended.unwrap().unwrap(), "another copy");
     assert_says(intruder.archive().1.await.unwrap(), "another copy");
     Writer::archiving(stage.mirrors[0], &stage).await;

@@ -106,8 +106,8 @@ pub struct Known {
     pub sources: Option<Vec<(Run, Incarnation)>>,
     /// On a block server, its folder, once the witnesses cover what that has seen.
     pub folder: Option<u64>,
-    /// On a backup's client, a run of a lone server, and when it said that its folder was made.
-    pub made_at: Option<(Run, Option<SystemTime>)>,
+    /// On a backup's client, when a lone server last said that its folder was made.
+    pub made_at: Option<SystemTime>,
     pub block_size: usize,
     pub seats: Seats,
     pub mirrors: [KnownMirror; MAX_MIRRORS],

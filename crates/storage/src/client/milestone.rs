@@ -10,12 +10,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 
+use super::pedigree::Ancestry;
 use super::{ConnectError, Storage};
 use crate::history::Witnesses;
 use crate::protocol::{LEASE, Report};
 use crate::seats::quorum;
 
-const RETRY: Duration = Duration::from_millis(200);
+pub(super) const RETRY: Duration = Duration::from_millis(200);
 /// A member that storage has not heard for so long may be running elsewhere.
 const SILENCE: Duration = Duration::from_secs(2);
 
@@ -36,18 +37,20 @@ pub struct Milestone {
 
 impl Milestone {
     /// Whether that folder has passed this point. One that has been rebuilt since may not know.
-    fn verdict_of(&self, report: &Report) -> Option<bool> {
-        if report.database != Some(self.database) {
-            let origin = report.origin.as_ref().filter(|it| it.database == self.database);
+    pub(super) fn verdict_of(&self, folder: &Ancestry) -> Option<bool> {
+        if folder.database != Some(self.database) {
+            let origin = folder.origin.as_ref().filter(|it| it.database == self.database);
             return Some(origin.zip(self.witnesses[0]).is_some_and(|(it, seen)| it.covers(&seen)));
         }
-        let seen = self.witnesses[report.seat?]?;
-        let is_past = report.history.contains(&seen, report.witness.progress);
-        (is_past || seen.incarnation >= report.rebuilt_in).then_some(is_past)
+        let seen = self.witnesses[folder.seat?]?;
+        let is_past = folder.history.contains(&seen, folder.progress);
+        (is_past || seen.incarnation >= folder.rebuilt_in).then_some(is_past)
     }
 
-    fn is_passed_by(&self, report: &Report) -> bool {
-        self.verdict_of(report) != Some(false)
+    /// Whether no server has started between the two.
+    pub fn has_the_runs_of(&self, other: &Self) -> bool {
+        let runs = |it: &Self| it.witnesses.map(|seen| seen.map(|it| it.run));
+        runs(self) == runs(other)
     }
 }
 
@@ -57,21 +60,8 @@ impl Storage {
         let members = self.roster().view.members.iter().map(|it| it.token).collect();
         let (witnesses, known) = (self.link.witnesses(), self.link.known());
         let address = known.mirrors[0].reached_at.clone().filter(|_| known.seats.len() == 1);
-        let made_at = known.made_at.and_then(|(_, time)| time).filter(|_| known.seats.len() == 1);
+        let made_at = known.made_at.filter(|_| known.seats.len() == 1);
         Milestone { database: known.database, witnesses, address, made_at, members }
-    }
-
-    /// When a lone server's folder was made or copied, if it can say. Later milestones have that time.
-    pub async fn learn_when_made(&self) -> Result<Option<SystemTime>, ConnectError> {
-        let asked_in = self.link.known().made_at.map(|(run, _)| run);
-        if let Milestone { address: Some(address), witnesses: [Some(seen), ..], .. } =
-            self.milestone()
-            && asked_in != Some(seen.run)
-        {
-            let made_at = self.link.ask_when_made(&address).await?;
-            self.link.known().made_at = Some((seen.run, made_at));
-        }
-        Ok(self.milestone().made_at)
     }
 
     /// Whether `milestone` is known to lie in this database's past, by most of the folders that can tell.
@@ -83,8 +73,8 @@ impl Storage {
             && let Some(report) = reports.next().await
         {
             heard += 1;
-            balance +=
-                milestone.verdict_of(&report?).map_or(0, |is_past| if is_past { 1 } else { -1 });
+            let verdict = milestone.verdict_of(&Ancestry::of(report?.1));
+            balance += verdict.map_or(0, |is_past| if is_past { 1 } else { -1 });
         }
         Ok(balance > 0 || balance == 0 && self.hears_a_member_of(milestone).await)
     }
@@ -104,7 +94,7 @@ impl Storage {
         let Some(address) = &milestone.address else { return Ok(true) };
         // Ours is asked first, so that its run is known there even after a restart.
         let ours = match self.link.mirrors() {
-            1 => Some(self.report_of(0).await?.witness),
+            1 => Some(self.report_of(0).await?.1.witness),
             _ => None,
         };
         let is_ours = |it: &Report| match ours {
@@ -119,8 +109,8 @@ impl Storage {
             })
     }
 
-    /// What the seat's holder says of itself, once it votes.
-    async fn report_of(&self, seat: usize) -> Result<Report, ConnectError> {
+    /// Where the seat's holder is, and what it says of itself, once it votes.
+    pub(super) async fn report_of(&self, seat: usize) -> Result<(String, Report), ConnectError> {
         let ask = async {
             loop {
                 for address in self.link.addresses(seat) {
@@ -128,9 +118,9 @@ impl Storage {
                     if let Ok(report) = self.link.survey(&address).await
                         && report.seat == Some(seat)
                         && report.votes
-                        && seen.is_passed_by(&report)
+                        && seen.verdict_of(&Ancestry::of(report.clone())) != Some(false)
                     {
-                        return report;
+                        return (address, report);
                     }
                 }
                 sleep(RETRY).await;
