@@ -68,9 +68,18 @@ struct Relay<'s> {
     farewell: Option<Sleep>,
     /// Once the client is dismissed, what it sends waits here to be judged.
     last_words: Option<Vec<u8>>,
+    /// Those were a reset, and the session has yet to find a node for it.
+    has_reset_to_seat: bool,
 }
 
-/// Why a session's stay on a node is over.
+#[derive(Clone, Copy, Default)]
+struct Search {
+    wish: Option<LifeId>,
+    /// The session may wait its turn while its client wants nothing.
+    may_idle: bool,
+}
+
+/// Why a session's stay on a node, or its search for one, is over.
 enum Departure {
     Lost,
     Move(Option<LifeId>),
@@ -118,8 +127,9 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         recalled_for: None,
         farewell: None,
         last_words: None,
+        has_reset_to_seat: false,
     };
-    let Err(ending) = relay.run(place, Pipe::new({ link }.stream)).await;
+    let ending = relay.run(place, Pipe::new({ link }.stream)).await;
     let is_deserted = relay.client.has_ended || relay.client.is_broken;
     let mut session = Box::pin(relay.part(ending)).await;
     drop(visit);
@@ -150,19 +160,29 @@ async fn open_any(shared: &Shared, wish: Option<LifeId>) -> (Place, Opened) {
 }
 
 impl Relay<'_> {
-    async fn run(
-        &mut self,
-        mut place: Place,
-        mut node: Pipe,
-    ) -> Result<std::convert::Infallible, Ending> {
+    async fn run(&mut self, place: Place, node: Pipe) -> Ending {
+        let (mut seat, mut search) = (Some((place, node)), Search::default());
         loop {
-            let departure = poll_fn(|cx| self.poll_stay(cx, &mut place, &mut node)).await;
+            let departure = match &mut seat {
+                Some((place, node)) => poll_fn(|cx| self.poll_stay(cx, place, node)).await,
+                None => match Box::pin(self.find_node(search)).await {
+                    Ok(found) => {
+                        seat = Some(found);
+                        continue;
+                    }
+                    Err(departure) => departure,
+                },
+            };
+            // Only here is a client dismissed, whether or not its session has a node.
             if matches!(departure, Departure::Dismissed) && Box::pin(self.take_reset()).await {
+                self.has_reset_to_seat = seat.is_none();
                 continue;
             }
-            if matches!(departure, Departure::Dismissed | Departure::Over(Ending::Reset)) {
+            if let Some((_, node)) = &mut seat
+                && matches!(departure, Departure::Dismissed | Departure::Over(Ending::Reset))
+            {
                 poll_fn(|cx| {
-                    self.abandon(cx, &mut node);
+                    self.abandon(cx, node);
                     Poll::Ready(())
                 })
                 .await;
@@ -171,26 +191,32 @@ impl Relay<'_> {
                     sleep(ARRIVAL_TIME).await;
                 }
             }
-            let (counts, was_seated) = (&self.shared.counts, self.session.is_seated());
-            self.listing.unseat();
-            (self.recalled_for, self.farewell) = (None, None);
-            let (wish, may_idle) = match departure {
-                Departure::Dismissed => return Err(Ending::Close),
-                Departure::Over(ending) => return Err(ending),
-                Departure::Move(wish) => {
-                    counts.moves.add(was_seated.into());
-                    self.session.detach()?;
-                    (wish, false)
-                }
-                Departure::Lost => {
-                    counts.losses.add(was_seated.into());
-                    place.node.rest();
-                    self.session.lose_node()?;
-                    (None, !self.session.may_have_locks())
-                }
-            };
-            drop((place, node));
-            (place, node) = Box::pin(self.find_node(wish, may_idle)).await?;
+            match self.depart(departure, seat.take().map(|(place, _)| place)) {
+                Ok(next) => search = next,
+                Err(ending) => return ending,
+            }
+        }
+    }
+
+    /// Says how to look for the next node, unless the session is over.
+    fn depart(&mut self, departure: Departure, place: Option<Place>) -> Result<Search, Ending> {
+        let (counts, was_seated) = (&self.shared.counts, self.session.is_seated());
+        self.listing.unseat();
+        (self.recalled_for, self.farewell) = (None, None);
+        match departure {
+            Departure::Dismissed => Err(Ending::Close),
+            Departure::Over(ending) => Err(ending),
+            Departure::Move(wish) => {
+                counts.moves.add(was_seated.into());
+                self.session.detach()?;
+                Ok(Search { wish, may_idle: false })
+            }
+            Departure::Lost => {
+                counts.losses.add(was_seated.into());
+                place.inspect(|place| place.node.rest());
+                self.session.lose_node()?;
+                Ok(Search { wish: None, may_idle: !self.session.may_have_locks() })
+            }
         }
     }
 
@@ -292,10 +318,8 @@ impl Relay<'_> {
     }
 
     fn wish_to_depart(&mut self, cx: &mut Context<'_>, place: &Place) -> Option<Departure> {
-        match self.ending() {
-            Some(Ending::Close) => return Some(Departure::Dismissed),
-            Some(ending) => return Some(Departure::Over(ending)),
-            None => {}
+        if let Some(departure) = self.ending() {
+            return Some(departure);
         }
         let chance = self.session.take_chance();
         match (self.session.mobility(), self.recalled_for) {
@@ -333,12 +357,12 @@ impl Relay<'_> {
     }
 
     /// How the session must end now, if the reason is not a node's.
-    fn ending(&self) -> Option<Ending> {
+    fn ending(&self) -> Option<Departure> {
         if self.client.is_broken {
-            return Some(Ending::Reset);
+            return Some(Departure::Over(Ending::Reset));
         }
-        (self.shared.clients.drain().is_some() && self.session.is_at_rest())
-            .then_some(Ending::Close)
+        let is_at_rest = self.session.is_at_rest() && !self.has_reset_to_seat;
+        (self.shared.clients.drain().is_some() && is_at_rest).then_some(Departure::Dismissed)
     }
 
     fn send_replies(&mut self, cx: &mut Context<'_>) -> bool {
@@ -372,9 +396,8 @@ impl Relay<'_> {
     /// Has the session ask another node to take it. That node may yet refuse.
     async fn find_node(
         &mut self,
-        wish: Option<LifeId>,
-        may_idle: bool,
-    ) -> Result<(Place, Pipe), Ending> {
+        Search { wish, may_idle }: Search,
+    ) -> Result<(Place, Pipe), Departure> {
         let shared = self.shared;
         if let Some(life) = self.session.last_suspect()
             && self.hold(pin!(shared.nodes.is_found_dead(life))).await?
@@ -399,9 +422,9 @@ impl Relay<'_> {
         }
         let mut search = pin!(open_any(shared, wish));
         let found = match self.session.is_tied() {
-            true => {
-                timeout(TIED_PATIENCE, self.while_idle(&mut search)).await.or(Err(Ending::Reset))?
-            }
+            true => timeout(TIED_PATIENCE, self.while_idle(&mut search))
+                .await
+                .or(Err(Departure::Over(Ending::Reset)))?,
             false => self.while_idle(&mut search).await,
         };
         let (place, opened) = match found? {
@@ -410,6 +433,7 @@ impl Relay<'_> {
         };
         self.heed_cancel();
         self.session.resume(&opened.proof, now());
+        self.has_reset_to_seat = false;
         Ok((place, Pipe::new(opened.link.stream)))
     }
 
@@ -417,7 +441,7 @@ impl Relay<'_> {
     async fn while_idle<T>(
         &mut self,
         mut work: impl Future<Output = T> + Unpin,
-    ) -> Result<Option<T>, Ending> {
+    ) -> Result<Option<T>, Departure> {
         poll_fn(|cx| {
             self.tend_client(cx)?;
             match self.session.is_waiting() {
@@ -429,7 +453,7 @@ impl Relay<'_> {
     }
 
     /// Keeps a waiting client waiting for `work`, but not for ever.
-    async fn hold<T>(&mut self, mut work: impl Future<Output = T> + Unpin) -> Result<T, Ending> {
+    async fn hold<T>(&mut self, mut work: impl Future<Output = T> + Unpin) -> Result<T, Departure> {
         let deadline = *self.held_since.get_or_insert_with(now) + self.shared.hold_time;
         let held = poll_fn(|cx| {
             self.tend_client(cx)?;
@@ -439,16 +463,17 @@ impl Relay<'_> {
             Ok(output) if now() < deadline => output,
             _ => {
                 rare!("proxy: a client has waited too long for a node");
-                Err(Ending::Reset)
+                Err(Departure::Over(Ending::Reset))
             }
         }
     }
 
     /// Sees to the client while the session has no node.
-    fn tend_client(&mut self, cx: &mut Context<'_>) -> Result<(), Ending> {
+    fn tend_client(&mut self, cx: &mut Context<'_>) -> Result<(), Departure> {
         while self.send_replies(cx) | self.receive_requests(cx) {}
         // Nothing runs again for a client that has given up, and may be paying by other means.
-        self.ending().or(self.client.has_ended.then_some(Ending::Reset)).map_or(Ok(()), Err)
+        let given_up = self.client.has_ended.then_some(Departure::Over(Ending::Reset));
+        self.ending().or(given_up).map_or(Ok(()), Err)
     }
 
     /// Waits for a while after the last reply, until what the client has sent since is enough.
@@ -479,6 +504,11 @@ impl Relay<'_> {
     /// Takes one more exchange from a dismissed client if that only resets its session, as a leaving node
     /// does. A pool sends it within the call that has just committed, and would report that as failed.
     async fn take_reset(&mut self) -> bool {
+        // No node would take it, and its client must stop relying on its locks.
+        if self.session.is_tied() && !self.session.is_seated() {
+            return false;
+        }
+        self.last_words.get_or_insert_default().splice(..0, self.session.take_back_unsent());
         self.await_last_words(|it, words| resets::judge(it, words) != Next::Incomplete).await;
         let words = self.last_words.get_or_insert_default();
         match resets::judge(&self.session, words) {
@@ -503,7 +533,7 @@ impl Relay<'_> {
         if timeout(PARTING_TIME, flush).await.is_err() || self.client.is_broken {
             return self.session;
         }
-        if self.ending() == Some(Ending::Close) {
+        if matches!(self.ending(), Some(Departure::Dismissed)) {
             self.await_last_words(|_, words| !words.is_empty()).await;
         }
         let client = Connection::new(self.client.stream);

@@ -123,6 +123,11 @@ impl Session {
         self.advance();
     }
 
+    /// What the client has sent, and no node has been sent any of.
+    pub fn take_back_unsent(&mut self) -> Vec<u8> {
+        self.requests.take_back_unsent()
+    }
+
     /// For an idle client that has gone without a word. Its node would otherwise keep what the session
     /// has, in case that is resumed.
     pub fn say_goodbye(&mut self, now: Instant) {

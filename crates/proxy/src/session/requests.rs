@@ -78,6 +78,10 @@ impl Requests {
         !self.input.is_empty()
     }
 
+    pub fn take_back_unsent(&mut self) -> Vec<u8> {
+        if self.rest.0 > 0 { Vec::new() } else { std::mem::take(&mut self.input).to_vec() }
+    }
+
     fn is_window_full(&self) -> bool {
         self.unanswered.end > self.taken.max(self.unanswered.start).saturating_add(WINDOW_BYTES)
     }

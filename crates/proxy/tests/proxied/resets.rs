@@ -1,7 +1,7 @@
 //! An exchange passes for a pool's reset only if all of it is one.
 
 use crate::raw::{extended, message, query, sync};
-use crate::stage::{millis, tell, tell_against};
+use crate::stage::{millis, tell, tell_against, tell_once};
 use crate::standing::{call, parse, synced};
 
 const TENANT: &str = "SELECT set_config('app.tenant', 'acme', true)";
@@ -139,4 +139,46 @@ fn a_stopping_proxy_passes_on_an_exchange_that_runs_nothing() {
         assert_eq!(client.ask(&synced(&[extended(PAY)])).await, "closed");
         assert_eq!(stage.invoices().await, "1");
     });
+}
+
+/// The client speaks after the proxy's stop, or before it and while no node can take its session.
+#[test]
+fn a_stopping_proxy_finds_a_node_for_a_reset_and_for_nothing_else() {
+    let prepared = [parse("reset", "RESET ALL"), message(b'H', &[]), synced(&[call("reset")])];
+    let words = [
+        (query("RESET ALL"), "C Z(I)"),
+        ([query("RESET ALL"), query(PAY)].concat(), "C Z(I)"),
+        (prepared.concat(), "1 2 n C Z(I)"),
+        (query(PAY), "closed"),
+    ];
+    for (words, replies) in words {
+        for (speaks_first, is_killed) in [(true, true), (false, true), (false, false)] {
+            let words = words.clone();
+            tell_once(0, None, async move |stage| {
+                let mut client = stage.client().await;
+                let node = client.node().await;
+                assert_eq!(client.say(PAY).await, "C Z(I)");
+                let others =
+                    stage.nodes.iter().filter(|it| it.machine != stage.nodes[node].machine);
+                others.for_each(|it| stage.proxy.machine.link_to(it.machine).hold());
+                match is_killed {
+                    true => stage.nodes[node].machine.kill(),
+                    false => drop(stage.nodes[node].stop()),
+                }
+                millis(50).await;
+                client.send(if speaks_first { &words } else { &[] }).await;
+                millis(20).await;
+                let _stopped = stage.proxy.stop();
+                millis(20).await;
+                client.send(if speaks_first { &[] } else { &words }).await;
+                millis(20).await;
+                baton_simhost::heal_network();
+                assert_eq!(client.replies().await, replies, "{speaks_first}, {is_killed}");
+                assert_eq!(client.say(PAY).await, "closed");
+                stage.nodes[node].machine.kill();
+                millis(1000).await;
+                assert_eq!(stage.invoices().await, "1");
+            });
+        }
+    }
 }
