@@ -6,10 +6,10 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_secrets::Name;
 use baton_storage::{Seed, ServerError};
-use baton_wire::Secret;
 
-use crate::options::{self, Spreading};
+use crate::options::Spreading;
 
 pub const DEFAULT_FOLDER: &str = "baton-data";
 pub const PASSWORD_BYTES: usize = 12;
@@ -94,9 +94,9 @@ impl Folder {
 
     /// The superuser's password. It is made up only for a new database, since another has its own.
     pub fn password(&self) -> Result<Option<String>> {
-        match self.known(options::PASSWORD, "password") {
+        match self.known(Name::Password, "password")? {
             None if is_storage_folder(&self.database()) => Ok(None),
-            _ => self.credential(options::PASSWORD, "password", PASSWORD_BYTES).map(Some),
+            _ => self.credential(Name::Password, "password", PASSWORD_BYTES).map(Some),
         }
     }
 
@@ -119,10 +119,6 @@ impl Folder {
             self.0.display()
         );
         Ok(lock)
-    }
-
-    pub fn secret(&self) -> Option<Secret> {
-        self.read("secret").as_deref().map(options::secret_from)
     }
 
     /// Where storage was when `baton up` last ran here, or in the folder that this is a copy of.
@@ -160,9 +156,9 @@ impl Folder {
         Ok(())
     }
 
-    /// The value of `variable` if it is set, or else that of the file `name`, made up on first use.
-    pub fn credential(&self, variable: &str, name: &str, bytes: usize) -> Result<String> {
-        if let Some(known) = self.known(variable, name) {
+    /// The secret if it is given, or else that of the file `name`, made up on first use.
+    pub fn credential(&self, secret: Name, name: &str, bytes: usize) -> Result<String> {
+        if let Some(known) = self.known(secret, name)? {
             return Ok(known);
         }
         let fresh = random_text(bytes);
@@ -170,8 +166,8 @@ impl Folder {
         Ok(fresh)
     }
 
-    fn known(&self, variable: &str, name: &str) -> Option<String> {
-        options::variable(variable).or_else(|| self.read(name))
+    pub fn known(&self, secret: Name, name: &str) -> Result<Option<String>> {
+        Ok(secret.get()?.or_else(|| self.read(name)))
     }
 
     fn read(&self, name: &str) -> Option<String> {

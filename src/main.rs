@@ -67,8 +67,16 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // SAFETY: no other thread has started.
+    #[allow(unsafe_code)]
+    let arguments = unsafe {
+        baton_secrets::withdraw();
+        let arguments = Arguments::try_parse();
+        // The load generator's may hold a password.
+        baton_secrets::hide_option("--url");
+        arguments
+    };
     machine::abort_on_panic();
-    let arguments = Arguments::try_parse();
     let arguments = arguments.unwrap_or_else(|error| usage::exit(&error, &Arguments::command()));
     if !matches!(arguments.command, Command::Bench(_)) {
         machine::keep_files_private();

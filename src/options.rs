@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use baton_secrets::Name;
 use baton_storage::Storage;
 use baton_storage::map::{ExtentSize, Map};
 use baton_wire::Secret;
@@ -12,9 +13,6 @@ use baton_wire::Secret;
 use crate::folder::{DEFAULT_FOLDER, Folder};
 use crate::machine::unless;
 
-pub const SECRET: &str = "BATON_SECRET";
-pub const OTHER_SECRET: &str = "BATON_OTHER_SECRET";
-pub const PASSWORD: &str = "BATON_PASSWORD";
 pub const CREATE: &str = "BATON_CREATE";
 const ENCRYPT_LOOPBACK: &str = "BATON_ENCRYPT_LOOPBACK";
 
@@ -23,10 +21,14 @@ Environment:
   BATON_SECRET            What storage, nodes and commands prove to each other
   BATON_OTHER_SECRET      A second secret to accept, while one replaces the other
   BATON_PASSWORD          The first password of the superuser `baton`
+  BATON_SECRET_FILE, ...  With _FILE behind its name, a secret is read from that file
   BATON_CREATE            Set to 1 to let storage make a new database, like --create
   BATON_ENCRYPT_LOOPBACK  Set to 1 to encrypt all traffic on loopback too, clients' included
   BATON_LOG               error, warn, info (the default) or debug
   BATON_LOG_FORMAT        Set to json for one JSON object per line";
+
+const NO_SECRET: &str = "set BATON_SECRET to the cluster's secret, or BATON_SECRET_FILE to a file \
+                         with it; `openssl rand -hex 32` makes a new one";
 
 /// How long an operator's command waits for storage.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -48,17 +50,16 @@ pub fn encrypts_loopback() -> bool {
     is_on(ENCRYPT_LOOPBACK)
 }
 
-pub fn secret_from(text: &str) -> Secret {
-    let secret = match variable(OTHER_SECRET) {
+pub fn secret_from(text: &str) -> Result<Secret> {
+    let secret = match Name::OtherSecret.get()? {
         Some(other) => Secret::new(text).also_accepting(&other),
         None => Secret::new(text),
     };
-    if encrypts_loopback() { secret.encrypting_loopback() } else { secret }
+    Ok(if encrypts_loopback() { secret.encrypting_loopback() } else { secret })
 }
 
 pub fn secret() -> Result<Secret> {
-    let advice = "set BATON_SECRET to the cluster's secret; `openssl rand -hex 32` makes a new one";
-    Ok(secret_from(&variable(SECRET).context(advice)?))
+    secret_from(&Name::Secret.get()?.context(NO_SECRET)?)
 }
 
 /// Parses a size such as `256MiB`, of at least `LEAST_MIB` mebibytes.
@@ -127,7 +128,7 @@ pub struct SecretSource {
 
 impl SecretSource {
     pub fn secret(&self) -> Result<Secret> {
-        secret().or_else(|advice| Folder::at(&self.dir).secret().ok_or(advice))
+        secret_from(&Folder::at(&self.dir).known(Name::Secret, "secret")?.context(NO_SECRET)?)
     }
 }
 

@@ -2,11 +2,16 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use baton_secrets::Name;
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
@@ -26,6 +31,24 @@ pub struct Process {
     child: Child,
 }
 
+/// Gives a secret to this command alone, in a file that is on no disk.
+fn hand_over(command: &mut Command, secret: Name, value: &str) -> io::Result<()> {
+    // No file stands for a value with a final newline, so the child withdraws that from its environment.
+    if baton_secrets::in_file(value) != value {
+        command.env(secret.variable(), value);
+        return Ok(());
+    }
+    let mut file = File::from(memfd_create(secret.variable(), MemfdFlags::CLOEXEC)?);
+    file.write_all(value.as_bytes())?;
+    command.env(secret.file_variable(), format!("/proc/self/fd/{}", file.as_raw_fd()));
+    // SAFETY: the closure makes one system call, and allocates nothing.
+    #[allow(unsafe_code)]
+    unsafe {
+        command.pre_exec(move || Ok(fcntl_setfd(&file, FdFlags::empty())?));
+    }
+    Ok(())
+}
+
 impl Process {
     /// Runs this program with `arguments`. What it prints is appended to `log`.
     pub fn start(
@@ -33,11 +56,19 @@ impl Process {
         log: PathBuf,
         arguments: &[OsString],
         environment: &[(&str, &str)],
+        secrets: &[(Name, &str)],
     ) -> Result<Self> {
         let output = File::options().create(true).append(true).open(&log);
         let output = output.with_context(|| format!("cannot write {}", log.display()))?;
         let mut command = Command::new(std::env::current_exe()?);
         command.args(arguments).envs(environment.iter().copied());
+        for secret in Name::ALL {
+            command.env_remove(secret.file_variable());
+        }
+        for &(secret, value) in secrets {
+            hand_over(&mut command, secret, value)
+                .with_context(|| format!("cannot start {name}"))?;
+        }
         command.env(SUPERVISED, std::process::id().to_string());
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
         // In a group of its own, it misses the terminal's Ctrl-C and can be stopped in its turn.

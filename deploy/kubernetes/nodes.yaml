@@ -34,6 +34,7 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector: { matchLabels: { app: baton-node } }
       volumes:
+        - { name: secrets, secret: { secretName: baton } }
         - { name: tls, secret: { secretName: baton-node } }
         - { name: spill, emptyDir: {} }
       containers:
@@ -53,9 +54,11 @@ spec:
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
             - name: POD_INDEX
               valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } }
-          envFrom:
-            - secretRef: { name: baton }
+            - { name: BATON_SECRET_FILE, value: /etc/baton/secrets/BATON_SECRET }
+            - { name: BATON_OTHER_SECRET_FILE, value: /etc/baton/secrets/BATON_OTHER_SECRET }
+            - { name: BATON_PASSWORD_FILE, value: /etc/baton/secrets/BATON_PASSWORD }
           volumeMounts:
+            - { name: secrets, mountPath: /etc/baton/secrets, readOnly: true }
             - { name: tls, mountPath: /etc/baton/tls }
             - { name: spill, mountPath: /var/tmp }
           readinessProbe: { httpGet: { path: /health, port: 8433 }, periodSeconds: 1 }

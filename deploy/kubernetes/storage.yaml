@@ -34,6 +34,7 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector: { matchLabels: { app: baton-storage } }
       securityContext: { fsGroup: 65532, fsGroupChangePolicy: OnRootMismatch }
+      volumes: [{ name: secrets, secret: { secretName: baton } }]
       containers:
         - name: storage
           image: baton
@@ -45,13 +46,16 @@ spec:
             - --mirrors=baton-storage-0.baton-storage:6433,baton-storage-1.baton-storage:6433,baton-storage-2.baton-storage:6433
           env:
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: BATON_SECRET_FILE, value: /etc/baton/secrets/BATON_SECRET }
+            - { name: BATON_OTHER_SECRET_FILE, value: /etc/baton/secrets/BATON_OTHER_SECRET }
           envFrom:
-            - secretRef: { name: baton }
             - configMapRef: { name: baton-create, optional: true }
           readinessProbe: { httpGet: { path: /health, port: 8433 }, periodSeconds: 1 }
           livenessProbe: { httpGet: { path: /live, port: 8433 }, timeoutSeconds: 5 }
           resources: { requests: { cpu: "2" }, limits: { memory: 4Gi } }
-          volumeMounts: [{ name: data, mountPath: /data }]
+          volumeMounts:
+            - { name: data, mountPath: /data }
+            - { name: secrets, mountPath: /etc/baton/secrets, readOnly: true }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

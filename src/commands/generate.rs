@@ -10,7 +10,6 @@ use indicatif::HumanBytes;
 
 use super::say;
 use crate::folder::{PASSWORD_BYTES, random_text};
-use crate::options::{self, PASSWORD};
 use crate::progress::Bar;
 use crate::seeding::Destination;
 
@@ -25,7 +24,7 @@ pub struct Options {
 }
 
 pub fn run(Options { to, size }: &Options) -> Result<()> {
-    let (started, given) = (Instant::now(), options::variable(PASSWORD));
+    let (started, given) = (Instant::now(), baton_secrets::Name::Password.get()?);
     let made_up =
         to.whole().filter(|_| given.is_none()).map(|it| (it, random_text(PASSWORD_BYTES)));
     let template = async || {

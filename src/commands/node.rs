@@ -130,7 +130,7 @@ fn configure(options: Options) -> Result<Config> {
     config.http = options.http;
     config.slow_statement_ms = options.log_slow_ms;
     config.drain_time = Duration::from_secs(options.drain_seconds);
-    config.first_password = options::variable(options::PASSWORD);
+    config.first_password = baton_secrets::Name::Password.get()?;
     config.clients = clients;
     // A folder that can't be used must not keep the node from serving. Each spill then says why it fails.
     let free = rustix::fs::statvfs(&options.spill_dir).map(|disk| disk.f_bavail * disk.f_frsize);

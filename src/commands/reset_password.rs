@@ -5,10 +5,11 @@ use baton_node::reset_password;
 use baton_storage::Storage;
 
 use super::{ask_any_node, say};
-use crate::options::{self, PASSWORD, Target};
+use crate::options::Target;
 
 pub fn run(target: &Target) -> Result<()> {
-    let password = options::variable(PASSWORD).context("set BATON_PASSWORD to the new password")?;
+    let password =
+        baton_secrets::Name::Password.get()?.context("set BATON_PASSWORD to the new password")?;
     let secret = target.source.secret()?;
     let ask = async |storage: &Storage| {
         let reset = async |peer: &str| reset_password(storage, peer, &secret, &password).await;

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_secrets::Name;
 use baton_storage::Storage;
 use baton_wire::Secret;
 use futures::future::{join_all, select_all};
@@ -16,7 +17,7 @@ use super::{remark, say};
 use crate::folder::{DEFAULT_FOLDER, Folder};
 use crate::machine::{self, unless};
 use crate::memory;
-use crate::options::{self, CREATE, OTHER_SECRET, PASSWORD, SECRET, Spreading};
+use crate::options::{self, CREATE, Spreading};
 use crate::supervisor::Process;
 
 /// Where the other ports are, if they are free, counted from each node's SQL port.
@@ -62,7 +63,8 @@ struct NodePorts {
 
 struct Plan {
     folder: Folder,
-    secret: String,
+    secret_text: String,
+    secret: Secret,
     password: Option<String>,
     storage: Vec<String>,
     copies: usize,
@@ -157,8 +159,10 @@ impl Plan {
         let _running = folder.keep_storage_address(&storage.join(","))?;
         let count = usize::from(options.nodes);
         let cache = options.cache.unwrap_or_else(|| memory::available() / 4 / count as u64);
+        let secret_text = folder.credential(Name::Secret, "secret", 32)?;
         Ok(Self {
-            secret: folder.credential(SECRET, "secret", 32)?,
+            secret: options::secret_from(&secret_text)?,
+            secret_text,
             password: folder.password()?,
             folder,
             storage,
@@ -185,14 +189,18 @@ impl Plan {
     /// Storage first, then the nodes, and then the proxy.
     fn start(&self) -> Result<Vec<Process>> {
         let (Self { cache, threads, .. }, storage) = (self, self.storage.join(","));
-        let password = self.password.as_deref().unwrap_or_default();
-        let mut environment = vec![(SECRET, self.secret.as_str()), (PASSWORD, password)];
-        environment.extend(self.folder.is_new().then_some((CREATE, "1")));
-        let start = |name: String, words: String, last: Option<PathBuf>, environment: &[_]| {
+        // Each gets only what it needs to know.
+        let other = Name::OtherSecret.get()?;
+        let mut of_storage = vec![(Name::Secret, self.secret_text.as_str())];
+        of_storage.extend(other.as_deref().map(|other| (Name::OtherSecret, other)));
+        let mut of_nodes = of_storage.clone();
+        of_nodes.extend(self.password.as_deref().map(|password| (Name::Password, password)));
+        let environment = self.folder.is_new().then_some((CREATE, "1"));
+        let start = |name: String, words: String, last: Option<PathBuf>, secrets: &[_]| {
             let words = words.split(' ').map(OsString::from);
             let arguments: Vec<_> = words.chain(last.map(OsString::from)).collect();
             let log = self.folder.path(&format!("{}.log", name.replace(' ', "")));
-            Process::start(name, log, &arguments, environment)
+            Process::start(name, log, &arguments, environment.as_slice(), secrets)
         };
         let mut processes = Vec::new();
         let servers = self.storage.len() + self.block_servers.len();
@@ -214,36 +222,30 @@ impl Plan {
                 1 => self.folder.database(),
                 _ => self.folder.path(&name.replace(' ', "")),
             };
-            processes.push(start(name, words, Some(data), &environment)?);
+            processes.push(start(name, words, Some(data), &of_storage)?);
         }
         for (number, address) in (1..).zip(&self.block_servers) {
             let words = format!(
                 "blocks --listen {address} --storage {storage} --cache {share} --threads 1 --dir"
             );
             let data = self.folder.block_server(number);
-            processes.push(start(format!("blocks {number}"), words, Some(data), &environment)?);
+            processes.push(start(format!("blocks {number}"), words, Some(data), &of_storage)?);
         }
         for (id, NodePorts { sql, peer, http }) in (1..).zip(&self.nodes) {
             let words = format!(
                 "node --id {id} --storage {storage} --sql {sql} --peer {peer} --http {http} \
                  --cache {cache} --threads {threads}"
             );
-            processes.push(start(format!("node {id}"), words, None, &environment)?);
+            processes.push(start(format!("node {id}"), words, None, &of_nodes)?);
         }
         let (Self { proxy, proxy_http, .. }, nodes) = (self, self.hosts());
         let words = format!("proxy --listen {proxy} --nodes {nodes} --http {proxy_http}");
-        // It must not inherit what it has no need to know.
-        let withheld = [SECRET, OTHER_SECRET, PASSWORD].map(|name| (name, ""));
-        processes.push(start("proxy".into(), words, None, &withheld)?);
+        processes.push(start("proxy".into(), words, None, &[])?);
         Ok(processes)
     }
 
     fn hosts(&self) -> String {
         self.nodes.iter().map(|node| node.sql.to_string()).collect::<Vec<_>>().join(",")
-    }
-
-    fn secret(&self) -> Secret {
-        options::secret_from(&self.secret)
     }
 
     async fn await_readiness(&self) -> Result<()> {
@@ -263,7 +265,7 @@ impl Plan {
     /// Nodes serve without them.
     async fn have_block_servers_started(&self) -> bool {
         let heard = async || {
-            let storage = Storage::connect(&self.storage.join(","), &self.secret()).await.ok()?;
+            let storage = Storage::connect(&self.storage.join(","), &self.secret).await.ok()?;
             Some(storage.spread().await?.unavailable.is_empty())
         };
         self.block_servers.is_empty() || heard().await == Some(true)
@@ -271,7 +273,7 @@ impl Plan {
 
     /// An earlier run may have had more nodes, whose consent would now never come.
     async fn evict_former_nodes(&self) {
-        if let Ok(storage) = Storage::connect(&self.storage.join(","), &self.secret()).await {
+        if let Ok(storage) = Storage::connect(&self.storage.join(","), &self.secret).await {
             let view = storage.roster().view;
             let nodes = view.members.iter().map(|member| member.node);
             let former: Vec<_> = nodes.filter(|id| usize::from(id.0) > self.nodes.len()).collect();
@@ -290,7 +292,7 @@ impl Plan {
                 String::new()
             }
         };
-        let key = baton_node::page_key(&self.secret());
+        let key = baton_node::page_key(&self.secret);
         say(format_args!(
             "storage: {}\npage: http://{}/#{key}\nproxy: {}\nready: postgresql://baton{password}@{}/baton",
             self.storage.join(","),

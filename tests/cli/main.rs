@@ -19,6 +19,7 @@ mod monitoring;
 mod moves;
 mod nodes;
 mod rolling;
+mod secrets;
 mod security;
 mod signals;
 mod spread;

@@ -34,7 +34,7 @@ pub fn up_with(options: &str, dir: &Path, nodes: u16) -> (Process, String) {
 }
 
 /// In the order in which they were started.
-fn children(process: &Process) -> Vec<Pid> {
+pub fn children(process: &Process) -> Vec<Pid> {
     let list = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", process.0.id()));
     list.unwrap().split_whitespace().filter_map(|id| Pid::from_raw(id.parse().ok()?)).collect()
 }

@@ -122,12 +122,16 @@ def free_ports() -> int:
 
 @contextmanager
 def baton(
-    log: Path, *arguments: str, memory: int | None = None
+    log: Path, *arguments: str, memory: int | None = None, variables: dict[str, str] | None = None
 ) -> Iterator[subprocess.Popen[bytes]]:
-    """Runs the program under test for a while, with at most `memory` bytes. It must not panic."""
+    """Runs the program under test for a while, with at most `memory` bytes. It must not panic.
+
+    It gets the tests' secrets in its environment, unless it is given other `variables`.
+    """
     limit = ["prlimit", f"--data={memory}"] if memory else []
     command = [*limit, os.environ["BATON"], *arguments]
-    environment = os.environ | {"BATON_PASSWORD": PASSWORD, "BATON_SECRET": SECRET}
+    secrets = {"BATON_PASSWORD": PASSWORD, "BATON_SECRET": SECRET}
+    environment = os.environ | (secrets if variables is None else variables)
     with (
         log.open("w") as output,
         subprocess.Popen(command, env=environment, stdout=output, stderr=output) as process,

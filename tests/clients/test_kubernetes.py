@@ -12,7 +12,7 @@ from typing import Any
 import pytest
 import yaml
 
-from cluster import PASSWORD, ROOT, Node, baton, eventually, own_processes
+from cluster import PASSWORD, ROOT, SECRET, Node, baton, eventually, own_processes
 
 MANIFESTS = [ROOT / f"deploy/kubernetes/{it}.yaml" for it in ["storage", "nodes", "application"]]
 
@@ -63,20 +63,29 @@ def test_their_commands_make_a_cluster_that_passes_their_probes(
     monkeypatch.setenv("BATON_CREATE", "1")
     addresses = {pod[0]: f"127.9.{os.getpid() % 256}.{at}" for at, pod in enumerate(pods(), 1)}
     secrets = certify(tmp_path / "secrets", addresses.values())
+    (secrets / "BATON_SECRET").write_text(SECRET)
+    (secrets / "BATON_PASSWORD").write_text(PASSWORD)
     with ExitStack() as stack:
         for host, index, container in pods():
             fields = {"POD_IP": addresses[host], "POD_INDEX": str(index)}
-            meanings = {f"$({it['name']})": fields[it["name"]] for it in container["env"]}
+            meanings = {
+                f"$({it['name']})": fields[it["name"]]
+                for it in container["env"]
+                if "valueFrom" in it
+            }
             meanings |= addresses | {"127.0.0.1": addresses[host]}
             for mount in container.get("volumeMounts", []):
                 meanings[mount["mountPath"]] = str(tmp_path / host)
-                if mount["name"] == "tls":
+                if mount["name"] in ("tls", "secrets"):
                     meanings[mount["mountPath"]] = str(secrets)
             command = " ".join(container["args"])
+            variables = {it["name"]: it["value"] for it in container["env"] if "value" in it}
             for word, meaning in meanings.items():
                 command = command.replace(word, meaning)
+                variables = {name: it.replace(word, meaning) for name, it in variables.items()}
             small = ["--threads=2", *([] if container["name"] == "proxy" else ["--cache=32MiB"])]
-            stack.enter_context(baton(tmp_path / f"{host}.log", *command.split(), *small))
+            log = tmp_path / f"{host}.log"
+            stack.enter_context(baton(log, *command.split(), *small, variables=variables))
         for host, _, container in pods():
             for probe in (value for key, value in container.items() if key.endswith("Probe")):
                 eventually(partial(passes, addresses[host], probe["httpGet"]))

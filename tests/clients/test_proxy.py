@@ -114,7 +114,8 @@ def test_a_killed_proxy_resets_its_clients_and_had_no_secret(encrypted: list[Nod
     """After an orderly end, lib/pq sends a statement again, though it may have committed."""
     proxy, pid = proxy_of(encrypted)
     variables = Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")
-    assert b"BATON_SECRET=" in variables and b"BATON_PASSWORD=" in variables
+    assert any(it.startswith(b"BATON_SUPERVISED=") for it in variables)
+    assert not any(it.startswith((b"BATON_SECRET", b"BATON_PASSWORD")) for it in variables)
     with (
         closing(psycopg.connect(proxy.url())) as db,
         socket.socket(fileno=os.dup(db.fileno())) as line,

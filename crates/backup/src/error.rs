@@ -14,6 +14,8 @@ pub enum Error {
     BadLocation,
     #[error("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to the store's credentials")]
     NoCredentials,
+    #[error(transparent)]
+    Secret(#[from] baton_secrets::Error),
     #[error("AWS_ENDPOINT_URL must be an https:// URL, or an http:// one on this machine")]
     BadEndpoint,
     #[error(

@@ -1,13 +1,14 @@
 //! Where a backup lies: in a folder, or under a prefix of an S3-style bucket.
 //!
-//! A bucket's credentials come from the environment and nowhere else. Without them the library
-//! would ask the machine's metadata address, so their absence is refused here.
+//! A bucket's credentials come from the environment, or from files that it names. Without them the
+//! library would ask the machine's metadata address, so their absence is refused here.
 
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_secrets::Name;
 use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::limit::LimitStore;
 use object_store::local::LocalFileSystem;
@@ -118,7 +119,7 @@ impl Location {
 
 fn bucket(name: &str, mut client: ClientOptions) -> Result<AmazonS3Builder> {
     let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
-    let credentials = variable("AWS_ACCESS_KEY_ID").zip(variable("AWS_SECRET_ACCESS_KEY"));
+    let credentials = Name::BucketKeyId.get()?.zip(Name::BucketKey.get()?);
     let (key, secret) = credentials.ok_or(Error::NoCredentials)?;
     // This fails only if the provider is there already.
     #[allow(deprecated, reason = "the other provider needs more than a C compiler")]
@@ -130,7 +131,7 @@ fn bucket(name: &str, mut client: ClientOptions) -> Result<AmazonS3Builder> {
         .with_bucket_name(name)
         .with_access_key_id(key)
         .with_secret_access_key(secret);
-    if let Some(token) = variable("AWS_SESSION_TOKEN") {
+    if let Some(token) = Name::BucketToken.get()? {
         builder = builder.with_token(token);
     }
     if let Some(region) = variable("AWS_REGION").or_else(|| variable("AWS_DEFAULT_REGION")) {

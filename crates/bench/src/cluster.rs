@@ -151,7 +151,9 @@ impl LocalCluster {
     /// The program, with the cluster's secrets in its environment.
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.program);
-        command.env("BATON_SECRET", &self.secret).env("BATON_PASSWORD", &self.secret);
+        for name in [baton_secrets::Name::Secret, baton_secrets::Name::Password] {
+            command.env(name.variable(), &self.secret).env_remove(name.file_variable());
+        }
         command
     }
 

@@ -16,7 +16,7 @@ pub const DEFAULT_TIMEOUT_MS: u64 = 30_000;
 pub struct Options {
     #[command(subcommand)]
     pub(crate) mode: Option<Mode>,
-    /// A postgresql:// URL. Clients are spread over its hosts. The password may be in PGPASSWORD
+    /// A postgresql:// URL. Clients are spread over its hosts. The password may be in PGPASSWORD or PGPASSWORD_FILE
     #[arg(long, required = true)]
     pub(crate) url: Option<String>,
     /// How long to run, in seconds

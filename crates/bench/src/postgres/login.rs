@@ -43,8 +43,10 @@ impl Servers {
         }
         let user = config.get_user().filter(|_| !hosts.is_empty());
         let user = user.context("the URL must name a user and a host")?.to_owned();
-        let password = config.get_password().map(<[u8]>::to_vec);
-        let password = password.or_else(|| Some(std::env::var("PGPASSWORD").ok()?.into_bytes()));
+        let password = match config.get_password() {
+            Some(password) => Some(password.to_vec()),
+            None => baton_secrets::Name::ClientPassword.get()?.map(String::into_bytes),
+        };
         let must_bind = config.get_channel_binding() == ChannelBinding::Require;
         if must_bind && config.get_ssl_mode() == SslMode::Disable {
             bail!("channel_binding=require needs TLS, which sslmode=disable forbids");
