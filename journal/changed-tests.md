@@ -491,3 +491,10 @@ A model that had not written them read each test and accepted it, unless the las
 - `a_certified_notification_is_kept_for_as_long_as_those_before_it` lost its planted bug, whose code is gone. That reader found it as strict, but nothing now shows that it can fail.
 - The expected failure for a view's guarded column has another query, since its first one was fixed. It had no second reader.
 - The simulator gave the filling of the disks 30 s in all. Seed 10 of `lodgers`, with a log of 4 KiB, failed because its 1,386 inserts took 30.02 s. Each insert now has 5 s, and 10,000 must fill the disks. That is stricter about a stall, and looser about the total time.
+
+## Changed with the encryption of receipts
+
+None of these has had a second reader.
+
+- `seals::the_end_of_a_table_is_reached_although_a_load_keeps_moving_it` missed its planted bug once a new task had redrawn its seed. Without the stop, a descent still catches up whenever the load pauses: in eight seeds it took 0.4 to 2.3 s, against 0.2 s with it, and the limit is 1 s. It now makes three descents under the same limit, and also requires that one stopped the load.
+- `mending::lost_receipts_are_given_up_...` and the stories of `erasing.rs` search blocks for a reply's text, so they now plant `receipt-in-the-clear`. Their checks are the same.

@@ -47,16 +47,17 @@ impl Tickets {
         end_point: &[u8],
     ) -> Result<(PublicKey, [u8; 18]), NoSession> {
         match self.hear_claim(connection, end_point).await? {
-            (key, Subject::LogIn(nonce)) => Ok((key, nonce)),
+            (key, Subject::LogIn(nonce), _) => Ok((key, nonce)),
             _ => Err(invalid_claim()),
         }
     }
 
+    /// Returns the proxy's key, what its ticket is for, and the ticket.
     async fn hear_claim(
         &self,
         connection: &mut Connection,
         end_point: &[u8],
-    ) -> Result<(PublicKey, Subject), NoSession> {
+    ) -> Result<(PublicKey, Subject, Vec<u8>), NoSession> {
         let challenge = Challenge::generate();
         send(connection, &FromNode::Challenge(challenge)).await?;
         let body = receive(connection, decode::MAX_SMALL_MESSAGE).await?;
@@ -65,6 +66,7 @@ impl Tickets {
         };
         (self.0.open::<(PublicKey, Subject)>(&mut claim.ticket.0.to_vec()))
             .filter(|(key, _)| key.accepts(claim.proof.0, challenge, end_point))
+            .map(|(key, subject)| (key, subject, claim.ticket.0.to_vec()))
             .ok_or_else(invalid_claim)
     }
 
@@ -76,7 +78,8 @@ impl Tickets {
         end_point: &[u8],
         pass: &mut Pass,
     ) -> Result<Session, NoSession> {
-        let (key, Subject::Session(identity)) = self.hear_claim(connection, end_point).await?
+        let (key, Subject::Session(identity), ticket) =
+            self.hear_claim(connection, end_point).await?
         else {
             return Err(invalid_claim());
         };
@@ -86,7 +89,7 @@ impl Tickets {
         };
         pass.take_seat()?;
         connection.proxied = Some(Proxied::new(key, resume.answered));
-        let kept = Resumption::new(resume)?;
+        let kept = Resumption::new(resume, &ticket)?;
         let is_in_doubt = kept.is_in_doubt();
         match engine.resume(identity, kept, self.sealer(key)).await {
             // Any other node would say the same.

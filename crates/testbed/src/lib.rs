@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use baton_cache::{Cache, Config};
 use baton_membership::{Life, Membership};
-use baton_model::NodeId;
+use baton_model::{Lsn, NodeId};
 use baton_simhost::Machine;
-use baton_storage::{BlockServer, BlockServerConfig, Server, ServerConfig};
+use baton_storage::{BlockServer, BlockServerConfig, MAX_LOG_READ, Server, ServerConfig, Storage};
 use baton_wire::Secret;
 
 pub const BUCKETS: usize = 24;
@@ -61,6 +61,25 @@ pub async fn join(node: u16, storage: &str, peer: &str, config: Config) -> (Arc<
 pub async fn solo(dir: impl AsRef<Path>, block_size: usize) -> (Arc<Life>, Cache) {
     let storage = storage(dir.as_ref(), "127.0.0.1:0", block_size).await;
     join(1, &storage, "127.0.0.1:0", Config::default()).await
+}
+
+/// Whether the text is in the blocks or the logs that a backup would copy now.
+pub async fn storage_holds(storage: &str, text: &str) -> bool {
+    let storage = Storage::connect(storage, &secret()).await.unwrap();
+    let (follower, mut bytes) = (storage.follow(), Vec::new());
+    let wanted = follower.begin().await.unwrap();
+    for range in follower.occupied().await.unwrap() {
+        let pages = follower.read_blocks(range).await.unwrap();
+        pages.iter().for_each(|page| bytes.extend_from_slice(page.body()));
+    }
+    for (life, end) in follower.cut(&wanted).await.unwrap().ends {
+        for at in (wanted.from[&life].0..end.0).step_by(MAX_LOG_READ as usize) {
+            let part = Lsn(at)..end.min(Lsn(at + MAX_LOG_READ));
+            bytes.extend(follower.read_log(life, part).await.unwrap().concat());
+        }
+    }
+    follower.release().await.unwrap();
+    bytes.windows(text.len()).any(|window| window == text.as_bytes())
 }
 
 /// A simulated storage machine, to which nodes can be added.

@@ -243,6 +243,9 @@ impl NodeState {
         if let Some([1 | 2]) = stored.as_deref() {
             self.carry_on(self.mark_all_trees().await)?;
         }
+        if stored.is_none() {
+            self.note_no_clear_replies().await?;
+        }
         match stored.as_deref() {
             Some([FORMAT]) => Ok(()),
             None | Some([1 | 2]) => Ok(forest.put(system::SEQUENCES, &[], &[FORMAT]).await?),
@@ -323,6 +326,7 @@ impl Database {
         node.keep_running(async |node| node.finish_commits().await);
         node.keep_running(async |node| node.place_leaves().await);
         node.keep_running(async |node| node.sweep().await);
+        node.keep_running(async |node| node.wipe_clear_replies().await);
         node.keep_running(async |node| node.end_idle_groups().await);
         node.keep_running(async |node| node.vacuum_when_asked().await);
         node.keep_running(async |node| node.announce_notifications().await);

@@ -58,6 +58,7 @@ pub use commit::status::Status;
 pub use connection::{Connection, Timeouts};
 pub use database::{Config, Database};
 pub use errands::Delivery;
+pub use errands::cipher::ReceiptKey;
 pub use errands::home::Errand;
 pub use errands::hub_share::Load;
 pub use errands::origin::OutcomeUnknown;

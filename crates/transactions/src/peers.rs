@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 
 use crate::commit::status::{Inquiry, Reports};
 use crate::database::NodeState;
+use crate::errands::cipher::Envelope;
 use crate::errands::placement::{Plan, Samples};
 use crate::errands::{Delivery, Dispatch};
 use crate::locks::deadlock::{Edge, Party};
@@ -90,6 +91,8 @@ pub enum Message {
     },
     /// A transaction with notifications has ended here.
     Notified,
+    /// An errand whose receipt is to be encrypted. From level 3.
+    ErrandWithEnvelope(u64, Dispatch, Envelope),
 }
 
 /// The questions that await their answers.
@@ -219,7 +222,10 @@ impl NodeState {
             }
             Ok(Message::Ending(ending)) => self.clean_up_posts(ending),
             Ok(Message::Line(line, place, note)) => self.receive_note(line, place, note),
-            Ok(Message::Errand(id, dispatch)) => self.receive_errand(from, id, dispatch),
+            Ok(Message::Errand(id, dispatch)) => self.receive_errand(from, id, dispatch, None),
+            Ok(Message::ErrandWithEnvelope(id, dispatch, envelope)) => {
+                self.receive_errand(from, id, dispatch, Some(envelope))
+            }
             Ok(Message::Answer(id, answer)) => {
                 if let Some((_, asker)) = self.asked.0.lock().remove(&id) {
                     drop(asker.send(answer));

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use crate::commit::outcomes::Verdict;
 use crate::commit::writers::{Phase, Writer};
+use crate::errands::cipher::{Envelope, Envelopes, ReceiptKey};
 use crate::errands::receipts::FIRST_SESSION_PLACE;
 use crate::{Connection, Error, Result, Status, Transaction, Xid};
 
@@ -58,6 +59,7 @@ pub struct Promises {
     place: u32,
     last: RefCell<Option<Arc<Writer>>>,
     errands: RefCell<LastErrands>,
+    envelopes: Option<Envelopes>,
 }
 
 /// What became of a promised ID.
@@ -76,7 +78,17 @@ impl Promises {
             place,
             last: RefCell::default(),
             errands: errands.into(),
+            envelopes: None,
         }
+    }
+
+    /// Later receipts can be read only with this key.
+    pub fn encrypt_with(&mut self, key: ReceiptKey) {
+        self.envelopes = Some(Envelopes::new(key));
+    }
+
+    pub(crate) fn envelope(&self) -> Option<Envelope> {
+        self.envelopes.as_ref().map(Envelopes::next)
     }
 
     /// What [`Connection::settle`] needs to find this session's receipts.
@@ -132,7 +144,16 @@ impl Promises {
         if node.cache.is_disk_full() {
             return Ok(());
         }
-        match self.connection.interruptible(node.keep_reply(transaction, self.place, reply)).await?
+        let stored = match self.envelope() {
+            _ if node.allows_clear_replies() => reply.to_vec(),
+            Some(envelope) => envelope.enclose(reply),
+            // The proxy has no ticket yet, so nobody could ask for the reply.
+            None => return Ok(()),
+        };
+        match self
+            .connection
+            .interruptible(node.keep_reply(transaction, self.place, &stored))
+            .await?
         {
             Err(Error::DiskFull) => Ok(()),
             kept => kept,
@@ -154,10 +175,11 @@ impl Drop for Promises {
 
 impl Connection {
     /// Settles an ID that a session had promised, which has ended since.
-    pub async fn settle(&self, xid: Xid, place: u32) -> Result<Settlement> {
+    pub async fn settle(&self, xid: Xid, place: u32, key: &ReceiptKey) -> Result<Settlement> {
         if self.outcome_sparing_others(xid).await? != Status::Committed {
             return Ok(Settlement::Aborted);
         }
-        Ok(Settlement::Committed(self.node().find_reply(xid, place).await?))
+        let stored = self.node().find_reply(xid, place).await?;
+        Ok(Settlement::Committed(stored.and_then(|stored| key.open(stored))))
     }
 }

@@ -34,12 +34,21 @@ impl Connection {
 
 impl NodeState {
     async fn purge(self: &Arc<Self>, purge: Purge) -> Result<()> {
-        let mut forgetful = self.forget_replies().await?;
+        let mut forgetful = self.forget_replies(|reply| !reply.is_empty()).await?;
         if purge == Purge::Everything {
             forgetful.push(system::ROOT);
         }
+        self.wipe_remains(&forgetful).await?;
+        if purge == Purge::Everything {
+            self.forest().scrub_all().await?;
+        }
+        Ok(())
+    }
+
+    /// Wipes what dropped trees have left behind, and all but the present rows of the `forgetful` ones.
+    pub(crate) async fn wipe_remains(self: &Arc<Self>, forgetful: &[Tree]) -> Result<()> {
         let now = self.pipeline.snapshot().await?.0;
-        for &tree in &forgetful {
+        for &tree in forgetful {
             match self.following(tree, |tree| self.forget_history(tree, now)).await {
                 Ok(()) | Err(Error::TreeDropped) => {}
                 Err(error) => return Err(error),
@@ -48,11 +57,7 @@ impl NodeState {
         self.audit_trees().await?;
         self.forest().finish_drops().await?;
         self.wipe_vacuums_keys().await?;
-        self.wipe_versions(&forgetful).await?;
-        if purge == Purge::Everything {
-            self.forest().scrub_all().await?;
-        }
-        Ok(())
+        self.wipe_versions(forgetful).await
     }
 
     /// Prunes a tree as if the horizon were `now`, at the cost of older snapshots (rule 21).

@@ -15,6 +15,7 @@ mod moves;
 #[allow(dead_code, reason = "these tests need only a part of it")]
 #[path = "../../../pgwire/tests/protocol/raw.rs"]
 mod raw;
+mod receipts;
 mod resets;
 mod stage;
 mod standing;

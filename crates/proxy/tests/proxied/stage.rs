@@ -61,7 +61,6 @@ pub fn tell_once(seed: u64, bug: Option<&str>, story: impl AsyncFn(&Stage) + 'st
 }
 
 /// As in a rolling upgrade, before `baton finalize`.
-#[allow(dead_code)]
 pub fn tell_at_the_level_before(story: impl AsyncFn(&Stage) + 'static) {
     tell_in_release(-1, 0, None, story);
 }

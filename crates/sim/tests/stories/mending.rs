@@ -411,7 +411,9 @@ fn lost_receipts_are_given_up_and_only_earlier_lives_outcomes_are_unknown() {
 }
 
 fn lose_a_receipt(padding: usize) {
-    tell_once(Scenario { proxies: 1, ..Scenario::story(Stack::Sql, 1, 0) }, async move |stage| {
+    // The block to lose is found by the reply's text.
+    let scenario = Scenario::story(Stack::Sql, 1, 0).with_bug(Some("receipt-in-the-clear"));
+    tell_once(Scenario { proxies: 1, ..scenario }, async move |stage| {
         let die_in_a_transaction = async || {
             let mut session = connect(stage, 0).await;
             session.query(&Query::new("BEGIN"), &[]).await.unwrap();

@@ -9,7 +9,8 @@ use baton_transactions::Config;
 use crate::harness::*;
 
 fn story(tell: impl AsyncFnOnce([Node; 2], [Connection; 2]) + 'static) {
-    baton_simhost::run(1, async move {
+    // Or else the search would miss a reply that is still stored.
+    with_bug(Some("receipt-in-the-clear"), async move {
         let cluster = Cluster::new();
         let nodes = [cluster.start_node(1).await, cluster.start_node(2).await];
         let sessions = [nodes[0].connect().await, nodes[1].connect().await];

@@ -8,14 +8,14 @@ use std::task::{Context, Poll};
 use baton_cache::Cache;
 use baton_host::Keepalive;
 use baton_membership::{Life, Membership};
-use baton_model::{Lsn, NodeId};
+use baton_model::NodeId;
 use baton_simhost::Machine;
 use baton_sql::{
     Bind, CancelKey, Client, Config, Disconnected, Engine, Formats, Reply, Request, SpillConfig,
     SqlError, TransactionStatus,
 };
 use baton_storage::map::{ExtentSize, Map};
-use baton_storage::{MAX_LOG_READ, ServerConfig, Storage};
+use baton_storage::{ServerConfig, Storage};
 use baton_transactions::Database;
 use bytes::Bytes;
 use futures::task::AtomicWaker;
@@ -162,24 +162,8 @@ impl Node {
 
     /// Whether the text is in any of the stored blocks and logs, which are what a backup copies.
     pub async fn storage_holds(&self, text: &'static str) -> bool {
-        let (address, secret) = (self.storage.clone(), baton_testbed::secret());
-        let search = async move {
-            let storage = Storage::connect(&address, &secret).await.unwrap();
-            let (follower, mut bytes) = (storage.follow(), Vec::new());
-            let wanted = follower.begin().await.unwrap();
-            for range in follower.occupied().await.unwrap() {
-                let pages = follower.read_blocks(range).await.unwrap();
-                pages.iter().for_each(|page| bytes.extend_from_slice(page.body()));
-            }
-            for (life, end) in follower.cut(&wanted).await.unwrap().ends {
-                for at in (wanted.from[&life].0..end.0).step_by(MAX_LOG_READ as usize) {
-                    let part = Lsn(at)..end.min(Lsn(at + MAX_LOG_READ));
-                    bytes.extend(follower.read_log(life, part).await.unwrap().concat());
-                }
-            }
-            follower.release().await.unwrap();
-            bytes.windows(text.len()).any(|window| window == text.as_bytes())
-        };
+        let address = self.storage.clone();
+        let search = async move { baton_testbed::storage_holds(&address, text).await };
         self.machine.call(search).await.unwrap()
     }
 

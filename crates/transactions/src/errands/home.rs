@@ -12,6 +12,7 @@ use baton_host::Instant;
 use baton_model::{HashMap, LifeId};
 use bytes::Bytes;
 
+use super::cipher::Envelope;
 use super::{Delivery, Dispatch, Stub};
 use crate::database::NodeState;
 use crate::peers::{Answer, Message};
@@ -41,7 +42,7 @@ impl Default for Home {
 }
 
 type Inbox = Watched<Option<VecDeque<Arrival>>>;
-type Arrival = (LifeId, u64, Dispatch, Instant);
+type Arrival = (LifeId, u64, Dispatch, Option<Envelope>, Instant);
 
 /// An errand at its home. One that is dropped unanswered must be followed by the end of the life.
 pub struct Errand {
@@ -49,6 +50,7 @@ pub struct Errand {
     pub origin: LifeId,
     number: u64,
     stub: Option<Stub>,
+    envelope: Option<Envelope>,
     is_committing: bool,
     pub request: Bytes,
     pub arrived: Instant,
@@ -60,9 +62,15 @@ impl NodeState {
         &self.errands.home.inboxes[workers.start + number as usize % workers.len()]
     }
 
-    pub(crate) fn receive_errand(&self, origin: LifeId, number: u64, dispatch: Dispatch) {
+    pub(crate) fn receive_errand(
+        &self,
+        origin: LifeId,
+        number: u64,
+        dispatch: Dispatch,
+        envelope: Option<Envelope>,
+    ) {
         let inbox = self.inbox_for(number);
-        let arrival = (origin, number, dispatch, baton_host::now());
+        let arrival = (origin, number, dispatch, envelope, baton_host::now());
         if inbox.update(|inbox| inbox.as_mut().map(|inbox| inbox.push_back(arrival))).is_none() {
             self.deliver_back(origin, number, Delivery::Declined(Bytes::new()));
         }
@@ -96,13 +104,14 @@ impl Database {
     /// The next errand for this worker.
     pub async fn next_errand(&self) -> Errand {
         let inbox = &self.0.errands.home.inboxes[baton_host::worker()];
-        let (origin, number, Dispatch { stub, request }, arrived) =
+        let (origin, number, Dispatch { stub, request }, envelope, arrived) =
             inbox.until(|inbox| inbox.get_or_insert_default().pop_front()).await;
         Errand {
             node: self.0.clone(),
             origin,
             number,
             stub,
+            envelope,
             is_committing: false,
             request,
             arrived,
@@ -140,15 +149,21 @@ impl Errand {
         connection.0.session.errand.store(self.number, Ordering::Relaxed);
     }
 
-    /// Call this just before the commit, with what [`Self::answer`] will be given after it.
+    /// Call this once, just before the commit, with what [`Self::answer`] will be given after it.
     pub async fn sign(&mut self, transaction: &Transaction, reply: &Bytes) -> Result<()> {
         if transaction.xid_if_assigned().is_none() {
             return Ok(());
         }
         // The origin looks for the receipt as soon as this life is fenced, so no later one may commit.
         let is_this_life = Arc::ptr_eq(transaction.node(), &self.node);
-        let stub = self.stub.filter(|_| is_this_life).ok_or(Error::Evicted)?;
-        self.node.write_receipt(transaction, self.origin, stub, self.number, reply).await?;
+        let stub = self.stub.take().filter(|_| is_this_life).ok_or(Error::Evicted)?;
+        let stored = match self.envelope.take() {
+            Some(envelope) => envelope.enclose(reply),
+            None if self.node.allows_clear_replies() => reply.to_vec(),
+            // It was sent before the level rose, and its origin will run it.
+            None => return Err(Error::Evicted),
+        };
+        self.node.write_receipt(transaction, self.origin, stub, self.number, &stored).await?;
         let mut committing = self.node.errands.home.committing.lock();
         if self.node.life.view().fences(self.origin)
             && !baton_host::planted!("errand-commits-for-a-dead-origin")

@@ -13,7 +13,10 @@
 //! - `origin`: sending an errand, and learning what became of it.
 //! - `home`: receiving one, and answering.
 //! - `receipts`: the rows that tell of an errand's commit once either party is dead.
+//! - `cipher`, `clear_replies`: encrypting their replies, and wiping those of earlier levels.
 
+pub mod cipher;
+mod clear_replies;
 pub mod home;
 pub mod hub_share;
 mod lost_receipts;

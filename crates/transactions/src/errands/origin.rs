@@ -13,6 +13,7 @@ use baton_model::{HashMap, LifeId};
 use bytes::Bytes;
 use futures::future::{Either, OptionFuture, select};
 
+use super::cipher::Envelope;
 use super::{Delivery, Dispatch, Stub};
 use crate::commit::writers::{Phase, Writer};
 use crate::database::NodeState;
@@ -79,10 +80,15 @@ impl NodeState {
         home: LifeId,
         number: u64,
         dispatch: Dispatch,
+        envelope: Option<Envelope>,
     ) -> Result<Delivery> {
-        let stub = dispatch.stub;
+        let (stub, key) = (dispatch.stub, envelope.as_ref().map(Envelope::key));
+        let message = match envelope {
+            Some(envelope) => Message::ErrandWithEnvelope(number, dispatch, envelope),
+            None => Message::Errand(number, dispatch),
+        };
         self.counters.errands.add_one();
-        match self.call(home, number, &Message::Errand(number, dispatch)).await? {
+        match self.call(home, number, &message).await? {
             Some(Answer::Errand(delivery)) => return Ok(delivery),
             Some(other) => unreachable!("sent an errand, and got {other:?}"),
             None => baton_host::rare!("errand: its home dies"),
@@ -91,7 +97,12 @@ impl NodeState {
             Some(stub) => Box::pin(self.await_receipt(home, stub.place, number)).await?,
             None => None,
         };
-        Ok(reply.map_or(Delivery::Declined(Bytes::new()), Delivery::Committed))
+        Ok(match (reply, key) {
+            // The receipt proves the commit, even if its reply can't be read.
+            (Some(stored), Some(key)) => Delivery::Committed(key.open(stored).unwrap_or_default()),
+            (Some(reply), None) => Delivery::Committed(reply),
+            (None, _) => Delivery::Declined(Bytes::new()),
+        })
     }
 
     /// A receipt that can't be read leaves the outcome unknown, so its client waits out an outage.
@@ -139,7 +150,10 @@ impl Connection {
         let (node, declined) = (self.node(), Delivery::Declined(Bytes::new()));
         let deliver = async |stub| {
             let number = node.unique_number();
-            let mut delivering = pin!(node.deliver(home, number, Dispatch { stub, request }));
+            let envelope = (writes && !node.allows_clear_replies())
+                .then(|| promises.and_then(Promises::envelope).unwrap_or_else(Envelope::random));
+            let mut delivering =
+                pin!(node.deliver(home, number, Dispatch { stub, request }, envelope));
             let delivering = async {
                 if let Ok(delivery) = self.interruptible(&mut delivering).await {
                     return delivery;

@@ -2,7 +2,7 @@
 //!
 //! Each home keeps them in a tree of its own, whose leaves stay with it. A receipt's key is the
 //! origin (4 bytes) and its place (4), big-endian. Its value is the errand's number (8) and the
-//! promised ID or zero (8), little-endian, and then the reply.
+//! promised ID or zero (8), little-endian, and then the reply, which `cipher` has encrypted.
 //!
 //! - If the home dies, the origin reads the receipt, and answers its client as if nothing had
 //!   happened.
@@ -276,12 +276,16 @@ impl NodeState {
         Ok(())
     }
 
-    /// Takes the replies, which may show rows, out of the receipts that exist now. Returns the
-    /// trees of receipts.
-    pub(crate) async fn forget_replies(self: &Arc<Self>) -> Result<Vec<Tree>> {
+    /// Takes the replies that `is_unwanted` picks out of the receipts that exist now. Returns the trees of
+    /// receipts.
+    pub(crate) async fn forget_replies(
+        self: &Arc<Self>,
+        is_unwanted: fn(&[u8]) -> bool,
+    ) -> Result<Vec<Tree>> {
         let trees = self.receipt_trees().await?;
         for &(home, tree) in &trees {
-            match self.following(tree, |tree| self.forget_replies_at(home, tree)).await {
+            match self.following(tree, |tree| self.forget_replies_at(home, tree, is_unwanted)).await
+            {
                 Ok(()) | Err(Error::TreeDropped) => {}
                 Err(error) => return Err(error),
             }
@@ -289,12 +293,18 @@ impl NodeState {
         Ok(trees.into_iter().map(|(_, tree)| tree).collect())
     }
 
-    async fn forget_replies_at(self: &Arc<Self>, home: LifeId, tree: Tree) -> Result<()> {
+    async fn forget_replies_at(
+        self: &Arc<Self>,
+        home: LifeId,
+        tree: Tree,
+        is_unwanted: fn(&[u8]) -> bool,
+    ) -> Result<()> {
         let (all, mut left) = (|| Bound::Unbounded, Vec::new());
         let mut rows =
             self.own_statement().scan(tree, all(), all(), Direction::Forward, Sight::Latest);
         while let Some(row) = rows.next().await? {
-            if let (number, _, [_, ..]) = parse(row.value)? {
+            let (number, _, reply) = parse(row.value)?;
+            if is_unwanted(reply) {
                 let key = row.key.try_into().map_err(|_| Error::malformed("key of a receipt"))?;
                 left.push((key, number));
             }

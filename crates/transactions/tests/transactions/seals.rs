@@ -358,11 +358,15 @@ fn the_end_of_a_table_is_reached_although_a_load_keeps_moving_it() {
             }
             Ok(())
         });
-        sleep(millis(100)).await;
-        let began = baton_host::now();
-        assert_eq!(reader.get(2 * END).await, Ok(None));
-        assert_eq!(writer.insert(2 * END, 1).await, Ok(Inserted::Done));
-        assert!(began.elapsed() < millis(1000), "{:?}", began.elapsed());
+        for last in 2 * END..2 * END + 3 {
+            sleep(millis(100)).await;
+            let began = baton_host::now();
+            assert_eq!(reader.get(last).await, Ok(None));
+            assert_eq!(writer.insert(last, 1).await, Ok(Inserted::Done));
+            assert!(began.elapsed() < millis(1000), "{:?}", began.elapsed());
+        }
+        // A descent also catches up if the load happens to pause, as it does within that time in a third of the tries.
+        assert!(baton_simhost::times_reached("tree-descent-stops-a-load") > 0);
         loading.blocks().await.await.unwrap();
     });
 }

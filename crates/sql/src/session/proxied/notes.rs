@@ -9,7 +9,7 @@ use baton_catalog::OrSqlError;
 use baton_continuity::{Blob, FromNode, Mobility, Note, Seat};
 use baton_host::{Instant, planted, rare};
 use baton_model::waits::Cause;
-use baton_transactions::{Promises, Xid};
+use baton_transactions::{Promises, ReceiptKey, Xid};
 use baton_values::{Oid, Result, Text};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
@@ -88,8 +88,6 @@ pub(crate) struct Sequel {
 }
 
 /// The replies and the note that would follow a commit. A [`heading`] comes before it.
-///
-/// It is written over the last one, and their common end is not logged. So what seldom changes comes last.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Receipt<'a> {
     pub answered: u64,
@@ -287,7 +285,9 @@ impl Link<'_> {
         notes.buffer.clear();
         baton_wire::encode(&notes.mark, &mut notes.buffer);
         let (ticket, life) = (notes.ticket.take_unsent(), env.service.life.id());
-        if ticket.is_some() {
+        if let Some(ticket) = &ticket {
+            // A receipt is of use only to a proxy that has the note before it, and so this ticket.
+            notes.promises.encrypt_with(ReceiptKey::of_ticket(ticket));
             let news = Whereabouts::seated(&env.local.handle.activity.lock());
             env.service.peers.tell_keepers(news);
         }

@@ -10,7 +10,7 @@ use baton_catalog::{Directory, ScramVerifier};
 use baton_continuity::{MAX_STATE_BYTES, Resume};
 use baton_host::{planted, rare};
 use baton_model::LifeId;
-use baton_transactions::Settlement;
+use baton_transactions::{ReceiptKey, Settlement};
 use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,7 @@ impl Ticket {
 
 /// What a proxy has kept of a session.
 pub struct Resumption {
+    key: ReceiptKey,
     answered: u64,
     mark: Mark,
     state: Vec<Change>,
@@ -87,7 +88,7 @@ pub(crate) fn lost() -> SqlError {
 }
 
 impl Resumption {
-    pub fn new(resume: Resume<'_>) -> Result<Self> {
+    pub fn new(resume: Resume<'_>, ticket: &[u8]) -> Result<Self> {
         let Resume {
             answered,
             mark,
@@ -107,6 +108,7 @@ impl Resumption {
         let doubt = mark.doubt(echoed.filter(|_| may_have_run));
         let state = state.into_iter().map(Change::from).collect();
         Ok(Self {
+            key: ReceiptKey::of_ticket(ticket),
             answered,
             mark,
             state,
@@ -229,9 +231,11 @@ impl Conversation<'_> {
         let may_resume = releasing.await.map_err(|_| Stop::Evicted)?;
 
         let settlement = match kept.doubt {
-            Doubt::Only(xid) if !planted!("proxy-rerun-without-settling") => {
-                env.connection.settle(xid, identity.place).await.map_err(|_| Stop::Evicted)?
-            }
+            Doubt::Only(xid) if !planted!("proxy-rerun-without-settling") => env
+                .connection
+                .settle(xid, identity.place, &kept.key)
+                .await
+                .map_err(|_| Stop::Evicted)?,
             Doubt::Several => Settlement::Committed(None),
             _ => Settlement::Aborted,
         };
