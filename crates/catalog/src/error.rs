@@ -1,6 +1,6 @@
 //! Turns a transaction's errors into those that a client sees.
 
-use baton_transactions::Error;
+use baton_transactions::{Error, NeedsLocks};
 use baton_values::{Result, SqlError, SqlState};
 
 #[cold]
@@ -40,6 +40,14 @@ impl<T> OrSqlError<T> for Result<T, Error> {
     #[inline]
     fn or_sql(self) -> Result<T> {
         self.map_err(to_sql_error)
+    }
+}
+
+/// A session runs a tail again after any conflict.
+impl<T> OrSqlError<T> for Result<T, NeedsLocks> {
+    #[inline]
+    fn or_sql(self) -> Result<T> {
+        self.map_err(|NeedsLocks| to_sql_error(Error::ConcurrentUpdate))
     }
 }
 

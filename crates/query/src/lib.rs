@@ -26,8 +26,8 @@ pub use column_name::derived_name;
 pub use environment::{Environment, SessionFunction};
 pub use exec::{
     DeferredChecks, DeferredMark, Execution, Loader, Usage, Watch, add_to_route, can_refer,
-    end_long_turn, find_stale, fire_truncate_triggers, foresee, prefetch, regenerate, taking_turns,
-    validate_foreign_key,
+    end_long_turn, find_stale, fire_truncate_triggers, possible_additions, prefetch, regenerate,
+    taking_turns, validate_foreign_key,
 };
 pub use expression::{
     Expression, Purpose, QueryResults, TableExpressions, check_policy, check_trigger_conditions,

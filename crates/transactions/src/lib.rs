@@ -72,6 +72,7 @@ pub use marks::RowMark;
 pub use notifications::{Channel, Listener, Missed, Notification, Subscription};
 pub use observe::{HotRow, Lock, LockWait, Lockable};
 pub use posts::offer::{Added, Doubt, Ground, Offer};
+pub use posts::outlook::{ByKey, NeedsLocks};
 pub use promises::{Promises, Settlement};
 pub use purge::Purge;
 pub use replies::Seen;

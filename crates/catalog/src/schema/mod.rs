@@ -42,8 +42,8 @@ pub use semantics::Semantics;
 pub use spelling::{Spelling, spell_constant, spell_star};
 pub use stored::{Binding, Implied, Mark, Meaning, Source, SourceColumn, StoredSql};
 pub use table::{
-    Check, Column, ColumnDefault, Deferral, ForeignKey, Identity, Index, IndexKind, IndexState,
-    ReferentialAction, Table,
+    Check, Column, ColumnDefault, Deferral, Feature, ForeignKey, Identity, Index, IndexKind,
+    IndexState, ReferentialAction, Table,
 };
 pub use trigger::{Enabled, Events, Timing, Trigger};
 pub use types::{Composite, Declared, Domain};

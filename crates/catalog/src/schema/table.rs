@@ -37,6 +37,20 @@ pub struct Table {
     pub partition_of: Option<PartitionOf>,
 }
 
+/// Something that a table asks of its writers. A shortcut lists those that it can serve, so a new one shuts it out.
+#[derive(Clone, Copy, Debug)]
+#[non_exhaustive]
+pub enum Feature<'t> {
+    Index(&'t Index),
+    ForeignKey(&'t ForeignKey),
+    /// The column that decides a row's partition.
+    PartitionKey(usize),
+    Referenced,
+    Checks,
+    Triggers,
+    RowSecurity,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Column {
     pub name: String,
@@ -235,34 +249,36 @@ impl Table {
         keys.any(|index| index.parts.iter().any(|part| part.column() == Some(column)))
     }
 
-    /// The columns whose values matter outside their row: to an index, a foreign key or the row's partition.
-    pub fn columns_that_reach_out(&self) -> impl Iterator<Item = usize> {
+    pub fn features(&self) -> impl Iterator<Item = Feature<'_>> {
         // Every field is named, so that a new one can't be overlooked.
         let Self {
             indexes,
             foreign_keys,
             partitioning,
             partition_of,
-            // A referenced key has an index.
-            referenced_by: _,
-            // These are expressions and code, which a statement's plan has and must judge.
+            referenced_by,
+            checks,
+            triggers,
+            security,
+            // These ask nothing of a write that its plan doesn't have.
             columns: _,
-            checks: _,
-            triggers: _,
-            security: _,
-            // These read no column.
             header: _,
             tree: _,
             constraint_comments: _,
             disabled_as_child: _,
             disabled_as_parent: _,
         } = self;
-        let indexed = indexes.iter().flat_map(|index| &index.columns_used);
-        let referring = foreign_keys.iter().flat_map(|key| &key.columns);
-        let bounded =
-            partition_of.iter().filter(|_| !baton_host::planted!("addition-leaves-its-partition"));
-        let placing = bounded.map(|of| of.column).chain(partitioning.iter().map(|by| by.column));
-        indexed.chain(referring).copied().chain(placing)
+        let others = [
+            partition_of.as_ref().map(|of| Feature::PartitionKey(of.column)),
+            partitioning.as_ref().map(|by| Feature::PartitionKey(by.column)),
+            referenced_by.first().map(|_| Feature::Referenced),
+            checks.first().map(|_| Feature::Checks),
+            triggers.first().map(|_| Feature::Triggers),
+            security.policies.first().map(|_| Feature::RowSecurity),
+        ];
+        let keys =
+            indexes.iter().map(Feature::Index).chain(foreign_keys.iter().map(Feature::ForeignKey));
+        keys.chain(others.into_iter().flatten())
     }
 
     pub fn trees(&self) -> impl Iterator<Item = Tree> {

@@ -1,16 +1,16 @@
 //! Makes an update as an addition, if its column is reservable or its pipeline has foreseen that.
 
-use std::sync::Arc;
-
-use baton_catalog::{Access, OrSqlError, Table, key_prefix};
+use baton_catalog::{OrSqlError, key_prefix};
 use baton_transactions::{
-    Addition, Doubt, Exact, Ground, Moment, Offer, Refusal, Side, Transaction,
+    Addition, ByKey, Doubt, Exact, Ground, Moment, Offer, Refusal, Side, Tree,
 };
 use baton_values::{Result, Type, Value, check_row, encode_row};
 
 use super::Cx;
+use super::decision::{Decision, Look};
 use super::prefetch::{Place, places};
-use crate::plan::{Additive, Change, Expr, Operator};
+use super::writer::{Writer, Written};
+use crate::plan::{Additive, Change, Operator};
 use crate::{Environment, Prepared};
 
 /// How often an addition is offered that escrow calls hopeless, and that a read finds nothing wrong with.
@@ -43,8 +43,8 @@ fn room_for(part: Exact, ty: Type) -> Option<(Side, Exact)> {
 }
 
 /// `None` if a value is NULL, too long or an error. The ordinary update then deals with that.
-fn compute(additive: &Additive, eval: impl Fn(&Expr) -> Result<Value>) -> Option<Addition> {
-    let (mut addition, exact) = (Addition::default(), |value| eval(value).ok()?.as_exact());
+fn compute(cx: Cx, additive: &Additive, decision: &Decision) -> Option<Addition> {
+    let (mut addition, exact) = (Addition::default(), |value| cx.eval_now(value).ok()?.as_exact());
     for amount in &additive.amounts {
         let (mut total, mut ty) = (Exact::from(0), Type::Numeric);
         for summand in &amount.summands {
@@ -63,123 +63,116 @@ fn compute(additive: &Additive, eval: impl Fn(&Expr) -> Result<Value>) -> Option
         addition.require(bound.column, bound.moment, bound.side, exact(&bound.value)?);
     }
     let mut room = MOST_SET_BYTES;
-    for (column, value) in &additive.settings {
-        let (value, mut row) = (eval(value).ok().filter(|value| !value.is_null())?, Vec::new());
+    for &(column, at) in &additive.settings {
+        let (value, mut row) =
+            (decision.value(at).ok().filter(|value| !value.is_null())?, Vec::new());
         check_row(std::slice::from_ref(&value)).ok()?;
         encode_row([&value], &mut row);
         room = room.checked_sub(row.len().max(MOST_SET_BYTES / 4))?;
-        addition.set(*column, &row[1..]);
+        addition.set(column, &row[1..]);
     }
     Some(addition)
 }
 
-/// Tells the transaction of a statement in its tail.
-pub fn foresee(
+/// The rows to which a statement may add if it is in a tail.
+pub fn possible_additions(
     env: &dyn Environment,
     prepared: &Prepared,
     parameters: &[Value],
-    transaction: &Transaction,
-) {
-    if matches!(prepared.plan.root.operator, Operator::Change(_)) && !prepared.is_reservable() {
-        for Place(table, index, values) in &places(env, prepared, parameters) {
-            transaction.foresee(table.tree, &key_prefix(&table.indexes[*index], values));
-        }
-    }
+) -> impl Iterator<Item = (Tree, Vec<u8>)> {
+    let adds =
+        matches!(prepared.plan.root.operator, Operator::Change(_)) && !prepared.is_reservable();
+    let places = adds.then(|| places(env, prepared, parameters)).into_iter().flatten();
+    places
+        .map(|Place(table, index, values)| (table.tree, key_prefix(&table.indexes[index], &values)))
 }
 
-/// What a look at a row, with no lock, is to test.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Look {
-    Conditions,
-    /// Those, and then its new values, which may raise the statement's error.
-    Whole,
-    /// The table's checks, on the row as it is with the addition made.
-    Checks,
+pub(super) enum Outcome {
+    Added,
+    /// No row has the key and passes the conditions.
+    NoRow,
+    /// The update is yet to be made, under its row's lock.
+    NeedsVersion,
 }
 
-impl<'a> Cx<'a> {
-    /// Says whether it has found its row. `None` if the update is yet to be made, under its row's lock.
-    /// `passes` says whether the row passes the statement's conditions as it is.
-    pub(super) async fn add(
-        self,
-        change: &'a Change,
-        key: &[u8],
-        eval: impl Fn(&Expr) -> Result<Value>,
-        passes: impl AsyncFn(Look) -> Result<bool>,
-    ) -> Result<Option<bool>> {
-        let Some(additive) = &change.additive else { return Ok(None) };
-        let (statement, tree) = (self.statement(), change.old.table.tree);
-        let addition = || compute(additive, &eval);
+impl Writer<'_> {
+    /// Applies the decision as an addition, if it may be one.
+    pub async fn add(
+        &self,
+        row: &mut ByKey<'_>,
+        change: &Change,
+        decision: &Decision<'_>,
+    ) -> Result<Outcome> {
+        let Some(additive) = &change.additive else { return Ok(Outcome::NeedsVersion) };
         let ground = if additive.is_reservable { Ground::Reservable } else { Ground::Tail };
-        if let Some(offer) = statement.offer((tree, key), ground, addition)
-            && let decided @ Some(_) =
-                Box::pin(decide(self.run.env.access(), offer, (&change.old.table, key), &passes))
-                    .await?
-        {
-            if decided == Some(true) {
-                if additive.runs_checks {
-                    passes(Look::Checks).await?;
-                }
-                self.run.env.count_usage(change.old.table.oid, crate::Usage::of_write(true, true));
-            }
-            return Ok(decided);
-        }
-        statement.require_no_addition_by_tail(tree, key).or_sql().map(|()| None)
-    }
-}
-
-async fn decide(
-    access: &Access,
-    mut offer: Offer<'_>,
-    (table, key): (&Arc<Table>, &[u8]),
-    passes: impl AsyncFn(Look) -> Result<bool>,
-) -> Result<Option<bool>> {
-    let (mut added, mut looks) = (offer.try_now().await.or_sql()?, 0);
-    let mut doubt = Doubt::default();
-    loop {
-        if offer.ground == Ground::Reservable && matches!(added, Err(Refusal::DependsOn(_))) {
-            offer.statement.require_earlier_locks().or_sql()?;
-            added = Box::pin(offer.outwait_doubt(added, &mut doubt)).await.or_sql()?;
-        }
-        added = match added {
-            Ok(()) => return Ok(Some(true)),
-            Err(Refusal::Barred) if passes(Look::Conditions).await? => {
-                Box::pin(offer.make_in_turn()).await.or_sql()?
-            }
-            // The ordinary update says what has become of the row that it waited for.
-            Err(Refusal::Absent) if offer.statement.has_waited_for(table.tree, key) => break,
-            Err(Refusal::Barred | Refusal::Absent) => return Ok(Some(false)),
-            // Only the statement's own expressions can say how it fails. If they don't, the row has
-            // changed since, or its number has outgrown what escrow can count.
-            Err(Refusal::Hopeless) if looks < MOST_LOOKS => {
-                if !passes(Look::Whole).await? {
-                    return Ok(Some(false));
-                }
-                looks += 1;
-                offer.try_now().await.or_sql()?
-            }
-            Err(Refusal::Unfit)
-                if offer.ground == Ground::Reservable && offer.defaults.is_none() =>
-            {
-                let lasting = match baton_host::planted!("row-takes-an-uncommitted-default") {
-                    true => Some(table.clone()),
-                    false => Box::pin(access.without_own_changes(table)).await?,
-                };
-                let (columns, mut defaults) =
-                    (lasting.iter().flat_map(|it| &it.columns), Vec::new());
-                encode_row(
-                    columns.map(|it| if it.dropped { &Value::Null } else { &it.missing }),
-                    &mut defaults,
-                );
-                Box::pin(offer.try_with_defaults(defaults)).await.or_sql()?
-            }
-            Err(Refusal::Hopeless | Refusal::Unfit) => break,
-            // The transaction that it would wait for may have passed the tail's earlier updates too.
-            Err(Refusal::DependsOn(_)) => {
-                break offer.statement.require_earlier_locks().or_sql()?;
-            }
+        let Some(offer) = row.offer(ground, || compute(self.cx, additive, decision)) else {
+            return Ok(Outcome::NeedsVersion);
         };
+        let key = offer.key;
+        let outcome = Box::pin(self.press(offer, row, change, decision)).await?;
+        if matches!(outcome, Outcome::Added) {
+            if additive.runs_checks {
+                Box::pin(decision.look(self, key, Look::Checks)).await?;
+            }
+            self.finish(key, Written::Addition).await?;
+        }
+        Ok(outcome)
     }
-    offer.give_up();
-    Ok(None)
+
+    /// Meets each refusal of the offer, until it is made or hopeless.
+    async fn press(
+        &self,
+        mut offer: Offer<'_>,
+        row: &ByKey<'_>,
+        change: &Change,
+        decision: &Decision<'_>,
+    ) -> Result<Outcome> {
+        let (table, key, is_reservable) =
+            (&change.old.table, offer.key, offer.ground == Ground::Reservable);
+        let (mut added, mut looks, mut doubt) =
+            (offer.try_now().await.or_sql()?, 0, Doubt::default());
+        loop {
+            if is_reservable && matches!(added, Err(Refusal::DependsOn(_))) {
+                let may_wait = row.leave_to_wait().or_sql()?;
+                added =
+                    Box::pin(offer.outwait_doubt(added, &mut doubt, may_wait)).await.or_sql()?;
+            }
+            added = match added {
+                Ok(()) => return Ok(Outcome::Added),
+                Err(Refusal::Barred) if decision.look(self, key, Look::Conditions).await? => {
+                    Box::pin(offer.make_in_turn()).await.or_sql()?
+                }
+                // The ordinary update says what has become of the row that it waited for.
+                Err(Refusal::Absent) if offer.statement.has_waited_for(table.tree, key) => break,
+                Err(Refusal::Barred | Refusal::Absent) => return Ok(Outcome::NoRow),
+                // Only the statement's own expressions can say how it fails. If they don't, the row has
+                // changed since, or its number has outgrown what escrow can count.
+                Err(Refusal::Hopeless) if looks < MOST_LOOKS => {
+                    if !decision.look(self, key, Look::Whole).await? {
+                        return Ok(Outcome::NoRow);
+                    }
+                    looks += 1;
+                    offer.try_now().await.or_sql()?
+                }
+                Err(Refusal::Unfit) if is_reservable && offer.defaults.is_none() => {
+                    let lasting = match baton_host::planted!("row-takes-an-uncommitted-default") {
+                        true => Some(table.clone()),
+                        false => {
+                            Box::pin(self.cx.run.env.access().without_own_changes(table)).await?
+                        }
+                    };
+                    let (columns, mut defaults) =
+                        (lasting.iter().flat_map(|it| &it.columns), Vec::new());
+                    encode_row(
+                        columns.map(|it| if it.dropped { &Value::Null } else { &it.missing }),
+                        &mut defaults,
+                    );
+                    Box::pin(offer.try_with_defaults(defaults)).await.or_sql()?
+                }
+                Err(Refusal::Hopeless | Refusal::Unfit) => break,
+                Err(Refusal::DependsOn(_)) => break row.leave_to_wait().map(drop).or_sql()?,
+            };
+        }
+        Ok(Outcome::NeedsVersion)
+    }
 }

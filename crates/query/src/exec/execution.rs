@@ -85,6 +85,9 @@ impl Execution {
             if let Some(failure) = failure {
                 return Err(failure);
             }
+            if !prepared.is_blind() && !baton_host::planted!("rule-25-addition-before-a-read") {
+                statement.leave_tail().or_sql()?;
+            }
             if prepared.only_calls {
                 statement.forgo_rows();
             }

@@ -8,7 +8,7 @@ use baton_values::meter::metered;
 use baton_values::{Result, Value, sql_error};
 
 use super::Cx;
-use super::write::updated;
+use super::decision::Decision;
 use super::writer::{Batch, Writer, written_by_code};
 use crate::bind::no_arbiter;
 use crate::plan::{Arbiters, ConflictUpdate, Expr, Implication, Insert, Kind, Node, OnConflict};
@@ -187,9 +187,8 @@ impl<'a> Cx<'a> {
         if !self.holds(&update.conditions).await? {
             return Ok(false);
         }
-        let mut values = Vec::new();
-        self.eval_all(update.assignments.iter().map(|(_, value)| value), &mut values).await?;
-        let decide = |old: &[Value], _| Ok(updated(old, &update.assignments, &values));
+        let decision = Decision::new(self, Some(&update.assignments), None).await?;
+        let decide = |old: &[Value], _| decision.edit(old);
         match writer.modify(key, Sight::Occupant, RowLock::NoKeyUpdate, decide).await? {
             Modified::Updated { new, .. } => *row = new,
             Modified::WrittenByCode => return Err(written_by_code()),

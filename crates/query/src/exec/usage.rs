@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Cx;
+use super::writer::Written;
 use crate::Environment;
 use crate::plan::Scan;
 
@@ -17,9 +18,12 @@ pub struct Usage {
 }
 
 impl Usage {
-    pub(super) fn of_write(has_old: bool, has_new: bool) -> Self {
-        let [inserted, updated, deleted] = [!has_old, has_old && has_new, !has_new].map(u64::from);
-        Self { inserted, updated, deleted, ..Self::default() }
+    pub(super) fn of_write(written: Written) -> Self {
+        match written {
+            Written::Version(None, _) => Self { inserted: 1, ..Self::default() },
+            Written::Version(_, None) => Self { deleted: 1, ..Self::default() },
+            Written::Version(..) | Written::Addition => Self { updated: 1, ..Self::default() },
+        }
     }
 
     pub fn add(&mut self, other: Self) {

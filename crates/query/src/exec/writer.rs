@@ -5,14 +5,15 @@ use baton_catalog::{Column, Conflict, Edit, LockedRow, Modified, Refused, Rows, 
 use baton_transactions::{Approach, RowLock, Sight, Wait};
 use baton_values::{Result, SqlError, Value, sql_error, to_text};
 
+use super::decision::Decision;
 use super::partitions::split_key;
 use super::triggers::Transition;
 use super::{Cx, eval_immutable};
-use crate::plan::{PolicyCheck, Rules, identical};
+use crate::plan::{PolicyCheck, Rules, identical, stays_in_its_row};
 use crate::{Environment, TableExpressions};
 
 pub(super) struct Writer<'a> {
-    cx: Cx<'a>,
+    pub cx: Cx<'a>,
     rules: &'a Rules,
     pub table: &'a Table,
     pub rows: Rows<'a>,
@@ -44,6 +45,15 @@ impl From<Edit> for Intent {
     fn from(edit: Edit) -> Self {
         Self::Make(edit)
     }
+}
+
+/// What has been done to a row.
+#[derive(Clone, Copy)]
+pub(super) enum Written<'r> {
+    /// An insert has no old version, and a delete no new one.
+    Version(Option<&'r [Value]>, Option<&'r [Value]>),
+    /// It knows neither, and so is made only where nothing needs them: see [`crate::plan::Additive`].
+    Addition,
 }
 
 /// New rows that have been admitted, and are yet to be written.
@@ -307,23 +317,16 @@ impl<'a> Writer<'a> {
         self.cx.run.env.access().naming(self.table, error)
     }
 
-    /// What is left to do once a row is written. An error takes the write back with the statement.
-    async fn follow_up(
-        &self,
-        key: &[u8],
-        old: Option<&[Value]>,
-        new: Option<&[Value]>,
-    ) -> Result<()> {
+    /// The last step of every write, by any statement and any route. An error takes the write back with the statement.
+    pub async fn finish(&self, key: &[u8], written: Written<'_>) -> Result<()> {
         let Table { foreign_keys, referenced_by, partition_of, .. } = self.table;
+        self.cx.run.env.count_usage(self.table.oid, crate::Usage::of_write(written));
+        let Written::Version(old, new) = written else { return Ok(()) };
         if let (Some(new), Some(_)) = (new, partition_of)
             && let Some(default) = self.cx.former_default(self.table).await?
         {
             Box::pin(self.rows.require_unseen_in(&default, new, &self.expressions)).await?;
         }
-        self.cx
-            .run
-            .env
-            .count_usage(self.table.oid, crate::Usage::of_write(old.is_some(), new.is_some()));
         if !(foreign_keys.is_empty() && referenced_by.is_empty() && self.rules.triggers.is_empty())
         {
             Box::pin(self.cx.queue_for_row(self.rules, key, Transition { old, new })).await?;
@@ -348,7 +351,7 @@ impl<'a> Writer<'a> {
             "no scan would find a row in a parent's own tree"
         );
         let key = self.rows.insert(row, &self.expressions).await?;
-        self.follow_up(&key, None, Some(row)).await
+        self.finish(&key, Written::Version(None, Some(row))).await
     }
 
     pub fn gather(&self, mut row: Vec<Value>, batch: &mut Batch) -> Result<()> {
@@ -381,7 +384,7 @@ impl<'a> Writer<'a> {
     async fn insert_run(&self, rows: &[Vec<Value>]) -> Result<(), Refused> {
         let keys = self.rows.insert_all(rows, &self.expressions).await?;
         for (at, (row, key)) in rows.iter().zip(keys).enumerate() {
-            self.follow_up(&key, None, Some(row))
+            self.finish(&key, Written::Version(None, Some(row)))
                 .await
                 .map_err(|error| Refused { row: at, error })?;
         }
@@ -391,7 +394,7 @@ impl<'a> Writer<'a> {
     /// Inserts an admitted row unless it has a duplicate in one of `arbiters`.
     pub async fn try_insert(&self, row: &[Value], arbiters: &[usize]) -> Result<Option<Conflict>> {
         match self.rows.try_insert(row, arbiters, &self.expressions).await? {
-            Ok(key) => self.follow_up(&key, None, Some(row)).await.map(|()| None),
+            Ok(key) => self.finish(&key, Written::Version(None, Some(row))).await.map(|()| None),
             Err(conflict) => Ok(Some(conflict)),
         }
     }
@@ -513,12 +516,14 @@ impl<'a> Writer<'a> {
                     continue;
                 }
                 Modified::Updated { old, new, was_own } => {
-                    self.follow_up(key, Some(old), Some(new)).await?;
+                    self.finish(key, Written::Version(Some(old), Some(new))).await?;
                     if *was_own && self.rules.run_ahead {
                         Box::pin(self.cx.recheck_kept_keys(self.rules, key, old, new)).await?;
                     }
                 }
-                Modified::Deleted { old } => self.follow_up(key, Some(old), None).await?,
+                Modified::Deleted { old } => {
+                    self.finish(key, Written::Version(Some(old), None)).await?
+                }
                 _ => {}
             }
             return Ok(modified);
@@ -528,19 +533,15 @@ impl<'a> Writer<'a> {
     /// Whether the update that was just made would have succeeded too, and touched nothing but its
     /// row, on each version that a crash could leave in place of the one that it built on. Its tag
     /// then says nothing about which of them are durable (rule 18).
-    pub fn would_update_any_base(
-        &self,
-        key: &[u8],
-        decide: impl Fn(&[Value]) -> Result<Edit>,
-    ) -> bool {
+    pub fn would_update_any_base(&self, key: &[u8], decision: &Decision) -> bool {
         let table = self.table;
         let succeeds_alone = |old: &Vec<Value>| {
             if !self.cx.knows_labels(table, old) {
                 return false;
             }
-            let Ok(Edit::Update(mut new)) = decide(old) else { return false };
+            let Ok(Edit::Update(mut new)) = decision.edit(old) else { return false };
             self.complete(&mut new, true).is_ok()
-                && table.columns_that_reach_out().all(|at| identical(&old[at], &new[at]))
+                && stays_in_its_row(table, |at| !identical(&old[at], &new[at]))
         };
         !self.rules.run_ahead
             && self.rows.possible_bases(key).is_some_and(|bases| bases.iter().all(succeeds_alone))

@@ -4,7 +4,7 @@
 //! bounds on their columns. Everything here is a list of what is known to be harmless. Whatever else a
 //! statement or its table has, such as a trigger or a user's function, makes it take the row's lock.
 
-use baton_catalog::Column;
+use baton_catalog::{Column, Feature, Table};
 use baton_transactions::{Moment, Side};
 use baton_values::{Comparison, Type, Volatility, exact_range};
 
@@ -15,8 +15,8 @@ use super::{Change, Expr, Insert, Kind, Node, Op, Operator, Plan, Rules, Slot};
 pub struct Additive {
     pub amounts: Vec<Amount>,
     pub bounds: Vec<ColumnBound>,
-    /// The columns that it sets without reading them. Only a reservable one has any.
-    pub settings: Vec<(usize, Expr)>,
+    /// The columns that it sets without reading them, with their assignments' positions. Only a reservable one has any.
+    pub settings: Vec<(usize, usize)>,
     /// One of its columns is, so it is an addition wherever it stands in its transaction.
     pub is_reservable: bool,
     /// The row may break a check of its other columns, which must therefore be run once the addition keeps
@@ -90,7 +90,10 @@ fn is_plain(part: &Expr) -> bool {
         Kind::Apply(Call(function), _) => {
             function.volatility != Volatility::Volatile || function.name == "gen_random_uuid"
         }
-        Kind::Apply(Cast(_) | Fit(..) | Compare(_) | And | Or | Not | IsNull | Is(_), _) => true,
+        Kind::Apply(
+            Cast(_) | Read(_) | Fit(..) | Compare(_) | And | Or | Not | IsNull | Is(_),
+            _,
+        ) => true,
         Kind::Apply(Case | Coalesce | Greatest | Least | With | Array | Field(_), _) => true,
         Kind::Apply(Quantified { .. } | InSet { .. }, _) => true,
         _ => false,
@@ -144,6 +147,20 @@ fn are_built_in(rules: &Rules) -> bool {
         && partitions.iter().all(are_built_in)
 }
 
+/// Whether nothing outside a row depends on these of its columns, as far as the table's definition says.
+pub(crate) fn stays_in_its_row(table: &Table, is_changed: impl Fn(usize) -> bool) -> bool {
+    table.features().all(|feature| match feature {
+        Feature::Index(index) => !index.columns_used.iter().any(|at| is_changed(*at)),
+        Feature::ForeignKey(key) => !key.columns.iter().any(|at| is_changed(*at)),
+        Feature::PartitionKey(at) => {
+            !is_changed(at) || baton_host::planted!("addition-leaves-its-partition")
+        }
+        // A referenced key has an index. The others count only if they are among a statement's rules.
+        Feature::Referenced | Feature::Checks | Feature::Triggers | Feature::RowSecurity => true,
+        _ => false,
+    })
+}
+
 /// Exact types convert without loss up this order.
 fn rank(ty: Type) -> Option<usize> {
     [Type::Int2, Type::Int4, Type::Int8, Type::Numeric].iter().position(|exact| *exact == ty)
@@ -186,10 +203,11 @@ impl Additive {
         let Change { old, rules, assignments, by_key, additive: _ } = change;
         let (table, (_, conditions)) = (&old.table, input.as_lookup()?);
         let (mut additive, mut in_conditions, mut in_checks) = (Self::default(), vec![], vec![]);
-        for &(at, ref value) in assignments.as_ref().filter(|_| *by_key && are_built_in(rules))? {
+        let assignments = assignments.as_ref().filter(|_| *by_key && are_built_in(rules))?;
+        for (position, &(at, ref value)) in assignments.iter().enumerate() {
             let column = &table.columns[at];
             if value.is_fixed() || value.is_fixed_in_session() {
-                additive.settings.push((at, value.clone()));
+                additive.settings.push((at, position));
                 continue;
             }
             let sum = unassigned(value, column);
@@ -212,10 +230,10 @@ impl Additive {
 
         // Without the declaration, a reader could tell that an earlier commit's value has won.
         let may_be_set =
-            |it: &(usize, Expr)| additive.is_reservable && !table.columns[it.0].reservable;
+            |it: &(usize, usize)| additive.is_reservable && !table.columns[it.0].reservable;
         additive.settings.iter().all(may_be_set).then_some(())?;
-        let is_changed = |at: usize| assignments.iter().flatten().any(|it| it.0 == at);
-        if table.columns_that_reach_out().any(is_changed)
+        let is_changed = |at: usize| assignments.iter().any(|it| it.0 == at);
+        if !stays_in_its_row(table, is_changed)
             || rules.generated.iter().any(|(_, value)| value.reads(|slot| is_changed(slot.0)))
         {
             return None;

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use baton_catalog::Routine;
 
 pub use addition::Additive;
+pub(crate) use addition::stays_in_its_row;
 pub use catalog::Lookup;
 pub use collation::Collated;
 pub use expr::*;

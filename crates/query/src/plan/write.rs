@@ -156,6 +156,12 @@ pub struct Change {
     pub additive: Option<super::Additive>,
 }
 
+impl Change {
+    pub fn weakest_lock(&self) -> RowLock {
+        if self.assignments.is_some() { RowLock::NoKeyUpdate } else { RowLock::Update }
+    }
+}
+
 impl Rules {
     pub fn with_partitions(&self) -> impl Iterator<Item = &Self> {
         std::iter::once(self).chain(&self.partitions)

@@ -141,11 +141,6 @@ impl Runner {
                     }
                 };
                 caller.note_plan();
-                if !plan.prepared.is_blind()
-                    && !baton_host::planted!("rule-25-addition-before-a-read")
-                {
-                    statement.leave_tail().or_sql()?;
-                }
                 if !plan.prepared.may_write() {
                     env.last_read.replace(Some(statement.clone()));
                 } else if call.is_whole {

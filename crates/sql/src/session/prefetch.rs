@@ -94,10 +94,7 @@ impl Conversation<'_> {
         if may_add && guesses.len() == binds.len() {
             self.tail = Tail::of(&guesses, |at| self.link.prefetched - binds[at]);
         }
-        let follow = |trip: &Trip| {
-            env.transaction().set_course(trip.course == Course::Posting);
-            self.tail.foresee_posts(env);
-        };
+        let follow = |trip: &Trip| self.tail.set_course(env, trip.course);
         let may_leave = routed.inspect(follow).is_some();
         let trip = {
             let mut fetching = pin!(env.fetch_together(&guesses, commits));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_query::Command;
-use baton_transactions::{Course, Isolation};
+use baton_transactions::{Course, Isolation, Tree};
 use baton_values::Value;
 use smallvec::SmallVec;
 
@@ -56,17 +56,16 @@ impl Tail {
         Self(steps.collect())
     }
 
-    /// Call this before the pipeline fetches its leaves, so that it leaves out those that take posts.
-    pub fn foresee_posts(&self, env: &Environment) {
-        if env.service.database.takes_additions() {
-            self.foresee(env);
-        }
+    /// Lets the pipeline leave the leaves that take posts unfetched.
+    pub fn set_course(&self, env: &Environment, course: Course) {
+        let rows = env.service.database.takes_additions().then(|| self.rows(env));
+        env.transaction().set_course(course == Course::Posting, rows.into_iter().flatten());
     }
 
-    fn foresee(&self, env: &Environment) {
-        for Step { plan, params, .. } in &self.0 {
-            baton_query::foresee(env, &plan.prepared, params, &env.transaction());
-        }
+    fn rows(&self, env: &Environment) -> impl Iterator<Item = (Tree, Vec<u8>)> {
+        self.0
+            .iter()
+            .flat_map(|it| baton_query::possible_additions(env, &it.plan.prepared, &it.params))
     }
 
     /// Call this just before the statement at each position. If anything is in doubt, that takes its lock.
@@ -85,7 +84,7 @@ impl Tail {
             && env.deferred.is_empty()
             && let Ok(Some(())) = Box::pin(baton_host::timeout(CHECK_FOR, self.check_plans(env))).await
         {
-            std::mem::take(self).begin(env);
+            env.transaction().begin_tail(std::mem::take(self).rows(env));
             return true;
         }
         self.0.remove(0);
@@ -100,11 +99,6 @@ impl Tail {
         }
         Some(())
     }
-
-    fn begin(self, env: &Environment) {
-        env.transaction().begin_tail();
-        self.foresee(env);
-    }
 }
 
 impl Environment {
@@ -117,10 +111,9 @@ impl Environment {
         let Some(mut route) = self.service.database.route() else { return };
         let may_add = self.transaction().isolation() == Isolation::ReadCommitted;
         baton_query::add_to_route(self, &plan.prepared, params, may_add, &mut route);
-        self.transaction().set_course(route.course() == Course::Posting);
-        tail.foresee_posts(self);
+        tail.set_course(self, route.course());
         if self.transaction().foresees_additions() {
-            tail.begin(self);
+            self.transaction().begin_tail(tail.rows(self));
         }
     }
 }

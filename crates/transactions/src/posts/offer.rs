@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 
 use super::Posted;
+use super::outlook::MayWait;
 use crate::commit::knowledge::LATEST;
 use crate::commit::pipeline::Dependency;
 use crate::locks::deadlock::Awaited;
@@ -121,7 +122,12 @@ impl Offer<'_> {
 
     /// Waits, with no lock, for as long as the answer depends on open additions. Give it the same `so_far`
     /// each time, so that an addition which a lock has barred in between doesn't begin anew.
-    pub async fn outwait_doubt(&self, mut added: Added, so_far: &mut Doubt) -> Result<Added> {
+    pub async fn outwait_doubt(
+        &self,
+        mut added: Added,
+        so_far: &mut Doubt,
+        _: MayWait,
+    ) -> Result<Added> {
         let (transaction, &Self { tree, key, .. }) = (self.statement.transaction(), self);
         let since = *so_far.since.get_or_insert_with(baton_host::now);
         let (connection, mut awaited) = (transaction.connection(), Awaited::default());
@@ -151,12 +157,6 @@ impl Offer<'_> {
             (is_repeat, so_far.waits) = (added == doubt, so_far.waits + 1);
         }
         Ok(added)
-    }
-
-    /// Call this before the update takes the row's lock after all.
-    pub fn give_up(self) {
-        rare!("addition: it needs the lock");
-        self.statement.transaction().node().note_unfit(self.tree, self.key);
     }
 
     fn request(&self, wait: Wait) -> Request<'_> {

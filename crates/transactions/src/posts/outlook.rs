@@ -4,13 +4,13 @@
 //! unless its column is reservable, it is made as an addition only in a pipeline's *tail*, where no
 //! statement is expected to read any more. If one does after all, the tail is run again with locks.
 
-use baton_host::planted;
+use baton_host::{planted, rare};
 use baton_tree::Tree;
 use smallvec::SmallVec;
 
 use super::offer::{Ground, Offer};
 use crate::spans::Key;
-use crate::{Addition, Error, Isolation, Result, Statement, Transaction, Usage};
+use crate::{Addition, Isolation, Statement, Transaction, Usage};
 
 /// Each addition is remembered by itself until its transaction ends, where locks are kept as ranges.
 const MOST_ADDITIONS: usize = 4096;
@@ -37,30 +37,32 @@ pub struct Outlook {
 }
 
 impl Transaction {
-    /// Call this before the pipeline gathers its leaves, and again if the plan may have changed
-    /// meanwhile. It then stops waiting for the leaves that it can post to.
+    /// The pipeline will not gather the leaves that it can post to, among them those of `rows`, which its tail updates.
     ///
-    /// A row stays foreseen, though its home may no longer be found. Its leaf has not been fetched, so a
-    /// pipeline that forgot it would think that it could dash, and would lock a hot row.
-    pub fn set_course(&self, may_post: bool) {
-        let mut outlook = self.0.outlook.borrow_mut();
-        (outlook.may_post, outlook.revision) = (may_post, outlook.revision + 1);
-        if planted!("rerouted-pipeline-forgets-its-additions") {
-            outlook.foreseen.clear();
+    /// A row stays foreseen if the course is set again, though its home may no longer be found. Its leaf has not
+    /// been fetched, so a pipeline that forgot it would think that it could dash, and would lock a hot row.
+    pub fn set_course(&self, may_post: bool, rows: impl IntoIterator<Item = (Tree, Vec<u8>)>) {
+        {
+            let mut outlook = self.0.outlook.borrow_mut();
+            (outlook.may_post, outlook.revision) = (may_post, outlook.revision + 1);
+            if planted!("rerouted-pipeline-forgets-its-additions") {
+                outlook.foreseen.clear();
+            }
         }
+        self.foresee(rows);
     }
 
-    /// Call this for each update of the tail after [`Self::set_course`], and again after
-    /// [`Self::begin_tail`].
-    pub fn foresee(&self, tree: Tree, key: &[u8]) {
-        let mut outlook = self.0.outlook.borrow_mut();
-        if !is_among(&outlook.foreseen, tree, key)
-            && self
-                .node()
-                .placement_of(tree, key)
-                .map_or(outlook.is_in_tail, |it| it.takes_additions)
-        {
-            outlook.foreseen.push((tree, key.into()));
+    fn foresee(&self, rows: impl IntoIterator<Item = (Tree, Vec<u8>)>) {
+        for (tree, key) in rows {
+            let mut outlook = self.0.outlook.borrow_mut();
+            if !is_among(&outlook.foreseen, tree, &key)
+                && self
+                    .node()
+                    .placement_of(tree, &key)
+                    .map_or(outlook.is_in_tail, |it| it.takes_additions)
+            {
+                outlook.foreseen.push((tree, key[..].into()));
+            }
         }
     }
 
@@ -68,12 +70,12 @@ impl Transaction {
         !self.0.outlook.borrow().foreseen.is_empty()
     }
 
-    /// Says that the transaction will read nothing more before it commits.
-    pub fn begin_tail(&self) {
-        let mut outlook = self.0.outlook.borrow_mut();
-        outlook.is_in_tail = true;
-        outlook.foreseen.clear();
+    /// Says that the transaction will read nothing more before it commits, and will update these rows.
+    pub fn begin_tail(&self, rows: impl IntoIterator<Item = (Tree, Vec<u8>)>) {
+        self.0.outlook.borrow_mut().is_in_tail = true;
+        self.0.outlook.borrow_mut().foreseen.clear();
         self.0.marks.borrow_mut().begin_tail();
+        self.foresee(rows);
     }
 
     /// Has its further updates take their locks. Says whether the tail has made any addition, which the
@@ -107,15 +109,70 @@ impl Transaction {
     }
 }
 
+/// The tail's additions must be undone, and its updates run again with locks (rule 25).
+#[derive(Debug)]
+pub struct NeedsLocks;
+
+/// Shows that the tail has made no addition which a transaction that is waited for could have passed.
+pub struct MayWait(());
+
+/// An update of the row with one key. It can be an addition, and [then](ByKey::with_lock) [`Locking`].
+pub struct ByKey<'a, Means = Adding> {
+    statement: &'a Statement,
+    tree: Tree,
+    key: &'a [u8],
+    means: Means,
+}
+
+pub struct Adding {
+    was_offered: bool,
+}
+
+pub struct Locking;
+
 impl Statement {
+    /// After a row was lost, an update might find that of a transaction that has passed the tail's additions, and
+    /// has also filled the lost one's key. So it is then in no tail.
+    pub fn update_by_key<'a>(&'a self, tree: Tree, key: &'a [u8]) -> Result<ByKey<'a>, NeedsLocks> {
+        if self.transaction().0.outlook.borrow().has_lost_row {
+            self.leave_tail()?;
+        }
+        Ok(ByKey { statement: self, tree, key, means: Adding { was_offered: false } })
+    }
+
+    /// For a statement that may read. A tail has one if its plan has changed during a wait.
+    pub fn leave_tail(&self) -> Result<(), NeedsLocks> {
+        if self.transaction().0.outlook.borrow().is_in_tail {
+            self.require_earlier_locks()?;
+            self.transaction().abandon_tail();
+        }
+        Ok(())
+    }
+
+    /// A read counts only under the locks that the tail's earlier updates would have taken.
+    fn require_earlier_locks(&self) -> Result<(), NeedsLocks> {
+        let has_them = self.transaction().0.outlook.borrow().unlocked.is_empty()
+            || planted!("rule-25-absence-read-without-locks");
+        if has_them { Ok(()) } else { Err(NeedsLocks) }
+    }
+}
+
+impl<Means> ByKey<'_, Means> {
+    /// Ends an update that has found no row that passes its conditions, which is a read.
+    pub fn found_nothing(self) -> Result<(), NeedsLocks> {
+        self.statement.require_earlier_locks()
+    }
+}
+
+impl<'a> ByKey<'a> {
     /// `None` if this update must take its row's lock.
-    pub fn offer<'a>(
-        &'a self,
-        (tree, key): (Tree, &'a [u8]),
+    pub fn offer(
+        &mut self,
         ground: Ground,
         addition: impl FnOnce() -> Option<Addition>,
     ) -> Option<Offer<'a>> {
-        let transaction = self.transaction();
+        let Self { statement, tree, key, .. } = *self;
+        let transaction = statement.transaction();
         let outlook = transaction.0.outlook.borrow();
         let may_add = match ground {
             _ if transaction.isolation() != Isolation::ReadCommitted => false,
@@ -126,7 +183,7 @@ impl Statement {
             }
         };
         let mut addition = may_add.then(addition)??;
-        addition.joins_since = Some(transaction.0.boundaries.borrow().last_but(self.step()).0);
+        addition.joins_since = Some(transaction.0.boundaries.borrow().last_but(statement.step()).0);
         // A transaction that was not routed as a whole is not in the planner's sample yet.
         if outlook.revision == 0
             && let Some(mut route) = transaction.connection().database().route()
@@ -134,44 +191,36 @@ impl Statement {
             route.add_row(tree, key, Usage::Add);
             route.course();
         }
-        Some(Offer { statement: self, tree, key, addition, ground, defaults: None })
+        self.means.was_offered = true;
+        Some(Offer { statement, tree, key, addition, ground, defaults: None })
     }
 
-    /// Call this before an update answers that it has found no row. That is a read, and counts only under
-    /// the locks that the tail's earlier updates would have taken (rule 25).
-    pub fn require_earlier_locks(&self) -> Result<()> {
-        let has_them = self.transaction().0.outlook.borrow().unlocked.is_empty()
-            || planted!("rule-25-absence-read-without-locks");
-        if has_them { Ok(()) } else { Err(Error::ConcurrentUpdate) }
+    pub fn leave_to_wait(&self) -> Result<MayWait, NeedsLocks> {
+        self.statement.require_earlier_locks().map(MayWait)
     }
 
-    /// Call this instead if the update has waited for its row. It then needs those locks only if another follows.
-    pub fn note_lost_row(&self) {
-        let mut outlook = self.transaction().0.outlook.borrow_mut();
-        outlook.has_lost_row |= outlook.is_in_tail;
-    }
-
-    /// Call this before an update by key. It might find the row of a transaction that has passed the tail's
-    /// additions, and has also filled the key of the lost one.
-    pub fn leave_tail_if_row_was_lost(&self) -> Result<()> {
-        let has_lost_row = self.transaction().0.outlook.borrow().has_lost_row;
-        if has_lost_row { self.leave_tail() } else { Ok(()) }
-    }
-
-    /// Call this before a statement that may read. A tail has one if its plan has changed during a wait.
-    pub fn leave_tail(&self) -> Result<()> {
-        if self.transaction().0.outlook.borrow().is_in_tail {
-            self.require_earlier_locks()?;
-            self.transaction().abandon_tail();
+    /// Fails if the tail has added to the row. Two that had both done so would wait for each other.
+    pub fn with_lock(self) -> Result<ByKey<'a, Locking>, NeedsLocks> {
+        let Self { statement, tree, key, means } = self;
+        if means.was_offered {
+            rare!("addition: it needs the lock");
+            statement.transaction().node().note_unfit(tree, key);
         }
-        Ok(())
-    }
-
-    /// Call this before an update takes its row's lock. Two tails that had both added to the row would
-    /// wait for each other.
-    pub fn require_no_addition_by_tail(&self, tree: Tree, key: &[u8]) -> Result<()> {
-        let has_added = is_among(&self.transaction().0.outlook.borrow().unlocked, tree, key)
+        let has_added = is_among(&statement.transaction().0.outlook.borrow().unlocked, tree, key)
             && !planted!("rule-25-addition-before-its-rows-lock");
-        if has_added { Err(Error::ConcurrentUpdate) } else { Ok(()) }
+        if has_added { Err(NeedsLocks) } else { Ok(ByKey { statement, tree, key, means: Locking }) }
+    }
+}
+
+impl ByKey<'_, Locking> {
+    /// If it has waited for the row, a second run would go by the same mark, and would only let others at the
+    /// tail's earlier rows. It then needs their locks only if another update follows.
+    pub fn found_it_gone(self) -> Result<(), NeedsLocks> {
+        if !self.statement.has_waited_for(self.tree, self.key) {
+            return self.found_nothing();
+        }
+        let mut outlook = self.statement.transaction().0.outlook.borrow_mut();
+        outlook.has_lost_row |= outlook.is_in_tail;
+        Ok(())
     }
 }
