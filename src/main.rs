@@ -48,6 +48,8 @@ enum Command {
     Archive(commands::archive::Options),
     /// Verify a backup, and make a new database from it
     Restore(commands::restore::Options),
+    /// Move in from a live PostgreSQL: copy it, keep the copy up to date, and cut over
+    Follow(commands::follow::Options),
     /// Evict nodes without the consent of half of them, so that fewer can carry on
     Evict(commands::evict::Options),
     /// Have two waiting mirrors go on without the third, and whatever only it holds
@@ -92,6 +94,7 @@ fn main() -> ExitCode {
         Command::Backup(options) => commands::backup::run(&options),
         Command::Archive(options) => commands::archive::run(&options),
         Command::Restore(options) => commands::restore::run(&options),
+        Command::Follow(options) => commands::follow::run(&options),
         Command::Evict(options) => commands::evict::run(&options),
         Command::Abandon(options) => commands::abandon::run(&options),
         Command::Drain(options) => commands::drain::run(&options),

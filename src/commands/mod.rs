@@ -8,6 +8,7 @@ pub mod check;
 pub mod drain;
 pub mod evict;
 pub mod finalize;
+pub mod follow;
 pub mod generate;
 pub mod node;
 pub mod proxy;

@@ -183,7 +183,7 @@ def baton_up(*more: str) -> Iterator[list[Node]]:
 
 
 @contextmanager
-def real_postgres() -> Iterator[Node]:
+def real_postgres(*settings: str) -> Iterator[Node]:
     """A new PostgreSQL 15, from Debian's folder unless POSTGRES_BIN names another."""
     programs = Path(os.environ.get("POSTGRES_BIN", "/usr/lib/postgresql/15/bin"))
     # PostgreSQL refuses to run as root.
@@ -200,7 +200,8 @@ def real_postgres() -> Iterator[Node]:
             shutil.chown(folder, owner)
         login = ["-U", node.user, "-A", "scram-sha-256", "--pwfile=password"]
         run("initdb", "--no-sync", "--locale=C", "--encoding=UTF8", *login)
-        run("pg_ctl", "-l", "log", "-o", f"-p {node.port} -k {folder}", "start")
+        options = " ".join([f"-p {node.port} -k {folder}", *(f"--{it}" for it in settings)])
+        run("pg_ctl", "-l", "log", "-o", options, "start")
         try:
             yield node
         finally:

@@ -1,0 +1,222 @@
+//! What a database says of its tables.
+
+use std::fmt::{self, Display};
+
+use baton_pgoutput::Oid;
+
+use crate::Result;
+use crate::client::Connection;
+use crate::sql::{IS_USERS, Name, literal, parse};
+
+/// A table of the source's that holds rows itself.
+#[derive(Clone, Debug)]
+pub struct Listed {
+    pub oid: Oid,
+    pub name: Name,
+    /// It differs once the table has been rewritten, which moves its rows.
+    pub file: String,
+    /// It differs after any DDL that could have changed rows without a word in the stream.
+    pub storage: String,
+}
+
+/// A domain counts as its base type.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Type {
+    pub name: Name,
+    pub modifier: i32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Column {
+    pub name: String,
+    pub ty: Type,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Plain,
+    Generated,
+    /// `GENERATED ALWAYS AS IDENTITY`, which an update can't set.
+    Identity,
+}
+
+#[derive(Debug, Default)]
+pub struct Shape {
+    pub columns: Vec<Column>,
+    /// The columns of each unique index. It is `None` if some rows escape the index, or it has expressions.
+    /// The primary key comes first.
+    pub unique: Vec<Option<Vec<String>>>,
+    /// The triggers that fire in a replica's session.
+    pub triggers: Vec<String>,
+}
+
+pub async fn tables(source: &mut Connection) -> Result<Vec<Listed>> {
+    let sql = format!(
+        "SELECT c.oid, n.nspname, c.relname, c.relfilenode, (
+             SELECT md5(string_agg(a.xmin::text, ' ' ORDER BY a.attnum))
+             FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0)
+         FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+         WHERE c.relkind = 'r' AND {IS_USERS} ORDER BY c.relpages DESC, c.oid"
+    );
+    let listed = |[oid, schema, name, file, columns]: [String; 5]| {
+        let storage = format!("{file} {columns}");
+        Ok(Listed { oid: parse(&oid)?, name: Name { schema, name }, file, storage })
+    };
+    source.rows(&sql).await?.into_iter().map(listed).collect()
+}
+
+impl Shape {
+    /// `None` if there is no such table.
+    pub async fn read(server: &mut Connection, table: &Name) -> Result<Option<Self>> {
+        let sql = format!(
+            "SELECT oid FROM pg_catalog.pg_class
+             WHERE oid = pg_catalog.to_regclass({}) AND relkind IN ('r', 'p')",
+            literal(table)
+        );
+        let Some([oid]) = server.rows(&sql).await?.pop() else { return Ok(None) };
+        let mut shape = Self::default();
+        let types = "pg_catalog.pg_type t JOIN pg_catalog.pg_namespace n ON n.oid = t.typnamespace";
+        let sql = format!(
+            "SELECT a.attnum, a.attname, a.atttypmod, a.attnotnull, a.attgenerated, a.attidentity,
+                 n.nspname, t.typname, t.typbasetype
+             FROM pg_catalog.pg_attribute a, {types}
+             WHERE a.attrelid = {oid} AND a.attnum > 0 AND NOT a.attisdropped AND t.oid = a.atttypid
+             ORDER BY a.attnum"
+        );
+        let mut never_null = Vec::new();
+        for row in server.rows(&sql).await? {
+            let [
+                number,
+                column,
+                modifier,
+                not_null,
+                generated,
+                identity,
+                mut schema,
+                mut name,
+                mut base,
+            ] = row;
+            while base != "0" {
+                let sql = format!(
+                    "SELECT n.nspname, t.typname, t.typbasetype FROM {types} WHERE t.oid = {base}"
+                );
+                [schema, name, base] = server.one(&sql).await?;
+            }
+            let kind = match (&*generated, &*identity) {
+                ("", "a") => Kind::Identity,
+                ("", _) => Kind::Plain,
+                _ => Kind::Generated,
+            };
+            never_null.extend((not_null == "t").then(|| (number, column.clone())));
+            let ty = Type { name: Name { schema, name }, modifier: parse(&modifier)? };
+            shape.columns.push(Column { name: column, ty, kind });
+        }
+        let sql = format!(
+            "SELECT indkey, indnkeyatts, indisvalid AND indimmediate AND indpred IS NULL
+             FROM pg_catalog.pg_index WHERE indrelid = {oid} AND indisunique
+             ORDER BY indisprimary DESC, indexrelid"
+        );
+        for [numbers, count, is_whole] in server.rows(&sql).await? {
+            let named = |number| Some(never_null.iter().find(|it| it.0 == number)?.1.clone());
+            let columns: Option<_> = numbers.split(' ').take(parse(&count)?).map(named).collect();
+            shape.unique.push(columns.filter(|_| is_whole == "t"));
+        }
+        let sql = format!(
+            "SELECT tgname FROM pg_catalog.pg_trigger
+             WHERE tgrelid = {oid} AND tgenabled IN ('A', 'R') AND NOT tgisinternal"
+        );
+        shape.triggers = server.rows(&sql).await?.into_iter().map(|[name]| name).collect();
+        Ok(Some(shape))
+    }
+
+    /// The sets of columns that each name one row.
+    pub fn keys(&self) -> impl Iterator<Item = &Vec<String>> {
+        self.unique.iter().flatten()
+    }
+}
+
+pub async fn is_empty(server: &mut Connection, table: &Name) -> Result<bool> {
+    Ok(server.run(&format!("SELECT FROM {table} LIMIT 1")).await? == 0)
+}
+
+impl Type {
+    fn built_in(&self) -> &str {
+        if self.name.schema == "pg_catalog" { &self.name.name } else { "" }
+    }
+
+    /// Those of a `numeric`.
+    fn precision_and_scale(&self) -> (i32, i32) {
+        ((self.modifier - 4) >> 16, (self.modifier - 4) & 0xffff)
+    }
+
+    /// Whether a column of this type takes every value of the other, and prints it the same. So a column
+    /// may be widened on the target first.
+    pub fn holds(&self, other: &Self) -> bool {
+        let is_unbounded = self.modifier < 0;
+        let is_longer = is_unbounded || (0..=self.modifier).contains(&other.modifier);
+        match (self.built_in(), other.built_in()) {
+            ("text", _) | ("int8", "int4" | "int2") | ("int4", "int2") => true,
+            ("numeric", "int8" | "int4" | "int2") | ("varchar", "text") => is_unbounded,
+            _ if self.name != other.name => false,
+            ("numeric", _) => {
+                is_unbounded
+                    || is_longer && self.precision_and_scale().1 == other.precision_and_scale().1
+            }
+            ("varchar" | "varbit" | "time" | "timestamp" | "timestamptz", _) => is_longer,
+            _ => self.modifier == other.modifier,
+        }
+    }
+}
+
+impl Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (element, brackets) = match self.built_in() {
+            "" => return self.name.fmt(f),
+            name => name.strip_prefix('_').map_or((name, ""), |element| (element, "[]")),
+        };
+        let modifier = match (element, self.precision_and_scale()) {
+            _ if self.modifier < 0 => String::new(),
+            ("numeric", (precision, scale)) => format!("({precision}, {scale})"),
+            ("varchar" | "bpchar", _) => format!("({})", self.modifier - 4),
+            _ => format!("({})", self.modifier & 0xffff),
+        };
+        write!(f, "{element}{modifier}{brackets}")
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+
+    pub fn built_in(name: &str, modifier: i32) -> Type {
+        Type { name: Name { schema: "pg_catalog".into(), name: name.into() }, modifier }
+    }
+
+    #[test]
+    fn a_type_holds_only_what_it_would_not_round_or_pad() {
+        let numeric =
+            |precision: i32, scale: i32| built_in("numeric", (precision << 16 | scale) + 4);
+        let plain = |name| built_in(name, -1);
+        for (wide, narrow) in [
+            (plain("int8"), plain("int4")),
+            (plain("numeric"), numeric(9, 2)),
+            (numeric(12, 2), numeric(9, 2)),
+            (built_in("varchar", 24), built_in("varchar", 14)),
+            (plain("timestamp"), built_in("timestamp", 3)),
+            (plain("text"), plain("macaddr")),
+        ] {
+            assert!(wide.holds(&narrow) && wide.holds(&wide), "{wide}");
+            assert!(!narrow.holds(&wide), "{narrow}");
+        }
+        for (one, other) in [
+            (numeric(12, 4), numeric(9, 2)),
+            (built_in("bpchar", 9), built_in("bpchar", 7)),
+            (plain("timestamptz"), plain("timestamp")),
+            (plain("float8"), plain("float4")),
+            (plain("jsonb"), plain("json")),
+        ] {
+            assert!(!one.holds(&other) && !other.holds(&one), "{one} and {other}");
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! The first copy.
+//!
+//! Tables are copied in ranges of their blocks, side by side, at one snapshot of the source. A range is one
+//! transaction on the target, which records it, so it can be tried again after a lost connection. A finished table is
+//! recorded with its snapshot's position. A new run empties the others, and copies them at a newer snapshot.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use baton_pgoutput::{Lsn, Oid};
+use futures::future::try_join_all;
+
+use crate::catalog::{self, Listed, Shape};
+use crate::client::{Connection, Purpose};
+use crate::failure::stop;
+use crate::progress::{Phase, Progress};
+use crate::source::{self, Snapshot};
+use crate::sql::{Name, literal, parse};
+use crate::table::{Described, Table};
+use crate::{Failure, Follower, Outage, Result};
+
+/// 16 MiB, in PostgreSQL's usual blocks.
+const RANGE_BLOCKS: u64 = 2048;
+const MESSAGE_BYTES: usize = 64 << 10;
+
+struct Job {
+    listed: Listed,
+    table: Table,
+    ranges: u64,
+    ranges_left: Cell<u64>,
+}
+
+struct Copy<'a> {
+    progress: &'a Progress,
+    snapshot: Snapshot,
+    position: Lsn,
+    rows: Cell<u64>,
+    ranges: Cell<u64>,
+}
+
+/// Call this before the reading transaction ends. A rewritten table looks empty to an older snapshot, and
+/// holding locks against that would stop the source's writers behind any DDL.
+pub async fn require_same_file(source: &mut Connection, table: &Listed) -> Result<()> {
+    match source.one(&format!("SELECT pg_relation_filenode({})", literal(&table.name))).await? {
+        [file] if file == table.file => Ok(()),
+        _ => Err(Failure::passing(format!(
+            "{} was rewritten on the source while it was read",
+            table.name
+        ))),
+    }
+}
+
+/// Makes the slot, or else finds it sound.
+async fn snapshot(
+    follower: &Follower,
+    progress: &mut Progress,
+    source: &mut Connection,
+) -> Result<(Snapshot, Lsn)> {
+    if progress.position != Lsn::default() {
+        source::require_no_gap(source, progress).await?;
+        return Snapshot::of_slot(follower, None).await;
+    }
+    source::release(follower, progress).await?;
+    let version = source::version(source).await?;
+    source.run(&source::create_publication(&progress.name(), version)).await?;
+    progress.publication = source::publication(source, progress).await?;
+    let (snapshot, position) = Snapshot::of_slot(follower, Some(&progress.name())).await?;
+    progress.position = position;
+    Ok((snapshot, position))
+}
+
+/// Empties the tables whose copy was left unfinished, and returns the others.
+async fn clear(target: &mut Connection) -> Result<Vec<Oid>> {
+    let sql = "SELECT source_oid, schema_name, table_name, copied_at FROM baton_follow.tables";
+    let mut finished = Vec::new();
+    for [oid, schema, name, copied_at] in target.rows(sql).await? {
+        let name = Name { schema, name };
+        if !copied_at.is_empty() {
+            finished.push(parse(&oid)?);
+        } else if Shape::read(target, &name).await?.is_some()
+            && !catalog::is_empty(target, &name).await?
+        {
+            let sql =
+                format!("SELECT FROM pg_constraint WHERE confrelid = {}::regclass", literal(&name));
+            let verb = if target.run(&sql).await? == 0 { "TRUNCATE" } else { "DELETE FROM" };
+            target.run(&format!("{verb} ONLY {name}")).await?;
+        }
+    }
+    Ok(finished)
+}
+
+async fn job(source: &mut Connection, target: &mut Connection, listed: Listed) -> Result<Job> {
+    let Listed { oid, name, .. } = &listed;
+    let table = Table::new(
+        &Described::read(source, &listed).await?,
+        Shape::read(target, name).await?.as_ref(),
+    )?;
+    if !catalog::is_empty(target, name).await? {
+        stop!("{name} has yet to be copied, and has rows on the target");
+    }
+    let (schema, name) = (literal(&name.schema), literal(&name.name));
+    target.run(&format!(
+        "DELETE FROM baton_follow.tables WHERE source_oid = {oid}; INSERT INTO baton_follow.tables VALUES ({oid}, {schema}, {name})"
+    )).await?;
+    let sql =
+        format!("SELECT coalesce(pg_relation_size({oid}), 0) / current_setting('block_size')::int");
+    let ranges = parse::<u64>(&source.one::<1>(&sql).await?[0])?.div_ceil(RANGE_BLOCKS).max(1);
+    Ok(Job { listed, table, ranges, ranges_left: ranges.into() })
+}
+
+pub async fn copy(follower: &Follower, progress: &mut Progress) -> Result<()> {
+    let mut source = follower.source.connect(Purpose::Reading).await?;
+    let (snapshot, position) = snapshot(follower, progress, &mut source).await?;
+    snapshot.enter(&mut source).await?;
+    let (mut target, mut jobs) = (follower.writer(None).await?, Vec::new());
+    target.run("BEGIN").await?;
+    progress.store(&mut target).await?;
+    let finished = clear(&mut target).await?;
+    for listed in
+        catalog::tables(&mut source).await?.into_iter().filter(|it| !finished.contains(&it.oid))
+    {
+        jobs.push(job(&mut source, &mut target, listed).await?);
+    }
+    target.run("COMMIT").await?;
+    drop((source, target));
+    follower.say(format_args!(
+        "copying {} tables, after {} that are done",
+        jobs.len(),
+        finished.len()
+    ));
+
+    let copy = Copy { progress, snapshot, position, rows: 0.into(), ranges: 0.into() };
+    let ranges = RefCell::new(
+        jobs.iter().flat_map(|job| (0..job.ranges).map(move |range| (job, range))).enumerate(),
+    );
+    let next = || ranges.borrow_mut().next();
+    let work = async |_| {
+        let (mut reader, mut writer) = (None, None);
+        while let Some((number, (job, range))) = next() {
+            let mut outage = Outage::default();
+            loop {
+                let mut source = match reader.take() {
+                    Some(kept) => kept,
+                    None => follower.source.connect(Purpose::Reading).await?,
+                };
+                copy.snapshot.enter(&mut source).await?;
+                let attempt = async {
+                    let mut target = follower.writer(writer.take()).await?;
+                    copy.range(&mut source, &mut target, number, job, range).await.map(|()| target)
+                };
+                match attempt.await {
+                    Ok(target) => {
+                        require_same_file(&mut source, &job.listed).await?;
+                        source.run("ROLLBACK").await?;
+                        (reader, writer) = (Some(source), Some(target));
+                        break;
+                    }
+                    Err(failure) if failure.is_passing() => {
+                        outage.wait_out(follower, failure).await?
+                    }
+                    Err(failure) => {
+                        return Err(failure.during(format_args!("copying {}", job.table.name)));
+                    }
+                }
+            }
+            copy.ranges.update(|count| count + 1);
+            job.ranges_left.update(|count| count - 1);
+            while job.ranges_left.get() == 0
+                && let Err(failure) = copy.record(follower, &mut writer, job).await
+            {
+                outage.wait_out(follower, failure).await?;
+            }
+        }
+        Ok(())
+    };
+    let show = async {
+        let all: u64 = jobs.iter().map(|job| job.ranges).sum();
+        loop {
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            follower.say(format_args!(
+                "copied {} rows, about {}%",
+                copy.rows.get(),
+                copy.ranges.get() * 100 / all.max(1)
+            ));
+        }
+    };
+    tokio::select! {
+        ending = try_join_all((0..follower.options.jobs).map(work)) => drop(ending?),
+        () = show => {}
+    }
+    follower.say(format_args!("copied {} rows", copy.rows.get()));
+    drop(copy);
+
+    let mut target = follower.writer(None).await?;
+    // Those that are left were dropped on the source, and their changes aren't wanted.
+    let rest = format!(
+        "UPDATE baton_follow.tables SET copied_at = {} WHERE copied_at IS NULL",
+        position.0
+    );
+    target.run(&format!("BEGIN; DELETE FROM baton_follow.ranges; {rest}")).await?;
+    progress.phase = Phase::Building;
+    progress.store(&mut target).await?;
+    target.run("COMMIT").await.map(drop)
+}
+
+impl Copy<'_> {
+    async fn range(
+        &self,
+        source: &mut Connection,
+        target: &mut Connection,
+        number: usize,
+        job: &Job,
+        range: u64,
+    ) -> Result<()> {
+        let record = format!(
+            "BEGIN; INSERT INTO baton_follow.ranges VALUES ({}, {number}) ON CONFLICT DO NOTHING",
+            self.progress.epoch
+        );
+        if target.run(&record).await? == 0 {
+            return target.run("ROLLBACK").await.map(drop);
+        }
+        let (name, columns, start) =
+            (&job.table.name, job.table.written_names(), range * RANGE_BLOCKS);
+        let mut blocks = format!("ctid >= '({start},0)'");
+        if range + 1 < job.ranges {
+            blocks += &format!(" AND ctid < '({},0)'", start + RANGE_BLOCKS);
+        }
+        source
+            .start_copy(&format!(
+                "COPY (SELECT {columns} FROM ONLY {name} WHERE {blocks}) TO STDOUT"
+            ))
+            .await?;
+        target.start_copy(&format!("COPY {name} ({columns}) FROM STDIN")).await?;
+        let (mut lines, mut rows) = (Vec::with_capacity(2 * MESSAGE_BYTES), 0);
+        loop {
+            let line = source.line().await?;
+            lines.extend_from_slice(line.as_deref().unwrap_or_default());
+            if lines.len() >= MESSAGE_BYTES || line.is_none() {
+                for part in lines.chunks(2 * MESSAGE_BYTES) {
+                    target.put(b'd', |out| out.extend_from_slice(part));
+                    target.send().await?;
+                }
+                lines.clear();
+            }
+            if line.is_none() {
+                break;
+            }
+            rows += 1;
+        }
+        let taken = target.end_copy().await?;
+        if taken != rows {
+            stop!("the source has sent {rows} rows, and the target has taken {taken}");
+        }
+        self.progress.commit(target).await?;
+        self.rows.update(|count| count + rows);
+        Ok(())
+    }
+
+    async fn record(
+        &self,
+        follower: &Follower,
+        kept: &mut Option<Connection>,
+        job: &Job,
+    ) -> Result<()> {
+        let (mut target, Listed { oid, storage, .. }) =
+            (follower.writer(kept.take()).await?, &job.listed);
+        let (position, storage) = (self.position.0, literal(storage));
+        target.run(&format!("BEGIN; UPDATE baton_follow.tables SET copied_at = {position}, storage = {storage} WHERE source_oid = {oid}")).await?;
+        self.progress.commit(&mut target).await?;
+        *kept = Some(target);
+        Ok(())
+    }
+}

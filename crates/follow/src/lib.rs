@@ -1,0 +1,326 @@
+//! `baton follow`: copies a live PostgreSQL database, and keeps the copy up to date until the cut-over.
+//!
+//! A move goes through the phases of its [progress row](progress): the [schema] is tried and made, the rows are
+//! [copied](copy), the indexes are built, the stream is [applied](apply), and the move is [finished](finish). All that
+//! must last is on the target, so a follower may die at any moment, and every run starts by reading that row.
+//!
+//! It speaks only PostgreSQL's protocol, to both sides, and knows nothing of Baton's engine.
+
+#![allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_types,
+    reason = "it is a client of real servers"
+)]
+
+mod apply;
+mod catalog;
+mod client;
+mod compare;
+mod copy;
+mod failure;
+mod finish;
+mod progress;
+mod schema;
+mod source;
+mod sql;
+mod table;
+mod turn;
+
+use std::cell::Cell;
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::time::Duration;
+
+use baton_pgoutput::Lsn;
+use tokio::time::Instant;
+
+use self::apply::{Standing, apply};
+pub use self::client::{Address, Tls};
+use self::client::{Connection, Purpose, Server, Side};
+use self::compare::Moment;
+use self::failure::stop;
+pub use self::failure::{Failure, Result};
+use self::progress::{Phase, Progress};
+use self::source::Snapshot;
+use self::sql::{list, parse};
+use self::turn::Turns;
+
+const NO_WAY_BACK: &str = "Baton can't be followed yet";
+/// How long a server may be out of reach before it has ever answered, and for a goal that someone waits for.
+const FIRST_PATIENCE: Duration = Duration::from_secs(10);
+const VISITORS_PATIENCE: Duration = Duration::from_secs(60);
+/// How often the resident listens for a visitor, and how often it says where it stands.
+const LISTENING: Duration = Duration::from_millis(100);
+const REPORTING: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goal {
+    /// Only lists what stands in the way.
+    Check,
+    Follow,
+    Compare,
+    Finish {
+        compares: bool,
+        accepts_schema: bool,
+    },
+    /// Removes the slot, the publication and the record of the move.
+    Abandon,
+}
+
+pub struct Options {
+    pub goal: Goal,
+    /// How many sessions of the target work at once.
+    pub jobs: usize,
+    pub pg_dump: PathBuf,
+    /// A script to use in place of `pg_dump`'s.
+    pub schema: Option<String>,
+    pub tls: Tls,
+    /// Shows the operator a line.
+    pub say: fn(&dyn Display),
+}
+
+struct Follower {
+    source: Rc<Server>,
+    target: Rc<Server>,
+    options: Options,
+    /// How long an outage is waited out.
+    patience: Cell<Duration>,
+    has_resided: Cell<bool>,
+}
+
+/// Failures in a row that may pass.
+#[derive(Default)]
+struct Outage {
+    /// When the first came, and the last.
+    span: Option<(Instant, Instant)>,
+    said: String,
+}
+
+/// Works towards the goal, through any failure that may pass. It may be dropped at any moment.
+pub async fn run(source: Address, target: Address, options: Options) -> Result<()> {
+    if source.hosts.len() > 1 {
+        stop!("the source's URL must name one host");
+    }
+    let follower = Follower {
+        source: Server::new(source, Side::Source, options.tls)?,
+        target: Server::new(target, Side::Target, options.tls)?,
+        options,
+        patience: FIRST_PATIENCE.into(),
+        has_resided: false.into(),
+    };
+    let mut outage = Outage::default();
+    while let Err(failure) = follower.attempt().await {
+        outage.wait_out(&follower, failure).await?;
+    }
+    Ok(())
+}
+
+impl Outage {
+    /// Returns the failure if it won't pass, or hasn't in time.
+    async fn wait_out(&mut self, follower: &Follower, failure: Failure) -> Result<()> {
+        if !failure.is_passing() {
+            return Err(failure);
+        }
+        let now = Instant::now();
+        let goes_on = self.span.filter(|(_, last)| now < *last + VISITORS_PATIENCE);
+        let lasted = now - self.span.insert((goes_on.map_or(now, |it| it.0), now)).0;
+        if lasted > follower.patience.get() {
+            return Err(Failure::lasting(failure));
+        }
+        if goes_on.is_none() || self.said != failure.to_string() {
+            self.said = failure.to_string();
+            follower.say(format_args!("{failure}; trying again"));
+        }
+        tokio::time::sleep((lasted / 8).clamp(Duration::from_millis(20), Duration::from_secs(2)))
+            .await;
+        Ok(())
+    }
+}
+
+impl Follower {
+    fn say(&self, line: impl Display) {
+        (self.options.say)(&line);
+    }
+
+    /// The last line of a run that has reached its goal.
+    fn conclude(&self, line: impl Display) -> Result<()> {
+        self.say(line);
+        Ok(())
+    }
+
+    async fn writer(&self, kept: Option<Connection>) -> Result<Connection> {
+        match kept {
+            Some(target) => Ok(target),
+            None => self.target.connect(Purpose::Writing).await,
+        }
+    }
+
+    async fn attempt(&self) -> Result<()> {
+        let goal = self.options.goal;
+        let mut source = self.source.connect(Purpose::Reading).await?;
+        if source.is_baton {
+            stop!("the source is Baton, and {NO_WAY_BACK}. To move data out of it, use pg_dump");
+        }
+        let mut target = self.target.connect(Purpose::Reading).await?;
+        self.patience.set(if goal == Goal::Follow { Duration::MAX } else { VISITORS_PATIENCE });
+        if matches!(goal, Goal::Check | Goal::Follow) {
+            schema::set_up(self, &mut source, &mut target).await?;
+        }
+        let Some(mut progress) = Progress::read(&mut target).await? else {
+            return match goal {
+                Goal::Check => self.conclude("nothing stands in the way of the move"),
+                _ => stop!("the target follows nothing: it has no table baton_follow.progress"),
+            };
+        };
+        let identity = source::identity(self).await?;
+        if identity != progress.source
+            && (goal != Goal::Abandon || !source::is_same_database(&identity, &progress.source))
+        {
+            stop!(
+                "the target follows another source ({}) than this one ({identity})",
+                progress.source
+            );
+        }
+        let mut turns = Turns::new(source, &progress);
+        match (goal, progress.phase) {
+            (Goal::Check, _) => return self.check_schemas(&mut turns.source, &mut target).await,
+            (Goal::Abandon, _) => return self.abandon(&progress, &mut turns, &mut target).await,
+            (Goal::Follow, Phase::Finished) if !self.has_resided.get() => {
+                stop!("this move was finished, so nothing more is applied")
+            }
+            (Goal::Follow, _) => return self.reside(progress, turns).await,
+            (_, Phase::Copying | Phase::Building) => {
+                stop!(
+                    "the first copy has not ended: run `baton follow` until it prints \"following\""
+                )
+            }
+            (_, Phase::Following | Phase::Finished) => turns.visit().await?,
+        }
+        progress.claim(&mut target).await?;
+        if goal == Goal::Compare {
+            return self.compare(&progress, &mut turns).await;
+        } else if progress.phase != Phase::Finished {
+            finish::finish(self, &mut progress, &mut turns.source).await?;
+        }
+        finish::tidy(self, &progress, &mut turns.source).await
+    }
+
+    /// Follows until the move is finished.
+    async fn reside(&self, mut progress: Progress, mut turns: Turns) -> Result<()> {
+        // A session of our own may linger until the source's keepalives have failed.
+        turns.reside(if self.has_resided.get() { 60 } else { 5 }).await?;
+        self.has_resided.set(true);
+        loop {
+            turns.take().await?;
+            progress.claim(&mut self.target.connect(Purpose::Reading).await?).await?;
+            if progress.phase == Phase::Finished {
+                return self.conclude("finished: another command has made the cut-over");
+            }
+            if progress.phase == Phase::Copying {
+                copy::copy(self, &mut progress).await?;
+            }
+            if progress.phase == Phase::Building {
+                self.build(&mut progress).await?;
+            }
+            let standing = Standing::new(&progress);
+            tokio::select! {
+                ending = apply(self, &progress, &standing, None) => return ending,
+                knock = self.watch(&progress, &standing, &mut turns) => knock?,
+            }
+            self.say("standing aside for a comparison or the cut-over");
+            turns.stand_aside().await?;
+        }
+    }
+
+    /// Constraints hold only once all tables have reached the moment of the last that was copied.
+    async fn build(&self, progress: &mut Progress) -> Result<()> {
+        let sql = "SELECT coalesce(max(copied_at), 0) FROM baton_follow.tables";
+        let [last] = self.target.connect(Purpose::Reading).await?.one(sql).await?;
+        let (standing, last) = (Standing::new(progress), Lsn(parse(&last)?));
+        if last > progress.position {
+            self.say("bringing the tables that were copied first up to the others");
+            apply(self, progress, &standing, Some(last)).await?;
+        }
+        schema::build(self, progress).await?;
+        (progress.phase, progress.position) = (Phase::Following, standing.position());
+        progress.store(&mut self.writer(None).await?).await
+    }
+
+    /// Reports the lag, until a visitor knocks.
+    async fn watch(
+        &self,
+        progress: &Progress,
+        standing: &Standing,
+        turns: &mut Turns,
+    ) -> Result<()> {
+        standing.started.notified().await;
+        self.say(format_args!("following from {}", progress.position));
+        let (mut since, mut before) = (Instant::now(), 0);
+        while !turns.is_wanted().await? {
+            tokio::time::sleep(LISTENING).await;
+            if since.elapsed() < REPORTING {
+                continue;
+            }
+            source::require_publication(&mut turns.source, progress).await?;
+            let sql = "SELECT pg_current_wal_flush_lsn(), (extract(epoch FROM clock_timestamp()) * 1e6)::bigint";
+            let [end, now] = turns.source.one(sql).await?;
+            let left = end.parse::<Lsn>()?.0.saturating_sub(standing.position().0).div_ceil(1000);
+            let (count, now) = (standing.transactions.get() - before, parse::<i64>(&now)?);
+            let rate = count as f64 / since.elapsed().as_secs_f64();
+            let age =
+                standing.last.get().map(|(_, time)| (now - time.unix_micros()).max(0) as f64 / 1e6);
+            let age = age
+                .map(|age| format!("; the last committed there {age:.2} s ago"))
+                .unwrap_or_default();
+            self.say(format_args!("{left} kB of the source's log behind; applying {rate:.0} transactions a second{age}"));
+            (since, before) = (Instant::now(), before + count);
+        }
+        Ok(())
+    }
+
+    async fn check_schemas(&self, source: &mut Connection, target: &mut Connection) -> Result<()> {
+        match schema::new_differences(source, target).await? {
+            none if none.is_empty() => self.conclude("the move has begun, and the schemas agree"),
+            differences => stop!(
+                "the move has begun, and the schemas differ:\n- {}",
+                list(differences, "\n- ")
+            ),
+        }
+    }
+
+    /// It needs the turn only until the target has been brought to the source's snapshot.
+    async fn compare(&self, progress: &Progress, turns: &mut Turns) -> Result<()> {
+        let snapshot = if progress.phase == Phase::Finished {
+            Snapshot::take(self.source.connect(Purpose::Reading).await?).await?
+        } else {
+            let (snapshot, position) = Snapshot::of_slot(self, None).await?;
+            apply(self, progress, &Standing::new(progress), Some(position)).await?;
+            self.say(format_args!("comparing at {position}"));
+            snapshot
+        };
+        let moment = Moment::new(self, snapshot).await?;
+        turns.leave().await?;
+        let mut differences = moment.schemas(self).await?;
+        let verdict = moment.rows(self, |_| true).await?;
+        self.target.connect(Purpose::Reading).await?.run(&list(verdict.statements, ";")).await?;
+        differences.extend(verdict.differences);
+        if !differences.is_empty() {
+            stop!("the two sides differ:\n- {}", list(differences, "\n- "));
+        }
+        self.conclude(format_args!("equal: {} rows in {} tables", verdict.rows, verdict.tables))
+    }
+
+    async fn abandon(
+        &self,
+        progress: &Progress,
+        turns: &mut Turns,
+        target: &mut Connection,
+    ) -> Result<()> {
+        turns.reside(5).await?;
+        turns.visit().await?;
+        source::release(self, progress).await?;
+        target.run("DROP SCHEMA baton_follow CASCADE").await?;
+        self.conclude("the source has no slot or publication for this target any more. The target keeps its tables")
+    }
+}

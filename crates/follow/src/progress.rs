@@ -1,0 +1,151 @@
+//! The record of a move, which lies on the target, in the schema `baton_follow`.
+//!
+//! Invariant: whatever a follower writes to the target commits together with a check of the progress row.
+//! Each follower raises the row's epoch as it starts, so an earlier one can commit nothing more. Each batch of
+//! changes moves the row's position from where the last one left it, so none is applied twice or out of turn.
+
+use baton_pgoutput::{Lsn, Time};
+
+use crate::client::{Connection, WRITER};
+use crate::failure::stop;
+use crate::sql::{literal, parse};
+use crate::{Failure, Result};
+
+const SCHEMA: &str = "CREATE SCHEMA baton_follow;
+    CREATE TABLE baton_follow.progress (
+        id int PRIMARY KEY, source text NOT NULL, phase text NOT NULL, epoch bigint NOT NULL,
+        publication text, lsn bigint, committed_at timestamptz);
+    CREATE TABLE baton_follow.tables (
+        source_oid bigint PRIMARY KEY, schema_name text NOT NULL, table_name text NOT NULL,
+        copied_at bigint, storage text);
+    CREATE TABLE baton_follow.ranges (epoch bigint, number bigint, PRIMARY KEY (epoch, number));
+    CREATE TABLE baton_follow.steps (number int PRIMARY KEY, stage text NOT NULL, statement text NOT NULL);
+    CREATE TABLE baton_follow.accepted (difference text NOT NULL);";
+
+const COLUMNS: &str = "id, source, phase, epoch, publication, coalesce(lsn, 0)";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    Copying,
+    /// All tables are copied, but perhaps at different moments, and indexes are missing.
+    Building,
+    /// The target is a prefix of the source.
+    Following,
+    Finished,
+}
+
+const PHASES: [(Phase, &str); 4] = [
+    (Phase::Copying, "copying"),
+    (Phase::Building, "building"),
+    (Phase::Following, "following"),
+    (Phase::Finished, "finished"),
+];
+
+#[derive(Clone, Debug)]
+pub struct Progress {
+    /// Tells this move from others of the same source.
+    pub id: i32,
+    /// As [`crate::source::identity`] gave it.
+    pub source: String,
+    pub phase: Phase,
+    pub epoch: i64,
+    /// As [`crate::source::publication`] gave it, once there is one.
+    pub publication: String,
+    /// The target has every transaction that committed before this. It is zero until the slot exists.
+    pub position: Lsn,
+}
+
+pub fn overtaken() -> Failure {
+    Failure::lasting("another follower has taken over")
+}
+
+impl Progress {
+    pub async fn create(target: &mut Connection, source: &str) -> Result<()> {
+        let id = "('x' || left(gen_random_uuid()::text, 7))::bit(28)::int";
+        let row = format!(
+            "INSERT INTO baton_follow.progress VALUES ({id}, {}, 'copying', 0)",
+            literal(source)
+        );
+        target.run(&format!("{SCHEMA}{row}")).await.map(drop)
+    }
+
+    pub async fn read(target: &mut Connection) -> Result<Option<Self>> {
+        if target.one("SELECT to_regclass('baton_follow.progress') IS NULL").await? == ["t"] {
+            return Ok(None);
+        }
+        Self::from_row(target.one(&format!("SELECT {COLUMNS} FROM baton_follow.progress")).await?)
+            .map(Some)
+    }
+
+    fn from_row([id, source, phase, epoch, publication, position]: [String; 6]) -> Result<Self> {
+        let Some(&(phase, _)) = PHASES.iter().find(|(_, name)| *name == phase) else {
+            stop!("baton_follow.progress has the phase {phase:?}, which this release does not know")
+        };
+        let (id, epoch, position) = (parse(&id)?, parse(&epoch)?, Lsn(parse(&position)?));
+        Ok(Self { id, source, phase, epoch, publication, position })
+    }
+
+    /// Shuts out every earlier follower. One that is frozen or cut off may hold locks, so its sessions are ended.
+    pub async fn claim(&mut self, target: &mut Connection) -> Result<()> {
+        let writers = format!("datname = current_database() AND application_name = '{WRITER}'");
+        target
+            .run(&format!("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE {writers}"))
+            .await?;
+        let sql = format!(
+            "UPDATE baton_follow.progress SET epoch = epoch + 1 WHERE id = {} RETURNING {COLUMNS}",
+            self.id
+        );
+        *self = Self::from_row(target.rows(&sql).await?.pop().ok_or_else(overtaken)?)?;
+        Ok(())
+    }
+
+    /// The name of its slot and of its publication.
+    pub fn name(&self) -> String {
+        format!("baton_follow_{}", self.id)
+    }
+
+    fn is_ours(&self) -> String {
+        format!("id = {} AND epoch = {}", self.id, self.epoch)
+    }
+
+    /// Commits the open transaction, unless another follower has started.
+    pub async fn commit(&self, target: &mut Connection) -> Result<()> {
+        let sql = format!("SELECT FROM baton_follow.progress WHERE {} FOR SHARE", self.is_ours());
+        match target.run(&sql).await? {
+            1 => target.run("COMMIT").await.map(drop),
+            _ => Err(overtaken()),
+        }
+    }
+
+    /// Stores the phase, the publication and the position.
+    pub async fn store(&self, target: &mut Connection) -> Result<()> {
+        let sql = format!(
+            "UPDATE baton_follow.progress SET phase = '{}', publication = {}, lsn = {} WHERE {}",
+            PHASES[self.phase as usize].1,
+            literal(&self.publication),
+            self.position.0,
+            self.is_ours()
+        );
+        (target.run(&sql).await? == 1).then_some(()).ok_or_else(overtaken)
+    }
+
+    /// Locks the row, and returns its position. Whoever has sent a `COMMIT` holds that lock, so this settles
+    /// the outcome of a commit whose reply was lost.
+    pub async fn lock(&self, target: &mut Connection) -> Result<Lsn> {
+        let sql =
+            format!("SELECT lsn FROM baton_follow.progress WHERE {} FOR UPDATE", self.is_ours());
+        let [position] = target.rows(&sql).await?.pop().ok_or_else(overtaken)?;
+        parse(&position).map(Lsn)
+    }
+
+    /// The compare-and-swap of the position, which must change one row.
+    pub fn advance(&self, from: Lsn, to: Lsn, committed_at: Option<Time>) -> String {
+        let time = committed_at.map_or("committed_at".into(), |time| {
+            format!("timestamptz '2000-01-01 00:00+00' + interval '{} microseconds'", time.0)
+        });
+        let (from, to, is_ours) = (from.0, to.0, self.is_ours());
+        format!(
+            "UPDATE baton_follow.progress SET lsn = {to}, committed_at = {time} WHERE {is_ours} AND lsn = {from}"
+        )
+    }
+}

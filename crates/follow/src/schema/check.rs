@@ -1,0 +1,118 @@
+//! What the source has that could not be followed, and what the operator should know before a move.
+
+use crate::client::Connection;
+use crate::sql::{IS_USERS, list, literal, quote};
+use crate::{Result, source};
+
+const OLDEST_VERSION: u32 = 15;
+
+/// Runs queries whose rows are sentences.
+async fn sentences(source: &mut Connection, queries: &[String]) -> Result<Vec<String>> {
+    Ok(source.rows::<1>(&list(queries, ";")).await?.concat())
+}
+
+pub async fn obstacles(source: &mut Connection) -> Result<Vec<String>> {
+    let version = source::version(source).await?;
+    if version < OLDEST_VERSION {
+        return Ok(vec![format!(
+            "the source is PostgreSQL {version}, and must be {OLDEST_VERSION} or later"
+        )]);
+    }
+    let tables = format!(
+        "FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'r' AND {IS_USERS}"
+    );
+    let columns = "SELECT FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped";
+    let in_identity = "a.attnum IN (SELECT unnest(indkey) FROM pg_index WHERE indexrelid = pg_get_replica_identity_index(c.oid))";
+    let unsent = match version {
+        ..18 => format!("a.attgenerated <> '' AND c.relreplident <> 'f' AND {in_identity}"),
+        _ => "a.attgenerated = 'v' AND c.relreplident = 'f'".into(),
+    };
+    let queries = [
+        "SELECT 'the source needs wal_level = logical, which takes a restart' WHERE current_setting('wal_level') <> 'logical'".into(),
+        "SELECT 'the source is a standby: follow its primary' WHERE pg_is_in_recovery()".into(),
+        "SELECT 'the source needs two free replication slots: raise max_replication_slots'
+         FROM pg_replication_slots HAVING count(*) + 2 > current_setting('max_replication_slots')::int".into(),
+        "SELECT 'the source has large objects, which are not copied' WHERE EXISTS (SELECT FROM pg_largeobject_metadata)".into(),
+        format!(
+            "SELECT format('%s has no replica identity, so its updates would fail once it is published. Give it a primary key, \
+                 or run on the source: ALTER TABLE %1$s REPLICA IDENTITY FULL', c.oid::regclass)
+             {tables} AND c.relpersistence = 'p' AND c.relreplident <> 'f' AND pg_get_replica_identity_index(c.oid) IS NULL"
+        ),
+        format!(
+            "SELECT format('%s has a generated column in its replica identity, which the source would not send. \
+                 Choose another REPLICA IDENTITY', c.oid::regclass) {tables} AND EXISTS ({columns} AND {unsent})"
+        ),
+        format!(
+            "SELECT format('%s is unlogged, so its changes would be missed. Run on the source: ALTER TABLE %1$s SET LOGGED', \
+                 c.oid::regclass) {tables} AND c.relpersistence = 'u'"
+        ),
+        format!("SELECT format('%s has no column to copy', c.oid::regclass) {tables} AND NOT EXISTS ({columns} AND a.attgenerated = '')"),
+        format!(
+            "SELECT format('%s may not read all of %s', current_user, c.oid::regclass)
+             {tables} AND (NOT has_table_privilege(c.oid, 'SELECT') OR row_security_active(c.oid))"
+        ),
+    ];
+    let mut obstacles = sentences(source, &queries).await?;
+    let publish = source::create_publication("baton_follow_trial", version);
+    match source.run(&format!("BEGIN; {publish}")).await {
+        Err(failure) if failure.is_passing() => return Err(failure),
+        ending => obstacles.extend(ending.err().map(|it| it.to_string())),
+    }
+    source.run("ROLLBACK").await.map(|_| obstacles)
+}
+
+pub async fn remarks(source: &mut Connection, target: &mut Connection) -> Result<Vec<String>> {
+    let [order] =
+        target.one("SELECT datcollate FROM pg_database WHERE datname = current_database()").await?;
+    let order = literal(order);
+    let queries = [
+        format!(
+            "SELECT format('the source sorts text by %s, and the target by %s', datcollate, {order}) FROM pg_database
+             WHERE datname = current_database() AND datcollate <> {order} AND datcollate !~ '^(C|POSIX)($|\\.)'"
+        ),
+        "SELECT format('the default %s of %s is not copied', split_part(setting, '=', 1),
+             CASE setrole WHEN 0 THEN 'the database' ELSE 'the role ' || setrole::regrole END)
+         FROM pg_db_role_setting, unnest(setconfig) setting
+         WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))".into(),
+        "SELECT format('nobody reads the slot %s, so the source keeps its log. If that move was given up, drop the slot \
+             and the publication', slot_name)
+         FROM pg_replication_slots WHERE slot_name ~ '^baton_follow_' AND NOT active".into(),
+    ];
+    sentences(source, &queries).await
+}
+
+/// The roles that own something or have rights in the source's database, with their members, unless the target
+/// has them. Returns their names, and the statements that make them, with no passwords.
+pub async fn missing_roles(
+    source: &mut Connection,
+    target: &mut Connection,
+    script: &str,
+) -> Result<(Vec<String>, Vec<String>)> {
+    // PostgreSQL keeps no record of what its first role has.
+    let [first] = source.one("SELECT quote_ident(pg_get_userbyid(10))").await?;
+    let has_something = [" ", ";"].iter().any(|end| script.contains(&format!(" {first}{end}")));
+    let sql = format!("WITH RECURSIVE used(oid) AS (
+            SELECT refobjid FROM pg_shdepend
+            WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+            UNION SELECT 10::oid WHERE {has_something} UNION SELECT m.member FROM used JOIN pg_auth_members m ON m.roleid = used.oid)
+        SELECT rolname, concat_ws(' ', CASE WHEN rolsuper THEN 'SUPERUSER' END, CASE WHEN rolcanlogin THEN 'LOGIN' END,
+            CASE WHEN rolcreatedb THEN 'CREATEDB' END, CASE WHEN rolbypassrls THEN 'BYPASSRLS' END,
+            CASE WHEN NOT rolinherit THEN 'NOINHERIT' END)
+        FROM pg_roles JOIN used USING (oid) WHERE rolname !~ '^pg_' ORDER BY 1");
+    let existing = target.rows::<1>("SELECT rolname FROM pg_roles").await?.concat();
+    let used: Vec<[String; 2]> = source.rows(&sql).await?;
+    let (mut names, mut statements) = (Vec::new(), Vec::new());
+    for [name, attributes] in used.iter().filter(|[name, _]| !existing.contains(name)) {
+        statements.push(format!("CREATE ROLE {} {attributes}", quote(name)));
+        names.push(name.clone());
+    }
+    let sql =
+        "SELECT DISTINCT pg_get_userbyid(roleid), pg_get_userbyid(member) FROM pg_auth_members";
+    for [group, member] in source.rows(sql).await? {
+        // A role that the target has already may be someone else, and so gains no members.
+        if names.contains(&group) && used.iter().any(|[name, _]| *name == member) {
+            statements.push(format!("GRANT {} TO {}", quote(&group), quote(&member)));
+        }
+    }
+    Ok((names, statements))
+}

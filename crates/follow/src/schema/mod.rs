@@ -1,0 +1,272 @@
+//! Brings the source's schema to the target.
+//!
+//! All of it is first tried in one transaction, so that everything that the target refuses is listed before anything
+//! is changed. That transaction keeps the tables, and records the steps that come after the rows.
+
+mod check;
+mod outline;
+mod script;
+
+use std::cell::RefCell;
+use std::process::Stdio;
+
+use futures::future::try_join_all;
+
+use self::outline::Outline;
+pub use self::outline::new_differences;
+pub use self::script::Stage;
+use self::script::Step;
+use crate::catalog::{self, Listed, Shape};
+use crate::client::{Connection, Purpose};
+use crate::failure::stop;
+use crate::progress::Progress;
+use crate::source::{self, Snapshot};
+use crate::sql::{abridged, list, literal};
+use crate::table::{Described, Table};
+use crate::{Failure, Follower, Goal, Outage, Result};
+
+/// What a statement gets when it names something that an earlier one has failed to make.
+const UNDEFINED: [&str; 5] = ["42P01", "42703", "42704", "42883", "3F000"];
+
+async fn dump(follower: &Follower, snapshot: &Snapshot) -> Result<String> {
+    let program = &follower.options.pg_dump;
+    let mut command = tokio::process::Command::new(program);
+    command
+        .args(["--schema-only", "--no-publications", "--no-subscriptions", "--no-tablespaces", "--no-password"])
+        .args(["--encoding=UTF8", "--exclude-schema=baton_follow", "--snapshot", snapshot.name()])
+        .envs(follower.source.address.environment())
+        .env("PGOPTIONS", "-c standard_conforming_strings=on -c bytea_output=hex -c default_transaction_read_only=on")
+        .env_remove("PGSERVICE")
+        .env_remove("PGHOSTADDR")
+        .stdin(Stdio::null())
+        .kill_on_drop(true);
+    let advice = "Name a pg_dump that is as new as the source with --pg-dump, or give its output with --schema";
+    match command.output().await {
+        Err(error) => stop!("cannot run {}: {error}. {advice}", program.display()),
+        Ok(output) if output.status.success() => {
+            String::from_utf8(output.stdout).map_err(Failure::lasting)
+        }
+        Ok(output) => stop!("{}. {advice}", abridged(&String::from_utf8_lossy(&output.stderr))),
+    }
+}
+
+/// Tries things in the target's open transaction, and lists those that are refused.
+struct Trial<'a> {
+    target: &'a mut Connection,
+    obstacles: Vec<String>,
+    /// How many statements were refused only because others were.
+    consequences: usize,
+}
+
+impl Trial<'_> {
+    async fn refusal(&mut self, sql: &str) -> Result<Option<Failure>> {
+        // A statement that can't be parsed would keep the savepoint from being made.
+        self.target.run("SAVEPOINT step").await?;
+        let refusal = match self.target.run(sql).await {
+            Err(failure) if failure.is_passing() => return Err(failure),
+            ending => ending.err(),
+        };
+        let undo = if refusal.is_some() { "ROLLBACK TO step;" } else { "" };
+        self.target.run(&format!("{undo} RELEASE step")).await.map(|_| refusal)
+    }
+
+    /// Whether the target took it.
+    async fn step(&mut self, Step { stage, sql }: &Step) -> Result<bool> {
+        let Some(refusal) = self.refusal(sql).await? else { return Ok(true) };
+        if refusal.has_code(&UNDEFINED) && !self.obstacles.is_empty() {
+            self.consequences += 1;
+        } else if *stage != Stage::Optional {
+            self.obstacles.push(format!("{}: {refusal}", abridged(sql)));
+        }
+        Ok(false)
+    }
+
+    /// A dump's routines are made before the tables that they use, so their bodies are examined afterwards.
+    async fn bodies(&mut self, steps: &[Step]) -> Result<()> {
+        self.target
+            .run("SET LOCAL check_function_bodies = on; SET LOCAL search_path TO DEFAULT")
+            .await?;
+        for routine in steps.iter().filter_map(|step| step.sql.strip_prefix("CREATE ")) {
+            if (routine.starts_with("FUNCTION ") || routine.starts_with("PROCEDURE "))
+                && let Some(refusal) = self.refusal(&format!("CREATE OR REPLACE {routine}")).await?
+                && refusal.has_code(&["0A000", "42601"])
+            {
+                self.obstacles.push(format!("CREATE {}: {refusal}", abridged(routine)));
+            }
+        }
+        Ok(())
+    }
+
+    /// A refused table names only its first fault, so each type is tried by itself too.
+    async fn types(&mut self, source: &mut Connection) -> Result<()> {
+        let sql = format!(
+            "SELECT format_type(a.atttypid, NULL), string_agg(c.oid::regclass || '.' || quote_ident(a.attname), ', ')
+             FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_attribute a ON a.attrelid = c.oid
+             WHERE c.relkind IN ('r', 'p') AND a.attnum > 0 AND a.atttypid BETWEEN 1 AND 9999 AND {} GROUP BY 1 ORDER BY 1",
+            crate::sql::IS_USERS
+        );
+        for [ty, columns] in source.rows(&sql).await? {
+            if let Some(refusal) = self.refusal(&format!("SELECT NULL::{ty}")).await? {
+                self.obstacles.push(format!("the type of {}: {refusal}", abridged(&columns)));
+            }
+        }
+        Ok(())
+    }
+
+    async fn table(&mut self, source: &mut Connection, table: &Listed) -> Result<()> {
+        let described = Described::read(source, table).await?;
+        let shape = Shape::read(self.target, &table.name).await?;
+        if let Err(failure) = Table::new(&described, shape.as_ref()) {
+            self.obstacles.push(failure.to_string());
+        } else if !catalog::is_empty(self.target, &table.name).await? {
+            self.obstacles.push(format!("{} has rows on the target", table.name));
+        }
+        Ok(())
+    }
+}
+
+/// Checks both sides, and then, unless that is all that is wanted, makes the tables and the record of the move.
+pub async fn set_up(
+    follower: &Follower,
+    source: &mut Connection,
+    target: &mut Connection,
+) -> Result<()> {
+    // A follower that has just died may have sent its commit.
+    target.run("BEGIN; SELECT pg_advisory_xact_lock(hashtext('baton_follow'))").await?;
+    if Progress::read(target).await?.is_some() {
+        return target.run("ROLLBACK").await.map(drop);
+    }
+    follower.say("checking the source, and trying its schema on the target");
+    let mut obstacles = check::obstacles(source).await?;
+    let identity = match source::identity(follower).await {
+        Err(failure) if failure.is_passing() => return Err(failure),
+        ending => ending.map_err(|failure| obstacles.push(failure.to_string())).unwrap_or_default(),
+    };
+    let snapshot = Snapshot::take(follower.source.connect(Purpose::Reading).await?).await?;
+    let script = match &follower.options.schema {
+        Some(script) => script.clone(),
+        None => dump(follower, &snapshot).await.map_err(|failure| match obstacles.len() {
+            0 => failure,
+            _ => failure.during(list(&obstacles, "; ")),
+        })?,
+    };
+    snapshot.enter(source).await?;
+    for remark in check::remarks(source, target).await? {
+        follower.say(format_args!("note: {remark}"));
+    }
+    let (mut roles, mut steps) = (Vec::new(), script::steps(&script));
+    if !steps.is_empty() {
+        let statements;
+        (roles, statements) = check::missing_roles(source, target, &script).await?;
+        steps.splice(..0, statements.into_iter().map(|sql| Step { stage: Stage::First, sql }));
+    }
+
+    let mut trial = Trial { target, obstacles: Vec::new(), consequences: 0 };
+    let (first, rest) = steps.split_at(steps.partition_point(|step| step.stage == Stage::First));
+    for step in first {
+        trial.step(step).await?;
+    }
+    if trial.obstacles.is_empty() {
+        for table in catalog::tables(source).await? {
+            trial.table(source, &table).await?;
+        }
+    } else if follower.options.schema.is_none() {
+        trial.types(source).await?;
+    }
+    trial.target.run("SAVEPOINT tables").await?;
+    let mut later = Vec::new();
+    for step in rest {
+        later.extend(trial.step(step).await?.then_some(step));
+    }
+    let accepted = Outline::read(source).await?.differences(&Outline::read(trial.target).await?);
+    trial.bodies(first).await?;
+    source.run("ROLLBACK").await?;
+
+    obstacles.append(&mut trial.obstacles);
+    if !obstacles.is_empty() {
+        let rest = match trial.consequences {
+            0 => String::new(),
+            count => format!("\n{count} more statements depend on those"),
+        };
+        stop!(
+            "the database can't be moved as it is, and nothing was changed:\n- {}{rest}",
+            list(obstacles, "\n- ")
+        );
+    }
+    if follower.options.goal == Goal::Check {
+        return target.run("ROLLBACK").await.map(drop);
+    }
+    target.run("ROLLBACK TO tables").await?;
+    Progress::create(target, &identity).await?;
+    for (number, Step { stage, sql }) in later.into_iter().enumerate() {
+        let stage = if *stage == Stage::Optional { Stage::Late } else { *stage };
+        target
+            .run(&format!(
+                "INSERT INTO baton_follow.steps VALUES ({number}, '{stage:?}', {})",
+                literal(sql)
+            ))
+            .await?;
+    }
+    for difference in accepted {
+        target
+            .run(&format!("INSERT INTO baton_follow.accepted VALUES ({})", literal(difference)))
+            .await?;
+    }
+    target.run("COMMIT").await?;
+    if !roles.is_empty() {
+        follower.say(format_args!(
+            "note: these roles were made on the target, with no passwords: {}",
+            list(roles, ", ")
+        ));
+    }
+    Ok(())
+}
+
+/// The numbers and the statements of a stage's steps that have yet to run.
+pub async fn steps_left(target: &mut Connection, stage: Stage) -> Result<Vec<[String; 2]>> {
+    target.rows(&format!("SELECT number, statement FROM baton_follow.steps WHERE stage = '{stage:?}' ORDER BY number")).await
+}
+
+/// Runs a step in the open transaction, unless it has run.
+pub async fn run_step(target: &mut Connection, [number, sql]: &[String; 2]) -> Result<()> {
+    if target.run(&format!("DELETE FROM baton_follow.steps WHERE number = {number}")).await? == 1 {
+        let work = format!("step {number} of baton_follow.steps, {}", abridged(sql));
+        target.run(sql).await.map_err(|failure| failure.during(work))?;
+    }
+    Ok(())
+}
+
+/// Makes the indexes, constraints and triggers.
+pub async fn build(follower: &Follower, progress: &Progress) -> Result<()> {
+    for (stage, jobs) in [(Stage::Index, follower.options.jobs), (Stage::Late, 1)] {
+        let steps =
+            steps_left(&mut follower.target.connect(Purpose::Reading).await?, stage).await?;
+        if !steps.is_empty() {
+            let what = if stage == Stage::Index { "indexes" } else { "constraints and triggers" };
+            follower.say(format_args!("making {what}: {} statements", steps.len()));
+        }
+        let left = RefCell::new(steps.iter());
+        let next = || left.borrow_mut().next();
+        let work = async |_| {
+            let mut kept = None;
+            while let Some(step) = next() {
+                let mut outage = Outage::default();
+                loop {
+                    let attempt = async {
+                        let mut target = follower.writer(kept.take()).await?;
+                        target.run("BEGIN").await?;
+                        run_step(&mut target, step).await?;
+                        progress.commit(&mut target).await.map(|()| target)
+                    };
+                    match attempt.await {
+                        Ok(target) => break kept = Some(target),
+                        Err(failure) => outage.wait_out(follower, failure).await?,
+                    }
+                }
+            }
+            Result::Ok(())
+        };
+        try_join_all((0..jobs).map(work)).await?;
+    }
+    follower.target.connect(Purpose::Writing).await?.run("ANALYZE").await.map(drop)
+}

@@ -1,0 +1,151 @@
+//! The publication and the slot on the source, and the proof that its stream has no gap.
+
+use std::time::Duration;
+
+use baton_pgoutput::Lsn;
+
+use crate::client::{Connection, Purpose};
+use crate::failure::stop;
+use crate::progress::Progress;
+use crate::sql::{literal, parse};
+use crate::{Follower, Result};
+
+const START_ANEW: &str = "Run this command with --abandon, and start again with an empty database";
+
+/// A moment of a database that other sessions can read at, for as long as this is kept.
+pub struct Snapshot {
+    name: String,
+    /// The transaction that has exported it is open here.
+    _holder: Connection,
+}
+
+impl Snapshot {
+    pub async fn take(mut holder: Connection) -> Result<Self> {
+        let [name] = holder
+            .one("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()")
+            .await?;
+        Ok(Self { name, _holder: holder })
+    }
+
+    /// One that shows exactly the transactions that committed before the position. The slot that it takes to
+    /// get one is temporary, unless it is given a name.
+    pub async fn of_slot(follower: &Follower, name: Option<&str>) -> Result<(Self, Lsn)> {
+        let mut holder = follower.source.connect(Purpose::Replication).await?;
+        let [process] = holder.one("SELECT pg_backend_pid()").await?;
+        let slot = name.map_or(format!("baton_snapshot_{process} TEMPORARY"), str::to_owned);
+        let command = format!("CREATE_REPLICATION_SLOT {slot} LOGICAL pgoutput EXPORT_SNAPSHOT");
+        let explain = async {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            follower.say("waiting for the transactions that are open on the source to end");
+            std::future::pending().await
+        };
+        let [_, position, name, _] = tokio::select! {
+            row = holder.one(&command) => row?,
+            never = explain => never,
+        };
+        Ok((Self { name, _holder: holder }, position.parse()?))
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Begins a transaction that reads at it.
+    pub async fn enter(&self, session: &mut Connection) -> Result<()> {
+        let name = literal(&self.name);
+        let sql = format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {name}"
+        );
+        // It is refused only if its holder has gone.
+        session.run(&sql).await.map(drop).map_err(crate::Failure::passing)
+    }
+}
+
+/// Names the database and its history. A standby that takes over, or a restored backup, has another timeline.
+pub async fn identity(follower: &Follower) -> Result<String> {
+    let mut source = follower.source.connect(Purpose::Replication).await?;
+    let [system, timeline, _, _] = source.one("IDENTIFY_SYSTEM").await?;
+    let [database] =
+        source.one("SELECT oid FROM pg_database WHERE datname = current_database()").await?;
+    Ok(format!("system {system}, database {database}, timeline {timeline}"))
+}
+
+pub fn create_publication(name: &str, version: u32) -> String {
+    // Otherwise release 18 refuses to update a table whose identity has a generated column.
+    let options = if version >= 18 { "WITH (publish_generated_columns = stored)" } else { "" };
+    format!("CREATE PUBLICATION {name} FOR ALL TABLES {options}")
+}
+
+pub async fn version(source: &mut Connection) -> Result<u32> {
+    let [number] = source.one("SHOW server_version_num").await?;
+    Ok(parse::<u32>(&number)? / 10_000)
+}
+
+/// A text that differs once the publication has been altered or dropped.
+pub async fn publication(source: &mut Connection, progress: &Progress) -> Result<String> {
+    let sql = format!(
+        "SELECT oid || ' ' || xmin FROM pg_publication WHERE pubname = '{}'",
+        progress.name()
+    );
+    Ok(source.rows(&sql).await?.pop().map(|[version]| version).unwrap_or_default())
+}
+
+/// Fails unless the slot has all that the target lacks. That holds from then on if we are reading the slot,
+/// since nobody else can move it, and we confirm no more than the progress row has.
+pub async fn require_no_gap(source: &mut Connection, progress: &Progress) -> Result<()> {
+    let (name, position) = (progress.name(), progress.position);
+    let sql = format!(
+        "SELECT confirmed_flush_lsn, wal_status, pg_current_wal_insert_lsn()
+         FROM pg_replication_slots WHERE slot_name = '{name}' AND database = current_database()"
+    );
+    let gap = match source.rows(&sql).await?.pop() {
+        None => format!("the slot {name} has been dropped"),
+        Some([_, status, _]) if status == "lost" => {
+            format!(
+                "the source has given up the slot {name}, as it does past max_slot_wal_keep_size"
+            )
+        }
+        Some([confirmed, ..]) if confirmed.parse::<Lsn>()? > position => {
+            format!("the slot {name} has moved on to {confirmed}, and the target is at {position}")
+        }
+        Some([.., end]) if end.parse::<Lsn>()? < position => {
+            format!("the source's log has gone back to {end}, and the target is at {position}")
+        }
+        Some(_) => return require_publication(source, progress).await,
+    };
+    stop!("there is a gap: {gap}. {START_ANEW}")
+}
+
+pub async fn require_publication(source: &mut Connection, progress: &Progress) -> Result<()> {
+    if publication(source, progress).await? != progress.publication {
+        stop!(
+            "there may be a gap: the publication {} has been altered or dropped. {START_ANEW}",
+            progress.name()
+        );
+    }
+    Ok(())
+}
+
+/// A position that every commit so far lies before, also those that didn't wait for the disk.
+pub async fn mark(source: &mut Connection) -> Result<Lsn> {
+    let flush = "BEGIN; SET LOCAL synchronous_commit = local; SELECT pg_logical_emit_message(true, 'baton_follow', ''); COMMIT";
+    source.run(flush).await?;
+    let [position] = source.one("SELECT pg_current_wal_flush_lsn()").await?;
+    Ok(position.parse()?)
+}
+
+/// Removes the slot and the publication, if they are there.
+pub async fn release(follower: &Follower, progress: &Progress) -> Result<()> {
+    let (mut source, name) =
+        (follower.source.connect(Purpose::Replication).await?, progress.name());
+    match source.run(&format!("DROP_REPLICATION_SLOT {name} WAIT")).await {
+        Err(failure) if !failure.has_code(&["42704"]) => return Err(failure),
+        _ => {}
+    }
+    source.run(&format!("DROP PUBLICATION IF EXISTS {name}")).await.map(drop)
+}
+
+/// Whether two identities differ in no more than their timelines.
+pub fn is_same_database(one: &str, other: &str) -> bool {
+    one.rsplit_once(',').map(|it| it.0) == other.rsplit_once(',').map(|it| it.0)
+}

@@ -1,0 +1,286 @@
+//! A table of the source's matched with the target's, and the statements that write to it.
+
+use baton_pgoutput::{Datum, Oid};
+use bytes::BufMut;
+
+use crate::Result;
+use crate::catalog::{Column, Kind, Listed, Shape};
+use crate::client::Connection;
+use crate::failure::stop;
+use crate::sql::{Name, list, quote};
+
+/// A table as the source has it, or had it at some point of the stream.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Described {
+    pub oid: Oid,
+    pub name: Name,
+    pub columns: Vec<Column>,
+    /// The columns by which changes name their rows. `None` if they have the whole old row.
+    pub key: Option<Vec<usize>>,
+}
+
+#[derive(Debug)]
+pub struct Table {
+    pub oid: Oid,
+    pub name: Name,
+    /// The target's, in the source's order.
+    pub columns: Vec<Column>,
+    /// Empty if rows can only be told apart by all of their values.
+    pub key: Vec<usize>,
+    /// Whether rows with different keys can clash.
+    pub has_other_keys: bool,
+}
+
+/// What a statement does to each of its rows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Action {
+    Delete,
+    /// Sets these columns.
+    Update(Vec<usize>),
+    /// Deletes the row, and inserts one with these columns changed. The old key follows the new row.
+    Replace(Vec<usize>),
+    Insert,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    /// Each column's values are one array.
+    Sets,
+    /// Each row has its own statement, which no array limits in size.
+    Singly,
+}
+
+pub struct Statement {
+    pub sql: String,
+    pub parameters: Vec<Option<Vec<u8>>>,
+    /// How many rows it must find, if that is known.
+    pub rows: Option<u64>,
+    /// Names its work in an error.
+    pub subject: String,
+}
+
+pub type Row<'a> = Vec<Datum<'a>>;
+
+impl Described {
+    pub async fn read(source: &mut Connection, table: &Listed) -> Result<Self> {
+        let Some(Shape { columns, .. }) = Shape::read(source, &table.name).await? else {
+            return Err(crate::Failure::passing(format!(
+                "{} has just been dropped or renamed",
+                table.name
+            )));
+        };
+        Ok(Self { oid: table.oid, name: table.name.clone(), columns, key: None })
+    }
+}
+
+fn array<'a>(values: impl ExactSizeIterator<Item = Datum<'a>>) -> Vec<u8> {
+    const TEXT: u32 = 25;
+    let mut array = [1, 1, TEXT, values.len() as u32, 1].map(u32::to_be_bytes).concat();
+    for value in values.map(text) {
+        array.put_i32(value.map_or(-1, |text| text.len() as i32));
+        array.put_slice(value.unwrap_or_default());
+    }
+    array
+}
+
+fn text(value: Datum<'_>) -> Option<&[u8]> {
+    match value {
+        Datum::Null => None,
+        Datum::Text(text) => Some(text),
+        Datum::Unchanged => unreachable!("no statement is given a column that is unchanged"),
+    }
+}
+
+impl Table {
+    /// Fails with the difference, unless the target's table can take the source's rows. It may have further
+    /// columns and wider types, so that those can be added there first.
+    pub fn new(source: &Described, target: Option<&Shape>) -> Result<Self> {
+        let name = source.name.clone();
+        let Some(target) = target else { stop!("the target has no table {name}") };
+        let (mut columns, mut differences) = (Vec::new(), Vec::new());
+        for Column { name: column, ty, kind } in &source.columns {
+            let shown = quote(column);
+            let Some(own) = target.columns.iter().find(|own| own.name == *column) else {
+                differences.push(format!("the target lacks its column {shown} of type {ty}"));
+                continue;
+            };
+            if !own.ty.holds(ty) {
+                differences.push(format!(
+                    "its column {shown} is {ty} on the source, and {} on the target",
+                    own.ty
+                ));
+            } else if *kind == Kind::Generated && own.kind != Kind::Generated {
+                differences.push(format!("its column {shown} is generated only on the source"));
+            }
+            columns.push(own.clone());
+        }
+        for trigger in &target.triggers {
+            differences.push(format!(
+                "its trigger {} would fire on the target too: make it an ordinary one there",
+                quote(trigger)
+            ));
+        }
+        if !differences.is_empty() {
+            stop!("{name} differs: {}", list(differences, "; "));
+        }
+        let places = |key: &Vec<String>| -> Option<Vec<_>> {
+            key.iter().map(|name| columns.iter().position(|it| it.name == *name)).collect()
+        };
+        let key = source.key.clone().or_else(|| target.keys().find_map(places)).unwrap_or_default();
+        let is_key =
+            |own: &Vec<usize>| own.len() == key.len() && own.iter().all(|at| key.contains(at));
+        let has_other_keys = !target
+            .unique
+            .iter()
+            .all(|it| it.as_ref().and_then(places).as_ref().is_some_and(is_key));
+        Ok(Self { oid: source.oid, name, columns, key, has_other_keys })
+    }
+
+    /// The columns that take values.
+    pub fn written(&self) -> impl Iterator<Item = usize> {
+        (0..self.columns.len()).filter(|at| self.columns[*at].kind != Kind::Generated)
+    }
+
+    /// The names of the columns that take values.
+    pub fn written_names(&self) -> String {
+        list(self.written().map(|at| self.column(at)), ", ")
+    }
+
+    fn column(&self, at: usize) -> String {
+        quote(&self.columns[at].name)
+    }
+
+    /// A given value, as its column's type. It has no modifier, since a cast would cut what is too long.
+    fn value(&self, place: usize) -> String {
+        let column = place.checked_sub(self.columns.len()).map_or(place, |part| self.key[part]);
+        let Name { schema, name } = &self.columns[column].ty.name;
+        format!("v.c{place}::{}.{}", quote(schema), quote(name))
+    }
+
+    fn equations(&self, columns: impl IntoIterator<Item = (usize, usize)>) -> String {
+        list(
+            columns
+                .into_iter()
+                .map(|(at, place)| format!("t.{} = {}", self.column(at), self.value(place))),
+            " AND ",
+        )
+    }
+
+    /// The places in a row that the action reads.
+    fn places(&self, action: &Action) -> Vec<usize> {
+        let (key, width) = (self.key.iter().copied(), self.columns.len());
+        match action {
+            Action::Delete if !self.key.is_empty() => key.collect(),
+            Action::Delete | Action::Insert => self.written().collect(),
+            Action::Update(set) => key.chain(set.iter().copied()).collect(),
+            Action::Replace(set) => set.iter().copied().chain(width..width + key.len()).collect(),
+        }
+    }
+
+    /// `given` is the relation `v`, which has the rows.
+    fn sql(&self, action: &Action, given: &str) -> String {
+        let (name, key) = (&self.name, self.key.iter().map(|&at| (at, at)));
+        let insert =
+            format!("INSERT INTO {name} ({}) OVERRIDING SYSTEM VALUE SELECT", self.written_names());
+        let values = list(self.written().map(|at| self.value(at)), ", ");
+        match action {
+            Action::Insert => format!("{insert} {values} FROM {given}"),
+            // Nothing tells equal rows apart, so all of them go, and those that should stay come back.
+            // They are compared as text, since some types have no equality, or one that hides differences.
+            Action::Delete if self.key.is_empty() => {
+                let own = list(self.written().map(|at| format!("t.{}", self.column(at))), ", ");
+                let kept = list(self.written().map(|at| format!("c{at}")), ", ");
+                format!(
+                    "WITH wanted AS (SELECT ROW({values})::text AS image, count(*) AS copies FROM {given} GROUP BY 1),
+                     gone ({kept}, image) AS (DELETE FROM ONLY {name} t WHERE ROW({own})::text IN (SELECT image FROM wanted)
+                         RETURNING {own}, ROW({own})::text),
+                     numbered AS (SELECT {kept}, row_number() OVER (PARTITION BY image) > copies AS stays
+                         FROM gone JOIN wanted USING (image)),
+                     back AS ({insert} {kept} FROM numbered WHERE stays)
+                     SELECT FROM numbered WHERE NOT stays"
+                )
+            }
+            Action::Delete => {
+                format!("DELETE FROM ONLY {name} t USING {given} WHERE {}", self.equations(key))
+            }
+            // It misses a row whose identity column has changed, which is then replaced instead.
+            Action::Update(set) => {
+                let (fixed, set): (Vec<usize>, Vec<usize>) =
+                    set.iter().partition(|at| self.columns[**at].kind == Kind::Identity);
+                let condition = self.equations(key.chain(fixed.into_iter().map(|at| (at, at))));
+                match list(
+                    set.iter().map(|&at| format!("{} = {}", self.column(at), self.value(at))),
+                    ", ",
+                ) {
+                    nothing if nothing.is_empty() => {
+                        format!("SELECT FROM ONLY {name} t, {given} WHERE {condition}")
+                    }
+                    set => format!("UPDATE ONLY {name} t SET {set} FROM {given} WHERE {condition}"),
+                }
+            }
+            Action::Replace(set) => {
+                let old_key = self.key.iter().copied().zip(self.columns.len()..);
+                let value = |at| {
+                    if set.contains(&at) {
+                        self.value(at)
+                    } else {
+                        format!("t.{}", self.column(at))
+                    }
+                };
+                format!(
+                    "WITH gone ({}) AS (DELETE FROM ONLY {name} t USING {given} WHERE {} RETURNING {}) {insert} * FROM gone",
+                    self.written_names(),
+                    self.equations(old_key),
+                    list(self.written().map(value), ", ")
+                )
+            }
+        }
+    }
+
+    /// `rows` is not empty, and has only one row if the form is [`Form::Singly`].
+    pub fn statement(&self, action: &Action, rows: &[Row<'_>], form: Form) -> Statement {
+        let places = self.places(action);
+        let numbered = || (1..).zip(&places);
+        let (given, parameters) = match form {
+            Form::Sets => {
+                let arrays = list(
+                    numbered().map(|(number, _)| format!("${number}::pg_catalog.text[]")),
+                    ", ",
+                );
+                let names = list(places.iter().map(|place| format!("c{place}")), ", ");
+                let column = |&place: &usize| Some(array(rows.iter().map(|row| row[place])));
+                (format!("unnest({arrays}) v ({names})"), places.iter().map(column).collect())
+            }
+            Form::Singly => {
+                let values = numbered()
+                    .map(|(number, place)| format!("${number}::pg_catalog.text AS c{place}"));
+                let value = |&place: &usize| text(rows[0][place]).map(<[u8]>::to_vec);
+                (format!("(SELECT {}) v", list(values, ", ")), places.iter().map(value).collect())
+            }
+        };
+        let (sql, subject) = (self.sql(action, &given), self.subject(action, &rows[0]));
+        Statement { sql, parameters, rows: Some(rows.len() as u64), subject }
+    }
+
+    fn subject(&self, action: &Action, row: &Row<'_>) -> String {
+        let width = self.columns.len();
+        let (verb, places) = match action {
+            Action::Insert => ("inserting into", self.key.clone()),
+            Action::Delete => ("deleting from", self.key.clone()),
+            Action::Update(_) => ("updating", self.key.clone()),
+            Action::Replace(_) => ("updating", (width..row.len()).collect()),
+        };
+        let parts = self.key.iter().zip(places).map(|(&at, place)| {
+            let value = text(row[place]).unwrap_or(b"NULL");
+            format!(
+                "{} = {}",
+                self.columns[at].name,
+                String::from_utf8_lossy(&value[..value.len().min(100)])
+            )
+        });
+        match list(parts, ", ") {
+            nothing if nothing.is_empty() => format!("{verb} {}", self.name),
+            key => format!("{verb} {} at {key}", self.name),
+        }
+    }
+}

@@ -1,0 +1,369 @@
+"""`baton follow` moves a live PostgreSQL in, through faults, and says so if anything is amiss."""
+
+import os
+import random
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from cluster import HERE, Node, baton_up, freeze, own_processes, real_postgres
+from moving import PROGRAMS, Move, Session, ask, contents, move_between, repeating, session
+from test_proxy import proxy_of, restart
+
+pytestmark = own_processes
+
+BOOKS = """
+CREATE TABLE account (id int PRIMARY KEY, balance bigint NOT NULL);
+CREATE TABLE ledger (id bigserial PRIMARY KEY, payer int REFERENCES account, payee int, amount int);
+CREATE TABLE receipt (entry bigint PRIMARY KEY REFERENCES ledger);
+CREATE INDEX by_payer ON ledger (payer);
+INSERT INTO account SELECT n, 0 FROM generate_series(1, 2000) n;
+INSERT INTO ledger (payer, payee, amount) SELECT 1, 1, n FROM generate_series(1, 400000) n;
+CREATE FUNCTION issue() RETURNS trigger LANGUAGE plpgsql AS
+    'BEGIN INSERT INTO receipt VALUES (NEW.id); RETURN NULL; END';
+CREATE TRIGGER issue AFTER INSERT ON ledger FOR EACH ROW EXECUTE FUNCTION issue();
+CREATE PROCEDURE pay(low int, high int, total int) LANGUAGE sql AS $$
+    UPDATE account SET balance = balance - total WHERE id = low;
+    UPDATE account SET balance = balance + total WHERE id = high;
+    INSERT INTO ledger (payer, payee, amount) VALUES (low, high, total) $$"""
+UNBALANCED = """WITH paid AS (SELECT * FROM ledger WHERE id > 400000),
+    moves AS (SELECT payer id, -amount amount FROM paid UNION ALL SELECT payee, amount FROM paid)
+    SELECT id FROM account LEFT JOIN (SELECT id, sum(amount) FROM moves GROUP BY 1) s USING (id)
+    WHERE balance <> coalesce(sum, 0)
+    UNION ALL SELECT 0 WHERE (SELECT count(*) FROM paid) <> (SELECT count(*) FROM receipt)"""
+LEFTOVERS = "SELECT 1 FROM pg_replication_slots UNION SELECT 1 FROM pg_publication"
+SMALL = """CREATE TABLE t (id int PRIMARY KEY, amount numeric(9, 2));
+    INSERT INTO t SELECT n, n FROM generate_series(1, 100) n"""
+
+
+@pytest.fixture(scope="module")
+def publisher() -> Iterator[Node]:
+    with real_postgres("wal_level=logical", "fsync=off") as node:
+        yield node
+
+
+@pytest.fixture(scope="module")
+def subscribers() -> Iterator[list[Node]]:
+    with baton_up() as nodes:
+        yield nodes
+
+
+@pytest.fixture
+def move(publisher: Node, subscribers: list[Node], tmp_path: Path) -> Iterator[Move]:
+    with move_between(publisher, proxy_of(subscribers)[0], tmp_path) as move:
+        yield move
+
+
+def pay(db: Session) -> None:
+    accounts = [random.randint(1, 4), random.randint(5, 2000)]
+    db.execute("CALL pay(%s::int, %s::int, %s::int)", [*accounts, random.randrange(1000)])
+
+
+def audit(db: Session) -> None:
+    assert db.execute(UNBALANCED).fetchall() == []
+    time.sleep(0.2)
+
+
+@pytest.mark.parametrize("route", ["proxy", "nodes"])
+def test_payments_move_in_through_faults(move: Move, subscribers: list[Node], route: str) -> None:
+    if route == "nodes":
+        hosts = ",".join(f"{node.host}:{node.port}" for node in subscribers)
+        move.urls[1] = move.urls[1].replace(f"{move.target.host}:{move.target.port}", hosts)
+    ask(move.source, BOOKS)
+
+    def goes_on() -> None:
+        [(last,)] = ask(move.source, "SELECT max(entry) FROM receipt")
+        move.expect(lambda: bool(ask(move.target, f"SELECT 1 FROM receipt WHERE entry > {last}")))
+
+    with repeating(move.source, 3, pay) as payments:
+        # The accounts are then older than the ledger, whose copy also loses a node.
+        move.start(until="copying 3 tables")
+        done = "SELECT 1 FROM baton_follow.tables WHERE table_name = 'account' AND copied_at > 0"
+        move.expect(lambda: bool(ask(move.target, done)))
+        move.start(until="that are done")
+        restart(subscribers, [subscribers[0].pid()], signal.SIGKILL)
+        move.expect(lambda: "following from" in move.log.read_text())
+        with repeating(move.target, 1, audit) as audits:
+            for victims in [subscribers[:1], subscribers[1:2], subscribers]:
+                restart(subscribers, [node.pid() for node in victims], signal.SIGKILL)
+                goes_on()
+                move.start()
+            [(sender,)] = ask(move.source, "SELECT max(active_pid) FROM pg_replication_slots")
+            os.kill(sender, signal.SIGKILL)
+            move.expect(lambda: move.log.read_text().count("following from") > 1)
+            goes_on()
+            assert "equal: " in move.run("--compare")
+            assert "the source is still in use" in move.run("--finish", status=1)
+            goes_on()
+    assert min(payments) > 100 and audits[0] > 3
+
+    move.run("--finish")
+    assert "finished" in move.ends(0)
+    assert contents(move.target) == contents(move.source)
+    assert not ask(move.source, LEFTOVERS)
+    assert "equal: " in move.run("--compare") and "finished" in move.run("--finish")
+    assert "was finished" in move.run(status=1)
+    ask(move.target, "CALL pay(1, 2, 3)")
+    assert ask(move.target, UNBALANCED) == []
+    with pytest.raises(psycopg.errors.ForeignKeyViolation):
+        ask(move.target, "DELETE FROM account")
+
+
+def test_unusual_tables_and_settings(publisher: Node, node: Node, tmp_path: Path) -> None:
+    with move_between(publisher, node, tmp_path, "ENCODING LATIN1 TEMPLATE template0") as move:
+        ask(move.source, (HERE / "odd_tables.sql").read_text(), *["CALL churn()"] * 300)
+        settings = [
+            "DateStyle = 'SQL, DMY'",
+            "IntervalStyle = sql_standard",
+            "bytea_output = escape",
+        ]
+        settings += ["extra_float_digits = -5", "TimeZone = 'Asia/Kolkata'"]
+        ask(move.source, *(f"ALTER DATABASE {move.source.database} SET {it}" for it in settings))
+
+        def churn(db: Session) -> None:
+            with suppress(psycopg.errors.ForeignKeyViolation):
+                db.execute("CALL churn()")
+
+        move.start()
+        assert "the default TimeZone of the database is not copied" in move.log.read_text()
+        move.catches_up()
+        # Slowly, batches are small and overlap. Behind a backlog, each has many changes of a key.
+        for is_running in [True, False, True]:
+            if not is_running:
+                move.kill()
+            with repeating(move.source, 1, churn) as turns:
+                while turns[0] < 3000:
+                    time.sleep(0.05)
+            if not is_running:
+                move.start()
+            move.catches_up()
+        move.run("--finish", "--compare")
+        for side in move.source, move.target:
+            ask(side, "INSERT INTO computed (n) VALUES (1)", "INSERT INTO parent VALUES (99)")
+        assert contents(move.target) == contents(move.source)
+        triggers = "SELECT tgname, tgenabled FROM pg_trigger WHERE NOT tgisinternal ORDER BY 1"
+        assert ask(move.target, triggers) == ask(move.source, triggers)
+
+
+def test_all_obstacles_are_listed_first(move: Move, tmp_path: Path) -> None:
+    ask(move.source, SMALL, "CREATE ROLE clerk LOGIN", "GRANT SELECT ON t TO clerk")
+    assert "nothing stands in the way" in move.run("--check")
+    obstacles = """CREATE TABLE bare (n int); CREATE UNLOGGED TABLE fleeting (n int PRIMARY KEY);
+        CREATE TABLE odd (n int PRIMARY KEY, card macaddr, price money); CREATE INDEX ON odd (card);
+        CREATE INDEX rough ON t USING brin (id); CREATE MATERIALIZED VIEW stale AS SELECT 1 n;
+        CREATE FUNCTION sampled() RETURNS int LANGUAGE sql
+            AS 'SELECT id FROM t TABLESAMPLE SYSTEM (1)'"""
+    ask(move.source, obstacles)
+    said = move.run(status=1)
+    for words in ["ALTER TABLE public.bare REPLICA IDENTITY FULL", "public.fleeting is unlogged"]:
+        assert words in said
+    for name in ["odd.card", "odd.price", "rough", "stale", "sampled"]:
+        assert name in said
+    assert not contents(move.target) and not ask(move.source, "TABLE pg_publication")
+
+    # A script of the operator's can leave things out, and store an unknown type as text.
+    mended = "ALTER TABLE bare REPLICA IDENTITY FULL; ALTER TABLE fleeting SET LOGGED"
+    ask(move.source, mended, "INSERT INTO odd VALUES (1, '08:00:2b:01:02:03', 5)")
+    script = move.source.run(PROGRAMS / "pg_dump", "--schema-only", "--exclude-table=stale")
+    for old, new in [("macaddr", "text"), ("money", "text"), ("brin", "btree")]:
+        script = script.replace(old, new)
+    (tmp_path / "schema").write_text(script.replace("TABLESAMPLE SYSTEM (1)", ""), newline="\r\n")
+    move.start("--schema", str(tmp_path / "schema"))
+    ask(move.source, "UPDATE odd SET price = 7")
+    move.catches_up()
+    assert ask(move.target, "SELECT has_table_privilege('clerk', 't', 'SELECT')") == [(True,)]
+    move.run("--finish")
+
+
+@pytest.mark.parametrize(
+    ("change", "write", "words"),
+    [
+        ("ALTER TABLE t ADD note text", "UPDATE t SET note = 'x'", 'lacks its column "note"'),
+        (
+            "ALTER TABLE t ALTER amount TYPE numeric(12, 4)",
+            "UPDATE t SET amount = 0.0001",
+            "numeric(12, 4) on the source, and numeric(9, 2) on the target",
+        ),
+        ("ALTER TABLE t RENAME TO u", "DELETE FROM u WHERE id < 9", "no table public.u"),
+        (
+            "CREATE TABLE u (n serial PRIMARY KEY)",
+            "INSERT INTO u DEFAULT VALUES",
+            "no table public.u",
+        ),
+        (
+            "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, amount numeric(9, 2))",
+            "INSERT INTO t VALUES (500, 1)",
+            "public.t is a new table on the source",
+        ),
+        ("ALTER TYPE state ADD VALUE 'late'", "INSERT INTO s VALUES ('late')", '"late"'),
+    ],
+)
+def test_a_change_of_schema_stops_it_until_it_is_mended(
+    move: Move, change: str, write: str, words: str
+) -> None:
+    states = "CREATE TYPE state AS ENUM ('new', 'paid'); CREATE TABLE s (state state PRIMARY KEY)"
+    ask(move.source, SMALL, states)
+    move.start()
+    move.kill()
+    ask(move.source, "INSERT INTO s VALUES ('new')", "INSERT INTO t VALUES (0, 0)")
+    before = contents(move.source)
+    ask(move.source, change, write, "INSERT INTO s VALUES ('paid')")
+    assert words in move.run(status=1)
+    assert contents(move.target) == before
+    ask(move.target, change)
+    move.start()
+    move.catches_up()
+    move.run("--finish")
+
+
+def test_the_cut_over_finds_what_the_stream_does_not_show(move: Move) -> None:
+    ask(move.source, SMALL)
+    move.start()
+    ask(move.source, "CREATE UNIQUE INDEX once ON t (amount)")
+    assert "only the source has unique index public.once" in move.run("--finish", status=1)
+    ask(move.target, "CREATE UNIQUE INDEX once ON t (amount)")
+    ask(move.source, "ALTER TABLE t ALTER amount TYPE numeric(9, 2) USING amount * 1000")
+    assert "has other values" in move.run("--finish", status=1)
+    ask(move.target, "UPDATE t SET amount = amount * 1000")
+    with session(move.source) as late, late.transaction():
+        late.execute("INSERT INTO t VALUES (0, 0)")
+        assert "has uncommitted writes" in move.run("--finish", status=1)
+    ask(move.source, "SET synchronous_commit = off", "INSERT INTO t VALUES (-1, -1)")
+    move.run("--finish")
+    assert contents(move.target) == contents(move.source)
+
+
+def test_a_target_that_was_written_to_is_found_out(move: Move) -> None:
+    ask(move.source, SMALL)
+    move.start()
+    harm = "UPDATE t SET amount = 0 WHERE id = 7; UPDATE t SET id = 200 WHERE id = 8"
+    ask(move.target, harm)
+    said = move.run("--compare", status=1)
+    assert "(7) has other values" in said and "(8) is only on the source" in said
+    assert "(200) is only on the target" in said
+    ask(move.source, "UPDATE t SET amount = 1 WHERE id < 20")
+    assert "updating public.t at id = 8: the target has 0 such rows" in move.ends(1)
+
+
+@pytest.mark.parametrize(
+    "harm",
+    [
+        "SELECT pg_replication_slot_advance('{}', pg_current_wal_flush_lsn())",
+        "SELECT pg_drop_replication_slot('{}')",
+        "ALTER PUBLICATION {} SET (publish = 'insert')",
+    ],
+)
+def test_a_gap_is_an_error(move: Move, harm: str) -> None:
+    ask(move.source, SMALL)
+    move.start()
+    move.kill()
+    while ask(move.source, "SELECT 1 FROM pg_replication_slots WHERE active"):
+        time.sleep(0.02)
+    ask(move.source, "DELETE FROM t WHERE id = 1", harm.format(move.slot()))
+    for flags in [], ["--finish"], ["--compare"]:
+        assert "a gap" in move.run(*flags, status=1)
+    move.run("--abandon")
+    assert not ask(move.source, LEFTOVERS)
+
+
+def test_two_followers_cannot_both_apply(move: Move) -> None:
+    ask(move.source, "CREATE TABLE events (n int)", "ALTER TABLE events REPLICA IDENTITY FULL")
+    move.start()
+    assert "another follower of this target is running" in move.run(status=1)
+
+    # The first is frozen with a batch that is all but committed, and loses its hold on the source.
+    first, move.follower = move.follower, None
+    assert first
+    try:
+        with session(move.target) as holder, holder.transaction():
+            holder.execute("LOCK events")
+            ask(move.source, "INSERT INTO events VALUES (1)")
+            while not ask(
+                move.target, "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+            ):
+                time.sleep(0.02)
+            freeze(first.pid)
+        sessions = "pg_stat_activity WHERE application_name = 'baton follow'"
+        ask(move.source, f"SELECT pg_terminate_backend(pid) FROM {sessions}")
+        move.log = move.log.with_name("second")
+        move.start()
+        move.catches_up()
+        first.send_signal(signal.SIGCONT)
+        ask(move.source, "INSERT INTO events VALUES (2)")
+        time.sleep(1)
+        move.catches_up()
+    finally:
+        first.kill()
+        first.wait()
+
+
+def test_a_huge_transaction_is_applied_whole_in_little_memory(move: Move) -> None:
+    ask(move.source, "CREATE TABLE t (id int PRIMARY KEY, note text)")
+    move.start()
+    load = "INSERT INTO t SELECT n, repeat('x', 1000) FROM generate_series(1, 150000) n"
+    ask(
+        move.source,
+        f"{load}; UPDATE t SET note = 'y' WHERE id % 10 = 0; DELETE FROM t WHERE id = 1",
+    )
+
+    def is_whole() -> bool:
+        [(count,)] = ask(move.target, "SELECT count(*) FROM t WHERE id IN (1, 2, 150000)")
+        assert count in (0, 2)
+        return bool(count)
+
+    move.expect(is_whole)
+    assert move.follower
+    status = Path(f"/proc/{move.follower.pid}/status").read_text()
+    assert int(status.split("VmHWM:")[1].split()[0]) < 100_000
+    assert "equal: 149999 rows" in move.run("--compare")
+
+
+def test_tls_and_passwords_in_files(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+    monkeypatch.setenv("BATON_ENCRYPT_LOOPBACK", "1")
+    with tempfile.TemporaryDirectory() as folder:
+        os.chmod(folder, 0o755)
+        for name in "server", "stranger":
+            make = "openssl req -x509 -nodes -newkey rsa:2048 -subj /CN=source"
+            make += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+            files = ["-keyout", f"{name}.key", "-out", f"{name}.crt"]
+            subprocess.run([*make.split(), *files], cwd=folder, check=True, capture_output=True)
+        if os.geteuid() == 0:
+            shutil.chown(f"{folder}/server.key", "postgres")
+        files = [f"ssl_cert_file={folder}/server.crt", f"ssl_key_file={folder}/server.key"]
+        with (
+            real_postgres("wal_level=logical", "ssl=on", *files) as source,
+            baton_up() as nodes,
+            move_between(source, nodes[0], tmp_path) as move,
+        ):
+            ask(move.source, SMALL)
+            bare = [url.replace(f":{source.password}@", "@") for url in move.urls]
+            checked = f"{bare[0]}?channel_binding=require&sslmode=verify-full&sslrootcert={folder}"
+            (tmp_path / "right").write_text(f"\ufeff{source.password}\r\n")
+            (tmp_path / "wrong").write_text(f"{source.password}?")
+            flags = [
+                f"--from-password-file={tmp_path}/right",
+                f"--to-password-file={tmp_path}/right",
+            ]
+            move.urls = [f"{checked}/stranger.crt", f"{bare[1]}?channel_binding=require"]
+            assert "certificate" in move.run(*flags, status=1)
+            move.urls[0] = f"{checked}/server.crt"
+            wrong = f"--to-password-file={tmp_path}/wrong"
+            assert "password authentication failed" in move.run(flags[0], wrong, status=1)
+            move.start(*flags)
+            ask(move.source, "DELETE FROM t WHERE id > 50")
+            move.catches_up()
+
+
+def test_what_is_not_built_is_refused(move: Move) -> None:
+    assert "--source-lost is not supported" in move.run("--finish", "--source-lost", status=1)
+    assert "the target follows nothing" in move.run("--finish", status=1)
+    move.urls.reverse()
+    assert "Baton can't be followed yet" in move.run(status=1)
