@@ -44,6 +44,7 @@ pub(crate) async fn run(
     let mut machine = Machine::new(me, config, storage.roster());
     let started = baton_host::now();
     spawn(follow_roster(shared.clone(), storage.clone()));
+    spawn(storage.clone().keep_time());
     spawn(watchdog::run(shared.clone()));
 
     let senders = Acquaintances::new(storage.clone());

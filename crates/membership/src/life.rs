@@ -199,7 +199,7 @@ impl Life {
         let circle = self.circle.read();
         let result = match circle.links.get(&to) {
             _ if self.is_ended() => return,
-            Some(link) => link.send(channel, &circle.view, self.storage.vector_clock(), message),
+            Some(link) => link.send(channel, &circle.view, &self.storage, message),
             None if circle.view.fences(to) => return,
             None => {
                 drop(circle);

@@ -3,7 +3,8 @@
 //!
 //! The younger member dials. Each side counts the messages that it has delivered, and tells the
 //! other on connecting, and now and then after. A message is its channel (1 byte), its sender's view
-//! number (4, little-endian), the news of its sender's vector clock, and its body.
+//! number (4, little-endian), the news of its sender's vector clock, and its body. From level 3 on, the channel
+//! has the bit 64, and the sender's time (8) comes before the news.
 //! An acknowledgement is the byte 255 and the count (8).
 //! A probe is the byte 254 and its sender's clock (8), which come back after the byte 253.
 //!
@@ -16,8 +17,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use baton_host::{Instant, planted, rare};
-use baton_model::{Levels, Member, View, ViewNumber, rehearsal};
-use baton_storage::VectorClock;
+use baton_model::{Level, Levels, Member, View, ViewNumber, rehearsal};
+use baton_storage::{Session, Time};
 use baton_wire::{HANDSHAKE_TIME, Receiver, Sender, WireError};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -34,6 +35,7 @@ use crate::{Channel, Life};
 const ACKNOWLEDGEMENT: u8 = u8::MAX;
 const PROBE: u8 = 254;
 const ECHO: u8 = 253;
+const TIMED: u8 = 64;
 /// A receiver acknowledges after this many bytes, without waiting for its timer.
 const ACKNOWLEDGE_AFTER: usize = 128 << 10;
 /// [`Link::drained`] waits until no more than this is unacknowledged.
@@ -75,19 +77,24 @@ impl Link {
         &self,
         channel: Channel,
         view: &View,
-        clock: &VectorClock,
+        storage: &Session,
         message: &impl Serialize,
     ) -> Result<(), Overflow> {
         let Outgoing { unacked, sender, told } = &mut *self.outgoing.lock();
+        let is_timed = view.level >= Level::THIRD && !planted!("rule-27-messages-carry-no-time");
         let encoded = unacked.push(|out| {
             let start = out.len();
-            out.push(channel as u8);
+            out.push(channel as u8 | if is_timed { TIMED } else { 0 });
             out.extend(view.number.0.to_le_bytes());
             rehearsal::write_header(&mut out[start..], || {
                 let is_hasty = planted!("level-message-ahead-of-the-view");
                 if is_hasty { Levels::ours().newest } else { view.level }
             });
-            clock.write_news(told, out);
+            if is_timed {
+                baton_host::observe!("written-at", Level::THIRD.0.into());
+                out.extend(storage.time().to_tell().0.to_le_bytes());
+            }
+            storage.vector_clock().write_news(told, out);
             baton_wire::encode(message, out);
         });
         if let Some(sender) = sender {
@@ -259,10 +266,17 @@ impl Keeper {
                 }
                 continue;
             }
-            let Some((&header, body)) = frame.split_first_chunk() else {
+            let Some((&header, mut body)) = frame.split_first_chunk() else {
                 return WireError::Damaged("it is shorter than its header".into());
             };
             let [channel, view @ ..] = rehearsal::read_header::<5>(header);
+            if channel & TIMED != 0 {
+                let Some((&time, rest)) = body.split_first_chunk() else {
+                    return WireError::Damaged("it lacks its time".into());
+                };
+                self.life.storage().time().hear(Time(i64::from_le_bytes(time)));
+                body = rest;
+            }
             let Some(body) = self.life.storage().vector_clock().read_news(body) else {
                 return WireError::Damaged("its vector clock is malformed".into());
             };
@@ -271,7 +285,7 @@ impl Keeper {
                 self.mute_periods.set(None);
                 adopted = self.life.adopted(view).await;
             }
-            self.deliver(channel, body);
+            self.deliver(channel & !TIMED, body);
             unacknowledged += frame.len();
             if unacknowledged >= ACKNOWLEDGE_AFTER {
                 self.life.shared().bytes_received.fetch_add(unacknowledged, Ordering::Relaxed);

@@ -63,6 +63,8 @@ pub enum Workload {
     Archived,
     /// The same, while each write sends a notification and some clients listen.
     ArchivedNotifications,
+    /// The clocks of nodes and mirrors jump, while some clients rely on the order of times.
+    Clocks,
 }
 
 /// The block servers that a database starts with.
@@ -117,6 +119,7 @@ pub struct Scenario {
     pub has_reservable: bool,
     pub has_listeners: bool,
     pub has_lodgers: bool,
+    pub sets_clocks: bool,
     pub has_archive: bool,
     /// Once the faults have healed, storage's disks fill up under the clients, and are freed by SQL.
     pub fills_disks: bool,
@@ -198,6 +201,7 @@ impl Scenario {
             has_reservable: false,
             has_listeners: false,
             has_lodgers: false,
+            sets_clocks: false,
             has_archive: false,
             fills_disks: false,
             has_partitions: false,
@@ -246,6 +250,7 @@ impl Scenario {
             has_reservable: false,
             has_listeners: false,
             has_lodgers: false,
+            sets_clocks: false,
             has_archive: false,
             fills_disks: false,
             has_partitions: false,
@@ -296,6 +301,7 @@ impl Scenario {
             Workload::Notifications => {
                 Self { has_listeners: true, ..self.with_proxy_and_no_disaster() }
             }
+            Workload::Clocks => Self { sets_clocks: true, ..self.with_proxy_and_no_disaster() },
             Workload::Lodgers => Self { has_lodgers: true, ..self.with_proxy_and_no_disaster() },
             Workload::Archived => {
                 Self { has_archive: self.stack == Stack::Sql, ends_in_disaster: false, ..self }

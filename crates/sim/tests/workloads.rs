@@ -135,6 +135,21 @@ fn a_listener_that_is_told_wrongly_is_noticed() {
 }
 
 #[test]
+fn times_keep_their_order_while_clocks_jump() {
+    all_pass(Stack::Sql, Workload::Clocks, 8);
+}
+
+#[test]
+fn a_time_that_goes_back_or_is_wild_is_noticed() {
+    for bug in ["rule-27-each-node-has-its-own-time", "rule-27-one-mirror-sets-the-time"] {
+        let (workload, planted) = (Workload::Clocks, Some(bug.to_owned()));
+        let sweep = Sweep { workload, bug: planted, ..Sweep::new(Stack::Sql, 0..8) };
+        let failures = sweep.run(|_, _, _| {}).failures;
+        assert!(failures.values().any(|it| it.checker == Checker::Rule(27)), "{bug}: {failures:?}");
+    }
+}
+
+#[test]
 fn temporary_tables_and_copies_of_databases_stay_whole() {
     all_pass(Stack::Sql, Workload::Lodgers, 8);
 }

@@ -29,6 +29,7 @@ pub mod seats;
 mod server;
 mod status;
 pub mod ticks;
+mod time;
 
 pub use check_in::Condition;
 pub use client::{
@@ -48,3 +49,4 @@ pub use server::{
 };
 pub use status::{BlockServerState, BlockServerStatus, DiskUse, Mirror, MirrorState, Spread};
 pub use ticks::Ticks;
+pub use time::{ClusterTime, Time};

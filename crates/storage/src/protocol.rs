@@ -23,7 +23,7 @@ use crate::origin::Origin;
 use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats};
 use crate::status::LastCheckIn;
-use crate::{Contact, DiskUse, Error, Fingerprint, Frontier, Joiner, MirrorState};
+use crate::{Contact, DiskUse, Error, Fingerprint, Frontier, Joiner, MirrorState, Time};
 
 pub fn protocol(levels: Levels) -> Protocol {
     Protocol { name: "storage", version: 7, levels }
@@ -279,6 +279,11 @@ pub enum Request {
     /// Like [`Self::FetchBlocks`], but past the cache, and at a pace that spares the nodes.
     FetchInBulk(Vec<BlockId>),
     Relay(Box<Relay>),
+
+    /// Tells the sender's time, and asks for the mirror's. From level 3.
+    Time(Time),
+    /// A [`Self::Tick`] that tells the sender's time. From level 3.
+    TimedTick(u32, Time),
 }
 
 /// A life's write, which a block server stores and also sends on, so that it crosses the node's link once.
@@ -369,6 +374,15 @@ pub enum Answer {
     Held(bool),
     /// The servers that have confirmed the write.
     Relayed(Vec<ServerId>),
+
+    Time {
+        /// By the mirror's own machine.
+        clock: Time,
+        /// The latest that this run has been told.
+        latest: Time,
+    },
+    /// With the latest time that this run has been told.
+    TimedReading(u64, Time),
 }
 
 impl Answer {

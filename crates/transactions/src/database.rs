@@ -11,9 +11,9 @@ use baton_tree::{Forest, Tree};
 use parking_lot::Mutex;
 
 use crate::commit::horizon::Horizon;
-use crate::commit::outcomes;
 use crate::commit::pipeline::Pipeline;
 use crate::commit::writers::Writers;
+use crate::commit::{outcomes, past};
 use crate::errands::Errands;
 use crate::locks::groups::Groups;
 use crate::locks::line::Lines;
@@ -319,6 +319,7 @@ impl Database {
         forest.view_changed(&node.life.view());
         node.life.spawn(forest.maintain());
         node.life.until_ended(node.check_format()).await??;
+        node.life.until_ended(past::recall(&node.life, &node.cache)).await??;
         node.is_open.update(|is_open| *is_open = true);
         node.keep_running(async |node| node.stock_scratch().await);
         node.keep_running(async |node| node.stock_annex().await);

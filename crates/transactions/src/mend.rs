@@ -6,6 +6,7 @@ use baton_cache::{Block, Cache, CacheError};
 use baton_model::BlockId;
 use baton_tree::Lost;
 
+use crate::commit::past::is_time_block;
 use crate::database::NodeState;
 use crate::scratch::is_scratch;
 use crate::{Database, Error, Result};
@@ -50,11 +51,12 @@ impl Database {
 }
 
 impl NodeState {
-    /// Reads a block. If it is a scratch block and lost, it is first made blank. To a snapshot that
+    /// Reads a block. If it is a scratch or time block and lost, it is first made blank. To a snapshot that
     /// needed it, it has then been reused too early, which can give an error but no wrong answer (rule 21).
     pub async fn read_scratch(&self, id: BlockId) -> Result<Block> {
         let read = self.cache.read(id).await;
-        if !is_scratch(id) || read.as_ref().is_ok_and(|block| !Cache::is_filler(block)) {
+        let is_dispensable = is_scratch(id) || is_time_block(id);
+        if !is_dispensable || read.as_ref().is_ok_and(|block| !Cache::is_filler(block)) {
             return Ok(read?);
         }
         Box::pin(self.blank_if_lost(id, read.err())).await?;

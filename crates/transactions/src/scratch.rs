@@ -293,7 +293,7 @@ impl NodeState {
 }
 
 /// A scratch block that can't be read is left alone, since any other will do.
-fn unless_damaged<T>(block: Result<T>) -> Result<Option<T>> {
+pub fn unless_damaged<T>(block: Result<T>) -> Result<Option<T>> {
     if let Err(Error::Damaged(cause)) = &block {
         baton_host::rare!("scratch-block-is-damaged");
         tracing::warn!(cause, "passing over a scratch block");

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use baton_host::planted;
-use baton_model::{BlockMap, LifeId, View};
+use baton_model::{BlockMap, Level, LifeId, View};
 use baton_recovery::{History, Message};
+use futures::future::{OptionFuture, join};
 
 use super::Inbox;
 use super::damage::RETRY;
@@ -18,8 +19,15 @@ impl Cache {
     pub(super) async fn announce(&self, view: &View, log: LifeId) {
         let followed = self.0.recovery.logs.get(log);
         let mut has_failed = false;
+        // Rule 27: the dead life's commits left their times with storage, and the masters hear them from here.
+        let time = async {
+            if view.level >= Level::THIRD && !planted!("rule-27-recovery-forgets-the-time") {
+                let _fenced = self.0.life.storage().tick(1).await;
+            }
+        };
+        let mut time = Some(time);
         let index = loop {
-            match self.whole_log(log, &followed).await {
+            match join(self.whole_log(log, &followed), OptionFuture::from(time.take())).await.0 {
                 Ok(index) => break index,
                 Err(_) if std::mem::replace(&mut has_failed, true) => {}
                 Err(cause) => {

@@ -20,6 +20,7 @@ mod resets;
 mod stage;
 mod standing;
 mod timeouts;
+mod times;
 mod twins;
 mod watches;
 

@@ -12,6 +12,7 @@ mod partitions;
 mod program;
 mod session;
 mod statement;
+mod times;
 mod transfers;
 
 use std::net::SocketAddr;
@@ -43,6 +44,7 @@ pub(crate) use partitions::{carry_parcels, turn_months};
 pub use program::{Delivery, Program};
 pub use session::Session;
 pub use statement::Statement;
+pub(crate) use times::{set_clocks, tell_times};
 
 /// Connects to `node`, or to any node or proxy, however long that takes.
 pub async fn connect(cluster: &Rc<Cluster>, node: Option<usize>) -> Session {
@@ -99,6 +101,7 @@ pub async fn set_up(cluster: &Rc<Cluster>) {
     let code =
         code.chain(listeners::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_listeners));
     let code = code.chain(lodgers::SCHEMA.iter().copied().filter(|_| cluster.scenario.has_lodgers));
+    let code = code.chain(times::SCHEMA.iter().copied().filter(|_| cluster.scenario.sets_clocks));
     let accounts = transfers::SCHEMA.iter().filter(|_| cluster.scenario.has_transfers);
     let accounts = accounts.chain(cluster.scenario.has_reservable.then_some(&transfers::DECLARE));
     let schema = match cluster.scenario.has_partitions {

@@ -19,5 +19,6 @@ mod sickness;
 mod snapshots;
 mod stage;
 mod system_area;
+mod times;
 mod transfers;
 mod upgrades;

@@ -1,5 +1,6 @@
 //! What a running statement sees of its session and of the node's current life.
 
+mod clock;
 mod floats;
 mod functions;
 mod listings;
@@ -15,7 +16,6 @@ mod temporaries;
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use baton_catalog::{
     Access, Database, Directory, Identity, OrSqlError, Relation, SUPERUSER, Viewpoint,
@@ -25,7 +25,6 @@ use baton_syntax::SettingScope;
 use baton_transactions::{Connection, Isolation, Statement, Transaction};
 use baton_values::{
     Context, EnumType, Floats, Oid, Result, SqlError, TimeZone, Type, Value, sql_error,
-    timestamp_from_unix_micros,
 };
 use futures::future::{LocalBoxFuture, ready};
 use futures::stream::{LocalBoxStream, once};
@@ -70,6 +69,7 @@ pub(crate) struct Environment {
     pub deferred: DeferredChecks,
     pub frames: Frames,
     pub float_watch: floats::FloatWatch,
+    shown_time: clock::ShownTime,
     pub notifications: Notifications,
     /// How many the transaction has, with those of blocks that have handlers.
     pub savepoints: Rc<Cell<usize>>,
@@ -112,11 +112,6 @@ pub(crate) enum Consulted {
     RelationNames,
 }
 
-pub(crate) fn wall_clock() -> i64 {
-    let since = baton_host::wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
-    timestamp_from_unix_micros(since.as_micros() as i64)
-}
-
 impl Environment {
     /// Call it in each round of a loop whose length a client decides. It ends a long turn, and fails
     /// if the statement has been cancelled or has run out of time.
@@ -146,6 +141,7 @@ impl Environment {
             this: this.clone(),
             frames: Frames::default(),
             float_watch: Default::default(),
+            shown_time: Default::default(),
             listings: Default::default(),
             owes_listing: Cell::new(false),
             blockers: Cell::default(),
@@ -382,19 +378,19 @@ impl Context for Environment {
 
     fn transaction_time(&self) -> i64 {
         self.consult(Consulted::Clock);
-        self.local.transaction_time.get()
+        self.show_time(self.local.transaction_time.get())
     }
 
     fn statement_time(&self) -> i64 {
         self.consult(Consulted::Clock);
-        self.local.statement_time.get()
+        self.show_time(self.local.statement_time.get())
     }
 
     fn clock_time(&self) -> i64 {
         self.consult(Consulted::Clock);
         // The next statement must see all that was committed by this time.
         self.last_read.take();
-        wall_clock()
+        self.show_time(self.service.time())
     }
 
     fn random_u64(&self) -> u64 {

@@ -13,7 +13,6 @@ use baton_values::Result;
 use super::nested::{Body, as_error};
 use super::{Call, Caller, Commit, Outcome, Runner};
 use crate::TransactionStatus;
-use crate::environment::wall_clock;
 
 /// Whether the running statement's body may end its transaction.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -85,7 +84,7 @@ impl Runner {
             env.session.settings.borrow_mut().modes = modes;
         }
         block.enter().map_err(as_error)?;
-        env.local.transaction_time.set(wall_clock());
+        env.local.transaction_time.set(env.service.time());
         env.resume_statement().await
     }
 }

@@ -339,7 +339,11 @@ impl Conversation<'_> {
         };
         let Some(order) = self.order(&pipeline, &heading) else { return Ok(()) };
         let (sent, promises) = (baton_host::now(), self.link.notes.as_ref().map(|it| &it.promises));
-        match env.connection.send_errand(home, order, writes, promises).await {
+        let delivery = env.connection.send_errand(home, order, writes, promises).await;
+        if let Ok(Delivery::Read(_)) = delivery {
+            env.show_time(env.service.time());
+        }
+        match delivery {
             Ok(Delivery::Committed(reply)) => {
                 self.link.note_commit(Commit::Stored);
                 self.answer_from(pipeline, &reply, &heading)

@@ -231,8 +231,7 @@ impl<'r> Guest<'r> {
                 {
                     return Err(to_sql_error(Error::StatementTimeout).into());
                 }
-                let elapsed = errand.arrived.elapsed().as_micros() as i64;
-                env.local.statement_time.set(order.time + elapsed);
+                env.local.statement_time.set(env.service.time().max(order.time));
             }
             if tail.reach(env, order.steps.len() - index).await {
                 tail_start = Some((index, self.reply.len(), env.transaction().savepoint()));

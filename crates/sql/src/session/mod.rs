@@ -53,7 +53,7 @@ use resets::{LONGEST_RESET, may_reset, only_resets, purpose_of};
 use tail::Tail;
 
 use crate::engine::{Phase, SHOWN_QUERY_BYTES};
-use crate::environment::{Environment, wall_clock};
+use crate::environment::Environment;
 use crate::runner::{Call, Caller, Outcome, Purpose, Ran, Runner, Source, Stop, terminated};
 use crate::{CancelKey, Client, Reply, Request, TransactionStatus};
 
@@ -139,7 +139,7 @@ impl Conversation<'_> {
             if self.is_dismissed() || self.link.replies.is_admitted_as_reset() {
                 Box::pin(self.refuse_if_dismissed()).await?;
             }
-            local.statement_time.set(wall_clock());
+            local.statement_time.set(self.runner.env.service.time());
             if self.link.prefetched == 0 && !self.link.replies.is_skipping() {
                 match self.send_or_fetch().await {
                     Err(Stop::Error(error)) => {
@@ -369,7 +369,7 @@ impl Conversation<'_> {
         self.link.reply(Reply::ReadyForQuery(shown));
         {
             let mut activity = env.local.handle.activity.lock();
-            activity.phase_started = wall_clock();
+            activity.phase_started = env.service.time();
             activity.phase = match block.status() {
                 TransactionStatus::Idle => Phase::Idle,
                 TransactionStatus::InTransaction => Phase::IdleInTransaction,

@@ -11,7 +11,7 @@ use baton_values::{Oid, Result, sql_error};
 use super::Session;
 use crate::Engine;
 use crate::engine::{Handle, OpenDatabase, Service, Which, no_database};
-use crate::environment::{Environment, Local, SessionState, wall_clock};
+use crate::environment::{Environment, Local, SessionState};
 use crate::settings::Settings;
 
 impl Session {
@@ -66,18 +66,18 @@ impl Session {
 
     /// The superuser's connection to the current life, for the node's own work.
     pub(crate) async fn internal(engine: &Arc<Engine>, database: Oid) -> Result<Rc<Environment>> {
-        Self::of_superuser(engine, database, || engine.sessions.add(SUPERUSER, wall_clock())).await
+        Self::of_superuser(engine, database, |now| engine.sessions.add(SUPERUSER, now)).await
     }
 
     /// The same, but not listed among the node's sessions, so that it can't be seen in what it reports.
     pub(crate) async fn observer(engine: &Arc<Engine>) -> Result<Rc<Environment>> {
-        Self::of_superuser(engine, FIRST_DATABASE, Handle::unlisted).await
+        Self::of_superuser(engine, FIRST_DATABASE, |_| Handle::unlisted()).await
     }
 
     async fn of_superuser(
         engine: &Arc<Engine>,
         database: Oid,
-        handle: impl FnOnce() -> Arc<Handle>,
+        handle: impl FnOnce(i64) -> Arc<Handle>,
     ) -> Result<Rc<Environment>> {
         let (service, directory) = engine.admit().await?;
         let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
@@ -86,7 +86,7 @@ impl Session {
             service.open(database, directory.find_database(database).map_or("", |it| &it.name));
         Ok(Environment::new(
             SessionState::new(settings),
-            Local::new(engine, handle()),
+            Local::new(engine, handle(service.time())),
             service,
             database,
         ))
@@ -99,7 +99,7 @@ impl Session {
         database: Arc<OpenDatabase>,
     ) -> Rc<Environment> {
         let local = Local::new(engine, Handle::unlisted());
-        local.statement_time.set(wall_clock());
+        local.statement_time.set(service.time());
         Environment::new(SessionState::new(Settings::default()), local, service, database)
     }
 
@@ -110,7 +110,7 @@ impl Session {
         role: &Role,
         database: &Database,
     ) -> Result<Rc<Environment>> {
-        let local = Local::new(engine, engine.sessions.add(role.oid, wall_clock()));
+        let local = Local::new(engine, engine.sessions.add(role.oid, service.time()));
         let open = service.open(database.oid, &database.name);
         let env = Environment::new(SessionState::new(Settings::default()), local, service, open);
         env.begin();

@@ -15,7 +15,7 @@ use super::Source;
 
 use super::table::{Output, class, row, set};
 use crate::engine::{Activity, Answer, Question, Which};
-use crate::environment::{Environment, wall_clock};
+use crate::environment::Environment;
 
 /// PostgreSQL's name for what a waiter waits for.
 pub(super) fn event(env: &Environment, wait: &LockWait) -> &'static str {
@@ -100,7 +100,11 @@ impl Source<'_> {
             }
             let Some(wait) = session.lock_wait() else { continue };
             start(out, false);
-            set!(out, waitstart = Value::Timestamp(wall_clock() - wait.waited.as_micros() as i64));
+            set!(
+                out,
+                waitstart =
+                    Value::Timestamp(self.env.service.time() - wait.waited.as_micros() as i64)
+            );
             match wait.row_holder() {
                 Some(xid) => {
                     set!(out, locktype = "transactionid", transactionid = Value::Xid8(xid.0));

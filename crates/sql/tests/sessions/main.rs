@@ -80,6 +80,7 @@ mod stopped_errands;
 mod stored_queries;
 mod temporary;
 mod timeouts;
+mod times;
 mod true_catalogs;
 mod upgrade;
 mod upserts;

@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use baton_host::rare;
+use baton_host::{planted, rare};
+use baton_model::Level;
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -43,9 +44,24 @@ impl Clock {
 
     /// The requests are sent when called.
     pub fn tick(&self, count: u32) -> impl Future<Output = Result<Ticks, Error>> + Send + use<> {
-        let mut round = self.fan.ask_all(Request::Tick(count));
+        let link = self.fan.link();
+        let is_timed = link.known().roster.view.level >= Level::THIRD
+            && !planted!("rule-27-ticks-carry-no-time");
+        let told = is_timed.then(|| link.time.for_mirrors());
+        let request = told.map_or(Request::Tick(count), |told| Request::TimedTick(count, told));
+        let mut round = self.fan.ask_all(request);
         let laggard = (self.fan.link().mirrors() == MAX_MIRRORS).then(|| self.laggard.clone());
-        async move { round.until(|round| settle(round, count, laggard.as_deref())).await }
+        async move {
+            let ticks = round.until(|round| settle(round, count, laggard.as_deref())).await?;
+            let time = &round.fan().link().time;
+            for (_, answer) in round.answers() {
+                if let &Answer::TimedReading(_, latest) = answer {
+                    time.hear_from_mirror(latest);
+                }
+            }
+            told.inspect(|&told| time.note_kept(told));
+            Ok(ticks)
+        }
     }
 }
 
@@ -54,7 +70,7 @@ fn settle(round: &mut Round, count: u32, laggard: Option<&Mutex<Laggard>>) -> Op
     for (seat, request, answer) in round.exchanges() {
         match (request, answer) {
             (&Request::RaiseClock(to), Answer::Done) => tally.raised(seat, to),
-            (_, &Answer::Reading(value)) => {
+            (_, &(Answer::Reading(value) | Answer::TimedReading(value, _))) => {
                 tally.read(seat, value);
                 (has_read[seat], highest) = (true, highest.max(value));
             }

@@ -25,7 +25,7 @@ use crate::protocol::{
 };
 use crate::restarts::Restarts;
 use crate::seats::{Incarnation, MAX_MIRRORS, Seats, quorum};
-use crate::{Joiner, Roster, VectorClock};
+use crate::{ClusterTime, Joiner, Roster, VectorClock};
 
 /// Short enough that an attempt made during a partition does not outlast it by much.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -85,6 +85,8 @@ pub struct Link {
     pub hedging: Hedging,
     pub chart: Chart,
     pub vector_clock: VectorClock,
+    pub time: ClusterTime,
+    pub time_measured: Notify,
     pub seats_changed: Notify,
     pub roster_changed: Notify,
 }
@@ -178,6 +180,8 @@ impl Link {
             hedging: Hedging::default(),
             chart: Chart::default(),
             vector_clock: VectorClock::default(),
+            time: ClusterTime::default(),
+            time_measured: Notify::new(),
             seats_changed: Notify::new(),
             roster_changed: Notify::new(),
         }

@@ -17,6 +17,7 @@ mod reading;
 mod round;
 mod routing;
 mod session;
+mod timekeeping;
 
 use std::sync::Arc;
 use std::time::Duration;

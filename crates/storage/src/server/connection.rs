@@ -11,12 +11,12 @@ use super::blocks::{Author, Blocks};
 use super::clients::{Client, Replier};
 use super::clock::Clock;
 use super::service::Service;
-use crate::Error;
 use crate::protocol::{
     Answer, ForBackup, MAX_APPEND, MAX_LOG_READ, MAX_RANGE, MAX_RESERVED, MAX_TICKS, MAX_VERSIONS,
     MAX_WRITE, Request, ToServer,
 };
 use crate::seats::MAX_MIRRORS;
+use crate::{Error, Time};
 
 /// How many blocks one step of a scan reads.
 pub const SCAN_STEP: u64 = 512;
@@ -72,7 +72,7 @@ impl Connection {
     pub fn is_within_limits(request: &Request, blocks: &Blocks) -> bool {
         let fit = |all: &[Page]| all.len() <= MAX_WRITE && all.iter().all(|page| blocks.fits(page));
         match request {
-            Request::Tick(count) => (1..=MAX_TICKS).contains(count),
+            Request::Tick(count) | Request::TimedTick(count, _) => (1..=MAX_TICKS).contains(count),
             Request::Append(_, bytes) => (1..=MAX_APPEND).contains(&bytes.len()),
             Request::ReadLog(_, range) => range.end.0.saturating_sub(range.start.0) <= MAX_LOG_READ,
             Request::StoredVersions(ids) => ids.len() <= MAX_VERSIONS,
@@ -126,6 +126,10 @@ impl Connection {
             Request::Contacts => {
                 let contacts = service.clients.lock().contacts();
                 replier.reply(Ok(Answer::Contacts(contacts)));
+            }
+            Request::Time(told) => {
+                let latest = service.hear_time(told);
+                replier.reply(Ok(Answer::Time { clock: Time::of_machine(), latest }));
             }
             Request::SettleView => self.later(replier, async |service| {
                 service.settle_view().await;
@@ -195,6 +199,11 @@ impl Connection {
         match request {
             Request::Tick(count) => {
                 self.use_clock(replier, move |clock| clock.tick(count).map(Answer::Reading));
+            }
+            Request::TimedTick(count, told) => {
+                let latest = self.service.hear_time(told);
+                let answer = move |reading| Answer::TimedReading(reading, latest);
+                self.use_clock(replier, move |clock| clock.tick(count).map(answer));
             }
             Request::RaiseClock(to) => {
                 self.use_clock(replier, move |clock| clock.raise(to).then_some(Answer::Done));

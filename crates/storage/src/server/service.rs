@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind::NotFound;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use baton_host::disk;
@@ -26,6 +26,7 @@ use super::mirror::{Dependencies, Mirroring};
 use super::seed::LOST_AND_FOUND;
 use super::views::Proposer;
 use super::{Seed, ServerConfig, ServerError};
+use crate::Time;
 use crate::agreement::{Acceptor, Decree};
 use crate::client::{Fan, Link};
 use crate::epoch::Epoch;
@@ -70,6 +71,8 @@ pub struct Service {
     pub started: baton_host::Instant,
     /// When the folder was made or copied, if its file system says.
     pub made_at: Option<std::time::SystemTime>,
+    /// The latest time that a node has told of.
+    latest_time: AtomicI64,
     raising_ceiling: AtomicBool,
     saves_begun: AtomicU64,
     saving_since: Mutex<Option<baton_host::Instant>>,
@@ -153,6 +156,7 @@ impl Service {
             dependencies: config.dependencies,
             changed: Notify::new(),
             started: baton_host::now(),
+            latest_time: AtomicI64::new(0),
             raising_ceiling: AtomicBool::new(false),
             saves_begun: AtomicU64::new(0),
             saving_since: Mutex::default(),
@@ -254,6 +258,11 @@ impl Service {
             });
         }
         result
+    }
+
+    /// Returns the latest that it had been told before.
+    pub fn hear_time(&self, told: Time) -> Time {
+        Time(self.latest_time.fetch_max(told.0, SeqCst))
     }
 
     /// Makes the record, the votes and the trims so far durable, and raises the clock's ceiling. It

@@ -4,6 +4,7 @@ pub mod certify;
 pub mod horizon;
 pub mod knowledge;
 pub mod outcomes;
+pub mod past;
 pub mod pipeline;
 pub mod quorum;
 pub mod rounds;

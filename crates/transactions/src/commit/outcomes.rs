@@ -13,6 +13,7 @@ use baton_cache::{BlockMut, Mode};
 use baton_model::{BlockId, LifeId, Lsn, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::commit::past::Ceiling;
 use crate::database::NodeState;
 use crate::scratch::{self, Purpose, get_u64, patiently, put_u64};
 use crate::{Error, Result, Xid};
@@ -143,12 +144,14 @@ pub struct Recorder<'n> {
     open: BTreeMap<Xid, (BlockId, Timestamp)>,
     /// The outcome blocks below this number have been asked for.
     asked: u64,
+    ceiling: Ceiling<'n>,
 }
 
 impl<'n> Recorder<'n> {
     pub fn new(node: &'n NodeState) -> Self {
         let first = Place::of(node.writers.first, node.cache.body_size()).block;
-        let mut recorder = Self { node, open: BTreeMap::new(), asked: first };
+        let ceiling = Ceiling::new(&node.life, &node.cache);
+        let mut recorder = Self { node, open: BTreeMap::new(), asked: first, ceiling };
         recorder.lock_ahead(first);
         recorder
     }
@@ -168,6 +171,7 @@ impl<'n> Recorder<'n> {
     pub async fn record(&mut self, commits: &[(Xid, Timestamp)]) -> Result<Lsn> {
         let size = self.node.cache.body_size();
         let first = |&(xid, _): &(Xid, Timestamp)| Place::of(xid, size).first;
+        self.ceiling.raise().await?;
         let mut end = Lsn(0);
         for run in commits.chunk_by(|a, b| first(a) == first(b)) {
             end = self.record_in_group(run).await?;

@@ -270,6 +270,9 @@ impl NodeState {
     pub async fn commit(&self, writer: Arc<Writer>, writes: Writes) -> Result<(), CommitError> {
         let (xid, pipeline) = (writer.xid, &self.pipeline);
         let (done, durable) = oneshot::channel();
+        // Its locks are about to pass on, perhaps within the same microsecond.
+        let time = self.life.storage().time();
+        time.hear(time.to_tell());
         let ticket = {
             let mut queue = pipeline.queue.lock();
             let ticket = Ticket(queue.issued.0 + 1);

@@ -20,6 +20,8 @@ use crate::settings::Settings;
 
 const SETTINGS: u8 = b's';
 const DRAWN: u8 = b'd';
+/// A time that the client has seen, and storage may not have.
+const TIME: u8 = b'c';
 const CHANNELS: u8 = b'l';
 /// It is there if the session has temporary objects.
 const TEMPORARIES: u8 = b't';
@@ -59,6 +61,10 @@ impl Change {
         Self::encoded(&[CHANNELS], |out| {
             subscription.iter().for_each(|it| baton_wire::encode(it, out))
         })
+    }
+
+    pub fn of_time(shown: i64) -> Self {
+        Self::encoded(&[TIME], |out| out.extend(shown.to_le_bytes()))
     }
 
     fn encoded(key: &'static [u8], encode: impl FnOnce(&mut Vec<u8>)) -> Self {
@@ -182,11 +188,15 @@ pub fn kept_text<'s>(
 pub(super) struct Belongings {
     subscription: Option<Subscription>,
     has_temporaries: bool,
+    time: Option<i64>,
 }
 
 impl Belongings {
     /// Says whether the session still has its temporary objects, if it had any.
     pub async fn claim(self, env: &Environment) -> Outcome<bool> {
+        if let Some(shown) = self.time {
+            env.await_time(shown).await;
+        }
         if let Some(subscription) = self.subscription {
             env.listener().resume(subscription).await.map_err(|_| Stop::Evicted)?;
         }
@@ -219,6 +229,10 @@ pub(super) fn restore(
             ([CHANNELS], value) => {
                 let decoded = value.map(|it| baton_wire::decode(&it).map_err(|_| malformed()));
                 belongings.subscription = decoded.transpose()?;
+            }
+            ([TIME], Some(value)) => {
+                let bytes = value[..].try_into().map_err(|_| malformed())?;
+                belongings.time = Some(i64::from_le_bytes(bytes));
             }
             ([TEMPORARIES], value) => belongings.has_temporaries = value.is_some(),
             ([STATEMENT, name @ ..], value) => state.statements.put(name, value.map(Kept::Dormant)),

@@ -260,6 +260,7 @@ impl Link<'_> {
         let (settings, notes) = (block.settings_at_start(), self.notes());
         let mut changes = std::mem::take(&mut notes.carried.changes);
         changes.extend(notes.noted.changes(env, &settings));
+        changes.extend(env.take_shown_time().map(Change::of_time));
         notes.noted.record(&mut changes, env, settings.clone());
 
         let stage = match self.serving {

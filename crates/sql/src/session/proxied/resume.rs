@@ -355,7 +355,7 @@ impl Conversation<'_> {
         match work {
             Work::Nothing | Work::Reading | Work::Implicit => {}
             Work::Begun(modes) => {
-                env.local.statement_time.set(crate::environment::wall_clock());
+                env.local.statement_time.set(env.service.time());
                 env.session.settings.borrow_mut().modes = modes;
                 let idle_time = self.link.notes().carried.idle_time;
                 block.enter_late(

@@ -30,7 +30,7 @@ use super::round::Fan;
 use super::routing::{Router, Servers};
 use crate::agreement::furthest;
 use crate::protocol::{Answer, BEAT, MAX_APPEND, MAX_WRITE, Purpose, Request};
-use crate::{Error, Ticks, VectorClock};
+use crate::{ClusterTime, Error, Ticks, VectorClock};
 
 /// A life may have this many times [`MAX_WRITE`] blocks under way, which makes 8,192.
 pub const WRITES_IN_FLIGHT: usize = 128;
@@ -115,6 +115,16 @@ impl Session {
     /// What this life's changes may depend on.
     pub fn vector_clock(&self) -> &VectorClock {
         &self.0.link.vector_clock
+    }
+
+    /// This process's, which [`crate::Storage::keep_time`] keeps.
+    pub fn time(&self) -> &ClusterTime {
+        &self.0.link.time
+    }
+
+    /// Waits until a majority of the mirrors have told their time, which takes level 3.
+    pub async fn until_time_is_followed(&self) {
+        until_true(&self.0.link.time_measured, || self.time().is_following()).await;
     }
 
     /// Fails every present and future call with [`Error::Fenced`].

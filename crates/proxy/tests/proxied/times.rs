@@ -1,0 +1,63 @@
+//! A session's time never goes back as it changes nodes (rule 27).
+
+use std::time::Duration;
+
+use crate::raw::Raw;
+use crate::stage::{Stage, millis, tell, tell_against};
+
+async fn ask(client: &mut Raw, time: &str) -> u64 {
+    client
+        .value(&format!("SELECT (extract(epoch FROM {time}) * 1e6)::bigint"))
+        .await
+        .parse()
+        .unwrap()
+}
+
+async fn now(client: &mut Raw) -> u64 {
+    ask(client, "now()").await
+}
+
+/// It reads the clock after the statement's tick, which so can't leave that time with storage.
+async fn late(client: &mut Raw) -> u64 {
+    ask(client, "(SELECT clock_timestamp() FROM pg_sleep((SELECT count(*) + 0.01 FROM paid)))")
+        .await
+}
+
+/// Returns the first time that shows the client's node, and no other, to be half a second ahead.
+async fn put_ahead(stage: &Stage, client: &mut Raw) -> u64 {
+    let (own, storage) = (stage.node_of(client).await, stage.cluster.storage);
+    let others = stage.nodes.iter().map(|node| node.machine).filter(|&it| it != own);
+    let links = Vec::from_iter(others.map(|other| other.link_to(storage)));
+    millis(500).await;
+    links.iter().for_each(|link| link.hold());
+    let mut times = [late(client).await; 2];
+    storage.skew_wall_clock(Duration::from_millis(500));
+    while times[1] < times[0] + 400_000 {
+        times = [times[1], late(client).await];
+    }
+    storage.skew_wall_clock(Duration::ZERO);
+    links.iter().for_each(|link| link.heal());
+    times[1]
+}
+
+#[test]
+fn a_time_that_only_a_dead_node_and_its_client_have_seen_is_passed() {
+    tell_against(&["rule-27-moved-session-forgets-its-time"], async |stage| {
+        let mut client = stage.client().await;
+        let node = stage.node_of(&mut client).await;
+        let seen = put_ahead(stage, &mut client).await;
+        node.kill();
+        assert!(now(&mut client).await >= seen);
+    });
+}
+
+#[test]
+fn so_is_that_of_a_node_that_leaves() {
+    tell(async |stage| {
+        let mut client = stage.client().await;
+        let node = client.node().await;
+        let seen = put_ahead(stage, &mut client).await;
+        stage.nodes[node].stop().await;
+        assert!(now(&mut client).await >= seen);
+    });
+}
