@@ -11,7 +11,7 @@ use baton_model::BlockId;
 use baton_simhost::random::below;
 use futures::future::join_all;
 
-const BLOCKS: usize = 120;
+pub const BLOCKS: usize = 120;
 
 /// One atomic record, which took each of two counters to the given value.
 struct Raise {

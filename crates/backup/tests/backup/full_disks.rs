@@ -13,6 +13,7 @@ use baton_storage::{End, Part, Seeding};
 
 use crate::archive::catches;
 use crate::backlogs::{Laggard, until_journal_has};
+use crate::books::BLOCKS;
 use crate::faults::seeds;
 use crate::stage::{FOLDER, HOLD_BYTES, Stage};
 
@@ -23,6 +24,8 @@ async fn prompt_follower(_: u64) {
     stage.books.close();
     sleep(millis(500..600)).await;
     let (disk, node) = (stage.mirrors[0].disk(), stage.nodes.borrow()[0].clone());
+    // As a tree does. Blocks that can never be stored would keep the log from being trimmed.
+    node.cache.reserve(BlockId(0)..BlockId(BLOCKS as u64), false).await.unwrap();
     // A refusal makes the journal give up its spare segments.
     disk.set_room(Some(0));
     assert!(node.cache.reserve(BlockId(1 << 20)..BlockId(2 << 20), false).await.is_err());

@@ -20,8 +20,14 @@ fn a_reset_connection_is_no_death_even_if_its_node_dies_later() {
                 millis(3000).await;
                 let node = stage.node_of_only_client().await;
                 if loss == reset {
+                    let losses =
+                        || baton_simhost::times_reached("proxy: a node is lost with requests");
+                    let before = losses();
                     stage.proxy.machine.link_to(stage.nodes[node].machine).reset_connections();
-                    millis(1).await;
+                    // The cut must not swallow the reset.
+                    while losses() == before {
+                        millis(1).await;
+                    }
                     stage.proxy.machine.link_to(stage.nodes[node].machine).cut_both_ways();
                     millis(3000).await;
                     baton_simhost::heal_network();
