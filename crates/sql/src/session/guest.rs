@@ -173,6 +173,13 @@ async fn run(
     is_sound
 }
 
+/// Whether the statement's own text is at fault. That is found before it meets a row, perhaps by its `Parse`.
+fn is_of_planning(error: &SqlError) -> bool {
+    error.state.class() == SqlState::SYNTAX_ERROR.class()
+        && error.state != SqlState::INSUFFICIENT_PRIVILEGE
+        && error.context.is_none()
+}
+
 fn unfit(what: &str) -> SqlError {
     SqlError::unsupported(format_args!("{what} in an errand"))
 }
@@ -319,7 +326,7 @@ impl<'r> Guest<'r> {
         let Runner { env, block } = self.runner;
         block.is_open()
             && match error.cause() {
-                ErrorCause::Statement => env.transaction().has_marks(),
+                ErrorCause::Statement => env.transaction().has_marks() && !is_of_planning(error),
                 ErrorCause::Conflict => env.transaction().has_lost_track(),
                 _ => false,
             }
