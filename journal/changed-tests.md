@@ -498,3 +498,10 @@ None of these has had a second reader.
 
 - `seals::the_end_of_a_table_is_reached_although_a_load_keeps_moving_it` missed its planted bug once a new task had redrawn its seed. Without the stop, a descent still catches up whenever the load pauses: in eight seeds it took 0.4 to 2.3 s, against 0.2 s with it, and the limit is 1 s. It now makes three descents under the same limit, and also requires that one stopped the load.
 - `mending::lost_receipts_are_given_up_...` and the stories of `erasing.rs` search blocks for a reply's text, so they now plant `receipt-in-the-clear`. Their checks are the same.
+
+## Changed with the cluster's time
+
+Neither has had a second reader. Their limits and seeds are as before.
+
+- `a_full_disk_keeps_the_hold_of_a_follower_that_keeps_up` now reserves its 120 blocks before the disk fills, as a tree would. Its writer went on to blocks that could never be stored, so the log could not be trimmed, and the run hung. Two of eight further seeds hung in the same way before the change, and all of sixteen pass now.
+- `a_reset_connection_is_no_death_even_if_its_node_dies_later` cuts the link once the proxy has seen the reset, and not a millisecond after it. One seed's cut swallowed the reset, so the node really did die under the request.

@@ -30,4 +30,9 @@ Only the last was built. The others were set aside by reasoning, and have no num
 
 ## Measured
 
-MEASURED
+[The internals page](../docs/internals/time.md#how-far-nodes-differ) has how far nodes differ. On the same two set-ups, 1,500 inserts of `now()` that took the three nodes in turn were all in order.
+
+With real processes, storage and one node were then started with their clocks ten minutes behind: first on the same folder, and then on a restored backup. The first `now()` was 30 and 29 ms after the last commit's.
+The cost in processor time was not measured.
+
+The new messages redrew every simulated run. That exposed [a bug in errands](bugs/errand-gives-a-parses-error-late.md), and [two tests that had passed by luck](changed-tests.md#changed-with-the-clusters-time).
