@@ -64,7 +64,7 @@ impl Change {
     }
 
     pub fn of_time(shown: i64) -> Self {
-        Self::encoded(&[TIME], |out| out.extend(shown.to_le_bytes()))
+        Self::encoded(&[TIME], |out| baton_wire::encode(&shown, out))
     }
 
     fn encoded(key: &'static [u8], encode: impl FnOnce(&mut Vec<u8>)) -> Self {
@@ -231,8 +231,7 @@ pub(super) fn restore(
                 belongings.subscription = decoded.transpose()?;
             }
             ([TIME], Some(value)) => {
-                let bytes = value[..].try_into().map_err(|_| malformed())?;
-                belongings.time = Some(i64::from_le_bytes(bytes));
+                belongings.time = Some(baton_wire::decode(&value).map_err(|_| malformed())?);
             }
             ([TEMPORARIES], value) => belongings.has_temporaries = value.is_some(),
             ([STATEMENT, name @ ..], value) => state.statements.put(name, value.map(Kept::Dormant)),
