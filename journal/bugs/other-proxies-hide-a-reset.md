@@ -27,4 +27,6 @@ protect only older versions, break the pools of some, and cost each commit a wri
 The next node could refuse the repeat only by its text and parameters, since lib/pq marks it in no way. The retry arrives before anyone knows of the death. So every such write would
 need a cluster-wide lock on its text, and that text in its commit record, and a second payment that is meant would be refused too. That would slow every driver, and was not built.
 
+So no server can prevent it. It gets the same bytes from a driver that repeats a statement as from an application that means to run it twice, and must serve the second.
+
 **Test.** `tests/clients/test_riding_through.py`: `test_lib_pq_pays_once_behind_a_proxy_that_hides_a_reset` is expected to fail.

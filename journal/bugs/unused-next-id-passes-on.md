@@ -19,6 +19,8 @@ The case at first required the next write to succeed under a new ID. But one cli
 **What no node can mend.** Behind a pool that sends nothing between two clients, one asks for an ID and leaves, and the next writes. The node gets exactly the bytes of one client that asks and then writes, for which the answer must be `committed`.
 Such a pool needs `pg_current_xact_id()`, which belongs to a transaction and not to a session.
 
+Only giving up the function would prevent it. An ID that its transaction had to name again would be safe, but then no single statement could use it unchanged, which is its whole purpose. Letting an unused ID lapse would rest on a clock, and a pool hands a session on in microseconds. A pool says nothing at log-in by which it could be refused the function.
+
 **Tests:** sessions `next_ids::an_attempt_that_fails_before_it_writes_shares_its_id_with_no_commit`, `nor_does_one_that_its_client_or_its_pool_gives_up`, `a_transaction_that_gets_over_an_error_keeps_its_id` and `an_id_outlasts_what_can_have_been_no_attempt_to_write`.
 
 **Cost:** One `40001` for a client that writes after such an ending without asking again.

@@ -242,3 +242,10 @@ async fn connect_to_storage(config: &Config) -> Result<Storage, ConnectError> {
         }
     }
 }
+
+impl Life {
+    /// The cluster's, as this node was given it.
+    pub fn secret(&self) -> &Secret {
+        &self.shared().config.secret
+    }
+}

@@ -200,3 +200,18 @@ fn a_long_certification_holds_up_no_other_notifying_commit_and_is_heard_after_it
         assert_eq!(heard(&mut listener).await, ["jobs(payment)", "jobs(report)"]);
     });
 }
+
+#[test]
+fn no_backup_would_show_a_channel_or_a_payload() {
+    let is_stored = async || {
+        let cluster = Cluster::new();
+        let (nodes, mut listener, mut sender) = pair(&cluster).await;
+        listener.run("LISTEN sesame").await;
+        sender.run("SELECT pg_notify('sesame', repeat('sesame', n)) FROM generate_series(1297, 1300) n").await;
+        let heard = heard(&mut listener).await;
+        assert!(heard.len() == 4 && heard[3].contains(&"sesame".repeat(1300)), "{heard:?}");
+        nodes[0].storage_holds("sesame").await
+    };
+    assert!(!with_bug(None, is_stored()));
+    assert!(with_bug(Some("notifications-in-the-clear"), is_stored()));
+}

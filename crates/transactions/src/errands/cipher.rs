@@ -18,8 +18,9 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundK
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
-/// No reply of an earlier level begins so. Each begins with a number, and this is a zero with a needless byte.
-const ENCRYPTED: &[u8] = b"\x80\0";
+/// No reply or notification of an earlier level begins so. Each begins with a number, and this is a zero
+/// with a needless byte.
+pub(crate) const ENCRYPTED: &[u8] = b"\x80\0";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ReceiptKey([u8; 32]);

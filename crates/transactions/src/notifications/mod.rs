@@ -7,10 +7,12 @@
 //! Messages between nodes only wake it.
 //!
 //! - `rows`: how they are stored, read and trimmed.
+//! - `cipher`: how they are kept from backups.
 //! - `outbox`: the sending side of a life.
 //! - `feed`: its reader, which fills the listeners' inboxes.
 //! - `listener`: one session's channels, and its place in the order.
 
+mod cipher;
 mod feed;
 mod listener;
 mod outbox;
@@ -62,6 +64,7 @@ type Placed = (Position, std::sync::Arc<Notification>);
 
 #[derive(Default)]
 pub(crate) struct Notifications {
+    cipher: std::sync::OnceLock<cipher::Cipher>,
     outbox: outbox::Outbox,
     pub feed: feed::Feed,
 }

@@ -3,7 +3,7 @@
 //! One transaction's are encoded together, and cut into pieces that each fit in a leaf. A piece's key
 //! is its life (4 bytes), the transaction's serial number there (8) and its own number (4). Its value
 //! starts with its *floor* (8): the life's lowest serial number that had not ended when this one was
-//! given out. All are big-endian. Whatever lies below the floor of a row has committed before it, if
+//! given out. All are big-endian. The rest is encrypted. Whatever lies below the floor of a row has committed before it, if
 //! at all. So a reader goes back from each life's end, and stops at the floor of a row that it has had.
 //!
 //! Old rows are removed outside any transaction, after a mark has been raised to their timestamps.
@@ -15,7 +15,9 @@ use baton_host::{planted, rare};
 use baton_model::{LifeId, Timestamp};
 use baton_tree::Lost;
 use futures::future::try_join_all;
+use serde::de::DeserializeOwned;
 
+use super::cipher::{Cipher, FRAME_BYTES};
 use super::{Notification, Placed, Position};
 use crate::database::NodeState;
 use crate::database::system::NOTIFICATIONS;
@@ -78,9 +80,14 @@ pub(super) async fn write(
     let (node, mut encoded) = (transaction.node(), Vec::new());
     notifications.iter().for_each(|it| baton_wire::encode(it, &mut encoded));
     let room = max_inline(node.forest().limits()) - size_of_val(&floor);
-    for (number, bytes) in (0..).zip(encoded.chunks(room)) {
-        let value = [&floor.to_be_bytes(), bytes].concat();
-        transaction.put(NOTIFICATIONS, &key(node.id, serial, number), &value).await?;
+    let cipher = Cipher::is_due(node.life.view().level).then(|| node.cipher_of_notifications());
+    let mut numbers = 0..;
+    for text in encoded.chunks(FRAME_BYTES) {
+        let frame = cipher.map(|it| it.encrypt(node.unique_number(), text));
+        for (bytes, number) in frame.as_deref().unwrap_or(text).chunks(room).zip(&mut numbers) {
+            let value = [&floor.to_be_bytes(), bytes].concat();
+            transaction.put(NOTIFICATIONS, &key(node.id, serial, number), &value).await?;
+        }
     }
     Ok(())
 }
@@ -103,6 +110,8 @@ impl Batch {
         let (from, to) = (key(life, serial, 0), key(life, serial, unkept));
         let mut rows = scan(statement, from, to, Direction::Forward);
         let (mut encoded, mut index) = (Vec::new(), 0);
+        let (mut frame, mut is_encrypted) = (Vec::new(), false);
+        let cipher = statement.transaction().node().cipher_of_notifications();
         for number in 0..pieces {
             let bytes = if number < unkept {
                 let piece = rows.next().await?.map(Piece::of).transpose()?;
@@ -111,7 +120,13 @@ impl Batch {
                 kept.pop()
             };
             // A piece may have been trimmed since it was listed.
-            encoded.extend(bytes.ok_or(Error::SnapshotTooOld)?);
+            let bytes = bytes.ok_or(Error::SnapshotTooOld)?;
+            is_encrypted |= number == 0 && Cipher::has_encrypted(&bytes);
+            if is_encrypted { &mut frame } else { &mut encoded }.extend(bytes);
+            if let Some(text) = cipher.decrypt(&frame)? {
+                encoded.extend_from_slice(&text);
+                frame.clear();
+            }
             let mut rest = &encoded[..];
             while let Some(notification) = take_first(&mut rest)? {
                 take((Position { committed, index }, Arc::new(notification))).await;
@@ -120,16 +135,20 @@ impl Batch {
             }
             encoded.drain(..encoded.len() - rest.len());
         }
-        if encoded.is_empty() { Ok(()) } else { Err(Error::malformed("notification")) }
+        if encoded.is_empty() && frame.is_empty() {
+            Ok(())
+        } else {
+            Err(Error::malformed("notification"))
+        }
     }
 }
 
 /// `None` if it goes on in the next piece.
-fn take_first(encoded: &mut &[u8]) -> Result<Option<Notification>> {
+pub(super) fn take_first<T: DeserializeOwned>(encoded: &mut &[u8]) -> Result<Option<T>> {
     match postcard::take_from_bytes(encoded) {
-        Ok((notification, rest)) => {
+        Ok((first, rest)) => {
             *encoded = rest;
-            Ok(Some(notification))
+            Ok(Some(first))
         }
         Err(postcard::Error::DeserializeUnexpectedEnd) => Ok(None),
         Err(_) => Err(Error::malformed("notification")),
@@ -231,6 +250,10 @@ fn parse_mark(cell: Option<&[u8]>) -> Result<Timestamp> {
 }
 
 impl NodeState {
+    fn cipher_of_notifications(&self) -> &Cipher {
+        self.notifications.cipher.get_or_init(|| Cipher::of(&self.life))
+    }
+
     async fn trimmed_up_to(&self) -> Result<Timestamp> {
         parse_mark(self.forest().read(NOTIFICATIONS, TRIMMED).await?.get(TRIMMED))
     }
