@@ -43,4 +43,5 @@ pub use executor::{Report, panic_message, run, run_with};
 pub use machine::{Machine, Stuck};
 pub use marks::{on_mark, on_observation, times_reached};
 pub use net::{Link, heal_network};
+pub use scheduler::{HeldTask, hold_task};
 pub use world::{elapsed, trace};

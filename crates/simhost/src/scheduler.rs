@@ -13,6 +13,7 @@ use futures::future::LocalBoxFuture;
 use slab::Slab;
 
 use crate::machine::{Machine, Stuck};
+use crate::world;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProcessId(usize);
@@ -51,6 +52,7 @@ struct Task {
     serial: u64,
     thread: ThreadId,
     queued: bool,
+    is_held: bool,
     /// Taken out while it is polled.
     body: Option<Body>,
 }
@@ -83,9 +85,33 @@ pub fn wake_all(tasks: Vec<TaskId>) {
     WOKEN.with_borrow_mut(|woken| woken.extend(tasks));
 }
 
+/// See [`hold_task`].
+pub struct HeldTask(TaskId);
+
+/// Lets the current task get no further than its next wait until the result is dropped, while the rest of
+/// its process goes on. Call it from a hook of [`on_mark`](crate::on_mark), to script a race.
+#[must_use]
+pub fn hold_task() -> HeldTask {
+    world::with(|world| {
+        let id = world.scheduler.current_task.expect("a task is running");
+        world.scheduler.task(id).into_iter().for_each(|task| task.is_held = true);
+        HeldTask(id)
+    })
+}
+
+impl Drop for HeldTask {
+    fn drop(&mut self) {
+        world::if_running(|world| {
+            world.scheduler.task(self.0).into_iter().for_each(|task| task.is_held = false);
+            wake_all(vec![self.0]);
+        });
+    }
+}
+
 #[derive(Default)]
 pub struct Scheduler {
     pub current: ThreadId,
+    current_task: Option<TaskId>,
     processes: Vec<Process>,
     threads: Vec<Thread>,
     tasks: Slab<Task>,
@@ -140,7 +166,7 @@ impl Scheduler {
         let waker = Waker::from(Arc::new(id));
         waker.wake_by_ref();
         let body = Some(Body { future, waker });
-        self.tasks.insert(Task { serial: id.serial, thread, queued: false, body });
+        self.tasks.insert(Task { serial: id.serial, thread, queued: false, is_held: false, body });
     }
 
     pub fn end_thread(&mut self, thread: ThreadId) {
@@ -203,7 +229,9 @@ impl Scheduler {
             // tokio's `watch` wakes its waiters in an order that no seed controls.
             woken.sort_unstable();
             for id in woken.drain(..) {
-                let Some(task) = self.task(id).filter(|task| !task.queued) else { continue };
+                let Some(task) = self.task(id).filter(|task| !task.queued && !task.is_held) else {
+                    continue;
+                };
                 task.queued = true;
                 let thread = task.thread;
                 self.threads[thread.0].ready.push_back(id);
@@ -236,7 +264,7 @@ impl Scheduler {
             task.queued = false;
             let body = task.body.take().expect("one task runs at a time");
             self.threads[id.0].turns += 1;
-            self.current = id;
+            (self.current, self.current_task) = (id, Some(task_id));
             return Some((task_id, body));
         }
         None

@@ -1,11 +1,12 @@
 //! The system trees of a spread database lie on the root.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use baton_sim::sql::{self, Query};
 use baton_sim::{Scenario, Spreading, Stack};
-use baton_simhost::Machine;
+use baton_simhost::{Machine, times_reached};
 
 use crate::stage::*;
 
@@ -192,8 +193,39 @@ fn each_proxied_commit_counts_once_while_the_receipts_move() {
         assert_eq!(stage.problems().await, [""; 0]);
     };
     (0..4).for_each(|seed| tell_once(proxied_and_behind(seed), story));
-    // The move overtakes a commit in about half of the seeds.
-    let planted = |seed| proxied_and_behind(seed).with_bug(Some("moved-receipts-count-as-dropped"));
-    let violation = (0..40).find_map(|seed| verdict(planted(seed), story).err());
-    assert!(violation.expect("the bug is caught").to_string().contains("was dropped"));
+}
+
+/// The commit has found its tree, and is held while it stores its long reply beside that.
+#[test]
+fn a_commit_that_the_move_of_its_receipts_overtakes_succeeds() {
+    let story = async |stage: &Stage| {
+        upgrade_the_nodes(stage).await;
+        run(stage, 0, "CREATE TABLE paid (n int)").await;
+        let mut session = proxied_sessions(stage).await.remove(0);
+        let held = Rc::new(RefCell::new(None));
+        let mut holder = Some(held.clone());
+        baton_simhost::on_mark(move |mark| {
+            if let Some(holder) = holder.take_if(|_| mark == "proxy: a long reply is kept") {
+                holder.replace(Some(baton_simhost::hold_task()));
+            }
+        });
+        let pay = Query::new("INSERT INTO paid VALUES (1) RETURNING repeat('x', 30000)");
+        let operator = async {
+            millis(100).await;
+            let held = held.take().expect("the commit is held");
+            stage.finalize().await;
+            millis(3000).await;
+            drop(held);
+        };
+        assert_eq!(futures::join!(session.query(&pay, &[]), operator).0.unwrap().len(), 1);
+        assert!(times_reached("receipts: their tree is looked up again") > 0);
+        assert_eq!(run(stage, 0, "SELECT n FROM paid").await, 1);
+        assert_eq!(stage.problems().await, [""; 0]);
+    };
+    for seed in 0..3 {
+        tell_once(proxied_and_behind(seed), story);
+        let planted = proxied_and_behind(seed).with_bug(Some("moved-receipts-count-as-dropped"));
+        let violation = verdict(planted, story).expect_err("each seed catches the bug");
+        assert!(violation.to_string().contains("was dropped"), "{violation}");
+    }
 }

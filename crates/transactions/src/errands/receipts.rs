@@ -116,6 +116,7 @@ impl NodeState {
             }
             result => return result,
         }
+        baton_host::rare!("receipts: their tree is looked up again");
         Box::pin(work(self.forest().as_listed(tree).await?)).await
     }
 
@@ -138,6 +139,7 @@ impl NodeState {
     ) -> Result<()> {
         let (forest, number) = (self.forest(), transaction.xid()?.0);
         if HEADER + reply.len() > max_inline(forest.limits()) {
+            baton_host::rare!("proxy: a long reply is kept");
             let stub = Stub { place: place + 1, promised: None };
             return Box::pin(self.write_receipt(transaction, self.id, stub, number, reply)).await;
         }
