@@ -135,3 +135,36 @@ fn every_list_of_the_syntax_tree_is_tried_at_scale() {
     let odd = Vec::from_iter(lists.symmetric_difference(&tried));
     assert!(odd.is_empty(), "scale_lists.txt and the syntax tree differ in {odd:?}");
 }
+
+/// The name of the bug's file in each mark of an open bug.
+fn marked_bugs() -> BTreeSet<String> {
+    let code = [files("rs"), files("py")].concat();
+    let lines =
+        code.iter().flat_map(|(_, text)| text.split("\n@").chain(text.split("#[baton_bugs::")));
+    let marks = lines.filter_map(|rest| rest.strip_prefix("open_bug(")?.split('"').nth(1));
+    let cases = fs::read_to_string(format!("{ROOT}/tests/cases/open.txt")).unwrap();
+    marks
+        .chain(cases.lines().filter_map(|line| line.split(' ').nth(1)))
+        .map(str::to_owned)
+        .collect()
+}
+
+#[test]
+fn an_expected_failure_names_its_bug_or_shows_that_a_fault_is_noticed() {
+    let mut faults = Vec::from_iter(marked_bugs());
+    assert!(!faults.is_empty(), "no mark was found");
+    faults.retain(|bug| !Path::new(&format!("{ROOT}/journal/bugs/{bug}.md")).exists());
+    for (_, text) in files("rs") {
+        let mut lines = text.lines().map(str::trim);
+        while lines.any(|line| line.starts_with("#[should_panic")) {
+            let test = lines.find(|line| line.starts_with("fn "));
+            faults.extend(test.filter(|it| !it.contains("_noticed")).map(str::to_owned));
+        }
+    }
+    for (path, text) in files("py") {
+        if text.contains("xfail") && !path.ends_with("clients/bugs.py") {
+            faults.push(path.display().to_string());
+        }
+    }
+    assert!(faults.is_empty(), "see `open_bug` in docs/internals/testing.md: {faults:#?}");
+}

@@ -16,12 +16,14 @@ HERE = Path(__file__).resolve().parent
 FIRST_PORT, PORTS_PER_CASE = 7150, 20
 LONGEST_SECONDS = 280
 HOLDS, BROKEN = 0, 1
+# A bug that depends on timing need not show each time.
+TRIES = 3
 
 
 @dataclass(frozen=True)
 class Case:
     name: str
-    kind: str
+    bug: str
     verdict: str
 
 
@@ -57,22 +59,20 @@ def judge(case: Case, status: int | None, output: str) -> tuple[bool, str]:
     """Whether it went as expected, and how it went."""
     if status == BROKEN and case.verdict in output:
         return True, "fails as expected"
-    if status == HOLDS and case.kind == "sure":
-        return False, "PASSES: remove it, with its known issue"
     if status == HOLDS:
-        return True, "passes, perhaps by luck"
+        return False, f"PASSES: remove it, and close journal/bugs/{case.bug}.md"
     return False, f"FAILS FOR ANOTHER REASON, with status {status}:\n{output[-4000:]}"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="the default is all but the long ones")
+    parser.add_argument("names", nargs="*", help="the default is all")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)) // 4 + 1)
     options = parser.parse_args()
     listed = {case.name: case for case in open_cases()}
     if unknown := set(options.names) - set(listed):
         parser.error(f"open.txt doesn't list {', '.join(sorted(unknown))}")
-    names = options.names or [name for name, case in listed.items() if case.kind != "long"]
+    names = options.names or list(listed)
     ports: queue.Queue[int] = queue.Queue()
     for job in range(options.jobs):
         ports.put(FIRST_PORT + job * PORTS_PER_CASE)
@@ -80,7 +80,11 @@ def main() -> None:
     def check(name: str) -> bool:
         port = ports.get()
         try:
-            is_expected, words = judge(listed[name], *run(listed[name], port))
+            for _ in range(TRIES):
+                status, output = run(listed[name], port)
+                if status != HOLDS:
+                    break
+            is_expected, words = judge(listed[name], status, output)
         finally:
             ports.put(port)
         print(f"{name} {words}", flush=True)

@@ -25,6 +25,7 @@ from unittest.mock import patch
 import psycopg
 import pytest
 
+from bugs import open_bug
 from cluster import (
     JAR,
     PASSWORD,
@@ -394,7 +395,7 @@ def exec_as_lib_pq(statement: bytes, pool: list[Node]) -> None:
         return
 
 
-@pytest.mark.xfail(raises=PaidTwice, reason="nothing that a node has sent keeps it from a retry")
+@open_bug("other-proxies-hide-a-reset", PaidTwice)
 def test_lib_pq_pays_once_behind_a_proxy_that_hides_a_reset() -> None:
     class DiesAsItAnswers(Trap):
         def relay(self, client: socket.socket, node: Node) -> None:
@@ -457,14 +458,14 @@ def test_haproxy_sends_a_cancel_to_its_sessions_node(bank: list[Node], tmp_path:
     assert cancels_go_to_their_node(bank, tmp_path, is_encrypted=False)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="HAProxy can't read it")
+@open_bug("cancel-goes-to-a-frozen-node", AssertionError)
 def test_haproxy_sends_an_encrypted_cancel_to_its_sessions_node(
     bank: list[Node], tmp_path: Path
 ) -> None:
     assert cancels_go_to_their_node(bank, tmp_path, is_encrypted=True)
 
 
-@pytest.mark.xfail(raises=EOFError, reason="HAProxy takes a slow reader for one that has vanished")
+@open_bug("haproxy-cuts-a-slow-reader", EOFError)
 def test_haproxy_waits_for_a_slow_reader(bank: list[Node], tmp_path: Path) -> None:
     with (
         haproxy(bank, bank, tmp_path) as front,
@@ -538,7 +539,7 @@ def test_a_client_hears_of_a_node_that_failed_its_checks_while_the_path_was_down
             os.kill(victim, signal.SIGCONT)
 
 
-@pytest.mark.xfail(raises=TimeoutError, reason="HAProxy sends its reset only once")
+@open_bug("proxys-lost-reset-strands-its-clients", TimeoutError)
 def test_haproxys_reset_reaches_a_client_whose_path_was_down(tmp_path: Path) -> None:
     with (
         baton_up() as nodes,
@@ -558,7 +559,7 @@ def test_haproxys_reset_reaches_a_client_whose_path_was_down(tmp_path: Path) -> 
             line.recv(1)
 
 
-@pytest.mark.xfail(raises=PermissionError, reason="with no USER, the file takes 2.6 to be root")
+@open_bug("proxy-wont-start-unless-user-is-set", PermissionError)
 def test_haproxy_starts_as_an_ordinary_user_with_no_environment() -> None:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder).chmod(0o755)

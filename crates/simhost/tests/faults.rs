@@ -159,7 +159,7 @@ fn a_process_killed_at_a_mark_does_nothing_more() {
 
 #[test]
 #[should_panic(expected = "broken")]
-fn a_panic_in_any_task_fails_the_run() {
+fn a_panic_in_any_task_is_noticed() {
     run(1, async {
         host::spawn(async { panic!("broken") });
         host::sleep(SECOND).await;

@@ -196,9 +196,9 @@ fn a_unit_that_runs_into_a_number_is_refused() {
     assert!(baton_values::Interval::parse(":day1", -1).is_err(), "it is taken for an interval");
 }
 
-/// Expected to fail: a slash is taken for punctuation, even right after a number.
+/// A slash is taken for punctuation, even right after a number.
+#[baton_bugs::open_bug("unit-without-a-number-is-passed-over", "it is taken for an interval")]
 #[test]
-#[should_panic(expected = "it is taken for an interval")]
 fn a_number_that_runs_into_a_slash_is_refused() {
     assert!(baton_values::Interval::parse("2/day", -1).is_err(), "it is taken for an interval");
 }

@@ -299,9 +299,8 @@ fn a_folder_that_moves_to_another_disk_under_a_running_archive_keeps_its_place()
     });
 }
 
-/// Expected to fail. See `journal/bugs/copy-writes-into-the-archive.md`.
+#[baton_bugs::open_bug("copy-writes-into-the-archive", "the copy has taken the place")]
 #[test]
-#[should_panic(expected = "the copy has taken the place")]
 fn a_snapshot_at_the_address_of_the_original_adds_nothing_to_its_increments() {
     baton_simhost::run(1, async {
         let stage = quiet_stage().await;

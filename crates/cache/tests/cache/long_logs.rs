@@ -248,9 +248,11 @@ fn hot_pages_go_to_the_caches_to_make_room_for_more() {
     });
 }
 
-/// Expected to fail: see journal/bugs/unfitting-log-of-updates-stalls.md.
+#[baton_bugs::open_bug(
+    "unfitting-log-of-updates-stalls",
+    "the log was read again for each hot block"
+)]
 #[test]
-#[should_panic(expected = "the log was read again for each hot block")]
 fn hot_blocks_that_would_fill_a_cache_do_not_each_cost_a_reading_of_the_log() {
     run(1, read_some_of_many_hot_blocks(1000 * BLOCK_SIZE));
 }

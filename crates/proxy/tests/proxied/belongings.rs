@@ -136,9 +136,9 @@ fn a_listener_with_nothing_unread_can_move_however_long_it_has_been_busy() {
     }
 }
 
-/// Expected to fail: no node can tell a frozen proxy from a dead one, whose tables must not stay for ever.
+/// No node can tell a frozen proxy from a dead one, whose tables must not stay for ever.
+#[baton_bugs::open_bug("absent-session-loses-its-temporaries", "the idle session was ended")]
 #[test]
-#[should_panic(expected = "the idle session was ended")]
 fn an_idle_session_keeps_its_temporary_tables_however_long_it_has_no_node() {
     tell_once(0, None, async |stage| {
         let mut client = stage.client().await;
@@ -178,16 +178,16 @@ fn goes_on_through_a_stop(holding: &'static str) {
     });
 }
 
-/// Expected to fail: a lock can't be handed to another node.
+/// A lock can't be handed to another node.
+#[baton_bugs::open_bug("some-sessions-end-with-their-node", "the session ended with its node")]
 #[test]
-#[should_panic(expected = "the session ended with its node")]
 fn a_session_with_an_advisory_lock_goes_on_through_a_stop() {
     goes_on_through_a_stop("SELECT pg_advisory_lock(1)");
 }
 
-/// Expected to fail: only its node has a cursor's rows.
+/// Only its node has a cursor's rows.
+#[baton_bugs::open_bug("some-sessions-end-with-their-node", "the session ended with its node")]
 #[test]
-#[should_panic(expected = "the session ended with its node")]
 fn a_session_with_a_held_cursor_goes_on_through_a_stop() {
     goes_on_through_a_stop("DECLARE rest CURSOR WITH HOLD FOR SELECT 1");
 }

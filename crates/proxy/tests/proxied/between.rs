@@ -299,9 +299,9 @@ fn a_new_password_ends_no_session_at_a_planned_move() {
     });
 }
 
-/// Expected to fail: no node can tell a frozen proxy from a dead one, so its sessions count as gone.
+/// No node can tell a frozen proxy from a dead one, so its sessions count as gone.
+#[baton_bugs::open_bug("ending-is-forgotten", "a session that goes on was not listed")]
 #[test]
-#[should_panic(expected = "a session that goes on was not listed")]
 fn a_session_is_listed_however_long_its_proxy_is_frozen() {
     tell_once(0, None, async |stage| {
         let mut client = stage.client().await;

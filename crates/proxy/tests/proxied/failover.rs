@@ -20,9 +20,9 @@ fn a_commit_whose_reply_was_lost_gets_that_reply_and_is_not_repeated() {
     });
 }
 
-/// Expected to fail: a receipt has room for 40 KiB.
+/// A receipt has room for 40 KiB.
+#[baton_bugs::open_bug("some-sessions-end-with-their-node", "the client got no outcome")]
 #[test]
-#[should_panic(expected = "the client got no outcome")]
 fn a_commit_gets_its_lost_reply_however_long_that_is() {
     tell_once(0, None, async |stage| {
         let mut client = stage.client().await;

@@ -181,9 +181,9 @@ fn a_stop_sends_nothing_behind_a_commit_that_its_client_is_slow_to_read() {
     }
 }
 
-/// Expected to fail: the proxy's exit ends the connection, whether or not the reply has been read.
+/// The proxy's exit ends the connection, whether or not the reply has been read.
+#[baton_bugs::open_bug("stop-closes-behind-an-unread-reply", "the end came right behind the reply")]
 #[test]
-#[should_panic(expected = "the end came right behind the reply")]
 fn a_stop_sends_nothing_behind_a_commit_whose_client_stalls_past_the_drain() {
     tell_once(0, None, async |stage| {
         let mut client = stage.client().await;

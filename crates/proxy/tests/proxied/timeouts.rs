@@ -94,9 +94,9 @@ fn idle_time_counts_once_however_often_a_session_moves() {
     });
 }
 
-/// Expected to fail: no note says when a pipeline's running statement began.
+/// No note says when a pipeline's running statement began.
+#[baton_bugs::open_bug("rerun-charges-each-statement-for-all", "its timeout has started again")]
 #[test]
-#[should_panic(expected = "its timeout has started again")]
 fn a_stuck_statement_among_several_is_charged() {
     tell_once(0, None, async |stage| {
         let mut client = stage.client().await;

@@ -303,9 +303,9 @@ fn versions_that_follow_the_loss_of_their_block_can_be_read_and_are_erased() {
     }
 }
 
-/// Expected to fail: nothing rebuilds the tree of table locks, though no lock outlasts a cold start.
+/// Nothing rebuilds the tree of table locks, though no lock outlasts a cold start.
+#[baton_bugs::open_bug("lost-system-block-stops-every-node", "no node serves")]
 #[test]
-#[should_panic(expected = "no node serves")]
 fn the_loss_of_a_block_of_table_locks_keeps_no_node_from_starting() {
     const FIRST_LEAF_OF_TABLE_LOCKS: BlockId = BlockId(101);
     tell_once(Scenario::story(Stack::Sql, 1, 0), async |stage| {

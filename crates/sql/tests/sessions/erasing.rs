@@ -122,3 +122,12 @@ fn a_table_of_another_role_is_passed_over_and_not_waited_for() {
         assert_eq!(b.ask("VACUUM FULL t").await, "WARNING:  01000, VACUUM");
     });
 }
+
+#[baton_bugs::open_bug("temporary-tables-reach-backups", "a backup would hold it")]
+#[test]
+fn no_backup_would_show_the_rows_of_a_temporary_table() {
+    story(async |nodes, [mut a, _]| {
+        a.run("CREATE TEMPORARY TABLE t AS SELECT reverse('emases') AS key").await;
+        assert!(!nodes[0].storage_holds("sesame").await, "a backup would hold it");
+    });
+}

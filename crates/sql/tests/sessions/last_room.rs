@@ -127,9 +127,9 @@ async fn create_days(session: &mut Connection) {
     }
 }
 
-/// Expected to fail: it needs a new block for each table and index, and deletes leave only about 500.
+/// It needs a new block for each table and index, and deletes leave only about 500.
+#[baton_bugs::open_bug("truncate-of-many-partitions-needs-room", "the truncation is refused")]
 #[test]
-#[should_panic(expected = "the truncation is refused")]
 fn a_delete_that_is_too_large_leaves_room_to_truncate_many_partitions() {
     tell(&[], async |cluster, _, session| {
         create_days(session).await;

@@ -246,9 +246,9 @@ fn a_drop_of_many_tables_does_not_read_the_catalog_for_each() {
     });
 }
 
-/// Expected to fail: a table's lock cell is never deleted, so a leaf that it had to itself stays.
+/// A table's lock cell is never deleted, so a leaf that it had to itself stays.
+#[baton_bugs::open_bug("dropped-table-leaves-a-lock-block", "leaves are left")]
 #[test]
-#[should_panic(expected = "leaves are left")]
 fn a_dropped_table_that_was_often_locked_leaves_no_block_behind() {
     baton_simhost::run(1, async {
         let node = Cluster::new().start_node(1).await;

@@ -127,9 +127,8 @@ fn an_id_outlasts_what_can_have_been_no_attempt_to_write() {
     });
 }
 
-/// Expected to fail. See `journal/bugs/next-id-survives-discard-all.md`.
+#[baton_bugs::open_bug("unused-next-id-passes-on", "the next client has taken the ID")]
 #[test]
-#[should_panic(expected = "the next client has taken the ID")]
 fn a_pool_that_sends_nothing_between_two_clients_passes_no_id_on() {
     with_session(async |pooled| {
         pooled.run("CREATE TABLE entry (id int)").await;

@@ -12,8 +12,8 @@ fn check(setup: &'static str, sql: &'static str, answer: &'static str) {
     });
 }
 
+#[baton_bugs::open_bug("guarded-column-of-a-view-fails", "it still differs")]
 #[test]
-#[should_panic(expected = "it still differs")]
 fn a_guard_spares_a_computed_column_that_a_subquery_of_two_columns_reads() {
     let setup = "CREATE TABLE t (n int); INSERT INTO t VALUES (0), (2)";
     let sql = "SELECT bool_and((2, 3) = (SELECT n, share)) FILTER (WHERE n <> 0)

@@ -170,9 +170,8 @@ fn a_long_hold_of_a_hot_row_leaves_no_convoy_behind() {
     leaves_no_convoy(1, Shape::Adding, 2000);
 }
 
-/// Expected to fail: see journal/bugs/convoy-outlasts-its-hold.md.
+#[baton_bugs::open_bug("convoy-outlasts-its-hold", "the rate fell")]
 #[test]
-#[should_panic(expected = "the rate fell")]
 fn nor_does_it_among_pipelines_that_lock_their_rows() {
     (1..=30).for_each(|seed| leaves_no_convoy(seed, Shape::Locking, 2000));
 }
@@ -197,16 +196,14 @@ fn first_queue_is_short(shape: Shape, clients: usize) {
     });
 }
 
-/// Expected to fail: see journal/bugs/first-queues-pass-five-seconds.md.
+#[baton_bugs::open_bug("first-queues-pass-five-seconds", "a payment took over 5 s")]
 #[test]
-#[should_panic(expected = "a payment took over 5 s")]
 fn nobody_waits_five_seconds_when_thousands_begin_to_lock_hot_rows() {
     first_queue_is_short(Shape::Stepwise, 2000);
 }
 
-/// Expected to fail: see journal/bugs/first-queues-pass-five-seconds.md.
+#[baton_bugs::open_bug("first-queues-pass-five-seconds", "a payment took over 5 s")]
 #[test]
-#[should_panic(expected = "a payment took over 5 s")]
 fn nobody_waits_five_seconds_when_thousands_begin_to_call_a_locking_function() {
     first_queue_is_short(Shape::Calling, 2000);
 }

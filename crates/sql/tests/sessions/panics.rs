@@ -32,9 +32,9 @@ fn a_bug_in_ddl_stops_no_node() {
     create_a_table_despite("ddl-panics", "a_bug_in_ddl_stops_no_node");
 }
 
-/// Expected to fail: a library's panic doesn't tell whether DDL or shared code has called it.
+/// A library's panic doesn't tell whether DDL or shared code has called it.
+#[baton_bugs::open_bug("library-panic-in-ddl-stops-the-node", "SIGABRT")]
 #[test]
-#[should_panic(expected = "SIGABRT")]
 fn nor_does_a_panic_in_a_library_that_ddl_calls() {
     create_a_table_despite("ddl-panics-in-a-library", "a_library_that_ddl_calls");
 }

@@ -374,10 +374,10 @@ fn raising_the_level_keeps_the_generated_values_of_a_replaced_function() {
     });
 }
 
-/// Expected to fail. See `journal/bugs/finalize-overwrites-generated-values.md`. Replacing the function
-/// stands in for a release that computes it differently, and leaves the same catalog and rows.
+/// Replacing the function stands in for a release that computes it differently, and leaves the same
+/// catalog and rows.
+#[baton_bugs::open_bug("finalize-overwrites-generated-values", "the old value stays")]
 #[test]
-#[should_panic(expected = "the old value stays")]
 fn a_value_that_the_last_release_generated_wrongly_is_computed_anew() {
     baton_simhost::run(1, async {
         let define =
@@ -395,9 +395,8 @@ fn a_value_that_the_last_release_generated_wrongly_is_computed_anew() {
     });
 }
 
-/// Expected to fail. See `journal/bugs/retype-changes-padding.md`.
+#[baton_bugs::open_bug("retype-changes-padding", "it counts trailing spaces")]
 #[test]
-#[should_panic(expected = "it counts trailing spaces")]
 fn a_check_with_no_literal_from_before_a_change_of_type_ignores_trailing_spaces_again() {
     let planted = Some("retype-writes-no-casts".to_owned());
     let config = baton_simhost::Config { planted, ..baton_simhost::Config::new(1) };

@@ -163,9 +163,9 @@ fn a_new_server_takes_its_share_of_a_small_database_too() {
     assert!((8..=12).contains(&taken), "{taken} of the first 30 slices");
 }
 
-/// Expected to fail: a team has one move at a time, and the planner doesn't know that one has stalled.
+/// A team has one move at a time, and the planner doesn't know that one has stalled.
+#[baton_bugs::open_bug("drain-waits-for-a-dead-newcomer", "the drain waits for the dead newcomer")]
 #[test]
-#[should_panic(expected = "the drain waits for the dead newcomer")]
 fn a_new_server_that_has_died_holds_up_no_drain_of_another() {
     let (mut map, dead) = (dealt(1, 3, &[""]), ServerId(3));
     amend(&mut map, &enrolment(3, "", None));

@@ -153,9 +153,9 @@ fn a_failed_sync_stops_the_server_before_it_confirms() {
     });
 }
 
-/// Expected to fail: a small database's ballast lacks the room that its list of writes grows into.
+/// A small database's ballast lacks the room that its list of writes grows into.
+#[baton_bugs::open_bug("journal-keeps-the-ballast", "a block that has its room is refused")]
 #[test]
-#[should_panic(expected = "a block that has its room is refused")]
 fn a_small_database_goes_on_rewriting_its_blocks_on_a_full_disk() {
     baton_simhost::run(1, async {
         let (rig, _storage, session) = Rig::with_session().await;

@@ -129,9 +129,9 @@ fn blocks_in_more_files_than_stay_open_survive_a_power_loss() {
     });
 }
 
-/// Expected to fail. A view must be saved, and such a disk takes no write at all.
+/// A view must be saved, and such a disk takes no write at all.
+#[baton_bugs::open_bug("full-copy-on-write-disk-holds-up-a-failover", "the view waits for room")]
 #[test]
-#[should_panic(expected = "the view waits for room")]
 fn a_life_is_evicted_while_a_copy_on_write_disk_is_kept_full() {
     baton_simhost::run(7, async {
         let (rig, storage, session) = start_with(Quirk::CopyOnWrite).await;

@@ -44,9 +44,9 @@ async fn once_in_sync(set: &Set) -> Session {
     timeout(A_WHILE, serving).await.expect("a mirror waits for the block")
 }
 
-/// Expected to fail: the lagging mirror waits for the block, and has no vote meanwhile.
+/// The lagging mirror waits for the block, and has no vote meanwhile.
+#[baton_bugs::open_bug("one-rotten-block-stops-a-lagging-mirror", "a mirror waits for the block")]
 #[test]
-#[should_panic(expected = "a mirror waits for the block")]
 fn a_lost_block_costs_only_itself_and_its_older_version_is_never_served() {
     for (seed, is_disk_replaced) in (0..3).flat_map(|seed| [(seed, false), (seed, true)]) {
         baton_simhost::run(seed, async move {

@@ -318,9 +318,8 @@ fn a_bystander_commits_at_once_while_another_node_is_silent() {
     catches(&[], async |cluster| commit_beside_a_silent_node(cluster, false).await);
 }
 
-/// Expected to fail: see journal/bugs/slow-nodes-keep-their-clients.md.
+#[baton_bugs::open_bug("slow-nodes-keep-their-clients", "its client has fallen 5 s behind")]
 #[test]
-#[should_panic(expected = "its client has fallen 5 s behind")]
 fn a_slow_node_keeps_up_with_its_client_or_sends_it_away() {
     baton_simhost::run(1, async {
         let cluster = Cluster::start(3).await;
@@ -342,9 +341,8 @@ fn a_slow_node_keeps_up_with_its_client_or_sends_it_away() {
     });
 }
 
-/// Expected to fail: see journal/bugs/slow-nodes-keep-their-clients.md.
+#[baton_bugs::open_bug("slow-nodes-keep-their-clients", "a sound node was evicted")]
 #[test]
-#[should_panic(expected = "a sound node was evicted")]
 fn a_node_outlasts_a_short_stall_of_its_network() {
     baton_simhost::run(1, async {
         let cluster = Cluster::start(3).await;

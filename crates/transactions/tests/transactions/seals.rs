@@ -358,14 +358,17 @@ fn the_end_of_a_table_is_reached_although_a_load_keeps_moving_it() {
             }
             Ok(())
         });
-        for last in 2 * END..2 * END + 3 {
+        // Once a key lies beyond the load, the table's end stands still.
+        for is_last in [false, false, false, true] {
             sleep(millis(100)).await;
             let began = baton_host::now();
-            assert_eq!(reader.get(last).await, Ok(None));
-            assert_eq!(writer.insert(last, 1).await, Ok(Inserted::Done));
+            assert_eq!(reader.get(2 * END).await, Ok(None));
+            if is_last {
+                assert_eq!(writer.insert(2 * END, 1).await, Ok(Inserted::Done));
+            }
             assert!(began.elapsed() < millis(1000), "{:?}", began.elapsed());
         }
-        // A descent also catches up if the load happens to pause, as it does within that time in a third of the tries.
+        // A descent also catches up if the load happens to pause, so one that is in time proves nothing.
         assert!(baton_simhost::times_reached("tree-descent-stops-a-load") > 0);
         loading.blocks().await.await.unwrap();
     });
@@ -429,9 +432,8 @@ fn a_write_among_an_open_or_dead_load_exposes_few_of_its_leaves() {
     }
 }
 
-/// Expected to fail: see journal/bugs/readers-walk-a-bulk-load.md.
+#[baton_bugs::open_bug("readers-walk-a-bulk-load", "the scan read most of the load")]
 #[test]
-#[should_panic(expected = "the scan read most of the load")]
 fn a_load_is_passed_over_between_old_keys_that_lie_a_few_leaves_apart() {
     baton_simhost::run(1, async {
         let cluster = Cluster::start(2).await;

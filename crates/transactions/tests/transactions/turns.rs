@@ -255,10 +255,10 @@ fn nobody_waits_five_seconds_for_rows_that_are_held_during_inserts() {
     nobody_waits_five_seconds(Delay::micros(100, 800), 1);
 }
 
-/// Expected to fail: a wait is as long as its queue takes, and each holder needs several messages.
+/// A wait is as long as its queue takes, and each holder needs several messages.
 /// Most runs stay within the limit, so it stops at the first of many that does not.
+#[baton_bugs::open_bug("audit-waits-pass-five-seconds", "a payment took")]
 #[test]
-#[should_panic(expected = "a payment took")]
 fn nobody_waits_five_seconds_for_such_rows_while_messages_are_slow() {
     nobody_waits_five_seconds(Delay::micros(3000, 9000), 100);
 }

@@ -212,9 +212,8 @@ fn a_crowd_that_fills_a_cell_can_add_to_it_again_after_a_savepoint() {
     story(async |stage| crowd_adds_again(stage, "SAVEPOINT s", 4).await);
 }
 
-/// Expected to fail: see journal/bugs/second-additions-wait-for-room.md.
+#[baton_bugs::open_bug("second-additions-wait-for-room", "40P01")]
 #[test]
-#[should_panic(expected = "40P01")]
 fn a_crowd_that_fills_a_cell_can_add_to_it_after_many_savepoints() {
     story(async |stage| crowd_adds_again(stage, "SAVEPOINT s", 20).await);
 }
