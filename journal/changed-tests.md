@@ -498,6 +498,7 @@ None of these has had a second reader.
 
 - `seals::the_end_of_a_table_is_reached_although_a_load_keeps_moving_it` missed its planted bug once a new task had redrawn its seed. Without the stop, a descent still catches up whenever the load pauses: in eight seeds it took 0.4 to 2.3 s, against 0.2 s with it, and the limit is 1 s. It now reads the end four times under the same limit, with the insert behind the last, and also requires that one of those stopped the load. A single read is through before any stop in about one seed of ten.
 - `mending::lost_receipts_are_given_up_...` and the stories of `erasing.rs` search blocks for a reply's text, so they now plant `receipt-in-the-clear`. Their checks are the same.
+- `system_area::each_proxied_commit_counts_once_while_the_receipts_move` had been given 40 seeds in place of 3 to catch its planted bug, with no record here. The bug needs the root to move between one commit's look-up of its tree and its write. All of that story's commits queue for one row, so at most one is at that point, and whether one is when the root moves is each seed's luck. Any change to the polls redrew it. The story keeps its four sound runs. `a_commit_that_the_move_of_its_receipts_overtakes_succeeds` holds a commit at just that point, and each of its three seeds must catch the bug.
 
 ## Changed with the cluster's time
 
@@ -505,4 +506,3 @@ Neither has had a second reader. Their limits and seeds are as before.
 
 - `a_full_disk_keeps_the_hold_of_a_follower_that_keeps_up` now reserves its 120 blocks before the disk fills, as a tree would. Its writer went on to blocks that could never be stored, so the log could not be trimmed, and the run hung. Two of eight further seeds hung in the same way before the change, and all of sixteen pass now.
 - `a_reset_connection_is_no_death_even_if_its_node_dies_later` cuts the link once the proxy has seen the reset, and not a millisecond after it. One seed's cut swallowed the reset, so the node really did die under the request.
-- `system_area::each_proxied_commit_counts_once_while_the_receipts_move` had been given 40 seeds in place of 3 to catch its planted bug, with no record here. The bug needs the root to move between one commit's look-up of its tree and its write. All of that story's commits queue for one row, so at most one is at that point, and whether one is when the root moves is each seed's luck. Any change to the polls redrew it. The story keeps its four sound runs. `a_commit_that_the_move_of_its_receipts_overtakes_succeeds` holds a commit at just that point, and each of its three seeds must catch the bug.
