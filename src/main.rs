@@ -74,8 +74,12 @@ fn main() -> ExitCode {
     let arguments = unsafe {
         baton_secrets::withdraw();
         let arguments = Arguments::try_parse();
-        // The load generator's may hold a password.
+        // These URLs may hold passwords.
         baton_secrets::hide_option("--url");
+        if matches!(arguments, Ok(Arguments { command: Command::Follow(_) })) {
+            baton_secrets::hide_option("--from");
+            baton_secrets::hide_option("--to");
+        }
         arguments
     };
     machine::abort_on_panic();

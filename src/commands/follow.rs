@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use baton_follow::{Address, Goal, Tls};
+use baton_secrets::Name;
 
 use super::say;
 use crate::machine::{stop_signal, unless};
-use crate::options;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -55,22 +55,18 @@ fn read(file: &Path) -> Result<String> {
     std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
 }
 
-/// The one line of a file, however an editor has saved it.
-fn password_in(file: &Path) -> Result<String> {
-    let text = read(file)?;
-    let password = text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']);
-    if password.is_empty() || password.contains(['\n', '\0']) {
-        bail!("{} must hold just the password, on one line", file.display());
-    }
-    Ok(password.to_owned())
-}
-
 fn address(flag: &str, url: &str, password_file: Option<&Path>) -> Result<Address> {
     let mut address = Address::parse(url).context(format!("{flag} is not valid"))?;
     address.password = match (password_file, address.password.take()) {
         (Some(_), Some(_)) => bail!("{flag} has a password, and so has {flag}-password-file"),
-        (Some(file), None) => Some(password_in(file)?),
-        (None, given) => given.or_else(|| options::variable("PGPASSWORD")),
+        (Some(file), None) => {
+            let password = baton_secrets::read(file);
+            Some(password.with_context(|| {
+                format!("cannot use {} as {flag}-password-file", file.display())
+            })?)
+        }
+        (None, Some(given)) => Some(given),
+        (None, None) => Name::ClientPassword.get()?,
     };
     Ok(address)
 }

@@ -14,7 +14,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from cluster import HERE, Node, baton_up, freeze, own_processes, real_postgres
+from cluster import HERE, Node, baton_up, eventually, freeze, own_processes, real_postgres
 from moving import PROGRAMS, Move, Session, ask, contents, move_between, repeating, session
 from test_proxy import proxy_of, restart
 
@@ -72,6 +72,21 @@ def audit(db: Session) -> None:
     time.sleep(0.2)
 
 
+def kill_in_the_copy(move: Move) -> None:
+    """The accounts are then done, and so older than the ledger, of which a part is there."""
+    with session(move.source) as writer, session(move.target) as holder:
+        # The slot waits for this transaction, and the ledger's last range for the other.
+        writer.execute("BEGIN; SELECT txid_current()")
+        move.start(until="checking")
+        move.expect(lambda: ask(move.target, "SELECT to_regclass('ledger')") != [(None,)])
+        holder.execute("BEGIN; INSERT INTO ledger (id) VALUES (400000)")
+        writer.execute("COMMIT")
+        done = "SELECT 1 FROM baton_follow.tables WHERE table_name = 'account' AND copied_at > 0"
+        move.expect(lambda: bool(ask(move.target, f"{done} AND EXISTS (TABLE ledger)")))
+        move.kill()
+        holder.execute("ROLLBACK")
+
+
 @pytest.mark.parametrize("route", ["proxy", "nodes"])
 def test_payments_move_in_through_faults(move: Move, subscribers: list[Node], route: str) -> None:
     if route == "nodes":
@@ -84,10 +99,7 @@ def test_payments_move_in_through_faults(move: Move, subscribers: list[Node], ro
         move.expect(lambda: bool(ask(move.target, f"SELECT 1 FROM receipt WHERE entry > {last}")))
 
     with repeating(move.source, 3, pay) as payments:
-        # The accounts are then older than the ledger, whose copy also loses a node.
-        move.start(until="copying 3 tables")
-        done = "SELECT 1 FROM baton_follow.tables WHERE table_name = 'account' AND copied_at > 0"
-        move.expect(lambda: bool(ask(move.target, done)))
+        kill_in_the_copy(move)
         move.start(until="that are done")
         restart(subscribers, [subscribers[0].pid()], signal.SIGKILL)
         move.expect(lambda: "following from" in move.log.read_text())
@@ -117,8 +129,11 @@ def test_payments_move_in_through_faults(move: Move, subscribers: list[Node], ro
         ask(move.target, "DELETE FROM account")
 
 
-def test_unusual_tables_and_settings(publisher: Node, node: Node, tmp_path: Path) -> None:
-    with move_between(publisher, node, tmp_path, "ENCODING LATIN1 TEMPLATE template0") as move:
+def test_unusual_tables_and_settings(
+    publisher: Node, subscribers: list[Node], tmp_path: Path
+) -> None:
+    latin = "ENCODING LATIN1 TEMPLATE template0"
+    with move_between(publisher, subscribers[1], tmp_path, latin) as move:
         ask(move.source, (HERE / "odd_tables.sql").read_text(), *["CALL churn()"] * 300)
         settings = [
             "DateStyle = 'SQL, DMY'",
@@ -140,8 +155,7 @@ def test_unusual_tables_and_settings(publisher: Node, node: Node, tmp_path: Path
             if not is_running:
                 move.kill()
             with repeating(move.source, 1, churn) as turns:
-                while turns[0] < 3000:
-                    time.sleep(0.05)
+                eventually(lambda: turns[0] >= 3000)
             if not is_running:
                 move.start()
             move.catches_up()
@@ -241,6 +255,39 @@ def test_the_cut_over_finds_what_the_stream_does_not_show(move: Move) -> None:
     assert contents(move.target) == contents(move.source)
 
 
+def test_ddl_on_the_source_is_noted_while_it_follows(move: Move) -> None:
+    ask(move.source, SMALL, "CREATE TABLE old (n int PRIMARY KEY)")
+    move.start()
+    ask(move.source, "DROP TABLE old", "ALTER TABLE t SET UNLOGGED")
+    notes = ["only the target has table public.old", "public.t is new, altered or", "log behind"]
+    move.expect(lambda: all(note in move.log.read_text() for note in notes))
+
+
+def test_a_table_that_is_rewritten_during_the_copy_is_copied_again(move: Move) -> None:
+    """The snapshot would show it empty. Its one session is held up in the table before."""
+    tables = "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)"
+    ask(move.source, tables, "INSERT INTO b VALUES (1)")
+    ask(move.target, tables)
+    with session(move.target) as holder, holder.transaction():
+        holder.execute("LOCK a IN SHARE MODE")
+        move.start("--schema", os.devnull, "--jobs", "1", until="copying 2 tables")
+        ask(move.source, "ALTER TABLE b ALTER id TYPE int USING id + 1")
+    move.expect(lambda: "following from" in move.log.read_text())
+    assert "copying 1 tables, after 1 that are done" in move.log.read_text()
+    move.catches_up()
+
+
+def test_the_widest_rows_and_the_largest_values(move: Move) -> None:
+    columns = ", ".join(f"c{number} int2" for number in range(1599))
+    ask(move.source, f"CREATE TABLE wide (id int PRIMARY KEY, {columns})")
+    ask(move.source, "CREATE TABLE large (id int PRIMARY KEY, body text)")
+    move.start()
+    ask(move.source, "INSERT INTO wide VALUES (1, 1), (2, 2)", "UPDATE wide SET c1598 = 3")
+    ask(move.source, "INSERT INTO large VALUES (1, repeat('x', 140 << 20))")
+    ask(move.source, "UPDATE large SET id = 2")
+    assert "equal: 3 rows" in move.run("--compare")
+
+
 def test_a_target_that_was_written_to_is_found_out(move: Move) -> None:
     ask(move.source, SMALL)
     move.start()
@@ -265,8 +312,7 @@ def test_a_gap_is_an_error(move: Move, harm: str) -> None:
     ask(move.source, SMALL)
     move.start()
     move.kill()
-    while ask(move.source, "SELECT 1 FROM pg_replication_slots WHERE active"):
-        time.sleep(0.02)
+    eventually(lambda: not ask(move.source, "SELECT 1 FROM pg_replication_slots WHERE active"))
     ask(move.source, "DELETE FROM t WHERE id = 1", harm.format(move.slot()))
     for flags in [], ["--finish"], ["--compare"]:
         assert "a gap" in move.run(*flags, status=1)
@@ -278,18 +324,17 @@ def test_two_followers_cannot_both_apply(move: Move) -> None:
     ask(move.source, "CREATE TABLE events (n int)", "ALTER TABLE events REPLICA IDENTITY FULL")
     move.start()
     assert "another follower of this target is running" in move.run(status=1)
+    assert move.follower
+    assert move.source.password not in Path(f"/proc/{move.follower.pid}/cmdline").read_text()
 
     # The first is frozen with a batch that is all but committed, and loses its hold on the source.
     first, move.follower = move.follower, None
-    assert first
     try:
         with session(move.target) as holder, holder.transaction():
             holder.execute("LOCK events")
             ask(move.source, "INSERT INTO events VALUES (1)")
-            while not ask(
-                move.target, "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
-            ):
-                time.sleep(0.02)
+            waiting = "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+            eventually(lambda: bool(ask(move.target, waiting)))
             freeze(first.pid)
         sessions = "pg_stat_activity WHERE application_name = 'baton follow'"
         ask(move.source, f"SELECT pg_terminate_backend(pid) FROM {sessions}")
@@ -357,7 +402,8 @@ def test_tls_and_passwords_in_files(monkeypatch: pytest.MonkeyPatch, tmp_path: P
             move.urls[0] = f"{checked}/server.crt"
             wrong = f"--to-password-file={tmp_path}/wrong"
             assert "password authentication failed" in move.run(flags[0], wrong, status=1)
-            move.start(*flags)
+            monkeypatch.setenv("PGPASSWORD", source.password)
+            move.start(flags[1])
             ask(move.source, "DELETE FROM t WHERE id > 50")
             move.catches_up()
 

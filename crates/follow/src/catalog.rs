@@ -51,19 +51,35 @@ pub struct Shape {
     pub triggers: Vec<String>,
 }
 
+/// The smallest come first, so that DDL has less time to come between a snapshot and their reading.
 pub async fn tables(source: &mut Connection) -> Result<Vec<Listed>> {
     let sql = format!(
         "SELECT c.oid, n.nspname, c.relname, c.relfilenode, (
              SELECT md5(string_agg(a.xmin::text, ' ' ORDER BY a.attnum))
              FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0)
          FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-         WHERE c.relkind = 'r' AND {IS_USERS} ORDER BY c.relpages DESC, c.oid"
+         WHERE c.relkind = 'r' AND {IS_USERS} ORDER BY c.relpages, c.oid"
     );
     let listed = |[oid, schema, name, file, columns]: [String; 5]| {
         let storage = format!("{file} {columns}");
         Ok(Listed { oid: parse(&oid)?, name: Name { schema, name }, file, storage })
     };
     source.rows(&sql).await?.into_iter().map(listed).collect()
+}
+
+impl Listed {
+    /// Locks it for a transaction at the snapshot that listed it. False if it has since been dropped, renamed or
+    /// rewritten, after which it would look empty. To lock all tables from the start would keep DDL waiting for
+    /// hours, and the source's clients behind it.
+    pub async fn hold(&self, source: &mut Connection) -> Result<bool> {
+        let (name, quoted) = (&self.name, literal(&self.name));
+        let sql =
+            format!("LOCK ONLY {name} IN ACCESS SHARE MODE; SELECT pg_relation_filenode({quoted})");
+        match source.one(&sql).await {
+            Err(failure) if failure.has_code(&["42P01", "3F000"]) => Ok(false),
+            ending => ending.map(|[file]| file == self.file),
+        }
+    }
 }
 
 impl Shape {

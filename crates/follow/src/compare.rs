@@ -11,11 +11,10 @@ use futures::future::try_join_all;
 
 use crate::catalog::{self, Listed, Shape};
 use crate::client::{Connection, Purpose};
-use crate::copy::require_same_file;
 use crate::source::Snapshot;
 use crate::sql::{abridged, list, literal, quote};
 use crate::table::{Described, Table};
-use crate::{Follower, Result, schema};
+use crate::{Failure, Follower, Result, schema};
 
 const BUCKETS: usize = 1 << 16;
 /// How many rows the second reading keeps, and how many keys are named.
@@ -194,6 +193,9 @@ async fn compare(
     target: &mut Connection,
     listed: &Listed,
 ) -> Result<(u64, Option<String>)> {
+    if !listed.hold(source).await? {
+        return Err(Failure::passing("the source has truncated or altered it since the snapshot"));
+    }
     let (described, shape) =
         (Described::read(source, listed).await?, Shape::read(target, &listed.name).await?);
     let reading =
@@ -204,7 +206,6 @@ async fn compare(
         };
     let buckets: [_; 2] =
         futures::try_join!(reading.buckets(source), reading.buckets(target))?.into();
-    require_same_file(source, listed).await?;
     let [ours, theirs] = buckets.each_ref().map(|all| all.iter().map(|it| it.rows).sum::<u64>());
     if buckets[0] == buckets[1] {
         return Ok((ours, None));

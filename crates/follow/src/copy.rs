@@ -15,12 +15,13 @@ use crate::client::{Connection, Purpose};
 use crate::failure::stop;
 use crate::progress::{Phase, Progress};
 use crate::source::{self, Snapshot};
-use crate::sql::{Name, literal, parse};
+use crate::sql::{Name, list, literal, parse};
 use crate::table::{Described, Table};
 use crate::{Failure, Follower, Outage, Result};
 
 /// 16 MiB, in PostgreSQL's usual blocks.
 const RANGE_BLOCKS: u64 = 2048;
+const UNDEFINED_COLUMN: &str = "42703";
 const MESSAGE_BYTES: usize = 64 << 10;
 
 struct Job {
@@ -30,24 +31,19 @@ struct Job {
     ranges_left: Cell<u64>,
 }
 
+#[derive(Default)]
+struct Sessions {
+    source: Option<Connection>,
+    target: Option<Connection>,
+}
+
 struct Copy<'a> {
+    follower: &'a Follower,
     progress: &'a Progress,
     snapshot: Snapshot,
     position: Lsn,
     rows: Cell<u64>,
     ranges: Cell<u64>,
-}
-
-/// Call this before the reading transaction ends. A rewritten table looks empty to an older snapshot, and
-/// holding locks against that would stop the source's writers behind any DDL.
-pub async fn require_same_file(source: &mut Connection, table: &Listed) -> Result<()> {
-    match source.one(&format!("SELECT pg_relation_filenode({})", literal(&table.name))).await? {
-        [file] if file == table.file => Ok(()),
-        _ => Err(Failure::passing(format!(
-            "{} was rewritten on the source while it was read",
-            table.name
-        ))),
-    }
 }
 
 /// Makes the slot, or else finds it sound.
@@ -129,49 +125,26 @@ pub async fn copy(follower: &Follower, progress: &mut Progress) -> Result<()> {
         finished.len()
     ));
 
-    let copy = Copy { progress, snapshot, position, rows: 0.into(), ranges: 0.into() };
+    let copy = Copy { follower, progress, snapshot, position, rows: 0.into(), ranges: 0.into() };
     let ranges = RefCell::new(
         jobs.iter().flat_map(|job| (0..job.ranges).map(move |range| (job, range))).enumerate(),
     );
     let next = || ranges.borrow_mut().next();
     let work = async |_| {
-        let (mut reader, mut writer) = (None, None);
+        let mut sessions = Sessions::default();
         while let Some((number, (job, range))) = next() {
-            let mut outage = Outage::default();
-            loop {
-                let mut source = match reader.take() {
-                    Some(kept) => kept,
-                    None => follower.source.connect(Purpose::Reading).await?,
-                };
-                copy.snapshot.enter(&mut source).await?;
-                let attempt = async {
-                    let mut target = follower.writer(writer.take()).await?;
-                    copy.range(&mut source, &mut target, number, job, range).await.map(|()| target)
-                };
-                match attempt.await {
-                    Ok(target) => {
-                        require_same_file(&mut source, &job.listed).await?;
-                        source.run("ROLLBACK").await?;
-                        (reader, writer) = (Some(source), Some(target));
-                        break;
-                    }
-                    Err(failure) if failure.is_passing() => {
-                        outage.wait_out(follower, failure).await?
-                    }
-                    Err(failure) => {
-                        return Err(failure.during(format_args!("copying {}", job.table.name)));
-                    }
-                }
+            if copy.range(&mut sessions, number, job, range).await? {
+                copy.ranges.update(|count| count + 1);
+                job.ranges_left.update(|count| count - 1);
             }
-            copy.ranges.update(|count| count + 1);
-            job.ranges_left.update(|count| count - 1);
+            let mut outage = Outage::default();
             while job.ranges_left.get() == 0
-                && let Err(failure) = copy.record(follower, &mut writer, job).await
+                && let Err(failure) = copy.record(&mut sessions.target, job).await
             {
                 outage.wait_out(follower, failure).await?;
             }
         }
-        Ok(())
+        Result::Ok(())
     };
     let show = async {
         let all: u64 = jobs.iter().map(|job| job.ranges).sum();
@@ -190,6 +163,13 @@ pub async fn copy(follower: &Follower, progress: &mut Progress) -> Result<()> {
     }
     follower.say(format_args!("copied {} rows", copy.rows.get()));
     drop(copy);
+    let altered =
+        list(jobs.iter().filter(|job| job.ranges_left.get() > 0).map(|job| &job.table.name), ", ");
+    if !altered.is_empty() {
+        return Err(Failure::passing(format!(
+            "the source has truncated or altered {altered} during the copy"
+        )));
+    }
 
     let mut target = follower.writer(None).await?;
     // Those that are left were dropped on the source, and their changes aren't wanted.
@@ -204,7 +184,47 @@ pub async fn copy(follower: &Follower, progress: &mut Progress) -> Result<()> {
 }
 
 impl Copy<'_> {
+    /// False if the table can't be read at the snapshot any more. The other tables need not suffer for that.
     async fn range(
+        &self,
+        sessions: &mut Sessions,
+        number: usize,
+        job: &Job,
+        range: u64,
+    ) -> Result<bool> {
+        let mut outage = Outage::default();
+        loop {
+            // The snapshot doesn't outlast the source, so only the target's failures are waited out.
+            let mut source = match sessions.source.take() {
+                Some(kept) => kept,
+                None => self.follower.source.connect(Purpose::Reading).await?,
+            };
+            self.snapshot.enter(&mut source).await?;
+            if !job.listed.hold(&mut source).await? {
+                return Ok(false);
+            }
+            let attempt = async {
+                let mut target = self.follower.writer(sessions.target.take()).await?;
+                self.transfer(&mut source, &mut target, number, job, range).await?;
+                source.run("ROLLBACK").await.map(|_| target)
+            };
+            match attempt.await {
+                Ok(target) => {
+                    *sessions = Sessions { source: Some(source), target: Some(target) };
+                    return Ok(true);
+                }
+                Err(failure) if failure.has_code(&[UNDEFINED_COLUMN]) => return Ok(false),
+                Err(failure) if failure.is_passing() => {
+                    outage.wait_out(self.follower, failure).await?
+                }
+                Err(failure) => {
+                    return Err(failure.during(format_args!("copying {}", job.table.name)));
+                }
+            }
+        }
+    }
+
+    async fn transfer(
         &self,
         source: &mut Connection,
         target: &mut Connection,
@@ -256,14 +276,9 @@ impl Copy<'_> {
         Ok(())
     }
 
-    async fn record(
-        &self,
-        follower: &Follower,
-        kept: &mut Option<Connection>,
-        job: &Job,
-    ) -> Result<()> {
+    async fn record(&self, kept: &mut Option<Connection>, job: &Job) -> Result<()> {
         let (mut target, Listed { oid, storage, .. }) =
-            (follower.writer(kept.take()).await?, &job.listed);
+            (self.follower.writer(kept.take()).await?, &job.listed);
         let (position, storage) = (self.position.0, literal(storage));
         target.run(&format!("BEGIN; UPDATE baton_follow.tables SET copied_at = {position}, storage = {storage} WHERE source_oid = {oid}")).await?;
         self.progress.commit(&mut target).await?;

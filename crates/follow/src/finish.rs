@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::apply::{Standing, apply};
-use crate::catalog::{self, Listed};
+use crate::catalog::Listed;
 use crate::client::{Connection, Purpose};
 use crate::compare::Moment;
 use crate::failure::stop;
@@ -52,20 +52,13 @@ async fn differences(follower: &Follower, source: &mut Connection) -> Result<Vec
             );
         }
     }
-    let known = target.rows::<2>("SELECT source_oid, storage FROM baton_follow.tables").await?;
-    let known = std::collections::BTreeSet::from_iter(known);
-    let is_doubtful =
-        |it: &Listed| compares || !known.contains(&[it.oid.to_string(), it.storage.clone()]);
-    let doubtful = Vec::from_iter(
-        catalog::tables(source).await?.into_iter().filter(is_doubtful).map(|it| it.name),
-    );
-    if doubtful.is_empty() {
+    let altered = schema::altered_tables(source, &mut target).await?;
+    let is_doubtful = |table: &Listed| compares || altered.iter().any(|it| it.oid == table.oid);
+    if !compares && altered.is_empty() {
         return Ok(Vec::new());
     } else if !compares {
-        follower.say(format_args!(
-            "comparing what is new, altered or rewritten: {}",
-            list(doubtful, ", ")
-        ));
+        let names = list(altered.iter().map(|it| &it.name), ", ");
+        follower.say(format_args!("comparing what is new, altered or rewritten: {names}"));
     }
     let snapshot = Snapshot::take(follower.source.connect(Purpose::Reading).await?).await?;
     Ok(Moment::new(follower, snapshot).await?.rows(follower, is_doubtful).await?.differences)

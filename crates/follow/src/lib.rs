@@ -25,6 +25,7 @@ mod source;
 mod sql;
 mod table;
 mod turn;
+mod watch;
 
 use std::cell::Cell;
 use std::fmt::Display;
@@ -50,9 +51,6 @@ const NO_WAY_BACK: &str = "Baton can't be followed yet";
 /// How long a server may be out of reach before it has ever answered, and for a goal that someone waits for.
 const FIRST_PATIENCE: Duration = Duration::from_secs(10);
 const VISITORS_PATIENCE: Duration = Duration::from_secs(60);
-/// How often the resident listens for a visitor, and how often it says where it stands.
-const LISTENING: Duration = Duration::from_millis(100);
-const REPORTING: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
@@ -226,7 +224,7 @@ impl Follower {
             let standing = Standing::new(&progress);
             tokio::select! {
                 ending = apply(self, &progress, &standing, None) => return ending,
-                knock = self.watch(&progress, &standing, &mut turns) => knock?,
+                knock = watch::watch(self, &progress, &standing, &mut turns) => knock?,
             }
             self.say("standing aside for a comparison or the cut-over");
             turns.stand_aside().await?;
@@ -245,38 +243,6 @@ impl Follower {
         schema::build(self, progress).await?;
         (progress.phase, progress.position) = (Phase::Following, standing.position());
         progress.store(&mut self.writer(None).await?).await
-    }
-
-    /// Reports the lag, until a visitor knocks.
-    async fn watch(
-        &self,
-        progress: &Progress,
-        standing: &Standing,
-        turns: &mut Turns,
-    ) -> Result<()> {
-        standing.started.notified().await;
-        self.say(format_args!("following from {}", progress.position));
-        let (mut since, mut before) = (Instant::now(), 0);
-        while !turns.is_wanted().await? {
-            tokio::time::sleep(LISTENING).await;
-            if since.elapsed() < REPORTING {
-                continue;
-            }
-            source::require_publication(&mut turns.source, progress).await?;
-            let sql = "SELECT pg_current_wal_flush_lsn(), (extract(epoch FROM clock_timestamp()) * 1e6)::bigint";
-            let [end, now] = turns.source.one(sql).await?;
-            let left = end.parse::<Lsn>()?.0.saturating_sub(standing.position().0).div_ceil(1000);
-            let (count, now) = (standing.transactions.get() - before, parse::<i64>(&now)?);
-            let rate = count as f64 / since.elapsed().as_secs_f64();
-            let age =
-                standing.last.get().map(|(_, time)| (now - time.unix_micros()).max(0) as f64 / 1e6);
-            let age = age
-                .map(|age| format!("; the last committed there {age:.2} s ago"))
-                .unwrap_or_default();
-            self.say(format_args!("{left} kB of the source's log behind; applying {rate:.0} transactions a second{age}"));
-            (since, before) = (Instant::now(), before + count);
-        }
-        Ok(())
     }
 
     async fn check_schemas(&self, source: &mut Connection, target: &mut Connection) -> Result<()> {

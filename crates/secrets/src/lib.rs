@@ -114,7 +114,8 @@ pub fn in_file(text: &str) -> String {
     text.trim_end_matches(['\r', '\n']).replace("\r\n", "\n")
 }
 
-fn read(path: &Path) -> io::Result<String> {
+/// The secret in a file.
+pub fn read(path: &Path) -> io::Result<String> {
     let mut bytes = Vec::new();
     std::fs::File::open(path)?.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
     if bytes.len() > MAX_FILE_BYTES {

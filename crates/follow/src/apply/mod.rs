@@ -260,7 +260,8 @@ impl Applier<'_> {
         self.tables.learn(target, changes).await?;
         target.queue("SAVEPOINT reduced", &[]);
         match write(target, 1, &self.tables.in_order(changes, Form::Sets)).await {
-            Err(failure) if !failure.is_passing() => {
+            // The target may also lack the memory or the time for so many large values at once.
+            Err(failure) if !failure.is_passing() || failure.has_code(&["53000", "53200"]) => {
                 target.run("ROLLBACK TO reduced").await?;
                 for part in changes.chunks(1000) {
                     write(target, 0, &self.tables.in_order(part, Form::Singly)).await?;

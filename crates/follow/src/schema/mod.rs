@@ -13,7 +13,7 @@ use std::process::Stdio;
 use futures::future::try_join_all;
 
 use self::outline::Outline;
-pub use self::outline::new_differences;
+pub use self::outline::{altered_tables, new_differences};
 pub use self::script::Stage;
 use self::script::Step;
 use crate::catalog::{self, Listed, Shape};

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use crate::Result;
+use crate::catalog::{self, Listed};
 use crate::client::Connection;
 use crate::sql::{IS_USERS, list};
 
@@ -81,4 +82,15 @@ pub async fn new_differences(
     let (mut differences, accepted) = (ours.differences(&theirs), BTreeSet::from_iter(accepted));
     differences.retain(|difference| !accepted.contains(difference));
     Ok(differences)
+}
+
+/// The source's tables that DDL may have changed rows of, since they were copied or last found equal.
+pub async fn altered_tables(
+    source: &mut Connection,
+    target: &mut Connection,
+) -> Result<Vec<Listed>> {
+    let known = target.rows("SELECT source_oid, storage FROM baton_follow.tables").await?;
+    let (known, mut tables) = (BTreeSet::from_iter(known), catalog::tables(source).await?);
+    tables.retain(|it| !known.contains(&[it.oid.to_string(), it.storage.clone()]));
+    Ok(tables)
 }
