@@ -13,13 +13,13 @@ use std::time::Duration;
 use baton_host::Instant;
 use tokio::sync::oneshot;
 
+use crate::commit::debts::Debts;
 use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::Writer;
 use crate::database::NodeState;
 use crate::leaves::Leaves;
 use crate::locks::advisory::Held;
 use crate::locks::table_cells::TableCells;
-use crate::replies::Debts;
 use crate::rivals::Rivals;
 use crate::sequences::cached::ComingRange;
 use crate::session::{ConnectionHandle, Session, SessionId};
@@ -81,7 +81,7 @@ pub struct State {
     pub need: Cell<Need>,
     /// The serial number at which its need was last vital.
     pub last_vital: Cell<u64>,
-    pub debts: Debts,
+    pub debts: RefCell<Debts>,
     /// How many operations it has run since its worker's other tasks had a turn.
     pub operations: Cell<u32>,
 }
@@ -107,7 +107,7 @@ impl Connection {
     pub(crate) fn new(database: Database) -> Self {
         Self(Rc::new(State {
             session: database.0.sessions.open(SessionId(database.0.unique_number())),
-            debts: Debts::new(database.0.pipeline.rounds.next()),
+            debts: Debts::new(database.0.pipeline.started()).into(),
             database,
             timeouts: Cell::default(),
             end_of_lost_run: Cell::default(),

@@ -212,6 +212,8 @@ impl NodeState {
 
     fn adopt(&self, view: &Arc<View>) {
         self.asked.give_up_on_fenced(view);
+        let others = view.lives().filter(|&life| life != self.id).collect();
+        self.pipeline.tell(|queue| queue.quorum.adopt(others));
         self.drop_the_dead_from_lines(view);
         self.sequences.ordered.adopt(view);
         self.notifications.view_changed();
@@ -280,7 +282,7 @@ impl Database {
             horizon: Horizon::default(),
             notifications: Notifications::default(),
             lines: Lines::default(),
-            pipeline: Pipeline::default(),
+            pipeline: Pipeline::new(life.clone(), cache.clone()),
             row_heat: RowHeat::default(),
             refusals: Default::default(),
             scratch: Scratch::new(life.member().slot, config.spare_blocks),
@@ -323,8 +325,8 @@ impl Database {
         node.is_open.update(|is_open| *is_open = true);
         node.keep_running(async |node| node.stock_scratch().await);
         node.keep_running(async |node| node.stock_annex().await);
-        node.keep_running(async |node| node.run_pipeline().await);
-        node.keep_running(async |node| node.finish_commits().await);
+        node.keep_running(async |node| node.pipeline.run(node).await);
+        node.keep_running(async |node| node.pipeline.finish_commits(&node.writers).await);
         node.keep_running(async |node| node.place_leaves().await);
         node.keep_running(async |node| node.sweep().await);
         node.keep_running(async |node| node.wipe_clear_replies().await);

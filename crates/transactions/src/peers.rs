@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use crate::commit::queue::Ticket;
 use crate::commit::status::{Inquiry, Reports};
 use crate::database::NodeState;
 use crate::errands::cipher::Envelope;
@@ -226,6 +227,10 @@ impl NodeState {
             Ok(Message::ErrandWithEnvelope(id, dispatch, envelope)) => {
                 self.receive_errand(from, id, dispatch, Some(envelope))
             }
+            // The quorum numbers its questions by tickets, which are lower than any other number.
+            Ok(Message::Answer(id, _)) if Xid(id).life() == LifeId(0) => {
+                self.pipeline.tell(|queue| queue.quorum.hear(from, Ticket(id)));
+            }
             Ok(Message::Answer(id, answer)) => {
                 if let Some((_, asker)) = self.asked.0.lock().remove(&id) {
                     drop(asker.send(answer));
@@ -237,7 +242,7 @@ impl NodeState {
             Ok(Message::Plan(plan)) => self.errands.routing.adopt(plan),
             Ok(Message::Horizon { oldest, latest }) => {
                 self.horizon.hear(from, oldest);
-                self.hear_of(latest);
+                self.pipeline.hear_of(latest);
             }
             Err(error) => self.life.end(format_args!("life {from} sent a bad message: {error}")),
         }

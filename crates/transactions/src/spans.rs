@@ -6,10 +6,13 @@
 use std::ops::{Bound, Deref, Range};
 
 use baton_cache::Linger;
-use baton_model::{BlockId, heap};
+use baton_model::{BlockId, Timestamp, heap};
 use baton_tree::{Node, Tree};
 use smallvec::SmallVec;
 
+use crate::Result;
+use crate::commit::knowledge::LATEST;
+use crate::database::NodeState;
 use crate::row::cell::Step;
 use crate::row::sealing::Loading;
 
@@ -198,6 +201,37 @@ impl Writes {
         self.count += count;
         let latest = self.spans.0.iter().rev().take(SMALL as usize).map(|span| span.tree);
         (before / SMALL < self.count / SMALL).then_some(latest)
+    }
+
+    /// Stamps a logged transaction's leaves that are still here, and leaves the rest to the sweeper.
+    pub async fn stamp(self, node: &NodeState, at: Timestamp) -> Result<()> {
+        if !self.is_small() {
+            node.sweeper.after_commit(self, at);
+            return Ok(());
+        }
+        let (forest, horizon) = (node.forest(), node.horizon.get());
+        let (spans, lingers) = self.into_parts();
+        for span in spans {
+            let block = match lingers.iter().find(|linger| linger.id() == span.leaf) {
+                Some(linger) => linger.write().await,
+                None => node.cache.try_write(span.leaf),
+            };
+            let mut finished = false;
+            if let Some(mut leaf) =
+                block.and_then(|block| forest.as_leaf(span.tree, block, &span.start))
+            {
+                node.revise(&mut leaf, &span, |cell| {
+                    cell.tidy(|xid| node.standing(xid, LATEST), horizon)
+                })?;
+                finished = span.ends_within(&leaf);
+            }
+            if span.deletes {
+                node.sweeper.sweep_after(at, [span]);
+            } else if !finished {
+                node.sweeper.sweep_soon([span]);
+            }
+        }
+        Ok(())
     }
 
     pub fn is_small(&self) -> bool {

@@ -9,6 +9,7 @@ use baton_cache::Tally;
 use baton_model::Timestamp;
 use baton_tree::{LeafMut, Tree};
 
+use crate::commit::debts::Event;
 use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::{Phase, Writer};
 use crate::database::{NodeState, system};
@@ -568,8 +569,10 @@ impl Transaction {
             lingers: connection.0.leaves.borrow_mut().hand_to_commit(),
             ..self.0.writes.take()
         };
-        node.commit(writer.clone(), writes).await?;
-        connection.note_commit();
+        let (at, writes) = node.pipeline.commit(writer.clone(), writes).await?;
+        // It has committed, whatever becomes of its stamps.
+        let _ = node.life.until_ended(writes.stamp(node, at)).await;
+        connection.note(Event::Commit);
         for (_, id) in self.0.dropped_sequences.take() {
             node.sequences.forget(id);
             node.sweeper.remove_sequence(id);

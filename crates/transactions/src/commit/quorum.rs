@@ -1,85 +1,78 @@
-//! Keeps a minority of the members from committing (rule 4).
+//! Keeps a minority of the members from committing (rule 4), without I/O.
 //!
-//! A node can't tell that it has been cut off until it misses an answer. So before a batch of commits is
-//! recorded, half of the members must have answered a question that was sent after the batch was taken.
-//! This node counts as one of them. The questions go out beside the batch's tick.
+//! A node can't tell that it has been cut off until it misses an answer. So before a commit is recorded, half
+//! of the members must have answered a question that was sent after it was queued. This node counts as one of
+//! them. A question names the last commit that it stands for, and so its answer counts for all up to that.
 
-use std::cell::RefCell;
-use std::pin::pin;
 use std::time::Duration;
 
-use baton_host::{planted, rare};
-use baton_model::{LifeId, View};
-use futures::StreamExt;
-use futures::future::{Either, pending, select};
-use futures::stream::FuturesUnordered;
+use baton_host::{Instant, planted, rare};
+use baton_model::LifeId;
 
-use crate::Result;
-use crate::database::NodeState;
-use crate::peers::{Message, Question};
+use crate::commit::queue::{Step, Ticket};
 
 /// How long the usual members have to answer, before all the others are asked too.
 const PATIENCE: Duration = Duration::from_millis(2);
 
-pub struct Quorum<'a> {
-    node: &'a NodeState,
-    /// Those who answered first the last time.
-    usual: RefCell<Vec<LifeId>>,
+#[derive(Clone, Default, Hash)]
+pub struct Quorum {
+    /// The other members, by their last answers: the newest first, and of those the quickest.
+    peers: Vec<Peer>,
 }
 
-impl<'a> Quorum<'a> {
-    pub fn new(node: &'a NodeState) -> Self {
-        Self { node, usual: RefCell::default() }
+#[derive(Clone, Hash)]
+struct Peer {
+    life: LifeId,
+    asked: Ticket,
+    answered: Ticket,
+}
+
+impl Quorum {
+    /// Takes the other members of a new view.
+    pub fn adopt(&mut self, mut others: Vec<LifeId>) {
+        self.peers.retain(|peer| others.extract_if(.., |life| *life == peer.life).count() > 0);
+        let (asked, answered) = Default::default();
+        self.peers.extend(others.into_iter().map(|life| Peer { life, asked, answered }));
     }
 
-    /// Waits until half of the members of some view have been heard from, after this call.
-    pub async fn hear_from_half(&self) -> Result<()> {
-        let life = &self.node.life;
-        loop {
-            let view = life.view();
-            let needed = view.members.len().div_ceil(2) - 1;
-            if needed == 0 || planted!("rule-4-minority-commits") {
-                return Ok(());
-            }
-            let next_view = pin!(life.wait_for_view(|next| next.number > view.number));
-            match select(pin!(self.hear_from(needed, &view)), next_view).await {
-                Either::Left(_) => return Ok(()),
-                Either::Right((next, _)) => next?,
-            };
-        }
+    fn needed(&self) -> usize {
+        if planted!("rule-4-minority-commits") { 0 } else { self.peers.len() / 2 }
     }
 
-    /// Never ends if too few can answer.
-    async fn hear_from(&self, needed: usize, view: &View) {
-        let others = view.lives().filter(|&life| life != self.node.id);
-        let (usual, rest): (Vec<_>, Vec<_>) =
-            others.partition(|it| self.usual.borrow().contains(it));
-        let (is_enough, mut heard) = (usual.len() >= needed, Vec::with_capacity(needed));
-        let ask = |life| self.ask(life);
-        let mut answers = FuturesUnordered::from_iter(usual.into_iter().map(ask));
-        let mut listen = async |answers: &mut FuturesUnordered<_>| {
-            while heard.len() < needed {
-                heard.extend(answers.next().await?);
+    pub fn has_heard(&self, ticket: Ticket) -> bool {
+        let ticket =
+            if planted!("rule-4-old-answer-counts") { Ticket(1).min(ticket) } else { ticket };
+        self.peers[..self.needed()].last().is_none_or(|slowest| slowest.answered >= ticket)
+    }
+
+    /// The next question for batches with these last commits and ages, or else when there may be one.
+    pub fn ask<W>(
+        &mut self,
+        batches: impl Iterator<Item = (Ticket, Instant)>,
+        now: Instant,
+    ) -> Result<Step<W>, Option<Instant>> {
+        let mut open = batches.filter(|&(last, _)| !self.has_heard(last));
+        let (oldest, since) = open.next().ok_or(None)?;
+        let (newest, needed) = (open.last().map_or(oldest, |(last, _)| last), self.needed());
+        let lacks = |rank, peer: &Peer| peer.asked < if rank < needed { newest } else { oldest };
+        let rank =
+            self.peers.iter().enumerate().position(|(rank, it)| lacks(rank, it)).ok_or(None)?;
+        if rank >= needed && self.has_heard(Ticket(1)) {
+            if now < since + PATIENCE {
+                return Err((!planted!("rule-4-silence-is-waited-out")).then_some(since + PATIENCE));
             }
-            Some(())
-        };
-        if !is_enough
-            || !matches!(baton_host::timeout(PATIENCE, listen(&mut answers)).await, Ok(Some(())))
-        {
             rare!("commit-asks-all-members");
-            answers.extend(rest.into_iter().map(ask));
-            if listen(&mut answers).await.is_none() {
-                pending::<()>().await;
-            }
         }
-        self.usual.replace(heard);
+        self.peers[rank].asked = newest;
+        Ok(Step::Ask(self.peers[rank].life, newest))
     }
 
-    /// Gives the life back once it has answered, and nothing if it is fenced first.
-    async fn ask(&self, life: LifeId) -> Option<LifeId> {
-        let number = self.node.unique_number();
-        let answer =
-            self.node.call(life, number, &Message::Question(number, Question::HasView)).await;
-        answer.ok()?.map(|_| life)
+    pub fn hear(&mut self, life: LifeId, answered: Ticket) {
+        if let Some(at) = self.peers.iter().position(|it| it.life == life && it.answered < answered)
+        {
+            let place = self.peers.partition_point(|peer| peer.answered >= answered);
+            self.peers[at].answered = answered;
+            self.peers[place..=at].rotate_right(1);
+        }
     }
 }

@@ -15,6 +15,7 @@ use futures::future::{Either, OptionFuture, select};
 
 use super::cipher::Envelope;
 use super::{Delivery, Dispatch, Stub};
+use crate::commit::debts::Event;
 use crate::commit::writers::{Phase, Writer};
 use crate::database::NodeState;
 use crate::peers::{Answer, Message};
@@ -123,7 +124,7 @@ impl NodeState {
     fn record_promise(self: &Arc<Self>, writer: Arc<Writer>, home: LifeId, place: u32) {
         let node = self.clone();
         self.life.spawn(async move {
-            if node.commit(writer, Writes::default()).await.is_ok() {
+            if node.pipeline.commit(writer, Writes::default()).await.is_ok() {
                 node.free_place(home, place);
             }
         });
@@ -220,7 +221,7 @@ impl Connection {
         })?;
         match delivery {
             Delivery::Declined(_) => self.0.leaves.borrow_mut().queued_since = Some(sent),
-            Delivery::Committed(_) => self.note_committed_errand(),
+            Delivery::Committed(_) => self.note(Event::CommitElsewhere),
             Delivery::Read(_) => {}
         }
         match (promised, &delivery) {

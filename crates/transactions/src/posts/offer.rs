@@ -107,8 +107,7 @@ impl Offer<'_> {
     /// Those go into a committed version, so they must be from a committed definition.
     pub async fn try_with_defaults(&mut self, defaults: Vec<u8>) -> Result<Added> {
         let transaction = self.statement.transaction();
-        let pipeline = &transaction.node().pipeline;
-        let durable = transaction.node().life.until_ended(pipeline.settle(pipeline.all_queued()));
+        let durable = transaction.node().pipeline.settle_all();
         transaction.connection().interruptible(durable).await??;
         self.defaults = Some(defaults);
         self.try_now().await
