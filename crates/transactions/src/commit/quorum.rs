@@ -13,11 +13,19 @@ use crate::commit::queue::{Step, Ticket};
 
 /// How long the usual members have to answer, before all the others are asked too.
 const PATIENCE: Duration = Duration::from_millis(2);
+/// If they usually take longer than this, they get twice their usual time. One spare member is then asked
+/// beside them, so that a silent one is not waited for (journal/patient-quorum.md).
+const SLOW: Duration = Duration::from_micros(1500);
+/// No wait counts as longer, so that an outage is soon forgotten.
+const SLOWEST: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Default, Hash)]
 pub struct Quorum {
     /// The other members, by their last answers: the newest first, and of those the quickest.
     peers: Vec<Peer>,
+    /// The smoothed time that a batch waits for its answers, and the batch that is being timed.
+    usual: Duration,
+    timed: Option<(Ticket, Instant)>,
 }
 
 #[derive(Clone, Hash)]
@@ -51,20 +59,33 @@ impl Quorum {
         batches: impl Iterator<Item = (Ticket, Instant)>,
         now: Instant,
     ) -> Result<Step<W>, Option<Instant>> {
+        if let Some((_, since)) = self.timed.filter(|&(last, _)| self.has_heard(last)) {
+            (self.usual, self.timed) = ((7 * self.usual + SLOWEST.min(now - since)) / 8, None);
+        }
         let mut open = batches.filter(|&(last, _)| !self.has_heard(last));
         let (oldest, since) = open.next().ok_or(None)?;
-        let (newest, needed) = (open.last().map_or(oldest, |(last, _)| last), self.needed());
-        let lacks = |rank, peer: &Peer| peer.asked < if rank < needed { newest } else { oldest };
-        let rank =
-            self.peers.iter().enumerate().position(|(rank, it)| lacks(rank, it)).ok_or(None)?;
-        if rank >= needed && self.has_heard(Ticket(1)) {
-            if now < since + PATIENCE {
-                return Err((!planted!("rule-4-silence-is-waited-out")).then_some(since + PATIENCE));
+        let newest = open.last().map_or(oldest, |(last, _)| last);
+        self.timed.get_or_insert((oldest, since));
+
+        let is_slow = self.usual > SLOW && !planted!("quorum-is-impatient");
+        let (needed, has_begun) = (self.needed(), self.has_heard(Ticket(1)));
+        let (usual, rest) = self.peers.split_at_mut(needed);
+        let lacks_spare = is_slow && rest.iter().all(|peer| peer.asked < newest);
+        let peer = if let Some(peer) = usual.iter_mut().find(|peer| peer.asked < newest) {
+            peer
+        } else if lacks_spare && !planted!("quorum-has-no-spare") {
+            rest.iter_mut().min_by_key(|peer| peer.asked > peer.answered).ok_or(None)?
+        } else {
+            let peer = rest.iter_mut().find(|peer| peer.asked < oldest).ok_or(None)?;
+            let deadline = since + if is_slow { 2 * self.usual } else { PATIENCE };
+            if has_begun && now < deadline {
+                return Err((!planted!("rule-4-silence-is-waited-out")).then_some(deadline));
             }
             rare!("commit-asks-all-members");
-        }
-        self.peers[rank].asked = newest;
-        Ok(Step::Ask(self.peers[rank].life, newest))
+            peer
+        };
+        peer.asked = newest;
+        Ok(Step::Ask(peer.life, newest))
     }
 
     pub fn hear(&mut self, life: LifeId, answered: Ticket) {
@@ -76,3 +97,6 @@ impl Quorum {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
