@@ -21,7 +21,7 @@ There is no future, channel or table entry for each question any more. The messa
 
 ## The check
 
-It keeps its own account of which call was sent when, and never trusts a round or a ticket. STATES
+It keeps its own account of which call was sent when, and never trusts a round or a ticket. Its ten cases have 1.4 million states in all, and take 12 s.
 Its first run found no bug in the protocol. One planted bug went unnoticed at first, because a later read in that script waited for the same commit.
 
 It leaves out the pipeline's threads, and the order in which a batch's timestamps are handed to its waiters.
@@ -29,7 +29,7 @@ It leaves out the pipeline's threads, and the order in which a batch's timestamp
 ## What was missed
 
 The aim was less code. It is 90 lines more, without the check: 638 lines came and 548 went. The steps and the events are types now, where they were calls, and seven planted bugs are new.
-The file that has I/O and threads went from 472 lines to 340. Having callers name the events, in place of eight methods on `Connection`, would save about 40 lines, and was left for a time when their files are quiet.
+The file that has I/O and threads went from 472 lines to 337. Having callers name the events, in place of eight methods on `Connection`, would save about 40 lines, and was left for a time when their files are quiet.
 
 ## Where later work goes
 

@@ -22,4 +22,5 @@ If two asked members fall silent at once, one batch waits twice the usual time b
 
 ## On real processes
 
-REAL
+Sixteen nodes were 4 ms apart, and three clients of one node made 40 and then 120 payments a second. Each further commit cost that node 12.8 packets to its peers before, and 6.7 after.
+That is one run each, of development builds on four cores that were full, where a batch may hold several commits. The second build also has [the state machine](commit-machine.md), which by itself asks as the first did. Rates were not measured.

@@ -176,7 +176,10 @@ impl<W: Default> Queue<W> {
             batch.phase = Phase::TickingAgain;
             return Some(Step::Tick(batch.round, batch.timestamps));
         }
-        debug_assert!(ticks.clone().all(|at| Some(at) > self.highest), "timestamps go back");
+        debug_assert!(
+            ticks.clone().all(|at| Some(at) > self.highest),
+            "a tick is below an earlier batch's"
+        );
         (self.highest, batch.phase) = (self.highest.max(ticks.highest()), Phase::Recording);
         Some(Step::Serve(std::mem::take(&mut batch.waiters), ticks))
     }
