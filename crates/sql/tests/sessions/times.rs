@@ -38,11 +38,12 @@ async fn two_nodes() -> (Cluster, [Node; 2], [Connection; 2]) {
     (cluster, nodes, sessions)
 }
 
-/// How far the session's time is from the true one.
+/// How far the session's time is outside the true time of its statement.
 async fn error(session: &mut Connection) -> Duration {
+    let asked = Time::of_machine();
     let answer = session.ask("SELECT (extract(epoch FROM now()) * 1e9)::bigint").await;
-    let (time, right) = (answer.split(',').next().unwrap(), Time::of_machine());
-    Duration::from_nanos(right.0.abs_diff(time.parse().unwrap()))
+    let time = Time(answer.split(',').next().unwrap().parse().unwrap());
+    asked.since(time).max(time.since(Time::of_machine()))
 }
 
 #[test]
@@ -54,7 +55,7 @@ fn a_nodes_own_clock_counts_for_nothing() {
             nodes[turn % 3 % 2].machine.skew_wall_clock(*lead);
             sleep(100 * MS).await;
             for session in &mut sessions {
-                is_right &= session.ask(VISIT).await == LATER && error(session).await < 2 * MS;
+                is_right &= session.ask(VISIT).await == LATER && error(session).await < MS;
             }
         }
         is_right
@@ -133,7 +134,7 @@ fn a_clock_that_was_wild_before_the_level_rose_drags_nobody_along() {
         cluster.finalize().await;
         sleep(50 * MS).await;
         for session in &mut sessions {
-            assert!(error(session).await < 2 * MS);
+            assert!(error(session).await < MS);
         }
     });
 }
