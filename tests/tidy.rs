@@ -168,3 +168,18 @@ fn an_expected_failure_names_its_bug_or_shows_that_a_fault_is_noticed() {
     }
     assert!(faults.is_empty(), "see `open_bug` in docs/internals/testing.md: {faults:#?}");
 }
+
+#[test]
+fn each_marked_bug_is_a_known_issue_and_each_of_those_has_a_mark() {
+    let page = fs::read_to_string(format!("{ROOT}/docs/limits.md")).unwrap();
+    let section = page.split("\n## ").find(|it| it.starts_with("Known issues")).unwrap();
+    let issues = Vec::from_iter(section.lines().filter(|line| line.starts_with("- ")));
+    let bugs = marked_bugs();
+    let links = |issue: &str, bug: &str| issue.contains(&format!("/bugs/{bug}.md"));
+    let unlisted =
+        Vec::from_iter(bugs.iter().filter(|bug| !issues.iter().any(|it| links(it, bug))));
+    assert!(unlisted.is_empty(), "no known issue links to {unlisted:#?}");
+    let is_marked = |issue: &str| bugs.iter().any(|bug| links(issue, bug));
+    let untested = issues.iter().filter(|it| !is_marked(it) && !it.ends_with("*(no test)*"));
+    assert_eq!(Vec::from_iter(untested), [&""; 0], "remove these, or say that they have no test");
+}
