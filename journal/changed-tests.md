@@ -506,3 +506,12 @@ Neither has had a second reader. Their limits and seeds are as before.
 
 - `a_full_disk_keeps_the_hold_of_a_follower_that_keeps_up` now reserves its 120 blocks before the disk fills, as a tree would. Its writer went on to blocks that could never be stored, so the log could not be trimmed, and the run hung. Two of eight further seeds hung in the same way before the change, and all of sixteen pass now.
 - `a_reset_connection_is_no_death_even_if_its_node_dies_later` cuts the link once the proxy has seen the reset, and not a millisecond after it. One seed's cut swallowed the reset, so the node really did die under the request.
+
+## Changed for 0.9.0's level
+
+Release 0.9 can't run beside level 1, so no node takes floats from the C library any more.
+
+- `rolls::floats_come_from_the_c_library_amid_a_roll_and_from_the_program_after_it` lost its first half, and is now `floats_that_the_c_library_stored_are_computed_anew`.
+- `raised_level::a_migration_that_is_open_meanwhile_leaves_nothing_unchecked` expected `40001`, since the migration had computed old floats. It now commits, and the check must still find nothing.
+- `raised_level::a_float_key_is_not_taken_twice_before_its_check` stores its old rows after the new node has started, which would otherwise find them and close the index. Its assertions are the same.
+- The other tests in those files roll from level 2 to 3, or from 1 to 2 if their subject is release 0.7. The stories in `system_area.rs` that begin at level 1 run as release 0.8.

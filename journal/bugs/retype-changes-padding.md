@@ -15,6 +15,6 @@ PostgreSQL prints none in the comparisons of a `CASE`, and an `IN` list has beco
 **Test.** `crates/sql/tests/scripts/retyped_meaning.sql`. A matrix of 41 checks, each change among the three types and each type of the other column has 738 cases of four rows.
 Against PostgreSQL 15, 38 differed with the first fix. Now 12 are refused, and the rest agree.
 
-**Definitions from before the fix.** No record has a column's old type, but a stored literal keeps the type that it first got. After `baton finalize`, `ddl/upgrade/padding.rs` looks for the columns that
+**Definitions from before the fix.** No record has a column's old type, but a stored literal keeps the type that it first got. Once the database is at level 2, which 0.9 sees to as it opens it, `ddl/upgrade/padding.rs` looks for the columns that
 must have been `char` to explain those types, and writes the casts in. It then tests the check or the index against the rows. The test is
 `rolls::a_check_and_an_index_from_before_a_change_of_type_ignore_trailing_spaces_again`. An expression with no such literal, like `a = b`, is stored exactly as if its table had always had the new type, so nothing can mend it: two databases with the same bytes would need different answers. `rolls::a_check_with_no_literal_from_before_a_change_of_type_ignores_trailing_spaces_again` shows that, and is expected to fail.

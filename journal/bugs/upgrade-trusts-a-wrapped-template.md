@@ -10,8 +10,8 @@
 
 **Fix:** A routine that names one of them, or `to_timestamp`, is affected. None is immutable, so only a routine can bring it into an index. In 24,000 calls of the 661 immutable functions, the tester found that only `power` differs between the releases, which the list has.
 
-Open, and only read: the list also lacks the intervals that are now refused, such as `'day1'` and `'-:30'`, checks that cast stored text to `interval`, and literal arrays of intervals with fields.
+The list also lacked the intervals that are now refused, such as `'day1'` and `'-:30'`, expressions that cast stored text to `interval`, and literal arrays of intervals with fields. Since 0.9 they are affected at levels 2 and 3, so a database that 0.8.0 passed is checked again.
 
-**Test:** sql `rolls::an_index_that_reads_text_by_a_template_awaits_its_check`.
+**Test:** sql `rolls::an_index_that_reads_text_by_a_template_awaits_its_check`, and `revised_keys::a_check_on_an_interval_that_is_now_refused_is_tested`.
 
 **Cost:** No query uses such an index during the roll.

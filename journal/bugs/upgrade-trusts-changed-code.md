@@ -14,9 +14,13 @@
 
 **Cost:** More indexes go unused during the roll, and more tables are read after it.
 
-**Still open:** During the roll, a unique index can take one value twice if the releases give it different keys, and a node of 0.7.0 can miss it. Hiding the index by a `complete_since` that no snapshot reaches was tried, and the real 0.7.0 answered its look-ups with `40001`. Only refusing all its new keys, or keeping 0.7.0's evaluator, would prevent that. An index that an old node builds is read for about a second. A generated key has the same gap for rows that are written during the roll.
+**The second bug:** During the roll to 0.8, a unique index could take one value twice if the releases gave it different keys. The same held for a generated key.
 
-Three other designs were read against 0.7.0's code, but not built:
+**Its fix, in 0.9:** Changed code [says when its result differs](../changed-results.md) from the last release's. A new node refuses to commit such a transaction if it has written to an affected unique index or built one, so all keys stay the earlier release's until the check. A node of 0.8 doesn't read a doubted index, so it misses nothing. This release doesn't run beside 0.7.0. The tests are in sql `revised_keys`.
+
+An index that an old node builds is still read for about a second, since nothing can make that node hide it.
+
+Hiding an index from 0.7.0 by a `complete_since` that no snapshot reaches was tried, and it answered its look-ups with `40001`. Three other designs were read against 0.7.0's code, but not built:
 
 - In the state `Building`, old nodes keep the index up without reading it. But they then refuse `ON CONFLICT` on it, and a value still gets in twice.
 - If only one release may add keys, the other's nodes refuse writes for the whole roll. That would stop the many affected indexes whose results have not changed.

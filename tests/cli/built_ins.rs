@@ -14,6 +14,7 @@ fn stored_values_name_the_same_functions() {
         ("TABLE rule", "1|trunc(numeric,integer)|{now,NULL}|version"),
         ("INSERT INTO rule VALUES (2) RETURNING *", "2|round(numeric,integer)||version"),
         ("INSERT INTO rule VALUES (3, 'md5(text)')", "ERROR:  23514"),
+        ("TABLE doubled", "1|2|lower(text)"),
         ("TABLE digest", "md5(text)"),
     ] {
         assert_eq!(answer(&mut client, question).trim_end(), expected, "{question}");
@@ -30,9 +31,11 @@ fn the_check_names_the_columns_that_were_served_untranslated() {
         "rounding of table rule",
         "clocks of table rule",
         "later of table rule",
+        "f of table doubled",
     ];
     assert_eq!(columns, expected.map(|it| format!("column {it}")));
-    let mend = "ALTER TABLE known ALTER f TYPE regprocedure; ALTER TABLE rule \
+    let mend = "ALTER TABLE known ALTER f TYPE regprocedure; \
+        ALTER TABLE doubled ALTER f TYPE regprocedure; ALTER TABLE rule \
         ALTER rounding TYPE regprocedure, ALTER clocks TYPE regproc[], ALTER later TYPE regproc";
     client.batch_execute(mend).unwrap();
     assert!(cluster.operate("check").ends_with("sound\n"));

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
+use baton_model::{Level, Levels};
 use baton_transactions::Sight;
 use baton_values::{Oid, Result, SqlError, sql_error};
 
@@ -51,13 +52,18 @@ impl Access {
         Ok(self.has_first_format().await? || self.unchecked().await?.is_some())
     }
 
-    /// Whether the indexes that call routines have been checked since release 0.7 could last write them.
-    pub async fn has_checked_code(&self) -> Result<bool> {
-        Ok(self.store().get::<()>(store::CODE_CHECKED_KEY).await?.is_some())
+    /// Stored values have been checked for the results that changed up to this level.
+    pub async fn checked_level(&self) -> Result<Level> {
+        for level in (Level::SECOND.0..=Levels::SUPPORTED.newest.0).rev().map(Level) {
+            if self.store().get::<()>(&store::code_checked_key(level)).await?.is_some() {
+                return Ok(level);
+            }
+        }
+        Ok(Level::FIRST)
     }
 
-    pub async fn note_checked_code(&self) -> Result<()> {
-        self.store().put(store::CODE_CHECKED_KEY, &()).await
+    pub async fn note_checked_level(&self, level: Level) -> Result<()> {
+        self.store().put(&store::code_checked_key(level.min(Levels::SUPPORTED.newest)), &()).await
     }
 
     /// Lets this transaction use the tables that are yet to be checked, and cache them for nobody else.
@@ -110,6 +116,10 @@ impl Access {
     /// Whether only releases up to 0.6 have served the database.
     pub async fn predates_0_7(&self) -> Result<bool> {
         Ok(self.store().get::<Semantics>(store::SEMANTICS_KEY).await?.is_none())
+    }
+
+    pub async fn was_served_by_0_5_or_0_6(&self) -> Result<bool> {
+        Ok(self.store().get::<()>(store::CHECKED_BY_0_5_KEY).await?.is_some())
     }
 
     /// `None` unless this release's upgrade has had to pass over some relations.

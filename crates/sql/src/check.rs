@@ -91,6 +91,7 @@ pub async fn check_indexes_by(
     tally: impl AsyncFn(&str, Vec<TablePiece>) -> Result<Tally>,
 ) -> Result<Vec<String>> {
     engine.await_upgrade().await;
+    engine.await_code_checks().await;
     let mut problems = Vec::new();
     for database in &engine.admit().await?.1.databases {
         let place = if database.oid == FIRST_DATABASE {
@@ -218,7 +219,7 @@ async fn check_table(
             problems.extend(set_aside.map(|Index { name, .. }| {
                 format!("unique index {name} was set aside by an upgrade, and needs REINDEX")
             }));
-            problems.extend(functions::describe_untranslated(&table));
+            problems.extend(functions::describe_untranslated(env, &table).await?);
             problems.extend(generated::describe_stale(env, &table).await?);
             problems.extend(modifiers::describe_unfitted(env, &table).await?);
             problems.extend(leftovers::describe(env, &table).await?);

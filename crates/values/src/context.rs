@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use baton_model::HashSet;
 
+use baton_model::{Level, Levels};
+
 use crate::{IntervalStyle, Oid, Result, RowType, Text, TimeZone, Type, Value, sql_error};
 
 /// The session, as functions and codecs see it. Times are [`crate::Value::Timestamp`] numbers.
@@ -22,12 +24,13 @@ pub trait Context {
         IntervalStyle::default()
     }
 
-    fn floats(&self) -> crate::Floats {
-        crate::Floats::Own
+    /// Stored values are known to be right by the results of this level.
+    fn checked_level(&self) -> Level {
+        Levels::SUPPORTED.newest
     }
 
-    /// Under [`crate::Floats::Unchecked`], it is told of each result that the C library would not give.
-    fn note_changed_float(&self) {}
+    /// It has been given a result that may differ from the one before `level`: see [`crate::revised`].
+    fn note_revised(&self, _level: Level) {}
 
     fn enum_type(&self, _oid: Oid) -> Option<Arc<EnumType>> {
         None

@@ -24,6 +24,7 @@ mod pattern;
 mod postgres;
 mod quote;
 mod registry;
+mod revised;
 mod row_type;
 mod state;
 mod template;
@@ -48,7 +49,7 @@ pub use function::{
     LOCAL_TIME_BOUND, RECORD_FIELD, REQUIRE_CURRENT, Rows, SET_ELEMENT, SetFunction, Volatility,
     built_in_signatures, function_kind,
 };
-pub use functions::transcendental::{Floats, is_transcendental};
+pub use functions::transcendental::is_transcendental;
 pub use json::Jsonb;
 pub use like_records::LikeRecords;
 pub use limits::{
@@ -60,6 +61,7 @@ pub use numeric::Numeric;
 pub use overload::{Overload, Signature, choose_overload, resolve_overload};
 pub use postgres::Postgres;
 pub use quote::{KeywordClass, keyword_class, quote_ident, quote_literal};
+pub use revised::revised;
 pub use row_type::{Reshape, RowField, RowType};
 pub use state::SqlState;
 pub use time::{Interval, IntervalStyle, TimeZone, timestamp_from_unix_micros};

@@ -8,20 +8,27 @@ pub struct Semantics(pub(crate) u32);
 impl Semantics {
     /// Those of any release up to 0.6, which recorded none.
     pub const UNRECORDED: Self = Self(0);
-    /// A release raises this if an immutable function, an operator, a cast or a type's input may give
-    /// another result than before.
+    /// Those since 0.7. A later change of results goes by its level, so that a cluster can roll to it.
     pub const CURRENT: Self = Self(1);
-    /// Those of 0.7 and 0.8 together, in a unique index amid a roll. It takes keys, and if it has an
-    /// expression, only 0.7 reads it.
+    /// Those of two releases, in a unique index amid a roll. It takes keys, but if it has an expression,
+    /// no query reads it.
     /// For a column, see [`crate::Column::is_in_doubt`].
     pub const MIXED: Self = Self(u32::MAX);
 
-    /// What a new index or column records.
+    /// Like [`Self::CURRENT`], for a column that has no values of a release up to 0.6. Releases 0.7 and
+    /// 0.8 gave the other mark to every column of a table whose generated values they had checked.
+    pub const VOUCHED: Self = Self(u32::MAX - 1);
+
+    /// What a new index records.
     pub fn of_new_values() -> Self {
         if baton_host::planted!("stale-indexes") {
             return Self::UNRECORDED;
         }
         Self::CURRENT
+    }
+
+    pub fn of_new_column() -> Self {
+        if Self::of_new_values().is_outdated() { Self::UNRECORDED } else { Self::VOUCHED }
     }
 
     pub fn is_outdated(self) -> bool {

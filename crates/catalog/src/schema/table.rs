@@ -307,7 +307,7 @@ impl Column {
             dropped: false,
             collation: None,
             comment: None,
-            computed_by: Semantics::of_new_values(),
+            computed_by: Semantics::of_new_column(),
             reservable: false,
         }
     }

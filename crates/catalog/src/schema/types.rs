@@ -85,6 +85,14 @@ impl Declared {
         parse_literal(context, self.ty, self.typmod, text, CastContext::Assignment)
     }
 
+    /// The same for a cast, which up to release 0.8 applied the modifier afterwards.
+    pub fn read_cast(self, context: &dyn Context, text: &str) -> Result<Value> {
+        baton_values::revised(context, baton_model::Level::THIRD, self.read(context, text)?, || {
+            let value = baton_values::parse_text(context, self.ty, text)?;
+            baton_values::apply_typmod(value, self.ty, self.typmod, CastContext::Explicit)
+        })
+    }
+
     /// As much of it as a default needs when it is defined. The rest is applied each time that it is used.
     #[must_use]
     pub fn for_default(self, directory: &Directory) -> Self {

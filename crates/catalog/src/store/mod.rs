@@ -10,7 +10,7 @@
 //! | `g`, OID | that OID, while an upgrade has yet to succeed with the table's generated values |
 //! | `i` to `l` | nothing: earlier releases left them, see `legacy` |
 //! | `m` | the [`Semantics`] for which the tables have been checked |
-//! | `mc` | nothing: it is there once no index can have keys that release 0.7's routines computed otherwise |
+//! | `mc`, level | nothing: stored values have been checked for the results that changed up to that level |
 //! | `o`, schema's OID, name | the OIDs of the routines with that name |
 //! | `p` | every [`crate::DefaultPrivileges`] |
 //! | `s` | the directory's default settings |
@@ -62,7 +62,7 @@ pub(crate) const STAMP_PREFIX: u8 = b'c';
 pub(crate) const DIRECTORY_KEY: &[u8] = b"d";
 pub(crate) const DUE_PREFIX: u8 = b'g';
 pub(crate) const SEMANTICS_KEY: &[u8] = b"m";
-pub(crate) const CODE_CHECKED_KEY: &[u8] = b"mc";
+const CODE_CHECKED_KEY: &[u8] = b"mc";
 pub(crate) const DEFAULT_PRIVILEGES_KEY: &[u8] = b"p";
 pub(crate) const SETTINGS_KEY: &[u8] = b"s";
 pub(crate) const DECOY_KEY: &[u8] = b"sd";
@@ -121,6 +121,12 @@ pub(crate) fn temporary_key(session: u64) -> Vec<u8> {
 
 pub(crate) fn run_key(first: Oid) -> Vec<u8> {
     [b"y", &first.to_be_bytes()[..]].concat()
+}
+
+/// The second level's has no number.
+pub(crate) fn code_checked_key(level: baton_model::Level) -> Vec<u8> {
+    let number = (level != baton_model::Level::SECOND).then(|| level.to_string());
+    [CODE_CHECKED_KEY, number.unwrap_or_default().as_bytes()].concat()
 }
 
 pub(crate) fn due_key(table: Oid) -> Vec<u8> {

@@ -190,6 +190,7 @@ impl<H: Host> Machine<H> {
             Operand { value: row @ Value::Record(_), ty: Type::Record, .. }
                 if ty.ty.relation().is_some() =>
             {
+                host.env().note_revised(baton_model::Level::THIRD);
                 let text = metered(|| Result::<_>::Ok(to_text(host.env(), Type::Record, &row)))?;
                 Operand::new(text.into(), Type::Unknown)
             }

@@ -95,7 +95,13 @@ impl<H: Host> Machine<H> {
                 self.convert_row(host, bare_types(&record.shape), record.fields, &layout).await?
             }
             (value, _) if !value.is_null() && goes_as_input(env.access(), from.ty, to) => {
-                metered(|| to.read(env, &to_text(env, from.ty, &value)))?
+                let now = metered(|| to.read(env, &to_text(env, from.ty, &value)))?;
+                baton_values::revised(env, baton_model::Level::THIRD, now.clone(), || {
+                    match from.ty {
+                        Type::Unknown => Ok(now),
+                        _ => Operand { value, ..from }.into_scalar(env, to),
+                    }
+                })?
             }
             (value, _) => Operand { value, ..from }.into_scalar(env, to)?,
         };

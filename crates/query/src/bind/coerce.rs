@@ -215,6 +215,10 @@ impl Binder<'_, '_> {
         for expr in &mut exprs {
             **expr = match array {
                 Some(array) if expr.declared().array_of_domain(&directory) != Some(array) => {
+                    let is_empty = |it: &Value| it.is_null() || *it == Value::from("{}");
+                    if array.typmod != NO_TYPMOD && !expr.as_constant().is_some_and(is_empty) {
+                        self.env.note_revised(baton_model::Level::THIRD);
+                    }
                     self.lend_domain(expr.take(), array)?
                 }
                 _ => self.coerce(expr.take(), ty)?,

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use baton_catalog::{Column, Meaning, StoredSql};
 use baton_transactions::TableLock;
-use baton_values::{Floats, Function, REQUIRE_CURRENT, Result, Type};
+use baton_values::{Function, REQUIRE_CURRENT, Result, Type};
 
 use super::Binder;
 use super::scope::Item;
@@ -22,7 +22,7 @@ impl Binder<'_, '_> {
         };
         column.may_be_stale()
             || column.is_generated()
-                && self.env.floats() == Floats::Unchecked
+                && self.env.checked_level() < baton_model::Level::SECOND
                 && column.expression().is_some_and(has_only_floats)
     }
 

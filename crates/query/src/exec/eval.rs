@@ -265,7 +265,7 @@ impl<'v> Inputs<'v> {
             }
             Op::Read(to) => match self.eval(&args[0], progress)? {
                 Value::Null => Value::Null,
-                text => to.read(self.context, text.as_str())?,
+                text => to.read_cast(self.context, text.as_str())?,
             },
             Op::Fit(ty, typmod, context) => {
                 apply_typmod(self.eval(&args[0], progress)?, *ty, *typmod, *context)?

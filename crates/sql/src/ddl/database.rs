@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_catalog::{DEFAULT_TEMPLATE, Database, Directory, OrSqlError, Temporary};
 use baton_syntax::{DatabaseAction, DatabaseOptions};
 use baton_transactions::TableLock;
-use baton_values::{Ctype, Floats, Oid, Result, SqlError, SqlState, sql_error};
+use baton_values::{Ctype, Oid, Result, SqlError, SqlState, sql_error};
 
 use super::{Env, require_owner, resolve, role, skip_or_fail};
 use crate::engine::{Activity, Which, no_database};
@@ -189,13 +189,10 @@ async fn create(env: &Env, name: &str, options: &DatabaseOptions) -> Result<()> 
         env.connection.interruptible(dropping).await.or_sql()?;
     }
     let directory = access.visit(template.oid).await?.directory();
-    let was_checked = env.service.floats() == Floats::Own;
+    let checked = env.service.checked_level();
     access.copy_database(template.oid, new.oid, &directory).await?;
     // The checks list the databases as soon as the level has been raised.
-    if !was_checked
-        && env.service.floats() != Floats::CLibrary
-        && env.service.has_suspects(&env.local.engine, &template).await?
-    {
+    if env.service.has_suspects(&env.local.engine, &template, checked).await? {
         let name = &template.name;
         return Err(sql_error!(OBJECT_IN_USE, "the upgrade had yet to check template \"{name}\"")
             .with_hint("Try again in a moment."));

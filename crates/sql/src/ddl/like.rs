@@ -58,7 +58,7 @@ impl Draft<'_> {
                 default: None,
                 missing: Value::Null,
                 comment,
-                computed_by: Semantics::CURRENT,
+                computed_by: Semantics::VOUCHED,
                 reservable: false,
                 ..old.clone()
             };

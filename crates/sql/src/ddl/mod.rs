@@ -197,6 +197,7 @@ async fn alter(
 async fn commit_and_begin(env: &Env) -> Result<()> {
     upgrade::code::doubt_new(env).await?;
     env.access.finish_changes().await?;
+    upgrade::commits::require_sound_keys(env).await?;
     let committed = env.transaction().commit().await;
     env.access.set_transaction(Some(env.connection.begin(Isolation::ReadCommitted)));
     // Whatever became of this step, the later ones are not done, so the statement has failed.

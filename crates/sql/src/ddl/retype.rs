@@ -117,7 +117,7 @@ impl Draft<'_> {
         (column.ty, column.typmod, column.domain) = (ty, typmod, domain);
         column.collation = retype.collation;
         if !column.is_generated() {
-            column.computed_by = baton_catalog::Semantics::CURRENT;
+            column.computed_by = baton_catalog::Semantics::VOUCHED;
         }
         if !retype.keeps_values {
             column.missing = Value::Null;

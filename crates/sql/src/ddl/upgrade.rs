@@ -16,6 +16,8 @@ pub(crate) mod leftovers;
 pub(crate) mod modifiers;
 mod named_rows;
 mod padding;
+mod reach;
+pub(crate) mod revisions;
 mod suspects;
 
 use std::sync::Arc;

@@ -5,6 +5,7 @@ mod databases;
 mod orphans;
 mod peers;
 mod registry;
+mod revisions;
 mod roster;
 mod statements;
 mod statistics;
@@ -97,7 +98,7 @@ pub(crate) struct Service {
     decoy_key: OnceLock<String>,
     clean_ups: orphans::Turns,
     /// Whether nothing that release 0.7 may have computed is left to be checked.
-    is_code_checked: std::sync::atomic::AtomicBool,
+    code_checks: revisions::CodeChecks,
 }
 
 /// A life that answers other nodes' questions, but has no sessions yet.
@@ -141,7 +142,7 @@ impl Engine {
             decoy_key: Default::default(),
             peers: Peers::start(life, cache, database, self),
             clean_ups: orphans::Turns::default(),
-            is_code_checked: false.into(),
+            code_checks: Default::default(),
         };
         Attached { engine: self.clone(), service: Arc::new(service) }
     }
@@ -354,9 +355,7 @@ impl Service {
             Ok(())
         };
         access.change_directory(initialize).await?;
-        if self.life.view().level >= Level::SECOND {
-            access.note_checked_code().await?;
-        }
+        access.note_checked_level(self.life.view().level).await?;
         commit(&access).await
     }
 }

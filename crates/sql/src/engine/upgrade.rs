@@ -1,34 +1,32 @@
 //! Runs the upgrade of an earlier release's definitions when a life starts, and that of its rows
 //! while the life serves.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use baton_catalog::{Database, Due, UpgradeStep};
-use baton_model::Level;
+use baton_catalog::{Due, UpgradeStep};
 use baton_transactions::Need;
-use baton_values::{Floats, Result, SqlState};
+use baton_values::{Result, SqlState};
 
 use super::{Engine, OpenDatabase, Service, commit};
 use crate::Session;
-use crate::ddl::upgrade::code::{self, Suspect};
 use crate::ddl::upgrade::{self, Pauses};
 use crate::environment::Environment;
 
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
 /// The pause between tries with generated values doubles from the first of these to the second.
-const RETRY_PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(30));
+pub(super) const RETRY_PAUSES: (Duration, Duration) =
+    (Duration::from_secs(1), Duration::from_secs(30));
 /// It is also this many times as long as the last try took, since each may read a large table.
 /// The same goes for counting the tables that are left.
 const PAUSE_PER_TRY: u32 = 10;
 
 impl Engine {
-    /// How many tables the upgrade has yet to check, as far as this node knows.
+    /// How many tables the upgrade has yet to check, as far as this node knows. The checks of a new
+    /// level count as one.
     pub fn tables_to_upgrade(&self) -> usize {
-        self.service().map_or(0, |service| service.catalog.tables_due())
+        self.service().map_or(0, |it| it.catalog.tables_due().max(it.awaits_checks().into()))
     }
 
     /// Waits until every table has been checked once.
@@ -60,85 +58,10 @@ impl Service {
         // Writers must know from the start whether they may have to wait. An error is logged by the task.
         let _counted = self.begin().due_tables().await;
         self.life.spawn(check_due_tables(engine.clone(), self.clone(), is_partial));
-        if self.begin().has_checked_code().await? {
-            self.is_code_checked.store(true, Relaxed);
-        } else {
-            let doubted = self.doubt_code(engine).await;
-            self.life.spawn(check_code(engine.clone(), self.clone(), doubted));
-        }
-        Ok(())
+        self.follow_revisions(engine).await
     }
 
-    /// Whether nodes of release 0.7 may run beside this one, which is of a later release.
-    pub(crate) fn is_amid_roll(&self) -> bool {
-        self.life.view().level < Level::SECOND && self.life.member().levels.supports(Level::SECOND)
-    }
-
-    pub(crate) fn floats(&self) -> Floats {
-        if self.is_code_checked.load(Relaxed) {
-            Floats::Own
-        } else if self.life.view().level < Level::SECOND {
-            Floats::CLibrary
-        } else {
-            Floats::Unchecked
-        }
-    }
-
-    async fn doubt_code(self: &Arc<Self>, engine: &Arc<Engine>) -> Result<()> {
-        let (doubted, is_raised) = (RefCell::new(Vec::new()), self.floats() != Floats::CLibrary);
-        let doubt = async |env: &Rc<Environment>, suspect| {
-            doubted.borrow_mut().push((env.database.clone(), suspect));
-            code::doubt(env, suspect).await
-        };
-        let mut outcome = self.for_each_suspect(engine, doubt).await;
-        if is_raised && outcome.is_ok() && doubted.borrow().is_empty() {
-            self.is_code_checked.store(true, Relaxed);
-        }
-        for (database, suspect) in doubted.take() {
-            let wait = async |env: &Rc<Environment>| code::outwait_users(env, suspect).await;
-            outcome = self.transact_in(engine, database, wait).await.and(outcome);
-        }
-        outcome
-    }
-
-    pub(crate) async fn has_suspects(
-        self: &Arc<Self>,
-        engine: &Arc<Engine>,
-        database: &Database,
-    ) -> Result<bool> {
-        let mut has_any = false;
-        let list = async |env: &Rc<Environment>| {
-            code::suspects(env).await.map(|all| has_any = !all.is_empty())
-        };
-        self.transact_in(engine, self.open(database.oid, &database.name), list).await?;
-        Ok(has_any)
-    }
-
-    /// Each gets a transaction in its database, and no failure keeps the others from their turn.
-    async fn for_each_suspect(
-        self: &Arc<Self>,
-        engine: &Arc<Engine>,
-        work: impl AsyncFn(&Rc<Environment>, Suspect) -> Result<()>,
-    ) -> Result<()> {
-        let (access, mut outcome) = (self.begin(), Ok(()));
-        access.refresh().await?;
-        let directory = access.directory();
-        drop(access);
-        for database in &directory.databases {
-            let (database, mut suspects) = (self.open(database.oid, &database.name), Vec::new());
-            let list =
-                async |env: &Rc<Environment>| code::suspects(env).await.map(|all| suspects = all);
-            outcome = self.transact_in(engine, database.clone(), list).await.and(outcome);
-            for suspect in suspects {
-                let done = self
-                    .transact_in(engine, database.clone(), async |env| work(env, suspect).await);
-                outcome = done.await.and(outcome);
-            }
-        }
-        outcome
-    }
-
-    async fn transact(
+    pub(super) async fn transact(
         self: &Arc<Self>,
         engine: &Arc<Engine>,
         work: impl AsyncFnOnce(&Rc<Environment>) -> Result<()>,
@@ -219,37 +142,6 @@ async fn check_late_tables(engine: Arc<Engine>, service: Arc<Service>) {
             && let Err(error) = Box::pin(service.upgrade(&engine)).await
         {
             tracing::warn!(cause = error.message, "the upgrade could not check a table");
-        }
-    }
-}
-
-/// Sees to the indexes in [`code`] once the level allows it. The oldest member does so for all.
-async fn check_code(engine: Arc<Engine>, service: Arc<Service>, mut outcome: Result<()>) {
-    let (mut pause, longest) = RETRY_PAUSES;
-    loop {
-        // The pause gives the other members time to hear of a new level too.
-        let is_raised = service.life.view().level >= Level::SECOND;
-        if let Err(error) = &outcome {
-            tracing::warn!(cause = error.message, "the upgrade could not check an index");
-            pause = longest.min(2 * pause);
-        }
-        baton_host::sleep(pause).await;
-        if !is_raised {
-            if service.is_amid_roll() {
-                outcome = Box::pin(service.doubt_code(&engine)).await;
-            }
-        } else if service.begin().has_checked_code().await.is_ok_and(|is_done| is_done) {
-            service.is_code_checked.store(true, Relaxed);
-            outcome = Box::pin(service.for_each_suspect(&engine, code::check_if_doubted)).await;
-            if outcome.is_ok() {
-                return;
-            }
-        } else if service.life.view().lives().next() == Some(service.life.id()) {
-            let check = async {
-                service.for_each_suspect(&engine, code::check).await?;
-                service.transact(&engine, async |env| env.access.note_checked_code().await).await
-            };
-            outcome = Box::pin(check).await;
         }
     }
 }

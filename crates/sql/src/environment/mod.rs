@@ -1,7 +1,6 @@
 //! What a running statement sees of its session and of the node's current life.
 
 mod clock;
-mod floats;
 mod functions;
 mod listings;
 mod modes;
@@ -24,7 +23,7 @@ use baton_query::{DeferredChecks, Firing, Invocation, SessionFunction, Set};
 use baton_syntax::SettingScope;
 use baton_transactions::{Connection, Isolation, Statement, Transaction};
 use baton_values::{
-    Context, EnumType, Floats, Oid, Result, SqlError, TimeZone, Type, Value, sql_error,
+    Context, EnumType, Oid, Result, SqlError, TimeZone, Type, Value, sql_error,
 };
 use futures::future::{LocalBoxFuture, ready};
 use futures::stream::{LocalBoxStream, once};
@@ -68,7 +67,8 @@ pub(crate) struct Environment {
     pub access: Access,
     pub deferred: DeferredChecks,
     pub frames: Frames,
-    pub float_watch: floats::FloatWatch,
+    /// The last level from which some result of the transaction differs: see [`baton_values::revised`].
+    pub revised: Cell<baton_model::Level>,
     shown_time: clock::ShownTime,
     pub notifications: Notifications,
     /// How many the transaction has, with those of blocks that have handlers.
@@ -140,7 +140,7 @@ impl Environment {
             exported: RefCell::default(),
             this: this.clone(),
             frames: Frames::default(),
-            float_watch: Default::default(),
+            revised: Default::default(),
             shown_time: Default::default(),
             listings: Default::default(),
             owes_listing: Cell::new(false),
@@ -176,7 +176,7 @@ impl Environment {
         self.access.set_transaction(Some(self.connection.begin(self.session.modes().isolation)));
         self.local.transaction_time.set(self.local.statement_time.get());
         self.queried.set(false);
-        self.watch_floats();
+        self.revised.take();
         self.frames.start_epoch();
     }
 
@@ -398,12 +398,12 @@ impl Context for Environment {
         baton_host::random_u64()
     }
 
-    fn floats(&self) -> Floats {
-        self.service.floats()
+    fn checked_level(&self) -> baton_model::Level {
+        self.service.checked_level()
     }
 
-    fn note_changed_float(&self) {
-        self.float_watch.has_changed.set(true);
+    fn note_revised(&self, level: baton_model::Level) {
+        self.revised.update(|last| last.max(level));
     }
 
     fn enum_type(&self, oid: Oid) -> Option<Arc<EnumType>> {

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use baton_catalog::{Dependencies, Relation};
 use baton_host::Instant;
+use baton_model::Level;
 use baton_model::{HashMap, Timestamp, heap};
 use baton_query::{Execution, Variables};
 use baton_syntax::{Command, Ddl, Outline, Query, Statement};
@@ -35,10 +36,9 @@ pub(crate) struct Plan {
     pub prepared: Arc<baton_query::Prepared>,
     pub dependencies: Dependencies,
     consulted: Consulted,
-    /// What its constants were computed under.
-    floats: baton_values::Floats,
-    /// One of them may differ from what the C library gives.
-    has_changed_float: bool,
+    checked_level: Level,
+    /// As in [`Environment::revised`], for what was computed while it was made.
+    revised: Level,
     pub(super) reading: Option<Box<LiteralReading>>,
     /// It reads or spells `regclass` values while it runs.
     pub names_relations: bool,
@@ -88,12 +88,15 @@ impl Plan {
         prepare: impl Fn() -> F,
     ) -> Result<Self> {
         env.access.refresh().await?;
-        let floats = env.service.floats();
+        let (checked_level, mut revised) = (env.service.checked_level(), Level::UNSET);
         let (prepared, dependencies, bytes) = loop {
             let had_names = env.has_listing();
             env.consulted.take();
             env.access.start_recording(snapshot);
+            let earlier = env.revised.take();
             let (prepared, bytes) = heap::weighed(pin!(prepare())).await;
+            revised = revised.max(env.revised.get());
+            env.revised.set(revised.max(earlier));
             let dependencies = env.access.finish_recording();
             if had_names || env.consulted.get() != Consulted::RelationNames {
                 break (prepared?, dependencies, bytes);
@@ -120,8 +123,8 @@ impl Plan {
             prepared,
             dependencies,
             consulted,
-            floats,
-            has_changed_float: env.float_watch.has_changed.get(),
+            checked_level,
+            revised,
             reading: LiteralReading::of(env, consulted),
             names_relations,
             shape,
@@ -255,9 +258,9 @@ impl Plan {
     /// The same for one that reads at this snapshot. A plan that turned a relation's name into a
     /// constant holds no lock on that relation, so it can't know.
     pub async fn holds_at(&self, env: &Environment, snapshot: Option<Timestamp>) -> Result<bool> {
-        env.float_watch.has_changed.update(|has| has || self.has_changed_float);
+        env.revised.update(|last| last.max(self.revised));
         Ok(self.consulted != Consulted::RelationNames
-            && self.floats == env.service.floats()
+            && self.checked_level == env.service.checked_level()
             && env.access.still_hold(&self.dependencies, snapshot).await?)
     }
 }

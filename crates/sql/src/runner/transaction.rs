@@ -548,7 +548,7 @@ impl Block {
         }
         let stores = env.transaction().xid_if_assigned().is_some();
         if stores {
-            crate::ddl::upgrade::commits::require_sound_floats(env).await?;
+            crate::ddl::upgrade::commits::require_sound_keys(env).await?;
             caller.prepare_commit().await?;
             baton_host::observe!(
                 "session-commits",

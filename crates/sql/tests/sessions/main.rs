@@ -61,6 +61,7 @@ mod raised_level;
 mod rechecks;
 mod remade_definitions;
 mod replicas;
+mod revised_keys;
 mod rights;
 mod roles;
 mod rolls;

@@ -1,4 +1,4 @@
-//! What release 0.7 stored by other rules, amid a roll and once the level is raised.
+//! What an earlier release stored by other rules, amid a roll and once the level is raised.
 
 use std::time::Duration;
 
@@ -19,8 +19,7 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
             plan.contains(&format!("by_{key}"))
         };
         let cluster = Cluster::new();
-        cluster.storage().set_releases_ahead(-1);
-        Machine::current().set_releases_ahead(-2);
+        Machine::current().set_releases_ahead(-1);
         let old = cluster.start_node(1).await;
         old.connect().await.run("CREATE DATABASE other").await;
         let mut session = old.connect_to("other").await;
@@ -39,7 +38,7 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
         }
         session.run(&define("changed", "cents", 1)).await;
 
-        Machine::current().set_releases_ahead(-1);
+        Machine::current().set_releases_ahead(0);
         let new = cluster.start_node(2).await;
         for (key, is_read) in
             [("relay", false), ("changed", false), ("same", false), ("plain", true)]
@@ -64,7 +63,6 @@ fn an_index_on_code_that_has_changed_its_meaning_is_not_read_until_the_level_is_
 }
 
 /// A node of the last release that has run `sql`, and one of this release that has joined it since.
-#[allow(dead_code)]
 pub async fn begin_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
     Machine::current().set_releases_ahead(-1);
     let old = cluster.start_node(1).await;
@@ -73,7 +71,7 @@ pub async fn begin_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
     (old, cluster.start_node(2).await)
 }
 
-/// A node of the earlier release that has run `sql`, and one of this release that has joined it since.
+/// The same a release earlier, so that [`end_roll`] starts the checks of what release 0.7 stored.
 pub async fn begin_first_roll(cluster: &Cluster, sql: &str) -> (Node, Node) {
     cluster.storage().set_releases_ahead(-1);
     Machine::current().set_releases_ahead(-2);
@@ -93,8 +91,7 @@ fn a_unique_index_whose_code_needs_its_schema_on_the_path_takes_keys_throughout_
         let (cluster, path) = (Cluster::new(), "SET search_path = app");
         let index = "CREATE UNIQUE INDEX ON t (rounded(n))";
         let (old, new) =
-            begin_first_roll(&cluster, &format!("CREATE SCHEMA app; {path}; {ROUNDED}; {index}"))
-                .await;
+            begin_roll(&cluster, &format!("CREATE SCHEMA app; {path}; {ROUNDED}; {index}")).await;
         let mut session = new.connect().await;
         session.run(&format!("{path}; INSERT INTO t VALUES (501)")).await;
         old.machine.kill();
@@ -110,7 +107,7 @@ fn a_node_that_starts_amid_the_check_of_code_leaves_no_index_in_doubt() {
     baton_simhost::run(1, async {
         let cluster = Cluster::new();
         let rest = "CREATE INDEX first ON t (rounded(n)); CREATE TABLE u (n int); CREATE INDEX ON u (rounded(n))";
-        let (old, new) = begin_first_roll(&cluster, &format!("{ROUNDED}; {rest}")).await;
+        let (old, new) = begin_roll(&cluster, &format!("{ROUNDED}; {rest}")).await;
         let (mut session, mut holder) = futures::join!(new.connect(), new.connect());
         let mut is_read_soon = async || {
             baton_host::sleep(Duration::from_secs(10)).await;
@@ -133,7 +130,7 @@ fn a_node_that_starts_amid_the_check_of_code_leaves_no_index_in_doubt() {
 fn an_index_that_is_built_amid_a_roll_is_not_read_until_the_level_is_raised() {
     baton_simhost::run(1, async {
         let cluster = Cluster::new();
-        let (old, new) = begin_first_roll(&cluster, ROUNDED).await;
+        let (old, new) = begin_roll(&cluster, ROUNDED).await;
         let (mut earlier, mut session) = futures::join!(old.connect(), new.connect());
         let is_read = async |session: &mut Connection| {
             assert_eq!(session.ask("SELECT n FROM t WHERE rounded(n) = 7").await, "7, SELECT 1");
@@ -175,7 +172,7 @@ fn every_index_on_code_is_checked_once_the_level_is_raised() {
             {define} 'BEGIN RETURN -$1; END'"
         );
         let cluster = Cluster::new();
-        let (old, new) = begin_first_roll(&cluster, &setup).await;
+        let (old, new) = begin_roll(&cluster, &setup).await;
         end_roll(&cluster, old).await;
         assert_eq!(new.connect().await.ask("INSERT INTO t VALUES (7)").await, "ERROR:  23505");
     });
@@ -217,7 +214,7 @@ fn an_index_that_reads_text_by_a_template_awaits_its_check() {
 }
 
 #[test]
-fn floats_come_from_the_c_library_amid_a_roll_and_from_the_program_after_it() {
+fn floats_that_the_c_library_stored_are_computed_anew() {
     baton_simhost::run(1, async {
         let setup = "CREATE TABLE t (x float8, y float8 GENERATED ALWAYS AS (exp(x)) STORED);
             INSERT INTO t SELECT n / 64.0 FROM generate_series(1, 500) n;
@@ -226,12 +223,6 @@ fn floats_come_from_the_c_library_amid_a_roll_and_from_the_program_after_it() {
         let cluster = Cluster::new();
         let (old, new) = begin_first_roll(&cluster, setup).await;
         let mut session = new.connect().await;
-        for x in (1..50).map(|n| f64::from(n) / 8.0) {
-            let is_same = format!("SELECT sinh({x}) = {}", std::hint::black_box(x).sinh());
-            assert_eq!(session.ask(&is_same).await, "t, SELECT 1");
-        }
-        let is_same = format!("SELECT exp(556::float8) = {:e}", std::hint::black_box(556f64).exp());
-        assert_eq!(session.ask(&is_same).await, "t, SELECT 1");
         end_roll(&cluster, old).await;
         let wrong = "SELECT count(*) FROM t, round(x::numeric, 50) n
             WHERE y <> exp(n)::float8 OR ln(x) <> ln(n)::float8 OR x ^ x <> (n ^ n)::float8
@@ -306,7 +297,7 @@ fn generated_keys_and_checks_are_compared_with_their_code_once_the_level_is_rais
             DELETE FROM t; {define} 'BEGIN RETURN ($1 / 2)::cents; END'"
         );
         let cluster = Cluster::new();
-        let (old, new) = begin_first_roll(&cluster, &setup).await;
+        let (old, new) = begin_roll(&cluster, &setup).await;
         end_roll(&cluster, old).await;
         let mut session = new.connect().await;
         for (query, answer) in [
@@ -328,8 +319,7 @@ fn generated_keys_and_checks_are_compared_with_their_code_once_the_level_is_rais
 fn a_unique_index_that_cannot_be_compared_amid_a_roll_goes_on_taking_keys() {
     baton_simhost::run(1, async {
         let cluster = Cluster::new();
-        cluster.storage().set_releases_ahead(-1);
-        Machine::current().set_releases_ahead(-2);
+        Machine::current().set_releases_ahead(-1);
         let old = cluster.start_node(1).await;
         let mut session = old.connect().await;
         let setup =
@@ -337,7 +327,7 @@ fn a_unique_index_that_cannot_be_compared_amid_a_roll_goes_on_taking_keys() {
                 AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN $1::cents; END';
             CREATE UNIQUE INDEX ON t (f(n)); SELECT pg_advisory_lock(1)";
         session.run(&format!("{ROUNDED}; {setup}")).await;
-        Machine::current().set_releases_ahead(-1);
+        Machine::current().set_releases_ahead(0);
         let _new = cluster.start_node(2).await;
         session.run("INSERT INTO t VALUES (501)").await;
     });
@@ -357,7 +347,7 @@ fn raising_the_level_keeps_the_generated_values_of_a_replaced_function() {
             {define} 'SELECT 10 * $1::cents'"
         );
         let cluster = Cluster::new();
-        let (old, new) = begin_first_roll(&cluster, &setup).await;
+        let (old, new) = begin_roll(&cluster, &setup).await;
         end_roll(&cluster, old).await;
         let mut session = new.connect().await;
         for (query, answer) in [
@@ -388,7 +378,7 @@ fn a_value_that_the_last_release_generated_wrongly_is_computed_anew() {
             INSERT INTO paid VALUES (1.234); {define} 'SELECT $1::cents'"
         );
         let cluster = Cluster::new();
-        let (old, new) = begin_first_roll(&cluster, &setup).await;
+        let (old, new) = begin_roll(&cluster, &setup).await;
         end_roll(&cluster, old).await;
         let fee = new.connect().await.ask("SELECT fee FROM paid").await;
         assert_ne!(fee, "1.234, SELECT 1", "the old value stays");

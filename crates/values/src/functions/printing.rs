@@ -143,7 +143,8 @@ fn templates(r: &mut Registry) {
         r.add("to_char", &[ty, Text], Text, |c| number::format(c.types[0], &c.args[0], c.str(1)))
             .stable();
     }
-    r.add("to_number", &[Text; 2], Type::Numeric, |c| number::parse(c.str(0), c.str(1))).stable();
+    r.add("to_number", &[Text; 2], Type::Numeric, |c| number::parse(c.cx, c.str(0), c.str(1)))
+        .stable();
     r.add("to_date", &[Text; 2], Date, |c| {
         timestamp::checked_date(time_input::parse(c.str(0), c.str(1))?.days).map(Value::Date)
     })

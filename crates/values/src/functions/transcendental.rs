@@ -3,11 +3,11 @@
 //! Here they are the same on every node, and nearly always as glibc has them, and so PostgreSQL. Most are correctly
 //! rounded. The four that glibc derives from others are derived by the same identities, which round alike.
 //!
-//! Release 0.7 took them from the C library, and so does a cluster that may still have its nodes: see
-//! [`Floats`].
+//! Release 0.7 took them from the C library.
 
 use std::f64::consts::{LN_2, LOG10_E};
 
+use baton_model::Level;
 use libm::expm1;
 use pxfm::{f_exp, f_log};
 
@@ -19,16 +19,6 @@ type Unary = fn(f64) -> f64;
 pub fn is_transcendental(name: &str) -> bool {
     let names = "exp ln log log10 ^ pow power sin cos tan cot asin acos atan atan2 sinh cosh tanh";
     names.split(' ').any(|it| it == name)
-}
-
-/// How far a cluster has got in leaving the C library.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Floats {
-    /// Results must agree with release 0.7's.
-    CLibrary,
-    /// They are the program's own, but indexes and generated columns may still hold the earlier ones.
-    Unchecked,
-    Own,
 }
 
 /// A function as the C library has it, and as every node can compute it.
@@ -43,12 +33,10 @@ impl<F: Copy> Versions<F> {
 
     /// `call` gives a version its arguments.
     pub fn compute(self, cx: &dyn Context, call: impl Fn(F) -> f64) -> f64 {
-        let floats = cx.floats();
-        let result = call(if floats == Floats::CLibrary { self.0 } else { self.1 });
-        if floats == Floats::Unchecked && !result.is_nan() && result != call(self.0) {
-            cx.note_changed_float();
-        }
-        result
+        let bits = |version| Some(call(version)).filter(|it| !it.is_nan()).map(f64::to_bits);
+        let before = || Ok::<_, std::convert::Infallible>(bits(self.0));
+        let Ok(result) = crate::revised(cx, Level::SECOND, bits(self.1), before);
+        result.map_or(f64::NAN, f64::from_bits)
     }
 }
 

@@ -1,6 +1,9 @@
 //! `to_char` for numbers, and `to_number`.
 
 use super::{Token, ordinal_suffix, tokenize};
+use baton_model::Level;
+
+use crate::Context;
 use crate::{Numeric, Result, SqlError, Type, Value, sql_error};
 
 const KEYWORDS: &str = "9 0 . , D G FM MI PL PR SG S L TH V B C EEEE RN";
@@ -180,20 +183,29 @@ fn plain(c: char) -> char {
 
 /// A literal in the template skips one character. Unlike PostgreSQL's, it skips no digit, sign or
 /// decimal point but itself, since the amount would change. An `X` before the number skips anything.
-pub fn parse(text: &str, template: &str) -> Result<Option<Numeric>> {
+pub fn parse(cx: &dyn Context, text: &str, template: &str) -> Result<Option<Numeric>> {
+    let before = || parse_at(Level::SECOND, text, template);
+    crate::revised(cx, Level::THIRD, parse_at(Level::THIRD, text, template)?, before)
+}
+
+fn parse_at(level: Level, text: &str, template: &str) -> Result<Option<Numeric>> {
+    let is_strict = level >= Level::THIRD;
     if template.is_empty() {
         return Ok(None);
     }
     let template = Template::new(template)?;
-    let (mut chars, mut number, mut sign) =
-        (text.chars().map(plain).peekable(), String::new(), None);
+    let (mut chars, mut number, mut sign) = (
+        text.chars().map(|c| if is_strict { plain(c) } else { c }).peekable(),
+        String::new(),
+        None,
+    );
     let is_data = |c: &char| matches!(c, '0'..='9' | '.' | ',' | '+' | '-');
     let has_sign = ["S", "MI", "PL", "SG"].iter().any(|sign| template.has(sign));
     let has_point = template.has(".");
     let first_digit = template.tokens.iter().position(|it| is_digit(it) || keyword(it) == ".");
     for (place, token) in template.tokens.iter().enumerate() {
         if let Token::Plain(literal) | Token::Quoted(literal) = *token {
-            let skips_any = matches!(literal, 'X' | 'x') && Some(place) < first_digit;
+            let skips_any = !is_strict || matches!(literal, 'X' | 'x') && Some(place) < first_digit;
             let counts = |c: char| matches!(c, '0'..='9' | '+' | '-') || c == '.' && has_point;
             chars.next_if(|c| skips_any || *c == plain(literal) || !counts(*c));
         }

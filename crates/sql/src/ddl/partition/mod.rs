@@ -102,7 +102,7 @@ impl Draft<'_> {
             default: column.default.clone().filter(|_| column.identity().is_none()),
             missing: Value::Null,
             comment: None,
-            computed_by: Semantics::CURRENT,
+            computed_by: Semantics::VOUCHED,
             ..column.clone()
         };
         self.table.columns = parent.columns.iter().map(copy).collect();

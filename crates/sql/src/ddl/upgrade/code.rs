@@ -1,34 +1,25 @@
-//! Guards what is stored from functions that may give other results than under release 0.7. That lost
-//! declared types in routines, and took floats from the C library, as all nodes do until the level is raised.
+//! Guards what is stored from expressions whose results a release has [revised](super::revisions).
 //!
-//! 1. Until then, no node of either release reads such an index. A node sees to that before it serves,
-//!    when it commits DDL, and soon after another node has: see [`doubt`].
+//! 1. Until the view has the revision's level, no node of either release reads such an index. A node sees
+//!    to that before it serves, when it commits DDL, and soon after another node has: see [`doubt`].
 //! 2. A unique one goes on taking keys unless it disagrees with its rows, since its table needs it.
-//!    Release 0.7 reads any index that takes keys.
+//!    Its keys stay the earlier release's, because [`commits`](super::commits) refuses any other.
 //! 3. Once no earlier node can write, each is [checked](check), and rebuilt if need be. So is any other index
 //!    that calls a routine. [Generated values](super::generated) are then checked, and rows tested against checks.
 //! 4. A unique index on such a generated column is treated alike, but that column is what is compared, and the
-//!    index stays in use. [`commits`](super::commits) guards both kinds until their checks are done.
+//!    index stays in use.
 
 use std::sync::Arc;
 
-use baton_catalog::{
-    Index, IndexState, Language, Listed, OrSqlError, Relation, Semantics, StoredSql, Table,
-    UpgradeStep,
-};
-use baton_model::{HashMap, HashSet, Level};
+use baton_catalog::{Index, IndexState, OrSqlError, Relation, Semantics, Table, UpgradeStep};
+use baton_model::Level;
 use baton_transactions::{Sight, TableLock, Wait};
-use baton_values::{Category, Interval, Oid, Result, Type, sql_error};
+use baton_values::{Oid, Result, sql_error};
 
+use super::reach::{Code, Owner};
+use super::revisions::Revision;
 use super::{begin, padding, pauses};
 use crate::ddl::{Draft, Env};
-
-/// With these, a body may meet a declared type that it doesn't name.
-const SUSPICIOUS_WORDS: &str = "execute from interval pg_typeof record";
-/// Release 0.7 read odd text otherwise with these.
-const TEMPLATE_READERS: [&str; 3] = ["to_date", "to_number", "to_timestamp"];
-const VARYING_WORDS: &str =
-    "execute now clock_timestamp localtimestamp random gen_random_uuid nextval";
 
 /// A table or a domain, and what may be wrong with it.
 pub(crate) type Suspect = (Oid, Part);
@@ -44,113 +35,35 @@ pub(crate) enum Part {
     Padding,
 }
 
-/// A body's names are looked up only when it runs, so this goes by its words, and errs towards suspicion.
-/// An array's type is named like its element's, after an underscore.
-fn words(text: &str) -> impl Iterator<Item = String> {
-    let words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
-    words.filter(|word| !word.is_empty()).map(|word| word.trim_start_matches('_').to_lowercase())
-}
-
-/// It may use the C library, or have an interval such as `:30`, which release 0.7 took for minutes.
-fn may_mean_otherwise(text: &str) -> bool {
-    let is_odd_interval = |literal: &str| {
-        let is_stray = |(at, _)| !literal[..at].ends_with(|c: char| c.is_ascii_digit());
-        literal.match_indices(':').any(is_stray) && Interval::parse(literal, -1).is_ok()
-    };
-    baton_syntax::may_call(text, baton_values::is_transcendental)
-        || text.split('\'').skip(1).step_by(2).any(is_odd_interval)
-}
-
-/// One database's routines, and whatever their bodies may name.
-struct Code {
-    /// Those that have a body.
-    routines: HashSet<Oid>,
-    /// Domains and relations.
-    types: HashSet<Oid>,
-    /// The relations that have rows.
-    tables: HashSet<Oid>,
-    /// By the first word of their names.
-    named: HashMap<String, Vec<Oid>>,
-}
-
-impl Code {
-    fn new(env: &Env, listed: &Listed) -> Self {
-        let directory = env.access.directory();
-        let routines = listed.routines.iter().filter(|it| it.language != Language::C);
-        let routines = Vec::from_iter(routines.map(|it| (&it.name, it.oid)));
-        let mut types = Vec::from_iter(listed.relations.iter().map(|it| (&it.name, it.oid)));
-        types.extend(directory.domains.iter().map(|it| (&it.name, it.oid)));
-        let mut named = HashMap::<String, Vec<Oid>>::default();
-        for (name, oid) in routines.iter().chain(&types) {
-            named.entry(words(name).next().unwrap_or_default()).or_default().push(*oid);
-        }
-        let [routines, types] = [routines, types].map(|all| all.iter().map(|it| it.1).collect());
-        let tables = listed.relations.iter().filter(|it| !matches!(it, Relation::Composite(_)));
-        Self { routines, types, tables: tables.map(|it| it.oid).collect(), named }
-    }
-
-    fn is_called_by(&self, sql: &StoredSql) -> bool {
-        sql.objects().iter().any(|oid| self.routines.contains(oid))
-    }
-
-    /// Follows the calls of some expressions to their end.
-    async fn reach<'a>(
-        &self,
-        env: &Env,
-        all: impl Iterator<Item = &'a StoredSql>,
-    ) -> Result<Reach> {
-        let (mut reach, mut left, mut seen) = (Reach::default(), Vec::new(), HashSet::default());
-        for sql in all {
-            reach.may_have_changed |= may_mean_otherwise(&sql.text);
-            left.extend(self.is_called_by(sql).then(|| sql.objects()).into_iter().flatten());
-        }
-        while let Some(oid) = left.pop() {
-            baton_query::end_long_turn().await;
-            reach.may_have_changed |=
-                self.types.contains(&oid) || env.access.directory().domain(oid).is_some();
-            reach.may_vary |= self.tables.contains(&oid);
-            if !self.routines.contains(&oid) || !seen.insert(oid) {
-                continue;
-            }
-            let routine = env.access.routine(oid).await?;
-            let texts = routine.statements().iter().map(|sql| &*sql.text).chain([&*routine.body]);
-            let words = HashSet::from_iter(texts.clone().flat_map(words));
-            let mut types = routine.parameters.iter().map(|it| it.ty).chain([routine.result]);
-            let has_any = |some: &str| some.split(' ').any(|word| words.contains(word));
-            reach.may_vary |=
-                has_any(VARYING_WORDS) || words.iter().any(|it| it.starts_with("current_"));
-            reach.may_have_changed |= has_any(SUSPICIOUS_WORDS)
-                || TEMPLATE_READERS.iter().any(|name| words.contains(*name))
-                || texts.clone().any(may_mean_otherwise)
-                || types.any(|it| {
-                    it.object().is_some()
-                        || it.ty.category() == Category::Pseudo
-                        || it.ty.element().unwrap_or(it.ty) == Type::Interval
-                });
-            left.extend(words.iter().filter_map(|word| self.named.get(word)).flatten());
-            left.extend(routine.objects());
-        }
-        Ok(reach)
-    }
-}
-
-#[derive(Default)]
-struct Reach {
-    /// False if it is known to work with built-in types alone, and exactly.
-    may_have_changed: bool,
-    /// It may read rows, clocks or settings, though it is called immutable.
-    may_vary: bool,
+/// Which suspects to list.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Listing {
+    /// The indexes that are yet to be doubted.
+    Undoubted,
+    /// The unique indexes, also those that are being built.
+    Unique,
+    /// All that is to be checked.
+    All,
 }
 
 fn is_doubted(index: &Index) -> bool {
     index.may_be_stale() || index.computed_by == Semantics::MIXED
 }
 
-/// What is yet to be doubted in this database or, once the level has been raised, all that is to be checked.
-pub(crate) async fn suspects(env: &Env) -> Result<Vec<Suspect>> {
-    let is_raised = env.service.life.view().level >= Level::SECOND;
+/// What the `revisions` may affect in this database.
+pub(crate) async fn suspects(
+    env: &Env,
+    revisions: &'static [Revision],
+    listing: Listing,
+) -> Result<Vec<Suspect>> {
+    let Some(first) = revisions.first() else { return Ok(Vec::new()) };
     let (listed, mut found) = (env.access.list(Sight::Latest).await?, Vec::new());
-    let code = std::cell::LazyCell::new(|| Code::new(env, &listed));
+    let code = std::cell::LazyCell::new(|| Code::new(env, &listed, revisions));
+    let is_listed = |index: &&Index| match listing {
+        Listing::Undoubted => index.state == IndexState::Ready && !is_doubted(index),
+        Listing::Unique => index.is_unique(),
+        Listing::All => index.state == IndexState::Ready,
+    };
     for relation in listed.relations.iter() {
         baton_query::end_long_turn().await;
         let Some(Relation::Table(table)) = &env.access.in_full(&listed, relation).await? else {
@@ -159,52 +72,45 @@ pub(crate) async fn suspects(env: &Env) -> Result<Vec<Suspect>> {
         if table.partitioning.is_some() {
             continue;
         }
-        for index in table.indexes.iter().filter(|it| it.state == IndexState::Ready) {
-            let is_suspect = match is_raised {
-                true if index.expressions().any(|sql| code.is_called_by(sql)) => true,
-                false if is_doubted(index) => false,
-                _ => {
-                    index.expressions().next().is_some()
-                        && code.reach(env, index.expressions()).await?.may_have_changed
-                }
-            };
-            found.extend(is_suspect.then_some((table.oid, Part::Index(index.oid))));
+        let owner = Owner::Table(table);
+        let computed = table.indexes.iter().filter(|it| it.expressions().next().is_some());
+        for index in computed.filter(is_listed) {
+            if listing == Listing::All && index.expressions().any(|sql| code.is_called_by(sql))
+                || code.reach(env, owner, index.expressions()).await?.may_have_changed
+            {
+                found.push((table.oid, Part::Index(index.oid)));
+            }
         }
         let generated =
             |at: usize| table.columns[at].expression().filter(|_| table.columns[at].is_generated());
-        let reach =
-            code.reach(env, table.live_columns().filter_map(|(at, _)| generated(at))).await?;
+        let all = table.live_columns().filter_map(|(at, _)| generated(at));
+        let reach = code.reach(env, owner, all).await?;
         // That a varying function now gives another value says nothing.
-        if reach.may_have_changed && !reach.may_vary {
-            found.extend(is_raised.then_some((table.oid, Part::GeneratedColumns)));
-            for index in
-                table.indexes.iter().filter(|it| it.state == IndexState::Ready && it.is_unique())
-            {
+        if reach.may_have_changed && (!reach.may_vary || listing == Listing::Unique) {
+            found.extend((listing == Listing::All).then_some((table.oid, Part::GeneratedColumns)));
+            for index in table.indexes.iter().filter(|it| it.is_unique()).filter(is_listed) {
                 let read = index.columns_used.iter().filter_map(|&at| generated(at));
-                if (is_raised || !is_doubted(index))
-                    && code.reach(env, read).await?.may_have_changed
-                {
+                if code.reach(env, owner, read).await?.may_have_changed {
                     found.push((table.oid, Part::GeneratedKey(index.oid)));
                 }
             }
         }
-        if !is_raised {
+        if listing != Listing::All {
             continue;
         }
         for check in table.checks.iter().filter(|it| it.validated) {
-            if code.reach(env, [&check.expression].into_iter()).await?.may_have_changed {
+            if code.reach(env, owner, [&check.expression]).await?.may_have_changed {
                 found.push((table.oid, Part::Check(check.oid)));
             }
         }
-        if padding::may_be_lost(table) {
+        if first.level == Level::SECOND && padding::may_be_lost(table) {
             found.push((table.oid, Part::Padding));
         }
     }
-    for domain in env.access.directory().domains.iter().filter(|_| is_raised) {
+    for domain in env.access.directory().domains.iter().filter(|_| listing == Listing::All) {
         for check in domain.checks.iter().filter(|it| it.validated) {
-            if code.reach(env, [&check.expression].into_iter()).await?.may_have_changed {
-                found.push((domain.oid, Part::Check(check.oid)));
-            }
+            let reach = code.reach(env, Owner::Domain(domain.base), [&check.expression]).await?;
+            found.extend(reach.may_have_changed.then_some((domain.oid, Part::Check(check.oid))));
         }
     }
     Ok(found)
@@ -218,19 +124,19 @@ async fn lock(env: &Env, table: Oid) -> Result<Option<Arc<Table>>> {
 }
 
 /// None if the index is gone or not in use.
-pub(super) fn position(table: &Table, part: Part) -> Option<usize> {
+fn position(table: &Table, part: Part) -> Option<usize> {
     let (Part::Index(oid) | Part::GeneratedKey(oid)) = part else { return None };
     table.indexes.iter().position(|it| it.oid == oid && it.state == IndexState::Ready)
 }
 
-/// Follow it with [`outwait_users`], in another transaction.
-pub(crate) async fn doubt(env: &Env, (table, part): Suspect) -> Result<()> {
+/// For the revisions up to `level`. Follow it with [`outwait_users`], in another transaction.
+pub(crate) async fn doubt(env: &Env, (table, part): Suspect, level: Level) -> Result<()> {
     begin(env);
     let Some(table) = lock(env, table).await? else { return Ok(()) };
     let Some(at) = position(&table, part) else { return Ok(()) };
     env.adopt_defaults_of(table.owner)?;
     let (mut draft, index) = (Draft::of(env, &table), &table.indexes[at]);
-    if is_doubted(index) || env.access.has_checked_code().await? {
+    if is_doubted(index) || env.access.checked_level().await? >= level {
         return Ok(());
     }
     // An error is no verdict, and the later check gives one.
@@ -244,13 +150,17 @@ pub(crate) async fn doubt(env: &Env, (table, part): Suspect) -> Result<()> {
 }
 
 async fn hide(mut draft: Draft<'_>, at: usize, stays_unique: bool) -> Result<()> {
+    // An earlier node could give one of its rows' values a second key.
+    let has_revised_key = draft.env.revised.get() > draft.env.service.life.view().level;
     let index = &mut draft.table.indexes[at];
-    if index.expressions().next().is_some() {
+    let is_computed = index.expressions().next().is_some();
+    let stays_unique = stays_unique && !(is_computed && has_revised_key);
+    if is_computed {
         tracing::warn!(
             index = index.name,
             takes_keys = stays_unique || !index.is_unique(),
-            "an index calls a function that release 0.7 may compute differently. Until `baton finalize`, \
-             no query uses it"
+            "an index has an expression that an earlier release may compute differently. No query uses \
+             it until it has been checked, which may take `baton finalize`"
         );
     }
     index.computed_by = if stays_unique { Semantics::MIXED } else { Semantics::UNRECORDED };
@@ -259,8 +169,10 @@ async fn hide(mut draft: Draft<'_>, at: usize, stays_unique: bool) -> Result<()>
 
 /// For a transaction with DDL that is about to commit.
 pub(crate) async fn doubt_new(env: &Env) -> Result<()> {
-    if env.service.is_amid_roll() && env.access.has_changes() {
-        for (table, part) in Box::pin(suspects(env)).await? {
+    if env.access.has_changes()
+        && let pending @ [_, ..] = env.service.pending()
+    {
+        for (table, part) in Box::pin(suspects(env, pending, Listing::Undoubted)).await? {
             if let Some(table) = lock(env, table).await?
                 && let Some(at) = position(&table, part)
             {
@@ -277,8 +189,14 @@ pub(crate) async fn outwait_users(env: &Env, (table, _): Suspect) -> Result<()> 
     env.transaction().wait_for_users(lock, TableLock::AccessExclusive).await.or_sql()
 }
 
-pub(crate) async fn check(env: &Env, (table, part): Suspect) -> Result<()> {
-    // A writer from before the level was raised may yet commit what the C library gave it.
+/// What it puts back in use may still be affected by a later revision.
+pub(crate) async fn check(env: &Env, suspect: Suspect) -> Result<()> {
+    check_part(env, suspect).await?;
+    doubt_new(env).await
+}
+
+async fn check_part(env: &Env, (table, part): Suspect) -> Result<()> {
+    // A writer of an earlier release may have left a commit that is yet to be recovered.
     env.transaction().wait_for_users(env.access.lock_of(table), TableLock::Share).await.or_sql()?;
     env.start_statement().await?;
     begin(env);

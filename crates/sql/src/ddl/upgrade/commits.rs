@@ -1,55 +1,51 @@
-//! Refuses the commits that the checks in [`code`] would come too late or too early for.
+//! Keeps a unique index from having the keys of two releases, under which it could take one value twice.
 
-use baton_catalog::{Index, Relation, Semantics};
-use baton_values::{Floats, Result, SqlError};
+use baton_catalog::Relation;
+use baton_values::{Result, SqlError, sql_error};
 
-use super::code;
+use super::code::{self, Listing, Part};
+use super::revisions;
 use crate::ddl::Env;
 
 /// For a transaction that is about to commit what it has stored.
-pub(crate) async fn require_sound_floats(env: &Env) -> Result<()> {
-    if env.access.has_changes() && env.has_outlasted_c_library() {
-        Box::pin(require_no_new_suspect(env)).await?;
+pub(crate) async fn require_sound_keys(env: &Env) -> Result<()> {
+    match env.revised.get() > env.service.checked_level() {
+        true => Box::pin(require_no_revised_key(env)).await,
+        false => Ok(()),
     }
-    if env.float_watch.has_changed.get() && env.service.floats() == Floats::Unchecked {
-        Box::pin(require_no_unchecked_key(env)).await?;
-    }
-    Ok(())
 }
 
-/// The checks list only what has committed, and may have done so already.
-async fn require_no_new_suspect(env: &Env) -> Result<()> {
-    let committed = env.service.begin_in(env.access.catalog());
+/// A row with the same values may lie under the key that an earlier release gave it. Until the view has the
+/// revision's level, a node of that release may also put one there.
+async fn require_no_revised_key(env: &Env) -> Result<()> {
+    let (service, revised) = (&env.service, env.revised.get());
+    let is_pending = revised > service.life.view().level;
+    let committed = service.begin_in(env.access.catalog());
     committed.refresh().await?;
-    for (oid, _) in code::suspects(env).await? {
-        if env.access.peek_at(oid).await? != committed.peek_at(oid).await?
-            || env.access.directory().domain(oid) != committed.directory().domain(oid)
-        {
-            return Err(SqlError::conflict(
-                "an upgrade was finalized during this change of a definition",
+    let revisions = revisions::between(service.checked_level(), revised);
+    for (oid, part) in code::suspects(env, revisions, Listing::Unique).await? {
+        let (Part::Index(index) | Part::GeneratedKey(index)) = part else { continue };
+        let Some(Relation::Table(table)) = env.access.peek_at(oid).await? else { continue };
+        let Some(index) = table.indexes.iter().find(|it| it.oid == index) else { continue };
+        let is_filled_anew = !matches!(committed.peek_at(oid).await?, Some(Relation::Table(old))
+            if old.indexes.iter().any(|it| (it.tree, it.state) == (index.tree, index.state)));
+        let is_written = [table.tree, index.tree].map(|it| env.transaction().has_written(it));
+        let (name, is_written) = (&index.name, is_written.contains(&true));
+        let error = if is_pending && (is_written || is_filled_anew) {
+            sql_error!(
+                OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "unique index \"{name}\" can't take this change until the upgrade is finalized"
             )
-            .with_hint("Run it again."));
-        }
-    }
-    Ok(())
-}
-
-/// An old row with the same values may still lie under the key that the C library gave it.
-async fn require_no_unchecked_key(env: &Env) -> Result<()> {
-    for (oid, part) in code::suspects(env).await? {
-        if let Some(Relation::Table(table)) = env.access.peek_at(oid).await?
-            && let Some(at) = code::position(&table, part)
-            && let Index { name, computed_by: Semantics::MIXED, .. } = &table.indexes[at]
-            && env.transaction().has_written(table.tree)
-        {
-            return Err(SqlError::conflict(format!(
-                "the upgrade has yet to check unique index \"{name}\""
-            ))
-            .with_detail(
-                "This transaction has computed a float that release 0.7 rounds differently.",
-            )
-            .with_hint("Try again in a moment."));
-        }
+            .with_hint("Upgrade every process, and then run `baton finalize`.")
+        } else if is_written && !is_filled_anew {
+            SqlError::conflict(format!("the upgrade has yet to check unique index \"{name}\""))
+                .with_hint("Try again in a moment.")
+        } else {
+            continue;
+        };
+        return Err(error.with_detail(
+            "This transaction has computed a result that an earlier release gives otherwise.",
+        ));
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 //!
 //! Releases up to 0.6 numbered those functions otherwise, and a value doesn't say which numbers it
 //! means. So they are translated only if no later release has served the database, and before this one
-//! does. Each column then records [`Semantics::CURRENT`], and `baton check` names those that don't.
+//! does. Each column then records [`Semantics::VOUCHED`], and `baton check` names those that don't.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use baton_values::{Result, Type, Value};
 use super::lock;
 use crate::ddl::refill::Refill;
 use crate::ddl::{Draft, Env};
+use crate::environment::Environment;
 
 const EARLIER_OIDS: RangeInclusive<i64> = 8000..=9017;
 /// The functions that release 0.7.0 put in between, each of which moved all later ones up by one.
@@ -33,11 +34,12 @@ fn names_functions(ty: Type) -> bool {
 }
 
 /// A generated column is left to the check of its values.
+fn stores_functions(column: &Column) -> bool {
+    names_functions(column.ty) && !column.is_generated() && !column.dropped
+}
+
 fn is_untranslated(column: &Column) -> bool {
-    names_functions(column.ty)
-        && column.computed_by == Semantics::UNRECORDED
-        && !column.is_generated()
-        && !column.dropped
+    stores_functions(column) && column.computed_by == Semantics::UNRECORDED
 }
 
 pub(in crate::ddl) fn translate(value: &mut Value) {
@@ -63,7 +65,7 @@ fn translate_table(table: &mut Table) {
     for column in &mut table.columns {
         if is_untranslated(column) {
             translate(&mut column.missing);
-            column.computed_by = Semantics::CURRENT;
+            column.computed_by = Semantics::VOUCHED;
         }
         if let Some(ColumnDefault::Expression(sql) | ColumnDefault::Generated(sql)) =
             &mut column.default
@@ -135,12 +137,18 @@ impl Draft<'_> {
 }
 
 /// For `baton check`.
-pub(crate) fn describe_untranslated(table: &Table) -> impl Iterator<Item = String> {
-    table.columns.iter().filter(|it| is_untranslated(it)).map(|Column { name, .. }| {
+pub(crate) async fn describe_untranslated(env: &Environment, table: &Table) -> Result<Vec<String>> {
+    let mut columns = Vec::from_iter(table.columns.iter().filter(|it| stores_functions(it)));
+    columns.retain(|it| it.computed_by != Semantics::VOUCHED);
+    let may_be_mismarked = !columns.is_empty()
+        && table.columns.iter().any(Column::is_generated)
+        && env.access.was_served_by_0_5_or_0_6().await?;
+    columns.retain(|it| may_be_mismarked || is_untranslated(it));
+    Ok(Vec::from_iter(columns.into_iter().map(|Column { name, .. }| {
         format!(
             "column {name} of table {} may name other functions than it did before release 0.7.0: \
              correct its values, and then set its type again with ALTER TABLE",
             table.name
         )
-    })
+    })))
 }

@@ -125,7 +125,9 @@ impl Draft<'_> {
         env.deferred.set(&**env, None, false).await?;
         let rows =
             baton_query::regenerate(&**env, &table, env.statement(), kept, may_update).await?;
-        for column in self.table.columns.iter_mut().filter(|it| !it.is_in_doubt()) {
+        for column in
+            self.table.columns.iter_mut().filter(|it| it.is_generated() && !it.is_in_doubt())
+        {
             column.computed_by = Semantics::CURRENT;
         }
         self.save().await.map(|()| rows)
@@ -135,7 +137,7 @@ impl Draft<'_> {
     async fn note_current_columns(&mut self, doubts_the_rest: bool) -> Result<()> {
         let (kept, stale) = (self.columns_on_routines().await?, self.stale_columns().await?);
         let columns = self.table.columns.iter_mut().enumerate();
-        for (at, column) in columns.filter(|(at, _)| !kept.contains(at)) {
+        for (at, column) in columns.filter(|(at, it)| it.is_generated() && !kept.contains(at)) {
             if !stale.contains(&at) {
                 column.computed_by = Semantics::CURRENT;
             } else if doubts_the_rest {

@@ -1,0 +1,107 @@
+//! What each release has changed in the results of expressions, as far as a definition shows it.
+//!
+//! A release that changes a result adds a [`Revision`] here, which errs towards suspicion. The changed code
+//! also says when it [gives another result](baton_values::revised).
+
+use baton_catalog::{Declared, Directory};
+use baton_model::Level;
+use baton_values::{Category, Interval, Type};
+
+/// The results that differ from one level on.
+pub(crate) struct Revision {
+    pub level: Level,
+    /// Whether the text of an expression or of a routine may have one.
+    pub(super) is_in_text: fn(&str) -> bool,
+    /// Whether an expression may, given the types of its columns and the domains that it names.
+    pub(super) is_in_expression: fn(&str, &[Declared], &Directory) -> bool,
+    /// A routine with one of these words may. So may any that meets a user's type.
+    pub(super) words: &'static str,
+    /// Whether one that takes or returns this built-in type may.
+    pub(super) is_in_signature: fn(Type) -> bool,
+}
+
+static ALL: [Revision; 2] = [
+    // Release 0.7 lost declared types in routines, took floats from the C library, and read odd text otherwise.
+    Revision {
+        level: Level::SECOND,
+        is_in_text: |text| {
+            baton_syntax::may_call(text, baton_values::is_transcendental)
+                || literals(text).any(is_odd_interval)
+        },
+        is_in_expression: |text, types, _| may_read_interval(text, types),
+        words: "execute from interval pg_typeof record to_date to_number to_timestamp",
+        is_in_signature: |ty| is_polymorphic(ty) || ty.element().unwrap_or(ty) == Type::Interval,
+    },
+    // Release 0.8 let `to_number` drop digits, and passed over a domain's modifier within arrays and rows.
+    // Its own check overlooked some of the intervals above.
+    Revision {
+        level: Level::THIRD,
+        is_in_text: |text| literals(text).any(is_odd_interval),
+        is_in_expression: |text, types, directory| {
+            let makes_array = text.contains('[') || words(text).any(|it| it == "array");
+            may_read_interval(text, types)
+                || types.iter().any(|it| {
+                    it.ty.element().unwrap_or(it.ty).relation().is_some()
+                        || it.element(directory).is_some_and(|item| item.domain.is_some())
+                        || it.domain.is_some() && makes_array
+                })
+        },
+        words: "execute to_number",
+        is_in_signature: is_polymorphic,
+    },
+];
+
+/// Those whose levels come `after` one level, and reach up to the `last`.
+pub(crate) fn between(after: Level, last: Level) -> &'static [Revision] {
+    let end = ALL.partition_point(|it| it.level <= last);
+    &ALL[ALL.partition_point(|it| it.level <= after).min(end)..end]
+}
+
+/// An array's type is named like its element's, after an underscore.
+pub(super) fn words(text: &str) -> impl Iterator<Item = String> {
+    let words = text.split(|it: char| !it.is_alphanumeric() && it != '_');
+    words.filter(|word| !word.is_empty()).map(|word| word.trim_start_matches('_').to_lowercase())
+}
+
+fn literals(text: &str) -> impl Iterator<Item = &str> {
+    text.split('\'').skip(1).step_by(2)
+}
+
+fn is_polymorphic(ty: Type) -> bool {
+    ty.category() == Category::Pseudo
+}
+
+/// Such as `:30`, which release 0.7 took for minutes, or `day1` and `-:30`, which it did not refuse.
+fn is_odd_interval(literal: &str) -> bool {
+    const UNITS: &str = "sec min hour hr day week mon year yr decade cent mil mic";
+    let is_stray = |(at, _)| !literal[..at].ends_with(|c: char| c.is_ascii_digit());
+    let has_stray_colon = literal.match_indices(':').any(is_stray);
+    if Interval::parse(literal, -1).is_ok() {
+        return has_stray_colon;
+    }
+    let lower = literal.to_ascii_lowercase();
+    let mut names = lower.split(|c: char| !c.is_ascii_alphabetic()).filter(|it| !it.is_empty());
+    let is_unit = |name: &str| UNITS.split(' ').any(|unit| name.starts_with(unit));
+    lower.contains(|c: char| c.is_ascii_digit())
+        && lower.chars().all(|c| c.is_ascii_alphanumeric() || " :+-.@".contains(c))
+        && (has_stray_colon || names.clone().next().is_some())
+        && names.all(|name| name == "ago" || is_unit(name))
+}
+
+/// It may cast stored text to an interval, or have a literal array of intervals with fields.
+fn may_read_interval(text: &str, types: &[Declared]) -> bool {
+    let is_text = |it: &Declared| it.ty.element().unwrap_or(it.ty).category() == Category::String;
+    words(text).any(|it| it == "interval") && (text.contains('[') || types.iter().any(is_text))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_odd_intervals_are_suspected() {
+        assert!([":30", "day1", "-:30"].into_iter().all(is_odd_interval));
+        let usual = ["1 day", "0:45", "2030-01-01", "^[0-9]+:", "paid", "plan1", "12"];
+        assert_eq!(usual.into_iter().find(|it| is_odd_interval(it)), None);
+    }
+}
