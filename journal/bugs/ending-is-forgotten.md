@@ -10,6 +10,6 @@
 
 From level 2, each node tells the three oldest members when a proxied session comes and goes. They list one that has lost its node for 4 s. Past that it counts as gone, since nobody can tell a proxy that is cut off from one that has died, and the sessions of a dead one must not hold a database for ever.
 
-**Test:** `an_ending_outlasts_its_nodes_receipts` and `a_session_between_two_nodes_is_listed_counted_and_can_be_ended` in `crates/proxy/tests/proxied/between.rs`. `a_session_is_listed_however_long_its_proxy_is_frozen` is expected to fail.
+**Test:** `an_ending_outlasts_its_nodes_receipts` and `a_session_between_two_nodes_is_listed_counted_and_can_be_ended` in `crates/proxy/tests/proxied/between.rs`. `a_session_is_listed_however_long_its_proxy_is_frozen` failed until [the roll](moved-worker-loses-its-job.md) closed that gap.
 
 **Cost:** A key of 13 bytes stays for each proxied session that is ended so. A proxied session's start and end each send three messages, and `pg_stat_activity` takes a second round trip. The sessions of a killed proxy are listed and counted for 4 s more.

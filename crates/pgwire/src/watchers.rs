@@ -109,16 +109,25 @@ impl Watchers {
             return;
         }
         self.with(key, |it| it.set_inquiry(Some(began)));
+        let note_cut_off = |is_cut_off| {
+            let sessions = self.with(key, |it| Vec::from_iter(it.sessions.keys().copied()));
+            engine.note_cut_off(&sessions, is_cut_off);
+        };
+        note_cut_off(was_silent);
         while self.with(key, |it| it.inquiry == Some(began)) {
             baton_host::sleep(BEAT).await;
             let is_gone = |it: &mut Proxy| it.is_gone(began, was_silent);
             if self.with(key, |it| it.watches > 0) {
                 baton_host::sleep(TIME_TO_ANSWER).await;
+                if self.with(key, |it| it.inquiry == Some(began)) {
+                    note_cut_off(false);
+                }
                 self.with(key, |it| (it.inquiry == Some(began)).then(|| it.set_inquiry(None)));
             } else if self.with(key, is_gone) {
                 let blockers = engine.blockers().await;
                 if self.with(key, |it| it.is_among(&blockers) && is_gone(it)) {
                     rare!("proxy: it is silent, and its locks are wanted");
+                    note_cut_off(true);
                     // All of them end, or the next in the same queue would take the lock over.
                     self.with(key, |it| it.sessions.values().for_each(TcpStream::close));
                     return tracing::warn!(%proxy, "a proxy is silent, so its sessions are ended");

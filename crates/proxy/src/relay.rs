@@ -274,8 +274,10 @@ impl Relay<'_> {
     /// Or else the session would be listed and counted for a while, as one between two nodes.
     fn abandon(&mut self, cx: &mut Context<'_>, node: &mut Pipe) {
         if self.session.abandon() {
-            let sent = node.send(cx, self.session.for_node());
-            self.session.sent_to_node(sent);
+            // A write may take only a part.
+            while let sent @ 1.. = node.send(cx, self.session.for_node()) {
+                self.session.sent_to_node(sent);
+            }
         }
     }
 

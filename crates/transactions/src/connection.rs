@@ -217,7 +217,9 @@ impl Connection {
     }
 
     pub(crate) async fn take_snapshot(&self) -> Result<Arc<Snapshot>> {
-        self.interruptible(self.node().pipeline.snapshot()).await?
+        let snapshot = self.interruptible(self.node().pipeline.snapshot()).await??;
+        self.show_snapshot(snapshot.0);
+        Ok(snapshot)
     }
 
     /// Fails after a cancel, the statement timeout or an eviction. Cheap enough for inner loops.
@@ -316,6 +318,9 @@ impl Connection {
     /// aborted, and the transaction that it names must then stay so.
     pub(crate) fn take_writer(&self) -> Arc<Writer> {
         self.0.session.spare_xid.store(0, Ordering::Relaxed);
-        self.0.reserved.take().unwrap_or_else(|| self.node().writers.begin(self.0.session.id))
+        let reserved = self.0.reserved.take();
+        let writer = reserved.unwrap_or_else(|| self.node().writers.begin(self.0.session.id));
+        self.0.session.xid.store(writer.xid.0, Ordering::Release);
+        writer
     }
 }

@@ -13,13 +13,17 @@ fn ending(session: u64) -> Vec<u8> {
 }
 
 impl Database {
-    /// Stores that this session must never be resumed.
-    pub async fn store_ending(&self, session: u64) -> Result<()> {
+    /// Stores that these sessions must never be resumed.
+    pub async fn store_endings(&self, sessions: &[u64]) -> Result<()> {
         let statement = self.0.own_statement();
-        // Its commit record follows the ending in this life's log.
+        // Its commit record follows the endings in this life's log.
         statement.transaction().xid()?;
         // Ending a session may be the first step in making room on a full disk.
-        self.0.forest().for_need(Need::Deletion).put(SEQUENCES, &ending(session), &[]).await?;
+        let forest = self.0.forest().for_need(Need::Deletion);
+        for &session in sessions {
+            forest.put(SEQUENCES, &ending(session), &[]).await?;
+            statement.transaction().connection().pace().await?;
+        }
         commit(&statement).await
     }
 

@@ -245,6 +245,11 @@ impl Database {
         open
     }
 
+    /// No snapshot on any node is older.
+    pub fn horizon(&self) -> baton_model::Timestamp {
+        self.0.horizon.get()
+    }
+
     /// The rows and index entries that this life's transactions lock most, hottest first.
     pub fn hot_rows(&self) -> Vec<HotRow> {
         let row = |((tree, key), [locks_per_second, waits_per_second]): (_, [f32; 2])| HotRow {

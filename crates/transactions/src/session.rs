@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
-use baton_model::HashMap;
+use baton_model::{HashMap, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -13,6 +13,7 @@ use crate::locks::deadlock::Edge;
 use crate::locks::tables::TableUse;
 use crate::observe::Wanted;
 use crate::watched::Watched;
+use crate::{Connection, Xid};
 
 /// Unique in the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,6 +31,10 @@ pub struct Session {
     pub errand: AtomicU64,
     /// An ID that its proxy has been promised, and that no transaction has taken. Or zero.
     pub spare_xid: AtomicU64,
+    /// The ID of its open transaction, until that has ended. Or zero.
+    pub xid: AtomicU64,
+    /// The oldest snapshot that it may be holding, or zero.
+    pub snapshot: AtomicU64,
     pub canceled: AtomicBool,
     /// Notified on a cancel, and when the life ends.
     pub interrupted: Notify,
@@ -52,6 +57,8 @@ impl Sessions {
             user,
             errand,
             spare_xid,
+            xid: AtomicU64::new(0),
+            snapshot: AtomicU64::new(0),
             canceled,
             interrupted,
             tables,
@@ -83,11 +90,35 @@ impl Sessions {
     }
 }
 
+impl Connection {
+    pub(crate) fn show_snapshot(&self, at: Timestamp) {
+        let shown = &self.0.session.snapshot;
+        if !(1..at.0).contains(&shown.load(Ordering::Relaxed)) {
+            shown.store(at.0, Ordering::Relaxed);
+        }
+    }
+
+    /// Says that it no longer reads at any snapshot that it has taken.
+    pub fn forget_snapshots(&self) {
+        self.0.session.snapshot.store(0, Ordering::Relaxed);
+    }
+}
+
 /// Shows or cancels what a connection is doing, from any thread.
 #[derive(Clone)]
 pub struct ConnectionHandle(pub(crate) Arc<Session>);
 
 impl ConnectionHandle {
+    /// The ID of its open transaction, if that has taken one.
+    pub fn xid(&self) -> Option<Xid> {
+        Some(Xid(self.0.xid.load(Ordering::Acquire))).filter(|it| it.0 != 0)
+    }
+
+    /// The oldest snapshot that its transaction has taken since [`Connection::forget_snapshots`].
+    pub fn snapshot(&self) -> Option<Timestamp> {
+        Some(Timestamp(self.0.snapshot.load(Ordering::Relaxed))).filter(|it| it.0 != 0)
+    }
+
     pub fn cancel(&self) {
         self.0.canceled.store(true, Ordering::Release);
         self.0.interrupted.notify_waiters();

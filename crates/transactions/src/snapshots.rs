@@ -9,6 +9,7 @@ impl Transaction {
     /// Gives a transaction above read committed its one snapshot. This node must have taken a later
     /// one, so that it knows the times of all its own commits up to `at`.
     pub(crate) fn read_as_of(&self, at: Timestamp) {
+        self.connection().show_snapshot(at);
         self.0.snapshot.replace(Some(self.node().pipeline.hold_horizon_at(at)));
     }
 

@@ -129,6 +129,8 @@ impl State {
         // A holder ends in the middle of its connection's real transaction, whose waits still count.
         if self.writer.get().is_none_or(|writer| !writer.is_holder) {
             connection.leaves.borrow_mut().forget_queues();
+            connection.session.xid.store(0, std::sync::atomic::Ordering::Release);
+            self.connection.forget_snapshots();
         }
         self.unlock_keys_since(0);
         connection

@@ -299,8 +299,6 @@ fn a_new_password_ends_no_session_at_a_planned_move() {
     });
 }
 
-/// No node can tell a frozen proxy from a dead one, so its sessions count as gone.
-#[baton_bugs::open_bug("ending-is-forgotten", "a session that goes on was not listed")]
 #[test]
 fn a_session_is_listed_however_long_its_proxy_is_frozen() {
     tell_once(0, None, async |stage| {

@@ -12,6 +12,7 @@ mod limits;
 mod logins;
 mod losses;
 mod moves;
+mod pids;
 #[allow(dead_code, reason = "these tests need only a part of it")]
 #[path = "../../../pgwire/tests/protocol/raw.rs"]
 mod raw;

@@ -394,7 +394,7 @@ fn sessions_that_always_hold_an_id_move_to_a_new_node_and_off_a_leaving_one() {
         pay_for(2).await;
         stage.start_node(2);
         pay_for(100).await;
-        let newcomers = "SELECT count(*) FROM pg_stat_activity WHERE pid / 1000000 = 3";
+        let newcomers = "SELECT count(*) FROM pg_stat_activity WHERE node_id = 3";
         assert_eq!(stage.direct().await.value(newcomers).await, "2");
         futures::join!(stage.nodes[2].stop(), pay_for(100));
     });

@@ -4,8 +4,10 @@ mod crowds;
 mod databases;
 mod orphans;
 mod peers;
+mod pids;
 mod registry;
 mod revisions;
+mod roll;
 mod roster;
 mod statements;
 mod statistics;
@@ -33,7 +35,9 @@ use parking_lot::Mutex;
 
 pub(crate) use databases::{OpenDatabase, no_database};
 pub(crate) use peers::{Answer, Peers, Question};
-pub(crate) use registry::{Activity, Handle, Phase, Registry, SHOWN_QUERY_BYTES, Signal, Which};
+pub(crate) use registry::{
+    Activity, Handle, MOVING_TIME, Phase, Presence, Registry, SHOWN_QUERY_BYTES, Signal, Which,
+};
 pub(crate) use roster::Whereabouts;
 pub(crate) use statements::{Cost, Costs, StatementKind, StatementTable, add_costs};
 pub use statistics::Statistics;
@@ -258,11 +262,17 @@ impl Engine {
     /// Cancels the statement of a session, which may be on another node. A client takes the end of
     /// its cancel request to mean that its next statement is safe, so this waits for that node.
     pub async fn cancel(&self, key: CancelKey) {
-        match (self.sessions.find(key.pid), self.service()) {
-            (Some(session), _) => session.cancel_with(key),
-            (None, Some(service)) => service.peers.cancel(key).await,
-            (None, None) => {}
+        if !self.sessions.cancel(key)
+            && let Some(service) = self.service()
+        {
+            service.peers.cancel(key).await;
         }
+    }
+
+    /// Says whether the proxy of the sessions with these [numbers](Session::number), which are in order,
+    /// is silent. If their connections end meanwhile, it may only have been cut off.
+    pub fn note_cut_off(&self, numbers: &[u64], is_cut_off: bool) {
+        self.sessions.note_cut_off(|it| numbers.binary_search(&it).is_ok(), is_cut_off);
     }
 
     /// The [numbers](Session::number) of this node's sessions whose locks somebody wants.

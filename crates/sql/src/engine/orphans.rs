@@ -15,12 +15,11 @@ use baton_values::Result;
 use tokio::sync::{Mutex, Semaphore};
 
 use super::peers::ended_lives;
+use super::roster::ABSENCE;
 use super::{Engine, Service, Which};
 use crate::ddl;
 use crate::environment::Environment;
 
-/// How long a session behind a proxy may be on no node. A proxy holds its client for half of that.
-const ABSENCE: Duration = Duration::from_secs(60);
 /// A session that was on its way to another node has got there by then.
 const MOVE_TIME: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);

@@ -7,24 +7,27 @@ use std::sync::Arc;
 use baton_cache::Cache;
 use baton_host::Instant;
 use baton_membership::{Channel, Life};
-use baton_model::{BlockId, Evicted, HashMap, LifeId, Member, ViewNumber};
+use baton_model::{BlockId, Evicted, HashMap, Level, LifeId, Member, ViewNumber};
 use baton_transactions::{Database, HotRow, Xid};
 use baton_values::Oid;
+use futures::StreamExt;
 use futures::future::{Either, join_all, select};
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use super::crowds::{Crowd, Crowds};
-use super::registry::{MOVING_TIME, may_have_pid};
+use super::pids::Lane;
+use super::registry::{Detail, MOVING_TIME, Presence};
 use super::roster::{Roster, Whereabouts};
 use super::{
-    Activity, Costs, Engine, Handle, Registry, Signal, StatementKind, StatementTable, UsageTable,
+    Activity, Costs, Engine, Registry, Signal, StatementKind, StatementTable, UsageTable,
     WaitTable, Waits, Which,
 };
 use crate::CancelKey;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
     Statistics,
     Recoveries,
@@ -57,6 +60,10 @@ pub(crate) enum Question {
     ForgetUsage(Oid),
     /// The sessions that have lately lost a node, by this view or a later one. From level 2.
     Absent(Which, ViewNumber),
+    /// As `Activity`, with guests and each one's [`Detail`]. From level 3.
+    Sessions(Which),
+    /// For a keeper, of these origins. From level 3.
+    Overdue(Vec<u64>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,12 +84,18 @@ pub(crate) enum Answer {
     Outage,
     Statements(Costs),
     Usage(Vec<(Oid, baton_query::Usage)>),
+    Sessions(Vec<(Activity, Detail)>),
+    /// `None` for a session that the keeper may have missed.
+    Overdue(Vec<Option<bool>>),
 }
 
 impl Answer {
     pub fn into_sessions(self) -> Vec<Activity> {
         match self {
             Self::Activity(sessions) => sessions,
+            Self::Sessions(sessions) => {
+                sessions.into_iter().map(|(rest, detail)| Activity { detail, ..rest }).collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -115,8 +128,8 @@ pub(crate) struct Peers {
     pub(super) crowds: Crowds,
     pub(super) roster: Roster,
     cache: Cache,
-    database: Database,
-    sessions: Arc<Registry>,
+    pub(super) database: Database,
+    pub(super) sessions: Arc<Registry>,
     waits: Arc<WaitTable>,
     statements: Arc<StatementTable>,
     usage: Arc<UsageTable>,
@@ -166,10 +179,14 @@ impl Peers {
     }
 
     /// Each member's answer, this node's included, in order of node ID.
-    pub async fn ask_all(&self, question: Question) -> Result<Vec<(Member, Answer)>, Evicted> {
+    pub async fn ask_all(
+        self: &Arc<Self>,
+        question: Question,
+    ) -> Result<Vec<(Member, Answer)>, Evicted> {
         let mut members = self.life.view().members.clone();
         members.sort_by_key(|member| member.node);
-        let answers = join_all(members.iter().map(|member| self.ask(member.life, question)));
+        let answers =
+            join_all(members.iter().map(|member| self.ask(member.life, question.clone())));
         let answers = self.life.until_ended(answers).await?;
         Ok(members
             .into_iter()
@@ -178,12 +195,16 @@ impl Peers {
             .collect())
     }
 
-    /// Only the session's node is asked, so that a slow bystander holds up nothing.
-    pub async fn cancel(&self, CancelKey { pid, secret }: CancelKey) {
+    /// It waits only for the session's node, so that a slow bystander holds up nothing.
+    pub async fn cancel(self: &Arc<Self>, CancelKey { pid, secret }: CancelKey) {
         let view = self.life.view();
-        let owners = view.members.iter().filter(|member| may_have_pid(member.node, pid));
-        let answers = owners.map(|owner| self.ask(owner.life, Question::Cancel { pid, secret }));
-        let _evicted = self.life.until_ended(join_all(answers)).await;
+        let may_have_it =
+            |it: &&Member| view.level >= Level::THIRD || Lane::of(it, view.level).has(pid);
+        let asking = view.members.iter().filter(may_have_it);
+        let asking = asking.map(|it| self.ask(it.life, Question::Cancel { pid, secret }));
+        let is_found = FuturesUnordered::from_iter(asking)
+            .any(|answer| std::future::ready(matches!(answer, Some(Answer::Done))));
+        let _evicted = self.life.until_ended(is_found).await;
     }
 
     /// Whether a life has ended so lately that its proxied sessions may be on no node yet.
@@ -198,9 +219,12 @@ impl Peers {
 
     /// Notes the time of each death for [`Self::has_recent_death`], and keeps the roster.
     pub(super) async fn follow_views(self: Arc<Self>) {
-        let mut seen = None;
+        let (mut seen, mut had_roll) = (None, self.has_roll());
         while let Ok(view) = self.life.wait_for_view(|view| Some(view.number) != seen).await {
             seen = Some(view.number);
+            if !std::mem::replace(&mut had_roll, self.has_roll()) && had_roll {
+                self.life.spawn(self.clone().enrol_all());
+            }
             self.has_recent_death();
             self.update_roster(&view);
         }
@@ -208,7 +232,7 @@ impl Peers {
 
     /// Waits until a session has ended, or its life is fenced. Says whether it may be resumed.
     pub async fn release(
-        &self,
+        self: &Arc<Self>,
         life: LifeId,
         pid: i32,
         connection: u64,
@@ -236,7 +260,11 @@ impl Peers {
         }
     }
 
-    pub(super) async fn ask(&self, member: LifeId, question: Question) -> Option<Answer> {
+    pub(super) async fn ask(
+        self: &Arc<Self>,
+        member: LifeId,
+        question: Question,
+    ) -> Option<Answer> {
         if member == self.life.id() {
             return Some(self.answer(question).await);
         }
@@ -274,27 +302,41 @@ impl Peers {
         }
     }
 
-    /// A proxy may never hear of the end, and bring the session back once this life is gone.
-    async fn terminate(&self, session: &Handle) -> Answer {
-        let origin = session.activity.lock().origin;
-        session.send(Signal::Terminate);
-        if !session.is_resumable() {
-            return Answer::Done;
+    async fn interrupt(self: &Arc<Self>, pid: i32, terminate: bool) -> Answer {
+        let mut found = self.sessions.find(pid);
+        // One that is arriving has no statement yet, and would forget the cancel.
+        found.retain(|it| terminate || !it.is_arriving());
+        for session in &found {
+            if terminate { session.send(Signal::Terminate) } else { session.cancel() }
         }
-        // The asker may be that session, or be cancelled, and so stop waiting.
-        let (database, (done, stored)) = (self.database.clone(), oneshot::channel());
-        self.life.spawn(async move { drop(done.send(database.store_ending(origin).await)) });
-        match stored.await.unwrap_or(Err(baton_transactions::Error::Evicted)) {
+        // A proxy may never hear of the end, and bring the session back once this life is gone.
+        let ended = match found.iter().find(|it| terminate && it.is_resumable()) {
+            Some(session) => vec![(pid, session.activity.lock().origin)],
+            None if found.is_empty() => return Answer::Gone,
+            None => return Answer::Done,
+        };
+        match self.end_for_good(ended).await {
             Ok(()) => Answer::Done,
             Err(error) => Answer::Failed(error.to_string()),
         }
     }
 
-    async fn answer(&self, question: Question) -> Answer {
+    async fn answer(self: &Arc<Self>, question: Question) -> Answer {
         match question {
             Question::Statistics => Answer::Statistics(self.cache.statistics()),
             Question::Recoveries => Answer::Recoveries(self.cache.recoveries()),
-            Question::Activity(which) => Answer::Activity(self.sessions.report(which)),
+            Question::Activity(which) => {
+                let mut sessions = self.sessions.report(which, self.database.horizon());
+                sessions.retain(|it| it.detail.presence != Presence::Guest);
+                Answer::Activity(sessions)
+            }
+            Question::Sessions(which) => {
+                let sessions = self.sessions.report(which, self.database.horizon()).into_iter();
+                Answer::Sessions(
+                    sessions.map(|it| (it.detail, it)).map(|it| (it.1, it.0)).collect(),
+                )
+            }
+            Question::Overdue(origins) => self.judge_absences(&origins),
             Question::Absent(which, view) => self.list_absent(which, view).await,
             Question::OpenTransactions => {
                 Answer::OpenTransactions(self.database.open_transactions())
@@ -322,12 +364,7 @@ impl Peers {
                 Err(error) => Answer::Failed(error.to_string()),
             },
             Question::Interrupt { pid, terminate } => {
-                match self.sessions.find(pid) {
-                    Some(session) if terminate => return Box::pin(self.terminate(&session)).await,
-                    Some(session) => session.cancel(),
-                    None => return Answer::Gone,
-                }
-                Answer::Done
+                Box::pin(self.interrupt(pid, terminate)).await
             }
             Question::Release { pid: 0, connection } => {
                 self.sessions.note_return(connection);
@@ -341,10 +378,10 @@ impl Peers {
                 }
             }
             Question::Cancel { pid, secret } => {
-                if let Some(session) = self.sessions.find(pid) {
-                    session.cancel_with(CancelKey { pid, secret });
+                match self.sessions.cancel(CancelKey { pid, secret }) {
+                    true => Answer::Done,
+                    false => Answer::Gone,
                 }
-                Answer::Done
             }
         }
     }

@@ -3,24 +3,25 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, Ordering};
 use std::time::Duration;
 
 use baton_continuity::LONGEST_DELAY;
 use baton_host::Instant;
-use baton_model::NodeId;
-use baton_transactions::{ConnectionHandle, Lock, LockWait};
+use baton_model::{NodeId, Timestamp};
+use baton_transactions::{ConnectionHandle, Lock, LockWait, Xid};
 use baton_values::Oid;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, SetOnce};
 
+use super::pids::{Lane, Pids};
+use super::roll::Enrolment;
 use crate::CancelKey;
 use crate::environment::Exported;
 
-/// A session's process ID is its node's ID times this, plus a serial number.
-const PIDS_PER_NODE: i32 = 1_000_000;
+const UNLISTED: CancelKey = CancelKey { pid: 0, secret: 0 };
 
 const MAX_BURIED: usize = 1 << 15;
 
@@ -63,8 +64,11 @@ pub(crate) struct Registry {
 
 #[derive(Default)]
 struct Sessions {
-    by_pid: BTreeMap<i32, Arc<Handle>>,
-    last_serial: Option<i32>,
+    /// And then by their numbers, since a session may be resumed here before it has ended here.
+    by_pid: BTreeMap<(i32, u64), Arc<Handle>>,
+    guests: BTreeMap<u64, Arc<Handle>>,
+    added: u64,
+    pids: Pids,
     /// The connections of the last sessions that must not be resumed, oldest first.
     buried: VecDeque<u64>,
     /// The sessions that may be between two nodes, by their last connections, with their databases.
@@ -73,6 +77,12 @@ struct Sessions {
     noted: VecDeque<(Instant, u64)>,
     /// For each origin that is watched, how many watch it, and how often its session has come back.
     returns: BTreeMap<u64, (usize, u64)>,
+}
+
+impl Sessions {
+    fn with_pid(&self, pid: i32) -> impl Iterator<Item = &Arc<Handle>> {
+        self.by_pid.range((pid, 0)..=(pid, u64::MAX)).map(|(_, handle)| handle)
+    }
 }
 
 /// Tells whether a session with temporary objects has been resumed, on any node.
@@ -114,13 +124,21 @@ pub(crate) enum Signal {
 }
 
 pub(crate) struct Handle {
+    /// The secret is new on each node.
     pub key: CancelKey,
+    /// Counts the registry's handles.
+    number: u64,
+    /// The one that its client was given.
+    pub first_secret: AtomicI32,
     /// Woken by a signal, and by the end of a life.
     pub waker: AtomicWaker,
     pub canceller: Mutex<Option<ConnectionHandle>>,
     pub activity: Mutex<Activity>,
     signal: AtomicU8,
     has_ticket: AtomicBool,
+    pub enrolment: Enrolment,
+    /// Its proxy's machine has fallen silent, so the end of its connection says nothing of that proxy.
+    pub is_cut_off: AtomicBool,
     ended: SetOnce<()>,
 }
 
@@ -145,6 +163,33 @@ pub(crate) struct Activity {
     pub exported: Vec<Exported>,
     /// Known only in what [`Handle::report`] returns.
     pub locks: Option<Locks>,
+    /// It is sent beside the rest, from level 3.
+    #[serde(skip)]
+    pub detail: Detail,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Detail {
+    pub presence: Presence,
+    /// Like the next, it is known only in what [`Registry::report`] returns.
+    pub xid: Option<Xid>,
+    pub snapshot: Option<Timestamp>,
+    /// Where its guest is, once their rows are merged.
+    #[serde(skip)]
+    pub home: Option<NodeId>,
+}
+
+/// How a node has a session. Of two rows for one session, the lesser says more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Presence {
+    Seated,
+    /// The node runs a transaction that the session has forwarded.
+    Guest,
+    /// No node has it.
+    #[default]
+    Absent,
+    /// It is being resumed, and has none of its state yet.
+    Arriving,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -161,6 +206,15 @@ impl Activity {
         self.pid == 0
     }
 
+    /// The ID of the node that runs its transaction.
+    pub fn node_of_locks(&self) -> i32 {
+        self.detail.home.unwrap_or(self.node).0.into()
+    }
+
+    pub fn connection(&self) -> Option<u64> {
+        Some(self.locks.as_ref()?.connection)
+    }
+
     pub fn lock_wait(&self) -> Option<&LockWait> {
         self.locks.as_ref()?.wait.as_ref()
     }
@@ -175,44 +229,54 @@ pub(crate) enum Phase {
     IdleInFailedTransaction,
 }
 
-fn pid_base(node: NodeId) -> i32 {
-    i32::from(node.0) % (i32::MAX / PIDS_PER_NODE) * PIDS_PER_NODE
-}
-
-pub(super) fn may_have_pid(node: NodeId, pid: i32) -> bool {
-    pid_base(node) == pid - pid % PIDS_PER_NODE
-}
-
 impl Registry {
     pub fn new(node: NodeId) -> Self {
         Self { node, sessions: Mutex::default(), emptied: Notify::new() }
     }
 
-    pub fn add(&self, role: Oid, now: i64) -> Arc<Handle> {
-        let secret = baton_host::random_u64() as i32;
-        let base = pid_base(self.node);
+    /// One that no session on this node has.
+    pub(super) fn next_pid(&self, lane: Lane) -> i32 {
         let mut sessions = self.sessions.lock();
-        // Each process starts somewhere else, since an operator may still have its forerunner's IDs.
-        let mut serial =
-            sessions.last_serial.unwrap_or(now.rem_euclid(PIDS_PER_NODE.into()) as i32);
-        let pid = loop {
-            serial = serial % (PIDS_PER_NODE - 1) + 1;
-            if !sessions.by_pid.contains_key(&(base + serial)) {
-                break base + serial;
+        loop {
+            let pid = sessions.pids.next(lane);
+            if sessions.with_pid(pid).next().is_none() {
+                return pid;
             }
-        };
-        sessions.last_serial = Some(serial);
+        }
+    }
+
+    /// `origin` is that of a session which has come from another node.
+    pub fn add(&self, pid: i32, origin: Option<u64>, role: Oid, now: i64) -> Arc<Handle> {
+        let key = CancelKey { pid, secret: baton_host::random_u64() as i32 };
         let (node, connected, phase_started) = (self.node, now, now);
-        let activity =
+        let mut activity =
             Activity { pid, node, role, connected, phase_started, ..Activity::default() };
-        let handle = Handle::new(CancelKey { pid, secret }, activity);
-        sessions.by_pid.insert(pid, handle.clone());
+        (activity.origin, activity.detail.presence) =
+            origin.map_or((0, Presence::Seated), |origin| (origin, Presence::Arriving));
+        self.insert(key, activity)
+    }
+
+    /// One that stands for the sessions whose forwarded transactions it runs.
+    pub fn add_guest(&self) -> Arc<Handle> {
+        let detail = Detail { presence: Presence::Guest, ..Detail::default() };
+        self.insert(UNLISTED, Activity { node: self.node, detail, ..Activity::default() })
+    }
+
+    fn insert(&self, key: CancelKey, activity: Activity) -> Arc<Handle> {
+        let mut sessions = self.sessions.lock();
+        sessions.added += 1;
+        let handle = Handle::new(key, sessions.added, activity);
+        match handle.is_listed() {
+            true => sessions.by_pid.insert((key.pid, handle.number), handle.clone()),
+            false => sessions.guests.insert(handle.number, handle.clone()),
+        };
         handle
     }
 
     pub fn remove(&self, handle: &Handle) {
         let mut sessions = self.sessions.lock();
-        sessions.by_pid.remove(&handle.key.pid);
+        sessions.by_pid.remove(&(handle.key.pid, handle.number));
+        sessions.guests.remove(&handle.number);
         handle.ended.set(()).expect("a session ends once");
         if sessions.by_pid.is_empty() {
             self.emptied.notify_waiters();
@@ -257,8 +321,17 @@ impl Registry {
         self.sessions.lock().returns.entry(origin).and_modify(|(_, count)| *count += 1);
     }
 
-    pub fn report(&self, wanted: Which) -> Vec<Activity> {
-        let mut found = Vec::from_iter(self.all().iter().filter_map(|it| it.report(wanted)));
+    /// A statement that runs without a snapshot is shown with the `horizon`.
+    pub fn report(&self, wanted: Which, horizon: Timestamp) -> Vec<Activity> {
+        let mut handles = self.all();
+        if let Which::All = wanted {
+            handles.extend(self.sessions.lock().guests.values().cloned());
+        }
+        let found = handles.iter().filter_map(|it| it.report(wanted));
+        let mut found = Vec::from_iter(found.filter(|it| it.pid != 0));
+        for session in found.iter_mut().filter(|it| it.phase == Phase::Active) {
+            session.detail.snapshot.get_or_insert(horizon);
+        }
         if let Which::Database(database) = wanted {
             let sessions = self.sessions.lock();
             let moving = sessions.moving.values();
@@ -271,7 +344,7 @@ impl Registry {
     /// Ends a session, if it is still here. Says whether it may be resumed.
     pub async fn release(&self, pid: i32, connection: u64) -> bool {
         let is_it = |it: &Arc<Handle>| it.report(Which::Connection(connection)).is_some();
-        if let Some(session) = self.find(pid).filter(is_it) {
+        if let Some(session) = self.find(pid).into_iter().find(is_it) {
             session.send(Signal::Release);
             session.ended.wait().await;
         }
@@ -290,8 +363,27 @@ impl Registry {
         }
     }
 
-    pub fn find(&self, pid: i32) -> Option<Arc<Handle>> {
-        self.sessions.lock().by_pid.get(&pid).cloned()
+    pub fn find(&self, pid: i32) -> Vec<Arc<Handle>> {
+        self.sessions.lock().with_pid(pid).cloned().collect()
+    }
+
+    /// Cancels the statement of the session that has this key, or had it first. Says whether that is here.
+    pub fn cancel(&self, CancelKey { pid, secret }: CancelKey) -> bool {
+        let mut found = self.find(pid);
+        found.retain(|it| {
+            secret == it.key.secret || secret == it.first_secret.load(Ordering::Relaxed)
+        });
+        found.iter().for_each(|it| it.cancel());
+        !found.is_empty()
+    }
+
+    /// Says of the sessions with these connections whether their proxy is silent.
+    pub fn note_cut_off(&self, is_among: impl Fn(u64) -> bool, is_cut_off: bool) {
+        for session in self.all() {
+            if session.canceller.lock().as_ref().is_some_and(|it| is_among(it.connection())) {
+                session.is_cut_off.store(is_cut_off, Ordering::Relaxed);
+            }
+        }
     }
 
     pub fn all(&self) -> Vec<Arc<Handle>> {
@@ -308,26 +400,34 @@ impl Registry {
 }
 
 impl Handle {
-    fn new(key: CancelKey, activity: Activity) -> Arc<Self> {
-        let (waker, canceller, signal, has_ticket, ended) = Default::default();
+    fn new(key: CancelKey, number: u64, activity: Activity) -> Arc<Self> {
+        let (waker, canceller, signal, ended, enrolment, is_cut_off) = Default::default();
         Arc::new(Self {
             key,
+            number,
+            first_secret: key.secret.into(),
             waker,
             canceller,
+            has_ticket: (activity.detail.presence == Presence::Arriving).into(),
             activity: Mutex::new(activity),
             signal,
-            has_ticket,
+            enrolment,
+            is_cut_off,
             ended,
         })
     }
 
-    /// A guest's. No listed session has its process ID.
+    /// For the node's own work. No listed session has its process ID.
     pub fn unlisted() -> Arc<Self> {
-        Self::new(CancelKey { pid: 0, secret: 0 }, Activity::default())
+        Self::new(UNLISTED, 0, Activity::default())
     }
 
     pub fn is_listed(&self) -> bool {
         self.key.pid != 0
+    }
+
+    pub fn is_arriving(&self) -> bool {
+        self.activity.lock().detail.presence == Presence::Arriving
     }
 
     pub fn note_ticket(&self) {
@@ -349,6 +449,8 @@ impl Handle {
         let mut activity = is_wanted.then(|| self.activity.lock().clone())?;
         activity.query =
             activity.query.map(|it| it[..it.floor_char_boundary(SHOWN_QUERY_BYTES)].into());
+        activity.detail.xid = canceller.as_ref().and_then(ConnectionHandle::xid);
+        activity.detail.snapshot = canceller.as_ref().and_then(ConnectionHandle::snapshot);
         activity.locks = canceller.map(|it| Locks {
             connection: it.connection(),
             weak: it.weak_locks(),
@@ -372,12 +474,6 @@ impl Handle {
     pub fn cancel(&self) {
         if let Some(canceller) = &*self.canceller.lock() {
             canceller.cancel();
-        }
-    }
-
-    pub fn cancel_with(&self, key: CancelKey) {
-        if key == self.key {
-            self.cancel();
         }
     }
 }

@@ -8,7 +8,7 @@ use baton_transactions::{AdvisoryKey, AdvisoryMode, Status, Wait, Xid};
 use baton_values::{Result, Value, sql_error};
 
 use super::{Environment, declare_functions};
-use crate::engine::{Activity, Answer, Question, StatementKind, Which};
+use crate::engine::{Answer, Question, StatementKind};
 use crate::settings::SERVER_VERSION;
 use crate::system::Blockers;
 
@@ -238,45 +238,6 @@ impl Environment {
         Ok(if wait == Wait::Block { Value::VOID } else { taken.into() })
     }
 
-    /// Cancels or ends a session on any node, if it belongs to a role whose rights this one has.
-    pub async fn interrupt(&self, pid: i32, terminate: bool) -> Result<bool> {
-        self.require_first_run("a signal to a session")?;
-        let Some(target) = self.sessions_anywhere(Which::Pid(pid)).await?.pop() else {
-            self.notice(sql_error!(WARNING, "PID {pid} is not a session"));
-            return Ok(false);
-        };
-        let (directory, me) = (self.access.directory(), self.access.role());
-        if !directory.acts_as(me, target.role)
-            || directory.is_superuser(target.role) && !directory.is_superuser(me)
-        {
-            let message = "must be a member of the role whose session is being interrupted";
-            return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "{message}"));
-        }
-        let has_reached = self.signal(pid, terminate).await?;
-        let same = Which::Origin(target.origin);
-        if !terminate {
-            return Ok(has_reached);
-        } else if !has_reached {
-            if self.absent_sessions(same).await?.is_empty() {
-                return Ok(false);
-            }
-            let storing = Box::pin(self.service.database.store_ending(target.origin));
-            self.connection.interruptible(storing).await.or_sql()?.or_sql()?;
-            self.service.peers.tell_keepers(crate::engine::Whereabouts::Ended(target.origin));
-        }
-        // A session that is resumed is listed before it looks for its ending. So one of us finds the other.
-        for moved in self.sessions(same).await?.iter().filter(|it| it.pid != pid) {
-            self.signal(moved.pid, terminate).await?;
-        }
-        Ok(true)
-    }
-
-    /// Says whether some node had the session.
-    async fn signal(&self, pid: i32, terminate: bool) -> Result<bool> {
-        let answers = self.ask_all(Question::Interrupt { pid, terminate }).await?;
-        Ok(answers.iter().any(|(_, answer)| matches!(answer, Answer::Done)))
-    }
-
     async fn blocking_pids(&self, pid: i32) -> Result<Value> {
         let blockers = match self.blockers.take().filter(|it| it.is_fresh()) {
             Some(blockers) => blockers,
@@ -292,29 +253,8 @@ impl Environment {
         FUNCTIONS.iter().chain(super::sequences::FUNCTIONS).chain(crate::system::FUNCTIONS)
     }
 
-    /// Those of every node.
-    pub async fn sessions(&self, which: Which) -> Result<Vec<Activity>> {
-        let answers = self.ask_all(Question::Activity(which)).await?.into_iter();
-        Ok(answers.flat_map(|(_, answer)| answer.into_sessions()).collect())
-    }
-
-    /// The same, and those that are between two nodes.
-    pub async fn sessions_anywhere(&self, which: Which) -> Result<Vec<Activity>> {
-        let mut sessions = self.sessions(which).await?;
-        sessions.retain(|it| !it.is_moving());
-        let absent = self.absent_sessions(which).await?;
-        let mut seen = baton_model::HashSet::from_iter(sessions.iter().map(|it| it.origin));
-        sessions.extend(absent.into_iter().filter(|it| seen.insert(it.origin)));
-        Ok(sessions)
-    }
-
-    async fn absent_sessions(&self, which: Which) -> Result<Vec<Activity>> {
-        let absent = self.connection.interruptible(self.service.peers.absent(which));
-        absent.await.or_sql()?.map_err(|evicted| to_sql_error(evicted.into()))
-    }
-
     pub async fn ask_all(&self, question: Question) -> Result<Vec<(baton_model::Member, Answer)>> {
-        let answers = self.connection.interruptible(self.service.peers.ask_all(question));
+        let answers = self.connection.interruptible(self.service.peers.ask_all(question.clone()));
         let answers = answers.await.or_sql()?.map_err(|evicted| to_sql_error(evicted.into()))?;
         for (member, answer) in &answers {
             let (node, cause) = match answer {

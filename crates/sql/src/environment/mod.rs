@@ -1,5 +1,6 @@
 //! What a running statement sees of its session and of the node's current life.
 
+mod activity;
 mod clock;
 mod functions;
 mod listings;
@@ -7,6 +8,7 @@ mod modes;
 mod notices;
 mod notifications;
 mod sequences;
+mod sessions;
 mod snapshots;
 mod spilling;
 mod state;
@@ -22,9 +24,7 @@ use baton_catalog::{
 use baton_query::{DeferredChecks, Firing, Invocation, SessionFunction, Set};
 use baton_syntax::SettingScope;
 use baton_transactions::{Connection, Isolation, Statement, Transaction};
-use baton_values::{
-    Context, EnumType, Oid, Result, SqlError, TimeZone, Type, Value, sql_error,
-};
+use baton_values::{Context, EnumType, Oid, Result, SqlError, TimeZone, Type, Value, sql_error};
 use futures::future::{LocalBoxFuture, ready};
 use futures::stream::{LocalBoxStream, once};
 use futures::{FutureExt, StreamExt};
@@ -128,8 +128,13 @@ impl Environment {
     ) -> Rc<Self> {
         let connection = service.database.connect();
         connection.set_realm(Database::realm(database.oid));
-        local.handle.activity.lock().origin = connection.handle().connection();
-        connection.set_user(local.handle.activity.lock().role);
+        {
+            let mut activity = local.handle.activity.lock();
+            if activity.origin == 0 {
+                activity.origin = connection.handle().connection();
+            }
+            connection.set_user(activity.role);
+        }
         *local.handle.canceller.lock() = Some(connection.handle());
         let (deferred, consulted, queried, last_read, applied, listing) = Default::default();
         let notifications = Notifications::default();
@@ -175,6 +180,7 @@ impl Environment {
     pub fn begin(&self) {
         self.access.set_transaction(Some(self.connection.begin(self.session.modes().isolation)));
         self.local.transaction_time.set(self.local.statement_time.get());
+        self.show_transaction();
         self.queried.set(false);
         self.revised.take();
         self.frames.start_epoch();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use baton_values::{Oid, SqlError};
 use serde::{Deserialize, Serialize};
 
-use crate::engine::{Engine, Handle, Phase, Stopwatch};
+use crate::engine::{Engine, Handle, Stopwatch};
 use crate::runner::PreparedStatements;
 use crate::settings::{Modes, Settings};
 
@@ -47,6 +47,8 @@ pub(crate) struct Local {
     pub lock_changes: Cell<u64>,
     pub transaction_time: Cell<i64>,
     pub statement_time: Cell<i64>,
+    /// The start that its handle shows.
+    pub(super) shown_start: Cell<Option<i64>>,
     pub stopwatch: Stopwatch,
     /// If this exchange was first sent to a node that was then lost, how long ago that was.
     pub rerun: Cell<Option<Duration>>,
@@ -127,6 +129,7 @@ impl Local {
             lock_changes,
             transaction_time,
             statement_time,
+            shown_start: Cell::new(None),
             stopwatch,
             rerun,
             is_rerun_shared: Cell::default(),
@@ -140,15 +143,6 @@ impl Local {
 
     pub fn note_lock_change(&self, has_changed: bool) {
         self.lock_changes.update(|count| count + u64::from(has_changed));
-    }
-
-    pub fn show_activity(&self, text: &Arc<str>) {
-        let now = self.statement_time.get();
-        let mut activity = self.handle.activity.lock();
-        activity.query = Some(text.clone());
-        (activity.phase, activity.phase_started) = (Phase::Active, now);
-        activity.query_started = Some(now);
-        activity.transaction_started.get_or_insert(now);
     }
 }
 

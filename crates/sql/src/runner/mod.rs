@@ -16,6 +16,7 @@ mod fetch;
 mod loss;
 mod names;
 mod nested;
+mod pause;
 mod plan;
 mod portals;
 mod prepared;

@@ -85,6 +85,7 @@ impl Runner {
         }
         block.enter().map_err(as_error)?;
         env.local.transaction_time.set(env.service.time());
+        env.show_transaction();
         env.resume_statement().await
     }
 }

@@ -329,9 +329,7 @@ impl Conversation<'_> {
         let env = &self.runner.env;
         let plans = || pipeline.iter().filter_map(|bound| Some((bound, bound.plan.as_ref()?)));
         let writes = plans().any(|(_, plan)| plan.prepared.may_write());
-        plans()
-            .next_back()
-            .inspect(|(last, _)| env.local.show_activity(&last.prepared.source.text));
+        plans().next_back().inspect(|(last, _)| env.show_statement(&last.prepared.source.text));
         env.start_clock();
         let heading = match writes && self.link.notes.is_some() {
             true => self.link.prepare_errand(shapes(&pipeline)).await?,

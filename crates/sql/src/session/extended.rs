@@ -29,6 +29,7 @@ impl Conversation<'_> {
     pub(super) async fn prepare(&mut self, sql: &str, oids: &[u32]) -> Outcome<Prepared> {
         let env = &self.runner.env;
         let source = env.source(sql, oids)?;
+        env.show_statement(&source.text);
         self.note_purpose(source.statement.as_deref());
         self.refuse_if_failed(&source)?;
         if source.query().is_some() {
@@ -93,7 +94,10 @@ impl Conversation<'_> {
                 self.link.unchecked_bind = Some(self.link.buffered());
                 Progress::Bound(params)
             }
-            true => Box::pin(runner.open_portal(&mut self.link, &statement, params)).await?,
+            true => {
+                env.show_statement(&statement.source.text);
+                Box::pin(runner.open_portal(&mut self.link, &statement, params)).await?
+            }
             false => Progress::Bound(params),
         };
         let formats = bind.result_formats;
@@ -207,7 +211,7 @@ impl Conversation<'_> {
             self.link.replies.withheld.release_last_statement();
             return Ok(());
         };
-        env.local.show_activity(&prepared.source.text);
+        env.show_statement(&prepared.source.text);
         let progress = block.portals.replace_progress(name, Progress::Failed);
         let ran = match progress.expect("the portal was found") {
             Progress::Bound(params) => {

@@ -56,7 +56,7 @@ impl Lodge {
         match self.guests.iter().rposition(|guest| guest.database.is(oid, name)) {
             Some(at) => self.guests.remove(at),
             None => {
-                Session::unlisted(&self.engine, self.service.clone(), self.service.open(oid, name))
+                Session::guest(&self.engine, self.service.clone(), self.service.open(oid, name))
             }
         }
     }
@@ -138,6 +138,7 @@ async fn run(
     env.session.settings.replace(settings);
     env.local.statement_time.set(order.time);
     env.notifications.sender.set(order.pid);
+    env.show_errand(order.pid, env.session.settings.borrow().current.session_role);
     env.session.drawn.take();
     env.frames.forget_constants();
     env.connection.forget_cancel();
@@ -147,6 +148,7 @@ async fn run(
     let mut guest = Guest::new(runner);
     let ran = env.supervise(pin!(guest.run(order, &mut errand))).await;
     let is_sound = ran.is_ok();
+    env.show_no_errand();
     match ran.unwrap_or(Err(Stop::Close)) {
         Ok(reply) => errand.answer(reply),
         // The origin will read the receipt once this life is fenced.

@@ -325,7 +325,12 @@ impl<'c> Link<'c> {
         }
         let before = self.reported.replace(current.clone());
         let application = current.get("application_name").unwrap_or_default();
-        application.clone_into(&mut env.local.handle.activity.lock().application);
+        if env.local.handle.activity.lock().application != application
+            || before.as_ref().is_some_and(|it| it.get("application_name") != Some(application))
+        {
+            application.clone_into(&mut env.local.handle.activity.lock().application);
+            env.service.peers.rewrite_entry(&env.local.handle);
+        }
         for name in KNOWN.iter().filter(|known| known.reported).map(|known| known.name) {
             if let Some(value) = current.get(name)
                 && before.as_ref().is_none_or(|before| before.get(name) != Some(value))

@@ -52,7 +52,7 @@ pub use resets::is_reset_text;
 use resets::{LONGEST_RESET, may_reset, only_resets, purpose_of};
 use tail::Tail;
 
-use crate::engine::{Phase, SHOWN_QUERY_BYTES};
+use crate::engine::SHOWN_QUERY_BYTES;
 use crate::environment::Environment;
 use crate::runner::{Call, Caller, Outcome, Purpose, Ran, Runner, Source, Stop, terminated};
 use crate::{CancelKey, Client, Reply, Request, TransactionStatus};
@@ -114,6 +114,9 @@ impl Conversation<'_> {
         if let Some(forerunner) = forerunner {
             Box::pin(self.take_over(forerunner)).await?;
         } else {
+            if self.link.notes.is_some() {
+                Box::pin(self.runner.env.service.peers.enrol(&local.handle)).await;
+            }
             self.link.reply(Reply::BackendKey(local.handle.key));
             self.link.send_notices();
             self.ready().await?;
@@ -139,7 +142,7 @@ impl Conversation<'_> {
             if self.is_dismissed() || self.link.replies.is_admitted_as_reset() {
                 Box::pin(self.refuse_if_dismissed()).await?;
             }
-            local.statement_time.set(self.runner.env.service.time());
+            self.runner.env.begin_request(self.runner.block.is_open());
             if self.link.prefetched == 0 && !self.link.replies.is_skipping() {
                 match self.send_or_fetch().await {
                     Err(Stop::Error(error)) => {
@@ -263,7 +266,7 @@ impl Conversation<'_> {
             Source::shown(&sql[..sql.floor_char_boundary(SHOWN_QUERY_BYTES)], &statements).into();
         for (number, statement) in statements.iter().enumerate() {
             baton_query::end_long_turn().await;
-            env.local.show_activity(&text);
+            env.show_statement(&text);
             self.link.sink = Sink::simple();
             self.link.begin_statement().await?;
             let among_several = statements.len() > 1;
@@ -367,18 +370,7 @@ impl Conversation<'_> {
         self.link.send_notices();
         self.link.report_settings();
         self.link.reply(Reply::ReadyForQuery(shown));
-        {
-            let mut activity = env.local.handle.activity.lock();
-            activity.phase_started = env.service.time();
-            activity.phase = match block.status() {
-                TransactionStatus::Idle => Phase::Idle,
-                TransactionStatus::InTransaction => Phase::IdleInTransaction,
-                TransactionStatus::Failed => Phase::IdleInFailedTransaction,
-            };
-            if activity.phase != Phase::IdleInTransaction {
-                activity.transaction_started = None;
-            }
-        }
+        self.runner.show_pause();
         if self.link.requests.is_empty() {
             baton_host::lull(baton_host::now() + REPLY_SLACK).await;
         }
@@ -464,6 +456,9 @@ impl Conversation<'_> {
             return Ok(());
         }
         runner.forget_last_read();
+        if env.shows_transaction() && !block.is_open() {
+            self.runner.show_pause();
+        }
         block.follow_timeout();
         let (limit, state, what) = {
             let settings = &env.session.settings.borrow().current;

@@ -3,6 +3,7 @@
 //! No session outlasts its life. Whether its last word is an error is for `replies` to decide.
 
 use std::future::poll_fn;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use baton_catalog::Temporary;
@@ -156,8 +157,18 @@ impl Conversation<'_> {
         if self.link.notes.is_some() {
             let origin = env.local.handle.activity.lock().origin;
             let goes_on = self.is_resumable(&stop) && !env.local.handle.has(Signal::Terminate);
-            let news = if goes_on { Whereabouts::Left } else { Whereabouts::Ended };
+            let is_dropped = !self.is_handed_over(&stop)
+                && !env.local.handle.is_cut_off.load(Ordering::Relaxed)
+                && env.service.peers.has_roll();
+            let news = match goes_on {
+                true if is_dropped => Whereabouts::Dropped,
+                true => Whereabouts::Left,
+                false => Whereabouts::Ended,
+            };
             env.service.peers.tell_keepers(news(origin));
+            if !goes_on {
+                Box::pin(env.service.peers.strike_off(&env.local.handle)).await;
+            }
         }
         if self.is_handed_over(&stop) {
             if !env.local.engine.is_serving() || self.link.proxy().is_recalled() {

@@ -5,8 +5,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_catalog::{Database, Directory, FIRST_DATABASE, Privileges, Role, SUPERUSER};
+use baton_host::planted;
 use baton_transactions::TableLock;
 use baton_values::{Oid, Result, sql_error};
+use futures::FutureExt;
 
 use super::Session;
 use crate::Engine;
@@ -45,7 +47,7 @@ impl Session {
         for (name, value) in &settings {
             Settings::require_level(service.life.view().level, name, value)?;
         }
-        let env = Self::enter(engine, service, role, database).await?;
+        let env = Self::enter(engine, service, role, database, None).await?;
         require_room(&env, role).await?;
         let (directory, mut warnings) = (env.access.directory(), Vec::new());
         let defaults: Vec<_> = directory.settings_of(role.oid).collect();
@@ -66,18 +68,21 @@ impl Session {
 
     /// The superuser's connection to the current life, for the node's own work.
     pub(crate) async fn internal(engine: &Arc<Engine>, database: Oid) -> Result<Rc<Environment>> {
-        Self::of_superuser(engine, database, |now| engine.sessions.add(SUPERUSER, now)).await
+        let add = async |service: &Service| {
+            engine.sessions.add(service.peers.new_pid().await, None, SUPERUSER, service.time())
+        };
+        Self::of_superuser(engine, database, add).await
     }
 
     /// The same, but not listed among the node's sessions, so that it can't be seen in what it reports.
     pub(crate) async fn observer(engine: &Arc<Engine>) -> Result<Rc<Environment>> {
-        Self::of_superuser(engine, FIRST_DATABASE, |_| Handle::unlisted()).await
+        Self::of_superuser(engine, FIRST_DATABASE, async |_| Handle::unlisted()).await
     }
 
     async fn of_superuser(
         engine: &Arc<Engine>,
         database: Oid,
-        handle: impl FnOnce(i64) -> Arc<Handle>,
+        handle: impl AsyncFnOnce(&Service) -> Arc<Handle>,
     ) -> Result<Rc<Environment>> {
         let (service, directory) = engine.admit().await?;
         let superuser = directory.role(SUPERUSER).expect("the first superuser can't be dropped");
@@ -86,31 +91,59 @@ impl Session {
             service.open(database, directory.find_database(database).map_or("", |it| &it.name));
         Ok(Environment::new(
             SessionState::new(settings),
-            Local::new(engine, handle(service.time())),
+            Local::new(engine, handle(&service).await),
             service,
             database,
         ))
     }
 
-    /// The same with no role yet, for a guest or for a life that admits no sessions yet.
+    /// The same with no role yet, as for a life that admits no sessions yet.
     pub(crate) fn unlisted(
         engine: &Arc<Engine>,
         service: Arc<Service>,
         database: Arc<OpenDatabase>,
     ) -> Rc<Environment> {
-        let local = Local::new(engine, Handle::unlisted());
+        Self::without_role(Local::new(engine, Handle::unlisted()), service, database)
+    }
+
+    /// One that runs other sessions' transactions.
+    pub(super) fn guest(
+        engine: &Arc<Engine>,
+        service: Arc<Service>,
+        database: Arc<OpenDatabase>,
+    ) -> Rc<Environment> {
+        Self::without_role(Local::new(engine, engine.sessions.add_guest()), service, database)
+    }
+
+    fn without_role(
+        local: Local,
+        service: Arc<Service>,
+        database: Arc<OpenDatabase>,
+    ) -> Rc<Environment> {
         local.statement_time.set(service.time());
         Environment::new(SessionState::new(Settings::default()), local, service, database)
     }
 
     /// Lets a role into a database, with no settings yet. Its [`Access::directory`](baton_catalog::Access::directory) is that database's.
+    /// A session that is resumed has a `former` process ID and origin.
     pub(super) async fn enter(
         engine: &Arc<Engine>,
         service: Arc<Service>,
         role: &Role,
         database: &Database,
+        former: Option<(i32, u64)>,
     ) -> Result<Rc<Environment>> {
-        let local = Local::new(engine, engine.sessions.add(role.oid, service.time()));
+        let pid = match former {
+            // Below level 3, other nodes take an ID to name its session's node.
+            Some((pid, _))
+                if service.peers.has_roll() && !planted!("moved-session-gets-a-new-pid") =>
+            {
+                pid
+            }
+            _ => engine.for_login(service.peers.new_pid().map(Ok)).await?,
+        };
+        let handle = engine.sessions.add(pid, former.map(|it| it.1), role.oid, service.time());
+        let local = Local::new(engine, handle);
         let open = service.open(database.oid, &database.name);
         let env = Environment::new(SessionState::new(Settings::default()), local, service, open);
         env.begin();
@@ -157,7 +190,7 @@ async fn require_room(env: &Environment, role: &Role) -> Result<()> {
     let Database { oid, name, connection_limit, .. } =
         directory.own_database().expect("the session is in it");
     if let Some(limit) = connection_limit.filter(|_| !role.superuser)
-        && env.local.engine.for_login(env.sessions_anywhere(Which::Database(*oid))).await?.len()
+        && env.local.engine.for_login(env.sessions_nearby(Which::Database(*oid))).await?.len()
             > limit as usize
     {
         return Err(sql_error!(

@@ -5,7 +5,7 @@ use baton_values::{Result, Value, timestamp_from_unix_micros};
 
 use super::Recovery;
 use super::table::{Output, row, set};
-use crate::engine::{Answer, Phase, Question, Which, add_costs};
+use crate::engine::{Activity, Answer, Phase, Presence, Question, Which, add_costs};
 use crate::environment::Environment;
 
 const HIDDEN: &str = "<insufficient privilege>";
@@ -102,13 +102,33 @@ pub async fn statements(env: &Environment, out: &mut Output) -> Result<()> {
     Ok(())
 }
 
+/// Below level 3, other nodes send no details. It errs on the side of showing an ID and a snapshot.
+async fn estimate_details(env: &Environment, sessions: &mut [Activity]) -> Result<()> {
+    let xids = super::contention::open_transactions(env).await?;
+    for session in sessions.iter_mut().filter(|it| it.transaction_started.is_some()) {
+        if session.node != env.service.life.node() {
+            let own = session.connection().and_then(|it| xids.get(&it));
+            session.detail.xid = own.and_then(|it| it.iter().max().copied());
+            session.detail.snapshot = Some(env.service.database.horizon());
+        }
+    }
+    Ok(())
+}
+
 /// The sessions of all nodes. What one is doing is shown only to those with its role's rights.
 pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
     let directory = env.access.directory();
-    for session in env.sessions_anywhere(Which::All).await? {
+    let mut sessions = env.sessions_anywhere(Which::All).await?;
+    if !env.service.peers.has_roll() {
+        estimate_details(env, &mut sessions).await?;
+    }
+    for session in sessions {
         let database = directory.find_database(session.database);
         row!(out, datid = database.map(|it| it.oid), datname = database.map(|it| &it.name));
-        set!(out, node_id = i32::from(session.node.0));
+        let has_node = session.detail.presence != Presence::Absent;
+        set!(out, node_id = has_node.then_some(i32::from(session.node.0)));
+        set!(out, backend_xid = session.detail.xid.map(|it| it.0 as u32));
+        set!(out, backend_xmin = session.detail.snapshot.map(|it| it.0 as u32));
         set!(out, pid = session.pid, application_name = &session.application);
         set!(
             out,

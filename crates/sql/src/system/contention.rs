@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use super::Source;
 
 use super::table::{Output, class, row, set};
-use crate::engine::{Activity, Answer, Question, Which};
+use crate::engine::{Activity, Answer, Question};
 use crate::environment::Environment;
 
 /// PostgreSQL's name for what a waiter waits for.
@@ -51,20 +51,34 @@ pub(super) struct Holder {
     pub held: Vec<Lock>,
 }
 
+/// The IDs under which each connection of the cluster writes or holds locks.
+pub(super) async fn open_transactions(env: &Environment) -> Result<HashMap<u64, Vec<Xid>>> {
+    let mut xids: HashMap<_, Vec<_>> = HashMap::default();
+    for (_, answer) in env.ask_all(Question::OpenTransactions).await? {
+        let Answer::OpenTransactions(open) = answer else { continue };
+        open.into_iter().for_each(|(xid, by)| xids.entry(by).or_default().push(xid));
+    }
+    Ok(xids)
+}
+
+/// A transaction is named by its session and its start, which it keeps if it is forwarded. As in
+/// PostgreSQL, zero stands for none.
+fn virtual_xid(session: &Activity) -> String {
+    let local = session.transaction_started.map_or(0, |start| (start as u32).max(1));
+    format!("{}/{local}", session.pid)
+}
+
 pub(super) async fn holders(env: &Environment) -> Result<Vec<Holder>> {
     let (mut stored, mut pace) = (HashMap::<_, Vec<_>>::default(), Pace::start());
     for (xid, lock) in env.connection.stored_locks().await.or_sql()? {
         stored.entry(xid).or_default().push(lock);
         pace.step(&env.connection).await?;
     }
-    let mut xids: HashMap<_, Vec<_>> = HashMap::default();
-    for (_, answer) in env.ask_all(Question::OpenTransactions).await? {
-        let Answer::OpenTransactions(open) = answer else { continue };
-        open.into_iter().for_each(|(xid, by)| xids.entry(by).or_default().push(xid));
-    }
+    let mut xids = open_transactions(env).await?;
     let mut holder = |session: Activity| {
         let seen = session.locks.as_ref()?;
-        let xids = xids.remove(&seen.connection).unwrap_or_default();
+        let mut xids = xids.remove(&seen.connection).unwrap_or_default();
+        xids.extend(session.detail.xid.filter(|it| !xids.contains(it)));
         let strong = xids.iter().filter_map(|xid| stored.get(xid)).flatten().cloned();
         // A strong lock is in its cell before its owner has outwaited the table's users.
         let is_held = |lock: &Lock| seen.wait.as_ref().is_none_or(|it| it.lock != *lock);
@@ -72,7 +86,7 @@ pub(super) async fn holders(env: &Environment) -> Result<Vec<Holder>> {
         Some(Holder { session, xids, held })
     };
     let mut holders = Vec::new();
-    for session in env.sessions(Which::All).await? {
+    for session in env.present_sessions().await? {
         holders.extend(holder(session));
         pace.step(&env.connection).await?;
     }
@@ -83,10 +97,17 @@ impl Source<'_> {
     pub(super) async fn locks(&self, out: &mut Output) -> Result<()> {
         let mut pace = Pace::start();
         for Holder { session, xids, held } in holders(self.env).await? {
+            let own = virtual_xid(&session);
             let start = |out: &mut Output, granted: bool| {
-                row!(out, pid = session.pid, node_id = i32::from(session.node.0));
-                set!(out, granted = granted);
+                row!(out, pid = session.pid, node_id = session.node_of_locks());
+                set!(out, virtualtransaction = &own, granted = granted);
             };
+            if session.transaction_started.is_some() {
+                start(out, true);
+                set!(out, locktype = "virtualxid", virtualxid = &own);
+                set!(out, mode = "ExclusiveLock", fastpath = true);
+                self.after_lock(out, &mut pace).await?;
+            }
             for lock in &held {
                 start(out, true);
                 self.describe_lock(out, lock, session.database);
@@ -146,7 +167,7 @@ impl Source<'_> {
     }
 
     pub(super) async fn lock_waits(&self, out: &mut Output) -> Result<()> {
-        let sessions = self.env.sessions(Which::All).await?;
+        let sessions = self.env.present_sessions().await?;
         let waits = sessions.iter().filter_map(|it| Some((it, it.lock_wait()?)));
         let blockers = waits.clone().map(|(_, wait)| self.env.connection.blocker(wait));
         let blockers = try_join_all(blockers).await.or_sql()?;
@@ -157,12 +178,12 @@ impl Source<'_> {
             row!(
                 out,
                 pid = waiter.pid,
-                node_id = i32::from(waiter.node.0),
+                node_id = waiter.node_of_locks(),
                 locktype = kind(self.env, &wait.lock),
                 mode = wait.lock.mode(),
                 waited_ms = wait.waited.as_secs_f64() * 1e3,
                 blocking_pid = blocker.map(|it| it.pid),
-                blocking_node_id = blocker.map(|it| i32::from(it.node.0)),
+                blocking_node_id = blocker.map(|it| it.node_of_locks()),
             );
             match &wait.lock.on {
                 Lockable::Table(_) if waiter.database != self.env.access.database() => {}

@@ -145,7 +145,7 @@ fn a_long_wait_ends_on_its_own_node() {
         stage.home.run("BEGIN; UPDATE account SET balance = 50 WHERE id = 1").await;
         stage.origin.send(call("pay", &["1"]).into_iter().chain([Request::Sync]));
         baton_host::sleep(std::time::Duration::from_secs(3)).await;
-        let waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        let waiting = "SELECT count(*) FROM baton_lock_waits WHERE node_id <> baton_node_id()";
         assert_eq!(stage.home.ask(waiting).await, "1, SELECT 1");
         stage.home.run("COMMIT").await;
         assert_eq!(stage.origin.answer().await, "1|49, UPDATE 1");
@@ -162,7 +162,7 @@ fn a_crowd_stays_at_the_home_until_its_queue_has_long_stood_still() {
             payer.exchange([parse("pay", PAY), Request::Sync]).await;
             payer.send(call("pay", &["1"]).into_iter().chain([Request::Sync]));
         }
-        let are_back = "SELECT count(*) > 6 FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+        let are_back = "SELECT count(*) > 6 FROM baton_lock_waits WHERE node_id <> baton_node_id()";
         for expected in ["f, SELECT 1", "t, SELECT 1"] {
             baton_host::sleep(Duration::from_secs(8)).await;
             assert_eq!(stage.home.ask(are_back).await, expected);

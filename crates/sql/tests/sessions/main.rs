@@ -44,6 +44,7 @@ mod notifications;
 mod observing;
 mod old_snapshots;
 mod open_differences;
+mod open_transactions;
 mod outlines;
 mod overload;
 mod own_changes;

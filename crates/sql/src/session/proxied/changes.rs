@@ -5,10 +5,11 @@
 //! its session belongs with `Standing::is_tied` instead.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use baton_catalog::{Directory, Role};
 use baton_continuity::{Blob, Entry, MAX_STATE_BYTES};
-use baton_model::HashMap;
+use baton_model::{HashMap, Level};
 use baton_transactions::Subscription;
 use baton_values::{Result, sql_error};
 use bytes::Bytes;
@@ -25,6 +26,8 @@ const TIME: u8 = b'c';
 const CHANNELS: u8 = b'l';
 /// It is there if the session has temporary objects.
 const TEMPORARIES: u8 = b't';
+/// From level 3: the secret of its client's key for cancels, and whether it is on the roll.
+const KEY: u8 = b'k';
 /// The statement's name follows.
 const STATEMENT: u8 = b'p';
 
@@ -47,6 +50,7 @@ pub(super) struct Change {
 pub(super) struct Noted {
     settings: Option<Settings>,
     has_temporaries: bool,
+    key: Option<(i32, bool)>,
     pub subscription: Option<Subscription>,
     /// Nearly every payment draws, so that entry's size is kept apart from the others.
     drawn_size: usize,
@@ -121,6 +125,11 @@ impl Noted {
             }));
         }
         let level = env.service.life.view().level;
+        let handle = &env.local.handle;
+        let key = (handle.first_secret.load(Ordering::Relaxed), handle.enrolment.is_stored());
+        if self.key != Some(key) && level >= Level::THIRD {
+            changes.push(Change::encoded(&[KEY], |out| baton_wire::encode(&key, out)));
+        }
         state.statements.for_each_change(level, |name, kept| {
             let value =
                 kept.map_or(Some(Bytes::new()), |it| it.definition(LONGEST_STATEMENT, level));
@@ -142,6 +151,8 @@ impl Noted {
                 self.subscription = value.as_ref().and_then(|it| baton_wire::decode(it).ok());
             } else if let [STATEMENT, name @ ..] = &key[..] {
                 state.statements.note_sent(name, value.as_deref().unwrap_or_default());
+            } else if key[..] == [KEY] {
+                self.key = value.as_ref().and_then(|it| baton_wire::decode(it).ok());
             } else if key[..] == [TEMPORARIES] {
                 self.has_temporaries = value.as_ref().is_some_and(|it| !it.is_empty());
             }
@@ -181,6 +192,12 @@ pub fn kept_text<'s>(
     state: impl FnOnce(&[u8]) -> Option<&'s [u8]>,
 ) -> Option<&'s str> {
     Kept::text_of(state(&[&[STATEMENT], name].concat())?)
+}
+
+/// Whether the session with this state has had an entry on the roll.
+pub(super) fn was_enrolled(state: &[Change]) -> bool {
+    let key = state.iter().find(|it| it.key[..] == [KEY]).and_then(|it| it.value.as_ref());
+    key.is_some_and(|it| matches!(baton_wire::decode::<(i32, bool)>(it), Ok((_, true))))
 }
 
 /// The parts of a restored state that lie in the database too, and have yet to be found there.
@@ -232,6 +249,13 @@ pub(super) fn restore(
             }
             ([TIME], Some(value)) => {
                 belongings.time = Some(baton_wire::decode(&value).map_err(|_| malformed())?);
+            }
+            ([KEY], value) => {
+                let key = value.and_then(|it| baton_wire::decode::<(i32, bool)>(&it).ok());
+                env.local
+                    .handle
+                    .first_secret
+                    .store(key.ok_or_else(malformed)?.0, Ordering::Relaxed);
             }
             ([TEMPORARIES], value) => belongings.has_temporaries = value.is_some(),
             ([STATEMENT, name @ ..], value) => state.statements.put(name, value.map(Kept::Dormant)),

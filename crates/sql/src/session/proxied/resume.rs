@@ -15,10 +15,10 @@ use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
 use ring::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
-use super::changes::{Belongings, Change, ENTRY_BYTES, restore};
+use super::changes::{Belongings, Change, ENTRY_BYTES, restore, was_enrolled};
 use super::mark::{Doubt, Mark, Stage, Standing, Work};
 use super::notes::{Notes, Receipt, heading};
-use crate::engine::Signal;
+use crate::engine::{Presence, Signal};
 use crate::runner::{Caller, Commit, Outcome, Runner, Stop, terminated};
 use crate::session::parting::{PARTING_SILENCE, check_signal};
 use crate::session::{Conversation, Session};
@@ -139,37 +139,40 @@ impl Engine {
         if identity.cluster != service.life.database() {
             return Err(sql_error!(CANNOT_CONNECT_NOW, "this node serves another database"));
         }
+        let (peers, former) = (service.peers.clone(), (identity.pid, identity.origin));
+        let refuse = async |why: &str| {
+            // Or else it would be listed until it is overdue.
+            if peers.has_roll() {
+                let _or_it_lapses = peers.end_for_good(vec![former]).await;
+            }
+            Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{why}"))
+        };
         let role = directory.role(identity.role).filter(|role| {
             role.login && role.password.as_ref().map(digest_of) == Some(identity.password)
         });
         let Some(role) = role else {
-            let message = "Its role has been dropped, has a new password, or may no longer log in.";
-            return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}"));
+            let why = "Its role has been dropped, has a new password, or may no longer log in.";
+            return refuse(why).await;
         };
         let Some(database) = directory.find_database(identity.database) else {
-            return Err(sql_error!(
-                INVALID_AUTHORIZATION_SPECIFICATION,
-                "Its database has been dropped."
-            ));
+            return refuse("Its database has been dropped.").await;
         };
         // Whoever keeps it out with a lock on the database must count it, now and until its next try.
         self.sessions.note_moving(identity.connection, database.oid);
-        let entered = Session::enter(self, service, role, database).await;
+        let entered = Session::enter(self, service, role, database, Some(former)).await;
         self.sessions.note_moving(identity.connection, database.oid);
-        let env = entered.map_err(|error| match error.state {
-            SqlState::INSUFFICIENT_PRIVILEGE | SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE => {
-                let message = "Its role may no longer connect to its database.";
-                sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}")
+        let env = match entered.as_ref().map_err(|error| error.state) {
+            Err(SqlState::INSUFFICIENT_PRIVILEGE | SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE) => {
+                return refuse("Its role may no longer connect to its database.").await;
             }
-            _ => error,
-        })?;
+            _ => entered?,
+        };
         self.sessions.forget_moving(identity.connection);
         env.session.settings.replace(Settings::new(role, &directory, &[], &[], &mut Vec::new())?);
         let directory = env.access.directory();
         {
             let mut activity = env.local.handle.activity.lock();
             (activity.client, activity.connected) = (identity.client, identity.connected);
-            activity.origin = identity.origin;
         }
         let session = Session::direct(env).with_ticket(identity.password, seal);
         Ok(Session { forerunner: Some(Forerunner { identity, kept, directory }.into()), ..session })
@@ -228,7 +231,11 @@ impl Conversation<'_> {
         self.link.requests = Requests::starting_at(kept.answered);
         let Identity { life, pid, connection, origin, .. } = identity;
         let releasing = env.service.peers.release(life, pid, connection, origin);
-        let may_resume = releasing.await.map_err(|_| Stop::Evicted)?;
+        let (peers, handle) = (&env.service.peers, &env.local.handle);
+        let may_resume = releasing.await.map_err(|_| Stop::Evicted)?
+            && (peers.answer_roll(handle, was_enrolled(&kept.state)).await)
+                .map_err(|_| Stop::Evicted)?;
+        env.begin_request(false);
 
         let settlement = match kept.doubt {
             Doubt::Only(xid) if !planted!("proxy-rerun-without-settling") => env
@@ -302,6 +309,10 @@ impl Conversation<'_> {
         }
         standing.is_tied |= !belongings.claim(env).await?;
         standing.is_tied |= kept.lacks_state;
+        handle.activity.lock().detail.presence = Presence::Seated;
+        if !handle.enrolment.is_stored() {
+            peers.enrol(handle).await;
+        }
         self.stand_at(standing).await
     }
 
@@ -355,7 +366,7 @@ impl Conversation<'_> {
         match work {
             Work::Nothing | Work::Reading | Work::Implicit => {}
             Work::Begun(modes) => {
-                env.local.statement_time.set(env.service.time());
+                env.begin_request(false);
                 env.session.settings.borrow_mut().modes = modes;
                 let idle_time = self.link.notes().carried.idle_time;
                 block.enter_late(
@@ -367,6 +378,7 @@ impl Conversation<'_> {
             Work::Failed(modes) => block.enter_failed(modes, None),
             Work::Block { modes, .. } => block.enter_failed(modes, Some(lost())),
         }
+        self.runner.show_pause();
         self.link.notes().carried.untold_loss = is_untold.then_some(work);
         if standing.is_tied {
             env.local.handle.send(Signal::Strand);

@@ -1,0 +1,240 @@
+//! A session keeps its process ID for life, and one that a listing has left out never goes on.
+
+use std::collections::BTreeSet;
+
+use crate::PASSWORD;
+use crate::raw::{Raw, opening, query, startup};
+use crate::stage::{Stage, millis, tell, tell_against, tell_at_the_level_before, within};
+
+const PID: &str = "SELECT pg_backend_pid()";
+
+impl Raw {
+    /// The `application_name` of each row that has this ID.
+    async fn names_of(&mut self, pid: &str) -> String {
+        let names = "coalesce(string_agg(application_name, ','), 'none')";
+        self.value(&format!("SELECT {names} FROM pg_stat_activity WHERE pid = {pid}")).await
+    }
+}
+
+impl Stage {
+    async fn worker(&self) -> (Raw, String) {
+        let mut client = self.client().await;
+        client.say("SET application_name = worker").await;
+        let pid = client.value(PID).await;
+        millis(50).await;
+        (client, pid)
+    }
+}
+
+#[test]
+fn it_is_the_same_after_each_kind_of_move_and_is_listed_once_throughout() {
+    tell_against(&["moved-session-gets-a-new-pid"], async |stage| {
+        let (mut client, pid) = stage.worker().await;
+        for fault in ["drain", "kill", "reset", "freeze"] {
+            let node = client.node().await;
+            let (mut operator, machine) =
+                (stage.direct_to((node + 1) % 3).await, stage.nodes[node].machine);
+            let lose = async {
+                match fault {
+                    "drain" => stage.nodes[node].stop().await,
+                    "kill" => machine.kill(),
+                    "freeze" => machine.pause(),
+                    _ => stage.proxy.machine.link_to(machine).reset_connections(),
+                }
+            };
+            let watch = async {
+                let began = baton_host::now();
+                while began.elapsed().as_secs() < 3 {
+                    assert_eq!(operator.names_of(&pid).await, "worker", "{fault}");
+                }
+            };
+            futures::join!(watch, lose);
+            assert_eq!(client.value(PID).await, pid, "{fault}");
+            client.say("BEGIN; SELECT pg_advisory_xact_lock(7)").await;
+            let holder = "SELECT pid FROM pg_locks WHERE locktype = 'advisory'";
+            assert_eq!(operator.value(holder).await, pid);
+            client.say("COMMIT").await;
+            if fault == "freeze" {
+                machine.resume();
+            }
+            stage.restart_the_dead().await;
+        }
+    });
+}
+
+#[test]
+fn it_is_listed_when_every_node_has_restarted() {
+    tell_against(&["roll-is-not-read"], async |stage| {
+        let (mut client, pid) = stage.worker().await;
+        stage.proxy.machine.pause();
+        stage.lose_all_nodes().await;
+        assert_eq!(stage.direct().await.names_of(&pid).await, "worker");
+        stage.proxy.machine.resume();
+        assert_eq!(client.value(PID).await, pid);
+    });
+}
+
+#[test]
+fn one_that_is_overdue_goes_on_only_if_no_listing_has_left_it_out() {
+    tell_against(&["overdue-session-may-come-back"], async |stage| {
+        for (seconds, is_looked_for) in [(50, true), (70, false), (70, true)] {
+            let (mut client, pid) = stage.worker().await;
+            let node = stage.node_of(&mut client).await;
+            stage.proxy.machine.pause();
+            node.kill();
+            millis(seconds * 1000).await;
+            let lapses = is_looked_for && seconds > 60;
+            if is_looked_for {
+                let listed = stage.direct().await.names_of(&pid).await;
+                assert_eq!(listed, if lapses { "none" } else { "worker" });
+            }
+            stage.proxy.machine.resume();
+            let goes_on = format!("T D({pid}) C Z(I)");
+            assert_eq!(client.say(PID).await, if lapses { "E(57P01) closed" } else { &goes_on });
+            stage.restart_the_dead().await;
+        }
+    });
+}
+
+#[test]
+fn it_is_waited_for_if_its_proxy_is_cut_off_until_its_connection_ends() {
+    tell(async |stage| {
+        let (mut client, pid) = stage.worker().await;
+        let mut operator = stage.direct().await;
+        client.say("BEGIN; LOCK paid").await;
+        stage.nodes.iter().for_each(|it| stage.proxy.machine.link_to(it.machine).cut_both_ways());
+        assert_eq!(operator.value("SELECT count(*) FROM paid").await, "0");
+        millis(50_000).await;
+        let is_absent = format!("SELECT node_id IS NULL FROM pg_stat_activity WHERE pid = {pid}");
+        assert_eq!(operator.value(&is_absent).await, "t");
+        baton_simhost::heal_network();
+        assert_eq!(client.say("COMMIT").await, "E(40001) Z(I)");
+        assert_eq!(client.value(PID).await, pid);
+    });
+}
+
+#[test]
+fn one_that_has_timed_out_behind_a_cut_stays_ended_without_its_node() {
+    tell(async |stage| {
+        let (mut client, pid) = stage.worker().await;
+        let node = stage.node_of(&mut client).await;
+        client.say("SET idle_session_timeout = '10s'").await;
+        stage.proxy.machine.pause();
+        stage.proxy.machine.link_to(node).cut_both_ways();
+        millis(13_000).await;
+        assert_eq!(stage.direct().await.names_of(&pid).await, "none");
+        node.cut_power();
+        millis(1000).await;
+        stage.proxy.machine.resume();
+        assert_eq!(client.say(PID).await, "E(57P01) closed");
+    });
+}
+
+#[test]
+fn it_can_be_ended_long_after_it_has_lost_its_node() {
+    tell(async |stage| {
+        let (mut client, pid) = stage.worker().await;
+        let node = stage.node_of(&mut client).await;
+        stage.proxy.machine.pause();
+        node.kill();
+        millis(20_000).await;
+        let mut operator = stage.direct().await;
+        assert_eq!(operator.value(&format!("SELECT pg_terminate_backend({pid})")).await, "t");
+        assert_eq!(operator.names_of(&pid).await, "none");
+        stage.proxy.machine.resume();
+        assert_eq!(client.say(PID).await, "E(57P01) closed");
+    });
+}
+
+#[test]
+fn signals_and_its_first_key_reach_it_on_any_node() {
+    tell(async |stage| {
+        let mut client = stage.call().await;
+        client.send(&startup("baton")).await;
+        client.authenticate(PASSWORD, None).await.unwrap();
+        let key = loop {
+            if let (b'K', key) = client.receive().await.unwrap() {
+                break key;
+            }
+        };
+        client.replies().await;
+        let pid = i32::from_be_bytes(*key.first_chunk().unwrap());
+        for how in ["key", "function", "function, while it moves"] {
+            stage.lose_node(&mut client).await;
+            let node = stage.node_of(&mut client).await;
+            stage.restart_the_dead().await;
+            client.send(&query("SELECT pg_sleep(100)")).await;
+            millis(100).await;
+            if how == "key" {
+                let other = stage.nodes.iter().find(|it| it.machine != node).unwrap();
+                let mut caller = Raw::connect(other.machine.address(5432)).await;
+                caller.send(&opening(80_877_102, &key)).await;
+                caller.replies().await;
+            } else {
+                let moves = how != "function";
+                if moves {
+                    stage.proxy.machine.pause();
+                    node.kill();
+                    millis(1000).await;
+                }
+                let (mut operator, cancel) =
+                    (stage.direct().await, format!("SELECT pg_cancel_backend({pid})"));
+                let thaw = async {
+                    millis(500).await;
+                    moves.then(|| stage.proxy.machine.resume());
+                };
+                assert_eq!(futures::join!(operator.value(&cancel), thaw).0, "t");
+            }
+            assert!(within(5000, client.replies()).await.ends_with("E(57014) Z(I)"), "{how}");
+        }
+    });
+}
+
+#[test]
+fn no_life_issues_an_id_again() {
+    tell(async |stage| {
+        let (mut pids, mut clients) = (BTreeSet::new(), Vec::new());
+        for round in 0..6 {
+            for _ in 0..6 {
+                let (client, pid) = stage.worker().await;
+                assert!(pids.insert(pid));
+                clients.push(client);
+            }
+            stage.nodes[round % 3].machine.kill();
+            stage.restart_the_dead().await;
+        }
+        let mut now = BTreeSet::new();
+        for client in &mut clients {
+            now.insert(client.value(PID).await);
+        }
+        assert_eq!(now, pids);
+    });
+}
+
+#[test]
+fn a_session_from_before_finalize_keeps_its_id_and_is_listed_from_then_on() {
+    tell_at_the_level_before(async |stage| {
+        let (mut client, _) = stage.worker().await;
+        stage.proxy.machine.set_releases_ahead(0);
+        baton_simhost::Machine::current().set_releases_ahead(0);
+        stage.cluster.storage.kill();
+        stage.cluster.storage.set_releases_ahead(0);
+        baton_testbed::Cluster::on(stage.cluster.storage, 8192, Default::default(), |it| it);
+        millis(3000).await;
+        for node in &stage.nodes {
+            node.stop().await;
+            node.machine.set_releases_ahead(0);
+            stage.restart_the_dead().await;
+        }
+        let pid = client.value(PID).await;
+        let (address, secret) = (stage.cluster.storage_address(), baton_testbed::secret());
+        let storage = baton_storage::Storage::connect(&address, &secret).await.unwrap();
+        baton_membership::finalize(&storage).await.unwrap();
+        millis(1000).await;
+        stage.proxy.machine.pause();
+        stage.lose_all_nodes().await;
+        assert_eq!(stage.direct().await.names_of(&pid).await, "worker");
+        stage.proxy.machine.resume();
+        assert_eq!(client.value(PID).await, pid);
+    });
+}

@@ -1,0 +1,82 @@
+//! Deals out process IDs.
+//!
+//! Each member has a *lane* of IDs that no other member issues, and goes round it. A session takes its ID
+//! along when it moves, so whoever issues one first looks for it on the [roll](super::roll).
+
+use baton_model::{Level, LifeId, MAX_MEMBERS, Member, NodeId};
+
+/// Below level 3 a lane goes by the node's ID, since release 0.8 finds a session's node that way.
+const NODE_LANE: i32 = 1_000_000;
+/// From then on it goes by the member's slot. Those lanes lie above what nodes with IDs up to 1,072 have issued.
+const FIRST_OF_SLOTS: i32 = 1 << 30;
+const SLOT_LANE: i32 = FIRST_OF_SLOTS / MAX_MEMBERS as i32;
+/// The golden ratio's share of 2^32. Its multiples stay as far from each other as any can.
+const GOLDEN: u32 = 0x9E37_79B9;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Lane {
+    first: i32,
+    len: i32,
+    /// Each life starts somewhere else, since tables and operators may still have its forerunners' IDs.
+    life: LifeId,
+}
+
+#[derive(Default)]
+pub(super) struct Pids(Option<(Lane, i32)>);
+
+fn first_of_node(node: NodeId) -> i32 {
+    i32::from(node.0) % (i32::MAX / NODE_LANE) * NODE_LANE + 1
+}
+
+impl Lane {
+    pub fn of(member: &Member, level: Level) -> Self {
+        let (first, len) = match level < Level::THIRD {
+            true => (first_of_node(member.node), NODE_LANE - 1),
+            false => (FIRST_OF_SLOTS + i32::from(member.slot.0) * SLOT_LANE, SLOT_LANE),
+        };
+        Self { first, len, life: member.life }
+    }
+
+    pub fn has(self, pid: i32) -> bool {
+        pid >= self.first && pid - self.first < self.len
+    }
+
+    fn start(self) -> i32 {
+        ((u64::from(self.life.0.wrapping_mul(GOLDEN)) * self.len as u64) >> u32::BITS) as i32
+    }
+}
+
+impl Pids {
+    pub fn next(&mut self, lane: Lane) -> i32 {
+        let at = match self.0 {
+            Some((last, at)) if last == lane => (at + 1) % lane.len,
+            _ => lane.start(),
+        };
+        self.0 = Some((lane, at));
+        lane.first + at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lane(slot: i32, life: u32) -> Lane {
+        Lane { first: FIRST_OF_SLOTS + slot * SLOT_LANE, len: SLOT_LANE, life: LifeId(life) }
+    }
+
+    #[test]
+    fn a_hundred_lives_in_one_slot_repeat_no_id_in_their_first_50_000_sessions() {
+        let mut starts = Vec::from_iter((1..=100).map(|life| Pids::default().next(lane(0, life))));
+        starts.sort_unstable();
+        assert!(starts.windows(2).all(|pair| pair[1] - pair[0] > 50_000));
+    }
+
+    #[test]
+    fn the_last_lane_wraps_round() {
+        let last = lane(MAX_MEMBERS as i32 - 1, 1);
+        let mut pids = Pids(Some((last, SLOT_LANE - 2)));
+        assert_eq!([pids.next(last), pids.next(last)], [i32::MAX, last.first]);
+        assert!(last.has(i32::MAX) && !last.has(last.first - 1) && !last.has(i32::MIN));
+    }
+}

@@ -1,0 +1,227 @@
+//! Keeps each session behind a proxy on the stored *roll*, from its log-in to its end. From level 3.
+//!
+//! So it is listed while it is on no node, whichever nodes have died, and nobody else gets its process ID.
+//! A move changes nothing here. The rule is that **a session which a listing has left out never goes on:**
+//!
+//! - One that ends is struck off before its node stops listing it, and is not resumed without its entry.
+//! - One that is [overdue](super::roster) *lapses*: whoever would leave it out first stores its ending. Until
+//!   somebody does, it may still come back. So time decides only how long it is waited for.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use baton_host::{planted, sleep, timeout};
+use baton_model::{Level, NodeId};
+use baton_transactions::{Error, Result, RollChange};
+use baton_values::Oid;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::pids::Lane;
+use super::{Activity, Handle, Peers, Whereabouts, Which};
+
+/// How long a session's start or end waits for its entry, which is then seen to in the background.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// An entry is rewritten no more often, however often its session changes its `application_name`.
+const REWRITE_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct RollEntry {
+    /// A copy of the database has the original's entries, but none of its sessions.
+    cluster: u64,
+    pid: i32,
+    origin: u64,
+    role: Oid,
+    database: Oid,
+    client: Option<SocketAddr>,
+    connected: i64,
+    application: String,
+}
+
+/// How far one node has seen to a session's entry.
+#[derive(Default)]
+pub(crate) struct Enrolment {
+    is_stored: AtomicBool,
+    is_struck_off: AtomicBool,
+    is_being_rewritten: AtomicBool,
+}
+
+impl Enrolment {
+    pub fn is_stored(&self) -> bool {
+        self.is_stored.load(SeqCst)
+    }
+}
+
+impl From<RollEntry> for Activity {
+    fn from(entry: RollEntry) -> Self {
+        let RollEntry { pid, origin, role, database, client, connected, application, .. } = entry;
+        Self {
+            pid,
+            node: NodeId::default(),
+            origin,
+            role,
+            database,
+            client,
+            connected,
+            phase_started: connected,
+            application,
+            ..Self::default()
+        }
+    }
+}
+
+impl Peers {
+    pub fn has_roll(&self) -> bool {
+        self.life.view().level >= Level::THIRD
+    }
+
+    fn entry_of(&self, session: &Handle) -> RollEntry {
+        let activity = session.activity.lock();
+        let Activity { pid, origin, role, database, client, connected, .. } = *activity;
+        let (cluster, application) = (self.life.database(), activity.application.clone());
+        RollEntry { cluster, pid, origin, role, database, client, connected, application }
+    }
+
+    fn decode_entry(&self, stored: &[u8]) -> Option<RollEntry> {
+        baton_wire::decode(stored).ok().filter(|it: &RollEntry| it.cluster == self.life.database())
+    }
+
+    /// As rows of sessions that are on no node.
+    pub async fn enrolled(&self, which: Which) -> Result<Vec<Activity>> {
+        let pids = match which {
+            _ if !self.has_roll() || planted!("roll-is-not-read") => return Ok(Vec::new()),
+            Which::Pid(..=0) => return Ok(Vec::new()),
+            Which::Pid(pid) => pid..=pid,
+            _ => 0..=i32::MAX,
+        };
+        let stored = self.database.read_roll(pids).await?;
+        let entries = stored.iter().filter_map(|it| self.decode_entry(it));
+        Ok(entries.map(Activity::from).filter(|it| which.includes(it)).collect())
+    }
+
+    /// One that no session has, on this node or any other.
+    pub async fn new_pid(&self) -> i32 {
+        loop {
+            let pid = self.sessions.next_pid(Lane::of(self.life.member(), self.life.view().level));
+            // An operator must get in though the roll is damaged.
+            if self.enrolled(Which::Pid(pid)).await.unwrap_or_default().is_empty() {
+                return pid;
+            }
+        }
+    }
+
+    /// Runs `work` to its end, but waits only so long for it.
+    async fn soon(self: &Arc<Self>, work: impl AsyncFnOnce(&Self) -> Result<()> + 'static) {
+        let (peers, (done, ended)) = (self.clone(), oneshot::channel::<()>());
+        self.life.spawn(async move {
+            if let Err(error) = work(&peers).await {
+                tracing::debug!(%error, "the roll of sessions could not be changed");
+            }
+            drop(done);
+        });
+        let _goes_on = timeout(PATIENCE, ended).await;
+    }
+
+    /// Call this before the session's proxy is given its ticket. On a full disk it goes on without an entry.
+    pub async fn enrol(self: &Arc<Self>, session: &Arc<Handle>) {
+        if self.has_roll() && !self.database.lacks_room() {
+            let session = session.clone();
+            self.soon(async move |peers| peers.store_entry(&session, true).await).await;
+        }
+    }
+
+    async fn store_entry(&self, session: &Handle, may_add: bool) -> Result<()> {
+        let (entry, is_ours) = (self.entry_of(session), std::cell::Cell::new(false));
+        let change = |stored: Option<&[u8]>| {
+            let stored = stored.and_then(|it| self.decode_entry(it));
+            is_ours.set(stored.as_ref().map_or(may_add, |it| it.origin == entry.origin));
+            let is_over = session.enrolment.is_struck_off.load(SeqCst);
+            if !is_ours.get() || is_over || stored.as_ref() == Some(&entry) {
+                return RollChange::Keep;
+            }
+            let mut encoded = Vec::new();
+            baton_wire::encode(&entry, &mut encoded);
+            RollChange::Put(encoded)
+        };
+        self.database.change_roll(entry.pid, change).await?;
+        session.enrolment.is_stored.fetch_or(is_ours.get(), SeqCst);
+        Ok(())
+    }
+
+    /// For a session that is being resumed, and that may or may not have been told that it `was_enrolled`.
+    /// Says whether it may go on.
+    pub async fn answer_roll(&self, session: &Handle, was_enrolled: bool) -> Result<bool> {
+        let origin = session.activity.lock().origin;
+        let Some(entry) = self.enrolled(Which::Pid(session.key.pid)).await?.pop() else {
+            return Ok(!was_enrolled || planted!("roll-is-not-read"));
+        };
+        let is_own = entry.origin == origin;
+        if is_own {
+            session.enrolment.is_stored.store(true, SeqCst);
+            session.activity.lock().application = entry.application;
+        }
+        Ok(is_own)
+    }
+
+    /// Enrols the sessions that began before the cluster had a roll.
+    pub(super) async fn enrol_all(self: Arc<Self>) {
+        let mut sessions = self.sessions.all();
+        sessions.retain(|it| it.is_resumable() && !it.is_arriving());
+        futures::future::join_all(sessions.iter().map(|it| self.enrol(it))).await;
+    }
+
+    /// Call this when a session's `application_name` has changed.
+    pub fn rewrite_entry(self: &Arc<Self>, session: &Arc<Handle>) {
+        let Enrolment { is_being_rewritten, .. } = &session.enrolment;
+        if !session.enrolment.is_stored() || is_being_rewritten.swap(true, SeqCst) {
+            return;
+        }
+        let (peers, session) = (self.clone(), session.clone());
+        self.life.spawn(async move {
+            let name = peers.entry_of(&session).application;
+            let _keeps_its_old_name = peers.store_entry(&session, false).await;
+            sleep(REWRITE_PERIOD).await;
+            session.enrolment.is_being_rewritten.store(false, SeqCst);
+            if peers.entry_of(&session).application != name {
+                peers.rewrite_entry(&session);
+            }
+        });
+    }
+
+    async fn remove_entry(&self, pid: i32, origin: u64) -> Result<()> {
+        let change = |stored: Option<&[u8]>| match stored.and_then(|it| self.decode_entry(it)) {
+            Some(other) if other.origin != origin => RollChange::Keep,
+            _ => RollChange::Remove,
+        };
+        self.database.change_roll(pid, change).await
+    }
+
+    /// For a session that is over, while it is still listed here.
+    pub async fn strike_off(self: &Arc<Self>, session: &Handle) {
+        session.enrolment.is_struck_off.store(true, SeqCst);
+        let (pid, origin) = (session.key.pid, session.activity.lock().origin);
+        if self.has_roll() {
+            self.soon(async move |peers| peers.remove_entry(pid, origin).await).await;
+        }
+    }
+
+    /// Keeps sessions, given by their process IDs and origins, from ever being resumed. One that is on
+    /// a node goes on there until it is signalled.
+    pub async fn end_for_good(self: &Arc<Self>, sessions: Vec<(i32, u64)>) -> Result<()> {
+        // The asker may be such a session, or be cancelled, and so stop waiting.
+        let (peers, (done, ended)) = (self.clone(), oneshot::channel());
+        let ending = async move {
+            peers.database.store_endings(&Vec::from_iter(sessions.iter().map(|it| it.1))).await?;
+            sessions.iter().for_each(|it| peers.tell_keepers(Whereabouts::Ended(it.1)));
+            let enrolled = sessions.iter().filter(|_| peers.has_roll());
+            try_join_all(enrolled.map(|&(pid, origin)| peers.remove_entry(pid, origin))).await?;
+            Ok(())
+        };
+        self.life.spawn(async move { drop(done.send(ending.await)) });
+        ended.await.unwrap_or(Err(Error::Evicted))
+    }
+}
