@@ -6,17 +6,7 @@ Each entry records one design decision or one measurement: the problem, what was
 
 ## Measurements
 
-- [An attack on additions](attack-on-additions.md)
-- [An attack on reservable columns, folding in any order, and lines](attack-on-reservable-columns-and-lines.md)
-- [An attack on the block servers](attack-on-block-servers.md)
-- [An attack on posts and lock groups](attack-on-posts-and-groups.md)
-- [An attack on short holds and the session](attack-on-replies.md)
-- [An attack on storage, the formats and the shared check](attack-on-storage-and-formats.md)
-- [Statistics, and plans for values](statistics.md)
 - [Ten month-end reports](month-end-reports.md)
-- [Spilling](spilling.md)
-- [Backup](backup.md)
-- [The archive, and backups in parts](archive.md)
 - [The baseline](baseline.md)
 - [Throughput, as measured before 0.7.0](measured-throughput.md)
 - [Pauses, as measured before 0.7.0](measured-pauses.md)
@@ -72,6 +62,8 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Sequences in time order](sequences.md)
 - [What a dead node leaves behind](vacuum.md)
 - [Costs that grew too fast](growing-costs.md)
+- [One time for the cluster](cluster-time.md)
+- [One sequence for every update](one-update.md)
 
 ## Hot rows
 
@@ -94,6 +86,7 @@ Each entry records one design decision or one measurement: the problem, what was
 
 - [Throughput with many connections](throughput.md)
 - [Where a transaction's time goes](processor-time.md)
+- [Counting instructions in CI](counting-instructions.md)
 
 ## Sessions, the proxy and security
 
@@ -107,6 +100,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Signing TLS handshakes on other threads](tls-handshakes.md)
 - [Encrypting the cluster's own traffic](wire-encryption.md)
 - [What a panic costs](panics.md)
+- [Encrypting receipts](encrypted-receipts.md)
 
 ## SQL
 
@@ -138,6 +132,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Levels, so that an upgrade needs no stop](levels.md)
 - [Rehearsing an upgrade, and replacing the secret](rehearsing-upgrades.md)
 - [Checking an earlier release's rows beside the clients](upgrading-beside-clients.md)
+- [Rolling past a changed result](changed-results.md)
 
 ## Tests and audits
 
