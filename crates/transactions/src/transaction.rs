@@ -400,10 +400,10 @@ impl Transaction {
         writes.spans.add(span, self.node().config.max_spans);
     }
 
-    /// False only if it has no lock on the row, and no addition to it.
+    /// False only if it has no lock on the row, and has neither posted it nor added to it.
     pub(crate) fn may_hold(&self, tree: Tree, key: &[u8]) -> bool {
         self.0.writes.borrow().spans.0.iter().any(|span| span.has(tree, key))
-            || self.0.posts.borrow().has_added_to(tree, key)
+            || self.0.posts.borrow().may_have_changed(tree, key)
                 && !baton_host::planted!("adder-joins-its-line-unseen")
             || self.0.groups.borrow().iter().any(|(_, group)| group.row.has(tree, key))
     }

@@ -67,6 +67,11 @@ impl Posts {
         changes.any(|(posted, change)| posted == key && matches!(change, Posted::Add(_)))
     }
 
+    /// Whether it has changed the key's cell, or may have.
+    pub fn may_have_changed(&self, tree: Tree, key: &[u8]) -> bool {
+        self.to(tree).flat_map(Sent::keys).any(|posted| posted == key)
+    }
+
     /// The last post is an addition, and is undone and ended along with its row's others since this step.
     /// So are the two before it with each other, unless a boundary separates them.
     pub(super) fn forget_joined(&mut self, since: u64, boundaries: &Boundaries) {
@@ -166,7 +171,7 @@ impl Transaction {
         let (writes, posts) = (self.0.writes.borrow(), self.0.posts.borrow());
         let is_new = writes.is_small()
             && !writes.spans.0.iter().any(|span| span.has(tree, key))
-            && !posts.to(tree).flat_map(Sent::keys).any(|posted| posted == key);
+            && !posts.may_have_changed(tree, key);
         is_new || planted!("rule-24-own-key-posted-again")
     }
 

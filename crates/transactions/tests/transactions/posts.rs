@@ -76,6 +76,27 @@ fn a_posted_insert_is_seen_by_its_sender_alone_and_keeps_its_key() {
 }
 
 #[test]
+fn a_sender_does_not_queue_behind_those_who_wait_for_its_own_row() {
+    catches(&["adder-joins-its-line-unseen"], async |cluster| {
+        let Parties { sender, .. } = hot_edge(&cluster).await;
+        assert_eq!(sender.insert(NEW, 1).await, DONE);
+        let mut waiting = Vec::new();
+        // The line is kept on its first waiter's node, which has a hint of it once another node has joined.
+        let own = cluster.nodes.iter().position(|it| it.machine == sender.machine).unwrap();
+        for node in [own, own, own + 1, own + 2] {
+            let rival = cluster.client(node).await;
+            rival.begin(Isolation::ReadCommitted);
+            waiting.push((rival.insert(NEW, 2).blocks().await, rival));
+        }
+        assert_eq!(timeout(millis(200), sender.set(NEW, 3)).await.ok(), Some(Ok(Found::Row(()))));
+        sender.commit().await.unwrap();
+        for (insert, _rival) in waiting {
+            assert!(matches!(insert.await, Ok(Inserted::Duplicate(it)) if number(&it.value) == 3));
+        }
+    });
+}
+
+#[test]
 fn a_run_of_rows_is_posted_up_to_its_first_duplicate() {
     catches(&[], async |cluster| {
         let Parties { holder, sender, .. } = hot_edge(&cluster).await;
