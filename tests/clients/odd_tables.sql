@@ -13,7 +13,7 @@ ALTER TABLE typed DROP gone;
 CREATE TABLE large (id int PRIMARY KEY, version int, body text, other text);
 CREATE TABLE large_full (LIKE large INCLUDING ALL);
 CREATE TABLE large_key (id text PRIMARY KEY, version int);
-ALTER TABLE large ALTER body SET STORAGE EXTERNAL, ALTER other SET STORAGE EXTERNAL;
+ALTER TABLE large ALTER body SET STORAGE EXTERNAL, ALTER other SET STORAGE EXTERNAL, ALTER other SET COMPRESSION pglz;
 ALTER TABLE large_full ALTER body SET STORAGE EXTERNAL, REPLICA IDENTITY FULL;
 ALTER TABLE large_key ALTER id SET STORAGE EXTERNAL;
 CREATE TABLE keyless (amount numeric, doc json, body text);

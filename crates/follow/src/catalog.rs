@@ -1,5 +1,6 @@
 //! What a database says of its tables.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
 use baton_pgoutput::Oid;
@@ -7,6 +8,8 @@ use baton_pgoutput::Oid;
 use crate::Result;
 use crate::client::Connection;
 use crate::sql::{IS_USERS, Name, literal, parse};
+
+const FIRST_USER_OID: Oid = 16_384;
 
 /// A table of the source's that holds rows itself.
 #[derive(Clone, Debug)]
@@ -82,68 +85,79 @@ impl Listed {
     }
 }
 
+async fn base_type(server: &mut Connection, mut oid: String) -> Result<Name> {
+    loop {
+        let sql = format!(
+            "SELECT (SELECT nspname FROM pg_catalog.pg_namespace n WHERE n.oid = typnamespace), typname, typbasetype
+             FROM pg_catalog.pg_type WHERE oid = {oid}"
+        );
+        match server.one(&sql).await? {
+            [schema, name, base] if base == "0" => return Ok(Name { schema, name }),
+            [.., base] => oid = base,
+        }
+    }
+}
+
 impl Shape {
     /// `None` if there is no such table.
     pub async fn read(server: &mut Connection, table: &Name) -> Result<Option<Self>> {
+        let sql = format!("SELECT coalesce(pg_catalog.to_regclass({})::oid, 0)", literal(table));
+        let [oid] = server.one(&sql).await?;
+        Ok(Self::of(server, &format!("= {oid}")).await?.remove(table))
+    }
+
+    /// Use this for many tables, since a query of Baton's catalogs may take as long for one as for all.
+    pub async fn read_all(server: &mut Connection) -> Result<BTreeMap<Name, Self>> {
+        Self::of(server, &format!(">= {FIRST_USER_OID}")).await
+    }
+
+    /// `chosen` is a condition on their OIDs.
+    async fn of(server: &mut Connection, chosen: &str) -> Result<BTreeMap<Name, Self>> {
         let sql = format!(
-            "SELECT oid FROM pg_catalog.pg_class
-             WHERE oid = pg_catalog.to_regclass({}) AND relkind IN ('r', 'p')",
-            literal(table)
+            "SELECT attrelid, attnum, attname, atttypid, atttypmod, attnotnull, attgenerated, attidentity
+             FROM pg_catalog.pg_attribute WHERE attrelid {chosen} AND attnum > 0 AND NOT attisdropped ORDER BY attnum"
         );
-        let Some([oid]) = server.rows(&sql).await?.pop() else { return Ok(None) };
-        let mut shape = Self::default();
-        let types = "pg_catalog.pg_type t JOIN pg_catalog.pg_namespace n ON n.oid = t.typnamespace";
-        let sql = format!(
-            "SELECT a.attnum, a.attname, a.atttypmod, a.attnotnull, a.attgenerated, a.attidentity,
-                 n.nspname, t.typname, t.typbasetype
-             FROM pg_catalog.pg_attribute a, {types}
-             WHERE a.attrelid = {oid} AND a.attnum > 0 AND NOT a.attisdropped AND t.oid = a.atttypid
-             ORDER BY a.attnum"
-        );
-        let mut never_null = Vec::new();
-        for row in server.rows(&sql).await? {
-            let [
-                number,
-                column,
-                modifier,
-                not_null,
-                generated,
-                identity,
-                mut schema,
-                mut name,
-                mut base,
-            ] = row;
-            while base != "0" {
-                let sql = format!(
-                    "SELECT n.nspname, t.typname, t.typbasetype FROM {types} WHERE t.oid = {base}"
-                );
-                [schema, name, base] = server.one(&sql).await?;
+        let (mut shapes, mut types, mut never_null) =
+            (BTreeMap::<_, Self>::new(), BTreeMap::new(), BTreeMap::new());
+        for [table, number, name, ty, modifier, not_null, generated, identity] in
+            server.rows(&sql).await?
+        {
+            if !types.contains_key(&ty) {
+                types.insert(ty.clone(), base_type(server, ty.clone()).await?);
             }
             let kind = match (&*generated, &*identity) {
                 ("", "a") => Kind::Identity,
                 ("", _) => Kind::Plain,
                 _ => Kind::Generated,
             };
-            never_null.extend((not_null == "t").then(|| (number, column.clone())));
-            let ty = Type { name: Name { schema, name }, modifier: parse(&modifier)? };
-            shape.columns.push(Column { name: column, ty, kind });
+            never_null.extend((not_null == "t").then(|| ((table.clone(), number), name.clone())));
+            let ty = Type { name: types[&ty].clone(), modifier: parse(&modifier)? };
+            shapes.entry(table).or_default().columns.push(Column { name, ty, kind });
         }
         let sql = format!(
-            "SELECT indkey, indnkeyatts, indisvalid AND indimmediate AND indpred IS NULL
-             FROM pg_catalog.pg_index WHERE indrelid = {oid} AND indisunique
-             ORDER BY indisprimary DESC, indexrelid"
+            "SELECT indrelid, indkey, indnkeyatts, indisvalid AND indimmediate AND indpred IS NULL
+             FROM pg_catalog.pg_index WHERE indrelid {chosen} AND indisunique ORDER BY indisprimary DESC, indexrelid"
         );
-        for [numbers, count, is_whole] in server.rows(&sql).await? {
-            let named = |number| Some(never_null.iter().find(|it| it.0 == number)?.1.clone());
+        for [table, numbers, count, is_whole] in server.rows(&sql).await? {
+            let named = |number: &str| never_null.get(&(table.clone(), number.to_owned())).cloned();
             let columns: Option<_> = numbers.split(' ').take(parse(&count)?).map(named).collect();
-            shape.unique.push(columns.filter(|_| is_whole == "t"));
+            shapes.entry(table).or_default().unique.push(columns.filter(|_| is_whole == "t"));
         }
         let sql = format!(
-            "SELECT tgname FROM pg_catalog.pg_trigger
-             WHERE tgrelid = {oid} AND tgenabled IN ('A', 'R') AND NOT tgisinternal"
+            "SELECT tgrelid, tgname FROM pg_catalog.pg_trigger
+             WHERE tgrelid {chosen} AND tgenabled IN ('A', 'R') AND NOT tgisinternal"
         );
-        shape.triggers = server.rows(&sql).await?.into_iter().map(|[name]| name).collect();
-        Ok(Some(shape))
+        for [table, name] in server.rows(&sql).await? {
+            shapes.entry(table).or_default().triggers.push(name);
+        }
+        let sql = format!(
+            "SELECT oid, (SELECT nspname FROM pg_catalog.pg_namespace n WHERE n.oid = relnamespace), relname
+             FROM pg_catalog.pg_class WHERE oid {chosen} AND relkind IN ('r', 'p')"
+        );
+        let named = |[oid, schema, name]: [String; 3]| {
+            (Name { schema, name }, shapes.remove(&oid).unwrap_or_default())
+        };
+        Ok(server.rows(&sql).await?.into_iter().map(named).collect())
     }
 
     /// The sets of columns that each name one row.

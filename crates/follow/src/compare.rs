@@ -9,11 +9,11 @@ use std::hash::{BuildHasher, RandomState};
 
 use futures::future::try_join_all;
 
-use crate::catalog::{self, Listed, Shape};
+use crate::catalog::{self, Listed};
 use crate::client::{Connection, Purpose};
 use crate::source::Snapshot;
 use crate::sql::{abridged, list, literal, quote};
-use crate::table::{Described, Table};
+use crate::table::{Shapes, Table};
 use crate::{Failure, Follower, Result, schema};
 
 const BUCKETS: usize = 1 << 16;
@@ -153,7 +153,9 @@ impl Moment {
         follower: &Follower,
         is_wanted: impl Fn(&Listed) -> bool,
     ) -> Result<Verdict> {
-        let [mut source, _] = self.enter(follower).await?;
+        let [mut source, mut target] = self.enter(follower).await?;
+        let mut shapes = Shapes::read(&mut source, &mut target).await?;
+        shapes.target.values_mut().for_each(|shape| shape.triggers.clear());
         let tables =
             Vec::from_iter(catalog::tables(&mut source).await?.into_iter().filter(is_wanted));
         let (left, verdict) = (RefCell::new(tables.iter()), RefCell::new(Verdict::default()));
@@ -161,7 +163,7 @@ impl Moment {
         let work = async |_| {
             let [mut source, mut target] = self.enter(follower).await?;
             while let Some(table) = next() {
-                let ending = compare(&mut source, &mut target, table).await;
+                let ending = compare(&mut source, &mut target, &shapes, table).await;
                 let (rows, difference) =
                     ending.map_err(|it| it.during(format_args!("comparing {}", table.name)))?;
                 // Its lock would hold up the source's DDL, and everything behind that.
@@ -191,19 +193,16 @@ impl Moment {
 async fn compare(
     source: &mut Connection,
     target: &mut Connection,
+    shapes: &Shapes,
     listed: &Listed,
 ) -> Result<(u64, Option<String>)> {
     if !listed.hold(source).await? {
         return Err(Failure::passing("the source has truncated or altered it since the snapshot"));
     }
-    let (described, shape) =
-        (Described::read(source, listed).await?, Shape::read(target, &listed.name).await?);
-    let reading =
-        match Table::new(&described, shape.map(|it| Shape { triggers: Vec::new(), ..it }).as_ref())
-        {
-            Ok(table) => Reading::new(&table),
-            Err(difference) => return Ok((0, Some(difference.to_string()))),
-        };
+    let reading = match shapes.table(listed) {
+        Ok(table) => Reading::new(&table),
+        Err(difference) => return Ok((0, Some(difference.to_string()))),
+    };
     let buckets: [_; 2] =
         futures::try_join!(reading.buckets(source), reading.buckets(target))?.into();
     let [ours, theirs] = buckets.each_ref().map(|all| all.iter().map(|it| it.rows).sum::<u64>());

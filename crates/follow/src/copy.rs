@@ -10,13 +10,13 @@ use std::time::Duration;
 use baton_pgoutput::{Lsn, Oid};
 use futures::future::try_join_all;
 
-use crate::catalog::{self, Listed, Shape};
+use crate::catalog::{self, Listed};
 use crate::client::{Connection, Purpose};
 use crate::failure::stop;
 use crate::progress::{Phase, Progress};
 use crate::source::{self, Snapshot};
 use crate::sql::{Name, list, literal, parse};
-use crate::table::{Described, Table};
+use crate::table::{Shapes, Table};
 use crate::{Failure, Follower, Outage, Result};
 
 /// 16 MiB, in PostgreSQL's usual blocks.
@@ -66,16 +66,14 @@ async fn snapshot(
 }
 
 /// Empties the tables whose copy was left unfinished, and returns the others.
-async fn clear(target: &mut Connection) -> Result<Vec<Oid>> {
+async fn clear(target: &mut Connection, shapes: &Shapes) -> Result<Vec<Oid>> {
     let sql = "SELECT source_oid, schema_name, table_name, copied_at FROM baton_follow.tables";
     let mut finished = Vec::new();
     for [oid, schema, name, copied_at] in target.rows(sql).await? {
         let name = Name { schema, name };
         if !copied_at.is_empty() {
             finished.push(parse(&oid)?);
-        } else if Shape::read(target, &name).await?.is_some()
-            && !catalog::is_empty(target, &name).await?
-        {
+        } else if shapes.target.contains_key(&name) && !catalog::is_empty(target, &name).await? {
             let sql =
                 format!("SELECT FROM pg_constraint WHERE confrelid = {}::regclass", literal(&name));
             let verb = if target.run(&sql).await? == 0 { "TRUNCATE" } else { "DELETE FROM" };
@@ -85,12 +83,13 @@ async fn clear(target: &mut Connection) -> Result<Vec<Oid>> {
     Ok(finished)
 }
 
-async fn job(source: &mut Connection, target: &mut Connection, listed: Listed) -> Result<Job> {
-    let Listed { oid, name, .. } = &listed;
-    let table = Table::new(
-        &Described::read(source, &listed).await?,
-        Shape::read(target, name).await?.as_ref(),
-    )?;
+async fn job(
+    source: &mut Connection,
+    target: &mut Connection,
+    shapes: &Shapes,
+    listed: Listed,
+) -> Result<Job> {
+    let (table, Listed { oid, name, .. }) = (shapes.table(&listed)?, &listed);
     if !catalog::is_empty(target, name).await? {
         stop!("{name} has yet to be copied, and has rows on the target");
     }
@@ -111,11 +110,12 @@ pub async fn copy(follower: &Follower, progress: &mut Progress) -> Result<()> {
     let (mut target, mut jobs) = (follower.writer(None).await?, Vec::new());
     target.run("BEGIN").await?;
     progress.store(&mut target).await?;
-    let finished = clear(&mut target).await?;
+    let shapes = Shapes::read(&mut source, &mut target).await?;
+    let finished = clear(&mut target, &shapes).await?;
     for listed in
         catalog::tables(&mut source).await?.into_iter().filter(|it| !finished.contains(&it.oid))
     {
-        jobs.push(job(&mut source, &mut target, listed).await?);
+        jobs.push(job(&mut source, &mut target, &shapes, listed).await?);
     }
     target.run("COMMIT").await?;
     drop((source, target));

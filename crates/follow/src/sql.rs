@@ -10,7 +10,7 @@ pub const IS_USERS: &str =
     "n.nspname !~ '^pg_' AND n.nspname NOT IN ('information_schema', 'baton_follow')";
 
 /// A name in a schema. It is displayed as SQL.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
     pub schema: String,
     pub name: String,

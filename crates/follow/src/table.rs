@@ -1,5 +1,7 @@
 //! A table of the source's matched with the target's, and the statements that write to it.
 
+use std::collections::BTreeMap;
+
 use baton_pgoutput::{Datum, Oid};
 use bytes::BufMut;
 
@@ -61,15 +63,26 @@ pub struct Statement {
 
 pub type Row<'a> = Vec<Datum<'a>>;
 
-impl Described {
-    pub async fn read(source: &mut Connection, table: &Listed) -> Result<Self> {
-        let Some(Shape { columns, .. }) = Shape::read(source, &table.name).await? else {
-            return Err(crate::Failure::passing(format!(
-                "{} has just been dropped or renamed",
-                table.name
-            )));
-        };
-        Ok(Self { oid: table.oid, name: table.name.clone(), columns, key: None })
+/// All tables of both sides.
+pub struct Shapes {
+    source: BTreeMap<Name, Shape>,
+    pub target: BTreeMap<Name, Shape>,
+}
+
+impl Shapes {
+    /// The source must be read at the snapshot at which its tables are listed.
+    pub async fn read(source: &mut Connection, target: &mut Connection) -> Result<Self> {
+        let (source, target) =
+            futures::try_join!(Shape::read_all(source), Shape::read_all(target))?;
+        Ok(Self { source, target })
+    }
+
+    pub fn table(&self, Listed { oid, name, .. }: &Listed) -> Result<Table> {
+        let columns = self.source[name].columns.clone();
+        Table::new(
+            &Described { oid: *oid, name: name.clone(), columns, key: None },
+            self.target.get(name),
+        )
     }
 }
 

@@ -59,6 +59,9 @@ async fn lag(source: &mut Connection, standing: &Standing, rate: f64) -> Result<
         let age = (parse::<i64>(&now)? - time.unix_micros()).max(0) as f64 / 1e6;
         line += &format!("; the last committed there {age:.2} s ago");
     }
+    if let count @ 1.. = standing.uncommitted.get() {
+        line += &format!("; {count} rows into a large one");
+    }
     Ok(line)
 }
 

@@ -47,6 +47,8 @@ pub struct Standing {
     pub transactions: Cell<u64>,
     /// The end of the last transaction that was applied, and the time of its commit.
     pub last: Cell<Option<(Lsn, Time)>>,
+    /// How many changes of a huge transaction are written, while one is open.
+    pub uncommitted: Cell<usize>,
     /// Someone waits for a position, so the source is asked for its own at once.
     is_awaited: Cell<bool>,
     /// Told once the slot is being read, and has no gap.
@@ -55,11 +57,12 @@ pub struct Standing {
 
 impl Standing {
     pub fn new(progress: &Progress) -> Self {
-        let (transactions, last, is_awaited, started) = Default::default();
+        let (transactions, last, uncommitted, is_awaited, started) = Default::default();
         Self {
             position: watch::Sender::new(progress.position),
             transactions,
             last,
+            uncommitted,
             is_awaited,
             started,
         }
@@ -327,7 +330,9 @@ impl Applier<'_> {
             self.write_in_order(&mut target, &piece.changes)
                 .await
                 .map_err(|it| self.stopped_by(it))?;
+            self.standing.uncommitted.update(|count| count + piece.changes.len());
             if !piece.ends.is_empty() {
+                self.standing.uncommitted.take();
                 return self.commit(target, self.standing.position(), &piece.ends).await;
             }
             piece = batches.recv().await.expect("the stream ends only between transactions");

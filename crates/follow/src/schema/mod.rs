@@ -16,13 +16,13 @@ use self::outline::Outline;
 pub use self::outline::{altered_tables, new_differences};
 pub use self::script::Stage;
 use self::script::Step;
-use crate::catalog::{self, Listed, Shape};
+use crate::catalog;
 use crate::client::{Connection, Purpose};
 use crate::failure::stop;
 use crate::progress::Progress;
 use crate::source::{self, Snapshot};
 use crate::sql::{abridged, list, literal};
-use crate::table::{Described, Table};
+use crate::table::Shapes;
 use crate::{Failure, Follower, Goal, Outage, Result};
 
 /// What a statement gets when it names something that an earlier one has failed to make.
@@ -113,13 +113,14 @@ impl Trial<'_> {
         Ok(())
     }
 
-    async fn table(&mut self, source: &mut Connection, table: &Listed) -> Result<()> {
-        let described = Described::read(source, table).await?;
-        let shape = Shape::read(self.target, &table.name).await?;
-        if let Err(failure) = Table::new(&described, shape.as_ref()) {
-            self.obstacles.push(failure.to_string());
-        } else if !catalog::is_empty(self.target, &table.name).await? {
-            self.obstacles.push(format!("{} has rows on the target", table.name));
+    async fn tables(&mut self, source: &mut Connection) -> Result<()> {
+        let shapes = Shapes::read(source, self.target).await?;
+        for table in catalog::tables(source).await? {
+            if let Err(failure) = shapes.table(&table) {
+                self.obstacles.push(failure.to_string());
+            } else if !catalog::is_empty(self.target, &table.name).await? {
+                self.obstacles.push(format!("{} has rows on the target", table.name));
+            }
         }
         Ok(())
     }
@@ -167,9 +168,7 @@ pub async fn set_up(
         trial.step(step).await?;
     }
     if trial.obstacles.is_empty() {
-        for table in catalog::tables(source).await? {
-            trial.table(source, &table).await?;
-        }
+        trial.tables(source).await?;
     } else if follower.options.schema.is_none() {
         trial.types(source).await?;
     }

@@ -34,8 +34,8 @@ impl Outline {
             format!(
                 "'column ' || {relation} || '.' || a.attname || ' ' || format_type(a.atttypid, a.atttypmod)
                      || CASE WHEN a.attnotnull THEN ' not null' ELSE '' END
-                     || CASE WHEN a.attgenerated <> '' THEN ' generated' WHEN a.attidentity <> '' THEN ' identity'
-                         WHEN a.atthasdef THEN ' with a default' ELSE '' END
+                     || CASE WHEN a.attgenerated <> '' THEN ' generated' WHEN c.relispartition THEN ''
+                         WHEN a.attidentity <> '' THEN ' identity' WHEN a.atthasdef THEN ' with a default' ELSE '' END
                  FROM {relations} JOIN pg_attribute a ON a.attrelid = c.oid
                  WHERE c.relkind IN ('r', 'p', 'v', 'c') AND a.attnum > 0 AND NOT a.attisdropped"
             ),

@@ -83,7 +83,9 @@ fn stage(words: &[&str]) -> Option<Stage> {
                 ["ADD", "CONSTRAINT", _, "PRIMARY", ..] => Stage::First,
                 ["ADD", "CONSTRAINT", _, "UNIQUE" | "EXCLUDE", ..] => Stage::Index,
                 ["ADD", "CONSTRAINT", ..] | ["DISABLE", "TRIGGER", ..] => Stage::Late,
-                ["REPLICA", "IDENTITY", ..] | ["CLUSTER", ..] => Stage::Optional,
+                ["REPLICA", "IDENTITY", ..]
+                | ["CLUSTER", ..]
+                | ["ALTER", "COLUMN", _, "SET", "COMPRESSION", ..] => Stage::Optional,
                 ["ENABLE", "ALWAYS" | "REPLICA", ..] => Stage::Last,
                 _ => Stage::First,
             }
