@@ -25,9 +25,8 @@ pub use code::{CallTypes, Firing, Invocation, Set};
 pub use column_name::derived_name;
 pub use environment::{Environment, SessionFunction};
 pub use exec::{
-    DeferredChecks, DeferredMark, Execution, Loader, Usage, Watch, add_to_route, can_refer,
-    end_long_turn, find_stale, fire_truncate_triggers, possible_additions, prefetch, regenerate,
-    taking_turns, validate_foreign_key,
+    DeferredChecks, DeferredMark, Execution, Keys, Loader, Usage, Watch, can_refer, end_long_turn,
+    find_stale, fire_truncate_triggers, regenerate, taking_turns, validate_foreign_key,
 };
 pub use expression::{
     Expression, Purpose, QueryResults, TableExpressions, check_policy, check_trigger_conditions,

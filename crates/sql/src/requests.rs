@@ -11,11 +11,12 @@ use crate::Request;
 pub struct Requests {
     queue: VecDeque<(Request, u64)>,
     taken: u64,
+    next_number: usize,
 }
 
 impl Requests {
     pub(crate) fn starting_at(position: u64) -> Self {
-        Self { queue: VecDeque::new(), taken: position }
+        Self { taken: position, ..Self::default() }
     }
 
     /// The request has no length, unless [`Self::end_at`] gives it one.
@@ -40,6 +41,11 @@ impl Requests {
     /// The end of the last request that was taken.
     pub(crate) fn taken(&self) -> u64 {
         self.taken
+    }
+
+    /// Requests are numbered as they arrive. This is the number of the next to be taken.
+    pub(crate) fn next_number(&self) -> usize {
+        self.next_number
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Request> {
@@ -71,19 +77,20 @@ impl Requests {
 
     pub(crate) fn pop_front_if(&mut self, is_it: impl FnOnce(&Request) -> bool) -> Option<Request> {
         let (request, end) = self.queue.pop_front_if(|(request, _)| is_it(request))?;
-        self.taken = end;
+        (self.taken, self.next_number) = (end, self.next_number + 1);
         Some(request)
     }
 
-    /// A copy of the next `count`, for [`Self::put_back`].
-    pub(crate) fn copy_next(&self, count: usize) -> Self {
-        Self { queue: self.queue.iter().take(count).cloned().collect(), taken: self.taken }
+    /// A copy of those before this number, for [`Self::put_back`].
+    pub(crate) fn copy_up_to(&self, end: usize) -> Self {
+        Self { queue: self.queue.iter().take(end - self.next_number).cloned().collect(), ..*self }
     }
 
-    /// Returns to where `copy` was made. So many requests have been taken since.
-    pub(crate) fn put_back(&mut self, copy: Self, count: usize) {
-        copy.queue.into_iter().take(count).rev().for_each(|it| self.queue.push_front(it));
-        self.taken = copy.taken;
+    /// Returns to where `copy` was made.
+    pub(crate) fn put_back(&mut self, copy: Self) {
+        let taken = copy.queue.into_iter().take(self.next_number - copy.next_number);
+        taken.rev().for_each(|it| self.queue.push_front(it));
+        (self.taken, self.next_number) = (copy.taken, copy.next_number);
     }
 }
 

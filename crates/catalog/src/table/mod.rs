@@ -175,22 +175,6 @@ impl<'a> Rows<'a> {
         values.iter().map(|value| layout::decode(self.table, value, Wanted::ALL).ok()).collect()
     }
 
-    /// Brings here the leaf of `indexes[index]` where keys with these leading values start.
-    pub async fn prefetch(&self, index: usize, prefix: &[Value], for_write: bool) {
-        let index = &self.table.indexes[index];
-        self.statement.prefetch(index.tree, &layout::key_prefix(index, prefix), for_write).await;
-    }
-
-    /// The same for the entry of a row that is about to be inserted.
-    pub async fn prefetch_for_insert(&self, index: usize, prefix: &[Value]) {
-        let index = &self.table.indexes[index];
-        let key = layout::key_prefix(index, prefix);
-        match index.takes_any_entry() {
-            true => self.statement.prefetch_entry(index.tree, &key).await,
-            false => self.statement.prefetch(index.tree, &key, true).await,
-        }
-    }
-
     /// Locks a row's newest version, following it if its key has changed. `None` if it is gone,
     /// skipped, or already written by this statement.
     pub async fn lock(&self, key: &[u8], approach: Approach) -> Result<Option<LockedRow>> {

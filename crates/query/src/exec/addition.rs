@@ -1,17 +1,13 @@
 //! Makes an update as an addition, if its column is reservable or its pipeline has foreseen that.
 
-use baton_catalog::{OrSqlError, key_prefix};
-use baton_transactions::{
-    Addition, ByKey, Doubt, Exact, Ground, Moment, Offer, Refusal, Side, Tree,
-};
+use baton_catalog::OrSqlError;
+use baton_transactions::{Addition, ByKey, Doubt, Exact, Ground, Moment, Offer, Refusal, Side};
 use baton_values::{Result, Type, Value, check_row, encode_row};
 
 use super::Cx;
 use super::decision::{Decision, Look};
-use super::prefetch::{Place, places};
 use super::writer::{Writer, Written};
-use crate::plan::{Additive, Change, Operator};
-use crate::{Environment, Prepared};
+use crate::plan::{Additive, Change};
 
 /// How often an addition is offered that escrow calls hopeless, and that a read finds nothing wrong with.
 const MOST_LOOKS: usize = 4;
@@ -72,19 +68,6 @@ fn compute(cx: Cx, additive: &Additive, decision: &Decision) -> Option<Addition>
         addition.set(column, &row[1..]);
     }
     Some(addition)
-}
-
-/// The rows to which a statement may add if it is in a tail.
-pub fn possible_additions(
-    env: &dyn Environment,
-    prepared: &Prepared,
-    parameters: &[Value],
-) -> impl Iterator<Item = (Tree, Vec<u8>)> {
-    let adds =
-        matches!(prepared.plan.root.operator, Operator::Change(_)) && !prepared.is_reservable();
-    let places = adds.then(|| places(env, prepared, parameters)).into_iter().flatten();
-    places
-        .map(|Place(table, index, values)| (table.tree, key_prefix(&table.indexes[index], &values)))
 }
 
 pub(super) enum Outcome {

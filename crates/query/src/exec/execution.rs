@@ -86,7 +86,7 @@ impl Execution {
                 return Err(failure);
             }
             if !prepared.is_blind() && !baton_host::planted!("rule-25-addition-before-a-read") {
-                statement.leave_tail().or_sql()?;
+                statement.transaction().leave_tail().or_sql()?;
             }
             if prepared.only_calls {
                 statement.forgo_rows();

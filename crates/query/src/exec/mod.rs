@@ -67,7 +67,6 @@ use baton_transactions::Statement;
 use baton_values::{Oid, Result, Value, meter};
 use futures::FutureExt;
 
-pub use addition::possible_additions;
 pub use deferred::{DeferredChecks, DeferredMark};
 pub(crate) use eval::{Inputs, eval_immutable};
 pub use execution::{Execution, Watch};
@@ -76,7 +75,7 @@ pub use link::can_refer;
 pub use loader::Loader;
 pub(crate) use partitions::joined_key;
 use pending::Pending;
-pub use prefetch::{add_to_route, prefetch};
+pub use prefetch::Keys;
 pub use regenerate::{find_stale, regenerate};
 pub use triggers::fire_truncate_triggers;
 pub use turn::{end_long_turn, taking_turns};

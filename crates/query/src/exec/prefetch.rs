@@ -1,8 +1,11 @@
-//! Brings a statement's blocks to this node before it runs, so that a pipeline's row locks are
-//! not held while its later statements wait for blocks.
+//! Finds the keys that a statement will use, as far as they follow from its parameters alone. They choose its
+//! node, and bring its blocks there before it runs, so that a pipeline's row locks are not held while its later
+//! statements wait for blocks.
 
-use baton_catalog::{Index, Rows, Table, key_prefix};
-use baton_transactions::{Route, Statement, Usage, Wait};
+use std::cell::OnceCell;
+
+use baton_catalog::{Index, Table, key_prefix};
+use baton_transactions::{Route, Statement, Tree, Usage, Wait};
 use baton_values::Value;
 use smallvec::SmallVec;
 
@@ -11,9 +14,29 @@ use crate::plan::{Expr, Insert, KeyMatch, Kind, Node, Op, Operator, Scan};
 use crate::{Environment, Prepared};
 
 type Prefix = SmallVec<[Value; 2]>;
+type Places<'p> = SmallVec<[Place<'p>; 2]>;
 
-/// A place in an index: the table, the index's position in it, and the leading values of a key.
-pub(super) struct Place<'p>(pub &'p Table, pub usize, pub Prefix);
+/// A key in an index, or its leading part.
+struct Place<'p> {
+    table: &'p Table,
+    index: &'p Index,
+    key: Vec<u8>,
+}
+
+/// One statement's keys, which are found when they are first needed. They are only a hint, so nothing here takes
+/// a lock or a snapshot, or reports an error.
+pub struct Keys<'p> {
+    env: &'p dyn Environment,
+    prepared: &'p Prepared,
+    parameters: &'p [Value],
+    places: OnceCell<Places<'p>>,
+}
+
+impl<'p> Place<'p> {
+    fn new(table: &'p Table, index: &'p Index, prefix: Prefix) -> Self {
+        Self { table, index, key: key_prefix(index, &prefix) }
+    }
+}
 
 impl Prepared {
     /// Whether it locks rows with `NOWAIT` or `SKIP LOCKED`.
@@ -25,71 +48,84 @@ impl Prepared {
     }
 }
 
-/// Fetches the leaves whose keys follow from the parameters alone. It is only a hint, so it takes
-/// no lock and no snapshot, and reports no error.
-pub async fn prefetch(
-    env: &dyn Environment,
-    prepared: &Prepared,
-    parameters: &[Value],
-    statement: &Statement,
-) {
-    // Gathering a row waits for its holder.
-    let is_gathered = prepared.writes() && !prepared.declines_to_wait();
-    let places = places(env, prepared, parameters);
-    let fetch = async |Place(table, index, prefix): &Place| {
-        let rows = Rows::new(table, statement);
-        let is_written = match &prepared.plan.root.operator {
-            Operator::Insert(insert) if insert.on_conflict.is_none() => {
-                return rows.prefetch_for_insert(*index, prefix).await;
-            }
-            Operator::Insert(_) => true,
-            _ if prepared.is_reservable()
-                && statement.transaction().posts_additions_to(table.tree, &rows.key(prefix)) =>
-            {
-                return;
-            }
-            _ => is_gathered && table.indexes[*index].tree == table.tree,
-        };
-        rows.prefetch(*index, prefix, is_written).await;
-    };
-    match &places[..] {
-        [] => {}
-        [only] => fetch(only).await,
-        several => drop(Box::pin(futures::future::join_all(several.iter().map(&fetch))).await),
+impl<'p> Keys<'p> {
+    pub fn of(env: &'p dyn Environment, prepared: &'p Prepared, parameters: &'p [Value]) -> Self {
+        Self { env, prepared, parameters, places: OnceCell::new() }
     }
-}
 
-/// Adds to a route each leaf whose rows the statement finds by their key, or that it inserts into.
-pub fn add_to_route(
-    env: &dyn Environment,
-    prepared: &Prepared,
-    parameters: &[Value],
-    may_add: bool,
-    route: &mut Route<'_>,
-) {
-    let usage = match prepared.writes() {
-        true if may_add => Usage::Add,
-        true => Usage::Lock,
-        false => Usage::Read,
-    };
-    for Place(table, index, prefix) in places(env, prepared, parameters) {
-        let index = &table.indexes[index];
-        let (tree, key) = (index.tree, || key_prefix(index, &prefix));
-        match prepared.plan.root.operator {
-            Operator::Insert(_) => route.add_insert(tree, &key()),
-            _ if tree == table.tree => route.add_row(tree, &key(), usage),
-            _ => {}
+    fn places(&self) -> &[Place<'p>] {
+        self.places.get_or_init(|| {
+            let (prepared, mut places) = (self.prepared, Places::new());
+            if prepared.explain.is_none() && prepared.failure.is_none() {
+                let value = known_values(self.env, self.parameters);
+                find_places(&prepared.plan.root, &value, &mut places);
+            }
+            places
+        })
+    }
+
+    /// Fetches their leaves.
+    pub async fn prefetch(&self, statement: &Statement) {
+        let prepared = self.prepared;
+        // Gathering a row waits for its holder.
+        let is_gathered = prepared.writes() && !prepared.declines_to_wait();
+        let fetch = async |Place { table, index, key }: &Place| {
+            let is_written = match &prepared.plan.root.operator {
+                Operator::Insert(insert)
+                    if insert.on_conflict.is_none() && index.takes_any_entry() =>
+                {
+                    return statement.prefetch_entry(index.tree, key).await;
+                }
+                Operator::Insert(_) => true,
+                _ if prepared.is_reservable()
+                    && statement.transaction().posts_additions_to(table.tree, key) =>
+                {
+                    return;
+                }
+                _ => is_gathered && index.tree == table.tree,
+            };
+            statement.prefetch(index.tree, key, is_written).await;
+        };
+        match self.places() {
+            [] => {}
+            [only] => fetch(only).await,
+            several => drop(Box::pin(futures::future::join_all(several.iter().map(&fetch))).await),
         }
     }
-    if let Operator::Insert(insert) = &prepared.plan.root.operator
-        && let Some(table) = destination(insert, &known_values(env, parameters))
-    {
-        let rises = |index: &&Index| {
-            let first = index.parts[0].column().map(|column| &insert.values[column]);
-            first.is_some_and(|value| draws_in_order(env, value))
+
+    /// Adds to a route each leaf whose rows the statement finds by their key, or that it inserts into.
+    pub fn add_to_route(&self, may_add: bool, route: &mut Route<'_>) {
+        let Self { env, prepared, parameters, .. } = *self;
+        let usage = match prepared.writes() {
+            true if may_add => Usage::Add,
+            true => Usage::Lock,
+            false => Usage::Read,
         };
-        let indexes = table.indexes.iter().filter(|it| !it.parts.is_empty() && !it.is_inverted());
-        indexes.filter(rises).for_each(|index| route.add_edge(index.tree));
+        for Place { table, index, key } in self.places() {
+            match prepared.plan.root.operator {
+                Operator::Insert(_) => route.add_insert(index.tree, key),
+                _ if index.tree == table.tree => route.add_row(index.tree, key, usage),
+                _ => {}
+            }
+        }
+        if let Operator::Insert(insert) = &prepared.plan.root.operator
+            && let Some(table) = destination(insert, &known_values(env, parameters))
+        {
+            let rises = |index: &&Index| {
+                let first = index.parts[0].column().map(|column| &insert.values[column]);
+                first.is_some_and(|value| draws_in_order(env, value))
+            };
+            let indexes =
+                table.indexes.iter().filter(|it| !it.parts.is_empty() && !it.is_inverted());
+            indexes.filter(rises).for_each(|index| route.add_edge(index.tree));
+        }
+    }
+
+    /// The rows to which the statement may add if it is in a tail.
+    pub fn possible_additions(&self) -> impl Iterator<Item = (Tree, &[u8])> {
+        let changes = matches!(self.prepared.plan.root.operator, Operator::Change(_));
+        let places = if changes && !self.prepared.is_reservable() { self.places() } else { &[] };
+        places.iter().map(|it| (it.table.tree, &it.key[..]))
     }
 }
 
@@ -138,23 +174,10 @@ fn known_values<'e>(
     }
 }
 
-pub(super) fn places<'p>(
-    env: &dyn Environment,
-    prepared: &'p Prepared,
-    parameters: &[Value],
-) -> SmallVec<[Place<'p>; 2]> {
-    let value = known_values(env, parameters);
-    let mut places = SmallVec::new();
-    if prepared.explain.is_none() && prepared.failure.is_none() {
-        find_places(&prepared.plan.root, &value, &mut places);
-    }
-    places
-}
-
 fn find_places<'p>(
     node: &'p Node,
     value: &impl Fn(&Expr) -> Option<Value>,
-    places: &mut SmallVec<[Place<'p>; 2]>,
+    places: &mut Places<'p>,
 ) {
     match &node.operator {
         Operator::Scan(scan) => {
@@ -167,7 +190,9 @@ fn find_places<'p>(
             // A backward scan starts at the other end of the range.
             if !prefix.is_empty() && prefix.len() == path.equal.len() && !path.backward {
                 let source = source(scan, path.index, value);
-                places.extend(source.map(|(table, index)| Place(table, index, prefix)));
+                places.extend(
+                    source.map(|(table, index)| Place::new(table, &table.indexes[index], prefix)),
+                );
             }
         }
         Operator::Insert(insert) => {
@@ -175,12 +200,9 @@ fn find_places<'p>(
             let key = |index: &Index| -> Option<Prefix> {
                 index.parts.iter().map(|part| value(&insert.values[part.column()?])).collect()
             };
-            let indexes = table
-                .indexes
-                .iter()
-                .enumerate()
-                .filter(|(_, index)| index.predicate.is_none() && !index.is_inverted());
-            places.extend(indexes.filter_map(|(at, index)| Some(Place(table, at, key(index)?))));
+            let indexes =
+                table.indexes.iter().filter(|it| it.predicate.is_none() && !it.is_inverted());
+            places.extend(indexes.filter_map(|index| Some(Place::new(table, index, key(index)?))));
         }
         Operator::Join(_) | Operator::With { .. } => {}
         _ => node.inputs.iter().take(1).for_each(|input| find_places(input, value, places)),

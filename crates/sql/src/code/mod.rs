@@ -20,7 +20,7 @@ use baton_values::meter::interruptible;
 use baton_values::{Function, Result, RowType, SqlError, Type, Value, Volatility, sql_error};
 
 pub(crate) use bodies::{Bodies, check_body};
-pub(crate) use footprint::Footprint;
+pub(crate) use footprint::{Footprint, Foreseen};
 pub(crate) use frames::Frames;
 use host::Frame;
 

@@ -257,9 +257,13 @@ impl Runner {
         Ok(None)
     }
 
-    /// Wakes a dormant statement if that takes no wait. Any error comes again in its turn.
-    pub fn try_to_wake(&self, name: &[u8]) {
-        let _left_dormant = self.start_waking(name);
+    /// It wakes a dormant statement if that takes no wait. Any error comes again in its turn.
+    pub fn find_prepared(&self, name: &[u8]) -> Option<Rc<Prepared>> {
+        let statements = &self.env.session.statements;
+        if statements.are_any_dormant() {
+            let _left_dormant = self.start_waking(name);
+        }
+        statements.find(name)
     }
 
     /// Makes the statement with this name fit to use, if it is dormant.

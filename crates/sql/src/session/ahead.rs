@@ -61,7 +61,7 @@ impl Conversation<'_> {
                 counts
             }
             Request::Bind(bind) if let Some(&counts) = parsed.get(&bind.statement[..]) => counts,
-            Request::Bind(bind) => match statements.find(&bind.statement) {
+            Request::Bind(bind) => match self.runner.find_prepared(&bind.statement) {
                 Some(prepared) => !prepared.source.statement.as_deref().is_none_or(passes),
                 None => statements.is_dormant(&bind.statement),
             },

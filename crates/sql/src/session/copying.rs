@@ -41,7 +41,6 @@ impl Link<'_> {
 
     /// Drops the requests that a `COPY` ignores, and says whether another has arrived.
     fn skip_to_data(&mut self) -> bool {
-        self.prefetched = 0;
         while self
             .requests
             .pop_front_if(|it| matches!(it, Request::Sync | Request::Flush))
@@ -57,9 +56,7 @@ impl Link<'_> {
         let is_idle =
             |it: &Request| matches!(it, CopyData(_) | CopyDone | CopyFail(_) | CopyLost | Flush);
         let before = self.requests.len();
-        while self.replies.is_ready() && self.requests.pop_front_if(is_idle).is_some() {
-            self.prefetched = self.prefetched.saturating_sub(1);
-        }
+        while self.replies.is_ready() && self.requests.pop_front_if(is_idle).is_some() {}
         self.requests.len() < before
     }
 }

@@ -5,8 +5,9 @@ use baton_syntax::{Command, Control, Statement};
 use baton_values::{Result, SqlError, Type, sql_error};
 
 use super::Conversation;
+use super::batch::Bound;
 use super::output::Sink;
-use super::parameters::{check_formats, decode, decode_in_turns, is_long};
+use super::parameters::{check_formats, decode, decode_in_turns, is_long, read_alike};
 use super::proxied::Stage;
 use crate::runner::{
     Call, Caller, Outcome, Portal, Prepared, Progress, Ran, Runner, Source, Stint, Undo,
@@ -51,7 +52,8 @@ impl Conversation<'_> {
         }
     }
 
-    pub(super) async fn bind(&mut self, bind: Bind) -> Outcome {
+    /// `bound` is what its batch has made of it.
+    pub(super) async fn bind(&mut self, bind: Bind, bound: Option<&mut Bound>) -> Outcome {
         let runner @ Runner { env, block } = self.runner;
         self.wake(&bind.statement).await?;
         let statement = env.session.statements.get(&bind.statement)?;
@@ -81,11 +83,23 @@ impl Conversation<'_> {
                 true => Box::pin(self.start_statement_with_names(&statement.types)).await?,
                 false => block.enter()?,
             }
-            let plan = statement.last_plan();
-            let (types, formats) = ((&statement.types[..], plan.as_deref()), &bind.param_formats);
-            params = match is_long(&bind) {
-                true => Box::pin(decode_in_turns(env, types, formats, &bind.params)).await?,
-                false => decode(env, types, formats, bind.params.iter().map(Option::as_deref))?,
+            let (types, formats) = (&statement.types[..], &bind.param_formats);
+            let is_same =
+                |it: &&mut Bound| it.prepared.types == types && read_alike(types, formats);
+            params = match bound.filter(is_same).and_then(|it| it.values.take()) {
+                Some(values) => values,
+                None => {
+                    let plan = statement.last_plan();
+                    let types = (types, plan.as_deref());
+                    match is_long(&bind) {
+                        true => {
+                            Box::pin(decode_in_turns(env, types, formats, &bind.params)).await?
+                        }
+                        false => {
+                            decode(env, types, formats, bind.params.iter().map(Option::as_deref))?
+                        }
+                    }
+                }
             };
         }
         let progress = match statement.is_query() {
@@ -113,8 +127,7 @@ impl Conversation<'_> {
         if !statements.are_any_dormant() {
             return Ok(());
         }
-        runner.try_to_wake(name);
-        let prepared = statements.find(name);
+        let prepared = runner.find_prepared(name);
         let name = match prepared.as_ref().and_then(|it| it.source.statement.as_deref()) {
             Some(Statement::Command(it)) if let Command::Execute { name, .. } = &**it => {
                 name.as_bytes()

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_catalog::{OrSqlError, to_sql_error};
+use baton_host::Instant;
 use baton_model::waits::Cause;
 use baton_model::{HashMap, Level};
 use baton_query::Column;
@@ -19,14 +20,14 @@ use smallvec::SmallVec;
 use tokio::sync::Semaphore;
 
 use super::Session;
+use super::batch::{Batch, Bound};
+use super::driver::{Stepper, drive};
 use super::errand::{HAD_WRITTEN, Order, Output, Raw, Step, with_marks};
 use super::output::RowEncoder;
 use super::parameters::decode;
-use super::rerun::may_be_due_to_tail;
-use super::tail::Tail;
 use crate::engine::{Engine, Service, Turnstile};
 use crate::environment::Environment;
-use crate::runner::{Call, Caller, Commit, Outcome, Prepared, Ran, Runner, Stop, Undo};
+use crate::runner::{Call, Caller, Commit, Outcome, Prepared, Runner, Stop, Undo};
 use crate::settings::Settings;
 use crate::{Format, TransactionStatus, huge};
 
@@ -145,8 +146,8 @@ async fn run(
     errand.run_on(&env.connection);
 
     let runner = &Runner::new(env.clone());
-    let mut guest = Guest::new(runner);
-    let ran = env.supervise(pin!(guest.run(order, &mut errand))).await;
+    let mut guest = Guest::new(runner, order, errand.arrived);
+    let ran = env.supervise(pin!(guest.run(&mut errand))).await;
     let is_sound = ran.is_ok();
     env.show_no_errand();
     match ran.unwrap_or(Err(Stop::Close)) {
@@ -187,29 +188,29 @@ fn unfit(what: &str) -> SqlError {
 }
 
 /// Runs one errand's statements, and writes down their rows and tags.
-struct Guest<'r> {
+struct Guest<'r, 'o> {
     runner: &'r Runner,
+    order: &'r Order<'o>,
+    arrived: Instant,
     /// The statement that it has got to.
     step: u8,
-    /// Those of that statement's rows.
-    formats: &'r [Format],
     encoder: RowEncoder,
     reply: Vec<u8>,
     may_have_committed: bool,
 }
 
-impl<'r> Guest<'r> {
-    fn new(runner: &'r Runner) -> Self {
+impl<'r, 'o> Guest<'r, 'o> {
+    fn new(runner: &'r Runner, order: &'r Order<'o>, arrived: Instant) -> Self {
         let (encoder, reply) = (RowEncoder::default(), Vec::with_capacity(256));
-        Self { runner, step: 0, formats: &[], encoder, reply, may_have_committed: false }
+        Self { runner, order, arrived, step: 0, encoder, reply, may_have_committed: false }
     }
 
     /// Commits the errand, and returns its reply.
-    async fn run(&mut self, order: &'r Order<'_>, errand: &mut Errand) -> Outcome<Bytes> {
-        let runner @ Runner { env, block } = self.runner;
+    async fn run(&mut self, errand: &mut Errand) -> Outcome<Bytes> {
+        let (runner @ Runner { env, block }, order) = (self.runner, self.order);
         block.enter()?;
         self.reply.extend(order.heading);
-        let mut steps = SmallVec::<[(Prepared, Vec<Value>); 5]>::new();
+        let mut steps = SmallVec::new();
         for step in &order.steps {
             self.step = steps.len() as u8;
             let source = env.source(step.text, &step.declared)?;
@@ -222,60 +223,17 @@ impl<'r> Guest<'r> {
                 }
             };
             let params = step.values(env, &prepared)?;
-            steps.push((prepared, params));
+            steps.push(Bound::new(Rc::new(prepared), Some(params)));
         }
-        let plans = steps.iter().filter_map(|(it, params)| Some((it.last_plan()?, &params[..])));
-        let plans: SmallVec<[_; 4]> = plans.collect();
-        let mut tail = Tail::of(&plans, |at| plans.len() - at);
-        env.fetch_together(&plans, true).await;
-        drop(plans);
-
-        let (mut left, mut tail_start) = (0..steps.len(), None);
-        while let Some(index) = left.next() {
-            let params = std::mem::take(&mut steps[index].1);
-            let (step, prepared) = (&order.steps[index], &steps[index].0);
-            (self.step, self.formats) = (index as u8, &step.result_formats);
-            if index > 0 {
-                if env.session.settings.borrow().current.is_errand_overdue(errand.arrived.elapsed())
-                {
-                    return Err(to_sql_error(Error::StatementTimeout).into());
-                }
-                env.local.statement_time.set(env.service.time().max(order.time));
+        let batch = &mut Batch::of(steps);
+        batch.find_tail();
+        batch.forecast(env, &batch.nested()).fetch(batch.dashes()).await;
+        if let Err(error) = drive(runner, batch, self).await? {
+            let at = usize::from(self.step);
+            if self.is_result(&error) && order.steps[at].fits(&batch.statements[at].prepared) {
+                return Box::pin(self.end_with(error)).await;
             }
-            if tail.reach(env, order.steps.len() - index).await {
-                tail_start = Some((index, self.reply.len(), env.transaction().savepoint()));
-            }
-            let statement = prepared.source.statement.as_deref().ok_or_else(|| unfit("nothing"))?;
-            let ran = match runner.run(self, statement, Call::prepared(prepared, params)).await {
-                Err(Stop::Error(error))
-                    if let Some((first, replied, savepoint)) = tail_start.take()
-                        && self.abandons_tail_for(&error) =>
-                {
-                    baton_host::rare!("errand: its tail is run again with locks");
-                    Box::pin(env.transaction().rollback_to(&savepoint)).await.or_sql()?;
-                    self.reply.truncate(replied);
-                    for (step, (prepared, params)) in order.steps.iter().zip(&mut steps).skip(first)
-                    {
-                        *params = step.values(env, prepared)?;
-                    }
-                    left.start = first;
-                    continue;
-                }
-                Err(Stop::Error(error)) if self.is_result(&error) && step.fits(prepared) => {
-                    return Box::pin(self.end_with(error)).await;
-                }
-                ran => ran?,
-            };
-            let (Ran::Completed(tag) | Ran::Bare(tag)) = ran else {
-                unreachable!("a guest takes every row")
-            };
-            if !step.fits(prepared) {
-                baton_host::rare!("errand: its statement has changed shape");
-                return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "a stale plan").into());
-            }
-            self.pass_notices()?;
-            baton_wire::encode(&Output::Tag(&tag), &mut self.reply);
-            self.require_plain_reply()?;
+            return Err(error.into());
         }
         // A deferred trigger may add to what the reply must tell, so it runs before that is signed.
         if !env.deferred.is_empty()
@@ -309,13 +267,6 @@ impl<'r> Guest<'r> {
         let had_written = block.is_open() && env.transaction().xid_if_assigned().is_some();
         block.roll_back();
         had_written
-    }
-
-    fn abandons_tail_for(&self, error: &SqlError) -> bool {
-        let env = &self.runner.env;
-        may_be_due_to_tail(self.runner, error)
-            && env.transaction().has_marks()
-            && env.transaction().abandon_tail()
     }
 
     /// Whether the client is to get this error, and not the outcome of a second run.
@@ -374,8 +325,52 @@ impl<'r> Guest<'r> {
     }
 }
 
+impl Stepper for Guest<'_, '_> {
+    /// The length of the reply.
+    type Point = usize;
+
+    async fn step(&mut self, batch: &mut Batch, at: usize) -> Outcome<Result<()>> {
+        let (runner @ Runner { env, .. }, order) = (self.runner, self.order);
+        let (step, Bound { prepared, values, .. }) = (&order.steps[at], &mut batch.statements[at]);
+        self.step = at as u8;
+        if at > 0 {
+            if env.session.settings.borrow().current.is_errand_overdue(self.arrived.elapsed()) {
+                return Err(to_sql_error(Error::StatementTimeout).into());
+            }
+            env.local.statement_time.set(env.service.time().max(order.time));
+        }
+        let params = values.take().map_or_else(|| step.values(env, prepared), Ok)?;
+        let statement = prepared.source.statement.as_deref().ok_or_else(|| unfit("nothing"))?;
+        let ran = match runner.run(self, statement, Call::prepared(prepared, params)).await {
+            Err(Stop::Error(error)) => return Ok(Err(error)),
+            ran => ran?,
+        };
+        if !step.fits(prepared) {
+            baton_host::rare!("errand: its statement has changed shape");
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "a stale plan").into());
+        }
+        self.pass_notices()?;
+        let tag = ran.tag().expect("a guest takes every row");
+        baton_wire::encode(&Output::Tag(tag), &mut self.reply);
+        self.require_plain_reply().map(Ok)
+    }
+
+    fn can_withhold_a_tail(&self) -> bool {
+        true
+    }
+
+    fn point(&self, _: &Batch) -> usize {
+        self.reply.len()
+    }
+
+    fn rewind(&mut self, point: usize) {
+        baton_host::rare!("errand: its tail is run again with locks");
+        self.reply.truncate(point);
+    }
+}
+
 /// Its reply leaves only after the commit, or not at all, so it never takes a part of it back.
-impl Caller for Guest<'_> {
+impl Caller for Guest<'_, '_> {
     fn expect_data(&mut self) {}
 
     async fn confirm(&mut self) -> Result<()> {
@@ -400,7 +395,8 @@ impl Caller for Guest<'_> {
             return Err(unfit("a huge row"));
         }
         self.pass_notices()?;
-        let encoded = self.encoder.encode(&self.runner.env, columns, row, self.formats)?;
+        let formats = &self.order.steps[usize::from(self.step)].result_formats;
+        let encoded = self.encoder.encode(&self.runner.env, columns, row, formats)?;
         baton_wire::encode(&Output::Row(Raw(&encoded)), &mut self.reply);
         Ok(())
     }

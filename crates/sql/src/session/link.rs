@@ -19,7 +19,6 @@ use futures::future::{Either, OptionFuture, select};
 use super::output::{FLUSH_BYTES, RowEncoder, Sink, describe_columns, encode_huge_row};
 use super::proxied::{Notes, Sequel, Stage};
 use super::replies::{Position, Replies, Retraction};
-use super::rerun::Rerun;
 use crate::engine::Signal;
 use crate::runner::{Caller, Commit, Outcome, Progress, Purpose, Ran, Runner, Undo};
 use crate::settings::{KNOWN, Values};
@@ -33,10 +32,6 @@ pub(crate) struct Link<'c> {
     pub(super) runner: &'c Runner,
     pub(super) client: &'c mut dyn Client,
     pub(super) requests: Requests,
-    /// How many of `requests` have had their blocks fetched.
-    pub(super) prefetched: usize,
-    /// It lasts while the replies of a tail are in the buffer.
-    pub(super) rerun: Option<Rerun>,
     /// Where the replies begin to a `Bind` that has left the check of its plan to the `Execute` behind it.
     pub(super) unchecked_bind: Option<usize>,
     pub(super) replies: Replies<NamedUndo>,
@@ -79,8 +74,6 @@ impl<'c> Link<'c> {
             runner,
             client,
             requests: Requests::default(),
-            prefetched: 0,
-            rerun: None,
             unchecked_bind: None,
             replies: Replies::new(),
             sink: Sink::simple(),
@@ -229,7 +222,9 @@ impl<'c> Link<'c> {
 
     /// Sends the buffered replies.
     pub(super) async fn flush(&mut self) -> Outcome {
-        self.leave_tail()?;
+        if self.runner.block.is_open() {
+            self.runner.env.transaction().leave_tail().or_sql()?;
+        }
         self.confirm().await?;
         self.replies.withheld.note_flush();
         self.watch_client();

@@ -2,13 +2,17 @@
 //!
 //! A [`Conversation`] only takes each request to the part that serves it:
 //!
+//! - A `batch` is an exchange as it was first read. It is routed and fetched for (`prefetch`), and then sent to
+//!   another node (`errand`) or run here (`driver`, `serving`).
 //! - The [`Runner`] runs statements, and has the transaction.
 //! - The [`Link`] has the connection, and `replies` decides what the client may hear on it.
 //! - The [`SessionState`](crate::environment::SessionState) has what outlasts transactions.
 //! - `proxied` lets a session behind a proxy outlast its node.
 
 mod ahead;
+mod batch;
 mod copying;
+mod driver;
 mod errand;
 mod extended;
 mod guest;
@@ -20,8 +24,8 @@ mod parting;
 mod prefetch;
 mod proxied;
 mod replies;
-mod rerun;
 mod resets;
+mod serving;
 mod startup;
 mod tail;
 
@@ -38,6 +42,7 @@ use baton_values::{ErrorCause, SqlError, SqlState, check_utf8, sql_error};
 use futures::FutureExt;
 
 use ahead::is_brief;
+use batch::Bound;
 pub(crate) use guest::receive_errands;
 pub(crate) use link::Link;
 use link::await_client;
@@ -50,7 +55,6 @@ pub use proxied::{Identity, Reminders, Resumption, kept_text};
 use replies::Verdict;
 pub use resets::is_reset_text;
 use resets::{LONGEST_RESET, may_reset, only_resets, purpose_of};
-use tail::Tail;
 
 use crate::engine::SHOWN_QUERY_BYTES;
 use crate::environment::Environment;
@@ -73,8 +77,6 @@ struct Conversation<'c> {
     link: Link<'c>,
     /// When the client was last given the answer to a stored commit.
     answered_at: Instant,
-    /// That of the prefetched requests, in which a position is how many of those are left.
-    tail: Tail,
 }
 
 impl Session {
@@ -92,8 +94,7 @@ impl Session {
     pub async fn serve(self, client: &mut dyn Client) {
         let runner = &Runner::new(self.env);
         let link = Link::new(runner, client, self.notes);
-        let mut conversation =
-            Conversation { runner, link, answered_at: baton_host::now(), tail: Tail::default() };
+        let mut conversation = Conversation { runner, link, answered_at: baton_host::now() };
         let stop = {
             let conversing = pin!(conversation.converse(self.forerunner));
             match runner.env.local.run(pin!(runner.env.supervise(conversing))).await {
@@ -122,75 +123,11 @@ impl Conversation<'_> {
             self.ready().await?;
         }
         loop {
-            baton_query::end_long_turn().await;
-            if let Err(stop) = self.wait_for_request().await {
-                if matches!(stop, Stop::Evicted) && self.must_move() {
-                    Box::pin(self.renew_ticket()).await;
-                }
-                Box::pin(self.let_commit_sink_in(&stop)).await;
-                return Err(stop);
-            }
-            if self.link.drop_idle_requests() {
-                self.link.leave_exchange();
-                // Until its note, a proxy takes the client to be waiting.
-                Box::pin(self.link.flush()).await?;
-                continue;
-            }
-            if self.link.notes.is_some() {
-                self.prepare_request().await?;
-            }
-            if self.is_dismissed() || self.link.replies.is_admitted_as_reset() {
-                Box::pin(self.refuse_if_dismissed()).await?;
-            }
-            self.runner.env.begin_request(self.runner.block.is_open());
-            if self.link.prefetched == 0 && !self.link.replies.is_skipping() {
-                match self.send_or_fetch().await {
-                    Err(Stop::Error(error)) => {
-                        self.link.replies.note_work();
-                        Box::pin(self.fail(error)).await?;
-                    }
-                    other => other?,
-                }
-            }
-            if !self.link.replies.is_skipping()
-                && self.link.can_withhold_a_tail()
-                && self.tail.reach(&self.runner.env, self.link.prefetched).await
-            {
-                self.link.prepare_rerun();
-            }
-            self.link.prefetched = self.link.prefetched.saturating_sub(1);
-            let request = self.link.requests.pop_front().expect("a request has arrived");
-            self.link.replies.note_request();
-            let ends_exchange = match request {
-                Request::Sync | Request::Forgotten { may_hide_sync: true } => true,
-                _ if self.link.replies.is_skipping() => continue,
-                ref other => matches!(other, Request::Query(_) | Request::InvalidQuery(_)),
-            };
-            let mut outcome = self.handle(request).await;
-            if outcome.is_err() {
-                self.link.take_back_unchecked_bind();
-            }
-            if ends_exchange && outcome.is_ok() {
-                outcome = self.end_exchange().await;
-            } else if let Err(Stop::Error(error)) = outcome {
-                outcome = Box::pin(self.link.rerun_after(error)).await.map_err(Stop::from);
-            }
-            match outcome {
-                Err(Stop::Error(error)) if !ends_exchange => {
-                    Box::pin(self.fail_midway(error)).await?
-                }
-                Err(Stop::Error(error)) => Box::pin(self.fail(error)).await?,
-                other => other?,
-            }
-            if ends_exchange {
-                self.ready().await?;
-            } else if self.link.replies.is_skipping() {
-                self.link.flush().await?;
-            }
+            self.serve_batch().await?;
         }
     }
 
-    async fn handle(&mut self, request: Request) -> Outcome {
+    async fn handle(&mut self, request: Request, bound: Option<&mut Bound>) -> Outcome {
         // Parsing a text may fail before its purpose is known.
         if let Request::Query(sql) | Request::Parse { sql, .. } = &request {
             self.link.replies.note_purpose(Purpose::Work, sql.len() > LONGEST_RESET);
@@ -201,7 +138,7 @@ impl Conversation<'_> {
             _ => Some(if is_query { Stage::InQuery } else { Stage::InRequest }),
         };
         match request {
-            Request::Bind(bind) => self.bind(bind).await?,
+            Request::Bind(bind) => self.bind(bind, bound).await?,
             Request::DescribePortal(name) => self.describe_portal(&name)?,
             Request::Execute { portal, max_rows } => self.execute(&portal, max_rows).await?,
             // Its commit comes next, and then a flush.

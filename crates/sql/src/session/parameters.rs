@@ -9,12 +9,23 @@ use bytes::Bytes;
 
 use super::output::format_of;
 use crate::environment::Environment;
-use crate::runner::Plan;
+use crate::runner::{Plan, needs_catalog};
 use crate::{Bind, Format, huge};
 
 /// Whether its parameters may take too long to read in one turn.
 pub(super) fn is_long(bind: &Bind) -> bool {
     bind.params.iter().flatten().map(Bytes::len).sum::<usize>() >= huge::LONG_INPUT
+}
+
+/// Whether they mean the same whatever an earlier statement has done to the settings or the catalog, and at any time.
+pub(super) fn read_alike(types: &[Type], formats: &[Format]) -> bool {
+    use Type::{Bool, Bytea, Float4, Float8, Int2, Int4, Int8, Numeric, Text, Uuid, Varchar};
+    types.iter().enumerate().all(|(at, &ty)| match ty {
+        Bool | Int2 | Int4 | Int8 | Numeric | Float4 | Float8 | Text | Varchar | Bytea | Uuid => {
+            true
+        }
+        _ => format_of(formats, at) == Format::Binary && !needs_catalog(ty),
+    })
 }
 
 /// A parameter's type, with the modifier that says whether `30` is days or seconds. The plan applies any other.

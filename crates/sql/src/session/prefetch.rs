@@ -1,148 +1,167 @@
-//! Fetches at once the blocks of all the statements that are about to run as one unit, so that none
-//! of them is waited for while an earlier statement's row is locked. It is only a guess: whatever
-//! is wrong with a request is reported in its turn.
+//! Routes a batch, and fetches the blocks of all its statements at once, so that none of them is waited
+//! for while an earlier statement's row is locked. Both go by the same keys, which are only a guess.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
-use baton_syntax::{Control, Statement};
-use baton_transactions::Course;
+use baton_model::LifeId;
+use baton_query::{Command, Keys};
+use baton_syntax::Control;
+use baton_transactions::{Course, Isolation, Route};
 use baton_values::Value;
 use futures::future::join_all;
 use smallvec::SmallVec;
 
 use super::Conversation;
-use super::errand::Trip;
-use super::parameters::{decode, is_long};
-use super::tail::Tail;
-use crate::Request;
+use super::batch::{Batch, Bound};
+use crate::code::Foreseen;
 use crate::environment::Environment;
-use crate::runner::{Plan, Runner, Source};
-
-/// The most statements of a pipeline whose blocks are fetched together.
-const MAX_PREFETCHED: usize = 64;
+use crate::runner::{Plan, Runner};
 
 /// When rows turn hot, thousands of pipelines queue for their leaves before those have homes. If they
 /// stayed, they would keep the leaves from their homes for many seconds (journal/placement.md).
 const ROUTE_AGAIN: Duration = Duration::from_millis(100);
 
-impl Conversation<'_> {
-    /// If the pipeline has been `routed`, gives up when one of its leaves gets a home on another node.
-    pub(super) async fn prefetch(&mut self, routed: Option<Trip>) -> Option<Trip> {
-        let Runner { env, block } = self.runner;
-        self.tail = Tail::default();
-        let mut guesses = SmallVec::<[(Arc<Plan>, usize); 8]>::new();
-        let mut parsed: Option<(&[u8], Arc<Source>)> = None;
-        let (mut in_block, mut commits) = (!block.is_idle(), false);
-        for (at, request) in self.link.requests.iter().enumerate() {
-            self.link.prefetched = at + 1;
-            match request {
-                Request::Bind(bind) => {
-                    let prepared = env.session.statements.find(&bind.statement);
-                    let (source, plan) = match (&parsed, &prepared) {
-                        (Some((name, source)), _) if *name == bind.statement => {
-                            (source, source.unchecked_plan())
-                        }
-                        (_, Some(prepared)) => (&prepared.source, prepared.last_plan()),
-                        _ => continue,
-                    };
-                    guesses.extend(plan.map(|plan| (plan, at)));
-                    if let Some(Statement::Control(control)) = source.statement.as_deref() {
-                        in_block = !matches!(control, Control::Commit { chain: false });
-                    }
-                }
-                Request::Parse { statement, sql, param_types } => {
-                    let plans = env.plans();
-                    let source =
-                        str::from_utf8(sql).ok().and_then(|sql| plans.find(sql, param_types));
-                    parsed = source.map(|source| (&statement[..], source));
-                }
-                Request::Sync | Request::Flush | Request::Query(_) => {
-                    commits = !in_block && matches!(request, Request::Sync);
-                    break;
-                }
-                _ => {}
+/// For each statement of a batch, those that its routines are likely to run.
+pub(super) struct Nested(SmallVec<[Vec<Foreseen>; 5]>);
+
+/// A batch's queries, with the keys that they are likely to use.
+pub(super) struct Forecast<'b> {
+    env: &'b Environment,
+    queries: SmallVec<[Query<'b>; 3]>,
+}
+
+struct Query<'b> {
+    plan: &'b Plan,
+    keys: Keys<'b>,
+    is_in_tail: bool,
+    nested: Vec<Query<'b>>,
+}
+
+impl Batch {
+    pub fn nested(&self) -> Nested {
+        let foresee = |it: &Bound| it.query().map(|(plan, params)| plan.foresee(params));
+        Nested(self.statements.iter().map(|it| foresee(it).unwrap_or_default()).collect())
+    }
+
+    pub fn forecast<'b>(&'b self, env: &'b Environment, nested: &'b Nested) -> Forecast<'b> {
+        let query = |(plan, params): (&'b Plan, &'b [Value]), is_in_tail, nested| Query {
+            plan,
+            keys: Keys::of(env, &plan.prepared, params),
+            is_in_tail,
+            nested,
+        };
+        let statements = self.statements.iter().zip(&nested.0).enumerate();
+        let queries = statements.filter_map(|(at, (bound, nested))| {
+            let nested = nested.iter().map(|it| query((&it.0, &it.1), false, Vec::new()));
+            Some(query(bound.query()?, self.is_in_tail(at), nested.collect()))
+        });
+        Forecast { env, queries: queries.collect() }
+    }
+}
+
+/// `may_add` says that the transaction runs at read committed.
+fn add_to_route(queries: &[Query<'_>], may_add: bool, route: &mut Route<'_>) {
+    // All of a table's inserts may meet at an edge, so it counts only where nothing else can.
+    let inserts = |query: &Query<'_>| query.plan.prepared.command() == Command::Insert;
+    let only_inserts = queries.iter().all(inserts);
+    for query in queries.iter().rev().filter(|it| only_inserts || !inserts(it)) {
+        let adds = may_add && (query.is_in_tail || query.plan.prepared.is_reservable());
+        query.keys.add_to_route(adds, route);
+        add_to_route(&query.nested, may_add, route);
+    }
+}
+
+impl Forecast<'_> {
+    fn course(&self, may_add: bool) -> Course {
+        let Some(mut route) = self.env.service.database.route() else { return Course::Posting };
+        add_to_route(&self.queries, may_add, &mut route);
+        route.course()
+    }
+
+    fn follow(&self, course: Course) {
+        self.env
+            .set_course(course, self.queries.iter().filter(|it| it.is_in_tail).map(|it| &it.keys));
+    }
+
+    /// If the batch [dashes](Batch::dashes), its leaves are gathered.
+    pub async fn fetch(&self, dashes: bool) {
+        let Self { env, queries } = self;
+        env.start_clock();
+        let all = || queries.iter().chain(queries.iter().flat_map(|it| &it.nested));
+        let statement = env.statement();
+        // One statement fetches its own blocks just as soon.
+        let count = if all().nth(1).is_some() { usize::MAX } else { 0 };
+        let fetched = SmallVec::<[_; 8]>::from_iter(all().take(count));
+        let fetches = join_all(fetched.iter().map(|it| it.keys.prefetch(&statement)));
+        if dashes {
+            env.connection.gather(fetches).await;
+            if all().any(|it| it.plan.prepared.declines_to_wait()) {
+                env.connection.never_give_way();
             }
-            if guesses.len() == MAX_PREFETCHED {
-                break;
-            }
+        } else {
+            fetches.await;
         }
-        let dashes = commits && guesses.iter().any(|(plan, _)| plan.is_likely_to_write());
-        if guesses.len() < 2 && !dashes {
+    }
+}
+
+impl Conversation<'_> {
+    /// A batch that `may_travel` is routed first, and again while it waits. If one of its leaves has a home on
+    /// another node, this gives up, and returns that.
+    pub(super) async fn prefetch(&self, batch: &mut Batch, may_travel: bool) -> Option<LifeId> {
+        let Runner { env, block } = self.runner;
+        let dashes = batch.dashes();
+        let fetches = dashes || batch.plans().nth(1).is_some();
+        if may_travel {
+            env.local.transaction_time.set(env.local.statement_time.get());
+        } else if !fetches || block.enter().is_err() {
             return None;
         }
-        block.enter().ok()?;
-        let may_add = routed.as_ref().is_some_and(|trip| trip.has_tail);
-        let is_alone = guesses.len() < 2 && !may_add;
-        let binds = SmallVec::<[usize; 8]>::from_iter(guesses.iter().map(|&(_, at)| at));
-        let with_params = |(plan, at): (Arc<Plan>, usize)| {
-            let (Request::Bind(bind), types) =
-                (&self.link.requests[at], plan.prepared.parameters())
-            else {
-                return None;
-            };
-            let params = bind.params.iter().map(Option::as_deref);
-            let params = match is_alone && !plan.prepared.runs_code() {
-                true => Vec::new(),
-                false if is_long(bind) => return None,
-                false => decode(env, (types, Some(&plan)), &bind.param_formats, params).ok()?,
-            };
-            Some((plan, params))
-        };
-        let guesses: SmallVec<[_; 4]> = guesses.into_iter().filter_map(with_params).collect();
-        if may_add && guesses.len() == binds.len() {
-            self.tail = Tail::of(&guesses, |at| self.link.prefetched - binds[at]);
+        batch.decode(env, &self.link.requests);
+        let may_add = may_travel && self.isolation_of(batch) == Isolation::ReadCommitted;
+        if may_add {
+            batch.find_tail();
         }
-        let follow = |trip: &Trip| self.tail.set_course(env, trip.course);
-        let may_leave = routed.inspect(follow).is_some();
-        let trip = {
-            let mut fetching = pin!(env.fetch_together(&guesses, commits));
-            if !(may_leave && dashes) {
+        let nested = batch.nested();
+        let forecast = batch.forecast(env, &nested);
+        if may_travel {
+            let course = forecast.course(may_add);
+            if let Course::Away(home) = course {
+                return Some(home);
+            } else if !fetches || block.enter().is_err() {
+                return None;
+            }
+            forecast.follow(course);
+        }
+        let home = {
+            let mut fetching = pin!(forecast.fetch(dashes));
+            if !(may_travel && dashes) {
                 fetching.await;
                 return None;
             }
             loop {
                 baton_host::timeout(ROUTE_AGAIN, &mut fetching).await.err()?;
-                match self.find_trip() {
-                    Some(trip @ Trip { course: Course::Away(_), .. }) => break trip,
-                    trip => trip.iter().for_each(follow),
+                // Its routines' footprints may have been learnt meanwhile.
+                match batch
+                    .can_travel()
+                    .then(|| batch.forecast(env, &batch.nested()).course(may_add))
+                {
+                    Some(Course::Away(home)) => break home,
+                    course => course.into_iter().for_each(|it| forecast.follow(it)),
                 }
             }
         };
         baton_host::rare!("errand: it leaves after waiting for its leaves");
         block.forget_transaction();
-        Some(trip)
+        Some(home)
     }
-}
 
-impl Environment {
-    /// `commits` says that the open transaction will commit right after these statements.
-    pub(super) async fn fetch_together(
-        &self,
-        statements: &[(Arc<Plan>, impl AsRef<[Value]>)],
-        commits: bool,
-    ) {
-        self.start_clock();
-        let nested: Vec<_> =
-            statements.iter().flat_map(|(plan, params)| plan.foresee(params.as_ref())).collect();
-        // One statement fetches its own blocks just as soon.
-        let fetched = if statements.len() + nested.len() < 2 { &[] } else { statements };
-        let fetched = fetched.iter().map(|(plan, params)| (plan, params.as_ref()));
-        let fetched = fetched.chain(nested.iter().map(|(plan, params)| (plan, &params[..])));
-        let statement = self.statement();
-        let fetches =
-            join_all(fetched.map(|(plan, params)| {
-                baton_query::prefetch(self, &plan.prepared, params, &statement)
-            }));
-        if commits && statements.iter().any(|(plan, _)| plan.is_likely_to_write()) {
-            self.connection.gather(fetches).await;
-            let mut plans = statements.iter().map(|it| &it.0).chain(nested.iter().map(|it| &it.0));
-            if plans.any(|plan| plan.prepared.declines_to_wait()) {
-                self.connection.never_give_way();
-            }
-        } else {
-            fetches.await;
+    fn isolation_of(&self, batch: &Batch) -> Isolation {
+        let mut modes = self.runner.env.session.modes();
+        let first = batch.statements.first().and_then(Bound::control);
+        if let Some(Control::Begin { modes: named, .. }) = first {
+            named.iter().for_each(|(name, value)| modes.set(name, value));
         }
+        modes.isolation
     }
 }

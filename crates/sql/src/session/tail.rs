@@ -1,119 +1,96 @@
-//! A pipeline's *tail*: its last statements, which read nothing, and whose updates may thus be additions.
+//! A batch's *tail*: its last statements, which read nothing, and whose updates may thus be additions.
 //!
-//! The pipeline's plans are only a guess until they run. So before its first addition the session checks
+//! The batch's plans are only a guess until they run. So before its first addition the session checks
 //! that the plans of the whole tail hold. It keeps no lock from that, so a later statement may still gain a
-//! trigger during a wait. The tail is then [run again](super::rerun).
+//! trigger during a wait. The tail is then [run again](super::driver).
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use baton_query::Command;
-use baton_transactions::{Course, Isolation, Tree};
+use baton_query::{Command, Keys};
+use baton_transactions::{Course, Isolation};
 use baton_values::Value;
-use smallvec::SmallVec;
 
+use super::batch::{Batch, Bound};
 use crate::environment::Environment;
 use crate::runner::Plan;
 
 /// The plans' check has usually no need to wait. If it does, a change of a table is probably under way.
 const CHECK_FOR: Duration = Duration::from_millis(50);
 
-/// What is left of it, from its first update on.
-#[derive(Default)]
-pub(super) struct Tail(Vec<Step>);
-
-struct Step {
-    plan: Arc<Plan>,
-    params: SmallVec<[Value; 2]>,
-    /// Where it is in the pipeline, by the caller's count.
-    position: usize,
+fn is_blind(plan: &Plan) -> bool {
+    plan.prepared.is_blind() || baton_host::planted!("rule-25-addition-before-a-read")
 }
 
-/// How many of a whole transaction's last queries are in its tail.
-pub(super) fn tail_len<'p>(plans: impl DoubleEndedIterator<Item = &'p Arc<Plan>>) -> usize {
-    let is_blind = |plan: &&Arc<Plan>| {
-        plan.prepared.is_blind() || baton_host::planted!("rule-25-addition-before-a-read")
-    };
-    plans.rev().take_while(is_blind).count()
+/// A reservable column takes additions anywhere.
+fn needs_tail(plan: &Plan) -> bool {
+    plan.prepared.command() == Command::Update && !plan.prepared.is_reservable()
 }
 
-impl Tail {
-    /// `queries` are all that a transaction has, and `position` takes an index of those.
-    pub fn of(
-        queries: &[(Arc<Plan>, impl AsRef<[Value]>)],
-        position: impl Fn(usize) -> usize,
-    ) -> Self {
-        let first = queries.len() - tail_len(queries.iter().map(|(plan, _)| plan));
-        let blind = queries.iter().enumerate().skip(first);
-        let tail = blind.skip_while(|(_, (plan, _))| {
-            plan.prepared.command() != Command::Update || plan.prepared.is_reservable()
-        });
-        let steps = tail.map(|(at, (plan, params))| Step {
-            plan: plan.clone(),
-            params: params.as_ref().into(),
-            position: position(at),
-        });
-        Self(steps.collect())
+impl Batch {
+    /// For a whole transaction whose parameters have been decoded.
+    pub fn find_tail(&mut self) {
+        let queries = self.statements.iter().enumerate().filter(|(_, it)| it.plan.is_some());
+        let last_first = queries.rev().map_while(|(at, it)| Some((at, it.query()?.0)));
+        let blind = last_first.take_while(|(_, plan)| is_blind(plan));
+        self.tail = blind.filter(|(_, plan)| needs_tail(plan)).last().map(|(at, _)| at);
     }
 
-    /// Lets the pipeline leave the leaves that take posts unfetched.
-    pub fn set_course(&self, env: &Environment, course: Course) {
-        let rows = env.service.database.takes_additions().then(|| self.rows(env));
-        env.transaction().set_course(course == Course::Posting, rows.into_iter().flatten());
+    /// Whether the tail, which has not begun, could begin with this statement.
+    pub fn is_in_tail(&self, at: usize) -> bool {
+        self.tail.is_some_and(|first| first <= at) && self.statements[at].plan.is_some()
     }
 
-    fn rows(&self, env: &Environment) -> impl Iterator<Item = (Tree, Vec<u8>)> {
-        self.0
-            .iter()
-            .flat_map(|it| baton_query::possible_additions(env, &it.plan.prepared, &it.params))
-    }
-
-    /// Call this just before the statement at each position. If anything is in doubt, that takes its lock.
+    /// Says whether it has begun. If anything is in doubt, this statement takes its lock.
     ///
-    /// Locks are cheaper while the pipeline can dash to its commit. Once it has to wait for anything, all
+    /// Locks are cheaper while the batch can dash to its commit. Once it has to wait for anything, all
     /// its updates had better be additions, even on cold rows: no convoy can form behind those.
-    ///
-    /// Says whether the tail begins here. It may then fail with an error that [`super::rerun`] deals with.
-    #[inline]
-    pub async fn reach(&mut self, env: &Environment, position: usize) -> bool {
-        if self.0.first().is_none_or(|next| next.position != position) {
-            return false;
-        }
-        if (env.transaction().foresees_additions() || !env.connection.can_dash())
+    pub async fn begin_tail(&mut self, env: &Environment, at: usize) -> bool {
+        let tail = || self.statements[at..].iter().filter_map(Bound::query);
+        let check_plans = async {
+            env.start_statement().await.ok()?;
+            let _locks = env.transaction().lock_briefly();
+            for (plan, _) in tail() {
+                plan.holds(env).await.ok()?.then_some(())?;
+            }
+            Some(())
+        };
+        let begins = (env.transaction().foresees_additions() || !env.connection.can_dash())
             // A deferred check reads at the commit.
             && env.deferred.is_empty()
-            && let Ok(Some(())) = Box::pin(baton_host::timeout(CHECK_FOR, self.check_plans(env))).await
-        {
-            env.transaction().begin_tail(std::mem::take(self).rows(env));
-            return true;
+            && matches!(Box::pin(baton_host::timeout(CHECK_FOR, check_plans)).await, Ok(Some(())));
+        if begins {
+            let keys =
+                Vec::from_iter(tail().map(|(plan, params)| Keys::of(env, &plan.prepared, params)));
+            env.transaction().begin_tail(keys.iter().flat_map(Keys::possible_additions));
+            self.tail = None;
         }
-        self.0.remove(0);
-        false
-    }
-
-    async fn check_plans(&self, env: &Environment) -> Option<()> {
-        env.start_statement().await.ok()?;
-        let _locks = env.transaction().lock_briefly();
-        for step in &self.0 {
-            step.plan.holds(env).await.ok()?.then_some(())?;
-        }
-        Some(())
+        begins
     }
 }
 
 impl Environment {
+    /// Lets a batch leave the leaves that take its `tail`'s posts unfetched.
+    pub(super) fn set_course<'k, 'p: 'k>(
+        &self,
+        course: Course,
+        tail: impl IntoIterator<Item = &'k Keys<'p>>,
+    ) {
+        let tail = self.service.database.takes_additions().then_some(tail).into_iter().flatten();
+        self.transaction()
+            .set_course(course == Course::Posting, tail.flat_map(Keys::possible_additions));
+    }
+
     /// For a simple query that is a transaction by itself. It can't go as an errand, but it can post.
-    pub(crate) fn post_if_hot(&self, plan: &Arc<Plan>, params: &[Value]) {
-        let tail = Tail::of(&[(plan.clone(), params)], |at| at);
-        if tail.0.is_empty() || self.service.life.view().members.len() == 1 {
+    pub(crate) fn post_if_hot(&self, plan: &Plan, params: &[Value]) {
+        if !is_blind(plan) || !needs_tail(plan) || self.service.life.view().members.len() == 1 {
             return;
         }
         let Some(mut route) = self.service.database.route() else { return };
-        let may_add = self.transaction().isolation() == Isolation::ReadCommitted;
-        baton_query::add_to_route(self, &plan.prepared, params, may_add, &mut route);
-        tail.set_course(self, route.course());
-        if self.transaction().foresees_additions() {
-            self.transaction().begin_tail(tail.rows(self));
+        let (keys, transaction) = (Keys::of(self, &plan.prepared, params), self.transaction());
+        keys.add_to_route(transaction.isolation() == Isolation::ReadCommitted, &mut route);
+        self.set_course(route.course(), [&keys]);
+        if transaction.foresees_additions() {
+            transaction.begin_tail(keys.possible_additions());
         }
     }
 }

@@ -41,7 +41,7 @@ impl Transaction {
     ///
     /// A row stays foreseen if the course is set again, though its home may no longer be found. Its leaf has not
     /// been fetched, so a pipeline that forgot it would think that it could dash, and would lock a hot row.
-    pub fn set_course(&self, may_post: bool, rows: impl IntoIterator<Item = (Tree, Vec<u8>)>) {
+    pub fn set_course<'k>(&self, may_post: bool, rows: impl IntoIterator<Item = (Tree, &'k [u8])>) {
         {
             let mut outlook = self.0.outlook.borrow_mut();
             (outlook.may_post, outlook.revision) = (may_post, outlook.revision + 1);
@@ -52,16 +52,16 @@ impl Transaction {
         self.foresee(rows);
     }
 
-    fn foresee(&self, rows: impl IntoIterator<Item = (Tree, Vec<u8>)>) {
+    fn foresee<'k>(&self, rows: impl IntoIterator<Item = (Tree, &'k [u8])>) {
         for (tree, key) in rows {
             let mut outlook = self.0.outlook.borrow_mut();
-            if !is_among(&outlook.foreseen, tree, &key)
+            if !is_among(&outlook.foreseen, tree, key)
                 && self
                     .node()
-                    .placement_of(tree, &key)
+                    .placement_of(tree, key)
                     .map_or(outlook.is_in_tail, |it| it.takes_additions)
             {
-                outlook.foreseen.push((tree, key[..].into()));
+                outlook.foreseen.push((tree, key.into()));
             }
         }
     }
@@ -71,7 +71,7 @@ impl Transaction {
     }
 
     /// Says that the transaction will read nothing more before it commits, and will update these rows.
-    pub fn begin_tail(&self, rows: impl IntoIterator<Item = (Tree, Vec<u8>)>) {
+    pub fn begin_tail<'k>(&self, rows: impl IntoIterator<Item = (Tree, &'k [u8])>) {
         self.0.outlook.borrow_mut().is_in_tail = true;
         self.0.outlook.borrow_mut().foreseen.clear();
         self.0.marks.borrow_mut().begin_tail();
@@ -90,6 +90,22 @@ impl Transaction {
             self.0.marks.borrow_mut().rewind_tail();
         }
         !unlocked.is_empty()
+    }
+
+    /// For a reply that is sent, and for a statement that may read. A tail has one if its plan has changed during a wait.
+    pub fn leave_tail(&self) -> Result<(), NeedsLocks> {
+        if self.0.outlook.borrow().is_in_tail {
+            self.require_earlier_locks()?;
+            self.abandon_tail();
+        }
+        Ok(())
+    }
+
+    /// A read counts only under the locks that the tail's earlier updates would have taken.
+    fn require_earlier_locks(&self) -> Result<(), NeedsLocks> {
+        let has_them = self.0.outlook.borrow().unlocked.is_empty()
+            || planted!("rule-25-absence-read-without-locks");
+        if has_them { Ok(()) } else { Err(NeedsLocks) }
     }
 
     /// Whether an addition to a reservable column of this row would go to the home of its leaf.
@@ -135,32 +151,16 @@ impl Statement {
     /// has also filled the lost one's key. So it is then in no tail.
     pub fn update_by_key<'a>(&'a self, tree: Tree, key: &'a [u8]) -> Result<ByKey<'a>, NeedsLocks> {
         if self.transaction().0.outlook.borrow().has_lost_row {
-            self.leave_tail()?;
+            self.transaction().leave_tail()?;
         }
         Ok(ByKey { statement: self, tree, key, means: Adding { was_offered: false } })
-    }
-
-    /// For a statement that may read. A tail has one if its plan has changed during a wait.
-    pub fn leave_tail(&self) -> Result<(), NeedsLocks> {
-        if self.transaction().0.outlook.borrow().is_in_tail {
-            self.require_earlier_locks()?;
-            self.transaction().abandon_tail();
-        }
-        Ok(())
-    }
-
-    /// A read counts only under the locks that the tail's earlier updates would have taken.
-    fn require_earlier_locks(&self) -> Result<(), NeedsLocks> {
-        let has_them = self.transaction().0.outlook.borrow().unlocked.is_empty()
-            || planted!("rule-25-absence-read-without-locks");
-        if has_them { Ok(()) } else { Err(NeedsLocks) }
     }
 }
 
 impl<Means> ByKey<'_, Means> {
     /// Ends an update that has found no row that passes its conditions, which is a read.
     pub fn found_nothing(self) -> Result<(), NeedsLocks> {
-        self.statement.require_earlier_locks()
+        self.statement.transaction().require_earlier_locks()
     }
 }
 
@@ -196,7 +196,7 @@ impl<'a> ByKey<'a> {
     }
 
     pub fn leave_to_wait(&self) -> Result<MayWait, NeedsLocks> {
-        self.statement.require_earlier_locks().map(MayWait)
+        self.statement.transaction().require_earlier_locks().map(MayWait)
     }
 
     /// Fails if the tail has added to the row. Two that had both done so would wait for each other.

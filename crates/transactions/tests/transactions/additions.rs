@@ -372,7 +372,7 @@ fn a_pipeline_that_has_left_a_leaf_unfetched_still_adds_once_that_has_lost_its_h
         let Parties { sender, third, .. } = hot_row(&cluster).await;
         let route = |client: &Client| {
             client.run(async |statement, tree| {
-                statement.transaction().set_course(true, [(tree, key(HOT).to_vec())]);
+                statement.transaction().set_course(true, [(tree, &key(HOT)[..])]);
                 Ok(statement.transaction().foresees_additions())
             })
         };

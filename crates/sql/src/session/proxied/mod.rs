@@ -54,13 +54,9 @@ impl Conversation<'_> {
             runner.env.local.handle.cancel();
         }
         link.notes().carried.idle_time = Default::default();
-        if link.prefetched == 0 && runner.env.session.statements.are_any_dormant() {
-            self.wake_for_pipeline();
-        }
         if std::mem::take(&mut self.link.notes().carried.has_time_to_charge) {
             let tried = self.link.notes().carried.tried;
             Box::pin(self.look_ahead_to(tried)).await;
-            self.wake_for_pipeline();
             let is_known = self.link.requests.has_exchange_up_to(tried);
             runner.env.local.is_rerun_shared.set(!is_known || self.has_several_ahead());
         }
@@ -81,19 +77,10 @@ impl Conversation<'_> {
     fn may_write_next(&self) -> bool {
         match self.link.requests.front() {
             Some(Request::Bind(bind)) => {
-                let prepared = self.runner.env.session.statements.find(&bind.statement);
+                let prepared = self.runner.find_prepared(&bind.statement);
                 prepared.and_then(|it| it.last_plan()).is_none_or(|plan| plan.prepared.may_write())
             }
             next => matches!(next, Some(Request::Query(_) | Request::Parse { .. })),
-        }
-    }
-
-    /// Lets the next pipeline be fetched for, or sent to its home, as it was on the last node.
-    fn wake_for_pipeline(&self) {
-        for request in self.link.requests.iter().take_while(|it| !matches!(it, Request::Sync)) {
-            if let Request::Bind(bind) = request {
-                self.runner.try_to_wake(&bind.statement);
-            }
         }
     }
 }
