@@ -1,7 +1,7 @@
 //! Noticing a client that hangs up while its statement runs. The statement might otherwise wait for
 //! a lock for ever, and keep those that it has.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::{Context, Poll};
@@ -35,7 +35,8 @@ pub async fn serve(
         }
     };
     // The session is polled first, so the watch costs nothing unless the session has to wait.
-    let mut shared = Shared(&connection, socket);
+    let expects_flush = Cell::new(false);
+    let mut shared = Shared(&connection, socket, &expects_flush);
     let send_held = |cx: &mut Context<'_>| connection.borrow_mut().poll_held_replies(cx);
     {
         let reminding =
@@ -43,8 +44,10 @@ pub async fn serve(
         let mut session = pin!(session.serve(&mut shared));
         let serving = poll_fn(|cx| {
             let served = session.as_mut().poll(cx);
-            // The session finds out for itself if the client has gone.
-            let _sent = send_held(cx);
+            if !expects_flush.get() {
+                // The session finds out for itself if the client has gone.
+                let _sent = send_held(cx);
+            }
             served
         });
         futures::future::select(serving, pin!(join(cancel_if_abandoned, reminding))).await;
@@ -71,8 +74,8 @@ async fn hang_up(connection: &RefCell<Connection>) {
     }
 }
 
-/// The session's share of a connection.
-struct Shared<'c>(&'c RefCell<Connection>, &'c TcpStream);
+/// The session's share of a connection, and whether it [expects to flush](Client::expect_flush).
+struct Shared<'c>(&'c RefCell<Connection>, &'c TcpStream, &'c Cell<bool>);
 
 impl Client for Shared<'_> {
     fn poll_receive(
@@ -112,6 +115,10 @@ impl Client for Shared<'_> {
 
     fn flush_soon(&mut self) -> bool {
         self.0.borrow_mut().flush_soon()
+    }
+
+    fn expect_flush(&mut self, expects: bool) {
+        self.2.set(expects);
     }
 
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>> {

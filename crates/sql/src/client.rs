@@ -187,6 +187,9 @@ pub trait Client {
         false
     }
 
+    /// While this is set, the session only waits to flush, so replies that it has [held](Self::flush_soon) stay too.
+    fn expect_flush(&mut self, _: bool) {}
+
     /// Sends all buffered replies.
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Disconnected>>;
 

@@ -309,7 +309,9 @@ impl Conversation<'_> {
         self.link.reply(Reply::ReadyForQuery(shown));
         self.runner.show_pause();
         if self.link.requests.is_empty() {
+            self.link.client.expect_flush(true);
             baton_host::lull(baton_host::now() + REPLY_SLACK).await;
+            self.link.client.expect_flush(false);
         }
         self.link.flush().await
     }
