@@ -26,7 +26,7 @@ impl<'o> Stint<'o> {
     }
 
     pub fn end(self, env: &Environment, ran: &Outcome<Ran>) {
-        let count = |tag: &str| tag.rsplit_once(' ').and_then(|(_, count)| count.parse().ok());
+        let count = |tag: &str| tag[tag.bytes().rposition(|it| it == b' ')? + 1..].parse().ok();
         let rows = |ran: &Ran| ran.tag().map_or(self.rows_wanted, |tag| count(tag).unwrap_or(0));
         self.end_with(env, ran.as_ref().map(rows));
     }

@@ -1,6 +1,5 @@
 //! Runs one statement.
 
-use std::fmt::Write;
 use std::sync::Arc;
 
 use baton_catalog::OrSqlError;
@@ -49,7 +48,8 @@ impl From<&str> for Ran {
 impl Ran {
     pub fn counted(tag: &str, count: u64) -> Self {
         let mut tag = Text::from(tag);
-        write!(tag, " {count}").expect("a string takes any text");
+        tag.push(' ');
+        tag.push_str(itoa::Buffer::new().format(count));
         Ran::Completed(tag)
     }
 

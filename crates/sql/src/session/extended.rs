@@ -13,7 +13,7 @@ use crate::runner::{
     Call, Caller, Outcome, Portal, Prepared, Progress, Ran, Runner, Source, Stint, Undo,
     cannot_be_run, in_failed_block, needs_catalog,
 };
-use crate::{Bind, Format, Reply, Request, TransactionStatus};
+use crate::{Bind, Format, Formats, Reply, Request, TransactionStatus};
 
 impl Conversation<'_> {
     pub(super) async fn parse(&mut self, name: &[u8], sql: &str, oids: &[u32]) -> Outcome {
@@ -53,7 +53,7 @@ impl Conversation<'_> {
     }
 
     /// `bound` is what its batch has made of it.
-    pub(super) async fn bind(&mut self, bind: Bind, bound: Option<&mut Bound>) -> Outcome {
+    pub(super) async fn bind(&mut self, bind: &Bind, bound: Option<&mut Bound>) -> Outcome {
         let runner @ Runner { env, block } = self.runner;
         self.wake(&bind.statement).await?;
         let statement = env.session.statements.get(&bind.statement)?;
@@ -91,7 +91,7 @@ impl Conversation<'_> {
                 None => {
                     let plan = statement.last_plan();
                     let types = (types, plan.as_deref());
-                    match is_long(&bind) {
+                    match is_long(bind) {
                         true => {
                             Box::pin(decode_in_turns(env, types, formats, &bind.params)).await?
                         }
@@ -114,7 +114,7 @@ impl Conversation<'_> {
             }
             false => Progress::Bound(params),
         };
-        let formats = bind.result_formats;
+        let formats = Formats::from_slice(&bind.result_formats);
         let portal = Portal { statement, formats, progress, epoch: block.epoch() };
         block.portals.put_portal(&bind.portal, portal);
         self.link.reply(Reply::BindComplete);

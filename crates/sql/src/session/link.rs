@@ -250,6 +250,23 @@ impl<'c> Link<'c> {
         Ok(await_client(self.runner, flushing).await?)
     }
 
+    /// Between two requests. A statement's last replies wait for a `Sync` that may be next, and so for the
+    /// commit's outcome.
+    pub(super) fn is_flush_due(&self) -> bool {
+        let buffered = self.buffered();
+        buffered >= FLUSH_BYTES
+            && match self.requests.front() {
+                Some(Request::Sync) => false,
+                None | Some(Request::ClosePortal(_))
+                    if self.replies.withheld.awaits_commit(buffered) =>
+                {
+                    false
+                }
+                None => buffered >= 2 * FLUSH_BYTES,
+                _ => true,
+            }
+    }
+
     /// Whether all of another exchange has arrived.
     fn has_next_exchange(&self) -> bool {
         self.requests.iter().any(|request| matches!(request, Request::Sync))

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use baton_transactions::{Listener, Missed};
 
-use super::{Conversation, FLUSH_BYTES};
+use super::Conversation;
+use super::output::FLUSH_BYTES;
 use crate::Reply;
 use crate::runner::{Outcome, Stop, terminated};
 

@@ -42,12 +42,11 @@ use baton_values::{ErrorCause, SqlError, SqlState, check_utf8, sql_error};
 use futures::FutureExt;
 
 use ahead::is_brief;
-use batch::Bound;
 pub(crate) use guest::receive_errands;
 pub(crate) use link::Link;
 use link::await_client;
+use output::Sink;
 pub(crate) use output::write_value;
-use output::{FLUSH_BYTES, Sink};
 use parting::{check_signal, leaving};
 pub(crate) use proxied::lost;
 use proxied::{Forerunner, Notes, Sequel, Stage, Work};
@@ -127,35 +126,22 @@ impl Conversation<'_> {
         }
     }
 
-    async fn handle(&mut self, request: Request, bound: Option<&mut Bound>) -> Outcome {
-        // Parsing a text may fail before its purpose is known.
-        if let Request::Query(sql) | Request::Parse { sql, .. } = &request {
-            self.link.replies.note_purpose(Purpose::Work, sql.len() > LONGEST_RESET);
-        }
-        let is_query = matches!(request, Request::Query(_));
-        self.link.serving = match request {
-            Request::Flush => None,
-            _ => Some(if is_query { Stage::InQuery } else { Stage::InRequest }),
-        };
+    /// Serves a request that neither binds nor runs a statement.
+    async fn handle(&mut self, request: &Request) -> Outcome {
         match request {
-            Request::Bind(bind) => self.bind(bind, bound).await?,
-            Request::DescribePortal(name) => self.describe_portal(&name)?,
-            Request::Execute { portal, max_rows } => self.execute(&portal, max_rows).await?,
-            // Its commit comes next, and then a flush.
-            Request::Sync => return Ok(()),
-            Request::Query(sql) => Box::pin(self.simple_query(check_utf8(&sql)?)).await?,
             Request::Parse { statement, sql, param_types } => {
-                Box::pin(self.parse(&statement, check_utf8(&sql)?, &param_types)).await?;
+                let sql = self.read_text(sql)?;
+                self.parse(statement, sql, param_types).await?;
             }
             Request::DescribeStatement(name) => {
-                self.wake(&name).await?;
-                Box::pin(self.describe_statement(&name)).await?;
+                self.wake(name).await?;
+                self.describe_statement(name).await?;
             }
             Request::CloseStatement(name) => {
-                self.runner.env.session.statements.close(&mut self.link, &name);
+                self.runner.env.session.statements.close(&mut self.link, name);
                 self.link.reply(Reply::CloseComplete);
             }
-            Request::ClosePortal(name) => self.close_portal(&name),
+            Request::ClosePortal(name) => self.close_portal(name),
             Request::Flush => self.link.flush().await?,
             // What is left of a COPY that has failed.
             Request::CopyData(_) | Request::CopyDone | Request::CopyFail(_) | Request::CopyLost => {
@@ -167,25 +153,27 @@ impl Conversation<'_> {
                     return Err(Stop::Close);
                 }
                 self.link.replies.note_work();
-                return Err(error.into());
+                return Err(error.clone().into());
+            }
+            Request::Bind(_)
+            | Request::DescribePortal(_)
+            | Request::Execute { .. }
+            | Request::Sync
+            | Request::Query(_) => {
+                unreachable!("its step serves it")
             }
         }
-        if is_query {
-            return Ok(());
-        }
-        self.link.serving = None;
-        // A statement's last replies wait for a `Sync` that may be next, and so for the commit's outcome.
-        let link = &mut self.link;
-        let awaits_commit = link.replies.withheld.awaits_commit(link.buffered());
-        match link.requests.front() {
-            Some(Request::Sync) => Ok(()),
-            None | Some(Request::ClosePortal(_)) if awaits_commit => Ok(()),
-            None if link.buffered() < 2 * FLUSH_BYTES => Ok(()),
-            _ => link.flush_if_full().await,
-        }
+        Ok(())
     }
 
-    async fn simple_query(&mut self, sql: &str) -> Outcome {
+    /// Parsing a text may fail before its purpose is known.
+    fn read_text<'t>(&mut self, sql: &'t [u8]) -> Outcome<&'t str> {
+        self.link.replies.note_purpose(Purpose::Work, sql.len() > LONGEST_RESET);
+        Ok(check_utf8(sql)?)
+    }
+
+    async fn simple_query(&mut self, sql: &[u8]) -> Outcome {
+        let sql = self.read_text(sql)?;
         let Runner { env, block } = self.runner;
         env.session.statements.close(&mut self.link, b"");
         block.portals.remove_portal(b"");

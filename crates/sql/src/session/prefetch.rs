@@ -8,9 +8,7 @@ use baton_model::LifeId;
 use baton_query::{Command, Keys};
 use baton_syntax::Control;
 use baton_transactions::{Course, Isolation, Route};
-use baton_values::Value;
 use futures::future::join_all;
-use smallvec::SmallVec;
 
 use super::Conversation;
 use super::batch::{Batch, Bound};
@@ -22,13 +20,13 @@ use crate::runner::{Plan, Runner};
 /// stayed, they would keep the leaves from their homes for many seconds (journal/placement.md).
 const ROUTE_AGAIN: Duration = Duration::from_millis(100);
 
-/// For each statement of a batch, those that its routines are likely to run.
-pub(super) struct Nested(SmallVec<[Vec<Foreseen>; 5]>);
+/// The statements that a batch's routines are likely to run, each with the position of its caller.
+pub(super) struct Nested(Vec<(usize, Foreseen)>);
 
 /// A batch's queries, with the keys that they are likely to use.
 pub(super) struct Forecast<'b> {
     env: &'b Environment,
-    queries: SmallVec<[Query<'b>; 3]>,
+    queries: Vec<Query<'b>>,
 }
 
 struct Query<'b> {
@@ -40,23 +38,31 @@ struct Query<'b> {
 
 impl Batch {
     pub fn nested(&self) -> Nested {
-        let foresee = |it: &Bound| it.query().map(|(plan, params)| plan.foresee(params));
-        Nested(self.statements.iter().map(|it| foresee(it).unwrap_or_default()).collect())
+        let mut nested = Vec::new();
+        for (at, bound) in self.statements.iter().enumerate() {
+            if let Some((plan, params)) = bound.query() {
+                nested.extend(plan.foresee(params).into_iter().map(|it| (at, it)));
+            }
+        }
+        Nested(nested)
     }
 
     pub fn forecast<'b>(&'b self, env: &'b Environment, nested: &'b Nested) -> Forecast<'b> {
-        let query = |(plan, params): (&'b Plan, &'b [Value]), is_in_tail, nested| Query {
+        let query = |plan: &'b Plan, params, is_in_tail| Query {
             plan,
             keys: Keys::of(env, &plan.prepared, params),
             is_in_tail,
-            nested,
+            nested: Vec::new(),
         };
-        let statements = self.statements.iter().zip(&nested.0).enumerate();
-        let queries = statements.filter_map(|(at, (bound, nested))| {
-            let nested = nested.iter().map(|it| query((&it.0, &it.1), false, Vec::new()));
-            Some(query(bound.query()?, self.is_in_tail(at), nested.collect()))
-        });
-        Forecast { env, queries: queries.collect() }
+        let mut queries = Vec::with_capacity(self.statements.len());
+        for (at, bound) in self.statements.iter().enumerate() {
+            let Some((plan, params)) = bound.query() else { continue };
+            let outer = queries.push_mut(query(plan, params, self.is_in_tail(at)));
+            for (_, (plan, params)) in nested.0.iter().filter(|it| it.0 == at) {
+                outer.nested.push(query(plan, params, false));
+            }
+        }
+        Forecast { env, queries }
     }
 }
 
@@ -91,9 +97,8 @@ impl Forecast<'_> {
         let all = || queries.iter().chain(queries.iter().flat_map(|it| &it.nested));
         let statement = env.statement();
         // One statement fetches its own blocks just as soon.
-        let count = if all().nth(1).is_some() { usize::MAX } else { 0 };
-        let fetched = SmallVec::<[_; 8]>::from_iter(all().take(count));
-        let fetches = join_all(fetched.iter().map(|it| it.keys.prefetch(&statement)));
+        let count = Some(all().count()).filter(|&count| count > 1).unwrap_or(0);
+        let fetches = join_all(all().take(count).map(|it| it.keys.prefetch(&statement)));
         if dashes {
             env.connection.gather(fetches).await;
             if all().any(|it| it.plan.prepared.declines_to_wait()) {

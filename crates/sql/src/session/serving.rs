@@ -3,10 +3,11 @@
 use baton_values::Result;
 
 use super::Conversation;
-use super::batch::Batch;
+use super::batch::{Batch, Bound};
 use super::driver::{Stepper, drive};
 use super::output::FLUSH_BYTES;
-use crate::runner::{Kept, Outcome, Stop};
+use super::proxied::Stage;
+use crate::runner::{Caller, Kept, Outcome, Stop};
 use crate::{Request, Requests};
 
 /// Where a tail began.
@@ -31,15 +32,28 @@ impl Conversation<'_> {
                 other => other?,
             }
         }
-        let mut served = drive(self.runner, batch, self).await?;
-        if served.is_ok() {
-            served = self.step(batch, batch.statements.len()).await?;
-        }
+        let served = match batch.statements.is_empty() {
+            true => self.step(batch, 0).await?,
+            false => drive(self.runner, batch, self).await?,
+        };
         if let Err(error) = served {
             Box::pin(self.fail_midway(error)).await?;
             Box::pin(self.link.flush()).await?;
         }
         Ok(())
+    }
+
+    /// A statement is admitted once, so the `Describe` and the `Execute` right behind its `Bind` need not be.
+    fn came_with_bind(&self, batch: &Batch, at: usize) -> bool {
+        let requests = &self.link.requests;
+        let is_near = |it: &Bound| {
+            matches!(requests.next_number().checked_sub(it.requests.start), Some(1 | 2))
+        };
+        batch.statements.get(at).is_some_and(is_near)
+            && matches!(
+                requests.front(),
+                Some(Request::DescribePortal(_) | Request::Execute { .. })
+            )
     }
 
     /// Waits for the next request, and for all that must come before it.
@@ -73,9 +87,10 @@ impl Conversation<'_> {
 impl Stepper for Conversation<'_> {
     type Point = Point;
 
-    /// One more step, behind the last statement, serves the rest of the batch. A step's first request has been admitted.
+    /// The last step serves the rest of the batch too. A step's first request has been admitted.
     async fn step(&mut self, batch: &mut Batch, at: usize) -> Outcome<Result<()>> {
-        let end = batch.statements.get(at).map_or(batch.end, |it| it.requests.end);
+        let is_last = at + 1 >= batch.statements.len();
+        let end = if is_last { batch.end } else { batch.statements[at].requests.end };
         while self.link.requests.next_number() < end {
             let number = self.link.requests.next_number();
             let request = self.link.requests.pop_front().expect("a request has arrived");
@@ -86,12 +101,35 @@ impl Stepper for Conversation<'_> {
                 _ => false,
             };
             if ends_exchange || !self.link.replies.is_skipping() {
-                let bound = batch.statements.get_mut(at).filter(|it| it.requests.start == number);
-                let mut outcome = self.handle(request, bound).await;
+                self.link.serving = match request {
+                    Request::Flush => None,
+                    Request::Query(_) => Some(Stage::InQuery),
+                    _ => Some(Stage::InRequest),
+                };
+                let mut outcome = match &request {
+                    Request::Bind(bind) => {
+                        let bound =
+                            batch.statements.get_mut(at).filter(|it| it.requests.start == number);
+                        self.bind(bind, bound).await
+                    }
+                    Request::DescribePortal(name) => self.describe_portal(name).map_err(Stop::from),
+                    Request::Execute { portal, max_rows } => self.execute(portal, *max_rows).await,
+                    // Its commit comes next, and then a flush.
+                    Request::Sync => Ok(()),
+                    Request::Query(sql) => Box::pin(self.simple_query(sql)).await,
+                    other => Box::pin(self.handle(other)).await,
+                };
+                drop(request);
+                if outcome.is_ok() && ends_exchange {
+                    outcome = self.end_exchange().await;
+                } else if outcome.is_ok() {
+                    self.link.serving = None;
+                    if self.link.is_flush_due() {
+                        outcome = self.link.flush_if_full().await;
+                    }
+                }
                 if outcome.is_err() {
                     self.link.take_back_unchecked_bind();
-                } else if ends_exchange {
-                    outcome = self.end_exchange().await;
                 }
                 match outcome {
                     Err(Stop::Error(error)) if !ends_exchange => return Ok(Err(error)),
@@ -101,7 +139,9 @@ impl Stepper for Conversation<'_> {
             }
             if ends_exchange {
                 self.ready().await?;
-            } else if self.link.requests.next_number() < batch.end {
+            } else if self.link.requests.next_number() < batch.end
+                && !self.came_with_bind(batch, at)
+            {
                 self.admit_request().await?;
             }
         }
