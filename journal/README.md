@@ -63,6 +63,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [What a dead node leaves behind](vacuum.md)
 - [Costs that grew too fast](growing-costs.md)
 - [One time for the cluster](cluster-time.md)
+- [One batch and one driver](one-batch.md)
 - [One sequence for every update](one-update.md)
 
 ## Hot rows

@@ -24,3 +24,23 @@ The copies had drifted. [A payment committed half of itself](bugs/pipeline-passe
 - A flush asks the transaction whether a tail has made additions, so the link keeps no state for that.
 
 The two known needless `40001`s remain, in [a handed-back errand](bugs/second-run-misses-a-row-it-saw.md) and [a tail that is run again](bugs/rerun-tail-follows-a-later-commit.md). Both come from letting go of rows between two runs, and one rerun lets go as two did.
+
+## What it costs
+
+These are the counts of [`tests/instructions`](counting-instructions.md) for seeds 1 and 2, but in the dev profile, which inlines less and moves futures more. Only their differences mean anything, and those under 1.5% may be chance.
+
+| Thousand instructions for a transaction | One node | Three |
+| --- | --- | --- |
+| Before | 300.0, 303.9 | 620.0, 622.0 |
+| One batch, with values and keys found once | 303.2, 307.1 | 619.7, 621.4 |
+| Then a statement is admitted once, requests are lent, and tags are written without `format` | 297.0, 300.8 | Not counted |
+
+We expected the batch to gain by itself, and it did not. It saved a decode and the repeated keys, and lost as much to copies: each new `async fn` layer moves a future as large as the executor's, and the keys were moved in inline vectors. So the requests are now served within the step, the last step serves the `Sync` too, and the keys lie on the heap.
+
+The code did not shrink either. Without comments and imports, the batch added 761 lines and removed 762.
+
+## The second packet
+
+A session holds an exchange's replies if the next has arrived, and its connection sends them at any wait. The wait for a lull, which gathers a busy worker's system calls, was such a wait. So a payment and the request for its next ID took two packets again. No simulated test saw it, since a simulated worker is never busy.
+
+To skip the lull when replies are held would give up what the lull gains for exactly those clients. So the session says that it expects to flush, and the connection keeps the replies until then. pgwire's `packets` test counts them on a real worker.
