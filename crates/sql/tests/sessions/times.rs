@@ -100,6 +100,34 @@ fn so_it_does_if_the_holders_node_dies_before_it_has_told_anyone() {
     }
 }
 
+/// How many rows appear below the marks of a reader whose node is ahead, by its own clock and by storage's.
+async fn rows_below_the_mark() -> u64 {
+    let (cluster, [ahead, behind], [mut reader, mut writer]) = two_nodes().await;
+    let value = |answer: String| answer.strip_suffix(", SELECT 1").unwrap().to_owned();
+    reader.run("CREATE TABLE outbox (at timestamptz DEFAULT now())").await;
+    ahead.machine.skew_wall_clock(50 * MS);
+    let mut missed = 0;
+    for turn in 0..10 {
+        if turn == 5 {
+            put_ahead(cluster.storage(), &ahead, &behind).await;
+        }
+        if turn % 2 == 0 {
+            writer.run("BEGIN").await;
+        }
+        let mark = value(reader.ask("SELECT min(xact_start) FROM pg_stat_activity").await);
+        let new_row = format!("INSERT INTO outbox DEFAULT VALUES RETURNING at < '{mark}'");
+        missed += u64::from(writer.ask(&new_row).await != "f, INSERT 0 1");
+        writer.run("COMMIT").await;
+    }
+    missed
+}
+
+#[test]
+fn an_outboxs_reader_skips_nothing_while_its_node_is_ahead() {
+    assert_eq!(with_bug(None, rows_below_the_mark()), 0);
+    assert_eq!(with_bug(Some("rule-27-each-node-has-its-own-time"), rows_below_the_mark()), 5);
+}
+
 #[test]
 fn a_sessions_time_does_not_go_back_around_an_errand() {
     const KEEP: &str = "INSERT INTO entry (at) VALUES (clock_timestamp())";
