@@ -515,3 +515,13 @@ Release 0.9 can't run beside level 1, so no node takes floats from the C library
 - `raised_level::a_migration_that_is_open_meanwhile_leaves_nothing_unchecked` expected `40001`, since the migration had computed old floats. It now commits, and the check must still find nothing.
 - `raised_level::a_float_key_is_not_taken_twice_before_its_check` stores its old rows after the new node has started, which would otherwise find them and close the index. Its assertions are the same.
 - The other tests in those files roll from level 2 to 3, or from 1 to 2 if their subject is release 0.7. The stories in `system_area.rs` that begin at level 1 run as release 0.8.
+
+## The two that were loosened just before 0.8.0
+
+**The older folder's story** has its limit of 10 s again, with the same seeds and steps, and its body is now a function that a second test shares. The limit had exposed [a second bug](bugs/old-sessions-wait-for-another-database.md), which is fixed.
+
+**The filling of the disks** has its 30 s in all again, and keeps the 5 s for each insert. It differs from its first form in one way, which still needs a second reader.
+
+With the first form back, seed 10 of `lodgers` passed, since its luck had moved, but seed 20 failed, alone among seeds 0 to 23. Its trace shows one refused reservation, 0.6 s into the filling. Storage then deleted its journal's spare segments, as it should, and granted that request and every later one. The inserts went on at a steady 48 ms each, and the database had grown by 2 MiB when the time ran out. A segment has 4 MiB. Seed 10 was not traced at the release, but its 1,386 inserts would fill about one segment at that growth for each.
+
+So the test was wrong: it took the disk for full, and timed how fast one client can use up the room that storage had rightly freed. Now, when a server's journal has lost a file, the test takes that room away again before its next insert. Runs in which no journal shrinks are as they first were. The others no longer fill the freed room by inserts.

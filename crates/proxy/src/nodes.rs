@@ -46,6 +46,8 @@ struct Known {
 pub struct Node {
     pub id: NodeId,
     pub life: LifeId,
+    /// See [`View::database`].
+    pub database: u64,
     /// Where the proxy has reached it.
     pub address: String,
     pub spares: Spares,
@@ -175,7 +177,8 @@ impl Nodes {
             let mut known = self.known.lock();
             let node = known.nodes.iter().find(|node| node.life == life).cloned();
             let node = node.unwrap_or_else(|| {
-                let node = Arc::new(Node::new(place.node.id, life, &place.node.address));
+                let Node { id, database, address, .. } = &*place.node;
+                let node = Arc::new(Node::new(*id, life, *database, address));
                 known.nodes.push(node.clone());
                 node
             });
@@ -212,7 +215,7 @@ impl Known {
         if self.nodes.iter().all(|node| node.life != life) {
             let id = view.nodes.iter().find(|node| node.life == life)?.id;
             tracing::info!(node = %id, %life, address, "a node takes sessions");
-            self.nodes.push(Arc::new(Node::new(id, life, address)));
+            self.nodes.push(Arc::new(Node::new(id, life, view.database, address)));
         }
         self.nodes.iter().find(|node| node.life == life)
     }
@@ -250,10 +253,11 @@ impl Known {
 }
 
 impl Node {
-    fn new(id: NodeId, life: LifeId, address: &str) -> Self {
+    fn new(id: NodeId, life: LifeId, database: u64, address: &str) -> Self {
         Self {
             id,
             life,
+            database,
             address: address.into(),
             spares: Spares::default(),
             witnesses: 0.into(),

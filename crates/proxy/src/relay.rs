@@ -57,6 +57,8 @@ struct Relay<'s> {
     /// The one that its client knows.
     key: CancelKey,
     listing: Listing<'s>,
+    /// That of the last node that has seated it.
+    database: u64,
     reply: Option<AwaitedMessage>,
     probe: Option<Sleep>,
     grace: Option<Fuse<Sleep>>,
@@ -120,6 +122,7 @@ pub async fn serve(shared: Arc<Shared>, socket: TcpStream, mut pass: Pass) {
         socket,
         key,
         listing,
+        database: place.node.database,
         reply: None,
         probe: None,
         grace: None,
@@ -211,6 +214,12 @@ impl Relay<'_> {
                 self.session.detach()?;
                 Ok(Search { wish, may_idle: false })
             }
+            // The proxy has given the session's database up, as after a restore, so no node will take it.
+            Departure::Lost
+                if place.as_ref().is_some_and(|it| it.node.database != self.database) =>
+            {
+                Err(Ending::Reset)
+            }
             Departure::Lost => {
                 counts.losses.add(was_seated.into());
                 place.inspect(|place| place.node.rest());
@@ -296,7 +305,7 @@ impl Relay<'_> {
                     nodes.correct(place, life, cx.waker());
                     self.session.settle_loss(|lost| nodes.has_ended(lost));
                     self.listing.seat(&place.node, key);
-                    self.held_since = None;
+                    (self.held_since, self.database) = (None, place.node.database);
                 }
                 Event::Keepalive(keepalive) => self.socket.set_keepalive(keepalive),
                 Event::Leaving if let Some(wish) = self.recalled_for => {

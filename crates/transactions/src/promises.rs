@@ -176,8 +176,11 @@ impl Drop for Promises {
 impl Connection {
     /// Settles an ID that a session had promised, which has ended since.
     pub async fn settle(&self, xid: Xid, place: u32, key: &ReceiptKey) -> Result<Settlement> {
-        if self.outcome_sparing_others(xid).await? != Status::Committed {
-            return Ok(Settlement::Aborted);
+        match self.outcome_sparing_others(xid).await {
+            Ok(Status::Committed) => {}
+            // It was issued before it was promised, so it is of a history that storage has lost.
+            Ok(_) | Err(crate::Error::FutureXid(_)) => return Ok(Settlement::Aborted),
+            Err(error) => return Err(error),
         }
         let stored = self.node().find_reply(xid, place).await?;
         Ok(Settlement::Committed(stored.and_then(|stored| key.open(stored))))

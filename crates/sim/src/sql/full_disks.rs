@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use baton_host::{sleep, timeout};
+use baton_simhost::Machine;
 use baton_simhost::random::{below, millis};
 
 use super::session::DISK_FULL;
@@ -16,6 +17,7 @@ const TABLES: [&str; 4] = ["deleted", "truncated", "dropped", "kept"];
 const WAYS_OUT: [&str; 3] =
     ["DELETE FROM deleted", "TRUNCATE truncated", "DROP TABLE IF EXISTS dropped"];
 const GROW: &str = "INSERT INTO filler SELECT repeat('x', 100) FROM generate_series(1, 20)";
+const LONGEST_INSERT: Duration = Duration::from_secs(5);
 
 pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
     let rows = cluster.scenario.block_size / 2;
@@ -32,7 +34,8 @@ pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
     for way_out in WAYS_OUT {
         let node = below(cluster.scenario.nodes);
         leave_room(Some(0));
-        fill(cluster, node).await?;
+        let mut had = segments(cluster);
+        step("filling the disks", fill(cluster, node, &mut had)).await??;
         for _ in 0..5 {
             cluster.pace.rush(40).await;
             sleep(millis(0..400)).await;
@@ -42,7 +45,7 @@ pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
             let is_right = count == Some(vec![rows.to_string()]);
             require!(Checker::Availability, is_right, "a read on a full disk gives {count:?}");
         }
-        fill(cluster, node).await?;
+        step("filling the disks", fill(cluster, node, &mut had)).await??;
         let is_done = run(node, way_out).await?.is_some();
         require!(Checker::Availability, is_done, "a full disk refuses {way_out}");
     }
@@ -53,19 +56,31 @@ pub async fn fill_and_free_disks(cluster: &Rc<Cluster>) -> Verdict {
     Ok(())
 }
 
-/// How long this takes depends on the free blocks and the log's bound, so each insert has its own deadline.
-async fn fill(cluster: &Rc<Cluster>, node: usize) -> Verdict {
-    for inserts in 0..10_000 {
-        match timeout(Duration::from_secs(5), answer(cluster, node, GROW)).await {
-            Ok(Some(_)) => {}
-            Ok(None) => {
-                tracing::info!(inserts, "the disks are filled");
-                return Ok(());
+/// A server that lacks room deletes its journal's spare segments, which may free thousands of blocks.
+/// Whatever has filled its disk takes that room too, so only the database's own free blocks are left to fill.
+async fn fill(cluster: &Rc<Cluster>, node: usize, had: &mut Vec<usize>) -> Verdict {
+    loop {
+        let before = std::mem::replace(had, segments(cluster));
+        for (at, machine) in cluster.storage_machines().into_iter().enumerate() {
+            if had[at] < before[at] {
+                tracing::info!("the room of a spare segment is taken too");
+                machine.disk().set_room(Some(0));
             }
-            Err(_) => return Err(Checker::Progress.violation("stuck filling the disks".to_owned())),
+        }
+        let inserted = timeout(LONGEST_INSERT, answer(cluster, node, GROW)).await;
+        require!(Checker::Progress, inserted.is_ok(), "an insert is stuck on a filling disk");
+        if matches!(inserted, Ok(None)) {
+            return Ok(());
         }
     }
-    Err(Checker::Progress.violation("the disks never fill".to_owned()))
+}
+
+/// How many files each server's journal has.
+fn segments(cluster: &Cluster) -> Vec<usize> {
+    let count = |it: Machine| {
+        it.disk().files().iter().filter(|(path, _)| path.starts_with("/data/journal")).count()
+    };
+    cluster.storage_machines().into_iter().map(count).collect()
 }
 
 /// The values that a statement returns on a new connection, or none if it is refused for lack of room.

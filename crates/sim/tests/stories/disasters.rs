@@ -231,58 +231,70 @@ fn a_database_that_has_skipped_lives_calls_an_id_of_any_later_life_aborted() {
 }
 
 /// Its views and lives go back too. One session is idle, one has a block, and one waits for that block.
+async fn outlive_a_return(stage: &Stage, is_accepted: bool, lost_starts: usize) {
+    // An accepted folder counts as another database, so the sessions are reset, long before their hold runs out.
+    const HOLD: u64 = baton_proxy::HOLD_SECONDS * 1000 / 3;
+    let connect = async || {
+        let mut session = sql::connect(stage, Some(stage.scenario.nodes)).await;
+        session.patience = Duration::from_secs(60);
+        session
+    };
+    let ask =
+        async |session: &mut sql::Session, text: &str| session.query(&Query::new(text), &[]).await;
+    let add = |amount| format!("UPDATE till SET sum = sum + {amount}");
+    ask(&mut connect().await, "CREATE TABLE till AS SELECT 0 AS sum").await.unwrap();
+    let older = stage.storage.disk().image();
+    for _ in 0..lost_starts {
+        cold_start(stage).await;
+    }
+    let (mut idle, mut open, mut waiting) = (connect().await, connect().await, connect().await);
+    ask(&mut idle, &add(1000)).await.unwrap();
+    ask(&mut open, "BEGIN").await.unwrap();
+    ask(&mut open, &add(100)).await.unwrap();
+    let go_back = async {
+        millis(100).await;
+        stage.storage.kill();
+        stage.disconnect_observer();
+        stage.data_is_lost.set(true);
+        stage.storage.disk().restore(older);
+        // Only a node that is still running can find the folder out.
+        if is_accepted {
+            stage.folder_is_older.set(true);
+            stage.start_storage();
+            while stage.storage.is_running() {
+                millis(1).await;
+            }
+            stage.accept_older.set(true);
+        }
+        stage.machines().into_iter().for_each(Machine::kill);
+        stage.heal();
+        stage.connect_observer().await;
+        stage.whole().await;
+    };
+    let (ten, began) = (add(10), baton_host::now());
+    let (waited, ()) = futures::join!(within(HOLD, ask(&mut waiting, &ten)), go_back);
+    assert!(stage.has_proxy_served_since(0, began));
+    assert!(within(HOLD, ask(&mut open, "COMMIT")).await.is_err());
+    let later = within(HOLD, ask(&mut idle, &add(1))).await;
+    let due = 10 * u32::from(waited.is_ok()) + u32::from(later.is_ok());
+    let sum = within(5000, async { ask(&mut connect().await, "TABLE till").await }).await;
+    assert_eq!(sum.unwrap(), [[due.to_string()]], "after {waited:?} and {later:?}");
+}
+
 #[test]
 fn a_proxy_that_outlives_a_return_to_an_older_folder_confirms_only_what_is_stored() {
-    // An accepted folder counts as another database, so no node takes the sessions, and their hold runs out.
-    const HOLD: u64 = (baton_proxy::HOLD_SECONDS + 1) * 1000;
-    let story = async |stage: &Stage, is_accepted| {
-        let connect = async || {
-            let mut session = sql::connect(stage, Some(stage.scenario.nodes)).await;
-            session.patience = Duration::from_secs(60);
-            session
-        };
-        let ask = async |session: &mut sql::Session, text: &str| {
-            session.query(&Query::new(text), &[]).await
-        };
-        let add = |amount| format!("UPDATE till SET sum = sum + {amount}");
-        ask(&mut connect().await, "CREATE TABLE till AS SELECT 0 AS sum").await.unwrap();
-        let older = stage.storage.disk().image();
-        cold_start(stage).await;
-        let (mut idle, mut open, mut waiting) = (connect().await, connect().await, connect().await);
-        ask(&mut idle, &add(1000)).await.unwrap();
-        ask(&mut open, "BEGIN").await.unwrap();
-        ask(&mut open, &add(100)).await.unwrap();
-        let go_back = async {
-            millis(100).await;
-            stage.storage.kill();
-            stage.disconnect_observer();
-            stage.data_is_lost.set(true);
-            stage.storage.disk().restore(older);
-            // Only a node that is still running can find the folder out.
-            if is_accepted {
-                stage.folder_is_older.set(true);
-                stage.start_storage();
-                while stage.storage.is_running() {
-                    millis(1).await;
-                }
-                stage.accept_older.set(true);
-            }
-            stage.machines().into_iter().for_each(Machine::kill);
-            stage.heal();
-            stage.connect_observer().await;
-            stage.whole().await;
-        };
-        let (ten, began) = (add(10), baton_host::now());
-        let (waited, ()) = futures::join!(within(HOLD, ask(&mut waiting, &ten)), go_back);
-        assert!(stage.has_proxy_served_since(0, began));
-        assert!(within(HOLD, ask(&mut open, "COMMIT")).await.is_err());
-        let later = within(HOLD, ask(&mut idle, &add(1))).await;
-        let due = 10 * u32::from(waited.is_ok()) + u32::from(later.is_ok());
-        let sum = within(5000, async { ask(&mut connect().await, "TABLE till").await }).await;
-        assert_eq!(sum.unwrap(), [[due.to_string()]], "after {waited:?} and {later:?}");
-    };
     for seed in 0..4 {
         let scenario = Scenario { proxies: 1, ..Scenario::story(Stack::Sql, 2, seed) };
-        tell_once(scenario, async move |stage| story(stage, seed % 2 == 0).await);
+        tell_once(scenario, async move |stage| outlive_a_return(stage, seed % 2 == 0, 1).await);
+    }
+}
+
+/// A session's ID may lie below or above those of the new life of its number, which may not exist at all.
+#[test]
+fn no_session_waits_for_a_life_or_an_id_that_an_unnoticed_return_has_lost() {
+    for seed in 0..12 {
+        let scenario = Scenario { proxies: 1, ..Scenario::story(Stack::Sql, 2, seed) };
+        let lost_starts = 1 + usize::from(seed >= 8);
+        tell_once(scenario, async move |stage| outlive_a_return(stage, false, lost_starts).await);
     }
 }

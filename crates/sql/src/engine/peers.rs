@@ -238,6 +238,10 @@ impl Peers {
         connection: u64,
         origin: u64,
     ) -> baton_transactions::Result<bool> {
+        // Such a life is of a history that storage has lost, and its number may never come again.
+        if life > self.life.view().last_life && life > self.life.last_admitted().await? {
+            return Ok(true);
+        }
         self.life.wait_for_view(|view| life <= view.last_life).await?;
         let answer = self.life.until_ended(self.ask(life, Question::Release { pid, connection }));
         let is_buried = matches!(answer.await?, Some(Answer::Gone));
