@@ -1,4 +1,4 @@
-# A restore needs room for the original's free blocks
+# A restore needed room for the original's free blocks
 
 **Found by:** a rerun of the cases of fixed bugs.
 
@@ -8,8 +8,10 @@
 
 **Cause:** [The fix for free blocks without room](restored-free-blocks-have-no-room.md) has the restore reserve all of them, since nodes ask storage for room only above the high-water mark.
 
-**Fix:** Open. A node should ask for room when it takes blocks from a trunk, and the restore should reserve only those that the reserves list. Storage must then grant such a request on a full disk if the blocks have their room already, so that freed blocks stay a way out.
+**Fix:** The restore gives no room to the blocks that trunks list, and notes the first trunk in the pool block. When a node comes to that trunk, it reserves room for its blocks, and moves the note to the next. Trunks that are made later go in front, so freed blocks stay a way out of a full disk.
 
-**Test:** The case, which is expected to fail.
+The first plan was to ask for room at every draw from a trunk. That costs each database a request for blocks that have their room, and storage would have had to tell holes from reserved room on a full disk. A mark in each trunk would have meant changing pages on the word of their first byte.
 
-**Cost:** None yet.
+**Test:** `the_blocks_of_a_dropped_tree_get_their_room_only_as_a_restored_database_uses_them` catches the planted `roomless-blocks-are-used`.
+
+**Cost:** A restore keeps up to a bit for each block that it leaves out. A machine that restores only its own slices sees only their trunks, so it still gives room to the blocks that others list. The system area's free blocks all get room. Nodes of 0.8.0 ignore the note, and use the blocks without asking, as 0.7.0 did.

@@ -12,4 +12,4 @@
 
 **Test:** `a_restore_gives_free_blocks_their_room`, which fails with a planted bug that leaves the holes.
 
-**Cost:** A restored database takes as much disk as the original's blocks did, even if most are free. That is [an open bug](restore-needs-room-for-free-blocks.md).
+**Cost:** A restored database took as much disk as the original's blocks did, even if most are free. That was [fixed in its turn](restore-needs-room-for-free-blocks.md).

@@ -117,6 +117,9 @@ impl Backup {
             }
             // A block that was never written reads as zeros too, and no log here needs its version.
             pages.retain(|page| page.body().iter().any(|&byte| byte != 0));
+            for page in pages.iter_mut().filter(|page| page.id < FIRST_OF_THE_LIVES) {
+                seeds.spare(baton_tree::withhold_room(page));
+            }
             Ok(seeds.write(pages).await?)
         };
         let mut rebuilt = self.rebuild_some(|blocks| seeding.wants(blocks), progress, write).await;

@@ -63,7 +63,7 @@ pub use run::Run;
 pub use sample::LeafSample;
 pub use scan::{Direction, Scan};
 pub use slab::slab_room;
-pub use space::Need;
+pub use space::{Need, withhold_room};
 pub use split::shortest_fence;
 
 /// Names a tree for good: no ID is used twice.

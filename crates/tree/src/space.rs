@@ -13,6 +13,8 @@
 //! The pool is a high-water mark and a chain of *trunks*. Every move between lists changes the
 //! pool block, which is how the checker knows that it has seen the lists at one moment.
 
+mod roomless;
+
 use std::collections::VecDeque;
 use std::ops::{Deref, Range};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -29,6 +31,7 @@ use crate::layout::{
     FIRST_ALLOCATED, FORMAT, Kind, get_link, get_u16, get_u64, link_bytes, slots, u16_bytes,
 };
 use crate::{Lost, Result, TreeError};
+pub use roomless::withhold_room;
 
 pub const DISK_FULL: TreeError = TreeError::Cache(CacheError::DiskFull);
 pub const OUTAGE: TreeError = TreeError::Cache(CacheError::Outage);
@@ -484,11 +487,17 @@ impl Space {
 
     /// Moves a batch of blocks from the pool to the reserve, unless it is overtaken.
     async fn draw(&self, has_room_below: &mut u64, need: Need) -> Result<()> {
-        let (listed, high_water) = {
+        let (listed, roomless, high_water) = {
             let pool = Pool(self.cache.write(self.area.pool()).await?);
-            (pool.first_trunk(), pool.high_water(self.area))
+            (pool.first_trunk(), pool.first_roomless(), pool.high_water(self.area))
         };
-        let first = listed.filter(|trunk| self.is_readable(trunk));
+        let mut first = listed.filter(|trunk| self.is_readable(trunk));
+        // Any other need comes here only on a full disk, which has no room for a whole trunk.
+        if let Some(trunk) = first.take_if(|trunk| roomless == Some(*trunk))
+            && need == Need::Growth
+        {
+            return self.give_room(trunk).await;
+        }
         if first.is_none() && high_water >= *has_room_below {
             // The margin is room that a deletion asks for and doesn't use, so that any node still
             // finds it for a vital need.

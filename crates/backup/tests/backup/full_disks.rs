@@ -4,18 +4,23 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_backup::{Backup, Store};
+use baton_cache::{CacheError, Config};
 use baton_host::sleep;
 use baton_model::BlockId;
 use baton_simhost::random::millis;
 use baton_simhost::{Machine, run};
 use baton_storage::map::{ExtentSize, Map};
 use baton_storage::{End, Part, Seeding};
+use baton_testbed::Cluster;
+use baton_tree::{Forest, Tree, TreeError};
 
 use crate::archive::catches;
 use crate::backlogs::{Laggard, until_journal_has};
 use crate::books::BLOCKS;
+use crate::bucket::Bucket;
 use crate::faults::seeds;
-use crate::stage::{FOLDER, HOLD_BYTES, Stage};
+use crate::stage::{FOLDER, HOLD_BYTES, SIZES, Stage, start_mirror};
 
 /// The journal keeps wanting a segment that the disk has no room for.
 async fn prompt_follower(_: u64) {
@@ -124,4 +129,81 @@ fn a_restore_onto_block_servers_gives_each_block_its_room_only_once() {
         files.retain(|(path, _)| path.ends_with("blocks/0000000000000000"));
         assert_eq!(files.iter().map(|(_, bytes)| bytes / size).sum::<u64>(), FREED.end);
     });
+}
+
+const ROWS: u32 = 6000;
+
+/// Runs `work` on a new node of the database that `storage` holds.
+async fn with_forest(storage: Machine, work: impl AsyncFnOnce(Forest) + 'static) {
+    let cluster = Cluster { storage, config: Config::default() };
+    let node = cluster.start_node(0, |_, _| ()).await;
+    let (life, cache) = (node.life, node.cache);
+    let work = node.machine.call(async move {
+        let forest = Forest::open(cache, life.id(), life.member().slot).await.unwrap();
+        baton_host::spawn(forest.clone().maintain());
+        work(forest).await;
+    });
+    work.await.unwrap();
+}
+
+/// Returns how many rows it has put in before the disk was full.
+async fn load(forest: &Forest, tree: Tree, rows: Range<u32>) -> u32 {
+    for row in rows.clone() {
+        match forest.put(tree, &row.to_be_bytes(), &[7; 60]).await {
+            Err(TreeError::Cache(CacheError::DiskFull)) => return row - rows.start,
+            result => result.unwrap(),
+        }
+    }
+    rows.len() as u32
+}
+
+async fn restored_peak(_: u64) {
+    let [original, restored] = ["original", "restored"].map(Machine::new);
+    start_mirror(original, &[]);
+    let store = Store::new("memory".into(), Arc::new(Bucket::default()));
+    let (to, address) = (store.clone(), crate::stage::server_config(original, &[]).listen);
+    with_forest(original, async move |forest| {
+        let tree = forest.create_tree(b"").await.unwrap();
+        load(&forest, tree, 0..ROWS).await;
+        forest.drop_tree(tree).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let storage = baton_storage::Storage::connect(&address, &baton_testbed::secret()).await;
+        baton_backup::take(&storage.unwrap(), &to, SIZES, &|_, _| ()).await.unwrap();
+    })
+    .await;
+    restored.start(1, std::future::pending());
+    let restore =
+        async move { Backup::open(store).await?.restore(FOLDER.as_ref(), &|_, _| ()).await };
+    restored.call(restore).await.unwrap().unwrap();
+    restored.cut_power();
+    start_mirror(restored, &[]);
+    with_forest(restored, async move |forest| {
+        let [first, second] =
+            [forest.create_tree(b"").await, forest.create_tree(b"").await].map(Result::unwrap);
+        load(&forest, first, 0..ROWS / 4).await;
+        restored.disk().set_full(true);
+        let fitted = load(&forest, second, 0..ROWS).await;
+        assert!(
+            fitted < ROWS / 8,
+            "{fitted} rows have taken blocks that have no room, or had it early"
+        );
+        // Blocks that are freed now have their room.
+        forest.for_need(baton_tree::Need::Vital).drop_tree(first).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let more = load(&forest, second, fitted..ROWS).await;
+        assert!(more > ROWS / 8, "only {more} rows fit in freed blocks");
+        restored.disk().set_full(false);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(load(&forest, second, fitted + more..ROWS).await, ROWS - fitted - more);
+        assert!(forest.check().await.unwrap().problems.is_empty());
+    })
+    .await;
+    let holes = baton_simhost::times_reached("tree-gives-a-restored-trunk-its-room");
+    assert!(holes > 10, "only {holes} trunks were restored without room");
+}
+
+#[test]
+fn the_blocks_of_a_dropped_tree_get_their_room_only_as_a_restored_database_uses_them() {
+    run(1, restored_peak(1));
+    catches(restored_peak, "roomless-blocks-are-used", &["have no room"]);
 }

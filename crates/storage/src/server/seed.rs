@@ -13,6 +13,7 @@ use baton_host::disk::{self, ALIGNMENT};
 use baton_model::{BlockId, Level, LifeId, Page, Timestamp, Version, View};
 use futures::future::LocalBoxFuture;
 use parking_lot::Mutex;
+use roaring::RoaringTreemap;
 
 use super::ServerError;
 use super::blocks::{BlockFiles, FirstTable, remove_block_files};
@@ -27,20 +28,23 @@ use crate::seats::MAX_MIRRORS;
 const UNFINISHED: &str = "restore-unfinished";
 /// A file system of its own has this, and still counts as empty.
 pub const LOST_AND_FOUND: &str = "lost+found";
+const GAPS_A_SYNC: usize = 1 << 16;
 
 type Written = Result<Vec<(BlockId, Version)>, ServerError>;
 
-/// Its memory does not grow with the database.
+/// Its memory grows by a bit at most for each block that is left out.
 pub struct Seed {
     folder: Arc<Folder>,
     /// The batches that are being made or written, in order.
     in_flight: VecDeque<LocalBoxFuture<'static, Written>>,
     max_in_flight: usize,
     blocks: u64,
-    /// Each of the folder's blocks before this one is written, or has room.
-    has_room_below: BlockId,
+    /// The blocks that were passed over, and have yet to get room.
+    left_out: RoaringTreemap,
+    /// Each of the folder's blocks before this one is written, or left out.
+    reached: BlockId,
     /// The same within the system area.
-    system_has_room_below: BlockId,
+    system_reached: BlockId,
     /// Outside that area, no block from here on gets room unless it is written.
     room_ends: BlockId,
 }
@@ -81,8 +85,9 @@ impl Seed {
             in_flight: VecDeque::new(),
             max_in_flight,
             blocks: 0,
-            has_room_below: BlockId(0),
-            system_has_room_below: SYSTEM_AREA,
+            left_out: RoaringTreemap::new(),
+            reached: BlockId(0),
+            system_reached: SYSTEM_AREA,
             room_ends: FIRST_OF_THE_LIVES,
         })
     }
@@ -133,7 +138,7 @@ impl Seed {
         mut self,
         finish: impl FnOnce(&Folder) -> Result<(), ServerError> + Send + 'static,
     ) -> Result<u64, ServerError> {
-        if let Err(error) = self.wait_for_all_but(0).await {
+        if let Err(error) = self.flush(&RoaringTreemap::new()).await {
             self.discard().await;
             return Err(error);
         }
@@ -164,39 +169,58 @@ impl Seed {
         if is_unfinished { Err(ServerError::Unfinished(dir.to_owned())) } else { Ok(()) }
     }
 
-    pub(super) async fn wait_for_all_but(&mut self, count: usize) -> Result<(), ServerError> {
+    async fn wait_for_all_but(&mut self, count: usize) -> Result<(), ServerError> {
         while self.in_flight.len() > count {
             let written = self.in_flight.pop_front().expect("a batch is in flight").await?;
             self.blocks += written.len() as u64;
-            let gaps = Vec::from_iter(written.iter().filter_map(|&(id, _)| self.gap_before(id)));
+            written.iter().for_each(|&(id, _)| self.pass(id));
             let folder = self.folder.clone();
-            blocking(move || {
-                folder.reserve(&gaps)?;
-                folder.table.lock().extend(&written)
-            })
-            .await?;
+            blocking(move || folder.table.lock().extend(&written)).await?;
         }
         Ok(())
     }
 
-    /// Gives room to the blocks between the last one written and `end` too. No more may be written.
-    pub(super) async fn reserve_below(&mut self, end: BlockId) -> Result<(), ServerError> {
+    /// The blocks between the last one written and `end` get room too. No more may be written below it.
+    pub async fn reserve_below(&mut self, end: BlockId) -> Result<(), ServerError> {
         self.wait_for_all_but(0).await?;
-        let (gap, folder) = (self.gap_before(end), self.folder.clone());
-        blocking(move || folder.reserve(gap.as_slice())).await
+        self.pass(end);
+        Ok(())
     }
 
-    /// Moves past this block, and returns those that were left out before it. They are free, and nodes
-    /// take it that a free block has its room.
-    fn gap_before(&mut self, id: BlockId) -> Option<Range<BlockId>> {
+    /// Ends the writes, and gives room to the blocks that were left out, but for the `spared`. They are
+    /// free, and nodes take it that a free block has its room.
+    pub(super) async fn flush(&mut self, spared: &RoaringTreemap) -> Result<(), ServerError> {
+        self.wait_for_all_but(0).await?;
+        let (folder, left_out) = (self.folder.clone(), std::mem::take(&mut self.left_out) - spared);
+        blocking(move || {
+            let mut gaps: Vec<Range<BlockId>> = Vec::new();
+            for id in left_out.into_iter().map(BlockId) {
+                if let Some(last) = gaps.last_mut().filter(|last| last.end == id) {
+                    last.end = id.next();
+                    continue;
+                } else if gaps.len() == GAPS_A_SYNC {
+                    folder.reserve(&std::mem::take(&mut gaps))?;
+                }
+                gaps.push(id..id.next());
+            }
+            folder.reserve(&gaps)
+        })
+        .await
+    }
+
+    /// Moves past this block, and notes those that were left out before it.
+    fn pass(&mut self, id: BlockId) {
         if OF_THE_LIVES.contains(&id) || baton_host::planted!("restored-free-blocks-have-no-room") {
-            return None;
+            return;
         }
-        let (has_room_below, end) = match id < SYSTEM_AREA {
-            true => (&mut self.has_room_below, id.min(self.room_ends)),
-            false => (&mut self.system_has_room_below, id),
+        let (reached, end) = match id < SYSTEM_AREA {
+            true => (&mut self.reached, id.min(self.room_ends)),
+            false => (&mut self.system_reached, id),
         };
-        Some(std::mem::replace(has_room_below, id.next())..end).filter(|it| !it.is_empty())
+        let start = std::mem::replace(reached, id.next());
+        if start < end {
+            self.left_out.insert_range(start.0..end.0);
+        }
     }
 }
 

@@ -9,6 +9,7 @@ use std::sync::{Arc, LazyLock};
 
 use baton_model::{BlockId, Level, LifeId, Page, Timestamp};
 use futures::future::join_all;
+use roaring::RoaringTreemap;
 
 use super::{Seed, ServerError};
 use crate::map::{Map, SLICES, ServerId};
@@ -54,6 +55,7 @@ impl Seeding {
 pub struct Seeds {
     pub seeding: Seeding,
     seeds: BTreeMap<Part, Seed>,
+    spared: RoaringTreemap,
 }
 
 impl Seeds {
@@ -77,7 +79,7 @@ impl Seeds {
             };
             seeds.insert(part, seed);
         }
-        Ok(Self { seeding, seeds })
+        Ok(Self { seeding, seeds, spared: RoaringTreemap::new() })
     }
 
     /// Like [`Seed::write`], for pages in the same extent as `block`. They are made at most once.
@@ -110,6 +112,11 @@ impl Seeds {
         join_all(all).await.into_iter().collect()
     }
 
+    /// These blocks get no room if they are left out, since a node will ask for it before it uses them.
+    pub fn spare(&mut self, blocks: impl IntoIterator<Item = BlockId>) {
+        self.spared.extend(blocks.into_iter().map(|id| id.0));
+    }
+
     pub async fn discard(self) {
         join_all(self.seeds.into_values().map(Seed::discard)).await;
     }
@@ -121,11 +128,11 @@ impl Seeds {
         clock: Timestamp,
         level: Level,
     ) -> Result<u64, ServerError> {
-        let (Self { seeding, mut seeds }, mut blocks) = (self, 0);
+        let (Self { seeding, mut seeds, spared }, mut blocks) = (self, 0);
         // A finished folder would be refused by a second attempt, so none is finished while any may fail.
-        let flushed = join_all(seeds.values_mut().map(|seed| seed.wait_for_all_but(0))).await;
+        let flushed = join_all(seeds.values_mut().map(|seed| seed.flush(&spared))).await;
         if let Some(error) = flushed.into_iter().find_map(Result::err) {
-            Self { seeding, seeds }.discard().await;
+            Self { seeding, seeds, spared }.discard().await;
             return Err(error);
         }
         for (part, seed) in seeds {
