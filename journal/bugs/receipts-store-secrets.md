@@ -10,6 +10,8 @@
 
 **Fix:** From level 3, each reply is [encrypted under a key that is never stored](../encrypted-receipts.md). The replies of earlier levels are wiped once, about 10 s after `baton finalize`. Nothing can take them out of an existing backup or archive.
 
+**Elsewhere:** Marked words were passed in settings, options, prepared statements, parameters, cursors, notices, errors, comments and roles' passwords, directly and through the proxy. None was then in a cluster's files, or in its logs at their most detailed. The log of slow statements does show names, such as a channel's. [Notifications](payloads-reach-backups.md) and [temporary tables](temporary-tables-reach-backups.md) have their own entries.
+
 **Tests:** proxied `receipts::*`, whose first three must fail with the planted bug `receipt-in-the-clear`, and the unit tests of `transactions/src/errands/cipher.rs`.
 
 **Cost:** [More log for each proxied or forwarded commit](../encrypted-receipts.md#cost).
