@@ -62,6 +62,8 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Sequences in time order](sequences.md)
 - [What a dead node leaves behind](vacuum.md)
 - [Costs that grew too fast](growing-costs.md)
+- [The commit as a state machine](commit-machine.md)
+- [A patient quorum](patient-quorum.md)
 - [One time for the cluster](cluster-time.md)
 - [One batch and one driver](one-batch.md)
 - [One sequence for every update](one-update.md)

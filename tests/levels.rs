@@ -20,8 +20,6 @@ use quote::ToTokens;
 use syn::{Attribute, Fields, ImplItem, Item};
 
 const ROOT: &str = env!("CARGO_MANIFEST_DIR");
-/// The last release that recorded a level. Until the version changes, a later level is open to additions.
-const LAST_RECORDED: &str = "0.8.0";
 /// What these encode never reaches a cluster's processes or its folders.
 const TOOLS: [&str; 5] = ["bench", "compare", "sim", "simhost", "testbed"];
 
@@ -241,7 +239,7 @@ fn recorded(name: &str, newest: Option<&Facts>, variables: &[&str]) -> Option<Fa
         fs::write(&path, String::from_iter(now.iter().map(|fact| format!("{fact}\n")))).unwrap();
     }
     let record = fs::read_to_string(&path).ok();
-    let is_unreleased = newest.is_some() && env!("CARGO_PKG_VERSION") == LAST_RECORDED;
+    let is_unreleased = newest.is_some() && env!("CARGO_PKG_VERSION").ends_with("-dev");
     assert!(
         record.is_some() || is_unreleased,
         "record {path:?} for its release, with RECORD_LEVEL=1"
