@@ -173,7 +173,15 @@ fn a_long_hold_of_a_hot_row_leaves_no_convoy_behind() {
 #[baton_bugs::open_bug("convoy-outlasts-its-hold", "the rate fell")]
 #[test]
 fn nor_does_it_among_pipelines_that_lock_their_rows() {
-    (1..=30).for_each(|seed| leaves_no_convoy(seed, Shape::Locking, 2000));
+    // A seed takes about a minute, and few show the bug.
+    for seeds in Vec::from_iter(1..=30).chunks(10) {
+        std::thread::scope(|scope| {
+            let start = |&seed| scope.spawn(move || leaves_no_convoy(seed, Shape::Locking, 2000));
+            for run in Vec::from_iter(seeds.iter().map(start)) {
+                run.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            }
+        });
+    }
 }
 
 #[test]
