@@ -16,6 +16,8 @@
 | End it after 4 s if somebody looks | A monitor would end every session behind a cut of 35 s. So only a connection that the proxy itself has closed gets 4 s, and the rest 60 s. |
 | Draw IDs from a stored counter | A log-in must work on a full disk, and a counter that wraps needs the roll anyway. |
 
+At first each member's range of IDs went by its slot in the view. That broke `deploy/haproxy.cfg`, which sends a cancel to the node that the ID names, as `test_haproxy_sends_a_cancel_to_its_sessions_node` showed. So ranges still go by the node's ID, unless that is too high to have one of its own.
+
 The new messages changed the luck of `the_sessions_of_a_stopped_proxy_are_not_listed`, which then failed: a proxy wrote its last word to a node only once, though a write may take a part of it. It now writes all that there is room for.
 
 **Test:** `crates/proxy/tests/proxied/pids.rs`, with the planted bugs `moved-session-gets-a-new-pid`, `roll-is-not-read` and `overdue-session-may-come-back`.

@@ -5,9 +5,9 @@
 
 use baton_model::{Level, LifeId, MAX_MEMBERS, Member, NodeId};
 
-/// Below level 3 a lane goes by the node's ID, since release 0.8 finds a session's node that way.
+/// A lane goes by the node's ID, since `deploy/haproxy.cfg` and release 0.8 send a cancel by that.
 const NODE_LANE: i32 = 1_000_000;
-/// From then on it goes by the member's slot. Those lanes lie above what nodes with IDs up to 1,072 have issued.
+/// High IDs would share lanes. So from level 3, those above 1,072 get one of these, by the member's slot.
 const FIRST_OF_SLOTS: i32 = 1 << 30;
 const SLOT_LANE: i32 = FIRST_OF_SLOTS / MAX_MEMBERS as i32;
 /// The golden ratio's share of 2^32. Its multiples stay as far from each other as any can.
@@ -30,7 +30,8 @@ fn first_of_node(node: NodeId) -> i32 {
 
 impl Lane {
     pub fn of(member: &Member, level: Level) -> Self {
-        let (first, len) = match level < Level::THIRD {
+        let has_own_lane = i32::from(member.node.0) < FIRST_OF_SLOTS / NODE_LANE;
+        let (first, len) = match has_own_lane || level < Level::THIRD {
             true => (first_of_node(member.node), NODE_LANE - 1),
             false => (FIRST_OF_SLOTS + i32::from(member.slot.0) * SLOT_LANE, SLOT_LANE),
         };
