@@ -21,7 +21,8 @@ FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
 WHERE nspname IN ('pg_catalog', 'information_schema') AND relkind IN ('r', 'v');
 INSERT INTO attempts
 SELECT DISTINCT proname, format('SELECT string_agg(t::text, '''') FROM %I() t', proname)
-FROM pg_proc WHERE pronargs = 0 AND prokind = 'f' AND pronamespace = 'pg_catalog'::regnamespace;
+FROM pg_proc WHERE pronargs = 0 AND prokind = 'f' AND pronamespace = 'pg_catalog'::regnamespace
+    AND proname <> 'plpgsql_call_handler'; -- No statement can call it.
 INSERT INTO attempts VALUES
     ('table', 'TABLE cards'),
     ('sequence', 'SELECT last_value FROM counter'),

@@ -60,7 +60,11 @@ impl Generator {
             let edges: Vec<_> =
                 data.match_indices([delimiter.as_bytes()[0].into(), '\n']).collect();
             let at = if self.chance(20) { 0 } else { self.pick(&edges).0 };
-            data.insert_str(at, self.one_of(DAMAGE));
+            let damage = self.one_of(DAMAGE);
+            // In CSV, Baton reads an end marker as PostgreSQL 18 does, and not as 15.
+            if !(is_csv && damage.contains("\\.")) {
+                data.insert_str(at, damage);
+            }
         }
         let sql = format!("COPY {} FROM STDIN{options}", table.name);
         self.statements.push(Statement { input: Some(data), ..Statement::plain(sql) });
