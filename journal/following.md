@@ -1,0 +1,60 @@
+# Moving in from PostgreSQL
+
+A payments company can't stop for a dump and a restore. It needs a copy that stays current, proof that the copy is right, and a cut-over of seconds. The aims were to apply three times as many payments a second as PostgreSQL's own subscriber, and to stop writes for under 5 s. **The cut-over meets its aim, and applying does not.**
+
+## A command, and not a subscription
+
+| Option | Verdict |
+| --- | --- |
+| `CREATE SUBSCRIPTION` in the nodes | They would keep another database's password, and choose which of them applies. It would serve one direction only. |
+| A command that is a client of both sides | Chosen. The engine needs only `session_replication_role`, and the same program can carry changes back once Baton publishes. |
+| Reading the schema from the catalogs | It would be a second `pg_dump`. The price of using the real one is that it must be installed. |
+| An existing client library | `tokio-postgres` has no replication mode, and the replication crates only decode. Baton will have to encode too, so `pgoutput` does both. |
+
+A guest of 0.8.0 takes any value of `session_replication_role` and fires the triggers anyway. So the setting is refused until the cluster is finalized.
+
+## Applying
+
+| Option | Verdict |
+| --- | --- |
+| One transaction for each of the source's | They would queue on the hot rows, with a commit's wait for each. Not built. |
+| Sessions that each own some keys | Readers would see half of a payment. Not built. |
+| Batches of whole transactions, reduced to one change a key, several open at once | Chosen. Each writes its own rows at once, and the shared ones in turn. An earlier trial of one such session did 28,000 payments a second, and a simulation with ten million accounts had 13% of the writes wait. |
+
+Other unique keys can make overlapping batches clash, in a deadlock that no server sees. Keeping all such tables in order would always cost. Instead a lock timeout ends the clash, and those tables keep their order for the next minute.
+
+## Figures
+
+`HISTORY=2500000 PAYMENTS=480000 scripts/time-follow proxy:8 nodes:1 nodes:16 nodes:8`, at c21c531f, with PostgreSQL 18 and three nodes on one machine of 32 cores (AMD EPYC). The release build had no link-time optimization. Each cell has three runs. The first run reached its time limit of 190 s before its cut-over.
+
+| Subscriber | Seconds to copy and index 3 million rows | Payments applied a second |
+| --- | --- | --- |
+| PostgreSQL | 15.2, 11.4, 11.4 | 21,100, 28,100, 24,900 |
+| One node, 1 session | 7.5, 7.1, 7.4 | 20,700, 20,900, 21,100 |
+| One node, 8 sessions | 4.7, 3.7, 3.8 | 22,300, 22,600, 22,100 |
+| One node, 16 sessions | 3.9, 3.8, 4.0 | 20,700, 21,300, 21,600 |
+| The proxy, 8 sessions | 4.1, 4.0, 3.8 | 14,200, 16,500, 16,500 |
+
+The copy takes a third of PostgreSQL's time. Applying reaches 0.9 of its rate, and 0.66 through the proxy. At 4,000 payments a second, `--finish` took 0.6 s in both runs, of which 0.5 s is its watch for late writes.
+
+The guess that overlapping batches would multiply the rate was wrong here: eight sessions gain 7% over one. The cause has not been found. The source's one sending process may be the limit for both subscribers, since an earlier trial read a slot at only 31,000 to 38,000 payments a second. Reading the same backlog with `pg_recvlogical` would tell. The proxy may lose by spreading the sessions over nodes that then trade the same leaves.
+
+One transaction of ten million rows took the follower to 36 MB of memory, in a development build.
+
+## What the stream doesn't show
+
+- DDL can change rows silently, as `ALTER ... TYPE ... USING` does. Each table's file and the versions of its columns' catalog rows are recorded, and the cut-over compares the tables in which those differ.
+- Locking every table for the whole copy, as `pg_dump` does, would queue the source's clients behind any DDL. Each range checks the table's file instead, and a rewritten table is copied again.
+- A comparison needs the target at exactly one position. Asking the running follower to pause there would need a lease. The comparing command takes its turn instead, by locks that end with it.
+
+## What failed
+
+- A frozen follower that held the progress row kept its successor waiting for ever. A new follower now ends the old one's sessions.
+- `following` was printed before the slot was being read.
+- Checking 500 tables one by one took 36 to 71 s, since each query of the catalogs in a transaction with DDL lists everything. Reading all tables at once took 8 s. These are development builds on a crowded machine.
+
+## Not built
+
+The way back needs Baton to publish. Its plan is one stored stream for the cluster, in which a slot is only a position. Decoding the redo was set aside, since that holds byte edits. So was a merge for each slot, which would let a slow reader hold the horizon, and so were timestamps as positions, since a transaction needs many. `--finish` would then make a slot on the target and a progress row on the source, which is why the stream's reader passes over the schema `baton_follow`.
+
+`--source-lost`, for promoting a standby, is refused. A standby is better made from the archive, since a logical stream lacks DDL, roles, sequences and `baton_outcome`.
