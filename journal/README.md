@@ -51,6 +51,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Backup](backup.md)
 - [The archive, and backups in parts](archive.md)
 - [A check that all nodes share](shared-check.md)
+- [Moving in from PostgreSQL](following.md)
 
 ## Trees and transactions
 
