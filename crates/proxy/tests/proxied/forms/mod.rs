@@ -177,7 +177,8 @@ async fn compare_forms(stage: &Stage) {
     }
     let (mut tables, mut differences) = ((0..).map(|number| format!("account{number}")), vec![]);
     let drawn = (0..2 * KINDS_OF_HOLDER).map(|number| Race::draw(number / 2, number % 2 == 1));
-    for race in drawn.chain(std::iter::once_with(Race::with_a_departing_row)) {
+    let scripted = [Race::with_a_departing_row, Race::with_a_tail_to_run_again];
+    for race in drawn.chain(scripted.into_iter().map(|make| make())) {
         let mut plain = None;
         for is_reservable in [false, true] {
             for &(sending, place) in &ways {
@@ -224,13 +225,20 @@ async fn keep_hot(stage: &Stage, node: usize) {
 #[test]
 fn every_form_of_a_waiting_payment_ends_the_same() {
     let seeds = std::env::var("SEEDS").map_or(8, |seeds| seeds.parse().expect("SEEDS is a number"));
-    for seed in 0..seeds {
+    let tell = |seed| {
         tell_once(seed, None, async |stage| {
             let schema = "CREATE TABLE hot (id int PRIMARY KEY, n int);
                 INSERT INTO hot VALUES (1, 0), (2, 0); CREATE ROLE clerk SUPERUSER";
             stage.direct().await.must(schema).await;
             let load = join_all((0..3).map(|node| keep_hot(stage, node)));
             select(pin!(compare_forms(stage)), load).await;
+        });
+    };
+    for seeds in Vec::from_iter(0..seeds).chunks(8) {
+        std::thread::scope(|scope| {
+            for &seed in seeds {
+                scope.spawn(move || tell(seed));
+            }
         });
     }
 }

@@ -17,10 +17,11 @@ const HOLDERS: &[(&str, &str)] = &[
         "UPDATE # SET id = 9 WHERE id = 2; UPDATE # SET id = 2 WHERE id = 9",
     ),
     DEPARTER,
-    ("UPDATE # SET balance = 3 WHERE id = 2", "SELECT"),
+    SETTER,
     ("DELETE FROM # WHERE id = 2", "INSERT INTO # VALUES (2, 2, 'cy', 100); ROLLBACK"),
 ];
 const DEPARTER: (&str, &str) = ("UPDATE # SET id = 20 WHERE id = 2", "SELECT");
+const SETTER: (&str, &str) = ("UPDATE # SET balance = 3 WHERE id = 2", "SELECT");
 const SWAP: &str =
     "UPDATE # SET id = 9, number = 9 WHERE id = 2; UPDATE # SET id = 2, number = 2 WHERE id = 3";
 /// On a reservable column this holder only adds, so that only a debit has to wait for it.
@@ -54,6 +55,14 @@ impl Race {
         };
         let updates = [(1, -5), (2, 5)].map(update).into();
         Self { updates, holder: DEPARTER, ..Self::draw(1, true) }
+    }
+
+    /// The payment waits for a row that stays where it is, and its last update finds no row.
+    pub fn with_a_tail_to_run_again() -> Self {
+        let update =
+            |(who, amount)| format!("UPDATE # SET balance = balance + {amount} WHERE id = {who}");
+        let updates = [(2, 5), (3, 7), (4, 7)].map(update).into();
+        Self { updates, holder: SETTER, hold_millis: 250, ..Self::draw(1, false) }
     }
 
     pub fn draw(kind_of_holder: usize, is_partitioned: bool) -> Self {

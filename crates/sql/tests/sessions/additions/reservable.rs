@@ -157,14 +157,22 @@ fn a_cursor_keeps_its_snapshot_when_its_transactions_addition_becomes_a_version(
 
 #[test]
 fn a_key_sharer_that_finds_a_newer_row_sees_its_pending_additions() {
+    // Each fetch races the folding of the addition that has just committed.
+    const ROUNDS: usize = 24;
     catches("rule-26-key-sharer-skips-additions", async |mut stage| {
         let [mut sharer, mut open] = stage.blocks().await;
-        sharer.run(&format!("DECLARE c CURSOR FOR {BALANCE} FOR KEY SHARE")).await;
+        for round in 1..=ROUNDS {
+            sharer.run(&format!("DECLARE c{round} CURSOR FOR {BALANCE} FOR KEY SHARE")).await;
+        }
         // An update under the strongest lock counts as a change of the key.
         stage.keeper.run("TABLE account FOR UPDATE; UPDATE account SET balance = 200").await;
         open.run(&add(1)).await;
-        stage.keeper.run(&add(20)).await;
-        assert_eq!(sharer.ask("FETCH c").await, "220.00, FETCH 1");
+        let mut adders = [stage.keeper, stage.nodes[1].connect().await];
+        for round in 1..=ROUNDS {
+            adders[(round + 1) % 2].run(&add(20)).await;
+            let due = format!("{}.00, FETCH 1", 200 + 20 * round);
+            assert_eq!(sharer.ask(&format!("FETCH c{round}")).await, due);
+        }
     });
 }
 
