@@ -494,7 +494,7 @@ A model that had not written them read each test and accepted it, unless the las
 
 ## Changed with the work on receipts
 
-None of these has had a second reader.
+A second reader's verdicts are [below](#verdicts-on-the-changes-since-080).
 
 - `seals::the_end_of_a_table_is_reached_although_a_load_keeps_moving_it` missed its planted bug once a new task had redrawn its seed. Without the stop, a descent still catches up whenever the load pauses: in eight seeds it took 0.4 to 2.3 s, against 0.2 s with it, and the limit is 1 s. It now reads the end four times under the same limit, with the insert behind the last, and also requires that one of those stopped the load. A single read is through before any stop in about one seed of ten.
 - `mending::lost_receipts_are_given_up_...` and the stories of `erasing.rs` search blocks for a reply's text, so they now plant `receipt-in-the-clear`. Their checks are the same.
@@ -502,7 +502,7 @@ None of these has had a second reader.
 
 ## Changed with the cluster's time
 
-Neither has had a second reader. Their limits and seeds are as before.
+Their limits and seeds are as before.
 
 - `a_full_disk_keeps_the_hold_of_a_follower_that_keeps_up` now reserves its 120 blocks before the disk fills, as a tree would. Its writer went on to blocks that could never be stored, so the log could not be trimmed, and the run hung. Two of eight further seeds hung in the same way before the change, and all of sixteen pass now.
 - `a_reset_connection_is_no_death_even_if_its_node_dies_later` cuts the link once the proxy has seen the reset, and not a millisecond after it. One seed's cut swallowed the reset, so the node really did die under the request.
@@ -520,8 +520,43 @@ Release 0.9 can't run beside level 1, so no node takes floats from the C library
 
 **The older folder's story** has its limit of 10 s again, with the same seeds and steps, and its body is now a function that a second test shares. The limit had exposed [a second bug](bugs/old-sessions-wait-for-another-database.md), which is fixed.
 
-**The filling of the disks** has its 30 s in all again, and keeps the 5 s for each insert. It differs from its first form in one way, which still needs a second reader.
+**The filling of the disks** has its 30 s in all again, and keeps the 5 s for each insert. It differs from its first form in one way.
 
 With the first form back, seed 10 of `lodgers` passed, since its luck had moved, but seed 20 failed, alone among seeds 0 to 23. Its trace shows one refused reservation, 0.6 s into the filling. Storage then deleted its journal's spare segments, as it should, and granted that request and every later one. The inserts went on at a steady 48 ms each, and the database had grown by 2 MiB when the time ran out. A segment has 4 MiB. Seed 10 was not traced at the release, but its 1,386 inserts would fill about one segment at that growth for each.
 
 So the test was wrong: it took the disk for full, and timed how fast one client can use up the room that storage had rightly freed. Now, when a server's journal has lost a file, the test takes that room away again before its next insert. Runs in which no journal shrinks are as they first were. The others no longer fill the freed room by inserts.
+
+## Verdicts on the changes since 0.8.0
+
+By a second reader (a model) that wrote none of them. It read the lines that tests, the simulator and CI lost from efba5669 to 8a1ae0bd.
+It ran none of these tests, so the timings and traces above are their authors' word.
+
+| Not as strict | What it lets pass | What would restore it |
+|-|-|-|
+| `raised_level::no_copy_of_a_template_escapes_the_checks` | The template's row is stored through the new node. That used to give the C library's `exp(556)`, and now gives the right value at once. So the last assertion holds even if the template's rows are never computed anew. The refusal with `55006` is still tested. | Store the row through the old node. |
+| `raised_level::no_plan_keeps_a_float_of_the_c_library` | Its plan is made on the new node, which no longer has such a float to keep. It would pass if no plan were ever dropped. | Nothing, since its subject is gone. Remove it. |
+
+The text of both is unchanged but for the roll that they begin. It was the program's change that emptied them.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|-|-|-|
+| `seals::the_end_of_a_table_is_reached_...` | Yes. One read could be in time by luck, with no stop. | Yes. Four reads have the old limit, and the last shares it with the insert. But the planted bug skips the very mark that is now required, so catching it no longer shows that the limit can fail. |
+| `mending::lost_receipts_...`, `erasing.rs` | Yes, once replies were encrypted: one could not find its block, and the others would have passed whatever was kept. | Yes. The plant only leaves out the encryption. So these no longer lose or erase a reply as it is really stored. |
+| `system_area::each_proxied_commit_counts_once_...` | Yes. Its catch was luck, and 40 seeds had hidden that. | Stricter. The sound runs are the same, and the new story must catch the bug in every seed, by the same words. It scripts only a long reply. |
+| `a_full_disk_keeps_the_hold_of_a_follower_that_keeps_up` | Yes. It wrote blocks that it had not reserved, which no tree does. | Yes. It must still meet a full disk over ten times, and catch its planted bug. |
+| `a_reset_connection_is_no_death_...` | Yes. A reset that is swallowed is not its subject. | Yes. The cut still comes within a millisecond of the proxy's seeing the reset, and the replies must be the same. |
+| `rolls::floats_that_the_c_library_stored_are_computed_anew` | Its first half tested what is gone. | Yes, for the rest. The old node still stores the rows. |
+| `raised_level::a_migration_that_is_open_meanwhile_...` | It expected a refusal that has no cause any more. | Yes. The migration must now commit, and the check judges that very commit. Its fourth case only showed that the refusal was narrow. |
+| `raised_level::a_float_key_is_not_taken_twice_...` | Its set-up no longer reached the race. | Yes. The rows still come from the old node. |
+| The other rolls, `levels.rs`, and the stories that begin at level 1 | No, but a level was added. | Yes, with the same assertions. Those from level 1 run this program as if it were 0.8. |
+| The older folder's story | The loosened one was. | Yes. Its limit, seeds and steps are those of 506988c6. |
+| The filling of the disks | Yes, if the trace is right: the disk was not full. | Yes. It has both limits, and taking room away only makes the fault harsher. Those runs need fewer inserts, and no longer show that a spare segment's room can be used up. |
+| `times.rs`, in dc5c4d76 | Yes. It compared `now()` with the time of the reply, though that is the statement's start. | Yes, about the clock. It may be 1 ms ahead of the reply, where it had 2. It may be 1 ms behind the request, which allows more than before only if the round trip exceeds 1 ms. The chance limit of 2 ms on that trip is gone. |
+| `errands::a_long_wait_ends_on_its_own_node`, `a_crowd_stays_at_the_home_...` | Yes, now that a wait at the home shows in `pg_stat_activity` too. They could no longer tell where a session waits. | Yes. They count the waits on the sender's node, with the same times and numbers. |
+| `standing::sessions_that_always_hold_an_id_move_...` | Yes, now that a process ID doesn't tell the node. | Yes. It still wants exactly two on node 3. |
+| `every_form_of_a_waiting_payment_ends_the_same` | It had an exception. | Stricter. The exception is gone, and each seed has that race. |
+| `archive::damage` | It excused the loss of the last record. | Stricter. |
+| `test_payments_move_in_through_faults` | It left to chance how far the copy had got. | Yes. The kill is scripted, and the later faults and checks are the same. |
+| The marks of open bugs, and `tests/cases/run.py` | A case could pass or fail, and pytest let a fixed bug pass. | Stricter. The Rust tests must fail with the same words. A case gets three tries to show its bug, and must show it. |
+
+The case `rolls/unique-index-amid-a-roll` is rightly gone, since no roll from 0.7.0 can begin. CI never ran it. Its successor, `revised_keys.rs`, only simulates the earlier release.
