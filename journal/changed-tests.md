@@ -533,8 +533,8 @@ It ran none of these tests, so the timings and traces above are their authors' w
 
 | Not as strict | What it lets pass | What would restore it |
 |-|-|-|
-| `raised_level::no_copy_of_a_template_escapes_the_checks` | The template's row is stored through the new node. That used to give the C library's `exp(556)`, and now gives the right value at once. So the last assertion holds even if the template's rows are never computed anew. The refusal with `55006` is still tested. | Store the row through the old node. |
-| `raised_level::no_plan_keeps_a_float_of_the_c_library` | Its plan is made on the new node, which no longer has such a float to keep. It would pass if no plan were ever dropped. | Nothing, since its subject is gone. Remove it. |
+| `raised_level::no_copy_of_a_template_escapes_the_checks` | The template's row is stored through the new node. That used to give the C library's `exp(556)`, and now gives the right value at once. So the last assertion holds even if the template's rows are never computed anew. The refusal with `55006` is still tested. | Store the row through the old node. That is done. |
+| `raised_level::no_plan_keeps_a_float_of_the_c_library` | Its plan is made on the new node, which no longer has such a float to keep. It would pass if no plan were ever dropped. | Nothing, since its subject is gone. It has been removed. |
 
 The text of both is unchanged but for the roll that they begin. It was the program's change that emptied them.
 
@@ -560,3 +560,10 @@ The text of both is unchanged but for the roll that they begin. It was the progr
 | The marks of open bugs, and `tests/cases/run.py` | A case could pass or fail, and pytest let a fixed bug pass. | Stricter. The Rust tests must fail with the same words. A case gets three tries to show its bug, and must show it. |
 
 The case `rolls/unique-index-amid-a-roll` is rightly gone, since no roll from 0.7.0 can begin. CI never ran it. Its successor, `revised_keys.rs`, only simulates the earlier release.
+
+## Changed when 0.9.0's first fixes met
+
+- `a_key_sharer_that_finds_a_newer_row_sees_its_pending_additions` missed its planted bug. Its one fetch raced the folding of the addition that had just committed, and had won only by its seed's luck. It now runs that race 24 times, from both nodes, and checks each answer.
+- One seed of `every_form_of_a_waiting_payment_ends_the_same` never ran a tail again, which the test requires of each. Every answer agreed. The race that was meant to cause that deletes the awaited row, and nothing runs again after losing its row now. Each seed gains a last race whose row stays. The seeds are the same, and run side by side.
+- `nor_does_it_among_pipelines_that_lock_their_rows` runs its 30 seeds ten at a time.
+- The comparison with PostgreSQL 15 no longer puts `\.` into CSV, where [Baton follows 18](bugs/end-marker-cuts-a-csv-load.md). The probe of stored code passes over `plpgsql_call_handler`, which `pg_proc` now lists.

@@ -10,6 +10,6 @@
 
 **Fix:** A plan records how floats were computed when it was made, and holds only while that lasts.
 
-**Test:** sql `raised_level::no_plan_keeps_a_float_of_the_c_library`.
+**Test:** None since 0.9, whose nodes never take a float from the C library.
 
 **Cost:** Each statement is planned anew at `baton finalize`, and again when its checks are done.

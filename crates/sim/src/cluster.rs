@@ -146,9 +146,6 @@ impl Cluster {
         for _ in 0..self.scenario.spreading.map_or(0, |it| it.servers) {
             self.add_block_server(None);
         }
-        if self.scenario.begins_a_release_behind {
-            self.machines().into_iter().for_each(|node| node.set_releases_ahead(-1));
-        }
         if self.scenario.begins_at_the_first_level {
             Machine::all().for_each(|machine| machine.set_releases_ahead(-1));
             self.machines().into_iter().for_each(|node| node.set_releases_ahead(-2));

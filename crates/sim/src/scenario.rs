@@ -126,8 +126,6 @@ pub struct Scenario {
     pub has_partitions: bool,
     /// The operator has the next release, and so does every machine that is added.
     pub upgrades: bool,
-    /// The nodes begin with the last release, and so make the database at its level.
-    pub begins_a_release_behind: bool,
     /// The nodes begin with the release before that, and every other machine has the last.
     pub begins_at_the_first_level: bool,
     pub tiny_transaction_limits: bool,
@@ -190,7 +188,6 @@ impl Scenario {
             hot_registers: pick(&[1, 2, 4]),
             longest_filler: pick(&[1, 40, 40, 300, 3000]),
             upgrades: false,
-            begins_a_release_behind: false,
             begins_at_the_first_level: false,
             changes_schema: pick(&[0, 0, 1]) == 1,
             has_drivers: true,
@@ -239,7 +236,6 @@ impl Scenario {
             hot_registers: 2,
             longest_filler: 1,
             upgrades: false,
-            begins_a_release_behind: false,
             begins_at_the_first_level: false,
             changes_schema: false,
             has_drivers: false,

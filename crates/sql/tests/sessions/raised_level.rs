@@ -9,22 +9,6 @@ use crate::harness::Cluster;
 use crate::rolls::{ROUNDED, begin_first_roll, begin_roll, end_roll};
 
 #[test]
-fn no_plan_keeps_a_float_of_the_c_library() {
-    baton_simhost::run(1, async {
-        let setup = "CREATE FUNCTION f(x float8) RETURNS float8 IMMUTABLE LANGUAGE plpgsql
-                AS 'BEGIN RETURN x * exp(556::float8); END';
-            CREATE FUNCTION g(x float8) RETURNS float8 LANGUAGE sql AS 'SELECT x * exp(556::float8)'";
-        let cluster = Cluster::new();
-        let (old, new) = begin_first_roll(&cluster, setup).await;
-        let mut session = new.connect().await;
-        let query = "SELECT exp(556.0) = ALL (ARRAY[f(1), g(1), exp(556::float8)])";
-        session.run(&format!("PREPARE p AS {query}; EXECUTE p")).await;
-        end_roll(&cluster, old).await;
-        assert_eq!(session.ask("EXECUTE p").await, "t, SELECT 1");
-    });
-}
-
-#[test]
 fn a_float_key_is_not_taken_twice_before_its_check() {
     baton_simhost::run(1, async {
         let setup = "CREATE TABLE first (x float8); CREATE INDEX ON first (exp(x));
@@ -158,7 +142,7 @@ fn no_copy_of_a_template_escapes_the_checks() {
         let cluster = Cluster::new();
         let (old, new) = begin_first_roll(&cluster, "CREATE DATABASE model").await;
         let table = "CREATE TABLE t (x float8, y float8 GENERATED ALWAYS AS (exp(x)) STORED)";
-        new.connect_to("model").await.run(&format!("{table}; INSERT INTO t VALUES (556)")).await;
+        old.connect_to("model").await.run(&format!("{table}; INSERT INTO t VALUES (556)")).await;
         let (mut session, mut holder) = futures::join!(new.connect(), new.connect());
         holder.run(table).await;
         holder.run("BEGIN; INSERT INTO t VALUES (1)").await;
