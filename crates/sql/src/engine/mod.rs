@@ -1,10 +1,10 @@
 //! What a process's sessions share, and how it passes from one life of the node to the next.
 
-mod crowds;
 mod databases;
 mod orphans;
 mod peers;
 mod pids;
+mod placement;
 mod registry;
 mod revisions;
 mod roll;
@@ -35,6 +35,7 @@ use parking_lot::Mutex;
 
 pub(crate) use databases::{OpenDatabase, no_database};
 pub(crate) use peers::{Answer, Peers, Question};
+pub(crate) use placement::Direction;
 pub(crate) use registry::{
     Activity, Handle, MOVING_TIME, Phase, Presence, Registry, SHOWN_QUERY_BYTES, Signal, Which,
 };

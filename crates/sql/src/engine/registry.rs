@@ -60,6 +60,7 @@ pub(crate) struct Registry {
     node: NodeId,
     sessions: Mutex<Sessions>,
     emptied: Notify,
+    is_draining: AtomicBool,
 }
 
 #[derive(Default)]
@@ -231,7 +232,7 @@ pub(crate) enum Phase {
 
 impl Registry {
     pub fn new(node: NodeId) -> Self {
-        Self { node, sessions: Mutex::default(), emptied: Notify::new() }
+        Self { node, sessions: Mutex::default(), emptied: Notify::new(), is_draining: false.into() }
     }
 
     /// One that no session on this node has.
@@ -394,7 +395,13 @@ impl Registry {
         self.all().iter().for_each(|session| session.waker.wake());
     }
 
+    /// Whether the node is leaving.
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Ordering::Relaxed)
+    }
+
     pub fn signal_all(&self, signal: Signal) {
+        self.is_draining.fetch_or(signal == Signal::Drain, Ordering::Relaxed);
         self.all().iter().for_each(|session| session.send(signal));
     }
 }

@@ -1,4 +1,4 @@
-//! Notices that a session keeps meeting hot rows, and so belongs on the node that has them.
+//! The node that a session would do best on, by its own waits and by [its node's advice](crate::engine::Direction).
 //!
 //! A row that passes between two nodes waits for a commit and a transfer, and one that passes within
 //! a node for neither. A pipeline can go to its rows as an errand. A transaction that is sent
@@ -11,6 +11,7 @@ use baton_model::LifeId;
 use baton_model::waits::Cause::{Admission, Block, Descent, Lock, Processor, Question};
 use baton_transactions::Rivals;
 
+use crate::engine::Direction;
 use crate::environment::Environment;
 
 /// Waits count for about this long.
@@ -19,6 +20,8 @@ const MEMORY: Duration = Duration::from_secs(1);
 const WORTH_A_MOVE: Duration = Duration::from_millis(100);
 /// How long a session keeps its place after it last had a reason to.
 const STAY: Duration = Duration::from_secs(5);
+/// A session asks for its direction at most this often, and not in its first moments, which may be all that it has.
+const BETWEEN_QUESTIONS: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct Affinity {
@@ -30,18 +33,49 @@ pub(crate) struct Affinity {
     lost: Duration,
     /// What any have waited for this node's processor.
     queued: Duration,
-    /// Where it belongs, and until when.
+    /// Where it belongs for its rows, and until when.
     home: Option<(LifeId, Instant)>,
+    /// The same for the sake of all sessions, and whether that goes first.
+    directed: Option<(LifeId, Instant, bool)>,
+    /// When it last asked for its direction, and how many transactions it has ended since.
+    asked: Option<Instant>,
+    transactions: u32,
 }
 
 impl Affinity {
     /// Call this at the end of each exchange, before the session's stopwatch is reset.
     pub fn observe(&mut self, env: &Environment, is_between_transactions: bool) {
+        self.observe_rivals(env, is_between_transactions);
+        if is_between_transactions {
+            self.follow_direction(env);
+        }
+    }
+
+    fn follow_direction(&mut self, env: &Environment) {
+        let now = baton_host::now();
+        self.transactions += 1;
+        if now < *self.asked.get_or_insert(now) + BETWEEN_QUESTIONS {
+            return;
+        }
+        self.asked = Some(now);
+        let own = env.service.life.id();
+        // It has been sent off, and its proxy has yet to act on that.
+        let is_on_its_way = self.directed.is_some_and(|it| it.0 != own && now < it.1);
+        self.directed = match env.service.peers.direction(std::mem::take(&mut self.transactions)) {
+            Direction::Gather(life) => Some((life, now + STAY, true)),
+            Direction::Prefer(life) if life == own && is_on_its_way => self.directed,
+            Direction::Prefer(life) => Some((life, now + STAY, false)),
+            Direction::Free => None,
+            Direction::Unknown => self.directed,
+        };
+    }
+
+    fn observe_rivals(&mut self, env: &Environment, is_between_transactions: bool) {
         let was_stepwise = std::mem::replace(&mut self.is_stepwise, !is_between_transactions);
         let rivals = env.connection.rivals();
         // The answers then come during its commit, even if no other session here has wanted them lately.
         if self.is_stepwise && rivals != Rivals::None {
-            env.service.peers.look_for_crowds();
+            env.service.peers.want_advice();
         }
         if !(was_stepwise && is_between_transactions) {
             return;
@@ -73,16 +107,32 @@ impl Affinity {
         // The waiters of a line's own keeper take their turns in runs, and so seldom wait for another node.
         let is_spread = !from_afar.is_zero() || rivals == Rivals::OnSeveralNodes;
         let place = place.flatten().filter(|&place| place == own || is_spread);
-        if place.is_some() || suffers || self.home().is_some() {
+        if place.is_some() || suffers || self.for_rows().is_some() {
             self.settle_on(place.unwrap_or(own));
         }
     }
 
-    pub(super) fn settle_on(&mut self, life: LifeId) {
+    fn settle_on(&mut self, life: LifeId) {
         self.home = Some((life, baton_host::now() + STAY));
     }
 
-    pub(super) fn home(&self) -> Option<LifeId> {
+    /// It has been resumed on the node that it had asked for.
+    pub(super) fn note_arrival(&mut self, env: &Environment) {
+        let own = env.service.life.id();
+        match env.service.peers.directs_all() {
+            true => self.directed = Some((own, baton_host::now() + STAY, false)),
+            false => self.settle_on(own),
+        }
+    }
+
+    fn for_rows(&self) -> Option<LifeId> {
         self.home.filter(|&(_, until)| baton_host::now() < until).map(|(life, _)| life)
+    }
+
+    pub(super) fn home(&self) -> Option<LifeId> {
+        match self.directed.filter(|it| baton_host::now() < it.1) {
+            Some((life, _, true)) => Some(life),
+            directed => self.for_rows().or(directed.map(|it| it.0)),
+        }
     }
 }

@@ -361,7 +361,7 @@ impl Conversation<'_> {
         }
         if standing.home == Some(env.service.life.id()) {
             rare!("proxy: a session has moved to its hot rows");
-            self.link.notes().affinity.settle_on(env.service.life.id());
+            self.link.notes().affinity.note_arrival(env);
         }
         match work {
             Work::Nothing | Work::Reading | Work::Implicit => {}
