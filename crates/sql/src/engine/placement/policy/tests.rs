@@ -1,3 +1,5 @@
+//! The policy, against loads whose flows are given.
+
 use super::*;
 
 const WORKERS: u32 = 4;
