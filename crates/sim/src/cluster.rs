@@ -306,27 +306,26 @@ impl Cluster {
     /// Starts the scenario's clients. They end once the pace has stopped.
     pub(crate) fn start_clients(self: &Rc<Self>) -> Vec<baton_host::Task<()>> {
         let start = |client| match self.scenario.stack {
-            Stack::Sql => baton_host::spawn_task(sql::client(self.clone())),
-            Stack::Blocks => baton_host::spawn_task(blocks::client(self.clone(), client)),
+            Stack::Sql => spawn_client(sql::client(self.clone())),
+            Stack::Blocks => spawn_client(blocks::client(self.clone(), client)),
         };
         let crowded = self.scenario.stack == Stack::Sql && baton_simhost::random::one_in(8);
-        let crowd = crowded.then(|| baton_host::spawn_task(sql::crowd(self.clone())));
+        let crowd = crowded.then(|| spawn_client(sql::crowd(self.clone())));
         let mut clients = Vec::from_iter((0..self.scenario.clients).map(start).chain(crowd));
         if self.scenario.has_listeners {
-            clients.extend((0..4).map(|_| baton_host::spawn_task(sql::listener(self.clone()))));
+            clients.extend((0..4).map(|_| spawn_client(sql::listener(self.clone()))));
         }
         if self.scenario.has_partitions {
-            clients
-                .extend((0..3).map(|_| baton_host::spawn_task(sql::carry_parcels(self.clone()))));
-            clients.push(baton_host::spawn_task(sql::turn_months(self.clone())));
+            clients.extend((0..3).map(|_| spawn_client(sql::carry_parcels(self.clone()))));
+            clients.push(spawn_client(sql::turn_months(self.clone())));
         }
         if self.scenario.sets_clocks {
-            clients.extend((0..4).map(|_| baton_host::spawn_task(sql::tell_times(self.clone()))));
-            clients.push(baton_host::spawn_task(sql::set_clocks(self.clone())));
+            clients.extend((0..4).map(|_| spawn_client(sql::tell_times(self.clone()))));
+            clients.push(spawn_client(sql::set_clocks(self.clone())));
         }
         if self.scenario.has_lodgers {
-            clients.extend((0..3).map(|_| baton_host::spawn_task(sql::keep_notes(self.clone()))));
-            clients.push(baton_host::spawn_task(sql::copy_databases(self.clone())));
+            clients.extend((0..3).map(|_| spawn_client(sql::keep_notes(self.clone()))));
+            clients.push(spawn_client(sql::copy_databases(self.clone())));
         }
         clients
     }
@@ -362,4 +361,9 @@ impl Cluster {
         }
         problems
     }
+}
+
+/// Each has its own stream of choices.
+fn spawn_client(client: impl Future<Output = ()> + 'static) -> baton_host::Task<()> {
+    baton_host::spawn_task(baton_simhost::random::forked(client))
 }

@@ -23,8 +23,9 @@ pub struct Pace {
 impl Pace {
     /// Waits until a client may start a transaction. False when the run is over.
     pub async fn turn(&self) -> bool {
+        let pause = random::millis(20..600);
         if self.tickets.get() == 0 && !self.stopped.get() {
-            let _ = timeout(random::millis(20..600), self.granted.notified()).await;
+            let _ = timeout(pause, self.granted.notified()).await;
         }
         self.tickets.update(|tickets| tickets.saturating_sub(1));
         !self.stopped.get()
@@ -39,12 +40,15 @@ impl Pace {
     /// Returns in the midst of a rush, with about half of it still to come.
     pub async fn rush(&self, transactions: usize) {
         self.hurry(transactions);
-        for _ in 0..100 {
-            sleep(Duration::from_micros(random::within(100..=2000))).await;
-            if self.tickets.get() <= transactions / 2 {
-                break;
+        let halfway = async {
+            for _ in 0..100 {
+                sleep(Duration::from_micros(random::within(100..=2000))).await;
+                if self.tickets.get() <= transactions / 2 {
+                    break;
+                }
             }
-        }
+        };
+        random::forked(halfway).await;
     }
 
     pub fn count_commit(&self) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_host::{Instant, now, sleep, timeout};
 use baton_simhost::Machine;
-use baton_simhost::random::{one_in, pick};
+use baton_simhost::random::{apart, one_in, pick};
 use futures::future::{Either, OptionFuture, join_all, select};
 
 use crate::archive::Archive;
@@ -74,7 +74,7 @@ pub fn simulate<T: 'static>(
                 }
                 Verdict::Ok(())
             };
-            let concluded = concluded.await;
+            let concluded = apart("conclusion", concluded).await;
             match (concluded, cluster.lateness.take()) {
                 (Err(graver), _) if graver.checker != Checker::Progress => Err(graver),
                 (_, Some(lateness)) => Err(lateness),
@@ -123,13 +123,13 @@ pub(crate) async fn step<T>(what: &str, work: impl Future<Output = T>) -> Verdic
 pub async fn random_run(cluster: &Rc<Cluster>) -> Verdict<Tally> {
     let archive = OptionFuture::from(cluster.scenario.has_archive.then(|| Archive::start(cluster)));
     let archive = archive.await.transpose()?;
-    let clients = cluster.start_clients();
-    let tally = faults::inject(cluster).await;
+    let clients = apart("clients", async { cluster.start_clients() }).await;
+    let tally = apart("faults", faults::inject(cluster)).await;
     cluster.heal();
     if cluster.scenario.upgrades {
         step("finishing the upgrade", cluster.finish_upgrade()).await?;
     }
-    cluster.lateness.set(commit_after_healing(cluster).await.err());
+    cluster.lateness.set(apart("calm", commit_after_healing(cluster)).await.err());
     if cluster.scenario.has_impatience {
         sql::stop_long_transactions(cluster).await?;
     }

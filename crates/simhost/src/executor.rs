@@ -120,7 +120,7 @@ impl World {
         self.now += POLL_COST;
         loop {
             self.fire_due_events();
-            if let Some((id, body)) = self.scheduler.take_next(&mut self.rng) {
+            if let Some((id, body)) = self.scheduler.take_next(&mut self.random.scheduler) {
                 self.record((id.serial, self.now));
                 return (id, body);
             }
@@ -132,8 +132,8 @@ impl World {
 
     fn maybe_stall(&mut self) {
         let one_in = self.config.stall_one_in;
-        if one_in > 0 && self.rng.u32(..one_in) == 0 {
-            let delay = self.config.stall.draw(&mut self.rng);
+        if one_in > 0 && self.random.scheduler.u32(..one_in) == 0 {
+            let delay = self.config.stall.draw(&mut self.random.scheduler);
             self.stall_thread(delay);
         }
     }

@@ -225,6 +225,6 @@ impl World {
     pub fn cut_power(&mut self, machine: Machine) {
         self.machines[machine.0].powered = false;
         self.kill(machine);
-        self.machines[machine.0].disk.lose_power(self.config.sector, &mut self.rng);
+        self.machines[machine.0].disk.lose_power(self.config.sector, &mut self.random.disks);
     }
 }

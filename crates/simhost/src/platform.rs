@@ -51,7 +51,7 @@ impl Platform for Simulated {
     }
 
     fn fill_random(&self, bytes: &mut [u8]) {
-        world::with(|world| world.rng.fill(bytes));
+        world::with(|world| world.random.programs.fill(bytes));
     }
 
     fn workers(&self) -> usize {

@@ -8,11 +8,11 @@ use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use baton_host::Instant;
-use fastrand::Rng;
 
 use crate::config::Config;
 use crate::machine::{Machine, MachineState};
 use crate::net::Network;
+use crate::random::Streams;
 use crate::scheduler::{ProcessId, Scheduler, ThreadId};
 use crate::timeline::{Event, Timeline};
 
@@ -20,7 +20,7 @@ pub const BEGINNING: Instant = Instant::from_nanos(1 << 50);
 
 pub struct World {
     pub config: Config,
-    pub rng: Rng,
+    pub(crate) random: Streams,
     pub now: Instant,
     pub trace: u64,
     pub timeline: Timeline,
@@ -37,8 +37,7 @@ thread_local! {
 
 pub fn begin(config: Config) {
     let world = World {
-        // Neighbouring seeds must not give neighbouring streams.
-        rng: Rng::with_seed(Rng::with_seed(config.seed).u64(..)),
+        random: Streams::new(config.seed),
         config,
         now: BEGINNING,
         trace: 0,

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use baton_host::{sleep, spawn_task};
 use baton_simhost::Machine;
-use baton_simhost::random::{below, millis, one_in, pick};
+use baton_simhost::random::{below, forked, millis, one_in, pick};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 
@@ -125,7 +125,7 @@ pub async fn inject(cluster: &Rc<Cluster>) -> Tally {
             let step = scenario.upgrades.then(|| UPGRADE[2 * turn / scenario.faults]);
             for fault in [fault].into_iter().chain(step) {
                 let injector = injector.clone();
-                under_way.push(spawn_task(async move { injector.suffer(fault).await }));
+                under_way.push(spawn_task(forked(async move { injector.suffer(fault).await })));
             }
         }
         if one_in(2) {
@@ -183,7 +183,7 @@ impl Injector {
     async fn suffer(&self, fault: Fault) {
         tracing::info!(fault = fault.name, "strikes");
         self.count(fault.name, 1);
-        (fault.run)(self).await;
+        forked((fault.run)(self)).await;
         tracing::info!(fault = fault.name, "has healed");
     }
 

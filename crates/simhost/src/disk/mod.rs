@@ -126,7 +126,7 @@ impl world::World {
     /// How long the current machine's disk takes this time.
     pub fn disk_delay(&mut self) -> Duration {
         let delay = self.machines[self.machine().0].disk.delay;
-        delay.unwrap_or(self.config.disk_delay).draw(&mut self.rng)
+        delay.unwrap_or(self.config.disk_delay).draw(&mut self.random.disks)
     }
 }
 

@@ -147,12 +147,16 @@ impl World {
     }
 
     fn transit_time(&mut self, link: Link) -> Duration {
-        self.network.link(link).delay.unwrap_or(self.config.network_delay).draw(&mut self.rng)
+        self.network
+            .link(link)
+            .delay
+            .unwrap_or(self.config.network_delay)
+            .draw(&mut self.random.network)
     }
 
     pub fn retry_blocked_traffic(&mut self) {
         for end in self.take_blocked_ends() {
-            let delay = RETRANSMISSION.draw(&mut self.rng);
+            let delay = RETRANSMISSION.draw(&mut self.random.network);
             self.after(delay, Event::Segments(end));
         }
         for datagram in std::mem::take(&mut self.network.held_datagrams) {

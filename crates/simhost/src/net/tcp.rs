@@ -136,7 +136,7 @@ impl World {
         self.end(from).asked.get_or_insert(now);
         let mut due = self.now + self.transit_time(self.link_into(to));
         let one_in = self.network.link(self.link_into(to)).resent_one_in;
-        if one_in > 0 && self.rng.u32(..one_in) == 0 {
+        if one_in > 0 && self.random.network.u32(..one_in) == 0 {
             due += super::RETRANSMISSION_TIMEOUT;
         }
         let incoming = &mut self.end(to).incoming;
@@ -196,7 +196,7 @@ impl World {
     /// Drops a random tail of what `id` has sent, as if it had never left the machine.
     fn lose_unsent(&mut self, id: EndId) {
         let incoming = &mut self.network.ends[id.other().0].incoming;
-        incoming.truncate(self.rng.u32(..=incoming.len() as u32) as usize);
+        incoming.truncate(self.random.network.u32(..=incoming.len() as u32) as usize);
     }
 
     fn close(&mut self, id: EndId) {
@@ -251,7 +251,7 @@ impl World {
     pub(super) fn reset_connections(&mut self, link: Link, one_in: u32) {
         for id in (0..self.network.ends.len()).map(EndId) {
             let open = self.end(id).state == State::Open;
-            if open && self.link_into(id) == link && self.rng.u32(..one_in) == 0 {
+            if open && self.link_into(id) == link && self.random.network.u32(..one_in) == 0 {
                 self.reset_connection(id);
             }
         }
@@ -289,8 +289,8 @@ impl World {
 
     /// Usually `count`, and sometimes less, as with a real socket.
     fn portion(&mut self, count: usize) -> usize {
-        if count > 1 && self.rng.u8(..) < 4 {
-            self.rng.u32(1..count as u32) as usize
+        if count > 1 && self.random.network.u8(..) < 4 {
+            self.random.network.u32(1..count as u32) as usize
         } else {
             count
         }

@@ -49,7 +49,7 @@ impl Datagrams for Socket {
             }
             world.record(bytes);
             let link = self.0.machine.link_to(target);
-            let copies = if world.rng.u8(..) == 0 { 2 } else { 1 };
+            let copies = if world.random.network.u8(..) == 0 { 2 } else { 1 };
             for _ in 0..copies {
                 let (from_port, to_port) = (self.0.port, to.port());
                 let datagram = Datagram { link, from_port, to_port, bytes: bytes.to_vec() };
@@ -88,7 +88,7 @@ impl Drop for Socket {
 impl World {
     pub fn deliver_datagram(&mut self, datagram: Datagram) {
         let state = *self.network.link(datagram.link);
-        let lost = state.loss_one_in > 0 && self.rng.u32(..state.loss_one_in) == 0;
+        let lost = state.loss_one_in > 0 && self.random.network.u32(..state.loss_one_in) == 0;
         if state.flow == Flow::Held {
             self.network.held_datagrams.push(datagram);
         } else if state.flow == Flow::Open
