@@ -567,3 +567,5 @@ The case `rolls/unique-index-amid-a-roll` is rightly gone, since no roll from 0.
 - One seed of `every_form_of_a_waiting_payment_ends_the_same` never ran a tail again, which the test requires of each. Every answer agreed. The race that was meant to cause that deletes the awaited row, and nothing runs again after losing its row now. Each seed gains a last race whose row stays. The seeds are the same, and run side by side.
 - `nor_does_it_among_pipelines_that_lock_their_rows` runs its 30 seeds ten at a time.
 - The comparison with PostgreSQL 15 no longer puts `\.` into CSV, where [Baton follows 18](bugs/end-marker-cuts-a-csv-load.md). The probe of stored code passes over `plpgsql_call_handler`, which `pg_proc` now lists.
+
+A second reader, a model, found these as strict by reading, except that only fixed cases now try CSV's end marker. The convoy's test then [lost its mark](bugs/convoy-outlasts-its-hold.md), so all its seeds must pass.

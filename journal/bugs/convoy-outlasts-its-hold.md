@@ -10,6 +10,6 @@
 
 **Fix:** Open.
 
-**Test:** That one, with its limit and workload unchanged. It now tries up to 30 seeds, beginning with its old one, and is expected to fail. A rate under a quarter fails it in earnest.
+**Test:** That one, with its limit and workload unchanged. It tries 30 seeds, beginning with its old one. It was expected to fail until, early in 0.9.0, all of them passed, with 0.52 to 1.53 of the earlier rate. So it is a plain test again. Nothing was aimed at the convoy and the least is close to the limit, so the bug stays open.
 
 **Cost:** None yet.

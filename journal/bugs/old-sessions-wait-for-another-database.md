@@ -16,7 +16,7 @@
 
 **Fix:** The proxy resets a session that a node of another database has refused. A promised ID was issued before it was promised, so one that its life has not issued is lost, and settles as aborted. A session whose life storage has never admitted has nothing to release.
 
-**A fourth cause** came when sessions began to keep their process IDs. A resumed session could get the very life and connection number of its lost forerunner, and then waited for its own end. Both stories failed for that. It now releases no forerunner that has its own numbers.
+**A fourth cause** came when sessions began to keep their process IDs. A resumed session could get the very life and connection number of its lost forerunner, and then waited for its own end. Both stories failed for that. It now waits for no forerunner that has its own numbers, and only looks for a stored ending.
 
 **Test:** `a_proxy_that_outlives_a_return_to_an_older_folder_confirms_only_what_is_stored` has its 10 s again, and failed in seed 1 with only the first fix. `no_session_waits_for_a_life_or_an_id_that_an_unnoticed_return_has_lost` tells the story on more seeds, and with two lost starts.
 

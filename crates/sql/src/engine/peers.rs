@@ -237,7 +237,12 @@ impl Peers {
         pid: i32,
         connection: u64,
         origin: u64,
+        askers_connection: u64,
     ) -> baton_transactions::Result<bool> {
+        // If storage has lost the session's history, its numbers come again, and may be the asker's own.
+        if (life, connection) == (self.life.id(), askers_connection) {
+            return Ok(!self.database.has_stored_ending(origin).await?);
+        }
         // Such a life is of a history that storage has lost, and its number may never come again.
         if life > self.life.view().last_life && life > self.life.last_admitted().await? {
             return Ok(true);

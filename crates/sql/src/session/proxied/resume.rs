@@ -231,11 +231,9 @@ impl Conversation<'_> {
         self.link.requests = Requests::starting_at(kept.answered);
         let Identity { life, pid, connection, origin, .. } = identity;
         let (peers, handle) = (&env.service.peers, &env.local.handle);
-        // If storage has lost the forerunner's history, its numbers come again, and may name this session.
-        let is_namesake =
-            (life, connection) == (env.service.life.id(), env.connection.handle().connection());
-        let may_resume = (is_namesake
-            || peers.release(life, pid, connection, origin).await.map_err(|_| Stop::Evicted)?)
+        let own = env.connection.handle().connection();
+        let releasing = peers.release(life, pid, connection, origin, own);
+        let may_resume = releasing.await.map_err(|_| Stop::Evicted)?
             && (peers.answer_roll(handle, was_enrolled(&kept.state)).await)
                 .map_err(|_| Stop::Evicted)?;
         env.begin_request(false);
