@@ -90,6 +90,7 @@ Each entry records one design decision or one measurement: the problem, what was
 
 - [Throughput with many connections](throughput.md)
 - [Where a transaction's time goes](processor-time.md)
+- [Building the release by a profile](profile-guided-builds.md)
 - [Counting instructions in CI](counting-instructions.md)
 
 ## Sessions, the proxy and security
