@@ -2,6 +2,8 @@
 
 **Found by:** trying what job queues do on PostgreSQL: they mark a job with `pg_backend_pid()`, and free those whose worker has left `pg_stat_activity`.
 
+**Cases:** `elsewhere/moved-worker-loses-its-job`
+
 **How it showed:** When a fourth node joined, 6 of 24 payouts were freed to be paid again, though no worker had met an error.
 
 **Cause:** An ID named its node, so each node that resumed a session gave it a new one. Keeping the ID was not enough. A session on no node was known only to the memories of the three oldest members, and only for 4 s, so a frozen proxy or a restart of all nodes hid a session that then went on. And a restarted node could issue a kept ID again.

@@ -2,6 +2,8 @@
 
 **Found by:** trying the ways in which readers of an outbox find a safe mark on PostgreSQL.
 
+**Cases:** `elsewhere/outbox-reader-misses-an-open-writer`, `elsewhere/open-transaction-shows-no-start`
+
 **How it showed:** A reader that went by `backend_xid IS NOT NULL` skipped an event for good. One that went by the least `xact_start` skipped 46 of 9,107 rows under plain load.
 
 **Cause:** `backend_xid`, `backend_xmin` and the virtual IDs were never filled. A start was published only when a statement ran, while `now()` was fixed when the transaction began, which may be at a `Parse`. It was cleared in a failed block that a savepoint could save, and kept across `COMMIT AND CHAIN` and a procedure's commits. Reading found one more gap: a forwarded transaction showed only on its own node, and can commit after that has died.
