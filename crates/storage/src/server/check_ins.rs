@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use baton_host::disk::ALIGNMENT;
 use baton_host::{Instant, blocking, now, planted, until, until_true};
-use baton_model::LifeId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -23,7 +22,6 @@ use super::file::{File, sync_folder};
 use super::frame::{self, Stamp};
 use super::health::Health;
 use super::service::Service;
-use crate::agreement::Decree;
 use crate::check_in::{CheckIn, CheckedIn, FolderRecord, FolderRecords};
 use crate::map::{Map, ServerId};
 use crate::seats::Incarnation;
@@ -41,9 +39,6 @@ pub struct Folders(pub FolderRecords);
 
 pub struct CheckIns {
     folder: Arc<Path>,
-    /// These two are as this run found them.
-    last_life: LifeId,
-    left_behind: Vec<u64>,
     state: Mutex<State>,
     changed: Notify,
     saved: Notify,
@@ -78,10 +73,7 @@ impl CheckIns {
     /// Blocks.
     pub fn open(folder: &Path, control: &Record) -> Result<Self, ServerError> {
         let (state, changed, saved) = Default::default();
-        let (last_life, left_behind) =
-            (control.acceptor.newest().view.last_life, control.left_behind.clone());
-        let check_ins =
-            Self { folder: folder.into(), last_life, left_behind, state, changed, saved };
+        let check_ins = Self { folder: folder.into(), state, changed, saved };
         let (mut known, mut is_any_sound) = (control.folders.clone(), false);
         let names = baton_host::disk::list(folder).map_err(ServerError::io(folder))?;
         for name in names.iter().filter(|name| NAMES.contains(&name.as_str())) {
@@ -123,17 +115,6 @@ impl CheckIns {
 
     pub fn greeted_by(&self, folder: u64) {
         self.state.lock().greeted_by.insert(folder);
-    }
-
-    /// The folders that have not met this root since a run in which it admitted a node. Half of all seats
-    /// trusted it then, and it may have confirmed commits since. So if such a folder has seen what the
-    /// root lacks, that is of a history which was given up, and no reason to stop this one.
-    pub fn left_behind(&self, decree: &Decree) -> Vec<u64> {
-        let (has_gone_on, state) = (decree.view.last_life > self.last_life, self.state.lock());
-        let folders =
-            decree.map.iter().flat_map(|map| map.present().map(|id| map.server(id).folder));
-        let unmet = folders.filter(|folder| !state.greeted_by.contains(folder));
-        unmet.filter(|folder| has_gone_on || self.left_behind.contains(folder)).collect()
     }
 
     pub fn has_met_all_of(&self, map: &Map) -> bool {

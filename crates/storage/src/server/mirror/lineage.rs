@@ -62,15 +62,10 @@ impl Lineage {
 }
 
 impl Service {
-    /// Whether the folder holds, or is getting back, all that `witness` saw.
-    pub fn holds_all_of(&self, witness: &Witness) -> bool {
-        let is_restored = witness.incarnation < self.record.lock().place.restored_in;
-        is_restored || self.has_been(witness)
-    }
-
-    /// The same, but if not, it is doubted.
+    /// Whether the folder holds, or is getting back, all that `witness` saw. If not, it is doubted.
     pub fn check_witness(self: &Arc<Self>, witness: &Witness) -> bool {
-        let is_sound = self.holds_all_of(witness);
+        let is_restored = witness.incarnation < self.record.lock().place.restored_in;
+        let is_sound = is_restored || self.has_been(witness);
         if !is_sound {
             self.doubt();
         }
