@@ -127,6 +127,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Temporary tables](temporary-tables.md)
 - [Several databases](databases.md)
 - [Row security](row-security.md)
+- [Least privilege with no superuser](least-privilege.md)
 - [Partitions](partitions.md)
 - [Counting statements](counting-statements.md)
 - [Six real applications](real-applications.md)

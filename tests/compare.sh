@@ -55,6 +55,7 @@ else
     compare code --count 100
     compare cascades --count 40
     compare tenants --count 60
+    compare rights --count 100
     compare dumps --count 5 --pg-dump "$postgres_bin/pg_dump"
     compare races --count 400
     compare subqueries --count 6000

@@ -78,3 +78,51 @@ def test_a_dump_keeps_a_column_reservable(nodes: list[Node]) -> None:
     node.psql(dump)
     options = "SELECT attoptions FROM pg_attribute WHERE attrelid = 'stock'::regclass"
     assert node.psql(f"{options} AND attnum = 1") == "{reservable=true}\n"
+
+
+RIGHTS = """
+CREATE ROLE dumped_keeper CREATEROLE CONNECTION LIMIT 5 VALID UNTIL '2040-01-02 03:04+00';
+CREATE ROLE dumped_team ADMIN dumped_keeper;
+CREATE USER dumped_watcher REPLICATION IN ROLE pg_monitor;
+GRANT USAGE ON SCHEMA public TO dumped_keeper WITH GRANT OPTION;
+CREATE TABLE card (gone int, id int, number text);
+ALTER TABLE card DROP gone;
+CREATE VIEW shown WITH (security_barrier) AS SELECT id FROM card;
+GRANT SELECT (id), UPDATE (id, number) ON card TO dumped_team;
+GRANT SELECT, DELETE ON card, shown TO dumped_keeper WITH GRANT OPTION;
+GRANT INSERT ON card TO pg_monitor;
+SET ROLE dumped_keeper;
+GRANT DELETE, SELECT (number) ON card TO dumped_watcher;
+GRANT dumped_team TO dumped_watcher;
+"""
+
+# The superuser's name differs.
+RIGHTS_HELD = r"""
+SELECT rolname, rolcreaterole, rolreplication, rolconnlimit, rolvaliduntil FROM pg_roles
+  WHERE rolname ~ '^dumped' ORDER BY 1;
+SELECT roleid::regrole::text, member::regrole::text, admin_option, pg_get_userbyid(grantor) = user
+  FROM pg_auth_members WHERE member::regrole::text ~ '^dumped' ORDER BY 1, 2;
+SELECT relname, reloptions, replace(relacl::text, user, '') FROM pg_class
+  WHERE relname IN ('card', 'shown') ORDER BY 1;
+SELECT attname, replace(attacl::text, user, '') FROM pg_attribute
+  WHERE attrelid = 'card'::regclass AND attacl IS NOT NULL ORDER BY 1;
+"""
+
+
+@pytest.mark.parametrize("route", ["baton to baton", "baton to postgres", "postgres to baton"])
+def test_a_dump_keeps_roles_and_rights(nodes: list[Node], postgres: Node, route: str) -> None:
+    source = postgres if route.startswith("postgres") else nodes[0]
+    target = postgres if route.endswith("postgres") else nodes[1]
+    roles = "dumped_keeper, dumped_team, dumped_watcher"
+    source.erase()
+    source.psql(RIGHTS)
+    held, dump = source.psql(RIGHTS_HELD), source.run("pg_dump")
+    everyones = source.run("pg_dumpall", "--roles-only", "--database", source.database)
+    own = [line for line in everyones.splitlines() if "dumped_" in line]
+    source.erase()
+    source.psql(f"DROP ROLE {roles}")
+    target.erase()
+    target.psql("\n".join(own) + dump)
+    assert target.psql(RIGHTS_HELD) == held
+    target.erase()
+    target.psql(f"DROP ROLE {roles}")

@@ -17,8 +17,8 @@ use crate::plans::Recording;
 use crate::store::{self, Store};
 use crate::temporary::{anothers_temporary, is_temporary};
 use crate::{
-    Actor, Catalog, Database, Directory, Header, OrSqlError, PG_CATALOG, Privileges, Relation,
-    SUPERUSER, Schema, Table,
+    Actor, Catalog, Database, Directory, Extent, Header, OrSqlError, PG_CATALOG, Privileges,
+    Relation, SUPERUSER, Schema, Table,
 };
 
 /// The table lock that stands for all directories. Readers hold it in the weakest mode, which no
@@ -57,6 +57,11 @@ pub enum Named {
     Relation(Relation),
     /// A table, and a position in its `indexes`.
     Index(Arc<Table>, usize),
+}
+
+pub fn denied(relation: &Relation) -> SqlError {
+    let (kind, Header { name, .. }) = (relation.kind(), &**relation);
+    sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}")
 }
 
 /// Lasts as long as a session's connection to one life, and serves one transaction at a time.
@@ -405,9 +410,33 @@ impl Access {
     /// owner of the view through which the relation is reached. A check made while planning holds
     /// as long as the plan's [`Dependencies`] do.
     pub fn require(&self, role: Oid, wanted: Privileges, relation: &Relation) -> Result<()> {
-        if !self.directory().allows_on(role, wanted, relation) {
-            let (kind, Header { name, .. }) = (relation.kind(), &**relation);
-            Err(sql_error!(INSUFFICIENT_PRIVILEGE, "permission denied for {kind} {name}"))
+        self.require_within(role, wanted, relation, Extent::Whole)
+    }
+
+    /// Like [`Access::require`], but grants on these columns will do. If there are none, one on any will.
+    pub fn require_on_columns(
+        &self,
+        role: Oid,
+        wanted: Privileges,
+        relation: &Relation,
+        columns: &[usize],
+    ) -> Result<()> {
+        if columns.is_empty() || self.directory().allows_on(role, wanted, relation) {
+            return self.require_within(role, wanted, relation, Extent::AnyColumn);
+        }
+        let require = |at: &usize| self.require_within(role, wanted, relation, Extent::Column(*at));
+        columns.iter().try_for_each(require)
+    }
+
+    fn require_within(
+        &self,
+        role: Oid,
+        wanted: Privileges,
+        relation: &Relation,
+        extent: Extent,
+    ) -> Result<()> {
+        if !self.directory().allows_within(role, wanted, relation, extent) {
+            Err(denied(relation))
         } else if self.is_anothers_temporary(relation) {
             Err(anothers_temporary())
         } else {
@@ -431,7 +460,7 @@ impl Access {
 
     pub fn require_on_schema(&self, schema: &Schema, wanted: Privileges) -> Result<()> {
         if Schema::is_temporary(schema.oid)
-            || self.directory.borrow().1.allows(self.role(), wanted, schema.owner, &schema.acl)
+            || self.directory.borrow().1.allows_in(self.role(), wanted, schema)
         {
             return Ok(());
         }

@@ -73,9 +73,9 @@ impl Access {
         if defaults.iter().all(|default| default.schema.is_some()) {
             header.acl = class.initial_acl();
         }
-        for &(grantee, privileges) in defaults.iter().flat_map(|default| default.acl.grants()) {
-            self.pin(grantee).await?;
-            header.acl.grant(grantee, privileges);
+        for item in defaults.iter().flat_map(|default| default.acl.on(None)) {
+            self.pin(item.grantee).await?;
+            header.acl.add(*item);
         }
         Ok(header)
     }

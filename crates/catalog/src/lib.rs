@@ -33,7 +33,7 @@ mod temporary;
 mod types;
 mod watch;
 
-pub use access::{Access, DIRECTORY_LOCK, Named, Viewpoint};
+pub use access::{Access, DIRECTORY_LOCK, Named, Viewpoint, denied};
 pub use actor::Actor;
 pub use cache::{Catalog, Edition};
 pub use checked::Unchecked;

@@ -1,5 +1,6 @@
 //! The changes of the directory that an ordinary role may make: to its own password, default
-//! settings and default privileges, and to the types, schemas and databases that it owns.
+//! settings and default privileges, to the members of a role that it is an admin of, and to the types,
+//! schemas and databases that it owns.
 //!
 //! These are parts of records that all roles share, so whoever stores one holds the directory's lock
 //! until its transaction ends. An unprivileged client could thus keep a superuser from locking out
@@ -13,8 +14,8 @@ use baton_values::{Oid, Result, sql_error};
 
 use crate::store::{self, Store};
 use crate::{
-    Access, Database, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, OrSqlError,
-    Privileges, Schema, ScramVerifier,
+    Access, AclItem, Database, DefaultPrivileges, DefaultScope, Directory, Domain, Enum,
+    Membership, OrSqlError, Privileges, Schema, ScramVerifier,
 };
 
 /// Any role may set its own, and every node keeps them all in memory.
@@ -52,6 +53,20 @@ impl Postponed {
         directory.overloaded.extend(self.overloaded);
     }
 
+    /// Another transaction may have granted the member to the group meanwhile.
+    fn require_no_cycle(&self, directory: &Directory) -> Result<()> {
+        let mut settled = BTreeSet::new();
+        for change in self.roles.iter().rev() {
+            if let &RoleChange::Membership { member, group, terms } = change
+                && settled.insert((member, group))
+                && terms.is_some()
+            {
+                directory.require_no_cycle(group, member)?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn apply_to_privileges(&self, defaults: &mut Vec<DefaultPrivileges>) {
         self.roles.iter().for_each(|change| change.apply_to_privileges(defaults));
         let is_dropped = |schema: Oid| matches!(self.schemas.get(&schema), Some(None));
@@ -76,7 +91,14 @@ pub enum RoleChange {
         blank: DefaultPrivileges,
         grantees: Vec<Oid>,
         privileges: Privileges,
+        options: Privileges,
         revoke: bool,
+    },
+    /// No terms revoke it.
+    Membership {
+        member: Oid,
+        group: Oid,
+        terms: Option<Membership>,
     },
 }
 
@@ -96,16 +118,30 @@ impl RoleChange {
                 }
                 directory.settings.extend((!settings.is_empty()).then_some((*scope, settings)));
             }
+            // One that would close a cycle fails later, in `require_no_cycle`.
+            &Self::Membership { member, group, terms } => {
+                if terms.is_none() || directory.has(group) && !directory.is_member(group, member) {
+                    let found = directory.roles.iter_mut().filter(|it| it.oid == member);
+                    found.for_each(|role| role.set_membership(group, terms));
+                }
+            }
             Self::Settings(..) | Self::DefaultPrivileges { .. } => {}
         }
     }
 
     fn apply_to_privileges(&self, defaults: &mut Vec<DefaultPrivileges>) {
-        let Self::DefaultPrivileges { blank, grantees, privileges, revoke } = self else { return };
+        let &Self::DefaultPrivileges { ref blank, ref grantees, privileges, options, revoke } =
+            self
+        else {
+            return;
+        };
         let scope = |it: &DefaultPrivileges| (it.creator, it.schema, it.class);
         let existing = defaults.extract_if(.., |it| scope(it) == scope(blank)).next();
         let mut default = existing.unwrap_or_else(|| blank.clone());
-        default.acl.change(blank.creator, grantees, *privileges, *revoke);
+        for &grantee in grantees.iter().filter(|grantee| **grantee != blank.creator) {
+            let item = AclItem { options, ..AclItem::plain(grantee, privileges) };
+            if revoke { _ = default.acl.subtract(item) } else { default.acl.add(item) }
+        }
         defaults.extend((default.acl != blank.acl).then_some(default));
     }
 
@@ -200,6 +236,7 @@ impl Access {
             return Ok(());
         }
         changes.roles.iter().try_for_each(|change| change.require_room(&directory))?;
+        changes.require_no_cycle(&directory)?;
         let privileges = self.default_privileges().await?;
         store.delete(&store.postponed_key().expect("it has an ID")).await?;
         if privileges != self.default_privileges().await? {

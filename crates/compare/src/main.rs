@@ -20,6 +20,7 @@ mod migrations;
 mod positions;
 mod races;
 mod regress;
+mod rights;
 mod scale;
 mod schedule;
 mod subqueries;
@@ -47,6 +48,8 @@ enum Command {
     Cascades(episodes::Options),
     /// Has two ordinary roles use a partitioned ledger under random policies, while its partitions change.
     Tenants(episodes::Options),
+    /// Has ordinary roles grant, revoke and use privileges on tables and columns, and memberships.
+    Rights(episodes::Options),
     /// Dumps generated tables and views after many renames, and loads them into both servers.
     Dumps(dumps::Options),
     /// Interleaves generated transactions, and compares who waits and what each one gets.
@@ -77,6 +80,7 @@ async fn main() -> anyhow::Result<()> {
         Command::Code(options) => episodes::run(&code::GRAMMAR, &options).await,
         Command::Cascades(options) => episodes::run(&cascades::GRAMMAR, &options).await,
         Command::Tenants(options) => episodes::run(&tenants::GRAMMAR, &options).await,
+        Command::Rights(options) => episodes::run(&rights::GRAMMAR, &options).await,
         Command::Dumps(options) => dumps::run(&options).await,
         Command::Races(options) => races::run(&options).await,
         Command::Subqueries(options) => subqueries::run(&options).await,

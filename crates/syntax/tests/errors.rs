@@ -47,7 +47,7 @@ fn what_only_postgresql_has_is_refused_by_its_name() {
         ),
         ("CREATE LOCAL TEMP RECURSIVE VIEW v (n) AS SELECT 1", "CREATE RECURSIVE VIEW"),
         ("ALTER TABLE t ENABLE ALWAYS RULE r", "ALTER TABLE ... ENABLE ALWAYS RULE"),
-        ("CREATE ROLE r CREATEROLE", "CREATEROLE for a role"),
+        ("CREATE ROLE r SYSID 7", "SYSID for a role"),
     ] {
         let error = error(sql);
         assert_eq!(error.state, SqlState::FEATURE_NOT_SUPPORTED, "{sql}");

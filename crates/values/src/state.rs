@@ -13,6 +13,8 @@ impl SqlState {
 
     pub const SUCCESSFUL_COMPLETION: Self = Self(*b"00000");
     pub const WARNING: Self = Self(*b"01000");
+    pub const WARNING_PRIVILEGE_NOT_REVOKED: Self = Self(*b"01006");
+    pub const WARNING_PRIVILEGE_NOT_GRANTED: Self = Self(*b"01007");
     pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
     pub const FEATURE_NOT_SUPPORTED: Self = Self(*b"0A000");
     pub const INVALID_GRANT_OPERATION: Self = Self(*b"0LP01");

@@ -1,5 +1,5 @@
-SELECT rolname, rolsuper, rolinherit, rolcanlogin FROM pg_roles WHERE rolname <> 'pg_database_owner' ORDER BY 1
-SELECT roleid::regrole, member::regrole FROM pg_auth_members
+SELECT rolname, rolsuper, rolinherit, rolcanlogin FROM pg_roles WHERE rolname !~ '^pg_' ORDER BY 1
+SELECT roleid::regrole, member::regrole FROM pg_auth_members WHERE member::regrole::text !~ '^pg_'
 SELECT setdatabase <> 0, setrole, setconfig FROM pg_db_role_setting ORDER BY 1, 2
 SELECT nspowner::regrole, nspacl, obj_description(oid) FROM pg_namespace WHERE nspname = 'shop'
 SELECT defaclrole::regrole, defaclnamespace, defaclobjtype, defaclacl FROM pg_default_acl ORDER BY 3

@@ -2,7 +2,7 @@
 
 use baton_values::{Ctype, Oid};
 
-use super::{Acl, Directory, PUBLIC_ROLE, Privileges, SUPERUSER};
+use super::{Acl, Directory, Privileges, SUPERUSER};
 
 /// The one that every cluster starts with, and the only one of releases up to 0.6.
 pub const FIRST_DATABASE: Oid = 5;
@@ -42,7 +42,7 @@ impl Database {
     }
 
     pub fn initial_acl() -> Acl {
-        Acl(vec![(PUBLIC_ROLE, Privileges::CONNECT | Privileges::TEMPORARY)])
+        Acl::public(Privileges::CONNECT | Privileges::TEMPORARY)
     }
 
     /// Those of a cluster that has stored no list. An empty database needs no record of its own.
@@ -52,7 +52,7 @@ impl Database {
             ..Self::new(oid, name, SUPERUSER)
         };
         let template = |oid, name, comment| Self {
-            acl: Acl(vec![(PUBLIC_ROLE, Privileges::CONNECT)]),
+            acl: Acl::public(Privileges::CONNECT),
             is_template: true,
             allows_connections: name == DEFAULT_TEMPLATE,
             ..new(oid, name, Some(comment))

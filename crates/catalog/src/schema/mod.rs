@@ -10,6 +10,8 @@ mod part;
 mod partition;
 mod policy;
 mod privileges;
+mod rights;
+mod role;
 mod routine;
 mod semantics;
 mod spelling;
@@ -26,8 +28,7 @@ pub use array_names::{array_name, element_name};
 pub use collation::Collation;
 pub use database::{DEFAULT_TEMPLATE, Database, FIRST_DATABASE, FIRST_DATABASE_NAME};
 pub use directory::{
-    DATABASE_OWNER, DefaultScope, Directory, Enum, INFORMATION_SCHEMA, PG_CATALOG, PUBLIC_SCHEMA,
-    Role, SUPERUSER, Schema, ScramVerifier,
+    DefaultScope, Directory, Enum, INFORMATION_SCHEMA, PG_CATALOG, PUBLIC_SCHEMA, Schema,
 };
 pub use event_trigger::{DdlEvent, EventTrigger};
 pub use extension::{Extension, PLPGSQL_EXTENSION};
@@ -36,7 +37,9 @@ pub use partition::{
     Inherited, Leaving, Partition, PartitionBound, PartitionOf, Partitioning, Strategy,
 };
 pub use policy::{Policy, PolicyCommand, RowSecurity};
-pub use privileges::{Acl, DefaultPrivileges, ObjectClass, PUBLIC_ROLE, Privileges};
+pub use privileges::{Acl, AclItem, DefaultPrivileges, ObjectClass, PUBLIC_ROLE, Privileges};
+pub use rights::Extent;
+pub use role::{Membership, Predefined, Role, SUPERUSER, ScramVerifier};
 pub use routine::{Hints, Language, Parallel, Parameter, ParameterMode, Routine, StandardBody};
 pub use semantics::Semantics;
 pub use spelling::{Spelling, spell_constant, spell_star};
@@ -89,6 +92,8 @@ pub struct View {
     pub triggers: Vec<Trigger>,
     /// Its query has the rights and the policies of the current role, and not its owner's.
     pub security_invoker: bool,
+    /// No condition of its reader's that could tell of a row is tested before its own.
+    pub security_barrier: bool,
 }
 
 impl View {
@@ -151,6 +156,13 @@ impl Relation {
             Relation::View(_) => "view",
             Relation::Sequence(_) => "sequence",
             Relation::Composite(_) => "type",
+        }
+    }
+
+    pub fn all_privileges(&self) -> Privileges {
+        match self {
+            Relation::Sequence(_) => Privileges::ALL_ON_SEQUENCE,
+            _ => Privileges::ALL_ON_TABLE,
         }
     }
 

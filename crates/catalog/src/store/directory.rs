@@ -11,8 +11,9 @@ use crate::checked::Checked;
 use crate::due::{Due, UpgradeStep};
 use crate::postponed::Postponed;
 use crate::{
-    Acl, Database, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, Extension,
-    FIRST_DATABASE, ObjectClass, Privileges, Role, RoleChange, Schema, ScramVerifier, Temporary,
+    Acl, AclItem, Database, DefaultPrivileges, DefaultScope, Directory, Domain, Enum, Extension,
+    FIRST_DATABASE, Membership, ObjectClass, Privileges, Role, RoleChange, Schema, ScramVerifier,
+    Temporary,
 };
 
 pub type Settings = BTreeMap<DefaultScope, Vec<(String, String)>>;
@@ -194,6 +195,20 @@ message! {
         #[prost(uint32, repeated, tag = 7)] member_of: Vec<u32>,
         #[prost(bool, tag = 8)] creates_databases: bool,
         #[prost(bool, tag = 9)] bypasses_policies: bool,
+        #[prost(bool, tag = 10)] creates_roles: bool,
+        #[prost(bool, tag = 11)] replicates: bool,
+        #[prost(sint64, optional, tag = 12)] valid_until: Option<i64>,
+        #[prost(uint32, optional, tag = 13)] connection_limit: Option<u32>,
+        #[prost(uint32, repeated, tag = 14)] admin_of: Vec<u32>,
+        #[prost(message, repeated, tag = 15)] granted_by: Vec<StoredGrantor>,
+    }
+    StoredGrantor for (Oid, Oid) [(group, grantor)] {
+        #[prost(uint32, tag = 1)] group: u32,
+        #[prost(uint32, tag = 2)] grantor: u32,
+    }
+    StoredMembership for Membership {
+        #[prost(uint32, tag = 1)] grantor: u32,
+        #[prost(bool, tag = 2)] is_admin: bool,
     }
     StoredVerifier for ScramVerifier {
         #[prost(uint32, tag = 1)] iterations: u32,
@@ -204,9 +219,12 @@ message! {
     StoredAcl for Acl [Acl(grants)] {
         #[prost(message, repeated, tag = 1)] grants: Vec<StoredGrant>,
     }
-    StoredGrant for (Oid, Privileges) [(grantee, privileges)] {
+    StoredGrant for AclItem {
         #[prost(uint32, tag = 1)] grantee: u32,
         #[prost(uint32, tag = 2)] privileges: u32,
+        #[prost(uint32, tag = 3)] options: u32,
+        #[prost(uint32, optional, tag = 4)] grantor: Option<u32>,
+        #[prost(uint64, optional, tag = 5)] column: Option<u64>,
     }
 
     StoredDefaults for Vec<DefaultPrivileges> [defaults] {
@@ -307,11 +325,17 @@ oneof! {
             #[prost(message, required, tag = 1)] scope: StoredScope,
             #[prost(message, repeated, tag = 2)] changes: Vec<StoredSettingChange>,
         }
-        3 => Defaults [RoleChange::DefaultPrivileges { blank, grantees, privileges, revoke }] {
+        3 => Defaults [RoleChange::DefaultPrivileges { blank, grantees, privileges, revoke, options }] {
             #[prost(message, required, tag = 1)] blank: StoredDefault,
             #[prost(uint32, repeated, tag = 2)] grantees: Vec<u32>,
             #[prost(uint32, tag = 3)] privileges: u32,
             #[prost(bool, tag = 4)] revoke: bool,
+            #[prost(uint32, tag = 5)] options: u32,
+        }
+        4 => Member [RoleChange::Membership { member, group, terms }] {
+            #[prost(uint32, tag = 1)] member: u32,
+            #[prost(uint32, tag = 2)] group: u32,
+            #[prost(message, optional, tag = 3)] terms: Option<StoredMembership>,
         }
     }
 }

@@ -152,6 +152,7 @@ message! {
         #[prost(bool, tag = 5)] mentions_regclass: bool,
         #[prost(message, repeated, tag = 6)] triggers: Vec<StoredTrigger>,
         #[prost(bool, tag = 7)] security_invoker: bool,
+        #[prost(bool, tag = 8)] security_barrier: bool,
     }
     StoredSequence for Sequence {
         #[prost(message, required, tag = 1)] header: StoredHeader,

@@ -67,14 +67,6 @@ impl Binder<'_, '_> {
         rows.iter().flat_map(|row| row.all()).any(|slot| self.slots[slot.0].named)
     }
 
-    /// Fails unless the role may select from the table, if the statement reads any of `rows`.
-    pub(super) fn require_select(&self, rows: &[&TableSlots]) -> Result<()> {
-        if self.names_any(rows) {
-            self.require(Privileges::SELECT, &Relation::Table(rows[0].table.clone()))?;
-        }
-        Ok(())
-    }
-
     /// The rows of the target, joined with the other tables and filtered.
     fn rows_to_change(&mut self, change: &ast::Change) -> Result<(TableSlots, Node)> {
         let ast::Change { table, alias, span, assignments, others, condition, returning: _ } =
@@ -146,7 +138,7 @@ impl Binder<'_, '_> {
     /// The items of SET, each converted to its column's type.
     pub(super) fn assignments(
         &mut self,
-        table: &Table,
+        table: &Arc<Table>,
         items: &[ast::Assignment],
     ) -> Result<Vec<(usize, Expr)>> {
         let mut assignments = Vec::<(usize, Expr)>::new();
@@ -213,6 +205,8 @@ impl Binder<'_, '_> {
         // PostgreSQL computes them in the table's order, which shows if they are volatile.
         assignments.sort_by_key(|(column, _)| *column);
         assignments.iter().for_each(|(column, _)| self.note_assigned(table.oid, *column));
+        let assigned = Vec::from_iter(assignments.iter().map(|(column, _)| *column));
+        self.require_on_columns(Privileges::UPDATE, table, &assigned)?;
         Ok(assignments)
     }
 

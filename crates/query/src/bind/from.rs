@@ -76,7 +76,7 @@ impl Binder<'_, '_> {
                 let bound = self.in_place(Place::Clause("FROM"), |binder| {
                     binder.seeing_from(first_visible, |binder| binder.query(query))
                 })?;
-                self.expose(bound, first)?
+                self.expose(bound, first, false)?
             }
             ast::Source::Joined(left, joins) => {
                 return self.nested(|binder| binder.joined(left, joins, alias));
@@ -159,7 +159,7 @@ impl Binder<'_, '_> {
             let node = Node::new(Operator::Virtual { relation: relation.clone(), slots }, []);
             (node, Item::new(None, relation_columns(relation.oid, columns, first)))
         };
-        let (node, item) = match &relation {
+        let (node, mut item) = match &relation {
             Relation::Virtual(table) => computed(&table.columns),
             Relation::Sequence(_) => computed(&Sequence::columns()),
             Relation::Composite(_) => unreachable!("the name of a type is refused"),
@@ -176,6 +176,7 @@ impl Binder<'_, '_> {
                 )
             }
         };
+        self.withhold(&relation, &mut item);
         let name = Some(relation.name.as_str().into());
         let columns_now = alias.filter(|it| !it.columns.is_empty()).map(|_| item.columns.clone());
         let item =
@@ -190,7 +191,7 @@ impl Binder<'_, '_> {
         let bound = self.stored_query(&view.query);
         self.role = role;
         self.views.push(ViewUse { view: view.clone(), role, slots: first..self.slots.len() });
-        let (node, mut item) = self.expose(bound?, first)?;
+        let (node, mut item) = self.expose(bound?, first, view.security_barrier)?;
         item.columns.truncate(view.columns.len());
         for (at, (output, column)) in item.columns.iter_mut().zip(&view.columns).enumerate() {
             (output.name, output.origin) = (column.name.as_str().into(), Some((view.oid, at)));
@@ -200,9 +201,9 @@ impl Binder<'_, '_> {
 
     /// Makes an item of a subquery whose slots start at `first`. Each column gets a slot that the
     /// subquery fills, so that an outer join can set it to NULL.
-    fn expose(&mut self, mut bound: Bound, first: usize) -> Result<(Node, Item)> {
+    fn expose(&mut self, mut bound: Bound, first: usize, is_barrier: bool) -> Result<(Node, Item)> {
         self.resolve_unknowns(&mut bound)?;
-        let is_merged = self.is_merged(&bound, first);
+        let is_merged = !is_barrier && self.is_merged(&bound, first);
         let (mut values, depth) = (Vec::new(), self.levels.len());
         for Output { expr, .. } in &mut bound.columns {
             let own =
@@ -219,7 +220,11 @@ impl Binder<'_, '_> {
         }
         self.merged.extend(values.iter().map(|(slot, _)| *slot).filter(|_| is_merged));
         let node = bound.node.extend(values);
-        let node = if is_merged { node } else { node.derived(Derived::default()) };
+        let node = if is_merged {
+            node
+        } else {
+            node.derived(Derived { is_barrier, ..Derived::default() })
+        };
         Ok((node, Item::new(None, bound.columns)))
     }
 }

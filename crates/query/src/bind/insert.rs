@@ -1,6 +1,6 @@
 //! INSERT, with ON CONFLICT.
 
-use baton_catalog::{Events, Identity, IndexState, Privileges, Relation, Table};
+use baton_catalog::{Events, Identity, IndexState, Privileges, Table};
 use baton_syntax::ast::{self, Arbiter, Overriding};
 use baton_values::{Result, SqlError, sql_error};
 
@@ -75,6 +75,7 @@ impl Binder<'_, '_> {
         }
         let columns = Columns { table: &table, positions, are_listed, overriding: *overriding };
         let (node, given) = self.source(source.as_ref(), &columns)?;
+        self.require_on_columns(Privileges::INSERT, &table, &columns.positions[..given.len()])?;
         let mut values = vec![None; table.columns.len()];
         for (at, value) in columns.positions.iter().zip(given) {
             values[*at] = Some(value);
@@ -98,11 +99,11 @@ impl Binder<'_, '_> {
             let slot = self.new_slot(Source::Input);
             self.add_item(Item { xmax: Some(slot), ..written })?;
             columns = self.returning(returning)?;
-            self.require_select(&[&rules.row])?;
             if self.slots[slot.0].named {
-                self.require(Privileges::SELECT, &Relation::Table(table.clone()))?;
+                self.slots[rules.row.key().0].named = true;
                 xmax = Some(slot);
             }
+            self.require_select(&[&rules.row])?;
         }
         let has_arbiter = insert.on_conflict.as_ref().is_some_and(|it| it.arbiter.is_some());
         let mut insert = Insert { rules, values, on_conflict, xmax, may_batch: false };
@@ -179,13 +180,14 @@ impl Binder<'_, '_> {
                 ));
             }
             Some(Arbiter::Constraint(ast::Ident { name, span })) => {
-                // Whether there is a conflict tells of the values in the constraint's columns.
-                self.require(Privileges::SELECT, &Relation::Table(table.clone()))?;
                 let is_named = |at: &usize| {
                     table.indexes[*at].is_constraint() && table.indexes[*at].name == **name
                 };
                 if let Some(at) = unique.clone().find(is_named) {
                     self.note_named_key(*span, &table.indexes[at]);
+                    // Whether there is a conflict tells of the values in the constraint's columns.
+                    let read = &table.indexes[at].columns_used;
+                    self.require_on_columns(Privileges::SELECT, table, read)?;
                 }
                 let table = &table.name;
                 vec![unique.clone().find(is_named).ok_or_else(|| {
@@ -215,7 +217,6 @@ impl Binder<'_, '_> {
         let undecided = undecided.collect::<Result<_>>()?;
         let mut update = None;
         if !assignments.is_empty() {
-            self.require(Privileges::UPDATE, &Relation::Table(table.clone()))?;
             let stored = self.level().items.pop().expect("it has just been added");
             let current = self.with_current_values(stored, &existing)?;
             self.level().items.push(current);

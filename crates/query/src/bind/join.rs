@@ -161,7 +161,10 @@ impl Binder<'_, '_> {
             }
             let (mut left, mut right) =
                 (take_column(&mut sides[0], &name)?, take_column(&mut sides[1], &name)?);
-            [&left, &right].into_iter().for_each(|column| self.note_read(column, true));
+            for column in [&left, &right] {
+                self.note_read(column, true);
+                self.mark_named(&column.expr);
+            }
             let equal = self.operator("=", vec![left.expr.clone(), right.expr.clone()]);
             let common = self.unify("JOIN/USING", vec![&mut left.expr, &mut right.expr])?;
             conditions.push(equal?);

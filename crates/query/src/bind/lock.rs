@@ -66,10 +66,14 @@ impl Binder<'_, '_> {
     fn require_right_to_lock(&self, row: &TableSlots) -> Result<Oid> {
         let mut role = self.role;
         for used in self.views.iter().rev().filter(|used| used.slots.contains(&row.first.0)) {
-            self.require_of(used.role, Privileges::UPDATE, &Relation::View(used.view.clone()))?;
+            self.require_on_any_column(
+                used.role,
+                Privileges::UPDATE,
+                &Relation::View(used.view.clone()),
+            )?;
             role = self.role_within(&used.view);
         }
-        self.require_of(role, Privileges::UPDATE, &Relation::Table(row.table.clone()))
+        self.require_on_any_column(role, Privileges::UPDATE, &Relation::Table(row.table.clone()))
             .map(|()| role)
     }
 

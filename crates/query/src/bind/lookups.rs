@@ -8,7 +8,7 @@ use baton_catalog::{Access, Declared, Privileges, Relation, Routine, Table};
 use baton_syntax::Name;
 use baton_transactions::{TableLock, Wait};
 use baton_values::meter::{metered, spend};
-use baton_values::{Oid, Result, RowType, SqlError, sql_error};
+use baton_values::{Oid, Result, RowType, SqlError, SqlState, sql_error};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
@@ -198,7 +198,16 @@ pub(crate) async fn run<'e, T>(
     bind: impl Fn(&mut Binder<'_, 'e>) -> Result<T>,
 ) -> Result<T> {
     loop {
-        let bound = metered(|| bind(&mut Binder::new(&mut lookups)));
+        let bound = metered(|| {
+            let mut binder = Binder::new(&mut lookups);
+            let bound = bind(&mut binder);
+            match (binder.first_refusal(), &bound) {
+                (Some(refusal), Ok(_)) => binder.refuse_unless(|_| Err(refusal)).and(bound),
+                // A withheld column is none of its table's, and so doesn't follow from its key.
+                (Some(refusal), Err(it)) if it.state == SqlState::GROUPING_ERROR => Err(refusal),
+                _ => bound,
+            }
+        });
         let Some((question, answer)) = lookups.waiting.take() else { return bound };
         lookups.answers.push((question, answer.await?));
         crate::end_long_turn().await;
@@ -206,8 +215,8 @@ pub(crate) async fn run<'e, T>(
 }
 
 impl Binder<'_, '_> {
-    /// Finds and locks a relation, on which the statement needs `privileges`. In stored text, it is
-    /// the one that was `recorded` for the name.
+    /// Finds and locks a relation, on which, or on a column of which, the statement needs `privileges`.
+    /// In stored text, it is the one that was `recorded` for the name.
     pub(super) fn relation(
         &mut self,
         name: &Name,
@@ -221,7 +230,7 @@ impl Binder<'_, '_> {
             None => Sought::Destination(name.clone()),
         };
         let relation: Relation = self.lookups.ask(Question::Relation(about, lock))?;
-        self.require(privileges, &relation)?;
+        self.require_on_any_column(self.role, privileges, &relation)?;
         if !self.is_in_stored_text() && !self.relations.iter().any(|seen| seen.oid == relation.oid)
         {
             self.relations.push(relation.clone());
@@ -282,22 +291,42 @@ impl Binder<'_, '_> {
         Ok(found.swap_remove(0))
     }
 
-    pub(super) fn require(&self, privileges: Privileges, relation: &Relation) -> Result<()> {
-        self.require_of(self.role, privileges, relation)
-    }
-
-    pub(super) fn require_of(
+    pub(super) fn require_on_any_column(
         &self,
         role: Oid,
         privileges: Privileges,
         relation: &Relation,
     ) -> Result<()> {
-        let require = || self.env.access().require(role, privileges, relation);
+        self.refuse_unless(|access| access.require_on_columns(role, privileges, relation, &[]))
+    }
+
+    /// For the table that the statement writes.
+    pub(super) fn require_on_columns(
+        &self,
+        privileges: Privileges,
+        table: &Arc<Table>,
+        columns: &[usize],
+    ) -> Result<()> {
+        let table = Relation::Table(table.clone());
+        self.refuse_unless(|it| it.require_on_columns(self.role, privileges, &table, columns))
+    }
+
+    /// Whether the text that is being bound takes privileges.
+    pub(super) fn needs_rights(&self) -> bool {
         match self.lookups.rights {
-            Rights::Ignored => {}
-            Rights::OfOwnText if self.is_in_stored_text() => {}
-            Rights::Required | Rights::OfOwnText => require()?,
-            Rights::Deferred(first) => _ = require().map_err(|refusal| first.set(refusal)),
+            Rights::Ignored => false,
+            Rights::OfOwnText => !self.is_in_stored_text(),
+            Rights::Required | Rights::Deferred(_) => true,
+        }
+    }
+
+    pub(super) fn refuse_unless(&self, check: impl FnOnce(&Access) -> Result<()>) -> Result<()> {
+        if !self.needs_rights() {
+            return Ok(());
+        }
+        match (check(self.env.access()), self.lookups.rights) {
+            (Err(refusal), Rights::Deferred(first)) => _ = first.set(refusal),
+            (checked, _) => checked?,
         }
         Ok(())
     }

@@ -27,6 +27,7 @@ mod partitions;
 mod policies;
 mod polymorphs;
 mod query;
+mod rights;
 mod routine;
 mod rules;
 mod scope;
@@ -82,6 +83,7 @@ pub(crate) struct Binder<'a, 'e> {
     relations: Vec<Relation>,
     /// The views that have been bound, each after those within it.
     views: Vec<lock::ViewUse>,
+    withheld: Vec<rights::Withheld>,
     /// The rows whose policies are being bound, outermost first.
     policy_rows: Vec<crate::plan::TableSlots>,
     /// The rows that scans find in partitions.
@@ -147,6 +149,7 @@ impl<'a, 'e> Binder<'a, 'e> {
             shapes: Vec::new(),
             relations: Vec::new(),
             views: Vec::new(),
+            withheld: Vec::new(),
             policy_rows: Vec::new(),
             partition_rows: Vec::new(),
             has_reruns: false,

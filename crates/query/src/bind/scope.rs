@@ -359,10 +359,7 @@ impl Binder<'_, '_> {
                     }
                 });
                 let slots = item.slots.clone();
-                // It takes the right to read the table, unless it is the schema that reads it.
-                if !slots.is_empty() && !self.is_in_stored_text() {
-                    self.slots[slots.start].named = true;
-                }
+                self.mark_system_column(*oid, slots.clone());
                 self.note_needed_whole(slots);
                 expr
             }

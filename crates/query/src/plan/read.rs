@@ -278,6 +278,8 @@ pub struct Limit {
 #[derive(Clone, Debug, Default)]
 pub struct Derived {
     pub is_function: bool,
+    /// It is a view with `security_barrier`. See `planner::secured`.
+    pub is_barrier: bool,
     /// If it is volatile, the outer slots that its text names, which keep it dependent on their rows.
     pub named: Vec<Expr>,
     /// For the binder: values above it, each with an outer slot that it is to name if that value is used.

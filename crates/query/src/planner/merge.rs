@@ -277,7 +277,10 @@ impl Merger {
         }
         // What is kept from one run to the next goes by the slots that it reads now.
         let keeps_rows = node.any(&mut |it| matches!(it.operator, Operator::Materialize(_)));
-        if !keeps_rows && !node.is_volatile() {
+        // A condition within a barrier must stay inert.
+        let has_barrier =
+            node.any(&mut |it| matches!(&it.operator, Operator::Derived(it) if it.is_barrier));
+        if !keeps_rows && !has_barrier && !node.is_volatile() {
             node.each_expr(&mut |expr| self.write_out(expr, columns, Place::Value));
             outputs.iter_mut().for_each(|expr| self.write_out(expr, columns, Place::Value));
         }

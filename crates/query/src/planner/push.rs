@@ -1,6 +1,7 @@
 //! Which conditions and orders may move below an operator that is not a join.
 
 use super::Goal;
+use super::secured::passes_barrier;
 use crate::plan::*;
 
 /// Splits conditions into those for each input that is planned, and those that stay above.
@@ -52,7 +53,10 @@ fn below(node: &Node, expr: &Expr) -> Option<Expr> {
     };
     let is_constant_below = |first: Slot| !expr.reads(|slot| slot >= first && !node.defines(slot));
     let passes = match &node.operator {
-        Operator::Derived(derived) => derived.pushdown_below.is_none_or(is_constant_below),
+        Operator::Derived(derived) => {
+            derived.pushdown_below.is_none_or(is_constant_below)
+                && (!derived.is_barrier || passes_barrier(&node.inputs[0], expr))
+        }
         Operator::Materialize(materialize) => is_constant_below(materialize.pushdown_below),
         Operator::Extend(values) => return in_terms_of(expr, |slot| value_of(values, slot)),
         Operator::Aggregate { keys, calls, .. } => {

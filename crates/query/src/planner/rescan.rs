@@ -308,7 +308,7 @@ impl Rescans<'_> {
             derived.run = Some(self.new_slot());
         }
         if !is_volatile {
-            if !position.is_rechecked {
+            if !position.is_rechecked && !derived.is_barrier {
                 *node = input.take();
             }
             return false;

@@ -4,6 +4,10 @@
 //! with its policies and only those of the statement's conditions that can do no such thing. The
 //! others are put above the finished plan, which nothing reorders. A value that an index is to look
 //! for is computed before the scan starts, whichever way that turns out to read its rows.
+//!
+//! A view with `security_barrier` is kept apart from its reader, and only such conditions move into it.
+
+use std::collections::BTreeSet;
 
 use baton_values::Type;
 
@@ -29,6 +33,33 @@ fn is_inert(expr: &Expr) -> bool {
         Kind::Apply(Op::And | Op::Or | Op::Not | Op::IsNull | Op::Is(_), _) => false,
         _ => true,
     })
+}
+
+/// Whether `expr` may be computed for rows that `view` hides. It must still be inert once the view's
+/// columns have been written out in it.
+pub(super) fn passes_barrier(view: &Node, expr: &Expr) -> bool {
+    let mut unsafe_slots = BTreeSet::new();
+    find_unsafe_slots(view, &mut unsafe_slots);
+    is_inert(expr) && !expr.reads(|slot| unsafe_slots.contains(&slot))
+}
+
+/// Adds the slots whose values are not inert, and that a condition could be taken down past.
+fn find_unsafe_slots(node: &Node, found: &mut BTreeSet<Slot>) {
+    node.inputs.iter().for_each(|input| crate::with_stack(|| find_unsafe_slots(input, found)));
+    let mut note = |slot: &Slot, value: &Expr| {
+        if !is_inert(value) || value.reads(|read| found.contains(&read)) {
+            found.insert(*slot);
+        }
+    };
+    match &node.operator {
+        Operator::Extend(values) | Operator::Aggregate { keys: values, .. } => {
+            values.iter().for_each(|(slot, value)| note(slot, value));
+        }
+        Operator::Combine(Combine { slots, sources, .. }) => {
+            sources.iter().flat_map(|row| slots.iter().zip(row)).for_each(|it| note(it.0, it.1));
+        }
+        _ => {}
+    }
 }
 
 /// Whether it only compares the row with values that an index would compute before it reads any.

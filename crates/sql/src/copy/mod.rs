@@ -61,7 +61,7 @@ pub(crate) async fn run(client: &mut Link<'_>, env: &Rc<Environment>, copy: &Cop
     env.require_right_to_change(table, "COPY FROM")?;
     let _in_use = env.frames.using(table.oid);
     table.partitions().for_each(|partition| env.frames.note_relation(partition));
-    env.access.require(env.access.role(), Privileges::INSERT, &relation)?;
+    env.access.require_on_columns(env.access.role(), Privileges::INSERT, &relation, &columns)?;
     if env.access.needs_policies(env.access.role(), table)? {
         let error =
             sql_error!(FEATURE_NOT_SUPPORTED, "COPY FROM not supported with row-level security");

@@ -318,6 +318,7 @@ impl Draft<'_> {
             Box::pin(self.drop_index(index.oid, dropping)).await?;
         }
         self.table.columns[at] = Column::dropped(at);
+        self.table.header.acl.forget_column(at);
         for index in self.follow_whole_rows().await? {
             self.rebuild_index(index).await?;
         }

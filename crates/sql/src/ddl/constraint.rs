@@ -231,6 +231,14 @@ impl Draft<'_> {
         }
         super::temporary::require_like_parent(&self.table, &parent)?;
         let (parent_index, parent_columns) = referenced_key(&parent, &to.columns)?;
+        let (role, referenced) =
+            (env.access.role(), baton_catalog::Relation::Table(parent.clone()));
+        env.access.require_on_columns(
+            role,
+            Privileges::REFERENCES,
+            &referenced,
+            &parent_columns,
+        )?;
         if parent_columns.len() != columns.len() {
             let message = "number of referencing and referenced columns for foreign key disagree";
             return Err(sql_error!(INVALID_FOREIGN_KEY, "{message}"));

@@ -57,7 +57,7 @@ pub(super) async fn to_change(env: &Env, name: &str) -> Result<Database> {
     locked(env, TableLock::ShareUpdateExclusive, || owned(env, name)).await
 }
 
-fn require_creator(env: &Env, action: &str) -> Result<()> {
+pub(super) fn require_creator(env: &Env, action: &str) -> Result<()> {
     match env.access.directory().role(env.access.role()) {
         Some(role) if role.creates_databases => Ok(()),
         _ => env.require_superuser(action),

@@ -18,8 +18,13 @@ pub(super) async fn change(env: &Env, change: &DefaultSetting) -> Result<()> {
     }
     let find = || {
         let role = change.role.as_ref().map(|name| role::resolve(env, name)).transpose()?;
-        if role.map_or(database.is_none(), |role| role != env.access.role()) {
-            env.require_superuser("set the defaults of other roles")?;
+        change.role.iter().try_for_each(|name| role::require_unreserved(name))?;
+        match role {
+            Some(role) if role != env.access.role() => {
+                role::require_manager_of(env, role, "set the defaults of this role")?;
+            }
+            None if database.is_none() => env.require_superuser("set the defaults of all roles")?,
+            _ => {}
         }
         Ok(role)
     };

@@ -62,12 +62,18 @@ pub(super) async fn change_schema(
     env.access.set_schema(oid, Some(schema)).await
 }
 
-pub(super) fn owned_schema(env: &Env, name: &str) -> Result<Schema> {
+/// One that can be changed.
+pub(super) fn lasting_schema(env: &Env, name: &str) -> Result<Schema> {
     let schema =
         env.access.directory().schema_named(name).cloned().ok_or_else(|| no_schema(name))?;
     if Schema::is_temporary(schema.oid) {
         return Err(SqlError::unsupported("changing a temporary schema"));
     }
+    Ok(schema)
+}
+
+fn owned_schema(env: &Env, name: &str) -> Result<Schema> {
+    let schema = lasting_schema(env, name)?;
     require_owner(env, schema.owner, "schema", name).map(|()| schema)
 }
 

@@ -437,7 +437,7 @@ impl Dropping {
     }
 
     /// Drops an enum or a domain that the caller has seized, unless it is gone already.
-    async fn directory_type(&self, env: &Env, oid: Oid) -> Result<()> {
+    pub async fn directory_type(&self, env: &Env, oid: Oid) -> Result<()> {
         if !env.access.directory().has(oid) || !self.begun.borrow_mut().insert(oid) {
             return Ok(());
         }
@@ -445,7 +445,7 @@ impl Dropping {
         types::remove(env, oid).await
     }
 
-    async fn schema(&self, env: &Env, name: &str) -> Found {
+    pub async fn schema(&self, env: &Env, name: &str) -> Found {
         let find = || {
             let Some(schema) = env.access.directory().schema_named(name).cloned() else {
                 return Ok(None);

@@ -138,7 +138,7 @@ async fn create(
     store(env, extension.oid, Some(extension)).await
 }
 
-async fn store(env: &Env, oid: Oid, new: Option<Extension>) -> Result<()> {
+pub(super) async fn store(env: &Env, oid: Oid, new: Option<Extension>) -> Result<()> {
     env.access
         .change_directory(|directory| {
             directory.extensions.retain(|it| it.oid != oid);

@@ -1,21 +1,20 @@
-//! `GRANT` and `REVOKE`. Only an object's owner may do either.
+//! `GRANT` and `REVOKE` of privileges. An object's owner may do either, and so may whoever has the grant option.
+
+pub(super) mod change;
+pub(super) mod targets;
 
 use baton_catalog::{
-    Acl, DefaultPrivileges, Named, PG_CATALOG, PUBLIC_ROLE, Privileges, Relation, RoleChange,
-    Routine,
+    Acl, DefaultPrivileges, Named, ObjectClass, PG_CATALOG, PUBLIC_ROLE, Privileges, Relation,
+    RoleChange, Routine,
 };
 use baton_model::Level;
 use baton_syntax::{Grant, GrantTarget, Name};
-use baton_transactions::{Sight, TableLock, Wait};
-use baton_values::{Oid, Result, SqlError, SqlState, sql_error};
+use baton_transactions::Wait;
+use baton_values::{Oid, Result, SqlError, sql_error};
 
-use super::{
-    Env, database, directory, find_owned, no_relation, no_schema, owned_relations, require_owner,
-    resolve, role, routine,
-};
-
-/// It keeps out other DDL, and nobody else. Others' next statements see the change.
-const LOCK: TableLock = TableLock::ShareUpdateExclusive;
+use self::change::{Change, Target};
+use self::targets::LOCK;
+use super::{Env, directory, membership, no_schema, require_owner, resolve, role};
 
 /// The roles and the schemas that a statement names.
 #[derive(Default, PartialEq)]
@@ -28,6 +27,11 @@ struct Parties {
 impl Parties {
     fn find(env: &Env, grant: &Grant) -> Result<Self> {
         let (mut parties, directory) = (Self::default(), env.access.directory());
+        if let Some(name) = &grant.grantor
+            && role::resolve(env, name)? != env.access.role()
+        {
+            return Err(sql_error!(FEATURE_NOT_SUPPORTED, "grantor must be current user"));
+        }
         for name in &grant.grantees {
             let grantee = if name == "public" { PUBLIC_ROLE } else { role::resolve(env, name)? };
             parties.grantees.push(grantee);
@@ -52,7 +56,7 @@ impl Parties {
             }
             GrantTarget::Schemas(names) => {
                 for name in names {
-                    parties.schemas.push(directory::owned_schema(env, name)?.oid);
+                    parties.schemas.push(directory::lasting_schema(env, name)?.oid);
                 }
             }
             _ => {}
@@ -76,15 +80,18 @@ impl Parties {
         let target = &grant.target;
         resolve::pin(env, [&self.grantees[..], &self.creators, &self.schemas].concat()).await?;
         match target {
-            GrantTarget::Schemas(_) => {
-                resolve::hold(env, self.schemas.iter().copied()).await?;
+            GrantTarget::Schemas(names) => {
+                for name in names {
+                    env.pace().await?;
+                    targets::schema(env, name).await?;
+                }
                 resolve::lock_directory_if_superuser(env).await
             }
             GrantTarget::Future { .. } => resolve::lock_directory_if_superuser(env).await,
             GrantTarget::Databases(names) => {
                 for name in names {
                     env.pace().await?;
-                    database::to_change(env, name).await?;
+                    targets::database(env, name).await?;
                 }
                 Ok(())
             }
@@ -120,50 +127,32 @@ impl Parties {
         Ok(self.covers_system_tables(env, &grant.target))
     }
 
-    /// Holds the names of the routines whose privileges change.
-    async fn routines(&self, env: &Env, target: &GrantTarget) -> Result<Vec<Routine>> {
+    async fn routines(&self, env: &Env, target: &GrantTarget) -> Result<Vec<Target<Routine>>> {
         let mut routines = Vec::new();
         match target {
             GrantTarget::Routines(signatures) => {
                 for signature in signatures {
                     env.pace().await?;
-                    routines.push(Box::pin(routine::owned(env, signature)).await?);
+                    routines.push(targets::routine(env, signature).await?);
                 }
             }
             GrantTarget::RoutinesIn { kind, .. } => {
-                let own = |it: &Routine| require_owner(env, it.owner, it.kind(), &it.name);
                 let test = |it: &Routine| self.schemas.contains(&it.schema) && kind.covers(it);
-                for listed in
-                    env.access.list(Sight::Latest).await?.routines.iter().filter(|it| test(it))
-                {
-                    own(listed)?;
-                    routines.extend(routine::held(env, listed.oid).await?.filter(test));
-                }
-                routines.iter().try_for_each(own)?;
+                routines = targets::routines(env, test).await?;
             }
             _ => {}
         }
         Ok(routines)
     }
 
-    /// Locks the relations whose privileges change.
-    async fn relations(&self, env: &Env, grant: &Grant) -> Result<Vec<Relation>> {
+    async fn relations(&self, env: &Env, grant: &Grant) -> Result<Vec<Target<Relation>>> {
         let mut relations = Vec::new();
         match &grant.target {
             GrantTarget::Relations(names) => {
                 for name in names {
                     env.pace().await?;
-                    if closes_authid(env, grant, name).await? {
-                        continue;
-                    }
-                    match find_owned(env, name, LOCK).await?.ok_or_else(|| no_relation(name))? {
-                        Named::Relation(Relation::Composite(_)) => {
-                            return Err(super::wrong_kind(name, baton_syntax::Kind::Table));
-                        }
-                        Named::Relation(relation) => relations.push(relation),
-                        Named::Index(..) => {
-                            return Err(sql_error!(WRONG_OBJECT_TYPE, "\"{name}\" is an index"));
-                        }
+                    if !closes_authid(env, grant, name).await? {
+                        relations.push(targets::relation(env, name).await?);
                     }
                 }
             }
@@ -173,7 +162,7 @@ impl Parties {
                         && matches!(it, Relation::Sequence(_)) == *sequences
                         && !matches!(it, Relation::Composite(_))
                 };
-                relations = owned_relations(env, LOCK, test).await?;
+                relations = targets::relations(env, test).await?;
             }
             _ => {}
         }
@@ -198,72 +187,41 @@ async fn closes_authid(env: &Env, grant: &Grant, name: &Name) -> Result<bool> {
 
 pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
     if let GrantTarget::Roles(groups) = &grant.target {
-        return role::set_memberships(env, groups, &grant.grantees, !grant.revoke).await;
+        return membership::run(env, groups, grant).await;
     }
     let lock = async |parties: &Parties| parties.lock(env, grant).await;
     let parties = resolve::locked(env, || Parties::find(env, grant), lock).await?;
-    let grantees = &parties.grantees;
+    let change = Change { env, grant, grantees: &parties.grantees };
     match &grant.target {
         GrantTarget::Relations(_) | GrantTarget::AllIn { .. } => {
-            for mut relation in parties.relations(env, grant).await? {
-                env.pace().await?;
-                let all = match relation {
-                    Relation::Sequence(_) => Privileges::ALL_ON_SEQUENCE,
-                    _ => Privileges::ALL_ON_TABLE,
-                };
-                let header = relation.header_mut();
-                apply(grant, grantees, all, header.owner, &mut header.acl)?;
-                env.access.save(relation).await?;
+            for relation in parties.relations(env, grant).await? {
+                change.relation(relation).await?;
             }
-            if parties.covers_authid(env, grant).await?
-                && grant.privileges.is_none_or(|it| it.contains(Privileges::SELECT))
-            {
-                directory::change_schema(env, "pg_catalog", |it| {
-                    it.acl.change(it.owner, grantees, Privileges::SELECT, grant.revoke);
-                    // A revoke from everybody is refused, so nothing could take this back.
-                    it.acl.revoke(PUBLIC_ROLE, Privileges::SELECT);
-                })
-                .await?;
+            if parties.covers_authid(env, grant).await? {
+                change.system_tables().await?;
             }
         }
         GrantTarget::Routines(_) | GrantTarget::RoutinesIn { .. } => {
-            for old in parties.routines(env, &grant.target).await? {
-                env.pace().await?;
-                let mut new = old.clone();
-                apply(grant, grantees, Privileges::EXECUTE, old.owner, &mut new.header.acl)?;
-                env.access.save_routine(Some(&old), new).await?;
+            for routine in parties.routines(env, &grant.target).await? {
+                change.routine(routine).await?;
             }
         }
         GrantTarget::Schemas(names) => {
             for name in names {
-                env.pace().await?;
-                let mut applied = Ok(());
-                directory::change_schema(env, name, |it| {
-                    applied =
-                        apply(grant, grantees, Privileges::ALL_ON_SCHEMA, it.owner, &mut it.acl);
-                })
-                .await?;
-                applied?;
+                change.schema(targets::schema(env, name).await?).await?;
             }
         }
         GrantTarget::Future { class, .. } => {
             let scopes: Vec<_> = parties.schemas.iter().copied().map(Some).collect();
             for &creator in &parties.creators {
                 for &schema in if scopes.is_empty() { &[None] } else { &scopes[..] } {
-                    env.pace().await?;
-                    let acl = schema.map_or_else(|| class.initial_acl(), |_| Acl::default());
-                    let oid = env.access.new_oid().await?;
-                    let blank = DefaultPrivileges { oid, creator, schema, class: *class, acl };
-                    env.access.change_role(of_future(grant, grantees, blank)?).await?;
+                    change.future(creator, schema, *class).await?;
                 }
             }
         }
         GrantTarget::Databases(names) => {
             for name in names {
-                env.pace().await?;
-                let mut it = database::to_change(env, name).await?;
-                apply(grant, grantees, Privileges::ALL_ON_DATABASE, it.owner, &mut it.acl)?;
-                database::save(env, it).await?;
+                change.database(targets::database(env, name).await?).await?;
             }
         }
         GrantTarget::Roles(_) => unreachable!("it was dealt with above"),
@@ -271,32 +229,54 @@ pub(super) async fn run(env: &Env, grant: &Grant) -> Result<()> {
     Ok(())
 }
 
-fn of_future(grant: &Grant, grantees: &[Oid], blank: DefaultPrivileges) -> Result<RoleChange> {
-    let all = blank.class.all_privileges();
-    let (privileges, revoke) = (check(grant, grantees, all, blank.creator)?, grant.revoke);
-    Ok(RoleChange::DefaultPrivileges { blank, grantees: grantees.to_vec(), privileges, revoke })
-}
-
-/// The privileges that the statement is about. `all` is every one that this kind of object has.
-fn check(grant: &Grant, grantees: &[Oid], all: Privileges, owner: Oid) -> Result<Privileges> {
-    let privileges = grant.privileges.unwrap_or(all);
-    if let Some((name, _)) = (privileges - all).iter_names().next() {
-        let message = format!("invalid privilege type {name} for this object");
-        return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message));
+impl Change<'_> {
+    pub async fn system_tables(&self) -> Result<()> {
+        let Grant { privileges, revoke, has_option, .. } = *self.grant;
+        if privileges.is_some_and(|it| !it.contains(Privileges::SELECT)) || revoke && has_option {
+            return Ok(());
+        }
+        directory::change_schema(self.env, "pg_catalog", |it| {
+            // A revoke from everybody is refused, so nothing could take a grant to everybody back.
+            for &grantee in self.grantees.iter().filter(|to| ![it.owner, PUBLIC_ROLE].contains(to))
+            {
+                match revoke {
+                    true => it.acl.revoke(grantee, Privileges::SELECT),
+                    false => it.acl.grant(grantee, Privileges::SELECT),
+                }
+            }
+        })
+        .await
     }
-    if grant.revoke && grantees.contains(&owner) {
-        return Err(SqlError::unsupported("revoking a privilege from the owner"));
-    }
-    Ok(privileges)
-}
 
-fn apply(
-    grant: &Grant,
-    grantees: &[Oid],
-    all: Privileges,
-    owner: Oid,
-    acl: &mut Acl,
-) -> Result<()> {
-    acl.change(owner, grantees, check(grant, grantees, all, owner)?, grant.revoke);
-    Ok(())
+    /// Changes default privileges.
+    pub async fn future(
+        &self,
+        creator: Oid,
+        schema: Option<Oid>,
+        class: ObjectClass,
+    ) -> Result<()> {
+        let Self { env, grant, grantees } = *self;
+        env.pace().await?;
+        if !grant.on_columns.is_empty() {
+            let message = "default privileges cannot be set for columns";
+            return Err(sql_error!(INVALID_GRANT_OPERATION, "{message}"));
+        } else if grant.revoke && grantees.contains(&creator) {
+            return Err(change::revoked_from_owner());
+        } else if grant.has_option {
+            env.require_level(Level::THIRD, "a grant option")?;
+        }
+        let wanted = self.among(grant.privileges, class.all_privileges())?;
+        grantees.iter().try_for_each(|grantee| self.item(*grantee, wanted).map(drop))?;
+        let item = self.item(creator, wanted)?;
+        let acl = schema.map_or_else(|| class.initial_acl(), |_| Acl::default());
+        let oid = env.access.new_oid().await?;
+        let change = RoleChange::DefaultPrivileges {
+            blank: DefaultPrivileges { oid, creator, schema, class, acl },
+            grantees: grantees.to_vec(),
+            privileges: item.privileges,
+            options: item.options,
+            revoke: grant.revoke,
+        };
+        env.access.change_role(change).await
+    }
 }

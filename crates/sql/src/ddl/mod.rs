@@ -20,7 +20,9 @@ mod extension;
 mod grant;
 mod index;
 mod like;
+mod membership;
 mod naming;
+mod owned;
 mod partition;
 mod policy;
 mod refill;
@@ -46,7 +48,7 @@ use std::sync::Arc;
 use baton_catalog::{
     Header, Named, ObjectClass, Privileges, Relation, Schema, Table, to_sql_error,
 };
-use baton_syntax::{Alteration, Ddl, Grant, GrantTarget, Kind, Name};
+use baton_syntax::{Alteration, Ddl, Disposal, Grant, GrantTarget, Kind, Name};
 use baton_transactions::{CommitError, Error, Isolation, Need, Sight, TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, sql_error};
 
@@ -102,6 +104,7 @@ pub(crate) async fn run(env: &Env, ddl: &Ddl, call: Call<'_>) -> Result<String> 
             Box::pin(index::reindex_concurrently(env, *kind, name)).await?
         }
         Ddl::Grant(grant) => Box::pin(grant::run(env, grant)).await?,
+        Ddl::Owned(roles, disposal) => Box::pin(owned::run(env, roles, disposal)).await?,
         Ddl::Database(name, action) => Box::pin(database::run(env, name, action)).await?,
         Ddl::Code(code) => Box::pin(code::run(env, code)).await?,
     }
@@ -127,6 +130,8 @@ fn tag(ddl: &Ddl) -> String {
         Ddl::Comment { .. } => ("COMMENT", None),
         Ddl::Database(_, action) => (action.tag(), None),
         Ddl::Reindex { .. } => ("REINDEX", None),
+        Ddl::Owned(_, Disposal::Reassign { .. }) => ("REASSIGN OWNED", None),
+        Ddl::Owned(_, Disposal::Drop { .. }) => ("DROP OWNED", None),
         Ddl::Grant(Grant { target: GrantTarget::Future { .. }, .. }) => {
             ("ALTER DEFAULT PRIVILEGES", None)
         }
@@ -186,8 +191,8 @@ async fn alter(
         (Alteration::Sequence(options), Named::Relation(Relation::Sequence(sequence))) => {
             sequence::alter(env, &sequence, options).await
         }
-        (&Alteration::SecurityInvoker(security_invoker), Named::Relation(Relation::View(view))) => {
-            env.access.save(baton_catalog::View { security_invoker, ..(*view).clone() }).await
+        (&Alteration::ViewOptions(options), Named::Relation(Relation::View(view))) => {
+            env.access.save(view::with_options(env, (*view).clone(), options)?).await
         }
         (how, named) => rename::relation(env, named, how).await,
     }
@@ -248,14 +253,14 @@ async fn owned_table(env: &Env, name: &Name, lock: TableLock) -> Result<Arc<Tabl
     }
 }
 
-/// Finds and locks a table on which the session's role needs a privilege, but need not own.
+/// Finds and locks a table on which, or on a column of which, the session's role needs a privilege, but need not own.
 async fn granted_table(
     env: &Env,
     name: &Name,
     needed: Privileges,
     lock: TableLock,
 ) -> Result<Arc<Table>> {
-    let require = |relation: &Relation| env.access.require(env.access.role(), needed, relation);
+    let require = |it: &Relation| env.access.require_on_columns(env.access.role(), needed, it, &[]);
     if let Some(relation) = env.access.peek(name.qualifier(), &name.name).await? {
         require(&relation)?;
     }

@@ -105,19 +105,28 @@ pub(super) async fn change_header(env: &Env, header: &mut Header, how: &Alterati
 
 /// Checks that the session's role may give an object in this schema to the named role.
 pub(super) fn new_owner(env: &Env, name: &str, owner: Oid, schema: Option<Oid>) -> Result<Oid> {
-    let (new, directory, me) =
-        (role::resolve(env, name)?, env.access.directory(), env.access.role());
-    let may_create =
-        |it: &baton_catalog::Schema| directory.allows(new, Privileges::CREATE, it.owner, &it.acl);
+    let new = role::resolve(env, name)?;
+    require_right_to_give(env, new, owner, schema).map(|()| new)
+}
+
+pub(super) fn require_right_to_give(
+    env: &Env,
+    new: Oid,
+    owner: Oid,
+    schema: Option<Oid>,
+) -> Result<()> {
+    let (directory, me) = (env.access.directory(), env.access.role());
+    let may_create = |it| directory.allows_in(new, Privileges::CREATE, it);
     let allowed = directory.is_member(me, new)
         && schema.and_then(|oid| directory.schema(oid)).is_none_or(may_create);
     if new != owner && !directory.is_superuser(me) && !allowed {
+        let name = directory.role(new).map_or("", |role| &role.name);
         return Err(sql_error!(
             INSUFFICIENT_PRIVILEGE,
             "permission denied to give this to role \"{name}\""
         ));
     }
-    Ok(new)
+    Ok(())
 }
 
 pub(super) async fn comment(

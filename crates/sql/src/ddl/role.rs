@@ -1,15 +1,18 @@
-//! Creates, alters and drops roles. Only a superuser may, except that a role sets its own password.
+//! Creates, alters and drops roles. That takes `CREATEROLE`, except that a role sets its own password.
+//! Only a superuser touches a superuser, or gives the rights that lead past privileges and policies.
 
 use baton_catalog::{
-    Access, Acl, DATABASE_OWNER, Directory, Role, RoleChange, SUPERUSER, ScramVerifier,
+    Access, Acl, Directory, Predefined, Role, RoleChange, SUPERUSER, ScramVerifier,
 };
+use baton_model::Level;
 use baton_syntax::{Alteration, RoleOption};
 use baton_transactions::Sight;
-use baton_values::{Oid, Result, SqlError, sql_error};
+use baton_values::{Oid, Result, SqlError, Type, parse_text, sql_error};
 
 use super::Env;
 use super::drop::Found;
-use super::resolve::{in_locked_directory, lock_directory_if_superuser, locked};
+use super::membership::{self, Action};
+use super::resolve::{in_locked_directory, locked};
 use crate::password;
 
 /// Every caller that begins a log-in is sent the salt, and a password may be a verifier with any salt.
@@ -19,12 +22,52 @@ pub(super) fn resolve(env: &Env, name: &str) -> Result<Oid> {
     match name {
         "current_user" | "current_role" => Ok(env.access.role()),
         "session_user" => Ok(env.session.settings.borrow().current.session_role),
-        _ => env
-            .access
-            .directory()
-            .role_named(name)
-            .map(|role| role.oid)
-            .ok_or_else(|| no_role(name)),
+        _ => {
+            if Predefined::is_new(name) {
+                env.require_level(Level::THIRD, "a predefined role")?;
+            }
+            env.access
+                .directory()
+                .role_named(name)
+                .map(|role| role.oid)
+                .ok_or_else(|| no_role(name))
+        }
+    }
+}
+
+fn require_manager(env: &Env, action: &str) -> Result<()> {
+    match env.access.directory().manages_roles(env.access.role()) {
+        true => Ok(()),
+        false => env.require_superuser(action),
+    }
+}
+
+/// Fails unless the session's role may rename or drop this one, or set its defaults.
+pub(super) fn require_manager_of(env: &Env, role: Oid, action: &str) -> Result<()> {
+    match env.access.directory().is_superuser(role) {
+        true => env.require_superuser(action),
+        false => require_manager(env, action),
+    }
+}
+
+pub(super) fn require_unreserved(name: &str) -> Result<()> {
+    match name.starts_with("pg_") {
+        true => Err(reserved(name)),
+        false => Ok(()),
+    }
+}
+
+fn reserved(name: &str) -> SqlError {
+    sql_error!(RESERVED_NAME, "role name \"{name}\" is reserved")
+}
+
+/// What an option makes of one of the attributes that only a superuser may set.
+fn power(option: &RoleOption) -> Option<bool> {
+    match *option {
+        RoleOption::Superuser(on)
+        | RoleOption::Replication(on)
+        | RoleOption::BypassPolicies(on) => Some(on),
+        _ => None,
     }
 }
 
@@ -35,7 +78,7 @@ fn no_role(name: &str) -> SqlError {
 fn require_free_name(directory: &Directory, name: &str) -> Result<()> {
     let words = ["public", "none", "current_user", "current_role", "session_user"];
     if name.starts_with("pg_") || words.contains(&name) {
-        return Err(sql_error!(RESERVED_NAME, "role name \"{name}\" is reserved"));
+        return Err(reserved(name));
     }
     match directory.role_named(name) {
         Some(_) => Err(sql_error!(DUPLICATE_OBJECT, "role \"{name}\" already exists")),
@@ -44,7 +87,11 @@ fn require_free_name(directory: &Directory, name: &str) -> Result<()> {
 }
 
 pub(super) async fn create(env: &Env, name: &str, options: &[RoleOption]) -> Result<()> {
-    in_locked_directory(env, || env.require_superuser("create role")).await?;
+    let require_right = || match options.iter().any(|it| power(it) == Some(true)) {
+        true => env.require_superuser("create a role with SUPERUSER, REPLICATION or BYPASSRLS"),
+        false => require_manager(env, "create role"),
+    };
+    in_locked_directory(env, require_right).await?;
     let oid = env.access.new_oid().await?;
     let role = Role::new(oid, name);
     let add = |directory: &mut Directory| {
@@ -57,72 +104,115 @@ pub(super) async fn create(env: &Env, name: &str, options: &[RoleOption]) -> Res
 pub(super) async fn alter(env: &Env, name: &str, how: &Alteration) -> Result<()> {
     match how {
         Alteration::Role(options) => {
+            require_unreserved(name)?;
             let find = || {
-                let own_password = matches!(options[..], [RoleOption::Password(_)])
-                    && resolve(env, name)? == env.access.role();
-                if !own_password {
-                    env.require_superuser("alter role")?;
+                let (oid, directory) = (resolve(env, name)?, env.access.directory());
+                if directory.role(oid).is_some_and(|it| it.superuser || it.replicates)
+                    || options.iter().any(|it| power(it).is_some())
+                {
+                    env.require_superuser("alter a role's SUPERUSER, REPLICATION or BYPASSRLS")?;
+                } else if !matches!(options[..], [RoleOption::Password(_)])
+                    || oid != env.access.role()
+                {
+                    require_manager(env, "alter role")?;
                 }
-                resolve(env, name)
+                Ok((oid, directory.manages_roles(env.access.role())))
             };
-            let oid = locked(env, find, async |_| lock_directory_if_superuser(env).await).await?;
+            let lock = async |&(_, is_manager): &(Oid, bool)| match is_manager {
+                true => env.access.lock_directory().await,
+                false => Ok(()),
+            };
+            let (oid, _) = locked(env, find, lock).await?;
             set_options(env, oid, name, options).await
         }
         Alteration::Rename(to) => {
-            in_locked_directory(env, || env.require_superuser("rename role")).await?;
+            let find = || {
+                let oid = resolve(env, name)?;
+                require_manager_of(env, oid, "rename role").map(|()| oid)
+            };
+            let oid = in_locked_directory(env, find).await?;
+            require_unreserved(name)?;
             require_free_name(&env.access.directory(), to)?;
-            let oid = resolve(env, name)?;
             require_not_in_use(env, oid, "renamed")?;
-            env.access
-                .change_directory(|directory| {
-                    role_mut(directory, oid).map(|role| role.name.clone_from(to))
-                })
-                .await
+            change(env, oid, |role| role.name.clone_from(to)).await
         }
         _ => Err(sql_error!(SYNTAX_ERROR, "a role has no schema and no owner")),
     }
 }
 
-fn role_mut(directory: &mut Directory, oid: Oid) -> Result<&mut Role> {
-    directory.roles.iter_mut().find(|role| role.oid == oid).ok_or_else(|| no_role(&oid.to_string()))
+pub(super) async fn change(env: &Env, oid: Oid, change: impl FnOnce(&mut Role)) -> Result<()> {
+    let change = |directory: &mut Directory| {
+        let found = directory.roles.iter_mut().find(|role| role.oid == oid);
+        found.map(change).ok_or_else(|| no_role(&oid.to_string()))
+    };
+    env.access.change_directory(change).await
 }
 
 /// Unless only a password is set, the directory is locked, so the role keeps its name.
 async fn set_options(env: &Env, oid: Oid, name: &str, options: &[RoleOption]) -> Result<()> {
     require_stored(oid)?;
+    let old = env.access.directory().role(oid).cloned().ok_or_else(|| no_role(name))?;
+    let mut new = old.clone();
+    for option in options {
+        env.pace().await?;
+        set_attribute(env, &mut new, option)?;
+    }
+    if oid == SUPERUSER && !new.superuser {
+        return Err(sql_error!(INSUFFICIENT_PRIVILEGE, "the first superuser must stay one"));
+    }
+    let level = env.service.life.view().level;
+    // A superuser has these rights anyway, and `pg_dumpall` lists them.
+    if new.superuser && level < Level::THIRD {
+        (new.creates_roles, new.replicates) = (false, false);
+    }
+    let recent = [
+        (new.creates_roles, "CREATEROLE"),
+        (new.replicates, "REPLICATION"),
+        (new.valid_until.is_some(), "VALID UNTIL"),
+        (new.connection_limit.is_some(), "a role's CONNECTION LIMIT"),
+    ];
+    recent.iter().filter(|it| it.0).try_for_each(|it| level.allow(Level::THIRD, it.1))?;
+    if new != old {
+        change(env, oid, |role| *role = new).await?;
+    }
+    let (own, granting) =
+        ([name.to_owned()], |with_admin_option| Action::Grant { with_admin_option, grantor: None });
     for option in options {
         env.pace().await?;
         match option {
             RoleOption::Password(password) => {
                 let verifier = verifier(password.as_deref().unwrap_or_default()).await?;
                 env.access.change_role(RoleChange::Password(oid, verifier)).await?;
-                continue;
             }
             RoleOption::InRoles(groups) => {
-                set_memberships(env, groups, &[name.to_owned()], true).await?;
-                continue;
+                membership::change(env, groups, &own, granting(false)).await?;
+            }
+            RoleOption::Members { names, are_admins } => {
+                membership::change(env, &own, names, granting(*are_admins)).await?;
             }
             _ => {}
         }
-        let set = |directory: &mut Directory| {
-            let role = role_mut(directory, oid)?;
-            match *option {
-                RoleOption::Superuser(false) if oid == SUPERUSER => {
-                    return Err(sql_error!(
-                        INSUFFICIENT_PRIVILEGE,
-                        "the first superuser must stay one"
-                    ));
-                }
-                RoleOption::Superuser(on) => role.superuser = on,
-                RoleOption::Login(on) => role.login = on,
-                RoleOption::Inherit(on) => role.inherit = on,
-                RoleOption::BypassPolicies(on) => role.bypasses_policies = on,
-                RoleOption::CreateDatabases(on) => role.creates_databases = on,
-                RoleOption::Password(_) | RoleOption::InRoles(_) => {}
-            }
-            Ok(())
-        };
-        env.access.change_directory(set).await?;
+    }
+    Ok(())
+}
+
+fn set_attribute(env: &Env, role: &mut Role, option: &RoleOption) -> Result<()> {
+    match *option {
+        RoleOption::Superuser(on) => role.superuser = on,
+        RoleOption::Login(on) => role.login = on,
+        RoleOption::Inherit(on) => role.inherit = on,
+        RoleOption::BypassPolicies(on) => role.bypasses_policies = on,
+        RoleOption::CreateDatabases(on) => role.creates_databases = on,
+        RoleOption::CreateRoles(on) => role.creates_roles = on,
+        RoleOption::Replication(on) => role.replicates = on,
+        RoleOption::ValidUntil(ref text) => {
+            role.valid_until = Some(parse_text(&**env, Type::Timestamptz, text)?.as_micros());
+        }
+        RoleOption::ConnectionLimit(limit) => match i32::try_from(limit) {
+            Ok(-1..) => role.connection_limit = limit.try_into().ok(),
+            _ => Err(sql_error!(INVALID_PARAMETER_VALUE, "invalid connection limit: {limit}"))?,
+        },
+        RoleOption::Password(_) | RoleOption::InRoles(_) | RoleOption::Members { .. } => {}
     }
     Ok(())
 }
@@ -138,37 +228,6 @@ async fn verifier(password: &str) -> Result<Option<ScramVerifier>> {
     Ok(if password.is_empty() { None } else { Some(password::verifier(password).await) })
 }
 
-pub(super) async fn set_memberships(
-    env: &Env,
-    groups: &[String],
-    members: &[String],
-    grant: bool,
-) -> Result<()> {
-    in_locked_directory(env, || env.require_superuser("grant or revoke a role")).await?;
-    for (group_name, member) in
-        groups.iter().flat_map(|group| members.iter().map(move |it| (group, it)))
-    {
-        env.pace().await?;
-        let (group, member) = (resolve(env, group_name)?, resolve(env, member)?);
-        require_stored(group).and(require_stored(member))?;
-        let change = |directory: &mut Directory| {
-            if grant && directory.is_member(group, member) {
-                let message = format!("role \"{group_name}\" would be a member of itself");
-                return Err(SqlError::new(
-                    baton_values::SqlState::INVALID_GRANT_OPERATION,
-                    message,
-                ));
-            }
-            let groups = &mut role_mut(directory, member)?.member_of;
-            groups.retain(|other| *other != group);
-            groups.extend(grant.then_some(group));
-            Ok(())
-        };
-        env.access.change_directory(change).await?;
-    }
-    Ok(())
-}
-
 fn require_not_in_use(env: &Env, role: Oid, what: &str) -> Result<()> {
     if role == env.access.role() || role == env.session.settings.borrow().current.session_role {
         return Err(sql_error!(OBJECT_IN_USE, "current user cannot be {what}"));
@@ -178,9 +237,10 @@ fn require_not_in_use(env: &Env, role: Oid, what: &str) -> Result<()> {
 
 pub(super) async fn drop(env: &Env, name: &str) -> Found {
     let find = || {
-        env.require_superuser("drop role")?;
-        let found = resolve(env, name).ok();
-        found.map(|oid| require_not_in_use(env, oid, "dropped").map(|()| oid)).transpose()
+        require_manager(env, "drop role")?;
+        let Ok(oid) = resolve(env, name) else { return Ok(None) };
+        require_not_in_use(env, oid, "dropped")?;
+        require_manager_of(env, oid, "drop a superuser").map(|()| Some(oid))
     };
     // A role is renamed under the directory's lock alone.
     let lock = async |found: &Option<Oid>| {
@@ -194,7 +254,7 @@ pub(super) async fn drop(env: &Env, name: &str) -> Found {
             true => is_needed_in(&env.access, oid).await?,
             false => is_needed_in(&env.access.visit(database.oid).await?, oid).await?,
         };
-        if is_needed || [SUPERUSER, DATABASE_OWNER.oid].contains(&oid) {
+        if is_needed || is_of_system(oid) {
             let message =
                 format!("role \"{name}\" cannot be dropped because some objects depend on it");
             let error = sql_error!(DEPENDENT_OBJECTS_STILL_EXIST, "{message}");
@@ -204,7 +264,7 @@ pub(super) async fn drop(env: &Env, name: &str) -> Found {
     let remove = |directory: &mut Directory| {
         directory.roles.retain(|role| role.oid != oid);
         directory.settings.retain(|scope, _| scope.role != Some(oid));
-        directory.roles.iter_mut().for_each(|role| role.member_of.retain(|group| *group != oid));
+        directory.roles.iter_mut().for_each(|role| role.set_membership(oid, None));
         Ok(Ok(()))
     };
     env.access.change_directory(remove).await
@@ -213,7 +273,7 @@ pub(super) async fn drop(env: &Env, name: &str) -> Found {
 /// Whether a database or something in it belongs to a role, grants it a privilege or names it.
 async fn is_needed_in(access: &Access, role: Oid) -> Result<bool> {
     let (directory, listed) = (access.directory(), access.list(Sight::Latest).await?);
-    let has = |owner: Oid, acl: &Acl| owner == role || !acl.of(role).is_empty();
+    let has = |owner: Oid, acl: &Acl| owner == role || acl.names(role);
     Ok(directory.own_database().is_some_and(|it| has(it.owner, &it.acl))
         || directory.schemas.iter().any(|schema| has(schema.owner, &schema.acl))
         || access.default_privileges().await?.iter().any(|it| has(it.creator, &it.acl))
@@ -234,12 +294,13 @@ async fn is_needed_in(access: &Access, role: Oid) -> Result<bool> {
             .is_empty())
 }
 
+pub(super) fn is_of_system(role: Oid) -> bool {
+    role == SUPERUSER || Predefined::of(role).is_some()
+}
+
 pub(super) fn require_stored(role: Oid) -> Result<()> {
-    if role == DATABASE_OWNER.oid {
-        return Err(SqlError::unsupported(format_args!(
-            "this use of the role \"{}\"",
-            DATABASE_OWNER.name
-        )));
+    match Predefined::of(role) {
+        Some(_) => Err(SqlError::unsupported("this use of a predefined role")),
+        None => Ok(()),
     }
-    Ok(())
 }

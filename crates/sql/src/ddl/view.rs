@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use baton_catalog::{Column, Header, Named, Relation, View};
+use baton_model::Level;
 use baton_query::QueryResults;
-use baton_syntax::{CreateView, Kind, Name};
+use baton_syntax::{CreateView, Kind, Name, ViewOptions};
 use baton_transactions::{TableLock, Wait};
 use baton_values::{Oid, Result, SqlError, Type, sql_error};
 
@@ -20,15 +21,17 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
         return Err(SqlError::unsupported("a view that locks or changes rows"));
     }
     let columns = result_columns(&plan, &create.columns)?;
-    let mut view = View {
+    let view = View {
         header: header(env, create, &plan, &columns).await?,
         query: stored::query(env, &create.text).await?,
         columns,
         sources: plan.prepared.relations().iter().map(|source| source.oid).collect(),
         mentions_regclass: plan.names_relations,
         triggers: Vec::new(),
-        security_invoker: create.security_invoker,
+        security_invoker: false,
+        security_barrier: false,
     };
+    let mut view = with_options(env, view, create.options)?;
     if !binds(env, &view).await? {
         return Err(SqlError::unsupported("storing this query as a view"));
     }
@@ -58,6 +61,15 @@ pub(super) async fn create(env: &Env, create: &CreateView) -> Result<()> {
     let header = view.header.clone();
     env.access.save(view).await?;
     super::require_own_type_name(env, &header).await
+}
+
+pub(super) fn with_options(env: &Env, mut view: View, options: ViewOptions) -> Result<View> {
+    view.security_invoker = options.security_invoker.unwrap_or(view.security_invoker);
+    view.security_barrier = options.security_barrier.unwrap_or(view.security_barrier);
+    if view.security_barrier {
+        env.require_level(Level::THIRD, "security_barrier")?;
+    }
+    Ok(view)
 }
 
 /// That of the view that is being replaced, or else a new one.

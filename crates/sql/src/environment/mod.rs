@@ -359,6 +359,16 @@ impl Environment {
         }
     }
 
+    /// Fails unless every node that may join would understand what a `feature` stores.
+    pub fn require_level(&self, level: baton_model::Level, feature: &'static str) -> Result<()> {
+        Ok(self.service.life.view().level.allow(level, feature)?)
+    }
+
+    /// Whether the session's role has the rights of a predefined one.
+    pub fn has_power(&self, power: baton_catalog::Predefined) -> bool {
+        self.access.directory().has_power(self.access.role(), power)
+    }
+
     pub fn require_superuser(&self, action: &str) -> Result<()> {
         if self.access.directory().is_superuser(self.access.role()) {
             return Ok(());

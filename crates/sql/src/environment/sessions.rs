@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_catalog::{OrSqlError, to_sql_error};
+use baton_catalog::{OrSqlError, Predefined, to_sql_error};
 use baton_host::{planted, rare};
 use baton_model::{Evicted, HashMap, HashSet};
 use baton_values::{Result, sql_error};
@@ -137,7 +137,7 @@ impl Environment {
             return Ok(false);
         };
         let (directory, me) = (self.access.directory(), self.access.role());
-        if !directory.acts_as(me, target.role)
+        if !directory.acts_as(me, target.role) && !self.has_power(Predefined::SignalBackend)
             || directory.is_superuser(target.role) && !directory.is_superuser(me)
         {
             let message = "must be a member of the role whose session is being interrupted";

@@ -214,7 +214,9 @@ impl Runner {
                     .map(|()| "DO")?
             }
             Command::Checkpoint => {
-                env.require_superuser("run CHECKPOINT")?;
+                if !env.has_power(baton_catalog::Predefined::Checkpoint) {
+                    env.require_superuser("run CHECKPOINT")?;
+                }
                 env.checkpoint().await.map(|()| "CHECKPOINT")?
             }
         };

@@ -316,6 +316,11 @@ impl Settings {
         {
             level.allow(Level::THIRD, "session_replication_role")?;
         }
+        let names_role =
+            ["role", "session_authorization"].iter().any(|it| it.eq_ignore_ascii_case(name));
+        if names_role && baton_catalog::Predefined::is_new(value) {
+            level.allow(Level::THIRD, "a predefined role")?;
+        }
         Ok(())
     }
 

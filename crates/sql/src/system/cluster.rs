@@ -1,5 +1,6 @@
 //! The views of what is running: the members, their recoveries, and the sessions.
 
+use baton_catalog::Predefined;
 use baton_model::waits::Cause;
 use baton_values::{Result, Value, timestamp_from_unix_micros};
 
@@ -84,7 +85,7 @@ pub async fn statements(env: &Environment, out: &mut Output) -> Result<()> {
         env.ask_all(Question::Statements).await?.into_iter().map(|(_, answer)| {
             if let Answer::Statements(costs) = answer { costs } else { Vec::new() }
         });
-    let directory = env.access.directory();
+    let (directory, sees_all) = (env.access.directory(), env.has_power(Predefined::ReadAllStats));
     for (kind, (text, cost)) in add_costs(lists) {
         row!(out, userid = kind.role, dbid = kind.database, calls = cost.calls, rows = cost.rows);
         set!(
@@ -94,7 +95,7 @@ pub async fn statements(env: &Environment, out: &mut Output) -> Result<()> {
             max_exec_time = cost.most
         );
         set!(out, mean_exec_time = cost.mean(), stddev_exec_time = cost.deviation());
-        match directory.acts_as(env.access.role(), kind.role) {
+        match sees_all || directory.acts_as(env.access.role(), kind.role) {
             true => set!(out, queryid = kind.id as i64, query = &*text),
             false => set!(out, query = HIDDEN),
         }
@@ -117,7 +118,7 @@ async fn estimate_details(env: &Environment, sessions: &mut [Activity]) -> Resul
 
 /// The sessions of all nodes. What one is doing is shown only to those with its role's rights.
 pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
-    let directory = env.access.directory();
+    let (directory, sees_all) = (env.access.directory(), env.has_power(Predefined::ReadAllStats));
     let mut sessions = env.sessions_anywhere(Which::All).await?;
     if !env.service.peers.has_roll() {
         estimate_details(env, &mut sessions).await?;
@@ -135,7 +136,7 @@ pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
             usesysid = session.role,
             usename = directory.role(session.role).map(|it| &it.name)
         );
-        if !directory.acts_as(env.access.role(), session.role) {
+        if !sees_all && !directory.acts_as(env.access.role(), session.role) {
             set!(out, query = HIDDEN);
             continue;
         }

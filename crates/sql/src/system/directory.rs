@@ -91,8 +91,11 @@ impl Source<'_> {
         for role in self.names.directory.all_roles() {
             row!(out, oid = role.oid, rolname = &role.name, rolsuper = role.superuser);
             set!(out, rolinherit = role.inherit, rolcanlogin = role.login);
-            set!(out, rolcreaterole = role.superuser, rolcreatedb = role.creates_databases);
+            set!(out, rolcreaterole = role.creates_roles || role.oid == SUPERUSER);
+            set!(out, rolcreatedb = role.creates_databases, rolreplication = role.replicates);
             set!(out, rolbypassrls = role.bypasses_policies);
+            set!(out, rolconnlimit = role.connection_limit.map_or(-1, i64::from));
+            set!(out, rolvaliduntil = role.valid_until.map(Value::Timestamp));
             match out.name() {
                 "pg_authid" => {
                     set!(out, rolpassword = role.password.as_ref().map(crate::password::spell))
@@ -108,7 +111,9 @@ impl Source<'_> {
             set!(
                 out,
                 usecreatedb = role.creates_databases,
+                userepl = role.replicates,
                 usebypassrls = role.bypasses_policies,
+                valuntil = role.valid_until.map(Value::Timestamp),
                 useconfig = self.own_settings(role.oid)
             );
         }
@@ -127,9 +132,10 @@ impl Source<'_> {
     }
 
     pub(super) fn memberships(&self, out: &mut Output) {
-        for role in &self.names.directory.roles {
-            for &group in &role.member_of {
-                row!(out, roleid = group, member = role.oid, grantor = SUPERUSER);
+        for role in self.names.directory.all_roles() {
+            for (group, terms) in role.memberships() {
+                row!(out, roleid = group, member = role.oid, grantor = terms.grantor);
+                set!(out, admin_option = terms.is_admin);
             }
         }
     }

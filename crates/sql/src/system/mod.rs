@@ -13,6 +13,7 @@ mod directory;
 mod domains;
 mod extensions;
 mod functions;
+mod grants;
 mod hidden;
 mod listing;
 mod lookup;
@@ -275,7 +276,11 @@ async fn catalog_rows(source: &Source<'_>, key: Option<&Value>, out: &mut Output
         "constraint_column_usage" => source.standard_constrained_columns(out),
         "referential_constraints" => source.standard_foreign_keys(out),
         "check_constraints" => source.standard_checks(out),
-        "table_privileges" => source.standard_privileges(out),
+        "table_privileges" | "role_table_grants" => source.standard_table_privileges(out),
+        "column_privileges" | "role_column_grants" => {
+            metered(|| source.standard_column_privileges(out))?
+        }
+        "enabled_roles" => source.standard_enabled_roles(out),
         "attributes" => source.standard_attributes(out),
         "domains" => source.standard_domains(out),
         "domain_constraints" => source.standard_domain_checks(out),

@@ -32,7 +32,13 @@ fn shows_details(table: &str, relation: &Relation) -> bool {
     match (table, relation) {
         (_, Relation::Virtual(_)) => false,
         (
-            "pg_attribute" | "columns" | "column_domain_usage" | "pg_depend" | "pg_description",
+            "pg_attribute"
+            | "columns"
+            | "column_domain_usage"
+            | "column_privileges"
+            | "role_column_grants"
+            | "pg_depend"
+            | "pg_description",
             _,
         ) => true,
         ("pg_trigger" | "triggers" | "triggered_update_columns", _) => {
@@ -72,7 +78,10 @@ pub(super) fn of(table: &str, listing: &Listing, key: Option<&Value>) -> Vec<Par
         let detailed = relations.extract_if(.., |it| shows_details(table, it));
         later.extend(detailed.map(|it| Part { relations: vec![it], ..Part::default() }));
         later.extend(routines.drain(..).map(|it| Part { routines: vec![it], ..Part::default() }));
-    } else if matches!(table, "pg_attribute" | "columns") {
+    } else if matches!(
+        table,
+        "pg_attribute" | "columns" | "column_privileges" | "role_column_grants"
+    ) {
         let rest = relations.split_off(relations.len().min(RELATIONS_PER_PART));
         let chunks = rest.chunks(RELATIONS_PER_PART);
         later.extend(chunks.map(|it| Part { relations: it.to_vec(), ..Part::default() }));

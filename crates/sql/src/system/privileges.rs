@@ -1,7 +1,8 @@
 //! Privileges as `aclitem`s, and the functions that ask about them.
 
 use baton_catalog::{
-    Acl, Database, Header, ObjectClass, PUBLIC_ROLE, Privileges, Relation, SUPERUSER, Schema,
+    Acl, AclItem, Database, Extent, Header, ObjectClass, PUBLIC_ROLE, Privileges, Relation,
+    SUPERUSER, Schema,
 };
 use baton_values::{Oid, Result, Type, Value, sql_error};
 
@@ -12,13 +13,6 @@ use super::names::missing;
 use super::table::{Output, array, row};
 use crate::engine::no_database;
 
-pub fn all_on(relation: &Relation) -> Privileges {
-    match relation {
-        Relation::Sequence(_) => Privileges::ALL_ON_SEQUENCE,
-        _ => Privileges::ALL_ON_TABLE,
-    }
-}
-
 /// The names in a list such as `select, update`, each with whether it adds `WITH GRANT OPTION`.
 fn asked(list: &str) -> impl Iterator<Item = (String, bool)> {
     list.split(',').map(|name| {
@@ -26,7 +20,7 @@ fn asked(list: &str) -> impl Iterator<Item = (String, bool)> {
         // No privilege has a name of this length, and the error repeats it.
         let name = name.trim();
         let name = name[..name.floor_char_boundary(1024)].to_ascii_uppercase();
-        match name.strip_suffix(" WITH GRANT OPTION") {
+        match name.strip_suffix(" WITH GRANT OPTION").or(name.strip_suffix(" WITH ADMIN OPTION")) {
             Some(name) => (name.to_owned(), true),
             None => (name, false),
         }
@@ -50,21 +44,28 @@ impl Source<'_> {
         format!("{}={letters}/{}", spell(grantee), spell(owner))
     }
 
+    fn acl_items<'i>(&self, items: impl IntoIterator<Item = &'i AclItem>, owner: Oid) -> Value {
+        let spell =
+            |it: &AclItem| self.acl_item(it.grantee, &it.letters(), it.grantor.unwrap_or(owner));
+        array(items.into_iter().map(spell))
+    }
+
     /// An object whose privileges are the `initial` ones has no list.
     fn acl(&self, owner: Oid, all: Privileges, acl: &Acl, initial: Acl) -> Option<Value> {
-        let mut grants: Vec<_> =
-            acl.grants().iter().copied().filter(|&(grantee, _)| grantee != owner).collect();
-        let first_granted =
-            grants.iter().take_while(|(grantee, _)| !initial.of(*grantee).is_empty()).count();
-        grants.insert(first_granted, (owner, all));
-        let items = grants
-            .into_iter()
-            .map(|(grantee, held)| self.acl_item(grantee, &held.letters(), owner));
-        (*acl != initial).then(|| array(items))
+        let own = AclItem::plain(owner, all);
+        let mut items = Vec::from_iter(acl.on(None).filter(|it| !it.is_implied(owner)));
+        let is_initial = |it: &AclItem| it.grantor.is_none() && !initial.of(it.grantee).is_empty();
+        items.insert(items.iter().take_while(|it| is_initial(it)).count(), &own);
+        (!acl.on(None).eq(initial.on(None))).then(|| self.acl_items(items, owner))
+    }
+
+    pub(super) fn column_acl(&self, relation: &Header, column: usize) -> Option<Value> {
+        let items = || relation.acl.on(Some(column));
+        items().next().map(|_| self.acl_items(items(), relation.owner))
     }
 
     pub(super) fn relation_acl(&self, relation: &Relation) -> Option<Value> {
-        self.acl(relation.owner, all_on(relation), &relation.acl, Acl::default())
+        self.acl(relation.owner, relation.all_privileges(), &relation.acl, Acl::default())
     }
 
     pub(super) fn database_acl(&self, database: &Database) -> Option<Value> {
@@ -90,7 +91,7 @@ impl Source<'_> {
 
     pub(super) fn schema_acl(&self, schema: &Schema) -> Option<Value> {
         let mut own = schema.acl.clone();
-        schema.acl.grants().iter().for_each(|(role, _)| own.revoke(*role, Privileges::SELECT));
+        schema.acl.on(None).for_each(|item| own.revoke(item.grantee, Privileges::SELECT));
         self.acl(schema.owner, Privileges::ALL_ON_SCHEMA, &own, Acl::default())
     }
 
@@ -112,17 +113,14 @@ impl Source<'_> {
                 ObjectClass::Routines => "f",
             };
             let all = default.class.all_privileges();
-            let own = default.schema.is_none().then_some((default.creator, all));
-            let grants = own.iter().chain(default.acl.grants());
-            let items =
-                grants.map(|(to, held)| self.acl_item(*to, &held.letters(), default.creator));
+            let own = default.schema.is_none().then_some(AclItem::plain(default.creator, all));
             row!(
                 out,
                 oid = default.oid,
                 defaclrole = default.creator,
                 defaclnamespace = default.schema.unwrap_or(0),
                 defaclobjtype = kind,
-                defaclacl = array(items)
+                defaclacl = self.acl_items(own.iter().chain(default.acl.on(None)), default.creator)
             );
         }
         Ok(())
@@ -150,9 +148,13 @@ impl Source<'_> {
 
     /// Whether the session has at least one of `wanted`.
     pub(super) fn may_any(&self, wanted: Privileges, relation: &Header) -> bool {
-        let role = self.env.access.role();
-        !self.is_of_other_session(relation.schema)
-            && wanted.iter().any(|one| self.env.access.directory().allows_on(role, one, relation))
+        self.may_any_within(wanted, relation, Extent::Whole)
+    }
+
+    pub(super) fn may_any_within(&self, wanted: Privileges, it: &Header, extent: Extent) -> bool {
+        let (role, directory) = (self.env.access.role(), self.env.access.directory());
+        !self.is_of_other_session(it.schema)
+            && wanted.iter().any(|one| directory.allows_within(role, one, it, extent))
     }
 
     fn role_given(&self, role: &Value) -> Result<Oid> {
@@ -179,21 +181,28 @@ impl Source<'_> {
                 Ok(found | check(&name, to_grant).ok_or_else(|| unrecognized(&name))?)
             })
         };
-        let granted = |all: Privileges, owner, acl: &Acl| {
+        let within = |all: Privileges, object, extent, allows: &dyn Fn(Privileges) -> bool| {
             any(&|name, to_grant| {
                 let name = if name == "TEMP" { "TEMPORARY" } else { name };
                 let wanted = Privileges::from_name(name).filter(|&wanted| all.contains(wanted))?;
-                let may_grant = !to_grant || directory.acts_as(role, owner);
-                Some(may_grant && directory.allows(role, wanted, owner, acl))
+                Some(match to_grant {
+                    true => directory.grant_options(role, object, extent).contains(wanted),
+                    false => allows(wanted),
+                })
             })
+        };
+        let initial = ObjectClass::Routines.initial_acl();
+        let granted = |all, owner, acl| {
+            within(all, (owner, acl), Extent::Whole, &|it| directory.allows(role, it, owner, acl))
         };
         let answer = match function {
             "pg_has_role" => {
                 let group = self.role_given(object)?;
                 let is_superuser = directory.is_superuser(role);
                 any(&|name, to_grant| match name {
-                    "MEMBER" => Some(is_superuser || !to_grant && directory.is_member(role, group)),
-                    "USAGE" => Some(is_superuser || !to_grant && directory.acts_as(role, group)),
+                    "MEMBER" | "USAGE" if to_grant => Some(directory.is_admin(role, group)),
+                    "MEMBER" => Some(is_superuser || directory.is_member(role, group)),
+                    "USAGE" => Some(directory.acts_as(role, group)),
                     _ => None,
                 })
             }
@@ -208,11 +217,7 @@ impl Source<'_> {
                 };
                 match (self.listing.routine(oid), super::built_ins::procedure(oid)) {
                     (Some(routine), _) => granted(Privileges::EXECUTE, routine.owner, &routine.acl),
-                    (_, Some(_)) => granted(
-                        Privileges::EXECUTE,
-                        SUPERUSER,
-                        &ObjectClass::Routines.initial_acl(),
-                    ),
+                    (_, Some(_)) => granted(Privileges::EXECUTE, SUPERUSER, &initial),
                     _ => return Ok(None),
                 }
             }
@@ -228,28 +233,36 @@ impl Source<'_> {
                         .transpose()?,
                 };
                 let Some(schema) = schema else { return Ok(None) };
-                granted(Privileges::ALL_ON_SCHEMA, schema.owner, &schema.acl)
+                let allows = |wanted| directory.allows_in(role, wanted, schema);
+                within(
+                    Privileges::ALL_ON_SCHEMA,
+                    (schema.owner, &schema.acl),
+                    Extent::Whole,
+                    &allows,
+                )
             }
             _ => {
                 let Some(relation) = self.listing.owner(self.relation_given(object)?) else {
                     return Ok(None);
                 };
-                if function == "has_column_privilege"
-                    && (self.listing.whole(relation.oid).is_none()
-                        || column_given(relation, &args[1])?.is_none())
-                {
-                    return Ok(None);
-                }
+                let extent = match function {
+                    "has_column_privilege" if self.listing.whole(relation.oid).is_none() => None,
+                    "has_column_privilege" => column_given(relation, &args[1])?.map(Extent::Column),
+                    "has_any_column_privilege" => Some(Extent::AnyColumn),
+                    _ => Some(Extent::Whole),
+                };
+                let Some(extent) = extent else { return Ok(None) };
                 let is_sequence = function == "has_sequence_privilege";
                 if is_sequence && !matches!(relation, Relation::Sequence(_)) {
                     Err(sql_error!(WRONG_OBJECT_TYPE, "\"{}\" is not a sequence", relation.name))?;
                 }
-                let all = if is_sequence { all_on(relation) } else { Privileges::ALL_ON_TABLE };
-                let mut acl = relation.acl.clone();
-                if directory.allows_on(role, Privileges::SELECT, relation) {
-                    acl.grant(role, Privileges::SELECT);
-                }
-                granted(all, relation.owner, &acl)
+                let all = match extent {
+                    Extent::Whole if is_sequence => Privileges::ALL_ON_SEQUENCE,
+                    Extent::Whole => Privileges::ALL_ON_TABLE,
+                    _ => Privileges::ALL_ON_COLUMN,
+                };
+                let allows = |wanted| directory.allows_within(role, wanted, relation, extent);
+                within(all, (relation.owner, &relation.acl), extent, &allows)
             }
         };
         answer.map(Some)

@@ -97,7 +97,7 @@ impl Source<'_> {
                     out,
                     relkind = "v",
                     relhasrules = true,
-                    reloptions = view.security_invoker.then(|| array(["security_invoker=true"])),
+                    reloptions = view_options(view),
                     relhastriggers = !view.triggers.is_empty()
                 ),
                 Relation::Sequence(_) => set!(out, relkind = "S", relfilenode = *oid),
@@ -137,7 +137,8 @@ impl Source<'_> {
     }
 
     fn attributes_of(&self, relation: Oid, columns: &[Column], out: &mut Output) {
-        let is_inherited = matches!(self.listing.relation(relation), Some(Relation::Table(it)) if it.partition_of.is_some());
+        let header = self.listing.relation(relation);
+        let is_inherited = matches!(header, Some(Relation::Table(it)) if it.partition_of.is_some());
         for (number, column) in (1..).zip(columns) {
             let (ty, layout) = (column.ty, types::Layout::of(column.ty));
             row!(out, attrelid = relation, attnum = number, attlen = ty.length());
@@ -161,6 +162,7 @@ impl Source<'_> {
             set!(out, atttypmod = column.declared().own_typmod());
             set!(out, attndims = i32::from(matches!(ty, Type::Array(_))));
             set!(out, attnotnull = column.not_null, attcollation = self.collation_of(column));
+            set!(out, attacl = header.and_then(|it| self.column_acl(it, number as usize - 1)));
             set!(out, attoptions = column.reservable.then(|| array(["reservable=true"])));
             set!(out, atthasdef = column.default.is_some() && identity.is_empty());
             set!(
@@ -384,4 +386,13 @@ impl Source<'_> {
         }
         Ok(())
     }
+}
+
+fn view_options(view: &baton_catalog::View) -> Option<baton_values::Value> {
+    let all = [
+        (view.security_barrier, "security_barrier=true"),
+        (view.security_invoker, "security_invoker=true"),
+    ];
+    let set = Vec::from_iter(all.into_iter().filter_map(|(is_on, text)| is_on.then_some(text)));
+    (!set.is_empty()).then(|| array(set))
 }

@@ -1,8 +1,7 @@
 //! Users' functions and procedures in the catalogs, and as the SQL that would create them.
 
 use baton_catalog::{
-    Declared, Language, PUBLIC_ROLE, Parallel, Parameter, ParameterMode, Privileges, Routine,
-    SUPERUSER,
+    Declared, Language, Parallel, Parameter, ParameterMode, Privileges, Routine, SUPERUSER,
 };
 use baton_syntax::read_name_list;
 use baton_values::{Oid, Type, Value, Volatility, quote_ident, quote_literal};
@@ -196,14 +195,14 @@ impl Source<'_> {
         Ok(lines.join("\n") + "\n")
     }
 
-    fn visible_routines(&self) -> impl Iterator<Item = &Routine> {
+    pub(super) fn visible_routines(&self) -> impl Iterator<Item = &Routine> {
         self.routines
             .iter()
             .map(|it| &**it)
             .filter(|routine| self.may_any(Privileges::EXECUTE, routine))
     }
 
-    fn start_routine_row(&self, routine: &Routine, out: &mut Output) {
+    pub(super) fn start_routine_row(&self, routine: &Routine, out: &mut Output) {
         row!(out, specific_schema = self.names.schema(routine.schema));
         set!(out, specific_name = format!("{}_{}", routine.name, routine.oid));
     }
@@ -245,28 +244,6 @@ impl Source<'_> {
                     parameter_default =
                         self.parameter_default(parameter).filter(|_| self.is_own(routine)),
                 );
-            }
-        }
-    }
-
-    pub(super) fn standard_routine_privileges(&self, out: &mut Output) {
-        let is_mine = |role| self.env.access.directory().acts_as(self.env.access.role(), role);
-        for routine in self.visible_routines() {
-            for grantee in
-                routine.acl.grants().iter().map(|(grantee, _)| *grantee).chain([routine.owner])
-            {
-                if grantee == PUBLIC_ROLE || is_mine(grantee) || is_mine(routine.owner) {
-                    self.start_routine_row(routine, out);
-                    set!(
-                        out,
-                        routine_schema = self.names.schema(routine.schema),
-                        routine_name = &routine.name,
-                        grantor = self.names.role(routine.owner),
-                        grantee = self.names.role(grantee).unwrap_or("PUBLIC"),
-                        is_grantable =
-                            yes_or_no(self.names.directory.acts_as(grantee, routine.owner)),
-                    );
-                }
             }
         }
     }

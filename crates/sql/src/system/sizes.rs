@@ -34,7 +34,9 @@ impl Source<'_> {
         let Some(database) = self.database_given(database)? else { return Ok(None) };
         let visitor = self.env.access.visit(database.oid).await?;
         visitor.set_viewpoint(self.env.access.viewpoint());
-        visitor.require_on_database(Privileges::CONNECT)?;
+        if !self.env.has_power(baton_catalog::Predefined::ReadAllStats) {
+            visitor.require_on_database(Privileges::CONNECT)?;
+        }
         let mut bytes = 0;
         for table in visitor.all_relations(Sight::Latest).await?.iter().filter_map(as_table) {
             bytes += self.measure(&visitor, table, |it| it.trees().collect()).await?.unwrap_or(0);

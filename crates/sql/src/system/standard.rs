@@ -2,8 +2,8 @@
 //! one of that view's privileges.
 
 use baton_catalog::{
-    Collation, Column, ColumnDefault, Declared, Deferral, Events, ForeignKey, Header, Identity,
-    IndexKind, PG_CATALOG, PUBLIC_ROLE, Privileges, Relation, Sequence, Table, Timing,
+    Collation, Column, ColumnDefault, Declared, Deferral, Events, Extent, ForeignKey, Header,
+    Identity, IndexKind, PG_CATALOG, Privileges, Relation, Sequence, Table, Timing,
 };
 use baton_values::{Result, Type, format_type};
 
@@ -12,11 +12,6 @@ use super::definitions::{action_name, enclosed};
 use super::listing::{Constraint, columns_of};
 use super::table::{Output, is_view, row, set};
 
-/// Those that PostgreSQL can grant on a column.
-const ON_COLUMNS: Privileges = Privileges::SELECT
-    .union(Privileges::INSERT)
-    .union(Privileges::UPDATE)
-    .union(Privileges::REFERENCES);
 pub(super) const BEYOND_READING: Privileges =
     Privileges::ALL_ON_TABLE.difference(Privileges::SELECT);
 
@@ -35,8 +30,13 @@ impl Source<'_> {
         self.scope.iter().filter(|it| !matches!(it, Relation::Sequence(_) | Relation::Composite(_)))
     }
 
-    fn visible_tables(&self) -> impl Iterator<Item = &Relation> {
-        self.each_table_or_view().filter(|table| self.may_any(Privileges::ALL_ON_TABLE, table))
+    pub(super) fn visible_tables(&self) -> impl Iterator<Item = &Relation> {
+        self.each_table_or_view().filter(|table| self.may_use(Privileges::ALL_ON_TABLE, table))
+    }
+
+    /// Whether the session has one of `wanted` on the table or on any of its columns.
+    pub(super) fn may_use(&self, wanted: Privileges, table: &Header) -> bool {
+        self.may_any_within(wanted, table, Extent::AnyColumn)
     }
 
     fn visible_constraints(
@@ -45,7 +45,7 @@ impl Source<'_> {
     ) -> impl Iterator<Item = (&Table, Constraint<'_>)> {
         let standard =
             self.each_constraint().filter(|(_, it)| !matches!(it, Constraint::Trigger(_)));
-        standard.filter(move |(table, _)| self.may_any(any_of, table))
+        standard.filter(move |(table, _)| self.may_use(any_of, table))
     }
 
     pub(super) fn is_own(&self, relation: &Header) -> bool {
@@ -83,7 +83,7 @@ impl Source<'_> {
     }
 
     pub(super) async fn standard_views(&self, out: &mut Output) -> Result<()> {
-        for view in self.each_view().filter(|view| self.may_any(Privileges::ALL_ON_TABLE, view)) {
+        for view in self.each_view().filter(|view| self.may_use(Privileges::ALL_ON_TABLE, view)) {
             self.start_table_row(view, out);
             set!(
                 out,
@@ -104,9 +104,14 @@ impl Source<'_> {
     }
 
     pub(super) fn standard_columns(&self, out: &mut Output) {
-        for relation in self.visible_tables().filter(|it| self.may_any(ON_COLUMNS, it)) {
+        for relation in self.visible_tables() {
             let columns = columns_of(relation);
+            let may = |extent| self.may_any_within(Privileges::ALL_ON_COLUMN, relation, extent);
+            let may_all = may(Extent::Whole);
             for (number, column) in (1..).zip(&*columns).filter(|(_, column)| !column.dropped) {
+                if !may_all && !may(Extent::Column(number - 1)) {
+                    continue;
+                }
                 self.start_table_row(relation, out);
                 set!(out, column_name = &column.name, is_nullable = yes_or_no(!column.not_null));
                 set!(out, ordinal_position = number, dtd_identifier = number.to_string());
@@ -284,7 +289,7 @@ impl Source<'_> {
 
     pub(super) fn standard_key_columns(&self, out: &mut Output) {
         let keys = self
-            .visible_constraints(ON_COLUMNS)
+            .visible_constraints(Privileges::ALL_ON_COLUMN)
             .filter(|(_, it)| !matches!(it, Constraint::Check(_)));
         for (table, constraint) in keys {
             for (at, column) in constraint.columns().into_iter().enumerate() {
@@ -346,33 +351,6 @@ impl Source<'_> {
                         format!("({})", enclosed(&self.expression_text(table, &check.expression)))
                 );
                 self.name_constraint(table, constraint, out);
-            }
-        }
-    }
-
-    pub(super) fn standard_privileges(&self, out: &mut Output) {
-        let is_mine = |role| self.env.access.directory().acts_as(self.env.access.role(), role);
-        for relation in self.visible_tables() {
-            let owner = relation.owner;
-            let others = relation.acl.grants().iter().copied().filter(|&(role, _)| role != owner);
-            let grants = [(owner, Privileges::ALL_ON_TABLE)].into_iter().chain(others);
-            for (role, held) in
-                grants.filter(|&(role, _)| role == PUBLIC_ROLE || is_mine(role) || is_mine(owner))
-            {
-                for (name, privilege) in held.iter_names() {
-                    self.start_table_row(relation, out);
-                    set!(
-                        out,
-                        grantee = self.names.role(role).unwrap_or("PUBLIC"),
-                        privilege_type = name
-                    );
-                    set!(
-                        out,
-                        grantor = self.names.role(owner),
-                        is_grantable = yes_or_no(role == owner)
-                    );
-                    set!(out, with_hierarchy = yes_or_no(privilege == Privileges::SELECT));
-                }
             }
         }
     }

@@ -137,7 +137,7 @@ impl Source<'_> {
     }
 
     fn visible_triggers(&self) -> impl Iterator<Item = (&Relation, &Trigger)> {
-        self.each_trigger().filter(|(relation, _)| self.may_any(BEYOND_READING, relation))
+        self.each_trigger().filter(|(relation, _)| self.may_use(BEYOND_READING, relation))
     }
 
     fn start_trigger_row(&self, relation: &Relation, trigger: &Trigger, out: &mut Output) {

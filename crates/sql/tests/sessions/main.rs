@@ -34,6 +34,7 @@ mod index_builds;
 mod interruptions;
 mod inverted;
 mod last_room;
+mod least_privilege;
 mod leaving_partitions;
 mod lives;
 mod long_lists;

@@ -249,7 +249,7 @@ fn what_is_not_implemented_is_refused_as_such() {
             "CREATE FUNCTION f() RETURNS int AS $$ int4pl; $$ LANGUAGE internal",
             "CREATE TYPE span AS RANGE (subtype = int)",
             "ALTER TABLE t ENABLE ALWAYS RULE r",
-            "GRANT SELECT (k) ON t TO public",
+            "GRANT SELECT (tableoid) ON t TO public",
             "COPY t FROM '/etc/hostname'",
             "SET datestyle = german",
             "PREPARE TRANSACTION 'x'",

@@ -9,6 +9,7 @@ mod option;
 mod partition;
 mod role;
 mod schema;
+mod sequence;
 mod table;
 
 use baton_values::Result;
@@ -18,11 +19,11 @@ pub use control::{Command, Control, Declare, Fetch, Movement, SettingScope};
 pub use copy::{Copy, CopyOption, CopySource};
 pub use database::{DatabaseAction, DatabaseOptions};
 pub use explain::Explain;
+pub use option::ViewOptions;
 pub use partition::{BoundSpec, Detaching, PartitionChange};
-pub use role::{Grant, GrantTarget, RoleOption};
-pub use schema::{
-    Alteration, CommentTarget, CreateIndex, CreateView, Ddl, DefaultSetting, Kind, SequenceOption,
-};
+pub use role::{Disposal, Grant, GrantTarget, RoleOption};
+pub use schema::{Alteration, CommentTarget, CreateIndex, CreateView, Ddl, DefaultSetting, Kind};
+pub use sequence::SequenceOption;
 pub use table::{
     ColumnChange, ColumnDefinition, Constraint, ConstraintKind, CreateTable, Generation, Like,
     OnCommit, Reference, TableChange, Triggers,
@@ -133,7 +134,6 @@ impl Parser<'_> {
             "CLUSTER",
             "IMPORT FOREIGN SCHEMA",
             "LOAD",
-            "REASSIGN OWNED",
             "REFRESH MATERIALIZED VIEW",
             "SECURITY LABEL",
         ])?;

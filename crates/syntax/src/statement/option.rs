@@ -26,6 +26,13 @@ impl UtilityOption {
     }
 }
 
+/// `None` is one that is not mentioned.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ViewOptions {
+    pub security_barrier: Option<bool>,
+    pub security_invoker: Option<bool>,
+}
+
 fn boolean_option(name: &str, text: &str) -> Result<bool> {
     let value = parse_text(&NoSession, Type::Bool, text).map_err(|_| {
         sql_error!(INVALID_PARAMETER_VALUE, "invalid value for boolean option \"{name}\": {text}")
@@ -128,22 +135,23 @@ impl Parser<'_> {
         Ok(reservable)
     }
 
-    /// `(name [= value])` of a view. Returns the value of `security_invoker`, which is the only one.
-    pub(super) fn view_options(&mut self) -> Result<bool> {
-        let one = |this: &mut Self| {
-            let name = this.label()?;
-            if name != "security_invoker" {
-                return this.unsupported(format_args!("the option \"{name}\" of a view"));
+    /// `(name [= value], ...)` of a view. Unless they are set, they are reset.
+    pub(super) fn view_options(&mut self, are_set: bool) -> Result<ViewOptions> {
+        let mut options = ViewOptions::default();
+        let one = |this: &mut Self| Ok((this.label()?, this.after("=", Self::value)?));
+        for (name, value) in self.list_in_parens(one)? {
+            let option = match &*name {
+                "security_barrier" => &mut options.security_barrier,
+                "security_invoker" => &mut options.security_invoker,
+                _ => return self.unsupported(format_args!("the option \"{name}\" of a view")),
+            };
+            let is_on = value.map_or(Ok(true), |text| boolean_option(&name, &text))?;
+            if option.replace(is_on && are_set).is_some() {
+                let message = format!("parameter \"{name}\" specified more than once");
+                return Err(sql_error!(INVALID_PARAMETER_VALUE, "{message}"));
             }
-            this.after("=", Self::value)?.map_or(Ok(true), |text| boolean_option(&name, &text))
-        };
-        match self.list_in_parens(one)?[..] {
-            [value] => Ok(value),
-            _ => Err(sql_error!(
-                INVALID_PARAMETER_VALUE,
-                "parameter \"security_invoker\" specified more than once"
-            )),
         }
+        Ok(options)
     }
 
     /// `COLLATE`, of which only the names of the one collation are taken.

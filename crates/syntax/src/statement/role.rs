@@ -1,7 +1,7 @@
 //! Roles, `GRANT` and `REVOKE`.
 
 use baton_catalog::{ObjectClass, Privileges};
-use baton_values::Result;
+use baton_values::{Result, sql_error};
 
 use super::Ddl;
 use super::code::{RoutineKind, Signature};
@@ -14,9 +14,18 @@ pub enum RoleOption {
     Login(bool),
     Inherit(bool),
     CreateDatabases(bool),
+    CreateRoles(bool),
+    Replication(bool),
     BypassPolicies(bool),
     Password(Option<String>),
+    ValidUntil(String),
+    ConnectionLimit(i64),
     InRoles(Vec<String>),
+    /// `ROLE` or `ADMIN`.
+    Members {
+        names: Vec<String>,
+        are_admins: bool,
+    },
 }
 
 impl std::fmt::Debug for RoleOption {
@@ -31,8 +40,21 @@ pub struct Grant {
     pub revoke: bool,
     /// `None` is `ALL`.
     pub privileges: Option<Privileges>,
+    /// Those that are only on some columns. `None` is `ALL` here too.
+    pub on_columns: Vec<(Option<Privileges>, Vec<String>)>,
     pub target: GrantTarget,
     pub grantees: Vec<String>,
+    /// It grants the grant option or the admin option too, or revokes only that.
+    pub has_option: bool,
+    pub grantor: Option<String>,
+    pub cascade: bool,
+}
+
+/// `REASSIGN OWNED` or `DROP OWNED`.
+#[derive(Debug)]
+pub enum Disposal {
+    Reassign { to: String },
+    Drop { cascade: bool },
 }
 
 #[derive(Debug)]
@@ -58,6 +80,12 @@ pub enum GrantTarget {
     Databases(Vec<String>),
 }
 
+fn privilege_named(word: &str) -> Result<Privileges> {
+    let name = if word == "temp" { "temporary" } else { word };
+    Privileges::from_name(&name.to_ascii_uppercase())
+        .ok_or_else(|| sql_error!(SYNTAX_ERROR, "unrecognized privilege type \"{word}\""))
+}
+
 impl Parser<'_> {
     /// A role's name, or `current_user` and its like, which stay as those words.
     pub(super) fn role(&mut self) -> Result<String> {
@@ -72,7 +100,7 @@ impl Parser<'_> {
         self.role()
     }
 
-    pub(super) fn role_options(&mut self) -> Result<Vec<RoleOption>> {
+    pub(super) fn role_options(&mut self, is_new: bool) -> Result<Vec<RoleOption>> {
         self.take("WITH");
         let mut options = Vec::new();
         while !self.at_end() {
@@ -85,25 +113,29 @@ impl Parser<'_> {
                 ("NOINHERIT", RoleOption::Inherit(false)),
                 ("CREATEDB", RoleOption::CreateDatabases(true)),
                 ("NOCREATEDB", RoleOption::CreateDatabases(false)),
+                ("CREATEROLE", RoleOption::CreateRoles(true)),
+                ("NOCREATEROLE", RoleOption::CreateRoles(false)),
+                ("REPLICATION", RoleOption::Replication(true)),
+                ("NOREPLICATION", RoleOption::Replication(false)),
                 ("BYPASSRLS", RoleOption::BypassPolicies(true)),
                 ("NOBYPASSRLS", RoleOption::BypassPolicies(false)),
                 ("PASSWORD NULL", RoleOption::Password(None)),
             ]);
-            let lacking = ["NOCREATEROLE", "NOREPLICATION"];
-            baton_values::meter::spend(options.len());
-            // A superuser has these anyway, and `pg_dumpall` lists them.
-            let is_superuser = options.iter().any(|it| matches!(it, RoleOption::Superuser(true)));
-            let implied = ["CREATEROLE", "REPLICATION"].into_iter().filter(|_| is_superuser);
+            let lists = [("ROLE", false), ("USER", false), ("ADMIN", true)];
             if let Some(flag) = flag {
                 options.push(flag);
             } else if self.take("PASSWORD") || self.take("ENCRYPTED PASSWORD") {
                 options.push(RoleOption::Password(Some(self.string()?)));
-            } else if self.take("IN ROLE") || self.take("IN GROUP") {
+            } else if self.take("VALID UNTIL") {
+                options.push(RoleOption::ValidUntil(self.string()?));
+            } else if self.take("CONNECTION LIMIT") {
+                options.push(RoleOption::ConnectionLimit(self.integer()?));
+            } else if is_new && (self.take("IN ROLE") || self.take("IN GROUP")) {
                 options.push(RoleOption::InRoles(self.list(Self::role)?));
-            } else if !lacking.into_iter().chain(implied).any(|power| self.take(power)) {
-                const OTHERS: &str = "ADD USER,ADMIN,CONNECTION LIMIT,CREATEROLE,\
-                    DROP USER,REPLICATION,ROLE,SYSID,UNENCRYPTED PASSWORD,\
-                    USER,VALID UNTIL";
+            } else if is_new && let Some(are_admins) = self.choose(&lists) {
+                options.push(RoleOption::Members { names: self.list(Self::role)?, are_admins });
+            } else {
+                const OTHERS: &str = "ADD USER,DROP USER,SYSID,UNENCRYPTED PASSWORD,USER";
                 if let Some(clause) = OTHERS.split(',').find(|clause| self.at(clause)) {
                     return self.unsupported(format_args!("{clause} for a role"));
                 }
@@ -143,7 +175,7 @@ impl Parser<'_> {
             }
         })?;
         match grant.target {
-            GrantTarget::Future { .. } => Ok(Ddl::Grant(grant)),
+            GrantTarget::Future { .. } if grant.grantor.is_none() => Ok(Ddl::Grant(grant)),
             _ => Err(self.unexpected()),
         }
     }
@@ -157,39 +189,50 @@ impl Parser<'_> {
         revoke: bool,
         target: impl FnOnce(&mut Self) -> Result<GrantTarget>,
     ) -> Result<Grant> {
-        self.refuse(&["GRANT OPTION FOR", "ADMIN OPTION FOR"])?;
-        let all = self.take("ALL PRIVILEGES") || self.take("ALL");
-        let words = if all { Vec::new() } else { self.list(Self::privilege)? };
-        if self.at("(") {
-            return self.unsupported("a privilege on a column");
-        }
-        let (privileges, target) = if !self.take("ON") {
-            if all {
-                return Err(self.unexpected());
-            }
-            (None, GrantTarget::Roles(words))
-        } else {
+        let of_privileges = revoke && self.take("GRANT OPTION FOR");
+        let of_roles = revoke && !of_privileges && self.take("ADMIN OPTION FOR");
+        let listed = match self.take("ALL PRIVILEGES") || self.take("ALL") {
+            true => vec![(None, self.optional_columns()?)],
+            false => self.list(|this| Ok((Some(this.privilege()?), this.optional_columns()?)))?,
+        };
+        let (mut privileges, mut on_columns) = (Some(Privileges::empty()), Vec::new());
+        let target = if !of_roles && self.take("ON") {
             let target = target(self)?;
-            let named = words.iter().map(|word| {
-                let word = if word == "temp" { "temporary" } else { word };
-                Privileges::from_name(&word.to_ascii_uppercase()).ok_or_else(|| {
-                    baton_values::sql_error!(SYNTAX_ERROR, "unrecognized privilege type \"{word}\"")
-                })
-            });
-            ((!all).then(|| named.collect()).transpose()?, target)
+            for (word, columns) in listed {
+                let named = word.as_deref().map(privilege_named).transpose()?;
+                match columns.is_empty() {
+                    true => privileges = privileges.zip(named).map(|(some, more)| some | more),
+                    false => on_columns.push((named, columns)),
+                }
+            }
+            target
+        } else {
+            let role = |(word, columns): (Option<String>, Vec<String>)| {
+                word.filter(|_| columns.is_empty() && !of_privileges)
+            };
+            let roles = listed.into_iter().map(role).collect::<Option<_>>();
+            GrantTarget::Roles(roles.ok_or_else(|| self.unexpected())?)
         };
         self.expect(if revoke { "FROM" } else { "TO" })?;
         let grantees = self.list(Self::grantee)?;
-        // `pg_dumpall` names a membership's grantor. Only superusers grant roles, so none is kept.
-        if matches!(target, GrantTarget::Roles(_)) {
-            self.after("GRANTED BY", Self::role)?;
-        }
-        self.refuse(&["WITH GRANT OPTION", "WITH ADMIN OPTION", "GRANTED BY"])?;
-        // Nobody can pass a privilege on, so there is nothing for CASCADE to follow.
-        if revoke {
-            self.cascade();
-        }
-        Ok(Grant { revoke, privileges, target, grantees })
+        let option = match target {
+            GrantTarget::Roles(_) => "WITH ADMIN OPTION",
+            _ => "WITH GRANT OPTION",
+        };
+        let has_option = of_privileges || of_roles || !revoke && self.take(option);
+        let grantor = self.after("GRANTED BY", Self::role)?;
+        let cascade = revoke && self.cascade();
+        Ok(Grant { revoke, privileges, on_columns, target, grantees, has_option, grantor, cascade })
+    }
+
+    pub(super) fn reassign_owned(&mut self) -> Result<Ddl> {
+        let roles = self.list(Self::role)?;
+        self.expect("TO")?;
+        Ok(Ddl::Owned(roles, Disposal::Reassign { to: self.role()? }))
+    }
+
+    pub(super) fn drop_owned(&mut self) -> Result<Ddl> {
+        Ok(Ddl::Owned(self.list(Self::role)?, Disposal::Drop { cascade: self.cascade() }))
     }
 
     /// Or the name of a role that is granted.

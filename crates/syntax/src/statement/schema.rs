@@ -4,7 +4,8 @@ use baton_catalog::{Collation, IndexKind, OperatorClass};
 use baton_values::{KeywordClass, Result, SortOrder};
 
 use super::{
-    CreateTable, DatabaseAction, Detaching, Grant, PartitionChange, Query, RoleOption, TableChange,
+    CreateTable, DatabaseAction, Detaching, Disposal, Grant, PartitionChange, Query, RoleOption,
+    SequenceOption, TableChange, ViewOptions,
 };
 use crate::Name;
 use crate::ast::{BaseType, TypeName};
@@ -63,6 +64,7 @@ pub enum Ddl {
     Comment { target: CommentTarget, text: Option<String> },
     Reindex { kind: Kind, name: Name, concurrently: bool },
     Grant(Grant),
+    Owned(Vec<String>, Disposal),
     Database(String, DatabaseAction),
     Code(super::code::Code),
 }
@@ -113,7 +115,7 @@ pub enum Alteration {
     Fields(Vec<super::code::FieldChange>),
     Sequence(Vec<SequenceOption>),
     Role(Vec<RoleOption>),
-    SecurityInvoker(bool),
+    ViewOptions(ViewOptions),
     /// `beside` is another label, and whether the new one goes after it.
     AddLabel {
         label: String,
@@ -152,25 +154,10 @@ pub struct IndexItem {
 pub struct CreateView {
     pub name: Name,
     pub replace: bool,
-    pub security_invoker: bool,
+    pub options: ViewOptions,
     pub columns: Vec<String>,
     pub query: Query,
     pub text: String,
-}
-
-#[derive(Clone, Debug)]
-pub enum SequenceOption {
-    Type(TypeName),
-    Increment(i64),
-    Min(Option<i64>),
-    Max(Option<i64>),
-    Start(i64),
-    Restart(Option<i64>),
-    Cache(i64),
-    Cycle(bool),
-    OwnedBy(Option<(Name, String)>),
-    /// Only for an identity column.
-    Name(Name),
 }
 
 #[derive(Debug)]
@@ -188,6 +175,8 @@ impl Parser<'_> {
             ("ALTER DATABASE", Self::alter_database),
             ("DROP DATABASE", Self::drop_database),
             ("COMMENT ON DATABASE", Self::comment_on_database),
+            ("REASSIGN OWNED BY", Self::reassign_owned),
+            ("DROP OWNED BY", Self::drop_owned),
             ("CREATE", Self::create),
             ("ALTER DEFAULT PRIVILEGES", Self::default_privileges),
             ("ALTER", Self::alter),
@@ -206,7 +195,7 @@ impl Parser<'_> {
         const OTHERS: &str = "ACCESS METHOD,AGGREGATE,CAST,COLLATION,CONSTRAINT,\
             CONVERSION,DEFAULT CONVERSION,\
             FOREIGN DATA WRAPPER,FOREIGN TABLE,LANGUAGE,LARGE OBJECT,MATERIALIZED VIEW,\
-            OPERATOR CLASS,OPERATOR FAMILY,OPERATOR,OWNED,PROCEDURAL LANGUAGE,\
+            OPERATOR CLASS,OPERATOR FAMILY,OPERATOR,PROCEDURAL LANGUAGE,\
             PUBLICATION,RECURSIVE VIEW,RULE,SERVER,STATISTICS,SUBSCRIPTION,SYSTEM,\
             TABLESPACE,TEXT SEARCH CONFIGURATION,TEXT SEARCH DICTIONARY,TEXT SEARCH PARSER,\
             TEXT SEARCH TEMPLATE,TRANSFORM,TRUSTED,ASSERTION,USER MAPPING FOR,\
@@ -276,7 +265,7 @@ impl Parser<'_> {
             }
             Kind::Role => {
                 let name = self.role()?;
-                let options = [vec![RoleOption::Login(login)], self.role_options()?].concat();
+                let options = [vec![RoleOption::Login(login)], self.role_options(true)?].concat();
                 Ok(Ddl::CreateRole { name, options })
             }
         }
@@ -295,7 +284,7 @@ impl Parser<'_> {
 
     fn create_view(&mut self, replace: bool) -> Result<Ddl> {
         let (name, columns) = (self.name()?, self.optional_columns()?);
-        let security_invoker = self.take("WITH") && self.view_options()?;
+        let options = self.after("WITH", |this| this.view_options(true))?.unwrap_or_default();
         self.expect("AS")?;
         let (mut query, text) = self.with_text(|this| this.plannable(Self::query))?;
         if super::take_into(&mut query.tree).is_some() {
@@ -304,7 +293,7 @@ impl Parser<'_> {
         if self.at("WITH") {
             return self.unsupported("WITH CHECK OPTION");
         }
-        Ok(Ddl::CreateView(CreateView { name, replace, security_invoker, columns, query, text }))
+        Ok(Ddl::CreateView(CreateView { name, replace, options, columns, query, text }))
     }
 
     fn create_index(&mut self, unique: bool) -> Result<Ddl> {
@@ -378,38 +367,7 @@ impl Parser<'_> {
         Ok(IndexItem { key, order, class, collation })
     }
 
-    pub(super) fn sequence_options(&mut self) -> Result<Vec<SequenceOption>> {
-        std::iter::from_fn(|| self.sequence_option().transpose()).collect()
-    }
-
-    pub(super) fn sequence_option(&mut self) -> Result<Option<SequenceOption>> {
-        type Read<'s> = fn(&mut Parser<'s>) -> Result<SequenceOption>;
-        let readers: &[(&str, Read<'_>)] = &[
-            ("AS", |this| this.scalar_type().map(SequenceOption::Type)),
-            ("INCREMENT BY", |this| this.integer().map(SequenceOption::Increment)),
-            ("INCREMENT", |this| this.integer().map(SequenceOption::Increment)),
-            ("MINVALUE", |this| Ok(SequenceOption::Min(Some(this.integer()?)))),
-            ("MAXVALUE", |this| Ok(SequenceOption::Max(Some(this.integer()?)))),
-            ("NO MINVALUE", |_| Ok(SequenceOption::Min(None))),
-            ("NO MAXVALUE", |_| Ok(SequenceOption::Max(None))),
-            ("START WITH", |this| this.integer().map(SequenceOption::Start)),
-            ("START", |this| this.integer().map(SequenceOption::Start)),
-            ("RESTART", |this| {
-                let has_value = this.take("WITH") || this.at_number();
-                has_value.then(|| this.integer()).transpose().map(SequenceOption::Restart)
-            }),
-            ("CACHE", |this| this.integer().map(SequenceOption::Cache)),
-            ("CYCLE", |_| Ok(SequenceOption::Cycle(true))),
-            ("NO CYCLE", |_| Ok(SequenceOption::Cycle(false))),
-            ("OWNED BY NONE", |_| Ok(SequenceOption::OwnedBy(None))),
-            ("OWNED BY", |this| Ok(SequenceOption::OwnedBy(Some(this.column_name()?)))),
-            ("SEQUENCE NAME", |this| this.name().map(SequenceOption::Name)),
-        ];
-        self.refuse(&["LOGGED", "UNLOGGED"])?;
-        self.choose(readers).map(|read| read(self)).transpose()
-    }
-
-    fn column_name(&mut self) -> Result<(Name, String)> {
+    pub(super) fn column_name(&mut self) -> Result<(Name, String)> {
         let mut parts = self.dotted()?;
         let Some(column) = parts.pop().filter(|_| !parts.is_empty()) else {
             return self.malformed("column name must be qualified");
@@ -450,11 +408,12 @@ impl Parser<'_> {
                 Kind::Sequence if let Some(first) = self.sequence_option()? => {
                     Alteration::Sequence([vec![first], self.sequence_options()?].concat())
                 }
-                Kind::View if self.take("SET") => Alteration::SecurityInvoker(self.view_options()?),
-                Kind::View if self.take("RESET") => {
-                    self.view_options().map(|_| Alteration::SecurityInvoker(false))?
+                Kind::View
+                    if let Some(is_set) = self.choose(&[("SET", true), ("RESET", false)]) =>
+                {
+                    Alteration::ViewOptions(self.view_options(is_set)?)
                 }
-                Kind::Role => Alteration::Role(self.role_options()?),
+                Kind::Role => Alteration::Role(self.role_options(false)?),
                 Kind::Type if self.take("ADD VALUE") => self.add_label()?,
                 Kind::Type if self.take("RENAME VALUE") => {
                     let from = self.string()?;

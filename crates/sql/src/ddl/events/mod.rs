@@ -17,7 +17,8 @@ use super::{Env, tag};
 /// Those about roles and databases belong to no one database, and a superuser must always be able to
 /// drop a trigger that fails.
 fn fires_triggers(tag: &str) -> bool {
-    let exempt = ["ROLE", "DATABASE", "TABLESPACE", "EVENT TRIGGER", "TRUNCATE", "REINDEX"];
+    let exempt =
+        ["ROLE", "DATABASE", "TABLESPACE", "EVENT TRIGGER", "TRUNCATE", "REINDEX", "REASSIGN"];
     !exempt.iter().any(|word| tag.contains(word))
 }
 

@@ -28,7 +28,7 @@ pub(in crate::ddl) async fn owned(env: &Env, signature: &Signature) -> Result<Ro
 }
 
 /// Like [`owned`], with `may` to say whether the role may change it, before a wait and after.
-pub(super) async fn allowed(
+pub(in crate::ddl) async fn allowed(
     env: &Env,
     signature: &Signature,
     may: impl Fn(&Routine) -> Result<()>,
@@ -58,7 +58,10 @@ pub(in crate::ddl) async fn held(env: &Env, oid: Oid) -> Result<Option<Routine>>
     Ok(None)
 }
 
-async fn look_up(env: &Env, Signature { kind, name, arguments }: &Signature) -> Found<Routine> {
+pub(in crate::ddl) async fn look_up(
+    env: &Env,
+    Signature { kind, name, arguments }: &Signature,
+) -> Found<Routine> {
     if let Some(schema) =
         name.qualifier().filter(|it| env.access.directory().schema_named(it).is_none())
     {

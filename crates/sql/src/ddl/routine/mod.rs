@@ -9,12 +9,13 @@ use baton_syntax::Alteration;
 use baton_syntax::code::{CreateRoutine, RoutineOption, Signature};
 use baton_values::{Result, sql_error};
 
+use self::find::owned;
 use super::drop::{Dropping, require_right_to_drop};
 use super::rename::change_header;
 use super::{Env, creation_schema, require_owner, skip_or_fail};
 
 pub(crate) use define::declared_type;
-pub(super) use find::{described, held, owned};
+pub(super) use find::{allowed, described, held, look_up};
 
 pub(super) async fn create(env: &Env, create: &CreateRoutine) -> Result<()> {
     let (access, name) = (&env.access, &create.name.name);

@@ -71,7 +71,11 @@ pub(super) async fn comment(env: &Env, name: &Name, text: &Option<String>) -> Re
 }
 
 /// Changes an enum or a domain that the transaction has locked.
-async fn change_header(env: &Env, oid: Oid, change: impl FnOnce(&mut Header)) -> Result<()> {
+pub(super) async fn change_header(
+    env: &Env,
+    oid: Oid,
+    change: impl FnOnce(&mut Header),
+) -> Result<()> {
     let directory = env.access.directory();
     if let Some(mut domain) = directory.domain(oid).cloned() {
         change(&mut domain.header);
