@@ -39,6 +39,9 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", default_value_t = baton_node::DRAIN_SECONDS)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=86_400))]
     drain_seconds: u64,
+    /// Keep the sessions evenly spread, even where they would run faster on one node
+    #[arg(long)]
+    spread_sessions: bool,
     #[command(flatten)]
     tls: TlsOptions,
     /// The authorities, in PEM, that sign the nodes' certificates [default: only nodes on loopback are used]
@@ -100,5 +103,6 @@ fn configure(options: &Options) -> Result<Config> {
         hold_time: Duration::from_secs(options.hold_seconds),
         memory_bytes: options.memory.unwrap_or_else(|| memory::available() / 8) as usize,
         files: machine::most_files(),
+        spreads_sessions: options.spread_sessions,
     })
 }

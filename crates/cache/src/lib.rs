@@ -48,7 +48,7 @@ use parking_lot::Mutex;
 use recovery::Recovery;
 pub use scan_ring::ScanRing;
 use statistics::Counters;
-pub use statistics::{RecoveryReport, Statistics};
+pub use statistics::{RecoveryReport, Statistics, Traffic};
 use write_back::WriteBack;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

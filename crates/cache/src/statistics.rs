@@ -81,7 +81,25 @@ impl Counter {
     }
 }
 
+/// The few of the [`Statistics`] that are cheap to read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// Blocks from other nodes, and from storage.
+    pub received: u64,
+    pub read: u64,
+    /// The cache is well short of evicting any.
+    pub has_spare_room: bool,
+}
+
 impl Cache {
+    pub fn traffic(&self) -> Traffic {
+        Traffic {
+            received: self.0.counters.blocks_received.0.load(Relaxed),
+            read: self.0.counters.blocks_read.0.load(Relaxed),
+            has_spare_room: self.0.occupancy.has_spare_room(),
+        }
+    }
+
     pub fn cached_blocks(&self) -> u64 {
         self.0.occupancy.frames() as u64
     }

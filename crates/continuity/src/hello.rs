@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use baton_model::{Levels, WrongLevel};
+use baton_model::{Level, Levels, WrongLevel};
 use serde::{Deserialize, Serialize};
 
 use crate::{Blob, PublicKey};
@@ -39,6 +39,12 @@ pub enum Hello {
 }
 
 impl Hello {
+    /// Whether the proxy that sent this value can read the messages of level 3.
+    pub fn is_of_third_level(value: &str) -> bool {
+        let levels = |bytes: Vec<u8>| crate::decode::<(Levels, Blob<'_>)>(&bytes).map(|it| it.0);
+        BASE64.decode(value).ok().and_then(levels).is_some_and(|it| it.newest >= Level::THIRD)
+    }
+
     /// `None` if it is malformed. The error is worded for the proxy, which has no level in common with
     /// this process.
     pub fn parse(value: &str) -> Option<Result<Self, WrongLevel>> {

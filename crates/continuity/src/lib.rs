@@ -33,7 +33,7 @@ mod messages;
 pub use hello::{Hello, OPTION};
 pub use key::{Challenge, ProxyKey, PublicKey};
 pub use messages::{
-    Blob, Claim, Entry, FromNode, FromProxy, Gap, Mobility, Node, Note, Resume, Seat, View,
+    Blob, Claim, Entry, FromNode, FromProxy, Gap, Mobility, Node, Note, Resume, Seat, Shares, View,
 };
 use serde::{Deserialize, Serialize};
 

@@ -38,6 +38,8 @@ pub enum FromNode<'a> {
     View(View),
     /// It opens a log-in, and is the ticket for taking that to another node.
     Voucher(#[serde(borrow)] Blob<'a>),
+    /// For a watcher of level 3, whenever they change.
+    Shares(Shares),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,6 +167,15 @@ pub struct View {
     pub serving: Option<LifeId>,
     /// How long the cluster waits for a silent node.
     pub silence: Duration,
+}
+
+/// How the sessions that may be anywhere should be divided. By default each node has as many.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shares {
+    /// The first of these that takes sessions is to have all, also those that belong near another.
+    pub hosts: Vec<LifeId>,
+    /// Otherwise each of these is to have this percentage of what any other has.
+    pub reduced: Vec<(LifeId, u8)>,
 }
 
 /// A member. It may not be serving yet, or any more.

@@ -115,9 +115,9 @@ async fn converse(socket: TcpStream, mut pass: Pass, login: Arc<Login>) {
     let Login { engine, watchers, .. } = &*login;
     let session = match caller {
         Caller::Client(session) => session,
-        Caller::Watcher(key) => {
-            return Box::pin(watchers.serve(engine, key, &socket, connection.into_stream().0))
-                .await;
+        Caller::Watcher(key, reads_shares) => {
+            let stream = connection.into_stream().0;
+            return Box::pin(watchers.serve(engine, key, reads_shares, &socket, stream)).await;
         }
     };
     // It is asked for now, so that it also holds if the process is killed during a commit.

@@ -35,7 +35,8 @@ pub struct Login {
 pub enum Caller {
     Client(Session),
     /// A proxy that follows the cluster's views.
-    Watcher(PublicKey),
+    /// With whether it can read shares.
+    Watcher(PublicKey, bool),
 }
 
 impl Login {
@@ -68,6 +69,7 @@ impl Login {
         pass: &mut Pass,
     ) -> Result<Caller, NoSession> {
         let hello = startup.parameters.extract_if(.., |(name, _)| name == OPTION).last();
+        let reads_shares = hello.as_ref().is_some_and(|it| Hello::is_of_third_level(&it.1));
         let hello = hello.map(|(_, value)| read_hello(&value));
         let own = startup.end_point().map(<[u8]>::to_vec);
         let (proxy, client, end_point, nonce) = match hello.transpose()? {
@@ -89,7 +91,7 @@ impl Login {
                 let resumed = self.tickets.resume(&self.engine, connection, &own, pass).await;
                 return resumed.map(Caller::Client);
             }
-            Some(Hello::Watch(key)) => return Ok(Caller::Watcher(key)),
+            Some(Hello::Watch(key)) => return Ok(Caller::Watcher(key, reads_shares)),
         };
         startup.negotiate(connection);
         // The session is for this very user, whom no other parameter can replace.

@@ -13,7 +13,7 @@ use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::time::Duration;
 
-use baton_continuity::{BEAT, FromNode, Node, PublicKey, View};
+use baton_continuity::{BEAT, FromNode, Node, PublicKey, Shares, View};
 use baton_host::{Instant, Keepalive, TcpStream, planted, rare};
 use baton_sql::Engine;
 use parking_lot::Mutex;
@@ -83,6 +83,7 @@ impl Watchers {
         &self,
         engine: &Engine,
         key: PublicKey,
+        reads_shares: bool,
         socket: &TcpStream,
         stream: Box<dyn Stream>,
     ) {
@@ -90,7 +91,8 @@ impl Watchers {
         self.with(key, |proxy| proxy.watches += 1);
         let (began, has_sessions) = (baton_host::now(), |it: &mut Proxy| !it.sessions.is_empty());
         let goes_on = || began.elapsed() < self.limit || self.with(key, has_sessions);
-        let end = push_views(engine, stream, goes_on).await;
+        let shares = || reads_shares.then(|| engine.shares(self.with(key, has_sessions)));
+        let end = push_views(engine, stream, shares, goes_on).await;
         self.with(key, |proxy| proxy.watches -= 1);
         if let Err(error) = end
             && !planted!("proxy-vanishes-unnoticed")
@@ -165,9 +167,11 @@ impl Proxy {
 async fn push_views(
     engine: &Engine,
     mut stream: Box<dyn Stream>,
+    shares: impl Fn() -> Option<Shares>,
     goes_on: impl Fn() -> bool,
 ) -> io::Result<()> {
     let mut told: Option<View> = None;
+    let mut told_shares = Shares::default();
     while goes_on() {
         let life = engine.life();
         let now = match &life {
@@ -192,6 +196,10 @@ async fn push_views(
         let news = now.clone().filter(|_| now != told);
         let mut message = Vec::new();
         baton_continuity::encode(&news.map_or(FromNode::Probe, FromNode::View), &mut message);
+        if let Some(shares) = shares().filter(|it| *it != told_shares) {
+            told_shares = shares.clone();
+            baton_continuity::encode(&FromNode::Shares(shares), &mut message);
+        }
         stream.write_all(&message).await?;
         stream.flush().await?;
         match life.zip(now.as_ref()) {

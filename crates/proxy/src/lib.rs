@@ -19,6 +19,7 @@ mod pipe;
 mod relay;
 mod resets;
 mod session;
+mod shares;
 mod spares;
 mod trust;
 mod watch;
@@ -51,6 +52,9 @@ pub struct Config {
     pub memory_bytes: usize,
     /// How many files the process may open.
     pub files: usize,
+    /// It never gathers sessions on one node, so that a node's death meets only an even share of the sessions. That is
+    /// off by default, since it can cost over half of the rate (journal/gathering.md).
+    pub spreads_sessions: bool,
 }
 
 impl Config {
@@ -72,6 +76,7 @@ struct Shared {
     trust: Trust,
     reception: Reception,
     hold_time: Duration,
+    spreads_sessions: bool,
     budget: Arc<Budget>,
     most_spares: usize,
     nodes: Nodes,
@@ -114,6 +119,7 @@ impl Proxy {
             trust,
             reception: Reception::new(admission.clone()),
             hold_time,
+            spreads_sessions: config.spreads_sessions,
             budget: Budget::new(memory_bytes),
             most_spares,
             nodes,
@@ -153,9 +159,10 @@ mod tests {
 
     #[test]
     fn twenty_thousand_files_are_enough_for_nine_thousand_sessions() {
-        let (nodes, clients, hold_time, memory_bytes) = Default::default();
+        let (nodes, clients, hold_time, memory_bytes, spreads_sessions) = Default::default();
         let (trust, files) = (Trust::in_the_network(), 20_000);
-        let mut config = Config { nodes, trust, clients, hold_time, memory_bytes, files };
+        let mut config =
+            Config { nodes, trust, clients, hold_time, memory_bytes, files, spreads_sessions };
         let spares = config.share_out_files();
         let baton_pgwire::Config { max_connections, max_strangers, .. } = config.clients;
         assert!(max_connections >= 9000 && 2 * (max_connections + max_strangers) + spares < files);

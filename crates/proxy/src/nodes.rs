@@ -10,13 +10,14 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::Waker;
 use std::time::Duration;
 
-use baton_continuity::View;
+use baton_continuity::{Shares, View};
 use baton_host::{Instant, now, planted, rare, timeout, until, until_true};
 use baton_model::{LifeId, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::clients::{Tasks, this_task};
+use crate::shares::{self, Load};
 use crate::spares::Spares;
 
 /// How long a node gets no session after it has failed one.
@@ -34,12 +35,16 @@ const MOVES_A_ROUND: usize = 128;
 pub struct Nodes {
     known: Mutex<Known>,
     changed: Notify,
+    /// Whether the shares name a host.
+    are_gathered: AtomicBool,
 }
 
 #[derive(Default)]
 struct Known {
     view: Option<View>,
     nodes: Vec<Arc<Node>>,
+    /// Those of the oldest node that is heard, which is the one that plans them.
+    shares: Shares,
 }
 
 /// One life of a node, from when the proxy hears it serve until its sessions must leave.
@@ -120,6 +125,37 @@ impl Nodes {
         witness
     }
 
+    /// Call this at each of a node's beats.
+    pub fn hear_shares(&self, from: &Node, shares: &Shares) {
+        let mut known = self.known.lock();
+        let is_oldest = !known.nodes.iter().any(|it| it.life < from.life && it.is_heard());
+        if is_oldest && known.shares != *shares {
+            let has_new_host = known.shares.hosts.first() != shares.hosts.first();
+            known.shares = shares.clone();
+            self.are_gathered.store(!shares.hosts.is_empty(), Relaxed);
+            if has_new_host {
+                tracing::debug!(host = ?shares.hosts.first(), "sessions gather or spread");
+                known.even_out();
+            }
+        }
+    }
+
+    pub fn are_gathered(&self) -> bool {
+        self.are_gathered.load(Relaxed)
+    }
+
+    /// The most sessions that `heir` would get if any one other node were lost.
+    pub fn largest_legacy(&self, heir: &Node) -> usize {
+        let Known { nodes, shares, .. } = &*self.known.lock();
+        let legacy = |lost: &Arc<Node>| {
+            let left = nodes.iter().filter(|it| it.life != lost.life);
+            let left = Vec::from_iter(left.map(|it| (it.life, 0)));
+            let at = left.iter().position(|it| it.0 == heir.life)?;
+            Some(shares::dues(shares, &left, lost.sessions())[at].ceil() as usize)
+        };
+        nodes.iter().filter_map(legacy).max().unwrap_or(0)
+    }
+
     /// Call this once a [`ROUND`].
     pub fn review(&self) {
         let mut known = self.known.lock();
@@ -187,14 +223,15 @@ impl Nodes {
     }
 
     /// Waits for a node that takes sessions, and gives the calling task a place there. It is the
-    /// `wish` if possible, and else the one with the fewest.
+    /// `wish` if possible, and else the one that is furthest below its share.
     pub async fn place(&self, wish: Option<LifeId>) -> Place {
         let waker = this_task().await;
         let choose = || {
-            let nodes = &mut self.known.lock().nodes;
-            let willing = (0..nodes.len()).filter(|&at| nodes[at].is_willing());
-            let best =
-                willing.min_by_key(|&at| (Some(nodes[at].life) != wish, nodes[at].load()))?;
+            let Known { nodes, shares, .. } = &mut *self.known.lock();
+            let willing = Vec::from_iter((0..nodes.len()).filter(|&at| nodes[at].is_willing()));
+            let loads = Vec::from_iter(willing.iter().map(|&at| nodes[at].load(shares)));
+            let wished = loads.iter().position(|it| Some(it.0) == wish);
+            let best = willing[wished.or_else(|| shares::emptiest(shares, &loads))?];
             // It goes to the back, so that equals take turns.
             nodes[best..].rotate_left(1);
             nodes.last().map(|node| node.seat(&waker))
@@ -231,18 +268,11 @@ impl Known {
 
     fn even_out(&self) {
         self.nodes.iter().for_each(|node| node.surplus.store(0, Relaxed));
-        let willing = self.nodes.iter().filter(|node| node.is_willing());
-        let mut loads: Vec<_> = willing.map(|node| (node.load(), node)).collect();
-        loads.sort_by_key(|&(load, _)| load);
-        let [(least, _), .., (most, _)] = loads[..] else { return };
-        // Sessions come and go, and new ones level small differences by themselves.
-        if most - least <= 1 + most / 16 {
-            return;
-        }
-        let total: usize = loads.iter().map(|&(load, _)| load).sum();
-        for (rank, &(load, node)) in loads.iter().enumerate() {
-            // The fullest keep the remainder.
-            let surplus = load.saturating_sub((total + rank) / loads.len());
+        // A host that rests for a moment keeps its sessions.
+        let is_host = |node: &Node| self.shares.hosts.contains(&node.life) && node.is_heard();
+        let willing = Vec::from_iter(self.nodes.iter().filter(|it| it.is_willing() || is_host(it)));
+        let loads = Vec::from_iter(willing.iter().map(|node| node.load(&self.shares)));
+        for (node, surplus) in willing.iter().zip(shares::surpluses(&self.shares, &loads)) {
             if surplus > 0 {
                 rare!("proxy: shares are evened out");
                 node.surplus.store(surplus.min(MOVES_A_ROUND), Relaxed);
@@ -276,8 +306,9 @@ impl Node {
         self.sessions.len()
     }
 
-    fn load(&self) -> usize {
-        self.sessions().saturating_sub(self.drawn.load(Relaxed))
+    fn load(&self, shares: &Shares) -> Load {
+        let drawn = if shares.hosts.is_empty() { self.drawn.load(Relaxed) } else { 0 };
+        (self.life, self.sessions().saturating_sub(drawn))
     }
 
     pub fn is_lost(&self) -> bool {
@@ -288,9 +319,13 @@ impl Node {
         self.witnesses.load(SeqCst) > 0
     }
 
-    fn is_willing(&self) -> bool {
+    fn is_heard(&self) -> bool {
         // The count rises to 1 in every round, until the node is next heard.
-        self.is_open() && self.silent_rounds.load(Relaxed) <= 2 && *self.rests_until.lock() <= now()
+        self.is_open() && self.silent_rounds.load(Relaxed) <= 2
+    }
+
+    fn is_willing(&self) -> bool {
+        self.is_heard() && *self.rests_until.lock() <= now()
     }
 
     pub fn note_sign_of_life(&self) {

@@ -356,13 +356,13 @@ impl Relay<'_> {
     fn destination(&self, place: &Place, mobility: Mobility) -> Option<Option<LifeId>> {
         match mobility {
             Mobility::Pinned => None,
-            Mobility::Free => {
-                place.set_drawn(false);
-                place.node.take_surplus().then_some(None)
-            }
-            Mobility::Near(life) => {
+            Mobility::Near(life) if !self.shared.nodes.are_gathered() => {
                 place.set_drawn(true);
                 (life != place.node.life && self.shared.nodes.is_open(life)).then_some(Some(life))
+            }
+            Mobility::Free | Mobility::Near(_) => {
+                place.set_drawn(false);
+                place.node.take_surplus().then_some(None)
             }
         }
     }

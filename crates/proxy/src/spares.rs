@@ -65,13 +65,9 @@ async fn open(shared: &Shared, node: &Node) -> io::Result<Opened> {
 /// Gives `node` enough for its part of the sessions of any one other node, one at a time.
 pub async fn restock(shared: &Shared, node: &Node) -> io::Result<()> {
     let _turn = node.spares.restocking.lock().await;
-    let all = shared.nodes.all();
-    let others = all.iter().filter(|other| other.life != node.life);
-    let wanted = others.map(|other| other.sessions().div_ceil(all.len().max(2) - 1)).max();
+    let room = MOST.min(shared.most_spares / shared.nodes.all().len().max(1));
     node.spares.discard_stale();
-    for _ in
-        node.spares.len()..wanted.unwrap_or(0).min(MOST).min(shared.most_spares / all.len().max(1))
-    {
+    for _ in node.spares.len()..shared.nodes.largest_legacy(node).min(room) {
         let spare = (now(), open(shared, node).await?);
         node.spares.stock.lock().push_back(spare);
     }

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_continuity::{FromNode, Hello};
+use baton_continuity::{FromNode, Hello, Shares};
 use baton_host::{now, sleep, spawn_task, timeout};
 
 use crate::link::{Link, WRONG_LEVEL};
@@ -68,10 +68,16 @@ async fn listen(
     let mut link = timeout(SILENCE, Link::dial(address, &shared.trust)).await??;
     link.greet(&Hello::Watch(shared.key.public()), &[]).await?;
     let (mut view, mut witness, mut _tending) = (None, None::<Witness>, None);
+    let mut shares = Shares::default();
     loop {
         let next = link.expect(|message| match message {
             FromNode::View(view) => Some(Some(view)),
             FromNode::Probe => Some(None),
+            FromNode::Shares(news) => {
+                shares = news;
+                shares.hosts.retain(|_| !shared.spreads_sessions);
+                Some(None)
+            }
             _ => None,
         });
         let news = timeout(SILENCE, next).await??;
@@ -84,6 +90,9 @@ async fn listen(
                 _tending = (witness.as_ref().zip(view.as_ref()))
                     .map(|(it, view)| spawn_task(tend(shared.clone(), it.0.clone(), view.silence)));
             }
+        }
+        if let Some(Witness(node)) = &witness {
+            shared.nodes.hear_shares(node, &shares);
         }
     }
 }

@@ -73,6 +73,7 @@ impl Cluster {
                 trust: Trust::in_the_network(),
                 clients: Default::default(),
                 hold_time: Duration::from_secs(HOLD_SECONDS),
+                spreads_sessions: false,
                 memory_bytes: 64 << 20,
                 files: 65_536,
             };

@@ -65,6 +65,8 @@ pub enum Workload {
     ArchivedNotifications,
     /// The clocks of nodes and mirrors jump, while some clients rely on the order of times.
     Clocks,
+    /// A steady load makes the proxies gather their sessions, or take them from a slow node, before the faults.
+    Placement,
 }
 
 /// The block servers that a database starts with.
@@ -120,6 +122,7 @@ pub struct Scenario {
     pub has_listeners: bool,
     pub has_lodgers: bool,
     pub sets_clocks: bool,
+    pub shifts_sessions: bool,
     pub has_archive: bool,
     /// Once the faults have healed, storage's disks fill up under the clients, and are freed by SQL.
     pub fills_disks: bool,
@@ -199,6 +202,7 @@ impl Scenario {
             has_listeners: false,
             has_lodgers: false,
             sets_clocks: false,
+            shifts_sessions: false,
             has_archive: false,
             fills_disks: false,
             has_partitions: false,
@@ -247,6 +251,7 @@ impl Scenario {
             has_listeners: false,
             has_lodgers: false,
             sets_clocks: false,
+            shifts_sessions: false,
             has_archive: false,
             fills_disks: false,
             has_partitions: false,
@@ -312,6 +317,13 @@ impl Scenario {
             },
             Workload::Impatient => Self { has_impatience: true, ..self },
             Workload::Proxied => Self { proxies: self.proxies.max(1), ..self },
+            Workload::Placement => Self {
+                shifts_sessions: true,
+                nodes: self.nodes.clamp(3, 5),
+                clients: self.clients.max(16),
+                weather: Weather::Storm,
+                ..self.with_proxy_and_no_disaster()
+            },
             Workload::Spilling => Self { has_code: true, always_spills: true, ..self },
             Workload::Upgrade => {
                 Self { upgrades: true, weather: Weather::Storm, faults: self.faults.max(4), ..self }

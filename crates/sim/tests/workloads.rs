@@ -1,17 +1,18 @@
 //! Random runs of workloads that no seed draws by itself. `--workload` runs more of them.
 
 use baton_sim::checks::Checker;
-use baton_sim::{Stack, Sweep, Workload};
+use baton_sim::{Stack, Summary, Sweep, Workload};
 
 fn all_pass(stack: Stack, workload: Workload, seeds: u64) {
     passes(&Sweep { workload, ..Sweep::new(stack, 0..seeds) });
 }
 
-fn passes(sweep: &Sweep) {
+fn passes(sweep: &Sweep) -> Summary {
     let summary = sweep.run(|_, _, _| {});
     if let Some((&seed, violation)) = summary.failures.first_key_value() {
         panic!("{violation}\n{}", sweep.replay_command(seed));
     }
+    summary
 }
 
 #[test]
@@ -95,6 +96,15 @@ fn the_bugs_that_are_planted_in_partitions_are_caught() {
 #[test]
 fn the_cluster_keeps_its_promises_through_proxies() {
     all_pass(Stack::Sql, Workload::Proxied, 8);
+}
+
+#[test]
+fn the_cluster_keeps_its_promises_while_sessions_gather_and_leave_a_slow_node() {
+    let sweep = Sweep { workload: Workload::Placement, ..Sweep::new(Stack::Sql, 0..10) };
+    let marks = passes(&sweep).marks;
+    for mark in ["placement: a host is tried", "placement: a slow node loses weight"] {
+        assert!(marks.contains_key(mark), "{mark} was not reached");
+    }
 }
 
 #[test]

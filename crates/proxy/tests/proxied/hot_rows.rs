@@ -114,6 +114,7 @@ fn an_errands_receipt_stays_until_its_origin_has_recorded_its_id() {
 #[test]
 fn sessions_that_queue_for_a_row_meet_on_one_node_and_part_when_it_cools() {
     tell(async |stage| {
+        stage.spread_sessions().await;
         let mut clients = open_accounts(stage, 12).await;
         let (rivals, bystanders) = clients.split_at_mut(6);
         assert!(nodes_of(rivals).await.windows(2).any(|pair| pair[0] != pair[1]));

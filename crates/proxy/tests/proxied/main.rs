@@ -6,6 +6,7 @@ mod copies;
 mod exchanges;
 mod failover;
 mod forms;
+mod gathering;
 mod history;
 mod hot_rows;
 mod limits;

@@ -8,7 +8,7 @@ use crate::raw::{Raw, query, sync};
 use crate::stage::{millis, tell, tell_against, tell_once, within};
 use crate::standing::{call, parse};
 
-async fn shares(clients: &mut [Raw]) -> [usize; 3] {
+pub async fn shares(clients: &mut [Raw]) -> [usize; 3] {
     let nodes = join_all(clients.iter_mut().map(Raw::node)).await;
     [0, 1, 2].map(|node| nodes.iter().filter(|&&it| it == node).count())
 }

@@ -141,17 +141,29 @@ impl Stage {
         self.start_proxy_with(MEMORY);
     }
 
-    /// It is told of only the first node.
     pub fn start_proxy_with(&self, memory_bytes: usize) {
+        self.start_proxy_as(|config| Config { memory_bytes, ..config });
+    }
+
+    /// Replaces the proxy with one that never gathers all sessions.
+    pub async fn spread_sessions(&self) {
+        self.proxy.stop().await;
+        self.start_proxy_as(|config| Config { spreads_sessions: true, ..config });
+        millis(1000).await;
+    }
+
+    /// It is told of only the first node.
+    fn start_proxy_as(&self, adjust: impl FnOnce(Config) -> Config) {
         let (machine, stop) = (self.proxy.machine, self.proxy.stop.clone());
-        let config = Config {
+        let config = adjust(Config {
             nodes: vec![format!("node1:{SQL}")],
             trust: Trust::in_the_network(),
             clients: Default::default(),
             hold_time: Duration::from_millis(HOLD_MS),
-            memory_bytes,
+            memory_bytes: MEMORY,
             files: 65_536,
-        };
+            spreads_sessions: false,
+        });
         machine.start(2, async move {
             let [clients, http] = [SQL, HTTP].map(|port| listen(machine.address(port)).unwrap());
             let proxy = Proxy::start(clients, Some(http), config);

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use baton_host::sleep;
-use baton_simhost::Link;
 use baton_simhost::random::{below, millis, one_in, pick};
+use baton_simhost::{Delay, Link};
 
-use super::network::some_ways;
+use super::network::{links_between, some_ways};
 use super::{Injector, crash};
 use crate::proxies::ProxyMachine;
 
@@ -16,6 +16,30 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 impl Injector {
     fn any_proxy(&self) -> &ProxyMachine {
         &self.cluster.proxies[below(self.cluster.proxies.len())]
+    }
+
+    /// Keeps the clients busy, so that the nodes advise the proxies.
+    async fn keep_load(&self, time: Duration) {
+        let end = baton_host::now() + time;
+        while baton_host::now() < end {
+            self.cluster.pace.hurry(self.cluster.scenario.clients);
+            sleep(millis(10..20)).await;
+        }
+    }
+
+    /// The first two nodes are the likeliest to be the host, its successor and their planner.
+    pub async fn crash_host(&self) {
+        self.keep_load(millis(600..1500)).await;
+        crash(self.cluster.machine(pick(&[0, 0, 1])));
+        self.keep_load(millis(500..1500)).await;
+        self.restart_nodes().await;
+    }
+
+    pub async fn slow_node(&self) {
+        let links = links_between(self.any_node(), &self.cluster.storage_machines());
+        links.iter().for_each(|link| link.set_delay(Delay::micros(15_000, 25_000)));
+        self.keep_load(millis(3000..4000)).await;
+        self.last_and_heal(links).await;
     }
 
     pub async fn restart_proxy(&self) {

@@ -1,10 +1,10 @@
 //! What a process's sessions share, and how it passes from one life of the node to the next.
 
-mod crowds;
 mod databases;
 mod orphans;
 mod peers;
 mod pids;
+mod placement;
 mod registry;
 mod revisions;
 mod roll;

@@ -2,7 +2,7 @@
 //!
 //! A member answers on the thread that read the question. One that is evicted first is left out.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use baton_cache::Cache;
 use baton_host::Instant;
@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::crowds::{Crowd, Crowds};
 use super::pids::Lane;
+use super::placement::{Advice, Crowd, Placement, Report};
 use super::registry::{Detail, MOVING_TIME, Presence};
 use super::roster::{Roster, Whereabouts};
 use super::{
@@ -64,6 +64,8 @@ pub(crate) enum Question {
     Sessions(Which),
     /// For a keeper, of these origins. From level 3.
     Overdue(Vec<u64>),
+    /// It takes the place of `Crowd` from level 3.
+    Report,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -87,6 +89,7 @@ pub(crate) enum Answer {
     Sessions(Vec<(Activity, Detail)>),
     /// `None` for a session that the keeper may have missed.
     Overdue(Vec<Option<bool>>),
+    Report(Report),
 }
 
 impl Answer {
@@ -116,21 +119,25 @@ impl Answer {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Message {
+pub(super) enum Message {
     Ask(u64, Question),
     Answer(u64, Answer),
     /// From level 2.
     Tell(Whereabouts),
+    /// To the oldest member, which answers with the next. Both are from level 3.
+    WantAdvice,
+    Advice(Advice),
 }
 
 pub(crate) struct Peers {
     pub(super) life: Arc<Life>,
-    pub(super) crowds: Crowds,
+    pub(super) engine: Weak<Engine>,
+    pub(super) placement: Placement,
     pub(super) roster: Roster,
-    cache: Cache,
+    pub(super) cache: Cache,
     pub(super) database: Database,
     pub(super) sessions: Arc<Registry>,
-    waits: Arc<WaitTable>,
+    pub(super) waits: Arc<WaitTable>,
     statements: Arc<StatementTable>,
     usage: Arc<UsageTable>,
     asked: Mutex<Asked>,
@@ -153,12 +160,13 @@ impl Peers {
         life: &Arc<Life>,
         cache: &Cache,
         database: &Database,
-        engine: &Engine,
+        engine: &Arc<Engine>,
     ) -> Arc<Self> {
         let (cache, sessions, asked) = (cache.clone(), engine.sessions.clone(), Mutex::default());
         let peers = Arc::new(Self {
             life: life.clone(),
-            crowds: Crowds::default(),
+            engine: Arc::downgrade(engine),
+            placement: Placement::default(),
             roster: Roster::default(),
             cache,
             database: database.clone(),
@@ -265,8 +273,12 @@ impl Peers {
         if member == self.life.id() {
             self.hear(member, news);
         } else {
-            self.life.send(member, Channel::Sql, &Message::Tell(news));
+            self.send(member, &Message::Tell(news));
         }
+    }
+
+    pub(super) fn send(&self, member: LifeId, message: &Message) {
+        self.life.send(member, Channel::Sql, message);
     }
 
     pub(super) async fn ask(
@@ -285,7 +297,7 @@ impl Peers {
             asked.waiting.insert(asked.last, sender);
             asked.last
         };
-        self.life.send(member, Channel::Sql, &Message::Ask(number, question));
+        self.send(member, &Message::Ask(number, question));
         let evicted = std::pin::pin!(self.life.wait_for_view(|view| !view.has(member)));
         match select(answer, evicted).await {
             Either::Left((answer, _)) => answer.ok(),
@@ -299,10 +311,12 @@ impl Peers {
                 let peers = self.clone();
                 self.life.spawn(async move {
                     let answer = Message::Answer(number, peers.answer(question).await.fitted());
-                    peers.life.send(from, Channel::Sql, &answer);
+                    peers.send(from, &answer);
                 });
             }
             Message::Tell(news) => self.hear(from, news),
+            Message::WantAdvice => self.keep_planning(),
+            Message::Advice(advice) => self.hear_advice(advice),
             Message::Answer(number, answer) => {
                 if let Some(asker) = self.asked.lock().waiting.remove(&number) {
                     let _ = asker.send(answer);
@@ -350,10 +364,8 @@ impl Peers {
             Question::OpenTransactions => {
                 Answer::OpenTransactions(self.database.open_transactions())
             }
-            Question::Crowd => {
-                let load = self.waits.total().load();
-                Answer::Crowd(self.crowds.own(&self.database, self.cache.cached_blocks(), load))
-            }
+            Question::Crowd => Answer::Crowd(self.report().crowd),
+            Question::Report => Answer::Report(self.report()),
             Question::HotBlocks => Answer::HotBlocks(self.cache.hot_blocks()),
             Question::HotRows => Answer::HotRows(self.database.hot_rows()),
             Question::Waits => Answer::Waits(self.waits.total().into()),

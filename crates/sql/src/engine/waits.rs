@@ -75,6 +75,13 @@ impl Waits {
         all.filter(|(.., class)| class.transactions > 0)
     }
 
+    /// All its clients' transactions together.
+    pub(crate) fn of_clients(&self) -> WaitClass {
+        let mut sum = WaitClass::default();
+        self.classes[0].iter().for_each(|class| sum.add(class));
+        sum
+    }
+
     /// What the planner of homes goes by.
     pub(crate) fn load(&self) -> Load {
         let waited = |cause: Cause| {

@@ -454,7 +454,7 @@ impl Conversation<'_> {
         }
         if block.is_idle() {
             env.local.stopwatch.take();
-            let is_alone = env.service.life.view().members.len() == 1;
+            let is_alone = env.service.peers.is_alone();
             env.local.engine.worker().turnstile.pass(is_alone).await;
         }
         Ok(())

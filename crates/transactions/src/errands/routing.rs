@@ -5,6 +5,7 @@
 //! the planner sends back the plan if it has changed. An idle cluster falls silent.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use baton_host::Instant;
 use baton_model::{BlockId, HashMap, LifeId};
@@ -31,6 +32,8 @@ pub struct Routing {
     /// The last plan, and the samples that have come for the next.
     plan: Mutex<Plan>,
     arrivals: Mutex<Vec<(LifeId, Samples)>>,
+    /// Samples that come before then are of sessions that have moved since.
+    outdated_until: Mutex<Instant>,
     /// Gives the waits of all this node's transactions so far.
     load_meter: OnceLock<Box<dyn Fn() -> Load + Send + Sync>>,
 }
@@ -70,8 +73,8 @@ fn find_placed(
 impl Default for Routing {
     fn default() -> Self {
         let routers = (0..baton_host::workers()).map(|_| Mutex::default()).collect();
-        let (plan, arrivals, load_meter) = Default::default();
-        Self { routers, plan, arrivals, load_meter }
+        let (plan, arrivals, outdated_until, load_meter) = Default::default();
+        Self { routers, plan, arrivals, outdated_until, load_meter }
     }
 }
 
@@ -127,6 +130,12 @@ impl Database {
     /// keeps its largest size.
     pub fn meter_load_with(&self, meter: impl Fn() -> Load + Send + Sync + 'static) {
         self.0.errands.routing.load_meter.get_or_init(|| Box::new(meter));
+    }
+
+    /// For the planner's node, when sessions will have gone to one node within this `time`. Their leaves would
+    /// otherwise keep homes on the others for some seconds.
+    pub fn forget_homes(&self, time: Duration) {
+        *self.0.errands.routing.outdated_until.lock() = baton_host::now() + time;
     }
 
     /// Whether the plan has any leaf that takes additions.
@@ -329,6 +338,10 @@ impl NodeState {
             let planner = planner.get_or_insert_with(|| Planner::new(config, &routing.plan.lock()));
             let mut arrivals = std::mem::take(&mut *routing.arrivals.lock());
             arrivals.push((self.id, samples));
+            if baton_host::now() < *routing.outdated_until.lock() {
+                *planner = Planner::new(config, &Plan::default());
+                arrivals.clear();
+            }
             planner.hasten(arrivals.iter_mut().map(|(_, samples)| samples));
             for (from, samples) in arrivals {
                 planner.count(from, &samples);

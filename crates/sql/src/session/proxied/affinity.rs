@@ -41,7 +41,7 @@ impl Affinity {
         let rivals = env.connection.rivals();
         // The answers then come during its commit, even if no other session here has wanted them lately.
         if self.is_stepwise && rivals != Rivals::None {
-            env.service.peers.look_for_crowds();
+            env.service.peers.want_advice();
         }
         if !(was_stepwise && is_between_transactions) {
             return;

@@ -1,0 +1,125 @@
+//! Sessions that share leaves come to one node, and a slow node loses its sessions.
+
+use std::cell::Cell;
+
+use futures::future::join_all;
+
+use crate::moves::shares;
+use crate::raw::Raw;
+use crate::stage::{Stage, millis, tell, tell_against, tell_at_the_level_before};
+
+const CLIENTS: usize = 12;
+
+/// Each has a row of its own, and all rows lie in one leaf.
+async fn neighbours(stage: &Stage) -> Vec<Raw> {
+    let table = "CREATE TABLE counter (id int PRIMARY KEY, n int)";
+    let rows = format!("INSERT INTO counter SELECT generate_series(1, {CLIENTS}), 0");
+    stage.direct().await.say(&format!("{table}; {rows}")).await;
+    join_all((0..CLIENTS).map(|_| stage.client())).await
+}
+
+/// Has each client run its statement, with pauses of so many milliseconds, while `meanwhile` lasts. Returns how many ran.
+async fn keep_busy(
+    clients: &mut [Raw],
+    (statement, pause): (impl Fn(usize) -> String, u64),
+    meanwhile: impl Future<Output = ()>,
+) -> usize {
+    let (is_over, count) = (&Cell::new(false), &Cell::new(0));
+    let work = async |(client, id): (&mut Raw, usize)| {
+        while !is_over.get() {
+            let replies = client.say(&statement(id)).await;
+            assert!(replies.ends_with("C Z(I)"), "{replies}");
+            count.update(|count| count + 1);
+            millis(pause).await;
+        }
+    };
+    let end = async {
+        meanwhile.await;
+        is_over.set(true);
+    };
+    futures::join!(join_all(clients.iter_mut().zip(1..).map(work)), end);
+    count.get()
+}
+
+fn add(id: usize) -> String {
+    format!("UPDATE counter SET n = n + 1 WHERE id = {id}")
+}
+
+#[test]
+fn they_gather_though_they_share_no_row_go_straight_to_the_successor_and_part_when_idle() {
+    tell_against(&["proxy-forgets-the-successor"], async |stage| {
+        let mut clients = neighbours(stage).await;
+        let mut added = keep_busy(&mut clients, (add, 2), millis(2000)).await;
+        let gathered = shares(&mut clients).await;
+        let host = gathered.iter().position(|&it| it == CLIENTS).expect("they have gathered");
+        added += keep_busy(&mut clients, (add, 2), millis(1000)).await;
+        assert_eq!(shares(&mut clients).await, gathered);
+        assert_eq!(stage.metric("moves_total").await, 8);
+        assert!(stage.metric("spare_connections").await >= CLIENTS);
+
+        let crash = async {
+            millis(200).await;
+            stage.nodes[host].machine.kill();
+            millis(1500).await;
+        };
+        added += keep_busy(&mut clients, (add, 2), crash).await;
+        assert!(shares(&mut clients).await.contains(&CLIENTS));
+        assert_eq!(clients[0].value("SELECT sum(n) FROM counter").await, added.to_string());
+        assert_eq!(stage.metric("moves_total").await, 8);
+
+        millis(8000).await;
+        assert!(shares(&mut clients).await.iter().all(|&it| it == 0 || it == CLIENTS / 2));
+    });
+}
+
+#[test]
+fn they_stay_spread_if_they_share_nothing() {
+    tell(async |stage| {
+        let mut clients = neighbours(stage).await;
+        keep_busy(&mut clients, (|_| "TABLE counter".into(), 2), millis(1500)).await;
+        assert_eq!(stage.metric("moves_total").await, 0);
+    });
+}
+
+#[test]
+fn they_stay_spread_if_the_operator_says_so() {
+    tell(async |stage| {
+        stage.spread_sessions().await;
+        let mut clients = neighbours(stage).await;
+        keep_busy(&mut clients, (add, 2), millis(1500)).await;
+        assert_eq!(shares(&mut clients).await, [4, 4, 4]);
+    });
+}
+
+#[test]
+fn before_finalize_only_those_that_queue_for_a_row_meet() {
+    tell_at_the_level_before(async |stage| {
+        let mut clients = neighbours(stage).await;
+        keep_busy(&mut clients, (add, 2), millis(2000)).await;
+        assert_eq!(shares(&mut clients).await, [4, 4, 4]);
+        let pay = async |client: &mut Raw| {
+            for _ in 0..50 {
+                client.say(&format!("BEGIN; {}", add(1))).await;
+                millis(5).await;
+                client.say("COMMIT").await;
+            }
+        };
+        join_all(clients.iter_mut().map(pay)).await;
+        assert!(shares(&mut clients).await.contains(&CLIENTS));
+    });
+}
+
+#[test]
+fn a_node_that_is_far_from_storage_loses_its_sessions_until_that_is_mended() {
+    tell(async |stage| {
+        let mut clients = neighbours(stage).await;
+        let link = stage.nodes[1].machine.link_to(stage.cluster.storage);
+        link.set_delay(baton_simhost::Delay::exactly_micros(20_000));
+        let read = (|_| "TABLE counter".into(), 40);
+        keep_busy(&mut clients, read, millis(6000)).await;
+        assert_eq!(shares(&mut clients).await, [6, 0, 6]);
+        link.set_delay(baton_simhost::Delay::exactly_micros(100));
+        keep_busy(&mut clients, read, millis(20_000)).await;
+        assert_eq!(shares(&mut clients).await, [4, 4, 4]);
+    });
+}

@@ -1,0 +1,83 @@
+//! Turns this node's running totals into a [`Report`].
+
+use std::time::Duration;
+
+use baton_cache::Traffic;
+use baton_host::Instant;
+use baton_model::waits::Cause::{self, *};
+
+use super::policy::{Crowd, Flow, PERIOD, Report};
+use crate::engine::Peers;
+use crate::engine::waits::WaitClass;
+
+/// Contests count for about this long.
+const MEMORY: Duration = Duration::from_secs(1);
+/// A node is full if its workers are busy for this share of their time, and its transactions wait
+/// longer for them than for rows and blocks. Busy alone says little, since a fuller node batches more.
+const MOST_BUSY: f32 = 0.7;
+
+/// The totals at the last reading, and what that reading gave.
+#[derive(Default)]
+pub(super) struct Meter {
+    at: Instant,
+    contests: u64,
+    worked: Duration,
+    waits: WaitClass,
+    traffic: Traffic,
+    report: Report,
+}
+
+impl Meter {
+    pub fn read(&mut self, peers: &Peers) -> Report {
+        let elapsed = self.at.elapsed();
+        if elapsed < PERIOD / 2 {
+            return self.report;
+        }
+        let workers = baton_host::workers_for_clients();
+        let worked =
+            workers.clone().map(|it| baton_host::worker_times(it).working).sum::<Duration>();
+        let (contests, waits, traffic) =
+            (peers.database.contests(), peers.waits.total().of_clients(), peers.cache.traffic());
+
+        let rate = |now: u64, then: u64| now.saturating_sub(then) as f32 / elapsed.as_secs_f32();
+        let waited = |causes: &[Cause]| {
+            let each =
+                |&it: &Cause| rate(waits.micros[it as usize], self.waits.micros[it as usize]);
+            causes.iter().map(each).sum::<f32>() / 1e6
+        };
+        let (read, received) =
+            (rate(traffic.read, self.traffic.read), rate(traffic.received, self.traffic.received));
+        let for_blocks = waited(&[Block, Descent, Split]);
+        let (for_answers, for_storage) =
+            (waited(&[Question, Sequence, Errand]), waited(&[Tick, Commit]));
+        let delays = for_blocks + for_answers + for_storage + waited(&[Admission]);
+        let flow = Flow {
+            transactions: rate(waits.transactions, self.waits.transactions),
+            work: worked.saturating_sub(self.worked).div_duration_f32(elapsed),
+            misses: if traffic.has_spare_room { 0.0 } else { read },
+            received,
+            waits: delays + waited(&[Lock, Processor]),
+            // A row that is held across such waits makes others wait too.
+            from_afar: (for_blocks + waited(&[Lock])) * received / (received + read).max(1.0)
+                + for_answers,
+            for_storage,
+            delays,
+        };
+        let latest = rate(contests, self.contests);
+        let fading = (-elapsed.div_duration_f32(MEMORY)).exp();
+        let crowd = Crowd {
+            contests: latest + (self.report.crowd.contests - latest) * fading,
+            waiting: peers.database.waiting_for(MEMORY),
+            cached_blocks: peers.cache.cached_blocks(),
+            is_full: flow.work > MOST_BUSY * workers.len() as f32
+                && waited(&[Admission]) > waited(&[Lock, Block]),
+        };
+        let is_serving = peers.engine.upgrade().is_some_and(|it| it.is_serving());
+        let workers = if is_serving { workers.len() as u32 } else { 0 };
+        // A mean over a long pause says nothing of the present.
+        let flow = if elapsed > MEMORY { Flow::default() } else { flow };
+        let report = Report { crowd, sessions: peers.sessions.len() as u32, workers, flow };
+        *self = Self { at: baton_host::now(), contests, worked, waits, traffic, report };
+        report
+    }
+}

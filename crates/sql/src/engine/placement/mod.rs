@@ -1,0 +1,204 @@
+//! Tells proxies, and the sessions behind them, which nodes those should be on.
+//!
+//! While any member wants to know, the oldest collects a report from each, gives those to the [`policy`], and
+//! sends each its advice. Below level 3 every member does that for itself, and only for sessions that queue for rows.
+
+mod meter;
+mod policy;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use baton_continuity::Shares;
+use baton_host::{Instant, now};
+use baton_model::{Level, LifeId};
+use parking_lot::Mutex;
+
+use self::meter::Meter;
+pub(crate) use self::policy::{Advice, Crowd, Report};
+use self::policy::{PERIOD, Planner};
+use super::peers::Message;
+use super::{Answer, Engine, Peers, Question};
+
+/// No session goes to a meeting by older advice.
+const STALE: Duration = Duration::from_millis(500);
+/// Shares hold for this long, in which a planner that has failed is evicted and the next takes over.
+const SHARES_HOLD: Duration = Duration::from_secs(4);
+/// By then the proxies have moved the sessions to a new host, and the samples from before have all come.
+const MOVING: Duration = Duration::from_millis(700);
+/// A node that wants advice says so this often, and the planner goes on for this long afterwards.
+const REMINDER: Duration = Duration::from_millis(500);
+const VIGIL: Duration = Duration::from_secs(2);
+/// A node wants advice for its proxies if it ends this many transactions in the time between two reminders.
+const LIVELY: u64 = 20;
+/// How many sessions a node sends to a meeting in one period, so that their load shows before more follow.
+const MOVES_A_PERIOD: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct Placement {
+    meter: Mutex<Meter>,
+    heard: Mutex<Heard>,
+    /// When advice was last wanted, while a task is planning.
+    wanted: Mutex<Option<Instant>>,
+    /// What each transaction needs of the advice. A detour's percentage is in its lowest byte.
+    is_host: AtomicBool,
+    detour: AtomicU64,
+}
+
+#[derive(Default)]
+struct Heard {
+    advice: Advice,
+    at: Instant,
+    /// How many sessions have been sent off by it.
+    moves: u32,
+    will_lapse: bool,
+    reminded: Instant,
+    /// How many transactions had ended at a recent time.
+    ended: (Instant, u64),
+}
+
+impl Engine {
+    /// What a proxy is to be told at each beat. They are kept up to date while one `has_sessions` here.
+    pub fn shares(&self, has_sessions: bool) -> Shares {
+        let Some(service) = self.service() else { return Shares::default() };
+        let peers = &service.peers;
+        if has_sessions {
+            peers.note_work();
+        }
+        peers.placement.heard.lock().advice.shares.clone()
+    }
+}
+
+impl Peers {
+    /// The member, if any, that a contending session should be on now. One that hardly `suffers`
+    /// itself goes only to a crowd that has formed already, since each of its turns from afar holds all of that up.
+    pub fn meeting_place(self: &Arc<Self>, suffers: bool) -> Option<LifeId> {
+        self.want_advice();
+        let mut heard = self.placement.heard.lock();
+        let (place, has_formed) = heard.advice.meeting.filter(|_| heard.at.elapsed() < STALE)?;
+        let is_move = place != self.life.id();
+        ((suffers || has_formed) && !(is_move && heard.moves == MOVES_A_PERIOD)).then_some(())?;
+        heard.moves += u32::from(is_move);
+        Some(place)
+    }
+
+    /// Whether this node has all sessions, so that no other is likely to wait for its blocks.
+    pub fn is_alone(&self) -> bool {
+        self.placement.is_host.load(Relaxed) || self.life.view().members.len() == 1
+    }
+
+    /// The node to which a direct session's next whole transaction should go, unless it has a better home.
+    #[expect(dead_code, reason = "direct sessions don't follow it yet")]
+    pub fn detour(&self) -> Option<LifeId> {
+        let packed = Some(self.placement.detour.load(Relaxed)).filter(|&it| it != 0)?;
+        let life = LifeId((packed >> 8) as u32);
+        (baton_host::random_u64() % 100 < packed & 0xff && self.life.view().has(life))
+            .then_some(life)
+    }
+
+    /// Call it now and then while sessions could follow advice. It has that kept up to date if they are busy.
+    pub fn note_work(self: &Arc<Self>) {
+        if self.life.view().level < Level::THIRD
+            || self.placement.heard.lock().reminded.elapsed() < REMINDER
+        {
+            return;
+        }
+        let ended = self.waits.total().of_clients().transactions;
+        let mut heard = self.placement.heard.lock();
+        let (since, before) = heard.ended;
+        let is_lively = since.elapsed() < 3 * REMINDER && ended >= before + LIVELY;
+        if is_lively || since.elapsed() >= REMINDER {
+            heard.ended = (now(), ended);
+        }
+        drop(heard);
+        if is_lively {
+            self.want_advice();
+        }
+    }
+
+    pub fn want_advice(self: &Arc<Self>) {
+        let mut heard = self.placement.heard.lock();
+        if heard.reminded.elapsed() < REMINDER {
+            return;
+        }
+        heard.reminded = now();
+        drop(heard);
+        let view = self.life.view();
+        match view.lives().min().filter(|&it| view.level >= Level::THIRD && it != self.life.id()) {
+            Some(oldest) => self.send(oldest, &Message::WantAdvice),
+            None if view.members.len() > 1 => self.keep_planning(),
+            None => {}
+        }
+    }
+
+    pub(super) fn keep_planning(self: &Arc<Self>) {
+        if self.placement.wanted.lock().replace(now()).is_none() {
+            self.life.spawn(self.clone().plan());
+        }
+    }
+
+    pub(super) fn hear_advice(self: &Arc<Self>, advice: Advice) {
+        let (mut heard, host) = (self.placement.heard.lock(), advice.shares.hosts.first());
+        if host.is_some() && host != heard.advice.shares.hosts.first() {
+            self.database.forget_homes(MOVING);
+        }
+        (heard.at, heard.moves) = (now(), 0);
+        self.follow(&mut heard, advice);
+        if !std::mem::replace(&mut heard.will_lapse, true) {
+            self.life.spawn(self.clone().let_advice_lapse());
+        }
+    }
+
+    fn follow(&self, heard: &mut Heard, advice: Advice) {
+        let Placement { is_host, detour, .. } = &self.placement;
+        is_host.store(advice.shares.hosts.first() == Some(&self.life.id()), Relaxed);
+        let packed = |(life, percent): (LifeId, u8)| u64::from(life.0) << 8 | u64::from(percent);
+        detour.store(advice.detour.map_or(0, packed), Relaxed);
+        heard.advice = advice;
+    }
+
+    async fn let_advice_lapse(self: Arc<Self>) {
+        loop {
+            let end = self.placement.heard.lock().at + SHARES_HOLD;
+            baton_host::sleep_until(end).await;
+            let mut heard = self.placement.heard.lock();
+            if heard.at.elapsed() >= SHARES_HOLD {
+                heard.will_lapse = false;
+                return self.follow(&mut heard, Advice::default());
+            }
+        }
+    }
+
+    pub(super) fn report(&self) -> Report {
+        self.placement.meter.lock().read(self)
+    }
+
+    async fn plan(self: Arc<Self>) {
+        let mut planner = Planner::new(self.placement.heard.lock().advice.shares.clone());
+        while self.placement.wanted.lock().take_if(|at| at.elapsed() > VIGIL).is_none() {
+            let (next, view) = (now() + PERIOD, self.life.view());
+            let is_for_all =
+                view.level >= Level::THIRD && view.lives().min() == Some(self.life.id());
+            let question = if is_for_all { Question::Report } else { Question::Crowd };
+            let Ok(answers) = self.ask_all(question).await else { return };
+            let reports = answers.into_iter().filter_map(|(member, answer)| match answer {
+                Answer::Report(report) => Some((member.life, report)),
+                Answer::Crowd(crowd) => Some((member.life, Report { crowd, ..Report::default() })),
+                _ => None,
+            });
+            let reports = Vec::from_iter(reports);
+            let all_advice = planner.step(now(), &reports);
+            tracing::debug!(?reports, advice = ?all_advice.first(), "sessions are placed");
+            for (life, advice) in all_advice {
+                if life == self.life.id() {
+                    self.hear_advice(advice);
+                } else if is_for_all {
+                    self.send(life, &Message::Advice(advice));
+                }
+            }
+            baton_host::sleep_until(next).await;
+        }
+    }
+}

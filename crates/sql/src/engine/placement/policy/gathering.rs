@@ -1,0 +1,286 @@
+//! Decides whether all sessions should be on one node, the *host*.
+//!
+//! Neither way is always better: clients that never pause fill any node, and a full node may still beat three
+//! that trade blocks. So each change is a *trial*, and is undone if it serves worse. A trial costs the clients
+//! some of a second's work, so the next waits until the load has changed, or the longer the more this one cost.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_host::{Instant, rare};
+use baton_model::LifeId;
+
+use super::{Flow, LEAST_WAITING, Report, Reports, oldest_that_is_close};
+
+/// How many reports make one measurement.
+const WINDOW: usize = 3;
+/// All of them must be resumed if their node dies, so more would lengthen the pause.
+const MOST_SESSIONS: u32 = 1024;
+/// Gathering is worth a trial if this share of all waits is for other nodes.
+const SHARING: f32 = 0.15;
+/// But not if the rest of the work would fill so many nodes, or if so many blocks are read from storage for
+/// each that passes between nodes. The host's link would have to carry all of those.
+const TOO_MUCH_WORK: f32 = 2.0;
+const TOO_MANY_MISSES: f32 = 0.5;
+
+/// A node's processor is full if its workers are busy for this share of their time. Less says little, since a
+/// fuller node batches more.
+const BUSY: f32 = 0.92;
+/// Its cache is, if it has no spare room and reads this many blocks for each transaction.
+const MISSES: f32 = 0.05;
+/// Its link is, if a transaction waits so many times as long for storage as at best, and so many seconds longer.
+const CONGESTED: (f32, f32) = (3.0, 0.008);
+/// A reason to doubt a verdict counts once it has lasted for so many reports, so that a stall starts no trial.
+const LASTING: u32 = 7;
+
+/// A trial is measured from this long after it began, and the time for which the proxies move each session.
+const SETTLING: Duration = Duration::from_millis(200);
+const A_MOVE: Duration = Duration::from_millis(1);
+/// It goes on for up to this long while its rate rises by this factor in each measurement, as caches fill.
+const LONGEST_TRIAL: Duration = Duration::from_secs(5);
+const RISING: f32 = 1.08;
+/// A host's death delays more clients, so it must serve so many times as much as all nodes do. Or else it
+/// must serve as much with shorter waits, and with its workers at most this busy.
+const WORTH_THE_PAUSE: f32 = 1.12;
+const AT_EASE: f32 = 0.7;
+/// A trial that makes less than this share of the rate ends at once.
+const HOPELESS: f32 = 0.5;
+/// A verdict stands for at least this long, in which its load is measured.
+const CALM: Duration = Duration::from_secs(2);
+/// Otherwise it stands for this long, times the square of the winner's lead, and twice as long each time in a row.
+const SHORTEST_REST: Duration = Duration::from_secs(15);
+const LONGEST_REST: Duration = Duration::from_secs(900);
+/// The load has changed if its rate has by the first factor, or a transaction's work or waits by the second.
+const CHANGED: (f32, f32) = (2.5, 1.5);
+/// No trial follows a change of members for this long, while the backlog drains.
+const RECOVERY: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(super) struct Gathering {
+    host: Option<LifeId>,
+    /// The proxies keep connections ready for it, and turn to it unasked when the host is lost.
+    successor: Option<LifeId>,
+    /// The whole cluster's flow and the host's, in the last reports.
+    window: VecDeque<[Flow; 2]>,
+    trial: Option<Trial>,
+    verdict: Option<Verdict>,
+    no_trial_until: Instant,
+    /// For how many reports there has been a reason for a trial.
+    doubts: u32,
+    /// The least that a transaction has waited for storage, on this host or just before.
+    least_for_storage: Option<f32>,
+}
+
+struct Trial {
+    /// The host that it would go back to, and what that gave.
+    former: Option<LifeId>,
+    before: Flow,
+    measured_from: Instant,
+    best: Option<Flow>,
+}
+
+struct Verdict {
+    at: Instant,
+    /// How many trials in a row have been undone, for one load.
+    failures: u32,
+    winner: Flow,
+    loser: Flow,
+}
+
+impl Flow {
+    fn lead_over(&self, other: &Self) -> f32 {
+        self.transactions / other.transactions.max(1.0)
+    }
+
+    fn waits_less_than(&self, other: &Self) -> bool {
+        self.each(self.waits) < other.each(other.waits)
+    }
+
+    fn is_congested(&self, least: f32) -> bool {
+        self.each(self.for_storage) > (CONGESTED.0 * least).max(least + CONGESTED.1)
+    }
+}
+
+impl Verdict {
+    fn end(&self) -> Instant {
+        let lead = self.winner.lead_over(&self.loser).clamp(1.0, 8.0);
+        let rest =
+            SHORTEST_REST.mul_f32(lead * lead) * (1 << self.failures.saturating_sub(1).min(6));
+        self.at + rest.min(LONGEST_REST)
+    }
+
+    fn holds_for(&self, now: Instant, flow: &Flow) -> bool {
+        let Self { winner, loser, .. } = self;
+        let is_near = |one: f32, other: f32, by: f32| one.max(other) <= by * one.min(other);
+        let longest_wait = winner.each(winner.waits).max(loser.each(loser.waits));
+        // What a trial had to beat may have been a load's first moments, before its queues had formed.
+        let was_wrong = self.failures > 0 && loser.lead_over(winner) > WORTH_THE_PAUSE * RISING;
+        now < self.end()
+            && !was_wrong
+            && is_near(flow.transactions, winner.transactions, CHANGED.0)
+            && is_near(flow.each(flow.work), winner.each(winner.work), CHANGED.1)
+            && flow.each(flow.waits) <= CHANGED.1 * longest_wait
+    }
+}
+
+fn report_of(reports: &Reports, life: Option<LifeId>) -> Option<Report> {
+    reports.iter().find(|it| Some(it.0) == life && it.1.workers > 0).map(|it| it.1)
+}
+
+/// One of the largest nodes, that is not far from storage and has much in its cache. The oldest is preferred,
+/// since it also hands out sequences' values.
+fn best_host(reports: &Reports, but: Option<LifeId>) -> Option<LifeId> {
+    let others = reports.iter().filter(|it| Some(it.0) != but && it.1.workers > 0);
+    let active = others.clone().map(|it| it.1.flow).filter(|it| it.transactions > 0.0);
+    let least = active.map(|it| it.each(it.for_storage)).reduce(f32::min).unwrap_or_default();
+    let near = others.filter(|it| !it.1.flow.is_congested(least));
+    let workers = near.clone().map(|it| it.1.workers).max()?;
+    let largest = near.filter(|it| it.1.workers == workers);
+    oldest_that_is_close(largest.map(|(life, it)| (*life, it.crowd.cached_blocks as f32)))
+}
+
+impl Gathering {
+    pub fn new(hosts: Vec<LifeId>) -> Self {
+        Self { host: hosts.first().copied(), successor: hosts.get(1).copied(), ..Self::default() }
+    }
+
+    /// What was measured on other nodes says little.
+    pub fn note_new_members(&mut self, now: Instant) {
+        let (host, successor) = (self.host, self.successor);
+        *self = Self { host, successor, no_trial_until: now + RECOVERY, ..Self::default() };
+    }
+
+    /// Returns the host and its successor, or nobody.
+    pub fn step(&mut self, now: Instant, reports: &Reports) -> Vec<LifeId> {
+        if self.host.is_some() && report_of(reports, self.host).is_none() {
+            self.host = self.successor.take().filter(|&it| report_of(reports, Some(it)).is_some());
+            self.note_new_members(now);
+        }
+        let sessions = reports.iter().map(|it| it.1.sessions).sum::<u32>();
+        if sessions > MOST_SESSIONS {
+            *self = Self::default();
+        } else if let Some([all, own]) = self.measure(now, reports) {
+            let host = report_of(reports, self.host);
+            let is_full = host.is_some_and(|it| self.is_full(own, it));
+            let is_at_ease =
+                !is_full && host.is_some_and(|it| own.work < AT_EASE * it.workers as f32);
+            match self.trial.take() {
+                Some(trial) => self.judge(now, trial, all, is_full, is_at_ease),
+                None => self.consider(now, reports, all, is_full, sessions),
+            }
+        }
+        let is_fit =
+            |it: &LifeId| Some(*it) != self.host && report_of(reports, Some(*it)).is_some();
+        self.successor = self.successor.filter(is_fit).or_else(|| best_host(reports, self.host));
+        self.successor.take_if(|_| self.host.is_none());
+        self.host.into_iter().chain(self.successor).collect()
+    }
+
+    fn measure(&mut self, now: Instant, reports: &Reports) -> Option<[Flow; 2]> {
+        let all = Flow::of_all(reports);
+        if self.trial.as_ref().map_or(all.transactions == 0.0, |it| now < it.measured_from) {
+            self.window.clear();
+            return None;
+        }
+        self.window.push_back([all, report_of(reports, self.host).unwrap_or_default().flow]);
+        let mean = |at: usize| Flow::sum(self.window.iter().map(|it| it[at]), 1.0 / WINDOW as f32);
+        let means = (self.window.len() == WINDOW).then(|| [mean(0), mean(1)])?;
+        self.window.pop_front();
+        Some(means)
+    }
+
+    fn is_full(&mut self, flow: Flow, host: Report) -> bool {
+        if flow.waits < LEAST_WAITING {
+            return false;
+        }
+        let latest = flow.each(flow.for_storage);
+        let least =
+            *self.least_for_storage.insert(self.least_for_storage.unwrap_or(latest).min(latest));
+        flow.work > BUSY * host.workers as f32
+            || flow.each(flow.misses) > MISSES
+            || flow.is_congested(least)
+    }
+
+    fn consider(
+        &mut self,
+        now: Instant,
+        reports: &Reports,
+        all: Flow,
+        is_full: bool,
+        sessions: u32,
+    ) {
+        if let Some(verdict) = self.verdict.as_mut().filter(|it| now < it.at + CALM) {
+            return verdict.winner = all;
+        }
+        let is_settled = self.verdict.as_ref().is_some_and(|it| it.holds_for(now, &all));
+        let other = match self.host {
+            _ if is_settled || now < self.no_trial_until => None,
+            Some(_) => is_full.then_some(None),
+            None => Self::host_worth_a_trial(reports, all).map(Some),
+        };
+        self.doubts = if other.is_some() { self.doubts + 1 } else { 0 };
+        let is_first = self.host.is_none() && self.verdict.is_none();
+        if let Some(host) = other.filter(|_| is_first || self.doubts >= LASTING) {
+            match host {
+                Some(_) => rare!("placement: a host is tried"),
+                None => rare!("placement: a full host lets its sessions go"),
+            }
+            let former = std::mem::replace(&mut self.host, host);
+            let measured_from = now + SETTLING + A_MOVE * sessions;
+            self.trial = Some(Trial { former, before: all, measured_from, best: None });
+            self.least_for_storage = Some(all.each(all.for_storage));
+            self.doubts = 0;
+        }
+    }
+
+    fn host_worth_a_trial(reports: &Reports, all: Flow) -> Option<LifeId> {
+        let host = best_host(reports, None).filter(|_| reports.len() > 1)?;
+        let sharing = all.from_afar / all.waits;
+        let work_left = all.work * (1.0 - sharing).max(0.25);
+        (all.from_afar >= LEAST_WAITING
+            && sharing > SHARING
+            && work_left < TOO_MUCH_WORK * report_of(reports, Some(host))?.workers as f32
+            && all.misses <= TOO_MANY_MISSES * all.received)
+            .then_some(host)
+    }
+
+    fn judge(&mut self, now: Instant, trial: Trial, all: Flow, is_full: bool, is_at_ease: bool) {
+        let Trial { former, before, measured_from, best } = trial;
+        self.window.clear();
+        let has_room = self.host.is_some() && !is_full;
+        let has_won = match self.host {
+            // One that is at ease can only have been sent less.
+            Some(_) => {
+                all.lead_over(&before) > WORTH_THE_PAUSE
+                    || is_at_ease && all.waits_less_than(&before)
+            }
+            None => before.lead_over(&all) < WORTH_THE_PAUSE,
+        };
+        if has_won {
+            return self.conclude(now, all, before, false);
+        }
+        let is_rising = match best {
+            None => has_room || all.lead_over(&before) > HOPELESS,
+            Some(best) => all.lead_over(&best) > RISING,
+        };
+        // It has yet to show what it can do.
+        let is_fetching = self.host.is_some() && all.from_afar > SHARING * all.waits;
+        if (is_rising || is_fetching && (has_room || all.lead_over(&before) > HOPELESS))
+            && now < measured_from + LONGEST_TRIAL
+        {
+            return self.trial = Some(Trial { best: Some(all), ..trial });
+        }
+        self.host = former;
+        let best = best.filter(|it| it.transactions > all.transactions).unwrap_or(all);
+        self.conclude(now, before, best, true);
+    }
+
+    fn conclude(&mut self, now: Instant, winner: Flow, loser: Flow, is_undone: bool) {
+        let earlier =
+            self.verdict.as_ref().filter(|it| now >= it.end()).map_or(0, |it| it.failures);
+        let failures = if is_undone { earlier + 1 } else { 0 };
+        self.verdict = Some(Verdict { at: now, failures, winner, loser });
+        let (host, lead) = (self.host.map(|it| it.0), winner.lead_over(&loser));
+        tracing::info!(?host, is_undone, lead, "a trial of where sessions run has ended");
+    }
+}
