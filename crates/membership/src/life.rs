@@ -22,6 +22,7 @@ use tokio::sync::{Notify, watch};
 use crate::EndReason;
 use crate::link::{Keeper, Link};
 use crate::membership::Shared;
+use crate::pace::{CONGESTED, Congestion};
 use crate::protocol::Event;
 
 /// Names the handler of a message. All channels to one member share one order.
@@ -59,6 +60,7 @@ pub struct Life {
     control: Storage,
     database: u64,
     circle: RwLock<Circle>,
+    congestion: Mutex<Congestion>,
     /// The last view whose handlers have run.
     adopted: watch::Sender<ViewNumber>,
     handlers: Mutex<Option<Handlers>>,
@@ -82,6 +84,7 @@ impl Life {
             control: storage.clone(),
             database: storage.database(),
             circle: RwLock::new(Circle { view, links: HashMap::default() }),
+            congestion: Mutex::default(),
             adopted: watch::Sender::default(),
             handlers: Mutex::new(Some(Handlers::default())),
             log_test_wanted: Notify::new(),
@@ -119,6 +122,11 @@ impl Life {
     /// How long a member may be silent before it is suspected.
     pub fn silence(&self) -> std::time::Duration {
         self.shared.config.timing.silence
+    }
+
+    /// Whether this node's packets stand in a queue, or would without a long pace.
+    pub fn is_congested(&self) -> bool {
+        self.storage.pace().get() >= CONGESTED
     }
 
     /// It is closed when the life ends.
@@ -328,6 +336,12 @@ impl Life {
         }
     }
 
+    pub(crate) fn revise_pace(&self, learn: impl FnOnce(&mut Congestion)) {
+        let mut congestion = self.congestion.lock();
+        learn(&mut congestion);
+        self.storage.pace().set(congestion.pace());
+    }
+
     pub(crate) fn test_log(&self) {
         self.log_test_wanted.notify_waiters();
     }
@@ -380,6 +394,7 @@ impl Life {
             circle.links.retain(|&life, _| !view.fences(life));
             circle.view = view.clone();
         }
+        self.revise_pace(|congestion| congestion.retain(|life| view.has(life)));
         for peer in view.members.iter().filter(|m| m.life > known && m.life != self.id()) {
             let link = self.link(peer.life).expect("a member is not fenced");
             let (life, peer, handlers) = (self.clone(), peer.clone(), on_message.clone());

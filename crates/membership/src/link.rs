@@ -6,7 +6,8 @@
 //! number (4, little-endian), the news of its sender's vector clock, and its body. From level 3 on, the channel
 //! has the bit 64, and the sender's time (8) comes before the news.
 //! An acknowledgement is the byte 255 and the count (8).
-//! A probe is the byte 254 and its sender's clock (8), which come back after the byte 253.
+//! A probe is the byte 254 and its sender's clock (8), which come back after the byte 253. Neither waits
+//! for the pace, which their round trips decide.
 //!
 //! A broken connection alone says nothing of the other member. The link counts as closed only once
 //! a new connection has failed too, which takes one round trip if the process is dead.
@@ -26,7 +27,7 @@ use serde::Serialize;
 use tokio::sync::Notify;
 
 use crate::life::MessageHandlers;
-use crate::pace::{BUSY_PACE, Pace};
+use crate::pace::BUSY_PACE;
 use crate::port::{Purpose, call, probe};
 use crate::protocol::{Event, LinkState};
 use crate::unacked::Unacked;
@@ -228,6 +229,7 @@ impl Keeper {
     /// Runs until the connection fails.
     async fn converse(&self, Connection { sender, mut receiver, received }: Connection) {
         sender.set_busy_pace(BUSY_PACE);
+        sender.set_pace(self.life.storage().pace().clone());
         if self.link.resume(&sender, received) {
             if received > 0 {
                 rare!("membership-link-resumed");
@@ -243,7 +245,7 @@ impl Keeper {
     }
 
     async fn receive(&self, receiver: &mut Receiver, sender: &Sender) -> WireError {
-        let (mut adopted, mut unacknowledged, mut pace) = (ViewNumber(0), 0, Pace::default());
+        let (mut adopted, mut unacknowledged) = (ViewNumber(0), 0);
         loop {
             self.mute_periods.set(Some(0));
             let frame = match receiver.recv_encoded().await {
@@ -254,10 +256,11 @@ impl Keeper {
                 && let Ok(number) = number.try_into().map(u64::from_le_bytes)
             {
                 match kind {
-                    PROBE => sender.send(&(ECHO, number.to_le_bytes())),
+                    PROBE => sender.send_at_once(&(ECHO, number.to_le_bytes())),
                     ECHO => {
                         self.awaits_echo.set(false);
-                        sender.set_pace(pace.after(Instant::from_nanos(number).elapsed()));
+                        let round_trip = Instant::from_nanos(number).elapsed();
+                        self.life.revise_pace(|it| it.hear(self.peer.life, round_trip));
                     }
                     _ => {
                         self.link.outgoing.lock().unacked.acknowledge(number);
@@ -316,7 +319,7 @@ impl Keeper {
         let timing = self.life.shared().config.timing;
         loop {
             self.acknowledge(sender);
-            sender.send(&(PROBE, baton_host::now().as_nanos().to_le_bytes()));
+            sender.send_at_once(&(PROBE, baton_host::now().as_nanos().to_le_bytes()));
             self.awaits_echo.set(true);
             for _ in 0..2 {
                 baton_host::sleep(timing.silence / 2).await;
@@ -349,7 +352,7 @@ impl Keeper {
     }
 
     fn acknowledge(&self, sender: &Sender) {
-        sender.send(&(ACKNOWLEDGEMENT, self.delivered.get().to_le_bytes()));
+        sender.send_at_once(&(ACKNOWLEDGEMENT, self.delivered.get().to_le_bytes()));
     }
 
     fn report(&self, state: LinkState) {

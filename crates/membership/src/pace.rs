@@ -1,31 +1,99 @@
-//! How long a link's messages may wait for company.
+//! How long a node's messages wait for company, without I/O.
 //!
-//! The more members there are, the fewer messages share a packet, and a network that is short of
-//! packets a second shows it by long round trips. Then a wait of a part of one costs little, and
-//! shortens the queues by more. On a quick link, messages wait only while their worker is busy.
+//! A network that is short of packets a second queues them, and all of a node's round trips stand in that
+//! one queue. Left alone, messages share packets only once the queue is long. So the node looks for a
+//! standing queue, and spaces its writes to peers and to storage until little of that is left
+//! (journal/pace-by-congestion.md). On a quick network, messages wait only while their worker is busy.
+//!
+//! As in LEDBAT (RFC 6817), a queue is what a round trip takes beyond the link's least, so distance is none.
+//! As in CoDel (RFC 8289), it stands only if it outlasts a look, so a stall is none.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use baton_model::LifeId;
 
 /// A busy worker leaves this long between its writes to one link. More would slow the transactions
 /// that queue for a hot row (journal/processor-time.md).
 pub(crate) const BUSY_PACE: Duration = Duration::from_micros(600);
 /// Timers can do no less.
 const SHORTEST: Duration = Duration::from_millis(1);
-const LONGEST: Duration = Duration::from_millis(2);
-/// The pace is the round trip divided by this. It lengthens the round trip too, but by less than
-/// would keep it going.
-const SHARE: u32 = 4;
+const LONGEST: Duration = Duration::from_millis(10);
+/// A link that needs this pace is full.
+pub(crate) const CONGESTED: Duration = Duration::from_millis(5);
+/// A shorter queue is not worth a wait.
+const HARMLESS: Duration = Duration::from_millis(2);
+/// The pace rises to this many times the queue. So where it can't shorten the queue, it adds only so much.
+const GAIN: u32 = 3;
+/// A round of probes closes one part in so many of the gap. A pace that works removes its own reason, so it
+/// falls slowly.
+const RISE: u32 = 2;
+const FALL: u32 = 16;
+/// A link's least round trip is that of the last one or two spans of this many probes, which take minutes.
+const SPAN: u32 = 1000;
 
-/// A running average of a link's round trips.
 #[derive(Default)]
-pub(crate) struct Pace(Duration);
+pub(crate) struct Congestion {
+    links: BTreeMap<LifeId, RoundTrips>,
+    pace: Duration,
+}
 
-impl Pace {
-    /// Takes in one more round trip, and returns the pace to keep.
-    pub fn after(&mut self, round_trip: Duration) -> Duration {
-        // One stall must not count as congestion.
-        self.0 = (self.0 * 3 + round_trip.min(LONGEST * SHARE * 3 / 2)) / 4;
-        Some(self.0 / SHARE).filter(|&pace| pace >= SHORTEST).unwrap_or_default().min(LONGEST)
+struct RoundTrips {
+    /// The older first, in both.
+    last: [Duration; 2],
+    least: [Duration; 2],
+    count: u32,
+}
+
+impl RoundTrips {
+    fn new(first: Duration) -> Self {
+        Self { last: [first; 2], least: [first; 2], count: 0 }
+    }
+
+    fn add(&mut self, round_trip: Duration) {
+        self.count = (self.count + 1) % SPAN;
+        self.last = [self.last[1], round_trip];
+        self.least = match self.least {
+            [_, newer] if self.count == 0 => [newer, round_trip],
+            [older, newer] => [older, newer.min(round_trip)],
+        };
+    }
+
+    fn standing_queue(&self) -> Duration {
+        self.last[0].min(self.last[1]).saturating_sub(self.least[0].min(self.least[1]))
+    }
+}
+
+impl Congestion {
+    /// Takes in the round trip of a probe that waited for no pace.
+    pub fn hear(&mut self, peer: LifeId, round_trip: Duration) {
+        self.links.entry(peer).or_insert(RoundTrips::new(round_trip)).add(round_trip);
+        let mut queues = Vec::from_iter(self.links.values().map(RoundTrips::standing_queue));
+        queues.sort_unstable();
+        // The node's own queue shows on most of its links, and another's on only one.
+        let (queue, links) = (queues[(queues.len() - 1) / 2], queues.len() as u32);
+        let wanted = if queue < HARMLESS { Duration::ZERO } else { LONGEST.min(queue * GAIN) };
+        if wanted > self.pace {
+            self.pace += (wanted - self.pace) / (RISE * links);
+        } else {
+            self.pace -= (self.pace - wanted) / (FALL * links);
+        }
+    }
+
+    /// Forgets the links that are gone. With the last one goes all news of the queue.
+    pub fn retain(&mut self, is_member: impl Fn(LifeId) -> bool) {
+        self.links.retain(|&peer, _| is_member(peer));
+        if self.links.is_empty() {
+            self.pace = Duration::ZERO;
+        }
+    }
+
+    pub fn pace(&self) -> Duration {
+        if self.pace < SHORTEST || baton_host::planted!("pace-ignores-congestion") {
+            Duration::ZERO
+        } else {
+            self.pace
+        }
     }
 }
 
@@ -33,11 +101,49 @@ impl Pace {
 mod tests {
     use super::*;
 
+    /// The pace in milliseconds after so many rounds of probes with these round trips.
+    fn after(congestion: &mut Congestion, rounds: u32, millis: &[u64]) -> u128 {
+        for (peer, &millis) in (0..rounds).flat_map(|_| (1..).zip(millis)) {
+            congestion.hear(LifeId(peer), Duration::from_millis(millis));
+        }
+        congestion.pace().as_millis()
+    }
+
     #[test]
-    fn only_lasting_congestion_sets_a_pace() {
-        let mut pace = Pace::default();
-        let paces = [1, 1, 900, 1, 20, 20, 20, 20, 1, 1, 1, 1]
-            .map(|millis| pace.after(Duration::from_millis(millis)).as_millis());
-        assert_eq!(paces, [0, 0, 0, 0, 1, 1, 2, 2, 1, 1, 1, 0]);
+    fn a_standing_queue_sets_a_pace_within_a_second_and_that_outlasts_it() {
+        for links in [1, 2, 15] {
+            let (it, free, full) = (&mut Congestion::default(), vec![2; links], vec![30; links]);
+            assert_eq!(after(it, 4, &free), 0);
+            assert!(after(it, 4, &full) >= 6);
+            assert_eq!(after(it, 40, &full), LONGEST.as_millis() - 1);
+            assert!(after(it, 4, &free) >= 6);
+            assert_eq!(after(it, 60, &free), 0);
+        }
+    }
+
+    #[test]
+    fn distance_a_stall_and_another_nodes_queue_set_none() {
+        let it = &mut Congestion::default();
+        assert_eq!(after(it, 8, &[40, 40, 40, 40]), 0);
+        assert_eq!(after(it, 1, &[900, 900, 900, 900]), 0);
+        assert_eq!(after(it, 8, &[40, 40, 40, 40]), 0);
+        assert_eq!(after(it, 8, &[90, 90, 40, 40]), 0);
+    }
+
+    #[test]
+    fn a_longer_route_is_taken_for_distance_in_the_end() {
+        let it = &mut Congestion::default();
+        after(it, 1, &[1]);
+        assert!(after(it, SPAN, &[30]) > 0);
+        assert_eq!(after(it, SPAN + 60, &[30]), 0);
+    }
+
+    #[test]
+    fn a_node_that_is_left_alone_keeps_no_pace() {
+        let it = &mut Congestion::default();
+        after(it, 1, &[1]);
+        assert!(after(it, 8, &[30]) > 0);
+        it.retain(|_| false);
+        assert_eq!(it.pace(), Duration::ZERO);
     }
 }

@@ -174,6 +174,11 @@ impl Machine {
         world::with(|world| world.send_keepalives(self));
     }
 
+    /// Has it send at most so many writes and datagrams a second. The rest queue, as on a virtual machine.
+    pub fn cap_packets(self, per_second: Option<u32>) {
+        world::with(|world| world.network.cap_packets(self, per_second));
+    }
+
     /// What this machine sends to `other`.
     pub fn link_to(self, other: Self) -> Link {
         Link { from: self, to: other }

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Notify;
 
+use crate::Pace;
 use crate::frame::{Guard, KEPT_SIZE, encode};
 
 /// Messages go out in the order of the calls. They are dropped once the connection has closed, which
@@ -25,6 +26,7 @@ struct Shared {
     stream: TcpStream,
     outbox: Mutex<Outbox>,
     written: Notify,
+    hurried: Notify,
     received: AtomicU64,
     kept_size: AtomicUsize,
 }
@@ -41,8 +43,10 @@ struct Outbox {
     flushes: u64,
     closed: bool,
     /// The least time from one write to the next.
-    pace: Duration,
-    /// The same, for a worker that has other things to do.
+    pace: Option<Pace>,
+    /// Something in `waiting` must not wait for the pace.
+    is_hurried: bool,
+    /// Like the pace, for a worker that has other things to do.
     busy_pace: Duration,
     last_write: Instant,
 }
@@ -57,7 +61,8 @@ impl Sender {
             backlog: 0,
             flushes: 0,
             closed: false,
-            pace: Duration::ZERO,
+            pace: None,
+            is_hurried: false,
             busy_pace: Duration::ZERO,
             last_write: Instant::default(),
         };
@@ -65,6 +70,7 @@ impl Sender {
             stream,
             outbox: Mutex::new(outbox),
             written: Notify::new(),
+            hurried: Notify::new(),
             received: AtomicU64::new(0),
             kept_size: AtomicUsize::new(KEPT_SIZE),
         }))
@@ -78,6 +84,15 @@ impl Sender {
     /// Like [`Self::send`], for a message that [`crate::encode`] has encoded.
     pub fn send_encoded(&self, message: &[u8]) {
         self.append(|out| out.extend_from_slice(message));
+    }
+
+    /// Like [`Self::send`], but it doesn't wait for the pace, and takes the earlier messages along.
+    pub fn send_at_once(&self, message: &(impl Serialize + ?Sized)) {
+        self.send(message);
+        let mut outbox = self.0.outbox.lock();
+        outbox.is_hurried = !outbox.waiting.is_empty();
+        drop(outbox);
+        self.0.hurried.notify_waiters();
     }
 
     /// The bytes that the operating system has not yet taken.
@@ -97,9 +112,9 @@ impl Sender {
 
     /// Has messages that follow a write within `pace` wait for the rest of it, and go together. It
     /// does nothing within one machine, where no network is spared by it.
-    pub fn set_pace(&self, pace: Duration) {
+    pub fn set_pace(&self, pace: impl Into<Pace>) {
         if self.crosses_a_network() {
-            self.0.outbox.lock().pace = pace;
+            self.0.outbox.lock().pace = Some(pace.into());
         }
     }
 
@@ -184,10 +199,12 @@ impl Sender {
             if self.write(&batch).await.is_err() {
                 return self.close();
             }
-            let pace = self.0.outbox.lock().pace;
+            let pace = self.0.outbox.lock().pace.as_ref().map_or(Duration::ZERO, Pace::get);
             if !pace.is_zero() {
                 baton_host::rare!("wire-write-is-paced");
-                baton_host::sleep(pace).await;
+                let is_hurried = || self.0.outbox.lock().is_hurried;
+                let hurried = baton_host::until_true(&self.0.hurried, is_hurried);
+                let _or_due = baton_host::timeout(pace, hurried).await;
             }
         }
     }
@@ -203,7 +220,7 @@ impl Sender {
         let has_more = !outbox.waiting.is_empty();
         if has_more {
             std::mem::swap(batch, &mut outbox.waiting);
-            outbox.last_write = baton_host::now();
+            (outbox.last_write, outbox.is_hurried) = (baton_host::now(), false);
         } else {
             outbox.spare = Some(std::mem::take(batch));
         }

@@ -27,14 +27,14 @@ use crate::checks::{Checker, LONGEST_STALL, Verdict, require};
 use crate::cluster::Cluster;
 use crate::history::{Attempt, AttemptId, Ending, FinalState, Outcome, Register, Row};
 use crate::scenario::Weather;
-use connection::{Connection, Protocol, Replies};
+use connection::Replies;
 use impatience::Impatience;
 use program::Author;
 use session::number;
 use statement::{SCHEMA, SCRATCH, TABLES};
 
 pub use connection::PASSWORD;
-pub use connection::{Failure, Query};
+pub use connection::{Connection, Failure, Protocol, Query, cancel};
 pub use cost::run_counted;
 pub(crate) use full_disks::fill_and_free_disks;
 pub(crate) use impatience::stop_long_transactions;

@@ -6,6 +6,8 @@ mod udp;
 
 use std::time::Duration;
 
+use baton_host::Instant;
+
 use crate::config::Delay;
 use crate::machine::Machine;
 use crate::timeline::Event;
@@ -24,10 +26,20 @@ const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct Network {
     links: Vec<Vec<LinkState>>,
+    /// One for each machine.
+    uplinks: Vec<Uplink>,
     ends: Vec<tcp::End>,
     listeners: Ports<EndId>,
     udp_sockets: Ports<Datagram>,
     held_datagrams: Vec<Datagram>,
+}
+
+/// The one queue in which all of a machine's packets wait.
+#[derive(Clone, Copy, Default)]
+struct Uplink {
+    /// The time from one packet to the next.
+    gap: Duration,
+    free_at: Instant,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -53,8 +65,14 @@ enum Flow {
 impl Network {
     pub fn add_machine(&mut self) {
         let machines = self.links.len() + 1;
+        self.uplinks.push(Uplink::default());
         self.links.push(Vec::new());
         self.links.iter_mut().for_each(|row| row.resize(machines, LinkState::default()));
+    }
+
+    pub fn cap_packets(&mut self, machine: Machine, per_second: Option<u32>) {
+        let gap = per_second.map(|count| Duration::from_secs(1) / count);
+        self.uplinks[machine.0].gap = gap.unwrap_or_default();
     }
 
     fn link(&mut self, link: Link) -> &mut LinkState {
@@ -137,6 +155,7 @@ impl Link {
 pub fn heal_network() {
     world::with(|world| {
         world.network.links.iter_mut().for_each(|row| row.fill(LinkState::default()));
+        world.network.uplinks.iter_mut().for_each(|uplink| uplink.gap = Duration::ZERO);
         world.retry_blocked_traffic();
     });
 }
@@ -147,7 +166,11 @@ impl World {
     }
 
     fn transit_time(&mut self, link: Link) -> Duration {
-        self.network.link(link).delay.unwrap_or(self.config.network_delay).draw(&mut self.rng)
+        let uplink = &mut self.network.uplinks[link.from.0];
+        let leaves = uplink.free_at.max(self.now);
+        uplink.free_at = leaves + uplink.gap;
+        let delay = self.network.link(link).delay.unwrap_or(self.config.network_delay);
+        (leaves - self.now) + delay.draw(&mut self.rng)
     }
 
     pub fn retry_blocked_traffic(&mut self) {

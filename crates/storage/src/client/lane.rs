@@ -13,7 +13,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use baton_host::{Instant, until, until_true};
-use baton_wire::{Receiver, Sender};
+use baton_wire::{Pace, Receiver, Sender};
 use futures::future::{Either, select};
 use futures::{FutureExt, select_biased};
 use parking_lot::Mutex;
@@ -62,6 +62,7 @@ struct Shared {
 #[derive(Default)]
 struct Calls {
     sender: Option<Sender>,
+    pace: Option<Pace>,
     last_id: u64,
     /// The connection has been sent the requests up to this one.
     sent: u64,
@@ -131,6 +132,13 @@ impl Lane {
             calls.unanswered.insert(id, call);
         }
         Call { lane: Some(self.0.clone()), id, reply }
+    }
+
+    /// Has this connection and all later ones keep a pace.
+    pub fn set_pace(&self, pace: &Pace) {
+        let mut calls = self.0.calls.lock();
+        calls.sender.iter().for_each(|sender| sender.set_pace(pace.clone()));
+        calls.pace = Some(pace.clone());
     }
 
     /// Sends a message that has no answer, if the connection is up.
@@ -312,6 +320,7 @@ impl Driver {
             sender.send(&<ToServer>::Vouch(known.voucher()));
             sender.send(&<ToServer>::Join(known.joiner.clone()));
         }
+        calls.pace.iter().for_each(|pace| sender.set_pace(pace.clone()));
         (calls.sender, calls.sent) = (Some(sender.clone()), 0);
     }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use baton_host::{Instant, Sleep, planted, rare};
 use baton_model::BlockId;
+use baton_wire::Pace;
 use futures::FutureExt;
 use smallvec::SmallVec;
 
@@ -51,6 +52,11 @@ impl Fan {
         let open = |seat| Arc::new(Lane::open(worker, link, Peer::Mirror(seat), purpose));
         let lanes = (0..MAX_MIRRORS).map(open).collect();
         Self(Arc::new(Seated { link: link.clone(), lanes, team: None }))
+    }
+
+    pub fn keeping(self, pace: &Pace) -> Self {
+        self.lanes().iter().for_each(|lane| lane.set_pace(pace));
+        self
     }
 
     pub fn of_team(link: &Arc<Link>, team: Arc<KnownTeam>, lanes: Lanes) -> Self {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use baton_host::rare;
 use baton_model::BlockId;
+use baton_wire::Pace;
 use futures::future::try_join_all;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -27,6 +28,7 @@ pub struct Servers {
     workers: Option<Range<usize>>,
     purpose: Purpose,
     is_paced: bool,
+    pace: Option<Pace>,
     opened: Mutex<Opened>,
 }
 
@@ -43,7 +45,14 @@ impl Servers {
     /// The answers are read on `worker`, or else on the thread that first needs the lane.
     pub fn new(worker: Option<usize>, link: &Arc<Link>, purpose: Purpose) -> Self {
         let workers = worker.map(|worker| worker..worker + 1);
-        Self { link: link.clone(), workers, purpose, is_paced: false, opened: Mutex::default() }
+        Self {
+            link: link.clone(),
+            workers,
+            purpose,
+            is_paced: false,
+            pace: None,
+            opened: Mutex::default(),
+        }
     }
 
     /// Has each server's answers read on one of these workers instead.
@@ -54,6 +63,10 @@ impl Servers {
     /// For requests that no client waits for. They gather for a while, and then leave together.
     pub fn paced(self) -> Self {
         Self { is_paced: true, ..self }
+    }
+
+    pub fn keeping(self, pace: &Pace) -> Self {
+        Self { pace: Some(pace.clone()), ..self }
     }
 
     /// Asks one server of the map, once.
@@ -117,6 +130,7 @@ impl Servers {
                 self.workers.as_ref().map(|all| all.start + usize::from(server.0) % all.len());
             let peer = Peer::Blocks { server: known.clone(), is_paced: self.is_paced };
             let lane = Lane::open(worker, &self.link, peer, self.purpose);
+            self.pace.iter().for_each(|pace| lane.set_pace(pace));
             is_closed.then(|| lane.close());
             Arc::new(lane)
         };

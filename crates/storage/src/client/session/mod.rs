@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use baton_host::{Instant, until_true};
 use baton_model::{Level, LifeId, Lsn};
+use baton_wire::Pace;
 use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -51,6 +52,7 @@ struct Fans {
     link: Arc<Link>,
     life: LifeId,
     block_size: usize,
+    pace: Pace,
     ticks: Vec<Clock>,
     reads: Vec<Router>,
     shared_reads: Router,
@@ -68,8 +70,14 @@ impl Session {
         let on_each = |purpose| (0..=last_worker).map(move |worker| on(worker, purpose));
         let block_size = link.known().block_size;
         link.known().decree.view.member(life).inspect(|member| link.chart.set_slot(member.slot));
-        let router = |worker| Router::open(Some(worker), link, Purpose::Bulk(life));
-        let ticks = on_each(Purpose::Commits(life)).map(Clock::new).collect();
+        // Recovery keeps no pace, since others wait for it, and writes have a longer one of their own.
+        let pace = Pace::default();
+        let router = |worker| Router {
+            root: on(worker, Purpose::Bulk(life)).keeping(&pace),
+            servers: Servers::new(Some(worker), link, Purpose::Bulk(life)).keeping(&pace),
+        };
+        let ticks =
+            on_each(Purpose::Commits(life)).map(|fan| Clock::new(fan.keeping(&pace))).collect();
         let reads = Vec::from_iter((0..=last_worker).map(router));
         let servers = || Servers::new(Some(last_worker), link, Purpose::Bulk(life));
         let fans = Arc::new(Fans {
@@ -79,10 +87,10 @@ impl Session {
             ticks,
             shared_reads: Router {
                 root: reads[last_worker].root.clone(),
-                servers: servers().shared_by(baton_host::workers_for_clients()),
+                servers: servers().shared_by(baton_host::workers_for_clients()).keeping(&pace),
             },
             reads,
-            appends: on(0, Purpose::Commits(life)),
+            appends: on(0, Purpose::Commits(life)).keeping(&pace),
             writes: Router {
                 root: on(last_worker, Purpose::Bulk(life)),
                 servers: servers().paced(),
@@ -90,6 +98,7 @@ impl Session {
             write_window: Semaphore::new(WRITES_IN_FLIGHT * MAX_WRITE),
             recovery: on(last_worker, Purpose::Bulk(life)),
             findings: Default::default(),
+            pace,
         });
         if link.chart.number() > 0 {
             let (fans, paths) = (Arc::downgrade(&fans), Arc::downgrade(&fans));
@@ -105,6 +114,11 @@ impl Session {
 
     pub fn block_size(&self) -> usize {
         self.0.block_size
+    }
+
+    /// The pace of this life's requests. It is for the caller to set, who can tell a congested link.
+    pub fn pace(&self) -> &Pace {
+        &self.0.pace
     }
 
     /// That of the newest view that storage has shown, at which this life may write.

@@ -1,0 +1,51 @@
+# Pacing by congestion
+
+## The problem
+
+On sixteen machines a transaction took 78 ms, nearly all of it in round trips through links that were short of packets a second. A connection is a queue of its own, so a node that was a little slower fell seconds behind.
+
+`scripts/backlogs` shows that on one machine. Its six one-thread nodes may each send 4,000 packets a second, with round trips of 2 ms and data eight times the caches. Under 0.8.0 a node sent 3,990 a second flat out, and 3,985 at four fifths of that rate, where each packet still queued for 9 ms. Messages shared packets only once a queue had formed, because a link's pace was a quarter of its round trip and stopped at 2 ms.
+
+**The roofline.** A transaction needs 2 packets to its client and about 3 to block servers, which no pace merges, since each of those gets few. If all else were free, 24,000 packets would carry 4,800 a second.
+
+## The design
+
+A node has one pace, since its packets have one queue (`membership/src/pace.rs`).
+
+- **The signal** is the links' probes. They and their echoes skip the pace, so it can't feed on itself, and no message changes its form.
+- **A queue** is the shorter of a link's last two round trips, less its least of the last four to eight minutes. The lower median of the links counts. So distance, one stall and another node's queue set no pace.
+- **The pace** moves towards three times the queue, if that is over 2 ms: by half of the gap in each round of probes upwards, and by a sixteenth downwards. A controller that rose as long as any queue was left would reach 10 ms wherever the delay is not the link's.
+
+## Each option
+
+These are single runs of 5 s on the rig, four side by side on a 32-core AMD EPYC, unless a range is given. Waits are the usual second's p50 and p99 in milliseconds.
+
+| | Flat out | At 1,450 a second | At 2,200 |
+| --- | --- | --- | --- |
+| Before, with [the patient quorum](patient-quorum.md) and one packet for a reply | 1,930 to 1,960 | 128 and 457 | |
+| **Peers, ticks, appends and reads** | **3,370 to 3,490** | **51 and 139 to 152** | **75 and 265** |
+| Without the reads from block servers | 3,280 to 3,290 | 50 and 151 | 78 and 303 |
+| Only peers | 3,190 | 52 and 162 | 88 and 303 |
+
+The rest differ from the third row. None gained more than its noise.
+
+| | Flat out | At 1,450 a second | At 2,200 |
+| --- | --- | --- | --- |
+| Half the pace for ticks and appends | 3,230 | 52 and 153 | 77 and 282 |
+| Six times the queue | 3,330 | 53 and 150 | 85 and 308 |
+| The last round trip alone | 3,330 | 56 and 166 | 87 and 332 |
+| Up to 16 ms | 3,210 | 53 and 153 | 86 and 312 |
+| From a queue of 1 ms, and falling half as fast | 3,350 | 53 and 161 | 80 and 292 |
+
+At 1,450 a second the pace was about 6 ms, and a packet queued for 1.0 ms in place of 7.6.
+
+An earlier trial paced each link at half its whole round trip, up to 10 ms, and made 2,790 where 0.8.0 made 1,780. That would pace a distant link that has no queue. In the same trials, routing by payer gained nothing, and pacing seemed to save nothing at block servers.
+
+## What it costs elsewhere
+
+| | Before | After |
+| --- | --- | --- |
+| The longest wait through a kill, at 1,450 a second | 988 ms | 499 |
+| `--stepwise` flat out, on links with no cap | 1,390 a second | 1,430 |
+
+A probe also waits for both workers. So nodes that are short of processor time keep a pace too, if they are on different machines.
