@@ -256,6 +256,9 @@ impl Statement {
         self.transaction().settle_posts(Some(tree), Some(key)).await?;
         let mut reader = self.reader(sight).await?;
         self.note_read(sight, || Span::point(tree, key));
+        if let Some(value) = self.transaction().posted_row(tree, key, reader.viewpoint.before)? {
+            return Ok(Some(Row { value, committed: None }));
+        }
         loop {
             let leaf = reader.leaf_for(tree, key).await?;
             match reader.row_in(tree, &leaf, key).await {
@@ -484,6 +487,13 @@ impl Statement {
     }
 
     pub async fn lock(&self, tree: Tree, key: &[u8], approach: Approach) -> Result<Found<Locked>> {
+        // A statement that follows a row, or has waited for one, is not after whichever has its key.
+        if !matches!(approach.sight, Sight::MovedAt(_))
+            && let Some(value) = self.transaction().posted_row(tree, key, self.0.step)?
+            && !self.has_waited_for(tree, key)
+        {
+            return Ok(Found::Row(Locked { value, changed: false }));
+        }
         let mut locked = None;
         let decide = |Current { value, huge, changed, lacks_additions, .. }: Current<'_>| {
             locked = Some((Kept::of(value, huge), changed, lacks_additions));

@@ -15,6 +15,8 @@
 //!   the sender's commit would not make them so.
 //! - The sender neither commits nor undoes a post before it has the answer, or the holder is fenced.
 //!
+//! The sender reads and locks a row that it has posted from the post itself, until it changes that row.
+//!
 //! `sender` and `holder` have the two sides, and `deferred` the posts that no statement waits for.
 //! `offer` makes an addition, by a post if it can, and `outlook` says which updates may be additions.
 //! `errands::post_homes` decides which leaves take posts.

@@ -72,6 +72,17 @@ impl Posts {
         self.to(tree).flat_map(Sent::keys).any(|posted| posted == key)
     }
 
+    /// The step and the value of an insert that its holder has made, if no other post has come to its key.
+    fn lone_insert(&self, tree: Tree, key: &[u8]) -> Option<(Step, &Bytes)> {
+        let mut posts =
+            self.to(tree).filter_map(|sent| Some((sent, sent.keys().position(|it| it == key)?)));
+        let (sent, at) = posts.next().filter(|(sent, _)| sent.applied().is_some())?;
+        match (&sent.post.changes[at].1, posts.next()) {
+            (Posted::Insert(value), None) => Some((Step(sent.post.step), value)),
+            _ => None,
+        }
+    }
+
     /// The last post is an addition, and is undone and ended along with its row's others since this step.
     /// So are the two before it with each other, unless a boundary separates them.
     pub(super) fn forget_joined(&mut self, since: u64, boundaries: &Boundaries) {
@@ -168,11 +179,36 @@ impl Transaction {
     /// the holder dies, what the sender then finds there under its ID is the post, and not an earlier row
     /// of the same statement, of which this one would be a duplicate.
     fn is_new_to(&self, tree: Tree, key: &[u8]) -> bool {
-        let (writes, posts) = (self.0.writes.borrow(), self.0.posts.borrow());
-        let is_new = writes.is_small()
-            && !writes.spans.0.iter().any(|span| span.has(tree, key))
-            && !posts.may_have_changed(tree, key);
+        let is_new =
+            self.has_not_visited(tree, key) && !self.0.posts.borrow().may_have_changed(tree, key);
         is_new || planted!("rule-24-own-key-posted-again")
+    }
+
+    /// Whether it has surely made no change to the key's cell, except by a post.
+    fn has_not_visited(&self, tree: Tree, key: &[u8]) -> bool {
+        let writes = self.0.writes.borrow();
+        writes.is_small() && !writes.spans.0.iter().any(|span| span.has(tree, key))
+    }
+
+    /// A row that it has posted before this step, and has not touched since. Nobody else can see or lock
+    /// that, so a read or a lock of it needs no leaf, and would only take that from its home.
+    #[inline]
+    pub(crate) fn posted_row(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        before: Step,
+    ) -> Result<Option<Vec<u8>>> {
+        let posts = self.0.posts.borrow();
+        let Some((step, value)) = posts.lone_insert(tree, key) else { return Ok(None) };
+        let is_as_posted =
+            self.has_not_visited(tree, key) || planted!("rule-24-post-hides-a-later-write");
+        if step >= before || !is_as_posted {
+            return Ok(None);
+        }
+        rare!("post: it answers for its row");
+        self.connection().note_data();
+        self.check_running().map(|()| Some(value.to_vec()))
     }
 
     /// Posts the first of these rows, and those after it that go to the same leaf. Returns how many are

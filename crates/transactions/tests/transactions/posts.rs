@@ -97,6 +97,44 @@ fn a_sender_does_not_queue_behind_those_who_wait_for_its_own_row() {
 }
 
 #[test]
+fn a_sender_reads_and_locks_its_row_without_its_leaf_until_it_changes_it() {
+    catches(&["rule-24-post-hides-a-later-write"], async |cluster| {
+        let Parties { holder, sender, third } = hot_edge(&cluster).await;
+        let by_its_statement = sender.run(async |statement, tree| {
+            assert_eq!(statement.insert(tree, &key(NEW), &row(1)).await, DONE);
+            statement.get(tree, &key(NEW), Sight::Snapshot).await
+        });
+        assert!(matches!(by_its_statement.await, Ok(None)));
+        assert_eq!(sender.insert(NEW + 1, 2).await, DONE);
+
+        sender.hold_link_to(holder.machine);
+        let touch = async {
+            assert_eq!(sender.get(NEW + 1).await, Ok(Some(2)));
+            let locked = sender.lock(NEW + 1, RowLock::Update, Wait::Block).await;
+            assert!(matches!(locked, Ok(Found::Row(it)) if number(&it.value) == 2));
+        };
+        assert!(timeout(millis(20), touch).await.is_ok(), "it has asked for the leaf");
+        baton_simhost::heal_network();
+
+        let savepoint = sender.transaction().savepoint();
+        assert_eq!(sender.insert(NEW + 2, 3).await, DONE);
+        assert_eq!(sender.set(NEW, 5).await, Ok(Found::Row(())));
+        assert_eq!(sender.delete(NEW + 1).await, Ok(Found::Row(())));
+        assert_eq!((sender.get(NEW).await, sender.get(NEW + 1).await), (Ok(Some(5)), Ok(None)));
+        assert!(matches!(
+            sender.lock(NEW + 1, RowLock::KeyShare, Wait::Block).await,
+            Ok(Found::Absent)
+        ));
+        sender.rollback_to(savepoint).await.unwrap();
+        for (at, value) in [(NEW, Some(1)), (NEW + 1, Some(2)), (NEW + 2, None)] {
+            assert_eq!(sender.get(at).await, Ok(value));
+        }
+        sender.commit().await.unwrap();
+        assert!(third.scan().await.unwrap().ends_with(&[(NEW, 1), (NEW + 1, 2)]));
+    });
+}
+
+#[test]
 fn a_run_of_rows_is_posted_up_to_its_first_duplicate() {
     catches(&[], async |cluster| {
         let Parties { holder, sender, .. } = hot_edge(&cluster).await;
