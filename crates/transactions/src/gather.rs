@@ -335,27 +335,23 @@ impl Connection {
 
 impl Statement {
     /// Whether its transaction holds a row that a slow queue waits for.
-    pub fn leads_queue(&self) -> bool {
+    pub(crate) fn leads_queue(&self) -> bool {
         self.transaction().connection().0.leaves.borrow().leads_queue
     }
 
     /// For the leader of a queue, which shares each of its waits: brings the leaves that it is about
     /// to write side by side, and keeps each while the rest come.
-    pub async fn fetch_for_queue(&self, keys: &[(Tree, Vec<u8>)]) {
+    pub(crate) async fn fetch_for_queue(&self, keys: impl Iterator<Item = (Tree, Vec<u8>)>) {
         let connection = self.transaction().connection();
-        let fetch = async |(tree, key): &(Tree, Vec<u8>)| {
-            let known = connection.0.leaves.borrow().likely_leaf(*tree, key);
+        let fetch = async |(tree, key): (Tree, Vec<u8>)| {
+            let known = connection.0.leaves.borrow().likely_leaf(tree, &key);
             let leaf =
-                connection.pin_leaf(*tree, key, known, true, Seniority::FIRST, |_| false).await?;
-            connection.0.leaves.borrow_mut().keep_unless_wanted(*tree, &leaf);
+                connection.pin_leaf(tree, &key, known, true, Seniority::FIRST, |_| false).await?;
+            connection.0.leaves.borrow_mut().keep_unless_wanted(tree, &leaf);
             Ok::<_, crate::Error>(())
         };
-        let is_fetched =
-            |(tree, key): &&(Tree, Vec<u8>)| self.transaction().post_target(*tree, key).is_none();
         // Whatever goes wrong will go wrong again for the real write.
-        drop(
-            connection.interruptible(try_join_all(keys.iter().filter(is_fetched).map(fetch))).await,
-        );
+        drop(connection.interruptible(try_join_all(keys.map(&fetch))).await);
     }
 
     /// Brings the key's leaf to this node. Join several, before the first row lock is taken.

@@ -94,6 +94,8 @@ pub enum Message {
     Notified,
     /// An errand whose receipt is to be encrypted. From level 3.
     ErrandWithEnvelope(u64, Dispatch, Envelope),
+    /// From level 3.
+    EndingOfDeletes(Ending),
 }
 
 /// The questions that await their answers.
@@ -222,6 +224,7 @@ impl NodeState {
                 });
             }
             Ok(Message::Ending(ending)) => self.clean_up_posts(ending),
+            Ok(Message::EndingOfDeletes(ending)) => self.clean_up_deletes(ending),
             Ok(Message::Line(line, place, note)) => self.receive_note(line, place, note),
             Ok(Message::Errand(id, dispatch)) => self.receive_errand(from, id, dispatch, None),
             Ok(Message::ErrandWithEnvelope(id, dispatch, envelope)) => {

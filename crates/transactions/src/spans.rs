@@ -6,6 +6,7 @@
 use std::ops::{Bound, Deref, Range};
 
 use baton_cache::Linger;
+use baton_host::planted;
 use baton_model::{BlockId, Timestamp, heap};
 use baton_tree::{Node, Tree};
 use smallvec::SmallVec;
@@ -74,13 +75,17 @@ impl Span {
         self.tree == tree && *self.start <= *key && self.ends_after(key)
     }
 
+    fn is_point(&self) -> bool {
+        matches!(self.end.as_deref(), Some([key @ .., 0]) if *key == *self.start)
+    }
+
     /// Which of a leaf's entries it covers.
     pub fn entries<B: Deref<Target = [u8]>>(&self, leaf: &Node<B>) -> Range<usize> {
         let found = leaf.search(&self.start);
         let (Ok(first) | Err(first)) = found;
         match self.end.as_deref() {
             // No key lies between one key and its successor.
-            Some([key @ .., 0]) if *key == *self.start => first..first + usize::from(found.is_ok()),
+            Some(_) if self.is_point() => first..first + usize::from(found.is_ok()),
             Some(end) => first..leaf.search(end).unwrap_or_else(|index| index),
             None => first..leaf.len(),
         }
@@ -232,6 +237,14 @@ impl Writes {
             }
         }
         Ok(())
+    }
+
+    /// Whether the transaction has surely written or locked this very row, and has not deleted it.
+    pub fn has_live_row(&self, tree: Tree, key: &[u8]) -> bool {
+        let spans = || self.spans.0.iter().filter(|span| span.has(tree, key));
+        self.is_small()
+            && spans().any(|span| span.is_point() || planted!("neighbour-taken-for-held"))
+            && spans().all(|span| !span.deletes || planted!("deleted-row-taken-for-held"))
     }
 
     pub fn is_small(&self) -> bool {

@@ -319,7 +319,7 @@ impl Statement {
         };
         let (node, mut is_posted) = (transaction.node(), false);
         if let Some(value) = value
-            && let Some(target) = transaction.post_target(tree, key)
+            && let Some(target) = transaction.insert_target(tree, key)
         {
             is_posted =
                 Box::pin(transaction.post_inserts(target, tree, &[(key, value)])).await? == 1;

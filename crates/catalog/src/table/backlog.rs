@@ -11,7 +11,7 @@ use baton_values::{Result, sql_error};
 
 use super::Rows;
 use super::layout::Entry;
-use crate::OrSqlError;
+use crate::{Index, OrSqlError};
 
 #[derive(Clone, Copy)]
 pub(super) enum Upkeep {
@@ -29,21 +29,21 @@ impl<'a> Rows<'a> {
         Self { backlog: Some(backlog), ..self }
     }
 
-    /// Puts off a change if that may save a wait, and says whether it has.
-    pub(super) async fn put_off(&self, at: usize, upkeep: Upkeep, entry: &Entry) -> Result<bool> {
-        let index = &self.table.indexes[at];
-        let Some(Backlog(changes)) = self.backlog.filter(|_| index.takes_any_entry()) else {
-            return Ok(false);
-        };
+    /// Changes an entry in an index that takes any, or puts that off if it may save a wait.
+    pub(super) async fn keep_up(&self, at: usize, upkeep: Upkeep, entry: &Entry) -> Result<()> {
+        let tree = self.table.indexes[at].tree;
         // Changes keep their order, since one row may take the key that another has left.
-        if changes.borrow().is_empty() && !self.statement.lacks_leaf(index.tree, &entry.key) {
-            return Ok(false);
-        }
+        let is_needed = |Backlog(changes): &&Backlog| {
+            !changes.borrow().is_empty() || self.statement.lacks_leaf(tree, &entry.key)
+        };
+        let Some(Backlog(changes)) = self.backlog.filter(is_needed) else {
+            return self.change_entry(at, upkeep, entry).await;
+        };
         changes.borrow_mut().push((at, upkeep, entry.clone()));
         if changes.borrow().len() == LEAVES_AT_ONCE {
             Box::pin(self.clear_backlog()).await?;
         }
-        Ok(true)
+        Ok(())
     }
 
     pub async fn clear_backlog(&self) -> Result<()> {
@@ -53,20 +53,22 @@ impl<'a> Rows<'a> {
         if changes.len() > 1 {
             self.statement.fetch_leaves(keys).await.or_sql()?;
         }
-        for (at, upkeep, Entry { key, value }) in changes {
-            match upkeep {
-                Upkeep::Delete => _ = self.statement.delete(tree(at), &key).await.or_sql()?,
-                Upkeep::Insert => {
-                    if let Inserted::Duplicate(_) = self.claim(tree(at), &key, &value).await? {
-                        let name = &self.table.indexes[at].name;
-                        return Err(sql_error!(
-                            DATA_CORRUPTED,
-                            "index \"{name}\" has a stale entry"
-                        ));
-                    }
-                }
-            }
+        for (at, upkeep, entry) in changes {
+            self.change_entry(at, upkeep, &entry).await?;
         }
         Ok(())
+    }
+
+    async fn change_entry(&self, at: usize, upkeep: Upkeep, entry: &Entry) -> Result<()> {
+        let (Index { tree, name, .. }, Entry { key, value }) = (&self.table.indexes[at], entry);
+        if let Upkeep::Delete = upkeep {
+            return self.statement.delete_entry(*tree, key).await.or_sql();
+        }
+        match self.statement.insert_entry(*tree, key, value).await.or_sql()? {
+            Inserted::Done => Ok(()),
+            Inserted::Duplicate(_) => {
+                Err(sql_error!(DATA_CORRUPTED, "index \"{name}\" has a stale entry"))
+            }
+        }
     }
 }

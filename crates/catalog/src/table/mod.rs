@@ -15,6 +15,7 @@ mod layout;
 mod long;
 mod offline;
 mod scan;
+mod upsert;
 mod verify;
 mod write;
 
@@ -30,8 +31,9 @@ pub use inverted::{Probe, Sought};
 pub use layout::key_prefix;
 pub use offline::EntryEncoder;
 pub use scan::{KeyRange, Scan};
+pub use upsert::Conflict;
 pub use verify::Tally;
-pub use write::{Conflict, Edit, Modified};
+pub use write::{Edit, Modified};
 
 use crate::{Index, OrSqlError, Table};
 

@@ -3,29 +3,16 @@
 //! Defaults, NOT NULL, CHECK and foreign keys are the caller's business. After an error, part of
 //! a row may have been written, so the statement must be rolled back.
 
-use std::sync::Arc;
+use std::pin::pin;
 
-use baton_transactions::{
-    Approach, Change, ComingRange, Direction, Duplicate, Error, Found, Inserted, Sight, Tree,
-};
+use baton_transactions::{Approach, Change, ComingRange, Duplicate, Found, Inserted, Sight, Tree};
 use baton_values::{Result, SqlError, Value, sql_error};
 
 use super::backlog::Upkeep;
 use super::layout::{self, Entry};
-use super::{IndexExpressions, KeyRange, RowKey, Rows, Scan, Wanted, long};
+use super::{IndexExpressions, RowKey, Rows, Wanted, long};
 use crate::error::Failure;
-use crate::{Index, IndexState, Key, OrSqlError, Table};
-
-/// The row that an `INSERT ... ON CONFLICT` ran into. It is not locked.
-#[derive(Clone, Debug)]
-pub struct Conflict {
-    /// Reach it with [`Sight::Occupant`]. If it is gone by then, try the insert again.
-    pub key: RowKey,
-    /// This very statement wrote it.
-    pub already_written: bool,
-    /// Above read committed, it is newer than the snapshot, and the statement must fail.
-    pub after_snapshot: bool,
-}
+use crate::{Index, IndexState, OrSqlError};
 
 /// What to do with a row.
 #[derive(Clone, Debug)]
@@ -69,176 +56,50 @@ impl Rows<'_> {
     ) -> Result<Vec<u8>> {
         self.table.require_current_keys()?;
         let key = self.new_key(row)?;
-        if self.statement.leads_queue() {
-            Box::pin(self.fetch_leaves(&key, row, expressions)).await;
-        }
-        self.insert_row(&key, row, expressions).await?;
-        for (at, index) in self.table.secondary_indexes() {
-            if index.is_inverted() {
-                Box::pin(self.invert(at, None, Some((&key, row)), expressions)).await?;
-                continue;
-            }
-            let Some(entry) = layout::entry(self.table, at, &key, row, expressions)? else {
-                continue;
-            };
-            if !index.takes_any_entry() {
-                self.insert_entry(at, &entry, row, expressions).await?;
-            } else if let Inserted::Duplicate(_) =
-                self.statement.insert_entry(index.tree, &entry.key, &entry.value).await.or_sql()?
-            {
-                return Err(self.duplicate(at, row, expressions));
-            }
-        }
+        let inserting = async {
+            self.insert_row(&key, row, expressions).await?;
+            self.add_entries(&key, row, |_| true, expressions).await
+        };
+        let keys = || self.keys_between(None, Some((&key, row)), expressions);
+        self.statement.writing_side_by_side(keys, pin!(inserting)).await?;
         Ok(key)
     }
 
-    /// Fetches all the leaves of a new row at once. An entry that can't be made fails in its turn.
-    async fn fetch_leaves(&self, key: &[u8], row: &[Value], expressions: &dyn IndexExpressions) {
-        let ordered = self.table.secondary_indexes().filter(|(_, index)| !index.is_inverted());
-        let entries = ordered.filter_map(|(at, index)| {
-            Some((index.tree, layout::entry(self.table, at, key, row, expressions).ok()??.key))
-        });
-        let keys = Vec::from_iter([(self.table.tree, key.to_vec())].into_iter().chain(entries));
-        self.statement.fetch_for_queue(&keys).await;
-    }
-
-    /// Like [`Rows::insert`], but a duplicate in one of `arbiters`, which are positions in
-    /// `Table::indexes`, is reported, and nothing is inserted.
-    pub async fn try_insert(
+    pub(super) async fn add_entries(
         &self,
+        key: &[u8],
         row: &[Value],
-        arbiters: &[usize],
-        expressions: &dyn IndexExpressions,
-    ) -> Result<Result<Vec<u8>, Conflict>> {
-        let (table, key) = (self.table, self.new_key(row)?);
-        table.require_current_keys()?;
-        let mut contested = Vec::new();
-        for &at in arbiters {
-            let tree = table.indexes[at].tree;
-            let entry = match tree == table.tree {
-                true => Some(Entry { key: key.clone(), value: Vec::new() }),
-                false if self.unique_values(at, row, expressions)?.is_none() => None,
-                false => layout::entry(table, at, &key, row, expressions)?,
-            };
-            if let Some(entry) = entry {
-                self.require_trusted(at)?;
-                contested.push((tree, entry));
-            }
-        }
-        // To give a key back takes a rollback, so none is taken before the arbiters have been seen free.
-        let needs_look = !matches!(contested[..], [(tree, _)] if tree == table.tree);
-        if needs_look && let Some(conflict) = self.find_conflict(&contested).await? {
-            return Ok(Err(conflict));
-        }
-        // Invariant: every insert takes its keys in the order of `Table::trees`. Two statements that store
-        // the same row would otherwise each wait for a key that the other has taken.
-        let own = Entry { key: key.clone(), value: layout::encode_any(table, row).await };
-        let mut entries = vec![(None, table.tree, own)];
-        for (at, index) in table.secondary_indexes().filter(|(_, index)| index.is_unique()) {
-            let entry = layout::entry(table, at, &key, row, expressions)?;
-            entries.extend(entry.map(|entry| (Some(at), index.tree, entry)));
-        }
-        let transaction = self.statement.transaction();
-        let unclaimed = (needs_look && !contested.is_empty()).then(|| transaction.savepoint());
-        for &(at, tree, ref entry) in &entries {
-            let is_arbiter = contested.extract_if(.., |it| it.0 == tree).count() > 0;
-            let Inserted::Duplicate(other) = self.claim(tree, &entry.key, &entry.value).await?
-            else {
-                at.map_or(Ok(()), |at| self.require_trusted(at))?;
-                continue;
-            };
-            // The row that has this key may have come since the look, and have an arbiter's key too.
-            let conflict = match at {
-                _ if is_arbiter => self.conflict(tree, entry, other)?,
-                _ if let Some(conflict) = self.find_conflict(&contested).await? => conflict,
-                None => return Err(self.duplicate(self.clustered_at(), row, expressions)),
-                Some(at) => {
-                    return Err(
-                        Box::pin(self.key_taken(at, &entry.key, &other, row, expressions)).await?
-                    );
-                }
-            };
-            if let Some(unclaimed) = &unclaimed {
-                Box::pin(transaction.rollback_to(unclaimed)).await.or_sql()?;
-            }
-            return Ok(Err(conflict));
-        }
-        for (at, index) in table.secondary_indexes().filter(|(_, index)| !index.is_unique()) {
-            if index.is_inverted() {
-                Box::pin(self.invert(at, None, Some((&key, row)), expressions)).await?;
-            } else if let Some(entry) = layout::entry(table, at, &key, row, expressions)? {
-                self.insert_entry(at, &entry, row, expressions).await?;
-            }
-        }
-        Ok(Ok(key))
-    }
-
-    /// The first row that has one of these keys, once their writers have ended. It takes none of them.
-    async fn find_conflict(&self, keys: &[(Tree, Entry)]) -> Result<Option<Conflict>> {
-        for (tree, entry) in keys {
-            if let Inserted::Duplicate(other) = self.contest(*tree, &entry.key, None).await? {
-                return self.conflict(*tree, entry, other).map(Some);
-            }
-        }
-        Ok(None)
-    }
-
-    /// A row's values in a unique index, unless it can't conflict there. With a distinct NULL, its entry
-    /// ends in the row's key, and so equals that of another row which has the same primary key.
-    fn unique_values(
-        &self,
-        at: usize,
-        row: &[Value],
-        expressions: &dyn IndexExpressions,
-    ) -> Result<Option<Vec<Value>>> {
-        let (index, mut values) = (&self.table.indexes[at], Vec::new());
-        if index.predicate.is_some() && !expressions.predicate(at, row)? {
-            return Ok(None);
-        }
-        for (number, part) in index.parts.iter().enumerate() {
-            let value = match part.key {
-                Key::Column(column) => row[column].clone(),
-                Key::Expression { .. } => expressions.part(at, number, row)?,
-            };
-            if value.is_null() && index.nulls_distinct {
-                return Ok(None);
-            }
-            values.push(value);
-        }
-        Ok(Some(values))
-    }
-
-    /// Fails with `40001` if the snapshot shows one of the row's keys in another partition of its parent.
-    pub async fn require_unseen_in(
-        &self,
-        other: &Arc<Table>,
-        row: &[Value],
+        is_due: impl Fn(&Index) -> bool,
         expressions: &dyn IndexExpressions,
     ) -> Result<()> {
-        for (at, index) in self.table.indexes.iter().enumerate().filter(|it| it.1.is_unique()) {
-            let twin = self.table.origin_of(index.oid).and_then(|origin| other.index_for(origin));
-            if let Some(twin) = twin.filter(|twin| other.indexes[*twin].state == IndexState::Ready)
-                && let Some(values) = self.unique_values(at, row, expressions)?
-            {
-                let (key, forward) =
-                    (Some(KeyRange::with_prefix(twin, &values)), Direction::Forward);
-                let mut rows =
-                    Scan::new(other, self.statement, key, forward, Sight::Snapshot, Wanted::NONE);
-                if rows.next_into(&mut vec![Value::Null; other.columns.len()]).await? {
-                    return Err(Error::ConcurrentUpdate).or_sql();
-                }
+        for (at, index) in self.table.secondary_indexes().filter(|(_, index)| is_due(index)) {
+            if index.is_inverted() {
+                Box::pin(self.invert(at, None, Some((key, row)), expressions)).await?;
+            } else if let Some(entry) = layout::entry(self.table, at, key, row, expressions)? {
+                self.insert_entry(at, &entry, row, expressions).await?;
             }
         }
         Ok(())
     }
 
-    fn conflict(&self, tree: Tree, entry: &Entry, other: Duplicate) -> Result<Conflict> {
-        let Duplicate { value, already_written, after_snapshot } = other;
-        let key = match tree == self.table.tree {
-            true => entry.key[..].into(),
-            false => layout::read_entry(&entry.key, &value)?.0,
-        };
-        Ok(Conflict { key, already_written, after_snapshot })
+    /// The keys that are still to be written when a row comes, changes or goes, but for an inverted index's.
+    /// An entry that can't be made is left out, and fails in its turn.
+    pub(super) fn keys_between(
+        &self,
+        old: Option<(&[u8], &[Value])>,
+        new: Option<(&[u8], &[Value])>,
+        expressions: &dyn IndexExpressions,
+    ) -> Vec<(Tree, Vec<u8>)> {
+        let arrival = new.map(|(key, _)| key).filter(|&key| old.is_none_or(|old| old.0 != key));
+        let mut keys = Vec::from_iter(arrival.map(|key| (self.table.tree, key.to_vec())));
+        for (at, index) in self.table.secondary_indexes().filter(|it| !it.1.is_inverted()) {
+            let entry = |(key, row)| layout::entry(self.table, at, key, row, expressions).ok()?;
+            let [before, after] = [old, new].map(|side| side.and_then(entry));
+            if before != after {
+                keys.extend([before, after].into_iter().flatten().map(|it| (index.tree, it.key)));
+            }
+        }
+        keys
     }
 
     /// Waits for a row's lock and does what `decide` says, in one visit to its leaf. `decide` gets
@@ -309,10 +170,23 @@ impl Rows<'_> {
         expressions: &dyn IndexExpressions,
     ) -> Result<()> {
         let (old, new) = match outcome {
-            Modified::Updated { old, new, .. } => (old, Some(new)),
-            Modified::Deleted { old } => (old, None),
+            Modified::Updated { old, new, .. } => (&old[..], Some(&new[..])),
+            Modified::Deleted { old } => (&old[..], None),
             _ => return Ok(()),
         };
+        let moving = self.move_entries((key, old), new_key, new, expressions);
+        let new = new.map(|new| (new_key.unwrap_or(key), new));
+        let keys = || self.keys_between(Some((key, old)), new, expressions);
+        self.statement.writing_side_by_side(keys, pin!(moving)).await
+    }
+
+    async fn move_entries(
+        &self,
+        (key, old): (&[u8], &[Value]),
+        new_key: Option<&[u8]>,
+        new: Option<&[Value]>,
+        expressions: &dyn IndexExpressions,
+    ) -> Result<()> {
         if let (Some(new_key), Some(new)) = (new_key, new) {
             self.insert_row(new_key, new, expressions).await?;
         }
@@ -328,7 +202,7 @@ impl Rows<'_> {
                 continue;
             }
             if index.is_inverted() {
-                let new = new.map(|new| (new_key.unwrap_or(key), &new[..]));
+                let new = new.map(|new| (new_key.unwrap_or(key), new));
                 Box::pin(self.invert(at, Some((key, old)), new, expressions)).await?;
                 continue;
             }
@@ -436,11 +310,11 @@ impl Rows<'_> {
         row: &[Value],
         expressions: &dyn IndexExpressions,
     ) -> Result<()> {
-        let tree = self.table.indexes[at].tree;
-        if self.put_off(at, Upkeep::Insert, entry).await? {
-            return Ok(());
+        let index = &self.table.indexes[at];
+        if index.takes_any_entry() {
+            return self.keep_up(at, Upkeep::Insert, entry).await;
         }
-        match self.claim(tree, &entry.key, &entry.value).await? {
+        match self.claim(index.tree, &entry.key, &entry.value).await? {
             Inserted::Done => self.require_trusted(at),
             Inserted::Duplicate(other) => {
                 Err(Box::pin(self.key_taken(at, &entry.key, &other, row, expressions)).await?)
@@ -502,7 +376,12 @@ impl Rows<'_> {
     /// Finds out whether a key is free, and then inserts the value if there is one. The row that
     /// has the key in an index may be in the middle of a transaction that will free it, so that is
     /// waited for, as in PostgreSQL.
-    async fn contest(&self, tree: Tree, key: &[u8], value: Option<&[u8]>) -> Result<Inserted> {
+    pub(super) async fn contest(
+        &self,
+        tree: Tree,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> Result<Inserted> {
         match self.statement.insert_or_probe(tree, key, value).await.or_sql()? {
             Inserted::Duplicate(other) if tree != self.table.tree => {
                 let row = layout::read_entry(key, &other.value)?.0;
@@ -522,8 +401,8 @@ impl Rows<'_> {
 
     pub(super) async fn delete_entry(&self, at: usize, entry: &Entry) -> Result<()> {
         let index = &self.table.indexes[at];
-        if self.put_off(at, Upkeep::Delete, entry).await? {
-            return Ok(());
+        if index.takes_any_entry() {
+            return self.keep_up(at, Upkeep::Delete, entry).await;
         }
         // In a unique index that is still being built, the key may be another row's.
         if index.state == IndexState::Building {

@@ -249,7 +249,10 @@ impl NodeState {
         };
         let found = self.forest().guess_bounds(tree, key, |bounds| {
             let spot = spots::of(tree, key, bounds);
-            (bounds.leaf, spot, find(Some((bounds, spot))))
+            // Scattered keys in one leaf go by either fence, and two homes would take it from each other.
+            let by_high = spots::by_high_fence(tree, bounds);
+            let is_placed = self.errands.routing.router().post_homes.contains_key(&by_high);
+            (bounds.leaf, spot, find(Some((bounds, if is_placed { by_high } else { spot }))))
         });
         // The holder's answer will then name another spot, which has the way to the leaf renewed.
         let (leaf, spot, placed) = found.unwrap_or_else(|| (tree.root, BlockId(0), find(None)));

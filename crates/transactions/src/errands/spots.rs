@@ -26,8 +26,16 @@ pub fn of(tree: Tree, key: &[u8], Bounds { low, high, .. }: Bounds<'_>) -> Block
     let Some(high) = high else { return edge(tree) };
     // The fence that a run has left behind is one of its own keys, and so is more like the next.
     let likeness = |fence: &[u8]| shared(fence.iter(), key.iter());
-    let ahead = if likeness(low) < likeness(high) { low } else { high };
-    BlockId(HashSet::<()>::default().hasher().hash_one((tree.id, ahead)) | FENCE)
+    by_fence(tree, if likeness(low) < likeness(high) { low } else { high })
+}
+
+/// The name of a rising run in this leaf.
+pub fn by_high_fence(tree: Tree, bounds: Bounds<'_>) -> BlockId {
+    bounds.high.map_or(edge(tree), |high| by_fence(tree, high))
+}
+
+fn by_fence(tree: Tree, fence: &[u8]) -> BlockId {
+    BlockId(HashSet::<()>::default().hasher().hash_one((tree.id, fence)) | FENCE)
 }
 
 #[cfg(test)]

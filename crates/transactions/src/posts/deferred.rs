@@ -1,20 +1,23 @@
 //! Posts whose answers wait for the commit.
 //!
-//! A new row's entry in an index that is not unique can't fail: its key ends in the row's own, which
+//! To insert or delete an entry in an index that is not unique can't fail: its key ends in the row's own, which
 //! the transaction holds. So its statement need not hear from the holder, and the post's two round
 //! trips overlap whatever the transaction does next.
 //!
-//! Such a post is *settled* before the commit, and before anything that could miss the entry. If it
-//! was refused, or its holder has died, the sender then makes the entry itself, under the post's step.
+//! Such a post is *settled* before the commit, and before anything that could miss the change. If it
+//! was refused, or its holder has died, the sender then makes the change itself, under the post's step.
+//! Any further change of that key could miss it, so a key has one unsettled post at most.
 
 use std::rc::Rc;
 
 use baton_host::{planted, rare};
+use baton_model::Level;
 use baton_tree::Tree;
+use bytes::Bytes;
 
 use super::Posted;
 use super::sender::Sent;
-use crate::errands::routing::Stopwatch;
+use crate::errands::routing::{Stopwatch, Target};
 use crate::row::cell::{Kind, Step};
 use crate::row::request::{Base, Edit, Expects, Origin, Request};
 use crate::{Error, Inserted, Result, RowLock, Statement, Transaction};
@@ -28,7 +31,7 @@ impl Statement {
         }
         transaction.node().note_deferrable(tree, key);
         if transaction.has_time_to_post(tree, key)
-            && let Some(target) = transaction.post_target(tree, key)
+            && let Some(target) = transaction.insert_target(tree, key)
             && let Some(sent) =
                 Box::pin(transaction.send_inserts(target, tree, &[(key, value)])).await?
         {
@@ -37,9 +40,35 @@ impl Statement {
         }
         self.insert_timed(tree, key, Some(value), Stopwatch::default()).await
     }
+
+    /// [`Self::delete`] for such a key.
+    pub async fn delete_entry(&self, tree: Tree, key: &[u8]) -> Result<()> {
+        let (transaction, node) = (self.transaction(), self.transaction().node());
+        if transaction.may_post() {
+            node.note_deferrable(tree, key);
+        }
+        if transaction.has_time_to_post(tree, key)
+            && let Some(target) = transaction.post_target(tree, key)
+            && node.life.view().level >= Level::THIRD
+        {
+            return Box::pin(transaction.post_delete(target, tree, key)).await;
+        }
+        self.delete(tree, key).await.map(drop)
+    }
 }
 
 impl Transaction {
+    async fn post_delete(&self, target: Target, tree: Tree, key: &[u8]) -> Result<()> {
+        if !planted!("rule-24-delete-overtakes-its-keys-post") {
+            self.settle_posts(Some(tree), Some(key)).await?;
+        }
+        rare!("post: it deletes an entry");
+        baton_host::observe!("written-at", Level::THIRD.0.into());
+        let changes = vec![(Bytes::copy_from_slice(key), Posted::Delete)];
+        self.send_post(target, tree, changes).await?.is_deferred.set(true);
+        Ok(())
+    }
+
     /// A pipeline that locks a contended row would hold it while it waited for the answer.
     fn may_post(&self) -> bool {
         self.0.outlook.borrow().may_post || !self.connection().0.leaves.borrow().is_dashing()
@@ -61,7 +90,7 @@ impl Transaction {
     }
 
     #[inline]
-    fn next_deferred(&self, tree: Option<Tree>, key: Option<&[u8]>) -> Option<Rc<Sent>> {
+    pub(super) fn next_deferred(&self, tree: Option<Tree>, key: Option<&[u8]>) -> Option<Rc<Sent>> {
         let counts = |sent: &&Rc<Sent>| {
             sent.is_deferred.get()
                 && tree.is_none_or(|tree| tree == sent.post.tree)
@@ -74,20 +103,22 @@ impl Transaction {
     async fn settle(&self, sent: &Sent) -> Result<()> {
         let answer = self.connection().interruptible(sent.answer.clone()).await??;
         if answer.is_none_or(|applied| applied.leaves.is_empty())
-            && let [(key, Posted::Insert(value))] = &sent.post.changes[..]
+            && let [(key, change)] = &sent.post.changes[..]
             && !planted!("rule-24-deferred-post-taken-for-made")
         {
             rare!("post: its sender makes it after all");
+            let expects = if let Posted::Delete = change { Expects::Row } else { Expects::NoRow };
             let request = Request {
                 step: Some(Step(sent.post.step)),
-                ..Request::new(sent.post.tree, key, Expects::NoRow, RowLock::Update)
+                ..Request::new(sent.post.tree, key, expects, RowLock::Update)
             };
-            let decide = |base: Option<Base<'_>>| match base.map(|base| base.origin) {
+            let decide = |base: Option<Base<'_>>| match (change, base.map(|base| base.origin)) {
                 // A suspended cursor may come back to this after another statement has done the job.
                 _ if !sent.is_deferred.get() => Ok(Edit::Leave),
-                None => Ok(Edit::Write(Kind::Insert, value[..].into())),
-                Some(Origin::Own(_)) => Ok(Edit::Leave),
-                Some(Origin::Committed(_)) => Err(Error::malformed("index")),
+                (Posted::Delete, _) => Ok(Edit::Write(Kind::Delete, Default::default())),
+                (Posted::Insert(value), None) => Ok(Edit::Write(Kind::Insert, value[..].into())),
+                (_, Some(Origin::Own(_))) => Ok(Edit::Leave),
+                _ => Err(Error::malformed("index")),
             };
             self.write(request, decide).await?;
         }

@@ -6,14 +6,17 @@ use baton_cache::{Seniority, Tally};
 use baton_host::{planted, rare};
 use baton_model::{BlockId, Lsn};
 use baton_tree::LeafMut;
+use bytes::Bytes;
 
 use super::{Applied, Ending, Post, Posted};
 use crate::commit::knowledge::{LATEST, Standing};
+use crate::commit::outcomes::Verdict;
 use crate::database::NodeState;
 use crate::errands::spots;
 use crate::row::addition::store::Admission;
 use crate::row::addition::{Addition, Refusal};
 use crate::row::cell::{Author, Body, Cell, Kind, Step, Version};
+use crate::row::fit::max_len;
 use crate::row::tidy::Litter;
 use crate::spans::Span;
 use crate::{Error, Result};
@@ -70,11 +73,12 @@ impl NodeState {
             if self.standing(post.xid, LATEST) == Standing::Aborted {
                 return Ok(None);
             }
+            if !matches!(change, Posted::Add(_)) {
+                applied.spot.get_or_insert_with(|| spots::of(tree, key, leaf.bounds()));
+            }
             let outcome = match change {
-                Posted::Insert(value) => {
-                    applied.spot.get_or_insert_with(|| spots::of(tree, key, leaf.bounds()));
-                    self.insert_for(post, key, value, &mut leaf)
-                }
+                Posted::Insert(value) => self.insert_for(post, key, value, &mut leaf),
+                Posted::Delete => self.delete_for(post, key, &mut leaf)?,
                 Posted::Add(addition) => self.add_for(post, key, addition, &mut leaf)?,
             };
             match outcome {
@@ -140,6 +144,32 @@ impl NodeState {
         if is_stored { Admission::Made } else { Admission::Split(cell.len()) }
     }
 
+    /// Only the sender knows which of its own versions are still needed. So this drops none, and
+    /// refuses a cell that has as many as it may.
+    fn delete_for(&self, post: &Post, key: &[u8], leaf: &mut LeafMut<'_>) -> Result<Admission> {
+        let stored = leaf.get(key).unwrap_or_default().to_vec();
+        let (mut cell, mut encoded) = (Cell::parse(&stored)?, Vec::new());
+        let litter = cell.tidy(|xid| self.standing(xid, LATEST), self.horizon.get());
+        let (author, step) = (Author::Intent(post.xid), Step(post.step));
+        let may_cover = |newest: &Version<'_>| {
+            let is_own = newest.author == author && newest.step < step;
+            cell.parties().count() == usize::from(is_own) && newest.kind.is_live()
+                || planted!("rule-24-delete-posted-over-an-intent")
+        };
+        if !cell.versions.first().is_some_and(may_cover) {
+            return Ok(Admission::Refused(Refusal::Barred));
+        }
+        cell.push(Version { kind: Kind::Delete, author, step, body: Body::Whole(b"".into()) });
+        cell.encode(&mut encoded);
+        Ok(if encoded.len() > max_len(self.forest().limits(), key, false) {
+            Admission::Refused(Refusal::Unfit)
+        } else if self.store(post.tree, leaf, key, &encoded, &litter) {
+            Admission::Made
+        } else {
+            Admission::Split(encoded.len())
+        })
+    }
+
     fn add_for(
         &self,
         post: &Post,
@@ -196,5 +226,17 @@ impl NodeState {
                 self.sweeper.sweep_soon([span]);
             }
         }
+    }
+
+    /// The same for deletes, whose cells go once no snapshot needs them.
+    pub(crate) fn clean_up_deletes(self: &Arc<Self>, ending: Ending) {
+        if let Verdict::Committed(at) = ending.verdict {
+            let span = |(key, leaf): &(Bytes, Option<BlockId>)| Span {
+                leaf: leaf.unwrap_or_default(),
+                ..Span::point(ending.tree, key)
+            };
+            self.sweeper.sweep_after(at, ending.keys.iter().map(span));
+        }
+        self.clean_up_posts(ending);
     }
 }

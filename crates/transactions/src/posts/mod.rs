@@ -58,6 +58,8 @@ pub enum Posted {
     /// Inserts this value, if the key has no cell.
     Insert(Bytes),
     Add(Addition),
+    /// Deletes an index entry, if nobody else may have a lock on that. From level 3.
+    Delete,
 }
 
 impl Posted {
@@ -66,6 +68,7 @@ impl Posted {
         match self {
             Self::Insert(value) => VERSION_OVERHEAD + value.len(),
             Self::Add(_) => 2 * VERSION_OVERHEAD,
+            Self::Delete => VERSION_OVERHEAD,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_host::{planted, rare};
-use baton_model::{BlockId, LifeId};
+use baton_model::BlockId;
 use baton_tree::Tree;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -23,8 +23,10 @@ use crate::spans::Span;
 use crate::{Result, Transaction, Xid};
 
 /// Each post takes two round trips, and a leaf that has been fetched takes none. So a transaction that
-/// has posted to one tree this often, or been refused there, fetches its leaves from then on.
-const MOST_POSTS_TO_A_TREE: usize = 4;
+/// has posted to one spot this often, or been refused there, fetches its leaves from then on.
+const MOST_POSTS_TO_A_SPOT: usize = 4;
+/// Each is remembered by itself, and looked at by every later write.
+const MOST_POSTS_TO_A_TREE: usize = 32;
 const MOST_CHANGES_IN_A_POST: usize = 32;
 
 /// All that one transaction has posted and not undone, whatever the answers were.
@@ -32,7 +34,7 @@ const MOST_CHANGES_IN_A_POST: usize = 32;
 pub struct Posts(pub(super) Vec<Rc<Sent>>);
 
 pub(super) struct Sent {
-    pub holder: LifeId,
+    pub target: Target,
     pub post: Rc<Post>,
     /// It outlives a statement that is cancelled. It gives `None` if the holder has been fenced.
     pub answer: Shared<LocalBoxFuture<'static, Result<Option<Applied>>>>,
@@ -137,50 +139,52 @@ impl Posts {
     fn tell_holders(&self, node: &Arc<NodeState>, xid: Xid, verdict: Verdict) {
         for sent in self.0.iter().filter(|sent| sent.keys().next().is_some()) {
             let (tree, (first, change)) = (sent.post.tree, &sent.post.changes[0]);
-            let are_additions = matches!(change, Posted::Add(_));
+            let (are_additions, holder) = (matches!(change, Posted::Add(_)), sent.target.home);
             let heir = || node.addition_target(tree, first).filter(|_| are_additions);
-            let cleaner = match node.life.view().fences(sent.holder) {
+            let cleaner = match node.life.view().fences(holder) {
                 true => heir().map_or(node.id, |target| target.home),
-                false => sent.holder,
+                false => holder,
             };
             let leaf = |at: usize| sent.applied().map(|applied| applied.leaves[at]);
             let keys = sent.keys().enumerate().map(|(at, key)| (key.clone(), leaf(at))).collect();
             let ending = Ending { xid, verdict, tree, are_additions, keys };
-            match cleaner == node.id {
-                true => node.clean_up_posts(ending),
-                false => node.tell(cleaner, &Message::Ending(ending)),
+            match (change, cleaner == node.id) {
+                (Posted::Delete, true) => node.clean_up_deletes(ending),
+                (Posted::Delete, false) => node.tell(cleaner, &Message::EndingOfDeletes(ending)),
+                (_, true) => node.clean_up_posts(ending),
+                (_, false) => node.tell(cleaner, &Message::Ending(ending)),
             }
         }
     }
 }
 
 impl Transaction {
-    /// Where a change at this key is to be posted, if anywhere.
+    /// Where a change at this key is best posted, if anywhere.
     pub(crate) fn post_target(&self, tree: Tree, key: &[u8]) -> Option<Target> {
         let target = self.node().post_target(tree, key)?;
-        let posts = self.0.posts.borrow();
-        let is_at_home = || {
-            self.0
-                .writes
-                .borrow()
-                .spans
-                .0
-                .iter()
-                .any(|span| self.node().is_home_of_locks(span.leaf))
-        };
-        let is_worthwhile =
-            self.connection().0.leaves.borrow().may_wait_for_a_post(tree, key, is_at_home)
-                && posts.to(tree).count() < MOST_POSTS_TO_A_TREE
-                && !posts.to(tree).any(Sent::is_refused);
-        (is_worthwhile && self.is_new_to(tree, key)).then_some(target)
+        let (writes, posts) = (self.0.writes.borrow(), self.0.posts.borrow());
+        let is_at_home = || writes.spans.0.iter().any(|it| self.node().is_home_of_locks(it.leaf));
+        let to_spot = || posts.to(tree).filter(|sent| sent.target.spot == target.spot);
+        let is_worthwhile = writes.is_small()
+            && self.connection().0.leaves.borrow().may_wait_for_a_post(tree, key, is_at_home)
+            && posts.to(tree).count() < MOST_POSTS_TO_A_TREE
+            && to_spot().count() < MOST_POSTS_TO_A_SPOT
+            && !to_spot().any(Sent::is_refused);
+        is_worthwhile.then_some(target)
+    }
+
+    /// The same for an insert.
+    pub(crate) fn insert_target(&self, tree: Tree, key: &[u8]) -> Option<Target> {
+        self.post_target(tree, key).filter(|_| self.is_new_to(tree, key))
     }
 
     /// Whether the key's cell surely has nothing of this transaction's. Only such a key is posted. If
     /// the holder dies, what the sender then finds there under its ID is the post, and not an earlier row
     /// of the same statement, of which this one would be a duplicate.
     fn is_new_to(&self, tree: Tree, key: &[u8]) -> bool {
-        let is_new =
-            self.has_not_visited(tree, key) && !self.0.posts.borrow().may_have_changed(tree, key);
+        let is_new = self.has_not_visited(tree, key)
+            && !self.0.posts.borrow().may_have_changed(tree, key)
+            && self.next_deferred(Some(tree), Some(key)).is_none();
         is_new || planted!("rule-24-own-key-posted-again")
     }
 
@@ -239,7 +243,7 @@ impl Transaction {
         let (limits, mut changes) = (self.node().forest().limits(), Vec::<(Bytes, _)>::new());
         for &(key, value) in rows.iter().take(MOST_CHANGES_IN_A_POST) {
             let goes_along = changes.last().is_none_or(|(last, _)| {
-                **last < *key && self.post_target(tree, key) == Some(target)
+                **last < *key && self.insert_target(tree, key) == Some(target)
             });
             if !goes_along || value.len() > max_inline(limits) || limits.check(key, 0).is_err() {
                 break;
@@ -265,7 +269,7 @@ impl Transaction {
         self.check_running()?;
         self.sample_lock(tree, &changes[0].0);
         let node = self.node().clone();
-        self.record_post(target.home, tree, changes, |post| match target.home == node.id {
+        self.record_post(target, tree, changes, |post| match target.home == node.id {
             // Its own commit comes later in the same log, so it need not wait for a flush.
             true => async move { Ok(Some(node.make_changes(&post).await?.0)) }.boxed_local(),
             false => node.deliver_post(target, post).boxed_local(),
@@ -274,7 +278,7 @@ impl Transaction {
 
     fn record_post(
         &self,
-        holder: LifeId,
+        target: Target,
         tree: Tree,
         changes: Vec<(Bytes, Posted)>,
         deliver: impl FnOnce(Rc<Post>) -> LocalBoxFuture<'static, Result<Option<Applied>>>,
@@ -286,18 +290,19 @@ impl Transaction {
             (self.0.has_locked.get(), self.connection().0.timeouts.get().lock);
         let post = Rc::new(Post { tree, xid, step, blocks_others, patience, changes });
         let answer = deliver(post.clone()).shared();
-        let sent = Rc::new(Sent { holder, post, answer, is_deferred: false.into() });
+        let sent = Rc::new(Sent { target, post, answer, is_deferred: false.into() });
         self.0.posts.borrow_mut().0.push(sent.clone());
         Ok(sent)
     }
 
     /// An addition that it has made in a leaf of its own is undone and folded like a posted one.
     pub(crate) fn note_addition(&self, tree: Tree, key: &[u8], leaf: BlockId) -> Result<()> {
-        let home = self.node().addition_target(tree, key).map_or(self.node().id, |it| it.home);
+        let here = Target { home: self.node().id, spot: leaf };
+        let target = self.node().addition_target(tree, key).unwrap_or(here);
         let changes = vec![(Bytes::copy_from_slice(key), Posted::Add(Default::default()))];
         let applied = Applied { leaves: vec![leaf], ..Applied::default() };
         let answer = |_| std::future::ready(Ok(Some(applied))).boxed_local();
-        self.record_post(home, tree, changes, answer)?.answer.clone().now_or_never();
+        self.record_post(target, tree, changes, answer)?.answer.clone().now_or_never();
         Ok(())
     }
 

@@ -3,6 +3,10 @@
 //! A key that has no cell has no rival and no history, so its insert is only an intent in a new
 //! cell. Such rows go into a leaf together. Any other row takes the ordinary path.
 
+use std::pin::Pin;
+use std::task::Poll;
+
+use baton_cache::Mode;
 use baton_model::Timestamp;
 use baton_tree::{Run, Tree};
 use futures::future::join_all;
@@ -36,6 +40,29 @@ impl Statement {
         let fetch = async |(tree, key)| drop(node.pin_among_loads(tree, key, None, |_| true).await);
         let lacking = keys.filter(|&(tree, key)| self.lacks_leaf(tree, key));
         connection.interruptible(join_all(lacking.map(&fetch))).await.map(drop)
+    }
+
+    /// Runs `work`, which writes `keys` one after another. As soon as it has to wait, this asks for all
+    /// their leaves, so that the other waits pass meanwhile.
+    pub async fn writing_side_by_side<T>(
+        &self,
+        keys: impl FnOnce() -> Vec<(Tree, Vec<u8>)>,
+        mut work: Pin<&mut impl Future<Output = T>>,
+    ) -> T {
+        let transaction = self.transaction();
+        let is_needed = |(tree, key): &(Tree, Vec<u8>)| {
+            !transaction.may_hold(*tree, key) && transaction.post_target(*tree, key).is_none()
+        };
+        let keys = || keys().into_iter().filter(is_needed);
+        if self.leads_queue() {
+            Box::pin(self.fetch_for_queue(keys())).await;
+        } else if let Poll::Ready(done) = futures::poll!(&mut work) {
+            return done;
+        } else if !baton_host::planted!("leaves-fetched-one-by-one") {
+            let forest = transaction.node().forest();
+            keys().for_each(|(tree, key)| forest.prefetch(tree, &key, Mode::Exclusive));
+        }
+        work.await
     }
 
     /// Inserts a key that nobody has written since the snapshot `since`, and that had no cell then. False
@@ -118,7 +145,7 @@ impl Statement {
             }
             let mut count = 0;
             let visit = transaction.node().begin_visit(tree, key);
-            if let Some(target) = transaction.post_target(tree, key) {
+            if let Some(target) = transaction.insert_target(tree, key) {
                 count = Box::pin(transaction.post_inserts(target, tree, rows)).await?;
                 run = Run::default();
             } else if run.first().is_some() {

@@ -22,8 +22,15 @@ fn can_be_grouped(mode: Mode) -> bool {
 
 impl Transaction {
     /// Has a `KEY SHARE` lock on a row without any look at its leaf, if it can, and says whether it has.
-    /// A row has kept its key for as long as an addition or an open group has been in its cell.
+    /// A row has kept its key for as long as an addition, an open group or a lock has been in its cell.
     pub fn share_key_unseen(&self, tree: Tree, key: &[u8]) -> Result<bool> {
+        if self.isolation() == Isolation::ReadCommitted
+            && self.0.writes.borrow().has_live_row(tree, key)
+        {
+            baton_host::rare!("key-shared-by-its-holder");
+            self.connection().note_data();
+            return self.check_running().map(|()| true);
+        }
         if self.0.posts.borrow().has_added_to(tree, key) {
             // It may have gone on to delete the row itself.
             return Ok(!self.0.writes.borrow().spans.0.iter().any(|span| span.has(tree, key)));

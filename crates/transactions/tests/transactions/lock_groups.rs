@@ -285,3 +285,29 @@ fn no_child_outlives_its_parent_through_kills() {
     }
     catches(&["group-forgets-its-members"], raise_families);
 }
+
+#[test]
+fn a_rows_holder_shares_its_key_unseen_until_it_deletes_it_or_lets_go() {
+    catches(&["neighbour-taken-for-held", "deleted-row-taken-for-held"], async |cluster| {
+        let client = cluster.client(0).await;
+        let shares = async |at| {
+            client
+                .run(async move |it, tree| it.transaction().share_key_unseen(tree, &key(at)))
+                .await
+        };
+        let savepoint = client.transaction().savepoint();
+        assert_eq!(client.set(1, 11).await, WRITTEN);
+        assert_eq!((shares(1).await, shares(2).await), (Ok(true), Ok(false)));
+        client.rollback_to(savepoint).await.unwrap();
+        assert_eq!(shares(1).await, Ok(false));
+
+        let savepoint = client.transaction().savepoint();
+        assert_eq!(client.set(1, 11).await, WRITTEN);
+        assert_eq!(client.insert(3, 30).await, Ok(Inserted::Done));
+        assert_eq!(shares(2).await, Ok(false));
+        client.rollback_to(savepoint).await.unwrap();
+
+        assert_eq!((client.set(1, 11).await, client.delete(1).await), (WRITTEN, WRITTEN));
+        assert_eq!(shares(1).await, Ok(false));
+    });
+}

@@ -352,3 +352,117 @@ fn but_not_one_to_an_earlier_savepoint_after_that() {
         assert_eq!(third.get(NEW).await, Ok(None));
     });
 }
+
+impl Client {
+    fn delete_entry(&self, at: u32) -> Step<Result<()>> {
+        self.run(async move |statement, tree| statement.delete_entry(tree, &key(at)).await)
+    }
+}
+
+/// A hot edge with the committed entries `NEW` and `NEW + 1`.
+async fn edge_with_entries(cluster: &Cluster) -> Parties {
+    let parties = hot_edge(cluster).await;
+    for at in [NEW, NEW + 1] {
+        assert_eq!(parties.holder.insert(at, 1).await, DONE);
+    }
+    parties.holder.commit().await.unwrap();
+    parties
+}
+
+#[test]
+fn an_entry_is_deleted_and_swept_where_its_leaf_is() {
+    catches(&[], async |cluster| {
+        let Parties { holder, sender, third } = edge_with_entries(&cluster).await;
+        sender.hold_link_to(holder.machine);
+        assert_eq!(timeout(millis(20), sender.delete_entry(NEW)).await.ok(), Some(Ok(())));
+        baton_simhost::heal_network();
+        sleep(millis(10)).await;
+        assert_eq!((sender.get(NEW).await, third.get(NEW).await), (Ok(None), Ok(Some(1))));
+        sender.commit().await.unwrap();
+        assert_eq!(third.get(NEW).await, Ok(None));
+        assert_eq!(times_reached("post: its sender makes it after all"), 0);
+
+        sleep(millis(500)).await;
+        let is_swept = holder.run(async |statement, tree| {
+            let forest = statement.transaction().connection().database().forest();
+            Ok(forest.read(tree, &key(NEW)).await?.get(&key(NEW)).is_none())
+        });
+        assert_eq!(is_swept.await, Ok(true));
+    });
+}
+
+#[test]
+fn a_posted_delete_leaves_anothers_intent_alone() {
+    catches(&["rule-24-delete-posted-over-an-intent"], async |cluster| {
+        let Parties { holder, sender, third } = edge_with_entries(&cluster).await;
+        assert_eq!(holder.set(NEW, 2).await, WRITTEN);
+        sender.delete_entry(NEW).await.unwrap();
+        let committing = sender.commit().blocks().await;
+        holder.commit().await.unwrap();
+        assert_eq!((committing.await, third.get(NEW).await), (Ok(()), Ok(None)));
+    });
+}
+
+#[test]
+fn an_entry_may_come_and_go_between_savepoints() {
+    catches(&[], async |cluster| {
+        let Parties { sender, third, .. } = edge_with_entries(&cluster).await;
+        assert_eq!(sender.insert_entry(NEW + 2).await, DONE);
+        let savepoint = sender.transaction().savepoint();
+        for at in [NEW + 2, NEW, NEW + 1] {
+            sender.delete_entry(at).await.unwrap();
+        }
+        assert_eq!(times_reached("post: it deletes an entry"), 3);
+        assert_eq!(sender.insert_entry(NEW).await, DONE);
+        assert!(sender.scan().await.unwrap().ends_with(&[(NEW, 1)]));
+        sender.rollback_to(savepoint).await.unwrap();
+        sender.commit().await.unwrap();
+        assert!(third.scan().await.unwrap().ends_with(&[(NEW, 1), (NEW + 1, 1), (NEW + 2, 1)]));
+    });
+}
+
+#[test]
+fn a_delete_whose_holder_dies_is_made_by_its_commit() {
+    catches(&["rule-24-deferred-post-taken-for-made"], async |cluster| {
+        let parties @ Parties { holder, sender, third } = &edge_with_entries(&cluster).await;
+        holder.hold_link_to(sender.machine);
+        sender.delete_entry(NEW).await.unwrap();
+        sleep(millis(10)).await;
+        sender.hold_link_to(holder.machine);
+        sender.delete_entry(NEW + 1).await.unwrap();
+        with_no_answer(parties, || sender.commit()).await.unwrap();
+        assert_eq!((third.get(NEW).await, third.get(NEW + 1).await), (Ok(None), Ok(None)));
+    });
+}
+
+#[test]
+fn a_rows_leaves_come_side_by_side() {
+    catches(&["leaves-fetched-one-by-one"], async |cluster| {
+        let (near, far) = (cluster.client(0).await, cluster.client(1).await);
+        let mut trees = Vec::new();
+        for _ in 0..8 {
+            trees.push(cluster.create_tree().await);
+        }
+        let write = async |client: &Client, at: u32, are_named: bool| {
+            let trees = trees.clone();
+            let writing = client.run(async move |statement, _| {
+                let (began, named) = (baton_host::now(), trees.iter().filter(|_| are_named));
+                let keys = || named.map(|&tree| (tree, key(at).to_vec())).collect();
+                let work = std::pin::pin!(async {
+                    for &tree in &trees {
+                        assert_eq!(statement.insert(tree, &key(at), &row(0)).await, DONE);
+                    }
+                });
+                statement.writing_side_by_side(keys, work).await;
+                Ok(began.elapsed())
+            });
+            let took = writing.await.unwrap();
+            client.commit().await.unwrap();
+            took
+        };
+        write(&far, 1, false).await;
+        let one_by_one = write(&near, 2, false).await;
+        let side_by_side = write(&far, 3, true).await;
+        assert!(side_by_side < one_by_one / 2, "{side_by_side:?} against {one_by_one:?}");
+    });
+}

@@ -95,15 +95,16 @@ impl Rows<'_> {
             for token in after.iter().filter(|it| differs(it, &before)) {
                 let added = entry(table, at, new, token)?;
                 pace.step(connection).await?;
-                if self.put_off(at, Upkeep::Insert, &added).await? {
-                    continue;
+                if index.takes_any_entry() {
+                    self.keep_up(at, Upkeep::Insert, &added).await?;
+                } else {
+                    // While the index is being built, a writer or the builder may have added it already.
+                    _ = self
+                        .statement
+                        .insert(index.tree, &added.key, &added.value)
+                        .await
+                        .or_sql()?;
                 }
-                let Entry { key, value } = added;
-                // While the index is being built, a writer or the builder may have added it already.
-                _ = match old.is_none() && index.takes_any_entry() {
-                    true => self.statement.insert_entry(index.tree, &key, &value).await.or_sql()?,
-                    false => self.statement.insert(index.tree, &key, &value).await.or_sql()?,
-                };
             }
         }
         Ok(())
