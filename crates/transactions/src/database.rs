@@ -15,6 +15,7 @@ use crate::commit::pipeline::Pipeline;
 use crate::commit::writers::Writers;
 use crate::commit::{outcomes, past};
 use crate::errands::Errands;
+use crate::locks::blankets::Blankets;
 use crate::locks::groups::Groups;
 use crate::locks::line::Lines;
 use crate::locks::table_cells::StrongLocks;
@@ -77,6 +78,8 @@ pub struct Config {
     pub least_sealed_leaves: usize,
     /// Lock groups that a node has at one time. Further sharers each take a place in their cell.
     pub max_lock_groups: usize,
+    /// How many of a tree's keys a node shares in their cells before it spreads a blanket.
+    pub shares_before_blanket: u32,
     /// Values in overflow that the sweeper keeps track of. The vacuum finds any more.
     pub max_values_to_free: usize,
     /// The most values that a node draws from a sequence at once.
@@ -117,6 +120,7 @@ impl Default for Config {
             leaves_before_seals: 2048,
             least_sealed_leaves: 16,
             max_lock_groups: 1 << 14,
+            shares_before_blanket: 64,
             max_values_to_free: 1 << 18,
             max_sequence_range: 1 << 16,
             range_for_own_leaves: 256,
@@ -144,6 +148,7 @@ impl Config {
             leaves_before_seals: 0,
             least_sealed_leaves: 3,
             max_lock_groups: 8,
+            shares_before_blanket: 4,
             max_values_to_free: 32,
             max_sequence_range: 8,
             range_for_own_leaves: 4,
@@ -166,6 +171,7 @@ pub struct NodeState {
     pub config: Config,
     pub asked: Asked,
     pub births: Births,
+    pub blankets: Blankets,
     pub contests: AtomicU64,
     pub counters: Statistics<Counter>,
     pub errands: Errands,
@@ -273,6 +279,7 @@ impl Database {
             cache: cache.clone(),
             asked: Asked::default(),
             births: Births::default(),
+            blankets: Blankets::default(),
             contests: AtomicU64::new(0),
             counters: Statistics::default(),
             errands: Errands::default(),
@@ -331,6 +338,7 @@ impl Database {
         node.keep_running(async |node| node.sweep().await);
         node.keep_running(async |node| node.wipe_clear_replies().await);
         node.keep_running(async |node| node.end_idle_groups().await);
+        node.keep_running(async |node| node.lift_idle_blankets().await);
         node.keep_running(async |node| node.vacuum_when_asked().await);
         node.keep_running(async |node| node.announce_notifications().await);
         node.keep_running(async |node| node.feed_listeners().await);

@@ -13,6 +13,7 @@ use baton_tree::{Direction, Tree, TreeId};
 use serde::{Deserialize, Serialize};
 
 use crate::database::system::{ADVISORY_LOCKS, TABLE_LOCKS};
+use crate::locks::blankets::is_blankets_key;
 use crate::locks::deadlock::Party;
 use crate::locks::mode::{Mode, Modes};
 use crate::peers::{Answer, Question};
@@ -214,7 +215,9 @@ impl Connection {
         for tree in [TABLE_LOCKS, ADVISORY_LOCKS] {
             let mut leaves = self.node().forest().scan(tree, .., Direction::Forward);
             while let Some((leaf, entries)) = self.interruptible(leaves.next()).await?? {
-                for (key, cell) in entries.map(|index| leaf.entry(index)) {
+                let cells = entries.map(|index| leaf.entry(index));
+                for (key, cell) in cells.filter(|it| tree != TABLE_LOCKS || !is_blankets_key(it.0))
+                {
                     let held = Cell::parse(cell)?.lockers.into_iter().filter(|it| !it.waiting);
                     locks.extend(held.map(|it| (it.xid, Lock::of(tree.id, key, it.mode))));
                 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use baton_membership::Channel;
 use baton_model::waits::Cause;
 use baton_model::{HashMap, LifeId, Timestamp, View};
+use baton_tree::Tree;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -96,6 +97,8 @@ pub enum Message {
     ErrandWithEnvelope(u64, Dispatch, Envelope),
     /// From level 3.
     EndingOfDeletes(Ending),
+    /// Answer when you have lifted your blanket over this tree. From level 3.
+    LiftBlanket(u64, Tree),
 }
 
 /// The questions that await their answers.
@@ -220,6 +223,13 @@ impl NodeState {
                 let node = self.clone();
                 self.life.spawn(async move {
                     let answer = node.take_post(post).await.map(Answer::Post);
+                    node.tell(from, &Message::Answer(id, answer));
+                });
+            }
+            Ok(Message::LiftBlanket(id, tree)) => {
+                let node = self.clone();
+                self.life.spawn(async move {
+                    let answer = node.lift_blanket(tree).await.map(|()| Answer::Done);
                     node.tell(from, &Message::Answer(id, answer));
                 });
             }

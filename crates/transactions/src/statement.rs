@@ -134,7 +134,10 @@ impl Transaction {
     }
 
     pub(crate) async fn delete(&self, tree: Tree, key: &[u8]) -> Result<bool> {
-        let request = Request::new(tree, key, Expects::Row, RowLock::Update);
+        self.delete_by(Request::new(tree, key, Expects::Row, RowLock::Update)).await
+    }
+
+    pub(crate) async fn delete_by(&self, request: Request<'_>) -> Result<bool> {
         let delete =
             |_: Option<Base<'_>>| Ok::<_, Error>(Edit::Write(Kind::Delete, Cow::default()));
         Ok(self.write(request, delete).await? == Found::Row(()))

@@ -14,7 +14,6 @@ use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::{Phase, Writer};
 use crate::database::{NodeState, system};
 use crate::locks::advisory::{AdvisoryKey, AdvisoryMode, Held};
-use crate::locks::groups::Group;
 use crate::marks::Marks;
 use crate::notifications::Unfinished;
 use crate::posts::outlook::Outlook;
@@ -24,6 +23,7 @@ use crate::row::cell::{self, Step};
 use crate::row::moves::Moves;
 use crate::row::own::{Boundaries, Shelf};
 use crate::row::request::{Edit, Expects, Request};
+use crate::row::sharing::Sharing;
 use crate::row::skipping::Skipping;
 use crate::row::tidy::Litter;
 use crate::spans::{Span, Spans, Writes, Written};
@@ -76,8 +76,7 @@ pub struct State {
     pub trees: RefCell<Vec<Tree>>,
     pub loaded: RefCell<Vec<Tree>>,
     dropped_sequences: RefCell<Vec<(Step, u64)>>,
-    /// The lock groups that it has joined, in the order of their steps.
-    groups: RefCell<Vec<(Step, Arc<Group>)>>,
+    pub sharing: RefCell<Sharing>,
     /// The advisory locks that it took before it wrote, each with a number of its connection's.
     pub advisory: RefCell<BTreeMap<(AdvisoryKey, AdvisoryMode), (u64, Held)>>,
 }
@@ -180,7 +179,7 @@ impl Transaction {
             trees: RefCell::default(),
             loaded: RefCell::default(),
             dropped_sequences: RefCell::default(),
-            groups: RefCell::default(),
+            sharing: RefCell::default(),
             advisory: RefCell::default(),
         }))
     }
@@ -188,6 +187,10 @@ impl Transaction {
     /// One that only holds a lock for its connection, beside the connection's real transaction.
     pub(crate) fn holder(connection: Connection) -> Self {
         let writer = connection.node().writers.begin_holder(connection.0.session.id);
+        Self::holder_as(connection, writer)
+    }
+
+    pub(crate) fn holder_as(connection: Connection, writer: Arc<Writer>) -> Self {
         let holder = Self::new(connection, Isolation::ReadCommitted);
         holder.0.writer.get_or_init(|| writer);
         // Readers need holders too, so a full disk doesn't keep one waiting.
@@ -405,11 +408,7 @@ impl Transaction {
         self.0.writes.borrow().spans.0.iter().any(|span| span.has(tree, key))
             || self.0.posts.borrow().may_have_changed(tree, key)
                 && !baton_host::planted!("adder-joins-its-line-unseen")
-            || self.0.groups.borrow().iter().any(|(_, group)| group.row.has(tree, key))
-    }
-
-    pub(crate) fn note_joined(&self, group: Arc<Group>) {
-        self.0.groups.borrow_mut().push((self.0.boundaries.borrow().current(), group));
+            || self.0.sharing.borrow().has_group_on(tree, key)
     }
 
     /// The sequence's state is removed if this transaction commits.
@@ -449,9 +448,7 @@ impl Transaction {
             Box::pin(self.connection().shielded(self.restore_from_shelf(step))).await?;
             self.node().life.until_ended(Box::pin(self.remove_intents(writer.xid, step))).await??;
         }
-        while let Some((_, group)) = self.0.groups.borrow_mut().pop_if(|it| it.0 >= step) {
-            group.leave(writer);
-        }
+        self.0.sharing.borrow_mut().give_up_since(step, writer);
         self.0.moves.borrow_mut().roll_back(step);
         self.keep_fresh_reads_since(step);
         self.0.dropped_sequences.borrow_mut().retain(|&(dropped, _)| dropped < step);

@@ -183,18 +183,37 @@ impl NodeState {
             return None;
         }
         baton_host::rare!("lock-group-founded");
-        let group = Arc::new(Group {
-            writer: self.writers.begin_holder(SessionId::NONE),
-            row: Span::point(tree, key),
-            name: name(tree, key, mode),
-            seen_on: OnceLock::new(),
-            members: Mutex::default(),
-        });
+        let group = self.new_group(Span::point(tree, key), mode);
         group.join(founder);
         registry.by_id.insert(group.xid(), group.clone());
         registry.by_name.insert(group.name, group.clone());
         self.groups.founded.notify_waiters();
         Some(group)
+    }
+
+    /// A group that has only the members that `fill` gives it. Returns the holder for the caller to put in the cell.
+    pub fn found_closed_group(
+        &self,
+        row: &Span,
+        mode: Mode,
+        fill: impl FnOnce(&Arc<Group>),
+    ) -> Arc<Writer> {
+        let group = self.new_group(row.clone(), mode);
+        fill(&group);
+        group.members.lock().is_closed = true;
+        self.groups.registry.write().by_id.insert(group.xid(), group.clone());
+        self.groups.founded.notify_waiters();
+        group.writer.clone()
+    }
+
+    fn new_group(&self, row: Span, mode: Mode) -> Arc<Group> {
+        Arc::new(Group {
+            writer: self.writers.begin_holder(SessionId::NONE),
+            name: name(row.tree, &row.start, mode),
+            row,
+            seen_on: OnceLock::new(),
+            members: Mutex::default(),
+        })
     }
 
     /// Ends a group if it is closed and empty, and says whether it was.

@@ -4,6 +4,7 @@
 //! void as soon as its transaction has ended. No node keeps a lock table for the others.
 
 pub mod advisory;
+pub mod blankets;
 pub mod deadlock;
 pub mod groups;
 pub mod line;

@@ -53,7 +53,8 @@ impl Statement {
         {
             return Box::pin(transaction.post_delete(target, tree, key)).await;
         }
-        self.delete(tree, key).await.map(drop)
+        let request = Request::new(tree, key, Expects::Row, RowLock::Update);
+        transaction.delete_by(Request { is_entry: true, ..request }).await.map(drop)
     }
 }
 
@@ -110,6 +111,7 @@ impl Transaction {
             let expects = if let Posted::Delete = change { Expects::Row } else { Expects::NoRow };
             let request = Request {
                 step: Some(Step(sent.post.step)),
+                is_entry: true,
                 ..Request::new(sent.post.tree, key, expects, RowLock::Update)
             };
             let decide = |base: Option<Base<'_>>| match (change, base.map(|base| base.origin)) {

@@ -21,7 +21,7 @@ pub mod request;
 pub mod requester;
 pub mod scan;
 pub mod sealing;
-mod sharing;
+pub mod sharing;
 mod shortcuts;
 pub mod skipping;
 pub mod tidy;

@@ -48,6 +48,8 @@ pub struct Request<'k> {
     pub huge: Option<&'k Arc<Vec<u8>>>,
     /// What a split of its leaf would be for.
     pub need: Need,
+    /// The key is an index entry's, which no blanket covers.
+    pub is_entry: bool,
 }
 
 impl<'k> Request<'k> {
@@ -66,6 +68,7 @@ impl<'k> Request<'k> {
             passes,
             step: None,
             huge: None,
+            is_entry: false,
             // Readers lock tables too.
             need: if tree == system::TABLE_LOCKS { Need::Vital } else { Need::Growth },
         }

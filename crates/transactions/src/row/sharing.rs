@@ -1,15 +1,18 @@
-//! How a write takes a shared lock through a [`Group`], and sees through the groups in its cell.
+//! How a write takes a shared lock through a [`Group`] or a blanket, and sees through those of others.
 
 use std::sync::Arc;
 
+use baton_host::planted;
+use baton_model::Timestamp;
 use baton_tree::Tree;
 use smallvec::SmallVec;
 
 use crate::commit::knowledge::{LATEST, Standing};
 use crate::commit::writers::Writer;
+use crate::locks::blankets::{Cover, Share};
 use crate::locks::groups::Group;
 use crate::locks::mode::Mode;
-use crate::row::cell::{Body, Cell, Locker};
+use crate::row::cell::{Body, Cell, Locker, Step};
 use crate::row::decision::{Decision, Finding, Live};
 use crate::row::request::{Base, Edit, Expects, Request};
 use crate::row::requester::Requester;
@@ -20,7 +23,39 @@ fn can_be_grouped(mode: Mode) -> bool {
     mode == RowLock::KeyShare.into() || mode == RowLock::Share.into()
 }
 
+/// What stands in for a sharer that only reads its row's leaf.
+pub enum StandIn {
+    Group,
+    Blanket(Cover),
+}
+
+/// A transaction's locks that no cell names it for, in the order of their steps.
+#[derive(Default)]
+pub struct Sharing {
+    groups: Vec<(Step, Arc<Group>)>,
+    pub shares: Vec<(Step, Arc<Share>)>,
+}
+
+impl Sharing {
+    pub fn has_group_on(&self, tree: Tree, key: &[u8]) -> bool {
+        self.groups.iter().any(|(_, group)| group.row.has(tree, key))
+    }
+
+    pub fn give_up_since(&mut self, step: Step, sharer: &Writer) {
+        while let Some((_, group)) = self.groups.pop_if(|it| it.0 >= step) {
+            group.leave(sharer);
+        }
+        while let Some((_, share)) = self.shares.pop_if(|it| it.0 >= step) {
+            share.give_up();
+        }
+    }
+}
+
 impl Transaction {
+    fn note_joined(&self, group: Arc<Group>) {
+        self.0.sharing.borrow_mut().groups.push((self.0.boundaries.borrow().current(), group));
+    }
+
     /// Has a `KEY SHARE` lock on a row without any look at its leaf, if it can, and says whether it has.
     /// A row has kept its key for as long as an addition, an open group or a lock has been in its cell.
     pub fn share_key_unseen(&self, tree: Tree, key: &[u8]) -> Result<bool> {
@@ -43,7 +78,7 @@ impl Transaction {
         };
         let writer = self.writer()?;
         if !group.has(writer.session, |xid| xid == writer.xid) {
-            if !baton_host::planted!("key-shared-without-joining") && !group.join(writer) {
+            if !planted!("key-shared-without-joining") && !group.join(writer) {
                 return Ok(false);
             }
             self.note_joined(group);
@@ -103,7 +138,7 @@ impl Requester<'_> {
                 // Another worker may have ended its group since the look above.
                 let is_void = || {
                     self.node.standing(*xid, LATEST) == Standing::Aborted
-                        && !baton_host::planted!("group-that-has-just-ended-holds-its-lock")
+                        && !planted!("group-that-has-just-ended-holds-its-lock")
                 };
                 let is_friend =
                     || self.node.writers.get(*xid).is_some_and(|it| self.is_friend(&it));
@@ -124,7 +159,7 @@ impl Requester<'_> {
     /// might then wait for itself, which no search for deadlocks would notice.
     pub fn holder_to_outwait(&mut self, cell: &Cell<'_>) -> Option<Xid> {
         let mut holders = cell.lockers.iter().filter(|it| !it.waiting);
-        let is_own = |it: &Locker| match baton_host::planted!("writer-outwaits-its-own-group") {
+        let is_own = |it: &Locker| match planted!("writer-outwaits-its-own-group") {
             true => Some(it.xid) == self.transaction.xid_if_assigned(),
             false => self.is_own((it.xid, it.mode)),
         };
@@ -148,10 +183,12 @@ impl Requester<'_> {
     pub fn lock_in_group(&self, cell: &mut Cell<'_>) -> Result<bool> {
         let (Request { tree, key, mode, .. }, locker) = (self.request, self.locker()?);
         let is_covered = |(xid, held): (Xid, Mode)| xid == locker.xid && held.covers(mode);
-        if !can_be_grouped(mode)
-            || cell.locks().any(is_covered)
-            || cell.locks().all(|(_, held)| held != mode)
-                && self.node.placement_of(tree, key).is_none()
+        if !self.may_share() || cell.locks().any(is_covered) {
+            return Ok(false);
+        } else if mode == RowLock::KeyShare.into() {
+            self.node.want_blanket(tree);
+        }
+        if cell.locks().all(|(_, held)| held != mode) && self.node.placement_of(tree, key).is_none()
         {
             return Ok(false);
         } else if self.join_group(cell)? {
@@ -164,22 +201,49 @@ impl Requester<'_> {
         Ok(true)
     }
 
-    /// Whether [`Self::lock_from_copy`] is worth a try. An advisory lock's newcomers must see its
+    /// Whether something else may stand in for its lock. A group's own holder has no session.
+    fn may_share(&self) -> bool {
+        can_be_grouped(self.request.mode)
+            && self.transaction.writer_if_assigned().is_none_or(|it| it.session != SessionId::NONE)
+    }
+
+    /// Whether the lock conflicts with one that may be under a blanket. The row's leaf must be pinned (rule 28).
+    #[inline]
+    pub fn may_meet_blanket(&self) -> Result<bool> {
+        let Request { tree, mode, is_entry, .. } = self.request;
+        if is_entry || tree.is_fixed() || !mode.conflicts_with(RowLock::KeyShare.into()) {
+            return Ok(false);
+        }
+        let is_bare = self.node.blankets_over(tree)?.is_some_and(|blankets| blankets.is_empty());
+        Ok(!is_bare && !planted!("rule-28-blanket-overlooked"))
+    }
+
+    /// `None` unless [`Self::lock_from_copy`] is worth a try. An advisory lock's newcomers must see its
     /// waiters, who may not have closed the group yet.
-    pub fn may_lock_from_copy(&self) -> bool {
+    pub fn stand_in(&self) -> Option<StandIn> {
         let Request { tree, key, mode, expects, .. } = self.request;
-        can_be_grouped(mode)
-            && expects == Expects::Row
-            && self.node.groups.open_for(tree, key, mode).is_some()
+        if !self.may_share() {
+            self.transaction.has_share(tree, key).then(|| self.node.note_shared_row_changed(tree));
+            None
+        } else if expects != Expects::Row {
+            None
+        } else if self.node.groups.open_for(tree, key, mode).is_some() {
+            Some(StandIn::Group)
+        } else if mode == RowLock::KeyShare.into() {
+            self.transaction.cover_for(tree, key).map(StandIn::Blanket)
+        } else {
+            None
+        }
     }
 
     /// Takes a shared lock with no more than a read of the leaf, which every node can then keep.
     /// False if the row is being changed, or for any other reason needs an ordinary visit.
     ///
-    /// The copy may be out of date by the time of the join. But the group is in the copy and is still
-    /// open, so nothing that conflicts with the lock has happened to the row since.
+    /// The copy may be out of date by the time of the join. But the group or the blanket is older than the copy
+    /// and is still open, so nothing that conflicts with the lock has happened to the row since.
     pub async fn lock_from_copy<'v, E: From<Error>>(
         &mut self,
+        stand_in: StandIn,
         decide: &mut impl FnMut(Option<Base<'_>>) -> Result<Edit<'v>, E>,
     ) -> Result<bool, E> {
         let (transaction, connection) = (self.transaction, self.connection());
@@ -188,9 +252,23 @@ impl Requester<'_> {
         let reading = self.node.forest().read(tree, key);
         let leaf = connection.interruptible(reading).await?.map_err(Error::from)?;
         transaction.check_running()?;
-        let cell = Cell::parse(leaf.get(key).unwrap_or_default())?;
+        let (mut cell, mut pruned) =
+            (Cell::parse(leaf.get(key).unwrap_or_default())?, leaf.pruned());
+        // A large load's rows stay unstamped. Their writer may have changed them since a stale copy was made.
+        if cell.writers().next().is_some() {
+            pruned =
+                pruned.max(cell.tidy(|xid| self.node.standing(xid, LATEST), Timestamp(0)).pruned);
+            let now = self.node.cache.try_read(leaf.block().id());
+            if now.is_none_or(|now| now.version() != leaf.block().version()) {
+                return Ok(false);
+            }
+        }
+        let is_barred = |(_, held)| request.mode.conflicts_with(held);
         if cell.writers().next().is_some()
-            || snapshot.is_some_and(|at| transaction.lacks_past(tree, leaf.pruned(), at))
+            || matches!(stand_in, StandIn::Blanket(_))
+                && cell.locks().any(is_barred)
+                && !planted!("rule-28-share-passes-a-lock")
+            || snapshot.is_some_and(|at| transaction.lacks_past(tree, pruned, at))
         {
             return Ok(false);
         }
@@ -214,6 +292,10 @@ impl Requester<'_> {
             is_repeat: false,
             lacks_additions,
         }))?;
-        Ok(matches!(edit, Edit::Lock) && self.join_group(&cell)?)
+        Ok(match stand_in {
+            _ if !matches!(edit, Edit::Lock) => false,
+            StandIn::Group => self.join_group(&cell)?,
+            StandIn::Blanket(cover) => transaction.share_under(cover, tree, key)?,
+        })
     }
 }

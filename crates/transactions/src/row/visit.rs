@@ -99,6 +99,9 @@ impl Attempt<'_> {
             {
                 return Ok(next);
             }
+            if live.is_some() && !is_duplicate && self.requester.may_meet_blanket()? {
+                return Ok(Next::Uncover);
+            }
             if !cell.additions.is_empty()
                 && !is_duplicate
                 && self.requester.request.mode.bars_additions()

@@ -34,6 +34,8 @@ pub enum Next {
     Learn,
     /// The same for all those in the leaf, on behalf of a statement that skips locked rows.
     Survey(Vec<Xid>),
+    /// Have the blankets over the tree lifted.
+    Uncover,
     Wait(Obstacle),
     /// Wait until this local transaction has its timestamp, and can be stamped.
     AwaitRecord(Xid),
@@ -72,9 +74,9 @@ impl Transaction {
         }
         self.sample_lock(request.tree, request.key);
         let mut requester = Requester::new(self, request);
-        if requester.may_lock_from_copy() {
+        if let Some(stand_in) = requester.stand_in() {
             connection.pace().await?;
-            if Box::pin(requester.lock_from_copy(&mut decide)).await? {
+            if Box::pin(requester.lock_from_copy(stand_in, &mut decide)).await? {
                 return Ok(Found::Row(()));
             }
         }
@@ -152,6 +154,10 @@ impl<'a> Attempt<'a> {
             }
             Next::Learn => connection.interruptible(self.requester.knowledge.learn(node)).await??,
             Next::Survey(strangers) => self.requester.survey(&strangers).await?,
+            Next::Uncover => {
+                self.requester.leaves().loosen();
+                connection.interruptible(node.uncover(tree)).await??;
+            }
             Next::Wait(obstacle) => self.waiter.wait(&mut self.requester, obstacle).await?,
             Next::AwaitRecord(xid) => {
                 baton_host::rare!("cell-full-of-queued-commits");

@@ -2,6 +2,7 @@
 
 mod additions;
 mod annex;
+mod blankets;
 mod crowds;
 mod faults;
 mod full_cells;
