@@ -86,7 +86,7 @@ pub struct Config {
     pub max_sequence_range: u64,
     /// A range of this many values is given leaves of its own before it is used.
     pub range_for_own_leaves: u64,
-    /// How many times in a row a node draws from an ordered sequence before it is lent the values.
+    /// How many more values a node draws from an ordered sequence than all others before it is lent the rest.
     pub draws_before_loan: u32,
     /// How many rising keys a worker takes in a crowd before it takes portions of its own.
     pub keys_before_portions: u32,

@@ -1,8 +1,8 @@
 //! Sequences whose values are in time order on all nodes, as PostgreSQL's are.
 //!
 //! One node at a time has values in hand. That is the *coordinator*, the oldest member, and the
-//! others send it their draws in batches. A node that draws alone, or in bulk, is *lent* the values
-//! and needs no messages until the coordinator recalls them for someone else.
+//! others send it their draws in batches. A node that draws in bulk, or more than all others together, is *lent*
+//! the values and needs no messages. The coordinator passes the others' draws on to it, until it has lost its lead.
 //!
 //! Order rests on three things:
 //!
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use baton_host::{Instant, planted, rare};
 use baton_model::waits::Cause;
-use baton_model::{LifeId, View};
+use baton_model::{Level, LifeId, View};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OnceCell, oneshot};
 
@@ -32,6 +32,8 @@ use crate::{Connection, Error, Result};
 const BULK: u32 = 16;
 /// A bulk load keeps a loan for this long, or it would get one value for each round trip.
 const BULK_TURN: Duration = Duration::from_millis(2);
+/// A borrower that has stopped drawing loses its loan after others have drawn this many values.
+const LONGEST_LEAD: u64 = 64;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -43,6 +45,11 @@ pub enum Request {
     State,
     /// From the coordinator: give back the loan with this number.
     Recall(u64),
+    /// From the coordinator: draw this many values for another node from the loan with this number. From level 3.
+    PassedOn {
+        loan: u64,
+        count: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -51,6 +58,8 @@ pub enum Reply {
     Drawn(Vec<Range>, Option<(u64, Supply)>),
     State(SequenceState),
     Returned(Supply),
+    /// `None` if the borrower lacks the values, or has lost its lead. From level 3.
+    PassedOn(Option<Range>),
 }
 
 /// Values that are durable and have not been handed out.
@@ -92,8 +101,27 @@ struct Hand {
     batch: Vec<oneshot::Sender<Result<i64>>>,
     is_bulk: bool,
     is_asking: bool,
-    /// The node that drew last, and how many times in a row.
-    streak: (LifeId, u32),
+    lead: Lead,
+}
+
+/// The node that has lately drawn more than all others together, if any has, and by how many values. This is
+/// Boyer and Moore's majority vote.
+#[derive(Clone, Copy, Default)]
+struct Lead(LifeId, u64);
+
+impl Lead {
+    fn count(&mut self, taker: LifeId, values: u64) {
+        *self = match *self {
+            Self(leader, by) if leader == taker => Self(leader, (by + values).min(LONGEST_LEAD)),
+            Self(leader, by) if by >= values => Self(leader, by - values),
+            // One batch shows no habit.
+            _ => Self(taker, 1),
+        };
+    }
+
+    fn of(self, node: LifeId) -> u64 {
+        if self.0 == node { self.1 } else { 0 }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -113,9 +141,15 @@ struct Ledger {
 impl Hand {
     fn take(&mut self, taker: LifeId, wanted: u64, step: i64) -> Option<Range> {
         let taken = self.supply.take(wanted, step)?;
-        let (last_taker, times) = self.streak;
-        self.streak = (taker, if last_taker == taker { times.saturating_add(1) } else { 1 });
+        self.lead.count(taker, taken.count);
         Some(taken)
+    }
+
+    /// Draws for the node that the `lender` stands for.
+    fn take_for(&mut self, loan: (LifeId, u64), count: u64, step: i64) -> Option<Range> {
+        let is_lent = self.loan.is_some_and(|it| (it.lender, it.number) == loan);
+        let may = is_lent && self.supply.range.count >= count && self.lead.1 >= count;
+        may.then(|| self.take(loan.0, count, step))?
     }
 
     fn drop_void_loan(&mut self, view: &View) {
@@ -208,6 +242,7 @@ impl NodeState {
                         let loan = Loan { lender, number, kept_until: baton_host::now() + turn };
                         counter.hand.update(|hand| {
                             (hand.supply, hand.loan) = (supply, Some(loan));
+                            hand.lead = Lead(self.id, self.config.draws_before_loan.into());
                             hand.drop_void_loan(&self.life.view());
                         });
                     }
@@ -251,8 +286,20 @@ impl NodeState {
         request: Request,
     ) -> Result<Reply> {
         let (counters, counter) = (&self.sequences.ordered, self.sequences.ordered.get(sequence));
-        if let Request::Recall(number) = request {
-            return Ok(Reply::Returned(self.give_back(&counter, from, number).await));
+        match request {
+            Request::Recall(number) => {
+                return Ok(Reply::Returned(self.give_back(&counter, from, number).await));
+            }
+            Request::PassedOn { loan, count } => {
+                let taken = counter.hand.lock().take_for((from, loan), count, sequence.increment);
+                return Ok(Reply::PassedOn(taken));
+            }
+            Request::Draw { count, is_bulk: false } => {
+                if let Some(range) = self.pass_on(sequence, &counter, from, count).await? {
+                    return Ok(Reply::Drawn(vec![range], None));
+                }
+            }
+            _ => {}
         }
         if !planted!("sequence-successor-serves-at-once") {
             counters.has_taken_over.get_or_try_init(|| self.ask_all(Question::HasView)).await?;
@@ -268,15 +315,17 @@ impl NodeState {
                 counter.hand.lock().supply = supply;
             }
             ledger.lent = None;
+            if borrower != from {
+                counter.hand.lock().lead = Lead::default();
+            }
         }
         match request {
             Request::Draw { count, is_bulk } => {
                 let ranges =
                     self.draw_in_order(sequence, &counter, &mut ledger, from, count).await?;
                 let mut hand = counter.hand.lock();
-                let draws_alone =
-                    hand.streak.0 == from && hand.streak.1 >= self.config.draws_before_loan;
-                let lends = from != self.id && (is_bulk || draws_alone);
+                let leads = hand.lead.of(from) >= self.config.draws_before_loan.into();
+                let lends = from != self.id && (is_bulk || leads);
                 ledger.lent = lends.then(|| (from, self.unique_number()));
                 let lent =
                     ledger.lent.map(|(_, number)| (number, std::mem::take(&mut hand.supply)));
@@ -293,8 +342,31 @@ impl NodeState {
                     None => self.stored_state(sequence).await?,
                 }))
             }
-            Request::Recall(_) => unreachable!("a borrower's request"),
+            Request::Recall(_) | Request::PassedOn { .. } => unreachable!("a borrower's request"),
         }
+    }
+
+    /// Has the borrower draw for another node, if there is a loan. Any number of these may be under way. One
+    /// that a recall has overtaken finds no loan, and a fenced borrower's answer doesn't arrive.
+    async fn pass_on(
+        &self,
+        sequence: &Sequence,
+        counter: &Counter,
+        taker: LifeId,
+        count: u64,
+    ) -> Result<Option<Range>> {
+        let lent = counter.ledger.lock().await.lent.filter(|&(borrower, _)| borrower != taker);
+        let Some((borrower, loan)) = lent.filter(|_| self.life.view().level >= Level::THIRD) else {
+            return Ok(None);
+        };
+        rare!("sequence: a draw is passed on");
+        baton_host::observe!("written-at", Level::THIRD.0.into());
+        let question = Question::Sequence(*sequence, Request::PassedOn { loan, count });
+        Ok(match Box::pin(self.ask(borrower, question)).await? {
+            Some(Answer::Sequence(Reply::PassedOn(range))) => range,
+            Some(other) => unreachable!("passed a draw on, and got {other:?}"),
+            None => None,
+        })
     }
 
     async fn draw_in_order(

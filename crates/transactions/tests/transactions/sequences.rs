@@ -120,6 +120,28 @@ fn a_bulk_load_on_any_node_seldom_asks() {
 }
 
 #[test]
+fn the_node_that_draws_most_keeps_the_values_until_it_stops() {
+    baton_simhost::run(1, async {
+        let cluster = Cluster::start_with(3, Default::default(), Config::default()).await;
+        let [coordinator, first, second] = &cluster.clients(ReadCommitted).await;
+        let mut next = 1..;
+        for (busy, other) in [(first, second), (second, first)] {
+            let mut questions = 0;
+            for round in 0..200 {
+                if round == 100 {
+                    questions = busy.statistics().questions;
+                }
+                for client in [busy, coordinator, busy, other, busy] {
+                    assert_eq!(draw(client, ORDERED, 1).await.unwrap().pop(), next.next());
+                }
+            }
+            // It asks only as a range runs out.
+            assert!(busy.statistics().questions - questions <= 2);
+        }
+    });
+}
+
+#[test]
 fn setting_an_ordered_sequence_voids_a_loan() {
     near_and_far(async |cluster| {
         let [_, b, c] = cluster.clients(ReadCommitted).await;
