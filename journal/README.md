@@ -75,11 +75,13 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Hot rows: send the work, and gather the rest](hot-rows.md)
 - [Homes for hot leaves, on 16 machines](placement.md)
 - [Posts](posts.md)
+- [An application's defaults](own-posts.md)
 - [Posting to cold leaves too](scattering.md)
 - [Additions](additions.md)
 - [Folding additions in any order](folding.md)
 - [Reservable columns, and running a tail again](reservable.md)
 - [Lock groups](lock-groups.md)
+- [Foreign keys that write nothing](blankets.md)
 - [One line for each lock](lines.md)
 - [Short holds](short-holds.md)
 - [Pipelines that queue behind each other for good](convoys.md)
