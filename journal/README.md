@@ -68,6 +68,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [A patient quorum](patient-quorum.md)
 - [One time for the cluster](cluster-time.md)
 - [One batch and one driver](one-batch.md)
+- [Routing by what happens](routing-by-what-happens.md)
 - [One sequence for every update](one-update.md)
 
 ## Hot rows

@@ -569,3 +569,8 @@ The case `rolls/unique-index-amid-a-roll` is rightly gone, since no roll from 0.
 - The comparison with PostgreSQL 15 no longer puts `\.` into CSV, where [Baton follows 18](bugs/end-marker-cuts-a-csv-load.md). The probe of stored code passes over `plpgsql_call_handler`, which `pg_proc` now lists.
 
 A second reader, a model, found these as strict by reading, except that only fixed cases now try CSV's end marker. The convoy's test then [lost its mark](bugs/convoy-outlasts-its-hold.md), so all its seeds must pass.
+
+## Changed when query strings began to travel
+
+- `a_time_that_only_a_dead_node_and_its_client_have_seen_is_passed` missed its planted bug on its first seed, and caught it on the next eleven. Any chance message of the node passes the time on. The story now holds its links to the other nodes, and that to storage from the statement's own tick on.
+- The load of `a_row_that_was_posted_to_a_newly_attached_table_is_not_hidden_from_its_writer` was forwarded, and so posted nothing. It now sends its `COMMIT` apart. The checks are the same.

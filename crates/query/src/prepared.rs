@@ -3,7 +3,7 @@
 use baton_catalog::{Declared, Relation};
 use baton_syntax::{Explain, Query};
 use baton_values::meter::metered;
-use baton_values::{Oid, Result, SqlError, SqlState, Text, Type, Typmod, Volatility};
+use baton_values::{Oid, Result, SqlError, SqlState, Text, Type, Typmod, Value, Volatility};
 
 use crate::bind::{self, Binder, Lookups};
 use crate::exec::holds;
@@ -55,6 +55,7 @@ pub struct Prepared {
     notifies: bool,
     acts_on_session: bool,
     output_arguments: Vec<Option<usize>>,
+    constants: Vec<Value>,
     /// Whether it reads rows at a snapshot, or a stable routine does in its name. A plain `INSERT`
     /// and a change by key don't.
     pub(crate) reads_rows: bool,
@@ -171,7 +172,9 @@ pub(crate) async fn prepare_with(
     let is_for_one_row = explain.is_none() && !runs_code && holds::is_for_one_row(&plan);
     let bare_count = holds::bare_count(&plan).filter(|_| columns.is_none() && !runs_code);
     let is_blind = explain.is_none() && failure.is_none() && !runs_code && plan.find_addition();
+    let constants = if runs_code && parameters.is_empty() { plan.constants() } else { Vec::new() };
     Ok(Prepared {
+        constants,
         command,
         parameters: parameters.iter().map(|it| it.ty).collect(),
         declared_parameters: parameters,
@@ -287,6 +290,11 @@ impl Prepared {
 
     pub fn runs_code(&self) -> bool {
         self.runs_code
+    }
+
+    /// What tells one run of code from another: its `parameters`, or else the constants in its text.
+    pub fn arguments<'a>(&'a self, parameters: &'a [Value]) -> &'a [Value] {
+        if parameters.is_empty() { &self.constants } else { parameters }
     }
 
     /// For each column of a `CALL`, the position of its argument as written, unless that was left out.

@@ -74,7 +74,7 @@ pub struct Bind {
 }
 
 /// One column of a `RowDescription`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Field<'a> {
     pub name: &'a str,
     pub table_oid: u32,

@@ -17,6 +17,7 @@ use crate::commit::debts::Debts;
 use crate::commit::pipeline::Snapshot;
 use crate::commit::writers::Writer;
 use crate::database::NodeState;
+use crate::errands::itinerary::Itinerary;
 use crate::leaves::Leaves;
 use crate::locks::advisory::Held;
 use crate::locks::table_cells::TableCells;
@@ -63,6 +64,7 @@ pub struct State {
     void: Cell<Option<Xid>>,
     pub rivals: Cell<Rivals>,
     pub leaves: RefCell<Leaves>,
+    pub itinerary: RefCell<Option<Itinerary>>,
     pub table_cells: RefCell<TableCells>,
     /// For encoding cells.
     pub buffer: RefCell<Vec<u8>>,
@@ -118,6 +120,7 @@ impl Connection {
             void: Cell::new(None),
             rivals: Cell::new(Rivals::None),
             leaves: RefCell::default(),
+            itinerary: RefCell::default(),
             table_cells: RefCell::default(),
             buffer: RefCell::default(),
             serial: Cell::new(0),
@@ -285,7 +288,11 @@ impl Connection {
 
     /// Whether the client has an ID from [`Self::next_xid`] that no transaction has taken yet.
     pub fn has_shown_next_xid(&self) -> bool {
-        self.0.reserved.borrow().as_ref().is_some_and(|it| Some(it.xid) == self.0.shown.get())
+        self.0.reserved.borrow().as_ref().is_some_and(|it| self.has_shown(it.xid))
+    }
+
+    pub(crate) fn has_shown(&self, xid: Xid) -> bool {
+        self.0.shown.get() == Some(xid)
     }
 
     /// For a client that was shown an ID on another node. It would look that one up, read "aborted"

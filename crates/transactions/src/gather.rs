@@ -187,6 +187,10 @@ impl Connection {
             return Ok(());
         }
         let gathering = &mut self.0.leaves.borrow_mut().gathering;
+        // Another statement may have asked for the same row meanwhile.
+        if gathering.as_ref().and_then(leaf_of).is_some() {
+            return Ok(());
+        }
         gathering.take_if(|gathering| gathering.wanted.len() == MAX_GATHERED);
         if let Some(gathering) = gathering {
             gathering.wanted.push(Wanted { leaf, tree, key: key.into() });

@@ -160,6 +160,7 @@ impl Marks {
 impl Transaction {
     /// Call it before each wait of a statement that has a mark or a snapshot.
     pub(crate) fn keep_mark(&self, seeker: &Seeker, tree: Tree, key: &[u8], at: Timestamp) {
+        self.connection().stay();
         let (mut marks, statement) = (self.0.marks.borrow_mut(), Some(seeker.step));
         if let Some(own) = marks.of(seeker.step, tree, key) {
             own.is_in_doubt = false;
@@ -194,6 +195,7 @@ impl Transaction {
 
     /// The error for a row that has gone where the statement can't follow, such as to another partition.
     pub(crate) fn lose_track(&self) -> Error {
+        self.connection().stay();
         let mut marks = self.0.marks.borrow_mut();
         (marks.has_lost_track, marks.has_tail_lost_track) = (true, true);
         Error::ConcurrentUpdate

@@ -189,6 +189,7 @@ impl Transaction {
 impl Connection {
     /// Call this before each wait for a lock.
     pub(crate) fn announce_wait(&self, tree: Tree, key: &[u8], mode: Mode, since: Instant) {
+        self.stay();
         self.heat_row(tree, key, [0.0, 1.0]);
         let mut wanted = self.0.session.wanted.lock();
         key.clone_into(&mut wanted.key);

@@ -387,6 +387,10 @@ impl Statement {
         approach: Approach,
         mut decide: impl FnMut(Current<'_>) -> Result<Change, E>,
     ) -> Result<Found<()>, E> {
+        // A foreign key's check shares its row, and often needs only a copy of the leaf.
+        if approach.lock != RowLock::KeyShare {
+            self.transaction().note_use(tree, key, crate::Usage::Lock)?;
+        }
         let (mut at, mut reach) = (Cow::Borrowed(key), approach);
         loop {
             let (has_moved, is_away) = (reach != approach, *at != *key);

@@ -6,6 +6,7 @@ mod copies;
 mod exchanges;
 mod failover;
 mod forms;
+mod forwarding;
 mod gathering;
 mod history;
 mod hot_rows;

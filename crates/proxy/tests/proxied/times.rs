@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use baton_simhost::Link;
+use futures::FutureExt;
+
 use crate::raw::Raw;
 use crate::stage::{Stage, millis, tell, tell_against};
 
@@ -23,21 +26,27 @@ async fn late(client: &mut Raw) -> u64 {
         .await
 }
 
-/// Returns the first time that shows the client's node, and no other, to be half a second ahead.
-async fn put_ahead(stage: &Stage, client: &mut Raw) -> u64 {
+/// Returns the first time that shows the client's node, and no other, to be half a second ahead. The links
+/// that come with it are held, so that this node passes the time to nobody else.
+async fn put_ahead(stage: &Stage, client: &mut Raw) -> (u64, Vec<Link>) {
     let (own, storage) = (stage.node_of(client).await, stage.cluster.storage);
     let others = stage.nodes.iter().map(|node| node.machine).filter(|&it| it != own);
-    let links = Vec::from_iter(others.map(|other| other.link_to(storage)));
+    let links = Vec::from_iter(others.clone().map(|other| other.link_to(storage)));
     millis(500).await;
     links.iter().for_each(|link| link.hold());
     let mut times = [late(client).await; 2];
+    let mut outgoing = Vec::from_iter(others.map(|other| own.link_to(other)));
+    outgoing.iter().for_each(|link| link.hold());
     storage.skew_wall_clock(Duration::from_millis(500));
     while times[1] < times[0] + 400_000 {
-        times = [times[1], late(client).await];
+        own.link_to(storage).heal();
+        let hold = millis(4).map(|()| own.link_to(storage).hold());
+        times = [times[1], futures::join!(late(client), hold).0];
     }
     storage.skew_wall_clock(Duration::ZERO);
     links.iter().for_each(|link| link.heal());
-    times[1]
+    outgoing.push(own.link_to(storage));
+    (times[1], outgoing)
 }
 
 #[test]
@@ -45,8 +54,10 @@ fn a_time_that_only_a_dead_node_and_its_client_have_seen_is_passed() {
     tell_against(&["rule-27-moved-session-forgets-its-time"], async |stage| {
         let mut client = stage.client().await;
         let node = stage.node_of(&mut client).await;
-        let seen = put_ahead(stage, &mut client).await;
+        let (seen, links) = put_ahead(stage, &mut client).await;
+        links.iter().for_each(|link| link.reset_connections());
         node.kill();
+        links.iter().for_each(|link| link.heal());
         assert!(now(&mut client).await >= seen);
     });
 }
@@ -56,7 +67,8 @@ fn so_is_that_of_a_node_that_leaves() {
     tell(async |stage| {
         let mut client = stage.client().await;
         let node = client.node().await;
-        let seen = put_ahead(stage, &mut client).await;
+        let (seen, links) = put_ahead(stage, &mut client).await;
+        links.iter().for_each(|link| link.heal());
         stage.nodes[node].stop().await;
         assert!(now(&mut client).await >= seen);
     });

@@ -13,6 +13,9 @@ use super::eval::Inputs;
 use crate::plan::{Expr, Insert, KeyMatch, Kind, Node, Op, Operator, Scan};
 use crate::{Environment, Prepared};
 
+/// A longer list of keys is left to its scan.
+const MAX_LISTED: usize = 8;
+
 type Prefix = SmallVec<[Value; 2]>;
 type Places<'p> = SmallVec<[Place<'p>; 2]>;
 
@@ -102,7 +105,10 @@ impl<'p> Keys<'p> {
             false => Usage::Read,
         };
         for Place { table, index, key } in self.places() {
-            match prepared.plan.root.operator {
+            match &prepared.plan.root.operator {
+                Operator::Insert(insert) if updates(insert) && index.tree == table.tree => {
+                    route.add_row(index.tree, key, Usage::Lock)
+                }
                 Operator::Insert(_) => route.add_insert(index.tree, key),
                 _ if index.tree == table.tree => route.add_row(index.tree, key, usage),
                 _ => {}
@@ -121,12 +127,29 @@ impl<'p> Keys<'p> {
         }
     }
 
+    /// Whether the statement may lock a row that is not among these.
+    pub fn may_be_incomplete(&self) -> bool {
+        let Prepared { plan, runs_code, .. } = self.prepared;
+        *runs_code
+            || self.prepared.writes()
+                && !(plan.subqueries.is_empty()
+                    && match &plan.root.operator {
+                        Operator::Change(change) => change.by_key && !self.places().is_empty(),
+                        Operator::Insert(insert) => !updates(insert) && !self.prepared.reads_rows,
+                        _ => false,
+                    })
+    }
+
     /// The rows to which the statement may add if it is in a tail.
     pub fn possible_additions(&self) -> impl Iterator<Item = (Tree, &[u8])> {
         let changes = matches!(self.prepared.plan.root.operator, Operator::Change(_));
         let places = if changes && !self.prepared.is_reservable() { self.places() } else { &[] };
         places.iter().map(|it| (it.table.tree, &it.key[..]))
     }
+}
+
+fn updates(insert: &Insert) -> bool {
+    insert.on_conflict.as_ref().is_some_and(|it| it.update.is_some())
 }
 
 /// Whether a value is the next of an ordered sequence, perhaps cast to the column's type.
@@ -174,6 +197,30 @@ fn known_values<'e>(
     }
 }
 
+/// Visits each way to match all of `parts`, until `visit` gives `None` or a part is unknown.
+fn each_prefix(
+    parts: &[KeyMatch],
+    value: &impl Fn(&Expr) -> Option<Value>,
+    mut prefix: Prefix,
+    visit: &mut impl FnMut(Prefix) -> Option<()>,
+) -> Option<()> {
+    match parts {
+        [] => visit(prefix),
+        [KeyMatch::Equal(expr), rest @ ..] => {
+            prefix.push(value(expr)?);
+            each_prefix(rest, value, prefix, visit)
+        }
+        [KeyMatch::AnyOf(list), rest @ ..] => {
+            let Value::Array(list) = value(list)? else { return None };
+            (list.items.len() <= MAX_LISTED).then_some(())?;
+            list.items.iter().filter(|it| !it.is_null()).try_for_each(|item| {
+                each_prefix(rest, value, prefix.iter().chain([item]).cloned().collect(), visit)
+            })
+        }
+        [KeyMatch::Null, ..] => None,
+    }
+}
+
 fn find_places<'p>(
     node: &'p Node,
     value: &impl Fn(&Expr) -> Option<Value>,
@@ -182,17 +229,15 @@ fn find_places<'p>(
     match &node.operator {
         Operator::Scan(scan) => {
             let Some(path) = &scan.path else { return };
-            let known = path.equal.iter().map_while(|part| match part {
-                KeyMatch::Equal(expr) => value(expr),
-                KeyMatch::AnyOf(_) | KeyMatch::Null => None,
-            });
-            let prefix: Prefix = known.collect();
             // A backward scan starts at the other end of the range.
-            if !prefix.is_empty() && prefix.len() == path.equal.len() && !path.backward {
-                let source = source(scan, path.index, value);
-                places.extend(
-                    source.map(|(table, index)| Place::new(table, &table.indexes[index], prefix)),
-                );
+            if !path.equal.is_empty()
+                && !path.backward
+                && let Some((table, index)) = source(scan, path.index, value)
+            {
+                each_prefix(&path.equal, value, Prefix::new(), &mut |prefix| {
+                    places.push(Place::new(table, &table.indexes[index], prefix));
+                    (places.len() < MAX_LISTED).then_some(())
+                });
             }
         }
         Operator::Insert(insert) => {

@@ -102,6 +102,19 @@ impl Plan {
         found
     }
 
+    /// The first few, in an order that their values don't change.
+    pub fn constants(&mut self) -> Vec<baton_values::Value> {
+        const MOST: usize = 32;
+        let mut found = Vec::new();
+        self.each_expr(&mut |expr| {
+            expr.any(&mut |part| {
+                found.extend(part.as_constant().filter(|_| found.len() < MOST).cloned());
+                found.len() == MOST
+            });
+        });
+        found
+    }
+
     /// Whether it calls `pg_notify`, which gives its transaction something to store.
     pub fn notifies(&mut self) -> bool {
         let mut found = false;

@@ -3,7 +3,8 @@
 //!
 //! A *footprint* is learnt from a few sampled runs. It lists the statements that the routines ran, at
 //! any depth, and for each of their parameters the part of the outer parameters that it has always
-//! equalled. That covers triggers, loops over arrays and nested calls, with no analysis of any body.
+//! equalled, or the few parts among which it has always been. That covers triggers, loops over arrays, sorted
+//! keys and nested calls, with no analysis of any body.
 //!
 //! It is only a hint, and no user's code runs to make it. A wrong one costs a fetch or a short wait.
 
@@ -24,6 +25,8 @@ const CONVINCING: u32 = 4;
 const FIRST_SAMPLES: u32 = 8;
 const SAMPLE_EVERY: u32 = 256;
 const MAX_STEPS: usize = 16;
+/// Of an array that is followed, and of the places among which a value may be.
+const MAX_LISTED: usize = 8;
 /// Of the outer parameters, with their elements and fields.
 const MAX_PARTS: usize = 64;
 /// A longer value is unlikely to be a key.
@@ -53,13 +56,25 @@ struct Step {
 }
 
 enum Guess {
-    /// `places` have all held the value in the last `streak` samples. So has `constant`, if present.
-    Value {
-        places: Vec<Path>,
-        constant: Option<Value>,
-        streak: u32,
-    },
+    Value(Sources),
     Row(Shape, Vec<Guess>),
+    /// Its `items` count if it is no part of the outer parameters as a whole.
+    Array {
+        whole: Sources,
+        items: Vec<Guess>,
+    },
+}
+
+/// Where a value has come from in the last `streak` samples.
+struct Sources {
+    /// These have held it each time. So has `constant`, if present.
+    always: Vec<Path>,
+    constant: Option<Value>,
+    /// One of these has, unless there are none.
+    among: Vec<Path>,
+    streak: u32,
+    /// The last one. Statements that share a footprint may have values of other kinds in the same places.
+    example: Value,
 }
 
 impl Sample {
@@ -84,8 +99,13 @@ impl Footprint {
         self.learnt.fetch_add(1, Ordering::Relaxed);
         let mut earlier = std::mem::take(&mut *steps);
         earlier.iter_mut().for_each(|step| step.sightings <<= 1);
+        let plans = Vec::from_iter(sample.iter().map(|(plan, _)| plan.clone()));
         for (plan, values) in sample {
             let known = earlier.iter().position(|step| Arc::ptr_eq(&step.plan, &plan));
+            let is_forerunner = |step: &Step| {
+                step.is_like(&plan) && !plans.iter().any(|it| Arc::ptr_eq(it, &step.plan))
+            };
+            let known = known.or_else(|| earlier.iter().position(is_forerunner));
             let known = known.map(|at| earlier.remove(at));
             let sightings = known.as_ref().map_or(0, |step| step.sightings) | 1;
             let mut guesses = known.into_iter().flat_map(|step| step.parameters);
@@ -98,10 +118,17 @@ impl Footprint {
 
     /// The statements that most runs have had. A parameter that can't be told is NULL, and so finds no row.
     pub fn foresee(&self, outer: &[Value]) -> Vec<Foreseen> {
-        let foresee = |step: &Step| {
-            (step.plan.clone(), step.parameters.iter().map(|it| it.value(outer)).collect())
-        };
-        self.steps.lock().iter().filter(|step| step.is_usual()).map(foresee).collect()
+        let mut foreseen = Vec::<Foreseen>::new();
+        for step in self.steps.lock().iter().filter(|step| step.is_usual()) {
+            for way in 0..step.parameters.iter().map(Guess::ways).max().unwrap_or(1) {
+                let values = Vec::from_iter(step.parameters.iter().map(|it| it.value(outer, way)));
+                let is_same = |it: &Foreseen| Arc::ptr_eq(&it.0, &step.plan) && it.1 == values;
+                if foreseen.len() < 2 * MAX_STEPS && !foreseen.iter().any(is_same) {
+                    foreseen.push((step.plan.clone(), values));
+                }
+            }
+        }
+        foreseen
     }
 
     pub fn has_writes(&self) -> bool {
@@ -113,51 +140,133 @@ impl Step {
     fn is_usual(&self) -> bool {
         self.sightings.count_ones() >= 6
     }
+
+    /// Whether `plan` may be the same statement's, after its routine has been replaced or it has been planned again.
+    fn is_like(&self, plan: &Plan) -> bool {
+        let (old, new) = (&self.plan.prepared, &plan.prepared);
+        (old.command(), old.writes(), old.parameters())
+            == (new.command(), new.writes(), new.parameters())
+            && old.relations().iter().map(|it| it.oid).eq(new.relations().iter().map(|it| it.oid))
+    }
 }
 
 impl Guess {
     /// `parts` are those of the outer parameters in the run that had this `value`.
     fn revised(earlier: Option<Self>, value: &Value, parts: &[(Path, &Value)]) -> Self {
-        if let Value::Record(row) = value {
-            let mut earlier = match earlier {
-                Some(Self::Row(shape, fields)) if shape == row.shape => fields.into_iter(),
-                _ => Default::default(),
-            };
-            let fields = row.fields.iter().map(|field| Self::revised(earlier.next(), field, parts));
-            return Self::Row(row.shape.clone(), fields.collect());
-        }
-        let value = if may_be_key(value) { value } else { &Value::Null };
-        let holders = parts.iter().filter(|(_, part)| *part == value).map(|(path, _)| path.clone());
-        let holders: Vec<_> = holders.collect();
-        if let Some(Self::Value { mut places, constant, streak }) = earlier {
-            places.retain(|path| holders.contains(path));
-            let constant = constant.filter(|constant| constant == value);
-            if !places.is_empty() || constant.is_some() {
-                return Self::Value { places, constant, streak: streak.saturating_add(1) };
+        let each = |earlier: Vec<Self>| {
+            let mut earlier = earlier.into_iter();
+            parts_of(value).iter().map(|it| Self::revised(earlier.next(), it, parts)).collect()
+        };
+        match (value, earlier) {
+            (Value::Record(row), Some(Self::Row(shape, fields))) if shape == row.shape => {
+                Self::Row(shape, each(fields))
             }
+            (Value::Record(row), _) => Self::Row(row.shape.clone(), each(Vec::new())),
+            (Value::Array(array), earlier) if array.items.len() <= MAX_LISTED => {
+                let (whole, items) = match earlier {
+                    Some(Self::Array { whole, items }) => (Some(whole), items),
+                    _ => Default::default(),
+                };
+                Self::Array { whole: Sources::revised(whole, value, parts), items: each(items) }
+            }
+            (_, Some(Self::Value(earlier))) => {
+                Self::Value(Sources::revised(Some(earlier), value, parts))
+            }
+            _ => Self::Value(Sources::revised(None, value, parts)),
         }
-        Self::Value { places: holders, constant: Some(value.clone()), streak: 1 }
     }
 
-    fn value(&self, outer: &[Value]) -> Value {
+    /// In how many ways it may turn out.
+    fn ways(&self) -> usize {
         match self {
-            Self::Row(shape, fields) => {
-                Value::record(shape.clone(), fields.iter().map(|it| it.value(outer)).collect())
+            Self::Value(it) if it.is_convincing() && it.is_ambiguous() => it.among.len(),
+            Self::Row(_, fields) => fields.iter().map(Self::ways).max().unwrap_or(1),
+            _ => 1,
+        }
+    }
+
+    fn value(&self, outer: &[Value], way: usize) -> Value {
+        let each = |parts: &[Self]| parts.iter().map(|it| it.value(outer, way)).collect();
+        match self {
+            Self::Row(shape, fields) => Value::record(shape.clone(), each(fields)),
+            Self::Array { whole, .. } if let array @ Value::Array(_) = whole.value(outer, way) => {
+                array
             }
-            Self::Value { streak: ..CONVINCING, .. } => Value::Null,
-            Self::Value { places, constant, .. } => match places.first() {
-                Some(path) => follow(outer, path).cloned().into(),
-                None => constant.clone().into(),
-            },
+            // Sorted items each take one way, so that together they have all.
+            Self::Array { items, .. } => {
+                Value::array((way..).zip(items).map(|(way, it)| it.value(outer, way)).collect())
+            }
+            Self::Value(sources) => sources.value(outer, way),
         }
     }
 }
 
+impl Sources {
+    fn revised(earlier: Option<Self>, value: &Value, parts: &[(Path, &Value)]) -> Self {
+        let value = if may_be_key(value) { value } else { &Value::Null };
+        let holders = parts.iter().filter(|(_, part)| *part == value);
+        let mut holders = Vec::from_iter(holders.map(|(path, _)| path.clone()));
+        holders.truncate(MAX_LISTED);
+        let example = value.clone();
+        if let Some(Self { mut always, constant, mut among, streak, .. }) = earlier {
+            always.retain(|path| holders.contains(path));
+            if holders.is_empty() || among.is_empty() {
+                among.clear();
+            } else if !holders.iter().any(|path| among.contains(path)) {
+                among.extend(holders.iter().cloned());
+                among.sort_unstable();
+                among.truncate(MAX_LISTED);
+            }
+            let constant = constant.filter(|constant| constant == value);
+            if !always.is_empty() || !among.is_empty() || constant.is_some() {
+                return Self { always, constant, among, streak: streak.saturating_add(1), example };
+            }
+        }
+        Self {
+            among: holders.clone(),
+            always: holders,
+            constant: Some(value.clone()),
+            streak: 1,
+            example,
+        }
+    }
+
+    fn is_convincing(&self) -> bool {
+        self.streak >= CONVINCING
+    }
+
+    fn is_ambiguous(&self) -> bool {
+        self.always.is_empty() && self.constant.is_none()
+    }
+
+    fn value(&self, outer: &[Value], way: usize) -> Value {
+        let path = match self.always.first() {
+            _ if !self.is_convincing() => return Value::Null,
+            Some(path) => path,
+            None if self.is_ambiguous() => &self.among[way % self.among.len()],
+            None => return self.constant.clone().into(),
+        };
+        follow(outer, path).filter(|it| is_of_kind(it, &self.example)).cloned().into()
+    }
+}
+
+/// For an example that [may be a key](may_be_key).
+fn is_of_kind(value: &Value, example: &Value) -> bool {
+    std::mem::discriminant(value) == std::mem::discriminant(example)
+        && parts_of(value).len() <= MAX_LISTED
+        && parts_of(value).iter().all(|item| is_of_kind(item, &parts_of(example)[0]))
+}
+
 /// Two such values are equal only if they are of one kind, so one can always stand for the other.
 fn may_be_key(value: &Value) -> bool {
-    let is_simple =
-        !matches!(value, Value::Null | Value::Array(_) | Value::Record(_) | Value::Jsonb(_));
-    is_simple && value.memory_size() <= MAX_KEY_BYTES
+    match value {
+        Value::Array(array) => {
+            let is_plain = |it: &Value| parts_of(it).is_empty() && may_be_key(it);
+            (1..=MAX_LISTED).contains(&array.items.len()) && array.items.iter().all(is_plain)
+        }
+        Value::Null | Value::Record(_) | Value::Jsonb(_) => false,
+        _ => value.memory_size() <= MAX_KEY_BYTES,
+    }
 }
 
 fn parts_of(value: &Value) -> &[Value] {
@@ -194,5 +303,34 @@ mod tests {
         assert!((0..100).all(|_| footprint.wants_sample()));
         (0..FIRST_SAMPLES).for_each(|_| footprint.learn(&[], Sample::default()));
         assert_eq!((0..SAMPLE_EVERY).filter(|_| footprint.wants_sample()).count(), 1);
+    }
+
+    fn ints(numbers: &[i64]) -> Vec<Value> {
+        numbers.iter().copied().map(Value::Int).collect()
+    }
+
+    /// Learns how `derive` gets a value from two numbers, and lists its guesses for these.
+    fn guesses(derive: fn(i64, i64) -> Value, outer: &[Value]) -> Vec<Value> {
+        let learn = |earlier, [a, b]: [i64; 2]| {
+            let (outer, mut parts) = (ints(&[a, b]), Vec::new());
+            list_parts(&outer, &Path::new(), &mut parts);
+            Some(Guess::revised(earlier, &derive(a, b), &parts))
+        };
+        let guess = [[1, 2], [4, 3], [5, 6], [8, 7]].into_iter().fold(None, learn).unwrap();
+        (0..guess.ways()).map(|way| guess.value(outer, way)).collect()
+    }
+
+    #[test]
+    fn sorted_keys_and_arrays_are_foreseen_and_computed_ones_are_not() {
+        let outer = &ints(&[20, 10]);
+        assert_eq!(guesses(|a, b| a.min(b).into(), outer), ints(&[20, 10]));
+        let sorted = guesses(|a, b| Value::array(ints(&[a.min(b), a.max(b)])), outer);
+        assert_eq!(sorted, [Value::array(ints(&[20, 10]))]);
+        assert_eq!(guesses(|a, b| (100 * a + b).into(), outer), [Value::Null]);
+    }
+
+    #[test]
+    fn a_value_of_another_kind_is_not_taken_for_the_key() {
+        assert_eq!(guesses(|a, _| a.into(), &["ten".into()]), [Value::Null]);
     }
 }

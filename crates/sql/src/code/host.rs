@@ -91,16 +91,12 @@ impl Frame {
         }
     }
 
-    /// A guest has nothing of its session but the settings, and can leave nothing behind in it. An
-    /// errand that is declined runs again, so all that it has done must roll back.
     fn require_session(&self, what: &str) -> Result<()> {
         self.require_no_maintenance(what)?;
-        if self.runner.env.local.handle.is_listed()
-            || baton_host::planted!("errand-runs-any-statement")
-        {
+        if baton_host::planted!("errand-runs-any-statement") {
             return Ok(());
         }
-        Err(SqlError::unsupported(format_args!("{what} in an errand")))
+        self.runner.env.require_own_session(what)
     }
 
     /// The point of view from which the plan may run.

@@ -3,6 +3,7 @@
 mod activity;
 mod clock;
 mod functions;
+mod guests;
 mod listings;
 mod modes;
 mod notices;
@@ -38,23 +39,6 @@ use crate::engine::{OpenDatabase, Service};
 use crate::runner::Runner;
 use crate::settings::{Settings, Values};
 use crate::system::{self, Listing, Names};
-
-/// Whether a call gives a guest the same answer as the session that sent it.
-fn suits_guests(function: &str, args: &[Value]) -> bool {
-    match function {
-        // Roles travel by their OIDs, and not as settings.
-        "current_setting" => !crate::settings::is_role(args[0].as_str()),
-        _ => matches!(
-            function,
-            "nextval"
-                | "pg_notify"
-                | "pg_backend_pid"
-                | "current_database"
-                | "current_user"
-                | "session_user"
-        ),
-    }
-}
 
 /// A session's connection to one life.
 pub(crate) struct Environment {
@@ -250,6 +234,13 @@ impl Environment {
             self.listing().await?;
         }
         Ok(())
+    }
+
+    pub fn begin_deferred_work(&self) {
+        self.connection.stay();
+        // A rollback to a savepoint may have changed the role and given up locks.
+        self.apply_settings();
+        self.frames.start_epoch();
     }
 
     /// For what no rollback undoes.
@@ -495,8 +486,10 @@ impl baton_query::Environment for Environment {
         // It may wait for something, whose effects the next statement must see.
         self.last_read.take();
         let among = |list: &[SessionFunction]| list.as_ptr_range().contains(&&raw const *function);
-        if !self.local.handle.is_listed() && !suits_guests(function.name, &args) {
-            ready(Err(SqlError::unsupported("this function in an errand"))).boxed_local()
+        if !guests::suits_guests(function.name, &args)
+            && let Err(error) = self.require_own_session("this function")
+        {
+            ready(Err(error)).boxed_local()
         } else if among(functions::FUNCTIONS) {
             async move { self.call_session_function(function.name, &args).await }.boxed_local()
         } else if among(sequences::FUNCTIONS) {
@@ -549,8 +542,8 @@ impl baton_query::Environment for Environment {
     ) -> LocalBoxStream<'a, Result<Vec<Vec<Value>>>> {
         match relation {
             Relation::Sequence(sequence) => once(self.sequence_rows(sequence)).boxed_local(),
-            _ if !self.local.handle.is_listed() => {
-                once(ready(Err(SqlError::unsupported("a system table in an errand")))).boxed_local()
+            _ if let Err(error) = self.require_own_session("a system table") => {
+                once(ready(Err(error))).boxed_local()
             }
             _ => system::rows(self, statement, relation.oid, key),
         }

@@ -26,7 +26,7 @@ pub(crate) struct SessionState {
 }
 
 /// What `currval` and `lastval` answer.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Drawn {
     by_sequence: BTreeMap<Oid, i64>,
     last_sequence: Option<Oid>,

@@ -24,8 +24,8 @@ pub(crate) struct Call<'p> {
     pub outline: Option<&'p Outline>,
     /// Its simple query has other statements, with which it shares a transaction.
     pub among_several: bool,
-    /// It is a simple query by itself, and all of its transaction.
-    pub is_whole: bool,
+    /// One that was made ahead of its turn, and may no longer hold.
+    pub plan: Option<Arc<Plan>>,
     /// Those of the routine that runs it, which take the place of `params`.
     pub variables: Option<&'p dyn Variables>,
 }
@@ -137,14 +137,12 @@ impl Runner {
                     }
                     None => {
                         let statement = self.start_query(caller).await?;
-                        (self.plan_for(query, call.prepared).await?, statement)
+                        (self.plan_for(query, &call).await?, statement)
                     }
                 };
                 caller.note_plan();
                 if !plan.prepared.may_write() {
                     env.last_read.replace(Some(statement.clone()));
-                } else if call.is_whole {
-                    env.post_if_hot(&plan, &call.params);
                 }
                 self.run_plan(caller, plan, call, statement).await?
             }
@@ -169,10 +167,11 @@ impl Runner {
         Ok(statement)
     }
 
-    async fn plan_for(&self, query: &Query, prepared: Option<&Prepared>) -> Result<Arc<Plan>> {
-        match prepared {
-            Some(prepared) => prepared.plan(&self.env).await,
-            None => Box::pin(Plan::without_parameters(&self.env, query)).await,
+    async fn plan_for(&self, query: &Query, call: &Call<'_>) -> Result<Arc<Plan>> {
+        match (call.prepared, &call.plan) {
+            (Some(prepared), _) => prepared.plan(&self.env).await,
+            (_, Some(plan)) if Box::pin(plan.holds(&self.env)).await? => Ok(plan.clone()),
+            _ => Box::pin(Plan::without_parameters(&self.env, query)).await,
         }
     }
 
@@ -282,8 +281,9 @@ impl Runner {
         if caller.rows_wanted().is_some() && plan.prepared.is_plain_select() {
             statement.snapshot().await.or_sql()?;
         }
-        let is_sampled =
-            plan.prepared.runs_code() && call.prepared.is_some() && plan.footprint.wants_sample();
+        let is_sampled = plan.prepared.runs_code()
+            && (call.prepared.is_some() || call.plan.is_some())
+            && plan.habit.footprint.wants_sample();
         let sampled = is_sampled.then(|| (plan.clone(), call.params.clone()));
         let execution = plan.start(&self.env, std::mem::take(&mut call.params), statement).await?;
         if plan.prepared.command() == Command::Call {
@@ -303,7 +303,7 @@ impl Runner {
         if let Some((plan, params)) = sampled
             && let (Some(sample), Ok(_)) = (self.env.frames.sample.take(), &ran)
         {
-            plan.footprint.learn(&params, sample);
+            plan.habit.footprint.learn(plan.prepared.arguments(&params), sample);
         }
         ran
     }

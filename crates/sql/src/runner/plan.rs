@@ -8,10 +8,8 @@ use std::hash::BuildHasher;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use baton_catalog::{Dependencies, Relation};
-use baton_host::Instant;
 use baton_model::Level;
 use baton_model::{HashMap, Timestamp, heap};
 use baton_query::{Execution, Variables};
@@ -20,8 +18,9 @@ use baton_values::meter::metered;
 use baton_values::{Reshape, Result, RowType, Type, Value, quote_ident, sql_error};
 use parking_lot::Mutex;
 
+use super::habit::{Habit, Habits};
 use super::reading::LiteralReading;
-use crate::code::{Bodies, Footprint};
+use crate::code::Bodies;
 use crate::environment::{Consulted, Environment};
 
 /// A worker forgets all its texts when they add up to more than this.
@@ -29,7 +28,6 @@ const CACHE_BYTES: usize = 256 << 10;
 const LONGEST_CACHED: usize = 16 << 10;
 /// A guess, for a tree that was parsed as a part of another.
 const TREE_BYTES_PER_BYTE: usize = 16;
-const GROUNDED_FOR: Duration = Duration::from_secs(10);
 const WITHHELD: &str = "-- it may hold a password";
 
 pub(crate) struct Plan {
@@ -48,7 +46,7 @@ pub(crate) struct Plan {
     /// long as it holds. That is not so if a literal was read with the clock or the time zone, or
     /// if its parameters kept the types of an earlier plan.
     pub is_portable: bool,
-    pub footprint: Footprint,
+    pub habit: Arc<Habit>,
     /// About how much memory it takes.
     pub bytes: usize,
 }
@@ -129,13 +127,21 @@ impl Plan {
             names_relations,
             shape,
             is_portable: false,
-            footprint: Footprint::default(),
+            habit: Arc::default(),
             bytes,
         })
     }
 
     pub async fn without_parameters(env: &Environment, query: &Query) -> Result<Arc<Self>> {
         Self::with_only(env, query, &[]).await
+    }
+
+    /// For a query of a query string, ahead of its turn.
+    pub async fn in_string(env: &Environment, source: &Source) -> Result<Arc<Self>> {
+        let plan = Self::make(env, source.query().expect("only a query is planned"), &[]).await?;
+        let (is_portable, habit) =
+            (plan.consulted == Consulted::Nothing, env.plans().habits.of(&source.outline));
+        Self { is_portable, habit, ..plan }.taking_only(0)
     }
 
     /// Fails if the query has more parameters than these.
@@ -199,11 +205,14 @@ impl Plan {
 
     /// The statements that its routines are likely to run, with their parameters.
     pub fn foresee(&self, params: &[Value]) -> Vec<(Arc<Plan>, Vec<Value>)> {
-        if self.prepared.runs_code() { self.footprint.foresee(params) } else { Vec::new() }
+        match self.prepared.runs_code() {
+            true => self.habit.footprint.foresee(self.prepared.arguments(params)),
+            false => Vec::new(),
+        }
     }
 
     pub fn is_likely_to_write(&self) -> bool {
-        self.prepared.writes() || self.prepared.runs_code() && self.footprint.has_writes()
+        self.prepared.writes() || self.prepared.runs_code() && self.habit.footprint.has_writes()
     }
 
     /// What it does, for an error that says that it may not write.
@@ -318,14 +327,17 @@ pub(crate) struct Source {
     pub(super) bytes: usize,
     /// The last plan that any session may use.
     shared: Mutex<Option<KeptPlan>>,
-    /// When a home last said that it could not run this.
-    grounded: Mutex<Option<Instant>>,
 }
 
 impl Source {
     fn new(text: Arc<str>, declared: Vec<Option<Type>>, statement: Option<Arc<Statement>>) -> Self {
-        let (outline, shared, grounded) = Default::default();
-        Self { text, outline, declared, statement, query_text: None, bytes: 0, shared, grounded }
+        let (outline, shared) = Default::default();
+        Self { text, outline, declared, statement, query_text: None, bytes: 0, shared }
+    }
+
+    /// One statement of a query string. Others see the whole string.
+    pub fn in_string(shown: Arc<str>, statement: Statement, outline: Outline) -> Self {
+        Self { outline, ..Self::new(shown, Vec::new(), Some(Arc::new(statement))) }
     }
 
     /// What `PREPARE` makes. Others see it by its name.
@@ -353,15 +365,6 @@ impl Source {
 
     fn has_types(&self, oids: &[u32]) -> bool {
         self.declared.iter().map(|ty| ty.map_or(0, Type::oid)).eq(oids.iter().copied())
-    }
-
-    /// Keeps it out of errands for a while.
-    pub fn ground(&self) {
-        *self.grounded.lock() = Some(baton_host::now());
-    }
-
-    pub fn is_grounded(&self) -> bool {
-        self.grounded.lock().is_some_and(|since| since.elapsed() < GROUNDED_FOR)
     }
 
     /// What other sessions may see of a text.
@@ -428,6 +431,11 @@ impl Source {
         {
             return Ok(other);
         }
+        if let Some(before) = before.filter(|it| plan.can_stand_for(it)) {
+            plan.habit = before.habit.clone();
+        } else if plan.prepared.parameters().is_empty() && plan.is_portable {
+            plan.habit = env.plans().habits.of(&self.outline);
+        }
         heap::make_room_in_caches(plan.bytes);
         let plan = Arc::new(plan);
         self.share(&plan);
@@ -441,6 +449,7 @@ pub(crate) struct PlanCache {
     sources: HashMap<Arc<str>, Vec<Arc<Source>>>,
     bytes: usize,
     pub bodies: Bodies,
+    habits: Habits,
 }
 
 impl PlanCache {

@@ -58,7 +58,8 @@ impl Prepared {
         }
     }
 
-    fn unplanned(source: Arc<Source>) -> Self {
+    /// For a statement that is no query, or is planned only for one run.
+    pub fn unplanned(source: Arc<Source>) -> Self {
         let types = source.declared.iter().map(|ty| ty.unwrap_or(Type::Text)).collect();
         Self { source, types, plan: None, plan_bytes: 0.into(), total: None }
     }

@@ -583,9 +583,7 @@ impl Block {
     /// Deferred triggers may open cursors, and the query of a held cursor may defer more triggers.
     pub async fn finish_deferred_work(&self) -> Result<()> {
         let env = &*self.env;
-        // A rollback to a savepoint may have changed the role and given up locks.
-        env.apply_settings();
-        env.frames.start_epoch();
+        env.begin_deferred_work();
         env.deferred.run(env).await?;
         while self.portals.read_cursors_to_hold(env).await? {
             env.deferred.run(env).await?;

@@ -1,19 +1,22 @@
 //! A *batch*: the waiting requests up to the end of their exchange, read once as the statements that they bind.
+//! A query [string](super::string) is one by itself.
 //!
 //! It is what a session routes, fetches for, forwards and [drives](super::driver). An errand arrives as one too.
 //! Its plans and values are a guess until each statement runs, so whatever is wrong with a request is reported
 //! in its turn.
 
+use std::cell::OnceCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use baton_syntax::{Control, Statement};
 use baton_values::Value;
+use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::parameters::{decode, is_long};
 use crate::environment::Environment;
-use crate::runner::{Plan, Prepared, Runner};
+use crate::runner::{Habit, Plan, Prepared, Runner};
 use crate::{Bind, Request, Requests};
 
 /// A longer pipeline is several batches.
@@ -30,6 +33,10 @@ pub(super) struct Batch {
     is_regular: bool,
     /// The statement at which its [tail](super::tail) may begin.
     pub tail: Option<usize>,
+    /// Its text, if it is a query string. That request has been taken.
+    pub string: Option<Bytes>,
+    /// That of its first statement whose rows may not all be foreseen, once it has been routed.
+    pub leader: OnceCell<Arc<Habit>>,
 }
 
 /// One statement of a batch.
@@ -47,11 +54,20 @@ impl Bound {
         Self { plan: prepared.last_plan(), prepared, values, requests: 0..0 }
     }
 
+    /// For one of a query string, none of which is empty.
+    pub fn statement(&self) -> &Statement {
+        self.prepared.source.statement.as_deref().expect("it is of a query string")
+    }
+
     pub fn control(&self) -> Option<&Control> {
         match self.prepared.source.statement.as_deref()? {
             Statement::Control(control) => Some(control),
             _ => None,
         }
+    }
+
+    pub fn is_commit(&self) -> bool {
+        matches!(self.control(), Some(Control::Commit { .. }))
     }
 
     /// Its `Bind`, which must still be waiting.
@@ -64,6 +80,10 @@ impl Bound {
     /// Its plan and its parameters, if it is a query and they have been decoded.
     pub fn query(&self) -> Option<(&Plan, &[Value])> {
         Some((self.plan.as_ref()?, self.values.as_ref()?))
+    }
+
+    pub fn is_planned_query(&self) -> bool {
+        self.prepared.is_query() && self.plan.is_some()
     }
 
     /// `None` unless it gives rows.
@@ -130,6 +150,10 @@ impl Batch {
                     (batch.commits, batch.is_regular) = (!is_in_block, is_regular && !is_bound);
                     break;
                 }
+                Request::Query(_) if at > 0 => {
+                    batch.end -= 1;
+                    break;
+                }
                 Request::Flush
                 | Request::Query(_)
                 | Request::InvalidQuery(_)
@@ -143,6 +167,15 @@ impl Batch {
     /// An errand's statements.
     pub fn of(statements: SmallVec<[Bound; 5]>) -> Self {
         Self { statements, commits: true, ..Self::default() }
+    }
+
+    /// It is taken to commit only if it is a whole transaction, and no other is ever planned ahead.
+    pub fn whole_string(statements: SmallVec<[Bound; 5]>, text: Bytes) -> Self {
+        Self { string: Some(text), is_regular: true, ..Self::of(statements) }
+    }
+
+    pub fn leader(&self) -> Option<&Habit> {
+        self.leader.get().map(|it| &**it)
     }
 
     /// Decodes the queries' parameters, but for any that are long or wrong.

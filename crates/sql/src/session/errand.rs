@@ -1,4 +1,4 @@
-//! Sends a pipeline that is a whole transaction to the home of its hottest contended leaf.
+//! Sends a pipeline or a query string that is a whole transaction to the home of its hottest contended leaf.
 //!
 //! The home runs the statements (see `guest`) and returns their rows and tags, and the session
 //! replies as if it had run them itself. Whatever is out of the ordinary there, such as an error, a
@@ -10,13 +10,14 @@
 //! Work means the same wherever it runs. The home gets only a statement's text, so a statement
 //! travels only if its plan follows from that text (see [`Plan::is_portable`]). Neither node's plan
 //! need hold when the errand starts, so the home commits only if the plan that it did run is
-//! portable too, and has the parameters and columns that the session expects.
+//! portable too, and has the parameters and columns that the session expects. A query string has
+//! neither parameters nor a description beforehand, so any plan will do for it.
 
 use std::sync::Arc;
 
+use baton_model::{Level, LifeId};
 use baton_query::Command;
-use baton_syntax::Control;
-use baton_transactions::{Delivery, Error, RowMark};
+use baton_transactions::{Delivery, Error, LeafUse, RowMark};
 use baton_values::{SqlError, Type, check_utf8};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,9 @@ use smallvec::SmallVec;
 
 use super::Conversation;
 use super::batch::{Batch, Bound};
-use crate::environment::Drawn;
+use super::output::Fields;
+use super::proxied::Stage;
+use crate::environment::{Drawn, Environment};
 use crate::runner::{Caller, Commit, Kept, Outcome, Plan, Stop, needs_catalog};
 use crate::{Formats, Reply, Request, TransactionStatus};
 
@@ -47,6 +50,32 @@ pub(super) struct Order<'a> {
     /// What the reply is to begin with, so that a node which resumes the session knows its receipt.
     #[serde(with = "serde_bytes")]
     pub heading: &'a [u8],
+}
+
+/// From level 3, an order may have this before it, behind a zero. No order's settings are empty.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Preface<'a> {
+    /// A query string, which takes the place of the steps.
+    #[serde(borrow)]
+    pub string: Option<&'a str>,
+    /// The reply is to end with [`Output::Used`].
+    pub is_followed: bool,
+}
+
+impl<'a> Order<'a> {
+    fn encode(&self, preface: &Preface<'_>, out: &mut Vec<u8>) {
+        if *preface != Preface::default() {
+            baton_wire::encode(&(0u8, preface), out);
+        }
+        baton_wire::encode(self, out);
+    }
+
+    pub fn decode(encoded: &'a [u8]) -> Option<(Preface<'a>, Self)> {
+        match encoded.strip_prefix(&[0]) {
+            Some(both) => baton_wire::decode(both).ok(),
+            None => Some((Preface::default(), baton_wire::decode(encoded).ok()?)),
+        }
+    }
 }
 
 /// One statement, but never the closing `COMMIT`.
@@ -80,6 +109,10 @@ pub(super) enum Output<'a> {
     Raised(SqlError, Drawn),
     /// It follows that if the transaction had an ID. A node of level 1 reads no further than the error.
     HadWritten,
+    /// It comes before the rows of a query string's statement.
+    Columns(#[serde(borrow)] Box<Fields<'a>>),
+    /// It follows `Drawn` with the leaves that the transaction has locked, if the order asks. No receipt has it.
+    Used(Option<Vec<LeafUse>>),
 }
 
 /// The reason for a decline that need not recur, if the transaction had an ID.
@@ -102,24 +135,39 @@ fn split_marks(decline: Bytes) -> (Bytes, Vec<RowMark>) {
 }
 
 impl Bound {
-    fn can_travel(&self) -> bool {
-        let is_plain =
-            |plan: &Arc<Plan>| plan.is_portable && plan.prepared.command() != Command::Explain;
+    fn can_travel(&self, is_in_string: bool) -> bool {
+        let is_plain = |plan: &Arc<Plan>| {
+            (plan.is_portable || is_in_string)
+                && plan.prepared.command() != Command::Explain
+                && !plan.habit.is_grounded()
+        };
         self.prepared.is_query()
             && self.plan.as_ref().is_some_and(is_plain)
             && !self.prepared.types.iter().copied().any(needs_catalog)
-            && !self.prepared.source.is_grounded()
     }
 }
 
+fn takes_prefaces(env: &Environment) -> bool {
+    env.service.life.view().level >= Level::THIRD
+}
+
 impl Batch {
-    pub fn can_travel(&self) -> bool {
-        self.statements.len() <= MAX_STEPS && self.is_whole_transaction(Bound::can_travel)
+    pub fn is_short(&self) -> bool {
+        self.statements.len() <= MAX_STEPS
+            && self.string.as_ref().is_none_or(|text| text.len() <= MAX_REQUEST_BYTES)
     }
 
-    /// A digest of the statements' parameters and columns.
+    pub fn can_travel(&self, env: &Environment) -> bool {
+        let is_string = self.string.is_some();
+        self.is_short()
+            && self.is_whole_transaction(|it| it.can_travel(is_string))
+            && (!is_string || takes_prefaces(env))
+    }
+
+    /// A digest of the parameters and columns that the client has been told of.
     fn shapes(&self) -> u64 {
-        self.plans().fold(0, |digest, plan| digest.rotate_left(1) ^ plan.shape)
+        let plans = self.plans().filter(|_| self.string.is_none());
+        plans.fold(0, |digest, plan| digest.rotate_left(1) ^ plan.shape)
     }
 
     /// For a whole transaction.
@@ -129,31 +177,29 @@ impl Batch {
 }
 
 impl Conversation<'_> {
-    /// Runs the batch on another node, if that is better and works, and then leaves only its `Sync`.
-    /// Otherwise it fetches its blocks.
-    pub(super) async fn send_or_fetch(&mut self, batch: &mut Batch) -> Outcome {
-        let mut may_travel = self.may_send_errand() && batch.can_travel();
-        while let Some(home) = self.prefetch(batch, may_travel).await {
-            (batch.tail, may_travel) = (None, false);
-            Box::pin(self.send_errand(batch, home)).await?;
-        }
+    /// Runs the batch on another node, and then leaves only its `Sync`. If that fails, it fetches its blocks.
+    pub(super) async fn send(&mut self, batch: &mut Batch, home: LifeId) -> Outcome {
+        batch.tail = None;
+        self.send_errand(batch, home).await?;
+        self.prefetch(batch, false, false).await;
         Ok(())
     }
 
-    fn may_send_errand(&mut self) -> bool {
-        self.runner.block.is_idle()
+    /// Ask before the batch's first request is taken.
+    pub(super) fn may_send_errand(&mut self) -> bool {
+        self.is_routing()
             && (self.link.notes.is_none() || self.link.is_at_note() && self.link.is_rest_kept())
             && self.link.replies.withheld.is_confirmed()
             && self.runner.env.connection.may_send_errands()
             // On another node, the name of a temporary table could find a permanent one.
             && (!self.runner.env.access.may_see_temporary()
                 || baton_host::planted!("temporary-table-in-an-errand"))
-            && self.runner.env.service.life.view().members.len() > 1
     }
 
     fn order(&self, batch: &Batch, heading: &[u8]) -> Option<Bytes> {
         let settings = self.runner.env.session.settings.borrow().current.clone();
-        let is_sent = |bound: &&Bound| !matches!(bound.control(), Some(Control::Commit { .. }));
+        let string = batch.string.as_deref().map(str::from_utf8).transpose().ok()?;
+        let is_sent = |bound: &&Bound| string.is_none() && !bound.is_commit();
         let steps = batch.statements.iter().filter(is_sent).map(|bound| {
             let (source, bind) = (&bound.prepared.source, bound.bind(&self.link.requests));
             Step {
@@ -175,16 +221,18 @@ impl Conversation<'_> {
             steps: steps.collect(),
             heading,
         };
+        let is_followed =
+            self.runner.env.connection.is_followed() && takes_prefaces(&self.runner.env);
         let params = order.steps.iter().flat_map(|step| step.params.iter().flatten());
-        let texts = order.steps.iter().map(|step| step.text.len());
+        let texts = order.steps.iter().map(|step| step.text).chain(string).map(str::len);
         let size = params.map(|param| param.0.len()).chain(texts).sum::<usize>();
         let size = Some(size + order.settings.len()).filter(|&size| size <= MAX_REQUEST_BYTES)?;
         let mut encoded = Vec::with_capacity(size + 32 * order.steps.len());
-        baton_wire::encode(&order, &mut encoded);
+        order.encode(&Preface { string, is_followed }, &mut encoded);
         Some(encoded.into())
     }
 
-    async fn send_errand(&mut self, batch: &mut Batch, home: baton_model::LifeId) -> Outcome {
+    async fn send_errand(&mut self, batch: &mut Batch, home: LifeId) -> Outcome {
         let env = &self.runner.env;
         let plans =
             || batch.statements.iter().filter_map(|bound| Some((bound, bound.plan.as_ref()?)));
@@ -211,7 +259,10 @@ impl Conversation<'_> {
                 let (reason, marks) = split_marks(decline);
                 baton_host::rare!("errand: it is declined");
                 if let &[step] = &reason[..] {
-                    batch.statements[usize::from(step)].prepared.source.ground();
+                    batch.statements[usize::from(step)]
+                        .plan
+                        .iter()
+                        .for_each(|it| it.habit.ground());
                 }
                 self.runner.block.enter_late(sent.elapsed())?;
                 env.transaction().take_over_marks(marks);
@@ -252,13 +303,23 @@ impl Conversation<'_> {
     }
 
     /// Replies to a pipeline that a lost node had sent as an errand, and that has committed. `heading`
-    /// gives what that node would have had its reply begin with.
+    /// gives what that node would have had its reply begin with. Returns how far the exchange has then got.
     pub(super) async fn answer_again(
         &mut self,
         reply: &[u8],
         heading: impl FnOnce(u64) -> Vec<u8>,
-    ) -> Outcome {
+    ) -> Outcome<Stage> {
         let runner = self.runner;
+        if let Some(Request::Query(text)) =
+            self.link.requests.pop_front_if(|it| matches!(it, Request::Query(_)))
+        {
+            let batch =
+                check_utf8(&text).and_then(|sql| Batch::of_string(&runner.env, sql, text.clone()));
+            let batch = &mut batch.or(Err(Stop::Close))?;
+            runner.env.session.statements.put(b"", None);
+            let heading = heading(batch.shapes());
+            return self.answer_from(batch, reply, &heading).map(|()| Stage::Ending);
+        }
         let requests = self.link.requests.iter().take_while(|it| !matches!(it, Request::Sync));
         for request in Vec::from_iter(requests.cloned()) {
             // A statement that can't be planned here leaves no whole transaction to be found.
@@ -277,7 +338,7 @@ impl Conversation<'_> {
             return Err(Stop::Close);
         }
         let heading = heading(batch.shapes());
-        self.answer_from(batch, reply, &heading)
+        self.answer_from(batch, reply, &heading).map(|()| Stage::Open)
     }
 
     /// Replies to the batch's requests, and leaves only its `Sync`. Nothing here may wait. A reply that can't
@@ -286,6 +347,10 @@ impl Conversation<'_> {
         let mut outputs = baton_wire::decode_each(reply.strip_prefix(heading).ok_or(Stop::Close)?);
         let (is_block, mut formats) = (batch.is_block(), Formats::new());
         for bound in std::mem::take(&mut batch.statements) {
+            let is_in_block = is_block && bound.control().is_none();
+            if batch.string.is_some() {
+                self.pass_statement(&mut outputs, is_in_block)?;
+            }
             while self.link.requests.next_number() < bound.requests.end {
                 match self.link.requests.pop_front().expect("it is of the batch") {
                     Request::Parse { .. } => {
@@ -301,10 +366,7 @@ impl Conversation<'_> {
                         let columns = bound.plan.as_ref().and_then(|plan| plan.prepared.columns());
                         self.link.describe(columns, &formats);
                     }
-                    _ => match self.pass_on(&mut outputs, is_block && bound.control().is_none())? {
-                        Output::Tag(tag) => self.link.reply(Reply::CommandComplete(tag)),
-                        _ => return Err(unreadable()),
-                    },
+                    _ => self.pass_statement(&mut outputs, is_in_block)?,
                 }
             }
         }
@@ -312,10 +374,25 @@ impl Conversation<'_> {
             return Err(unreadable());
         };
         self.runner.env.session.drawn.borrow_mut().absorb(drawn);
+        if let Some(Ok(Output::Used(uses))) = outputs.next() {
+            self.runner.env.connection.note_used_elsewhere(uses.as_deref());
+        }
         Ok(())
     }
 
-    /// Passes on rows, notices and an error, and returns the output that follows them.
+    fn pass_statement<'o, E>(
+        &mut self,
+        outputs: &mut impl Iterator<Item = Result<Output<'o>, E>>,
+        is_in_block: bool,
+    ) -> Outcome {
+        let Output::Tag(tag) = self.pass_on(outputs, is_in_block)? else {
+            return Err(unreadable());
+        };
+        self.link.reply(Reply::CommandComplete(tag));
+        Ok(())
+    }
+
+    /// Passes on columns, rows, notices and an error, and returns the output that follows them.
     fn pass_on<'o, E>(
         &mut self,
         outputs: &mut impl Iterator<Item = Result<Output<'o>, E>>,
@@ -323,6 +400,7 @@ impl Conversation<'_> {
     ) -> Outcome<Output<'o>> {
         loop {
             match outputs.next().and_then(Result::ok).ok_or_else(unreadable)? {
+                Output::Columns(fields) => self.link.reply(Reply::RowDescription(&fields)),
                 Output::Row(row) => self.link.reply(Reply::DataRow(row.0)),
                 Output::Notice(severity, ref notice) => {
                     self.link.reply(Reply::Notice { severity, notice })

@@ -13,7 +13,7 @@ use baton_model::waits::Cause;
 use baton_model::{HashMap, Level};
 use baton_query::Column;
 use baton_syntax::Copy;
-use baton_transactions::{Errand, Error};
+use baton_transactions::{Errand, Error, Itinerary};
 use baton_values::{ErrorCause, Result, SqlError, SqlState, Value};
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -22,8 +22,8 @@ use tokio::sync::Semaphore;
 use super::Session;
 use super::batch::{Batch, Bound};
 use super::driver::{Stepper, drive};
-use super::errand::{HAD_WRITTEN, Order, Output, Raw, Step, with_marks};
-use super::output::RowEncoder;
+use super::errand::{HAD_WRITTEN, Order, Output, Preface, Raw, Step, with_marks};
+use super::output::{RowEncoder, fields_of};
 use super::parameters::decode;
 use crate::engine::{Engine, Service, Turnstile};
 use crate::environment::Environment;
@@ -81,7 +81,7 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
         let lodge = lodge.clone();
         service.life.spawn(async move {
             let request = errand.request.clone();
-            let Ok(order) = baton_wire::decode::<Order>(&request) else {
+            let Some((preface, order)) = Order::decode(&request) else {
                 tracing::warn!(
                     "a forwarded transaction could not be read, so its own node runs it"
                 );
@@ -91,7 +91,7 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
             let local = &guest.local;
             local.stopwatch.add(Cause::Admission, errand.arrived.elapsed());
             let is_sound = {
-                let errand = pin!(run(&guest, &lodge, &order, errand));
+                let errand = pin!(run(&guest, &lodge, preface, &order, errand));
                 let mut running = pin!(local.run(errand));
                 let mut seat = Some(seat);
                 loop {
@@ -119,6 +119,7 @@ pub(crate) async fn receive_errands(engine: Arc<Engine>, service: Arc<Service>) 
 async fn run(
     env: &Rc<Environment>,
     lodge: &RefCell<Lodge>,
+    preface: Preface<'_>,
     order: &Order<'_>,
     mut errand: Errand,
 ) -> bool {
@@ -144,13 +145,22 @@ async fn run(
     env.frames.forget_constants();
     env.connection.forget_cancel();
     errand.run_on(&env.connection);
+    if preface.is_followed {
+        env.connection.follow(Itinerary::default());
+    }
 
     let runner = &Runner::new(env.clone());
-    let mut guest = Guest::new(runner, order, errand.arrived);
+    let mut guest = Guest::new(runner, preface.string, order, errand.arrived);
     let ran = env.supervise(pin!(guest.run(&mut errand))).await;
     let is_sound = ran.is_ok();
     env.show_no_errand();
+    let itinerary = env.connection.take_itinerary();
     match ran.unwrap_or(Err(Stop::Close)) {
+        Ok(reply) if let Some(itinerary) = itinerary => {
+            let mut reply = Vec::from(reply);
+            baton_wire::encode(&Output::Used(itinerary.unforeseen().map(Vec::from)), &mut reply);
+            errand.answer(reply.into());
+        }
         Ok(reply) => errand.answer(reply),
         // The origin will read the receipt once this life is fenced.
         Err(_) if guest.may_have_committed => {
@@ -190,19 +200,37 @@ fn unfit(what: &str) -> SqlError {
 /// Runs one errand's statements, and writes down their rows and tags.
 struct Guest<'r, 'o> {
     runner: &'r Runner,
+    string: Option<&'r str>,
     order: &'r Order<'o>,
     arrived: Instant,
     /// The statement that it has got to.
     step: u8,
+    /// Where that statement's part of the reply begins.
+    start_of_step: usize,
     encoder: RowEncoder,
     reply: Vec<u8>,
     may_have_committed: bool,
 }
 
 impl<'r, 'o> Guest<'r, 'o> {
-    fn new(runner: &'r Runner, order: &'r Order<'o>, arrived: Instant) -> Self {
+    fn new(
+        runner: &'r Runner,
+        string: Option<&'r str>,
+        order: &'r Order<'o>,
+        arrived: Instant,
+    ) -> Self {
         let (encoder, reply) = (RowEncoder::default(), Vec::with_capacity(256));
-        Self { runner, order, arrived, step: 0, encoder, reply, may_have_committed: false }
+        Self {
+            runner,
+            string,
+            order,
+            arrived,
+            step: 0,
+            start_of_step: 0,
+            encoder,
+            reply,
+            may_have_committed: false,
+        }
     }
 
     /// Commits the errand, and returns its reply.
@@ -210,27 +238,15 @@ impl<'r, 'o> Guest<'r, 'o> {
         let (runner @ Runner { env, block }, order) = (self.runner, self.order);
         block.enter()?;
         self.reply.extend(order.heading);
-        let mut steps = SmallVec::new();
-        for step in &order.steps {
-            self.step = steps.len() as u8;
-            let source = env.source(step.text, &step.declared)?;
-            let prepared = match Prepared::unchecked(source.clone()).filter(|it| step.fits(it)) {
-                Some(prepared) => prepared,
-                None => {
-                    runner.start_statement(self).await?;
-                    let _locks = env.transaction().lock_briefly();
-                    Box::pin(Prepared::new(env, source)).await?
-                }
-            };
-            let params = step.values(env, &prepared)?;
-            steps.push(Bound::new(Rc::new(prepared), Some(params)));
-        }
-        let batch = &mut Batch::of(steps);
+        let batch = &mut match self.string {
+            Some(sql) => Box::pin(self.read_string(sql)).await?,
+            None => self.read_steps().await?,
+        };
         batch.find_tail();
         batch.forecast(env, &batch.nested()).fetch(batch.dashes()).await;
         if let Err(error) = drive(runner, batch, self).await? {
             let at = usize::from(self.step);
-            if self.is_result(&error) && order.steps[at].fits(&batch.statements[at].prepared) {
+            if self.is_result(&error) && self.fits(at, &batch.statements[at].prepared) {
                 return Box::pin(self.end_with(error)).await;
             }
             return Err(error.into());
@@ -243,6 +259,10 @@ impl<'r, 'o> Guest<'r, 'o> {
             let may_tell = env.service.life.view().level >= Level::SECOND;
             match Box::pin(block.finish_deferred_work()).await {
                 Err(error) if may_tell && self.follows_a_wait(&error) => {
+                    // A string's last tag would say that it has committed.
+                    if batch.string.is_some() && block.status() == TransactionStatus::Idle {
+                        self.reply.truncate(self.start_of_step);
+                    }
                     return Box::pin(self.end_with(error)).await;
                 }
                 finished => finished?,
@@ -259,6 +279,44 @@ impl<'r, 'o> Guest<'r, 'o> {
         errand.sign(&env.transaction(), &reply).await.or_sql()?;
         block.set_status(TransactionStatus::Idle);
         block.commit(self).await.map(|()| reply)
+    }
+
+    async fn read_steps(&mut self) -> Outcome<Batch> {
+        let (runner @ Runner { env, .. }, order) = (self.runner, self.order);
+        let mut steps = SmallVec::new();
+        for step in &order.steps {
+            self.step = steps.len() as u8;
+            let source = env.source(step.text, &step.declared)?;
+            let prepared = match Prepared::unchecked(source.clone()).filter(|it| step.fits(it)) {
+                Some(prepared) => prepared,
+                None => {
+                    runner.start_statement(self).await?;
+                    let _locks = env.transaction().lock_briefly();
+                    Box::pin(Prepared::new(env, source)).await?
+                }
+            };
+            let params = step.values(env, &prepared)?;
+            steps.push(Bound::new(Rc::new(prepared), Some(params)));
+        }
+        Ok(Batch::of(steps))
+    }
+
+    /// Its closing `COMMIT` is left out, as among steps.
+    async fn read_string(&mut self, sql: &str) -> Outcome<Batch> {
+        let runner @ Runner { env, .. } = self.runner;
+        let mut batch = Batch::of_string(env, sql, Bytes::new())?;
+        if !batch.is_whole_transaction(|it| it.prepared.is_query()) {
+            return Err(unfit("a part of a transaction").into());
+        }
+        batch.statements.retain(|it| !it.is_commit());
+        runner.start_statement(self).await?;
+        batch.plan_ahead(env).await?;
+        Ok(batch)
+    }
+
+    /// Whether the statement has the plan that its client expects.
+    fn fits(&self, at: usize, prepared: &Prepared) -> bool {
+        self.order.steps.get(at).is_none_or(|step| step.fits(prepared))
     }
 
     /// Says whether the transaction had an ID.
@@ -331,21 +389,30 @@ impl Stepper for Guest<'_, '_> {
 
     async fn step(&mut self, batch: &mut Batch, at: usize) -> Outcome<Result<()>> {
         let (runner @ Runner { env, .. }, order) = (self.runner, self.order);
-        let (step, Bound { prepared, values, .. }) = (&order.steps[at], &mut batch.statements[at]);
-        self.step = at as u8;
+        (self.step, self.start_of_step) = (at as u8, self.reply.len());
+        let params = batch.statements[at].values.take();
+        let (step, prepared) = (order.steps.get(at), &batch.statements[at].prepared);
         if at > 0 {
             if env.session.settings.borrow().current.is_errand_overdue(self.arrived.elapsed()) {
                 return Err(to_sql_error(Error::StatementTimeout).into());
             }
-            env.local.statement_time.set(env.service.time().max(order.time));
+            // A string's statements all have its time.
+            if step.is_some() {
+                env.local.statement_time.set(env.service.time().max(order.time));
+            }
         }
-        let params = values.take().map_or_else(|| step.values(env, prepared), Ok)?;
+        let call = match step {
+            Some(step) => {
+                Call::prepared(prepared, params.map_or_else(|| step.values(env, prepared), Ok)?)
+            }
+            None => batch.call_in_string(at),
+        };
         let statement = prepared.source.statement.as_deref().ok_or_else(|| unfit("nothing"))?;
-        let ran = match runner.run(self, statement, Call::prepared(prepared, params)).await {
+        let ran = match runner.run(self, statement, call).await {
             Err(Stop::Error(error)) => return Ok(Err(error)),
             ran => ran?,
         };
-        if !step.fits(prepared) {
+        if !self.fits(at, prepared) {
             baton_host::rare!("errand: its statement has changed shape");
             return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "a stale plan").into());
         }
@@ -387,7 +454,11 @@ impl Caller for Guest<'_, '_> {
         None
     }
 
-    fn begin_rows(&mut self, _: &[Column], _: Option<Format>) {}
+    fn begin_rows(&mut self, columns: &[Column], _: Option<Format>) {
+        if self.string.is_some() {
+            baton_wire::encode(&Output::Columns(fields_of(columns, &[]).into()), &mut self.reply);
+        }
+    }
 
     async fn send_row(&mut self, columns: &[Column], row: &[Value]) -> Result<()> {
         // It would be copied, only for the reply to be found too long.
@@ -395,7 +466,8 @@ impl Caller for Guest<'_, '_> {
             return Err(unfit("a huge row"));
         }
         self.pass_notices()?;
-        let formats = &self.order.steps[usize::from(self.step)].result_formats;
+        let step = self.order.steps.get(usize::from(self.step));
+        let formats = step.map_or(&[][..], |step| &step.result_formats);
         let encoded = self.encoder.encode(&self.runner.env, columns, row, formats)?;
         baton_wire::encode(&Output::Row(Raw(&encoded)), &mut self.reply);
         Ok(())

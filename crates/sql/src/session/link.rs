@@ -222,6 +222,7 @@ impl<'c> Link<'c> {
 
     /// Sends the buffered replies.
     pub(super) async fn flush(&mut self) -> Outcome {
+        self.runner.env.connection.stay();
         if self.runner.block.is_open() {
             self.runner.env.transaction().leave_tail().or_sql()?;
         }

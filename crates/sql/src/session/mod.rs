@@ -2,8 +2,8 @@
 //!
 //! A [`Conversation`] only takes each request to the part that serves it:
 //!
-//! - A `batch` is an exchange as it was first read. It is routed and fetched for (`prefetch`), and then sent to
-//!   another node (`errand`) or run here (`driver`, `serving`).
+//! - A `batch` is an exchange as it was first read, or a query `string`. It is routed and fetched for (`prefetch`), and
+//!   then sent to another node (`errand`) or run here (`driver`, `serving`), which may end in its `departure`.
 //! - The [`Runner`] runs statements, and has the transaction.
 //! - The [`Link`] has the connection, and `replies` decides what the client may hear on it.
 //! - The [`SessionState`](crate::environment::SessionState) has what outlasts transactions.
@@ -12,6 +12,7 @@
 mod ahead;
 mod batch;
 mod copying;
+mod departure;
 mod driver;
 mod errand;
 mod extended;
@@ -27,6 +28,7 @@ mod replies;
 mod resets;
 mod serving;
 mod startup;
+mod string;
 mod tail;
 
 use std::future::poll_fn;
@@ -37,11 +39,9 @@ use std::task::Poll;
 use baton_host::Instant;
 use baton_model::waits::Cause;
 use baton_syntax::{Control, Statement};
-use baton_values::meter::metered;
 use baton_values::{ErrorCause, SqlError, SqlState, check_utf8, sql_error};
 use futures::FutureExt;
 
-use ahead::is_brief;
 pub(crate) use guest::receive_errands;
 pub(crate) use link::Link;
 use link::await_client;
@@ -53,11 +53,10 @@ use proxied::{Forerunner, Notes, Sequel, Stage, Work};
 pub use proxied::{Identity, Reminders, Resumption, kept_text};
 use replies::Verdict;
 pub use resets::is_reset_text;
-use resets::{LONGEST_RESET, may_reset, only_resets, purpose_of};
+use resets::{LONGEST_RESET, only_resets, purpose_of};
 
-use crate::engine::SHOWN_QUERY_BYTES;
 use crate::environment::Environment;
-use crate::runner::{Call, Caller, Outcome, Purpose, Ran, Runner, Source, Stop, terminated};
+use crate::runner::{Call, Caller, Outcome, Purpose, Ran, Runner, Stop, terminated};
 use crate::{CancelKey, Client, Reply, Request, TransactionStatus};
 
 /// A busy worker sends the replies of a pass over its sessions one after another, while the kernel's code
@@ -170,51 +169,6 @@ impl Conversation<'_> {
     fn read_text<'t>(&mut self, sql: &'t [u8]) -> Outcome<&'t str> {
         self.link.replies.note_purpose(Purpose::Work, sql.len() > LONGEST_RESET);
         Ok(check_utf8(sql)?)
-    }
-
-    async fn simple_query(&mut self, sql: &[u8]) -> Outcome {
-        let sql = self.read_text(sql)?;
-        let Runner { env, block } = self.runner;
-        env.session.statements.close(&mut self.link, b"");
-        block.portals.remove_portal(b"");
-        let (statements, outlines) =
-            metered(|| baton_syntax::parse_with_outlines(&env.database.name, sql))?;
-        if statements.is_empty() {
-            self.link.reply(Reply::EmptyQuery);
-        } else if statements.len() > 1 && !statements.iter().all(may_reset) {
-            self.link.replies.note_work();
-            if statements.iter().filter(|it| !is_brief(it)).nth(1).is_some() {
-                env.local.is_rerun_shared.set(true);
-            }
-        }
-        let text =
-            Source::shown(&sql[..sql.floor_char_boundary(SHOWN_QUERY_BYTES)], &statements).into();
-        for (number, statement) in statements.iter().enumerate() {
-            baton_query::end_long_turn().await;
-            env.show_statement(&text);
-            self.link.sink = Sink::simple();
-            self.link.begin_statement().await?;
-            let among_several = statements.len() > 1;
-            let call = Call {
-                among_several,
-                outline: outlines.get(number),
-                is_whole: !among_several && block.is_idle(),
-                ..Call::default()
-            };
-            let is_last = number + 1 == statements.len();
-            let ran = self.run(statement, call, is_last.then_some(Stage::Ending)).await?;
-            self.link.end_statement();
-            // The last tag says that the implicit transaction has committed.
-            if is_last && block.status() == TransactionStatus::Idle {
-                let tag = || ran.tag().cloned();
-                self.link
-                    .foresee(|| Some(Sequel { tag: tag(), stage: Stage::Ending, chains: false }));
-                self.link.replies.note_completion();
-                self.link.commit_implicit().await?;
-            }
-            self.link.complete(ran);
-        }
-        Ok(())
     }
 
     /// `then` is the stage that the statement's tag brings the exchange to, if it ends its request.

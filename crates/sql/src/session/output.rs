@@ -195,6 +195,12 @@ pub(super) fn describe_columns(
     formats: &[Format],
 ) {
     let Some(columns) = columns else { return client.reply(Reply::NoData) };
+    client.reply(Reply::RowDescription(&fields_of(columns, formats)));
+}
+
+pub(super) type Fields<'c> = smallvec::SmallVec<[Field<'c>; 8]>;
+
+pub(super) fn fields_of<'c>(columns: &'c [Column], formats: &[Format]) -> Fields<'c> {
     let fields = columns.iter().enumerate().map(|(at, column)| Field {
         name: &column.name,
         table_oid: column.origin.map_or(0, |(table, _)| table),
@@ -204,5 +210,5 @@ pub(super) fn describe_columns(
         type_modifier: column.typmod,
         format: format_of(formats, at),
     });
-    client.reply(Reply::RowDescription(&fields.collect::<smallvec::SmallVec<[_; 8]>>()));
+    fields.collect()
 }

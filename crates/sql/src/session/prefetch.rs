@@ -2,6 +2,7 @@
 //! for while an earlier statement's row is locked. Both go by the same keys, which are only a guess.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::LifeId;
@@ -14,7 +15,7 @@ use super::Conversation;
 use super::batch::{Batch, Bound};
 use crate::code::Foreseen;
 use crate::environment::Environment;
-use crate::runner::{Plan, Runner};
+use crate::runner::{Habit, Plan, Runner};
 
 /// When rows turn hot, thousands of pipelines queue for their leaves before those have homes. If they
 /// stayed, they would keep the leaves from their homes for many seconds (journal/placement.md).
@@ -79,10 +80,18 @@ fn add_to_route(queries: &[Query<'_>], may_add: bool, route: &mut Route<'_>) {
 }
 
 impl Forecast<'_> {
-    fn course(&self, may_add: bool) -> Course {
+    fn leader(&self) -> Option<&Arc<Habit>> {
+        self.queries.iter().find(|it| it.keys.may_be_incomplete()).map(|it| &it.plan.habit)
+    }
+
+    /// With a [leader](Batch::leader), the connection follows the run from now on.
+    fn course(&self, may_add: bool, leader: Option<&Habit>) -> Course {
         let Some(mut route) = self.env.service.database.route() else { return Course::Posting };
         add_to_route(&self.queries, may_add, &mut route);
-        route.course()
+        let Some(leader) = leader else { return route.course() };
+        let (course, itinerary) = route.course_with(leader.route.usual());
+        self.env.connection.follow(itinerary);
+        course
     }
 
     fn follow(&self, course: Course) {
@@ -111,32 +120,44 @@ impl Forecast<'_> {
 }
 
 impl Conversation<'_> {
-    /// A batch that `may_travel` is routed first, and again while it waits. If one of its leaves has a home on
-    /// another node, this gives up, and returns that.
-    pub(super) async fn prefetch(&self, batch: &mut Batch, may_travel: bool) -> Option<LifeId> {
+    /// Whether a whole transaction that begins now is routed.
+    pub(super) fn is_routing(&self) -> bool {
+        self.runner.block.is_idle() && self.runner.env.service.life.view().members.len() > 1
+    }
+
+    /// A whole transaction is routed first, and again while it waits. If it `may_travel`, and one of its leaves
+    /// has a home on another node, this gives up, and returns that.
+    pub(super) async fn prefetch(
+        &self,
+        batch: &mut Batch,
+        is_routing: bool,
+        may_travel: bool,
+    ) -> Option<LifeId> {
         let Runner { env, block } = self.runner;
+        let is_routed =
+            may_travel || is_routing && batch.is_whole_transaction(Bound::is_planned_query);
         let dashes = batch.dashes();
         let fetches = dashes || batch.plans().nth(1).is_some();
-        if may_travel {
+        if is_routed {
             env.local.transaction_time.set(env.local.statement_time.get());
         } else if !fetches || block.enter().is_err() {
             return None;
         }
         batch.decode(env, &self.link.requests);
-        let may_add = may_travel && self.isolation_of(batch) == Isolation::ReadCommitted;
+        let may_add = is_routed && self.isolation_of(batch) == Isolation::ReadCommitted;
         if may_add {
             batch.find_tail();
         }
-        let nested = batch.nested();
+        let (batch, nested) = (&*batch, batch.nested());
         let forecast = batch.forecast(env, &nested);
-        if may_travel {
-            let course = forecast.course(may_add);
-            if let Course::Away(home) = course {
-                return Some(home);
-            } else if !fetches || block.enter().is_err() {
-                return None;
+        if is_routed {
+            forecast.leader().inspect(|&it| _ = batch.leader.set(it.clone()));
+            let course = forecast.course(may_add, batch.leader());
+            match course {
+                Course::Away(home) if may_travel => return Some(home),
+                _ if !fetches || block.enter().is_err() => return None,
+                _ => forecast.follow(course),
             }
-            forecast.follow(course);
         }
         let home = {
             let mut fetching = pin!(forecast.fetch(dashes));
@@ -147,10 +168,9 @@ impl Conversation<'_> {
             loop {
                 baton_host::timeout(ROUTE_AGAIN, &mut fetching).await.err()?;
                 // Its routines' footprints may have been learnt meanwhile.
-                match batch
-                    .can_travel()
-                    .then(|| batch.forecast(env, &batch.nested()).course(may_add))
-                {
+                let course =
+                    || batch.forecast(env, &batch.nested()).course(may_add, batch.leader());
+                match batch.can_travel(env).then(course) {
                     Some(Course::Away(home)) => break home,
                     course => course.into_iter().for_each(|it| forecast.follow(it)),
                 }

@@ -10,7 +10,7 @@ use super::proxied::Stage;
 use crate::runner::{Caller, Kept, Outcome, Stop};
 use crate::{Request, Requests};
 
-/// Where a tail began.
+/// Where a tail or a batch began.
 pub(super) struct Point {
     /// From there to its `Sync`.
     requests: Requests,
@@ -22,25 +22,74 @@ pub(super) struct Point {
 impl Conversation<'_> {
     pub(super) async fn serve_batch(&mut self) -> Outcome {
         self.admit_request().await?;
-        let batch = &mut Batch::read(self.runner, &self.link.requests);
-        if !self.link.replies.is_skipping() {
-            match self.send_or_fetch(batch).await {
-                Err(Stop::Error(error)) => {
-                    self.link.replies.note_work();
-                    Box::pin(self.fail(error)).await?;
-                }
-                other => other?,
-            }
-        }
-        let served = match batch.statements.is_empty() {
-            true => self.step(batch, 0).await?,
-            false => drive(self.runner, batch, self).await?,
+        let may_send = self.may_send_errand();
+        let batch = &mut match self.take_string() {
+            None => Batch::read(self.runner, &self.link.requests),
+            Some(text) => match Box::pin(self.open_string(text)).await {
+                Ok(batch) => batch,
+                Err(stop) => return Box::pin(self.end_string(Err(stop))).await,
+            },
         };
-        if let Err(error) = served {
+        let served = self.serve(batch, may_send).await?;
+        self.end_itinerary(batch, served.is_ok());
+        if batch.string.is_some() {
+            Box::pin(self.end_string(served.map_err(Stop::from))).await?;
+        } else if let Err(error) = served {
             Box::pin(self.fail_midway(error)).await?;
             Box::pin(self.link.flush()).await?;
         }
         Ok(())
+    }
+
+    /// The inner error is a statement's own.
+    async fn serve(&mut self, batch: &mut Batch, may_send: bool) -> Outcome<Result<()>> {
+        let (mut sent, mut start) = (Ok(()), None);
+        if !self.link.replies.is_skipping() {
+            let may_travel = may_send && batch.can_travel(&self.runner.env);
+            match self.prefetch(batch, self.is_routing(), may_travel).await {
+                Some(home) => sent = Box::pin(self.send(batch, home)).await,
+                None if may_travel => start = self.allow_departure(batch),
+                None => {}
+            }
+        }
+        loop {
+            if let Err(Stop::Error(error)) = sent {
+                self.link.replies.note_work();
+                self.end_itinerary(batch, false);
+                if batch.string.is_some() {
+                    return Ok(Err(error));
+                }
+                Box::pin(self.fail(error)).await?;
+            } else {
+                sent?;
+            }
+            let served = match batch.statements.is_empty() {
+                true if batch.string.is_some() => Ok(()),
+                true => self.step(batch, 0).await?,
+                false => drive(self.runner, batch, self).await?,
+            };
+            let start = start.take().filter(|_| served.is_err());
+            let departure = |start| Some((start, self.runner.env.connection.take_departure()?));
+            let Some((start, home)) = start.and_then(departure) else { return Ok(served) };
+            sent = Box::pin(self.depart(batch, start, home)).await;
+        }
+    }
+
+    pub(super) fn point_of(&self, batch: &Batch) -> Point {
+        let requests = &self.link.requests;
+        Point {
+            requests: requests.copy_up_to(batch.end.max(requests.next_number())),
+            unnamed: self.runner.env.session.statements.find(b"").map(Kept::Awake),
+            buffered: self.link.buffered(),
+        }
+    }
+
+    pub(super) fn return_to(&mut self, Point { requests, unnamed, buffered }: Point) {
+        self.link.replies.withheld.rewind(buffered);
+        self.link.client.retract(buffered);
+        self.runner.env.session.statements.put(b"", unnamed);
+        self.link.requests.put_back(requests);
+        self.link.serving.take_if(|stage| *stage != Stage::InQuery);
     }
 
     /// A statement is admitted once, so the `Describe` and the `Execute` right behind its `Bind` need not be.
@@ -89,6 +138,12 @@ impl Stepper for Conversation<'_> {
 
     /// The last step serves the rest of the batch too. A step's first request has been admitted.
     async fn step(&mut self, batch: &mut Batch, at: usize) -> Outcome<Result<()>> {
+        if batch.string.is_some() {
+            return match Box::pin(self.step_in_string(batch, at)).await {
+                Err(Stop::Error(error)) => Ok(Err(error)),
+                other => other.map(Ok),
+            };
+        }
         let is_last = at + 1 >= batch.statements.len();
         let end = if is_last { batch.end } else { batch.statements[at].requests.end };
         while self.link.requests.next_number() < end {
@@ -97,15 +152,12 @@ impl Stepper for Conversation<'_> {
             self.link.replies.note_request();
             let ends_exchange = match request {
                 Request::Sync | Request::Forgotten { may_hide_sync: true } => true,
-                Request::Query(_) | Request::InvalidQuery(_) => !self.link.replies.is_skipping(),
+                Request::InvalidQuery(_) => !self.link.replies.is_skipping(),
                 _ => false,
             };
             if ends_exchange || !self.link.replies.is_skipping() {
-                self.link.serving = match request {
-                    Request::Flush => None,
-                    Request::Query(_) => Some(Stage::InQuery),
-                    _ => Some(Stage::InRequest),
-                };
+                self.link.serving =
+                    (!matches!(request, Request::Flush)).then_some(Stage::InRequest);
                 let mut outcome = match &request {
                     Request::Bind(bind) => {
                         let bound =
@@ -116,7 +168,6 @@ impl Stepper for Conversation<'_> {
                     Request::Execute { portal, max_rows } => self.execute(portal, *max_rows).await,
                     // Its commit comes next, and then a flush.
                     Request::Sync => Ok(()),
-                    Request::Query(sql) => Box::pin(self.simple_query(sql)).await,
                     other => Box::pin(self.handle(other)).await,
                 };
                 drop(request);
@@ -153,19 +204,11 @@ impl Stepper for Conversation<'_> {
     }
 
     fn point(&self, batch: &Batch) -> Point {
-        Point {
-            requests: self.link.requests.copy_up_to(batch.end),
-            unnamed: self.runner.env.session.statements.find(b"").map(Kept::Awake),
-            buffered: self.link.buffered(),
-        }
+        self.point_of(batch)
     }
 
-    fn rewind(&mut self, Point { requests, unnamed, buffered }: Point) {
+    fn rewind(&mut self, point: Point) {
         baton_host::rare!("addition: its tail is run again with locks");
-        self.link.replies.withheld.rewind(buffered);
-        self.link.client.retract(buffered);
-        self.runner.env.session.statements.put(b"", unnamed);
-        self.link.requests.put_back(requests);
-        self.link.serving = None;
+        self.return_to(point);
     }
 }

@@ -7,8 +7,7 @@
 use std::time::Duration;
 
 use baton_query::{Command, Keys};
-use baton_transactions::{Course, Isolation};
-use baton_values::Value;
+use baton_transactions::Course;
 
 use super::batch::{Batch, Bound};
 use crate::environment::Environment;
@@ -78,19 +77,5 @@ impl Environment {
         let tail = self.service.database.takes_additions().then_some(tail).into_iter().flatten();
         self.transaction()
             .set_course(course == Course::Posting, tail.flat_map(Keys::possible_additions));
-    }
-
-    /// For a simple query that is a transaction by itself. It can't go as an errand, but it can post.
-    pub(crate) fn post_if_hot(&self, plan: &Plan, params: &[Value]) {
-        if !is_blind(plan) || !needs_tail(plan) || self.service.life.view().members.len() == 1 {
-            return;
-        }
-        let Some(mut route) = self.service.database.route() else { return };
-        let (keys, transaction) = (Keys::of(self, &plan.prepared, params), self.transaction());
-        keys.add_to_route(transaction.isolation() == Isolation::ReadCommitted, &mut route);
-        self.set_course(route.course(), [&keys]);
-        if transaction.foresees_additions() {
-            transaction.begin_tail(keys.possible_additions());
-        }
     }
 }

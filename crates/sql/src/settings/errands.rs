@@ -26,6 +26,11 @@ impl Values {
             .min()
     }
 
+    /// How long a run may last that is then given up for another.
+    pub fn share_of_timeouts(&self) -> Duration {
+        self.shortest_timeout().map_or(TIMEOUT, |own| own / SHARE_OF_TIMEOUTS).min(TIMEOUT)
+    }
+
     /// Whether a guest should start no further statement. Each has a share of its own, but the origin times
     /// them all as one, and must still have time left to run them itself.
     pub fn is_errand_overdue(&self, spent: Duration) -> bool {
@@ -55,8 +60,7 @@ impl Settings {
         for (name, value) in texts {
             values.put(name, value, &Directory::default()).ok()?;
         }
-        let share = values.shortest_timeout().map_or(TIMEOUT, |own| own / SHARE_OF_TIMEOUTS);
-        values.statement_timeout = Some(share.min(TIMEOUT));
+        values.statement_timeout = Some(values.share_of_timeouts());
         values.transaction_timeout = values.transaction_timeout.map(|own| own / SHARE_OF_TIMEOUTS);
         Some(Self::from(Rc::new(values)))
     }

@@ -187,7 +187,9 @@ fn a_row_that_was_posted_to_a_newly_attached_table_is_not_hidden_from_its_writer
         let load = nodes.iter().cycle().take(9).map(async |node| {
             let mut session = node.connect().await;
             while !is_done.get() {
-                session.ask("INSERT INTO part DEFAULT VALUES").await;
+                // As a whole transaction it would be forwarded, and post nothing.
+                session.ask("BEGIN; INSERT INTO part DEFAULT VALUES").await;
+                session.ask("COMMIT").await;
             }
         });
         let story = async {

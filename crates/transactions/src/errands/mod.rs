@@ -10,6 +10,7 @@
 //! - `hub_share`: how many of them one home takes.
 //! - `post_homes`, `spots`, `trail`: which places take posts, what they are called, and which keys they have.
 //! - `routing`, `sampling`: where each transaction runs and each post goes, and what the planner is told.
+//! - `itinerary`: the leaves that a transaction turns out to need, and its departure for their home.
 //! - `origin`: sending an errand, and learning what became of it.
 //! - `home`: receiving one, and answering.
 //! - `receipts`: the rows that tell of an errand's commit once either party is dead.
@@ -19,6 +20,7 @@ pub mod cipher;
 mod clear_replies;
 pub mod home;
 pub mod hub_share;
+pub mod itinerary;
 mod lost_receipts;
 pub mod origin;
 pub mod placement;

@@ -13,9 +13,10 @@ use baton_tree::{Bounds, Tree, TreeId};
 use parking_lot::Mutex;
 
 use super::hub_share::Load;
+use super::itinerary::Itinerary;
 use super::placement::{LeafUse, LeafUses, Placed, Plan, Planner, Samples, Usage};
 use super::post_homes::{Purpose, Visit};
-use super::sampling::{SAMPLES, Sampler};
+use super::sampling::{SAMPLES, SampleId, Sampler};
 use super::spots;
 use super::trail::Trail;
 use crate::database::NodeState;
@@ -98,6 +99,10 @@ impl Routing {
 
     pub fn receive(&self, from: LifeId, samples: Samples) {
         self.arrivals.lock().push((from, samples));
+    }
+
+    pub(super) fn add_to_sample(&self, id: &mut SampleId, used: LeafUse) {
+        self.router().transactions.reopen(id).push(used);
     }
 
     fn take_samples(&self, load: Load) -> Samples {
@@ -183,20 +188,29 @@ impl Route<'_> {
     }
 
     pub fn course(self) -> Course {
-        let router = &mut *self.node.errands.routing.router();
-        let rank =
-            |used: &LeafUse| router.ranks.get(&used.leaf).filter(|(_, it)| it.attracts(used.usage));
-        let hottest = self.uses.iter().filter_map(rank).min_by_key(|(rank, _)| rank).copied();
-        if self.is_sampled {
-            router.transactions.add(self.uses);
-        }
-        match hottest {
-            None => Course::Posting,
-            Some((_, placed)) => {
-                self.node.other_home_of(&placed).map_or(Course::Home, Course::Away)
-            }
-        }
+        self.course_with(None).0
     }
+
+    /// `remembered` is a leaf that the transaction is likely to need too. It joins the sample only if that comes true.
+    pub fn course_with(self, remembered: Option<LeafUse>) -> (Course, Itinerary) {
+        let Self { node, is_sampled, uses } = self;
+        let draws = [node.draw_of(&uses), node.draw_of(remembered.as_slice())];
+        let draw = draws.into_iter().flatten().min_by_key(|it| it.rank);
+        let sample =
+            is_sampled.then(|| node.errands.routing.router().transactions.add(uses.clone()));
+        let course =
+            draw.map_or(Course::Posting, |it| it.other_home.map_or(Course::Home, Course::Away));
+        (course, Itinerary::new(uses, sample, draw.map(|it| it.rank)))
+    }
+}
+
+/// The hottest of some leaves whose home is the better place for a transaction that uses them so.
+#[derive(Clone, Copy)]
+pub(super) struct Draw {
+    pub used: LeafUse,
+    pub rank: usize,
+    /// `None` if its home is this node.
+    pub other_home: Option<LifeId>,
 }
 
 /// Where a transaction is to run.
@@ -222,6 +236,15 @@ pub struct Target {
 pub struct Stopwatch(Option<(BlockId, Instant)>);
 
 impl NodeState {
+    pub(super) fn draw_of(&self, uses: &[LeafUse]) -> Option<Draw> {
+        uses.first()?;
+        let router = self.errands.routing.router();
+        let ranked = uses.iter().filter_map(|&used| Some((used, router.ranks.get(&used.leaf)?)));
+        let drawing = ranked.filter(|(used, (_, placed))| placed.attracts(used.usage));
+        let (used, (rank, placed)) = drawing.min_by_key(|(_, (rank, _))| *rank)?;
+        Some(Draw { used, rank: *rank, other_home: self.other_home_of(placed) })
+    }
+
     /// `None` if that is this node.
     fn other_home_of(&self, placed: &Placed) -> Option<LifeId> {
         let view = self.life.view();

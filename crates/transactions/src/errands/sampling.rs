@@ -12,11 +12,19 @@ pub struct Sampler<T> {
     skipped: u32,
     to_skip: u32,
     samples: Vec<T>,
+    period: u32,
+}
+
+/// Finds a sample again, for as long as its period lasts.
+#[derive(Clone, Copy)]
+pub struct SampleId {
+    period: u32,
+    at: usize,
 }
 
 impl<T> Default for Sampler<T> {
     fn default() -> Self {
-        Self { seen: 0, chosen: 0, skipped: 0, to_skip: 0, samples: Vec::new() }
+        Self { seen: 0, chosen: 0, skipped: 0, to_skip: 0, samples: Vec::new(), period: 0 }
     }
 }
 
@@ -30,8 +38,20 @@ impl<T> Sampler<T> {
         is_chosen
     }
 
-    pub fn add(&mut self, sample: T) {
+    pub fn add(&mut self, sample: T) -> SampleId {
         self.samples.push(sample);
+        SampleId { period: self.period, at: self.samples.len() - 1 }
+    }
+
+    /// One that has been taken goes on as a new sample.
+    pub fn reopen(&mut self, id: &mut SampleId) -> &mut T
+    where
+        T: Default,
+    {
+        if id.period != self.period {
+            *id = self.add(T::default());
+        }
+        &mut self.samples[id.at]
     }
 
     /// Ends the period of all a member's workers, and sets the next period's share by how many events
@@ -40,6 +60,7 @@ impl<T> Sampler<T> {
         let (mut samples, mut seen, mut chosen) = (Vec::new(), 0, 0);
         for worker in workers.iter_mut() {
             samples.append(&mut worker.samples);
+            worker.period = worker.period.wrapping_add(1);
             seen += std::mem::take(&mut worker.seen);
             chosen += std::mem::take(&mut worker.chosen);
         }

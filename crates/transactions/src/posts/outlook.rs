@@ -185,7 +185,9 @@ impl<'a> ByKey<'a> {
         let mut addition = may_add.then(addition)??;
         addition.joins_since = Some(transaction.0.boundaries.borrow().last_but(statement.step()).0);
         // A transaction that was not routed as a whole is not in the planner's sample yet.
-        if outlook.revision == 0
+        if transaction.connection().is_followed() {
+            transaction.note_use(tree, key, Usage::Add).expect("an addition never departs");
+        } else if outlook.revision == 0
             && let Some(mut route) = transaction.connection().database().route()
         {
             route.add_row(tree, key, Usage::Add);

@@ -27,6 +27,7 @@ enum Sending {
     Statements,
     Pipeline,
     Function,
+    String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +38,8 @@ enum Place {
     AsksForPid,
     /// It ends by asking for something that only its own node knows.
     HandedBack,
+    /// It finds the hot row by a query, and is rolled back and forwarded only then.
+    Rerouted,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -99,13 +102,18 @@ async fn prepare(payer: &mut Raw, updates: Vec<String>, table: &str, form: Form)
     };
     // Whatever its updates find, it writes, and so has an outcome.
     statements.insert(0, "INSERT INTO paid VALUES (1, '')".into());
-    if form.place != Place::OwnNode {
-        statements.insert(0, LOCK_HOT_ROW.into());
-    }
+    let lock = match form.place {
+        Place::OwnNode => None,
+        Place::Rerouted => Some(format!(
+            "SELECT 0 AS {table} FROM hot WHERE id = (SELECT current_setting('app.row')::int) FOR UPDATE"
+        )),
+        _ => Some(LOCK_HOT_ROW.into()),
+    };
+    statements.splice(..0, lock);
     match form.place {
         Place::AsksForPid => statements.push(format!("SELECT pg_backend_pid() AS {table}")),
         Place::HandedBack => statements.push(format!("SELECT baton_node_id() AS {table}")),
-        Place::OwnNode | Place::Forwarded => {}
+        Place::OwnNode | Place::Forwarded | Place::Rerouted => {}
     }
     if form.sending == Sending::Statements {
         let block = ["BEGIN"].into_iter().chain(statements.iter().map(String::as_str));
@@ -114,7 +122,17 @@ async fn prepare(payer: &mut Raw, updates: Vec<String>, table: &str, form: Form)
     let names = || (0..statements.len()).map(|at| format!("{table} {at}"));
     let parses = Vec::from_iter(names().zip(&statements).map(|(name, sql)| parse(&name, sql)));
     payer.counts(&synced(&parses)).await.unwrap();
-    vec![synced(&Vec::from_iter(names().map(|name| call(&name))))]
+    let first = |count: usize| match form.sending {
+        Sending::String => query(&statements[..count].join("; ")),
+        _ => synced(&Vec::from_iter(names().take(count).map(|name| call(&name)))),
+    };
+    if form.place == Place::Rerouted {
+        // Only a statement that is known to be short departs.
+        payer.must("SET app.row = 0").await;
+        payer.counts(&first(1)).await.unwrap();
+        payer.must("SET app.row = 1").await;
+    }
+    vec![first(statements.len())]
 }
 
 async fn run(holder: &mut Raw, payer: &mut Raw, race: &Race, table: &str, form: Form) -> Ending {
@@ -172,8 +190,10 @@ async fn compare_forms(stage: &Stage) {
         session.must("SET ROLE clerk; SET TIME ZONE 'Asia/Tokyo'").await;
     }
     let mut ways = vec![(Sending::Statements, Place::OwnNode)];
-    for place in [Place::OwnNode, Place::Forwarded, Place::AsksForPid, Place::HandedBack] {
-        ways.extend([(Sending::Pipeline, place), (Sending::Function, place)]);
+    for place in
+        [Place::OwnNode, Place::Forwarded, Place::AsksForPid, Place::HandedBack, Place::Rerouted]
+    {
+        ways.extend([Sending::Pipeline, Sending::Function, Sending::String].map(|it| (it, place)));
     }
     let (mut tables, mut differences) = ((0..).map(|number| format!("account{number}")), vec![]);
     let drawn = (0..2 * KINDS_OF_HOLDER).map(|number| Race::draw(number / 2, number % 2 == 1));
@@ -207,6 +227,7 @@ async fn compare_forms(stage: &Stage) {
     for path in [
         "errand: it commits",
         "errand: it is declined",
+        "errand: it departs for a row that was not foreseen",
         "addition: its tail is run again with locks",
     ] {
         assert!(times_reached(path) > 0, "no race came to this: {path}");

@@ -349,6 +349,14 @@ impl Link<'_> {
 
     /// For an errand that is sent [at a note](Self::is_at_note). Returns the heading for its receipt.
     pub(in crate::session) async fn prepare_errand(&mut self, shapes: u64) -> Outcome<Vec<u8>> {
+        // A run that has departed may have spent the promised ID.
+        let notes = self.notes();
+        let xid = notes.promises.promise(None);
+        if xid != notes.promised.xid && !planted!("departure-keeps-its-spent-promise") {
+            rare!("proxy: an ID is promised anew for an errand");
+            notes.promise(xid.0, xid);
+            self.proxy().interject(&FromNode::Promise(xid.0));
+        }
         self.clear_for_commit().await?;
         let connection = self.runner.env.connection.handle().connection();
         Ok(heading(connection, &self.notes().mark, Some(shapes)))

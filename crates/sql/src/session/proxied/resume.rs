@@ -282,14 +282,9 @@ impl Conversation<'_> {
                 return Err(Stop::Close);
             } else {
                 self.receive_exchange_up_to(u64::MAX).await?;
-                self.answer_again(&receipt, |shapes| heading(Some(shapes))).await?;
+                let stage = self.answer_again(&receipt, |shapes| heading(Some(shapes))).await?;
                 rare!("proxy: a reply is read from an errand's receipt");
-                standing = Standing {
-                    stage: Stage::Open,
-                    has_committed: true,
-                    has_shown_id: false,
-                    ..standing
-                };
+                standing = Standing { stage, has_committed: true, has_shown_id: false, ..standing };
             }
             // The lost node may have gone on to the requests behind the commit.
             let is_rerun = self.link.is_rerun_next();
