@@ -133,6 +133,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Several databases](databases.md)
 - [Row security](row-security.md)
 - [Least privilege with no superuser](least-privilege.md)
+- [Log-in rules and the audit log](log-ins-and-audit.md)
 - [Partitions](partitions.md)
 - [Counting statements](counting-statements.md)
 - [Six real applications](real-applications.md)

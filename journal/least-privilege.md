@@ -36,3 +36,4 @@ an outer row's expressions into a join's inner side, so it now passes over barri
 - Its `DROP OWNED` lets a role take itself out of another's restrictive policy. Here that takes the table's owner.
 - Its `REVOKE` with no grant option warns once for each column, system columns included. Here it warns once.
 - Its `DROP OWNED BY a, b` fails with `XX000` if a's default privileges name b. Here it works.
+- It refuses an upsert by a member of `pg_write_all_data` that was also granted `UPDATE`, but not `INSERT`. That was the one difference in 300 seeds of `baton-compare rights`, which met it twice.

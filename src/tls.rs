@@ -28,6 +28,9 @@ pub struct TlsOptions {
     /// The certificate's private key, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// The authorities that sign clients' certificates, and their revocation lists, in PEM
+    #[arg(long, value_name = "FILE", env = "BATON_CLIENT_CA")]
+    client_ca: Option<PathBuf>,
 }
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
@@ -70,14 +73,23 @@ impl TlsOptions {
     pub fn clients_of(&self, address: &str) -> Result<baton_pgwire::Config> {
         let addresses = address.to_socket_addrs();
         let is_local = addresses.is_ok_and(|mut all| all.all(|address| address.ip().is_loopback()));
-        let is_wanted = self.tls || !is_local || options::encrypts_loopback();
+        let is_wanted =
+            self.tls || self.client_ca.is_some() || !is_local || options::encrypts_loopback();
         let tls = self.certificate().or_else(|| is_wanted.then(|| Ok(Tls::self_signed()?)));
         let (tls, allow_plain) = (tls.transpose()?, self.allow_plain);
-        Ok(baton_pgwire::Config { tls, allow_plain, ..Default::default() })
+        let clients = baton_pgwire::Config { tls, allow_plain, ..Default::default() };
+        if let Some(file) = &self.client_ca {
+            clients.authorities.set(&read(file)?).context("cannot use --client-ca")?;
+        }
+        Ok(clients)
     }
 
-    pub fn keep_current(self, shown: Option<Tls>) {
-        match (shown, self.tls_cert, self.tls_key) {
+    pub fn keep_current(self, clients: &baton_pgwire::Config) {
+        if let Some(file) = self.client_ca {
+            let authorities = clients.authorities.clone();
+            follow("--client-ca", [file], move |pem| Ok(authorities.set(&pem[0])?));
+        }
+        match (clients.tls.clone(), self.tls_cert, self.tls_key) {
             (Some(shown), Some(chain), Some(key)) => {
                 follow("certificate", [chain, key], move |pem| {
                     Ok(Tls::from_pem(&pem[0], &pem[1]).map(|renewed| shown.renew(&renewed))?)

@@ -9,6 +9,7 @@ use baton_model::NodeId;
 use baton_node::{Config, Node};
 use baton_pgwire::ProxyCertificates;
 
+use crate::audit::AuditFile;
 use crate::tls::TlsOptions;
 use crate::{machine, memory, options};
 
@@ -64,9 +65,15 @@ pub struct Options {
     log_slow_ms: u64,
     #[command(flatten)]
     tls: TlsOptions,
-    /// The certificates of proxies, in PEM, to which their clients may bind their passwords
+    /// The certificates of proxies, in PEM, to which their clients may bind their passwords, and whose word --login-rules takes
     #[arg(long, value_name = "FILE")]
     proxy_certs: Option<PathBuf>,
+    /// Who may log in from where and how, written as in pg_hba.conf [default: everybody, with a password]
+    #[arg(long, value_name = "FILE", env = "BATON_LOGIN_RULES")]
+    login_rules: Option<PathBuf>,
+    /// Where to append log-ins, denied statements, DDL and what log_statement asks for. {node} stands for --id
+    #[arg(long, value_name = "FILE", env = "BATON_AUDIT_LOG")]
+    audit_log: Option<String>,
 }
 
 fn advertised(text: &str) -> Result<String> {
@@ -83,7 +90,18 @@ pub fn run(options: Options) -> Result<()> {
     let tls = options.tls.clone();
     let proxy_file = options.proxy_certs.clone();
     let query_memory = options.query_memory;
+    let rules_file = options.login_rules.clone();
+    let audit_path =
+        options.audit_log.as_ref().map(|it| it.replace("{node}", &options.id.to_string()));
+    let audit = audit_path.map(|path| AuditFile::open(path.into(), options.id)).transpose()?;
     let mut config = configure(options)?;
+    config.audit_log = audit.as_ref().map(AuditFile::log);
+    let rules = config.clients.rules.clone();
+    let set_rules = move |text: &[u8]| anyhow::Ok(rules.set(str::from_utf8(text)?)?);
+    if let Some(file) = &rules_file {
+        set_rules(&crate::tls::read(file)?)
+            .with_context(|| format!("cannot use {}", file.display()))?;
+    }
     let proxies = config.clients.proxies.clone();
     proxy_file.as_ref().map(|file| list_proxies(&proxies, file)).transpose()?;
     machine::become_server()?;
@@ -99,7 +117,10 @@ pub fn run(options: Options) -> Result<()> {
     baton_host::run(threads, async {
         let mut stop = pin!(machine::stop_signal());
         machine::outlive_oversized_writes();
-        tls.keep_current(config.clients.tls.clone());
+        tls.keep_current(&config.clients);
+        if let Some(file) = rules_file {
+            crate::tls::follow("--login-rules", [file], move |text| set_rules(&text[0]));
+        }
         if let Some(file) = proxy_file {
             crate::tls::follow("--proxy-certs", [file], move |pem| Ok(proxies.set(&pem[0])?));
         }

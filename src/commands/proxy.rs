@@ -67,7 +67,7 @@ pub fn run(options: Options) -> Result<()> {
         for node in join_all(named).await.into_iter().flatten().flatten().flatten() {
             config.trust.admit(node)?;
         }
-        options.tls.keep_current(config.clients.tls.clone());
+        options.tls.keep_current(&config.clients);
         if let Some(file) = options.node_ca {
             let trust = config.trust.clone();
             tls::follow("--node-ca", [file], move |pem| {

@@ -143,6 +143,18 @@ def baton(
     assert "panicked" not in log.read_text(), log.read_text()
 
 
+def certify(folder: Path, name: str, authority: str | None = None) -> list[str]:
+    """Makes a certificate for loopback, or an authority's, and gives the options to show it."""
+    command = (
+        f"openssl req -x509 -newkey rsa:2048 -nodes -keyout {name}.key -out {name} -subj /CN={name}"
+    )
+    if authority:
+        command += f" -CA {authority} -CAkey {authority}.key -addext subjectAltName=IP:127.0.0.1"
+        command += " -addext basicConstraints=CA:FALSE"
+    subprocess.run(command.split(), cwd=folder, check=True, capture_output=True)
+    return [f"--tls-cert={folder / name}", f"--tls-key={folder / name}.key"]
+
+
 def eventually(is_so: Callable[[], bool]) -> None:
     deadline = time.monotonic() + 60
     while not is_so():

@@ -3,7 +3,6 @@
 import os
 import signal
 import socket
-import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
@@ -17,6 +16,7 @@ from cluster import (
     Node,
     baton,
     baton_up,
+    certify,
     eventually,
     free_ports,
     freeze,
@@ -125,18 +125,6 @@ def test_a_killed_proxy_resets_its_clients_and_had_no_secret(encrypted: list[Nod
         os.kill(pid, signal.SIGKILL)
         with pytest.raises(ConnectionResetError):
             line.recv(1)
-
-
-def certify(folder: Path, name: str, authority: str | None = None) -> list[str]:
-    """Makes a certificate for loopback, or an authority's, and gives the options to show it."""
-    command = (
-        f"openssl req -x509 -newkey rsa:2048 -nodes -keyout {name}.key -out {name} -subj /CN={name}"
-    )
-    if authority:
-        command += f" -CA {authority} -CAkey {authority}.key -addext subjectAltName=IP:127.0.0.1"
-        command += " -addext basicConstraints=CA:FALSE"
-    subprocess.run(command.split(), cwd=folder, check=True, capture_output=True)
-    return [f"--tls-cert={folder / name}", f"--tls-key={folder / name}.key"]
 
 
 def test_nodes_are_verified_and_passwords_bind_only_to_a_listed_proxy(tmp_path: Path) -> None:

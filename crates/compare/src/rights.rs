@@ -1,7 +1,8 @@
 //! The matrix of roles and rights: ordinary roles pass privileges and memberships on, take them back, and
 //! try to use them.
 //!
-//! The owners are never grantees, since Baton refuses to revoke from an owner.
+//! The owners are never grantees, since Baton refuses to revoke from an owner. Nobody gets
+//! `pg_write_all_data`, which PostgreSQL overlooks in an upsert by a role that was also granted `UPDATE`.
 
 use crate::episodes::Grammar;
 
@@ -86,7 +87,7 @@ fn gaps(letter: &str) -> &'static [&'static str] {
             "REASSIGN OWNED BY rights_owner TO rights_heir", "REASSIGN OWNED BY rights_heir TO rights_owner",
             "ALTER VIEW shown OWNER TO rights_heir",
         ],
-        "e" => &["pg_read_all_data", "pg_write_all_data"],
+        "e" => &["pg_read_all_data", "pg_monitor"],
         _ => &["1", "2", "3", "4"],
     }
 }

@@ -46,6 +46,7 @@ pub struct Config {
     pub drain_time: Duration,
     /// A statement that takes this long is logged.
     pub slow_statement_ms: u64,
+    pub audit_log: Option<baton_sql::AuditLog>,
 }
 
 impl Config {
@@ -63,6 +64,7 @@ impl Config {
             clients,
             drain_time,
             slow_statement_ms: baton_sql::SLOW_STATEMENT_MS,
+            audit_log: None,
         }
     }
 }
@@ -168,6 +170,7 @@ impl Node {
         let (node, first_password) = (config.membership.node, config.first_password);
         let engine = Engine::new(baton_sql::Config { node, first_password, spill: config.spill });
         engine.log_statements_from(config.slow_statement_ms);
+        config.audit_log.iter().for_each(|log| engine.audit_to(log.clone()));
         let secret = config.membership.secret.clone();
         config.clients.decoy_key = secret.token("unknown users");
         config.clients.ticket_key = Some(secret.for_purpose("tickets"));

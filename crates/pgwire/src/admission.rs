@@ -69,10 +69,12 @@ impl Pass {
         Ok(())
     }
 
-    /// A wrong password is the operator's business. A node that isn't serving has said so already.
+    /// A wrong password, or a breach of the rules, is the operator's business. A node that isn't serving has said so already.
     pub fn log_refusal(&self, error: &SqlError) {
         match &self.stranger {
-            Some(stranger) if error.state == baton_values::SqlState::INVALID_PASSWORD => {
+            Some(stranger)
+                if error.state.class() == baton_values::SqlState::INVALID_PASSWORD.class() =>
+            {
                 stranger.log_refusal(&error.message);
             }
             _ => tracing::debug!(reason = error.message, "refused a client"),

@@ -8,6 +8,8 @@
 //! is `57P03`, the one code on which all drivers try the next host. See `docs/clients.md`.
 
 mod admission;
+mod authorities;
+mod brake;
 mod connection;
 pub mod decode;
 pub mod encode;
@@ -15,6 +17,7 @@ mod handshake;
 mod login;
 mod opening;
 mod proxies;
+mod rules;
 mod scram;
 pub mod scram_client;
 mod tls;
@@ -31,9 +34,11 @@ pub use baton_sql::SESSION_CRATES;
 
 use crate::admission::Door;
 pub use crate::admission::Pass;
+pub use crate::authorities::{ClientAuthorities, authorities};
 pub use crate::connection::{Connection, Stream};
 use crate::login::{Caller, Login};
 pub use crate::opening::{Arrival, NoSession, Reception, Startup};
+pub use crate::rules::{LoginRules, RulesError};
 pub use crate::tls::{Certificate, ProxyCertificates, Tls, TlsError, end_point_of};
 pub use crate::tls_client::tls_client;
 
@@ -57,6 +62,8 @@ pub struct Config {
     /// with none a node takes only its own.
     pub ticket_key: Option<baton_wire::Secret>,
     pub proxies: ProxyCertificates,
+    pub authorities: ClientAuthorities,
+    pub rules: LoginRules,
 }
 
 impl Default for Config {
@@ -70,6 +77,8 @@ impl Default for Config {
             decoy_key: String::new(),
             ticket_key: None,
             proxies: ProxyCertificates::default(),
+            authorities: ClientAuthorities::default(),
+            rules: LoginRules::default(),
         }
     }
 }

@@ -1,23 +1,25 @@
-//! From a startup packet to a session: the user and the password.
+//! From a startup packet to a session: the user, the rule for it, and its proof.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use baton_continuity::{Hello, OPTION, PublicKey};
 use baton_host::TcpStream;
-use baton_sql::{Engine, ScramVerifier, Session};
+use baton_sql::{Attempt, Credentials, Engine, ScramVerifier, Session};
 use baton_values::{SqlError, SqlState, sql_error};
 use baton_wire::Secret;
 use ring::hmac;
 
 use crate::admission::Pass;
+use crate::brake::{Account, Brake};
 use crate::connection::{Connection, Proxied};
 use crate::decode::{Body, violation};
 use crate::encode::{self, Authentication};
 use crate::opening::{Arrival, NoSession, Reception, Startup};
 use crate::proxies::Tickets;
+use crate::rules::{Applicant, Demand};
 use crate::watchers::Watchers;
-use crate::{Config, ProxyCertificates, scram};
+use crate::{Config, LoginRules, ProxyCertificates, scram};
 
 const LONGEST_NAME: usize = 63;
 
@@ -29,6 +31,8 @@ pub struct Login {
     decoy_key: String,
     tickets: Tickets,
     proxies: ProxyCertificates,
+    rules: LoginRules,
+    brake: Brake,
 }
 
 /// What a connection has been let in as.
@@ -45,13 +49,23 @@ impl Login {
         let random = || Secret::new(&format!("{:?}", random::<32>()));
         let tickets = Tickets(config.ticket_key.clone().unwrap_or_else(random).into());
         let (proxies, watchers) = (config.proxies.clone(), Watchers::new(config.login_timeout));
-        Self { engine, watchers, reception: Reception::new(config), decoy_key, tickets, proxies }
+        let (rules, brake) = (config.rules.clone(), Brake::new(decoy_key.clone()));
+        let reception = Reception::new(config);
+        Self { engine, watchers, reception, decoy_key, tickets, proxies, rules, brake }
     }
 
     pub async fn run(&self, socket: TcpStream, pass: &mut Pass) -> Option<(Connection, Caller)> {
         let serve = async |connection: &mut Connection, arrival, pass: &mut Pass| match arrival {
             Arrival::Startup(startup) => {
-                self.log_in(connection, startup, socket.peer_addr(), pass).await
+                let peer = socket.peer_addr();
+                let mut attempt = Attempt { client: Some(peer), ..Attempt::default() };
+                let outcome = self.log_in(connection, startup, peer, pass, &mut attempt).await;
+                match &outcome {
+                    Ok(Caller::Client(session)) => session.audit_entry(&attempt),
+                    Err(NoSession::Refused(error)) => self.engine.audit_refusal(&attempt, error),
+                    _ => {}
+                }
+                outcome
             }
             Arrival::Cancel(key) => {
                 self.engine.cancel(key).await;
@@ -65,15 +79,17 @@ impl Login {
         &self,
         connection: &mut Connection,
         mut startup: Startup,
-        client: SocketAddr,
+        peer: SocketAddr,
         pass: &mut Pass,
+        attempt: &mut Attempt,
     ) -> Result<Caller, NoSession> {
         let hello = startup.parameters.extract_if(.., |(name, _)| name == OPTION).last();
         let reads_shares = hello.as_ref().is_some_and(|it| Hello::is_of_third_level(&it.1));
         let hello = hello.map(|(_, value)| read_hello(&value));
+        attempt.via = hello.as_ref().map(|_| peer);
         let own = startup.end_point().map(<[u8]>::to_vec);
         let (proxy, client, end_point, nonce) = match hello.transpose()? {
-            None => (None, Some(client), own, random()),
+            None => (None, Some(peer), own, random()),
             Some(Hello::LogIn { key, has_voucher, client, end_point }) => {
                 // If the proxy's word were enough, anyone in the middle could call itself one.
                 let is_known = |it: &Vec<u8>| Some(it) == own.as_ref() || self.proxies.has(it);
@@ -93,49 +109,86 @@ impl Login {
             }
             Some(Hello::Watch(key)) => return Ok(Caller::Watcher(key, reads_shares)),
         };
+        attempt.client = client;
+        let applicant = applicant(&mut startup, peer, client.filter(|_| proxy.is_some()));
         startup.negotiate(connection);
-        // The session is for this very user, whom no other parameter can replace.
-        let user = startup.parameters.extract_if(.., |(name, _)| name == "user").last();
-        let Some((_, user)) = user.filter(|(_, user)| !user.is_empty()) else {
-            let message = "no PostgreSQL user name specified in startup packet";
-            return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}").into());
-        };
-        let proved = self.authenticate(connection, &user, end_point.as_deref(), nonce).await?;
+        let applicant = applicant?;
+        attempt.user = Some(shortened(&applicant.user).into());
+        attempt.database = Some(shortened(&applicant.database).into());
+        let credentials = self.engine.credentials(&applicant.user).await?;
+        let demand = self.demand(&applicant, &credentials)?;
+        attempt.method = Some(demand.method());
+        let mut proved = None;
+        if demand.password {
+            let (user, claimed) = (&applicant.user, client.map(|it| it.ip()));
+            let verifier = credentials.verifier.unwrap_or(self.decoy(user).await?);
+            let account = self.brake.account(user, applicant.address, claimed);
+            self.authenticate(connection, (user, account), &verifier, end_point.as_deref(), nonce)
+                .await?;
+            proved = Some(verifier);
+        }
         pass.take_seat()?;
-        let mut session =
-            self.engine.connect(&user, Some(&proved), client, &startup.parameters).await?;
+        let mut session = self
+            .engine
+            .connect(&applicant.user, proved.as_ref(), client, &startup.parameters)
+            .await?;
         if let Some(key) = proxy {
             connection.proxied = Some(Proxied::new(key, 0));
-            session = session.behind_proxy(&proved, self.tickets.sealer(key));
+            session = session.behind_proxy(proved.as_ref(), self.tickets.sealer(key));
         }
         encode::authentication(&mut connection.output, Authentication::Ok, &[]);
         Ok(Caller::Client(session))
     }
 
+    /// Fails unless a rule lets the client in, and it has the certificate that the rule asks for.
+    fn demand(&self, applicant: &Applicant, credentials: &Credentials) -> Result<Demand, SqlError> {
+        let Applicant { user, database, address, uses_tls, .. } = applicant;
+        let (user, database) = (shortened(user), shortened(database));
+        let message = match self.rules.demand(applicant, |group| credentials.is_member(group)) {
+            Some(demand) if demand.is_certificate_enough(applicant) => return Ok(demand),
+            Some(_) if applicant.certified.is_none() => {
+                "connection requires a valid client certificate".to_owned()
+            }
+            Some(_) => format!("certificate authentication failed for user \"{user}\""),
+            None => format!(
+                "no log-in rule admits user \"{user}\" to database \"{database}\" from {address} {} TLS",
+                if *uses_tls { "with" } else { "without" }
+            ),
+        };
+        Err(SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message))
+    }
+
     /// An unknown user goes through the same steps as a wrong password, and gets the same error.
-    /// Returns the verifier that the client has matched.
     async fn authenticate(
         &self,
         connection: &mut Connection,
-        user: &str,
+        (user, account): (&str, Account),
+        verifier: &ScramVerifier,
         end_point: Option<&[u8]>,
         nonce: [u8; 18],
-    ) -> Result<ScramVerifier, NoSession> {
-        let verifier = self.engine.verifier(user).await?.unwrap_or(self.decoy(user).await?);
+    ) -> Result<(), NoSession> {
         let mechanisms = scram::mechanisms(end_point.is_some());
         let mut first = ask(connection, Authentication::Sasl, mechanisms).await?;
         let (mechanism, message) = (first.string()?, first.value()?.unwrap_or_default());
         first.end()?;
 
-        let exchange = scram::Exchange::begin(&verifier, end_point, &mechanism, &message, &nonce)?;
+        let exchange = scram::Exchange::begin(verifier, end_point, &mechanism, &message, &nonce)?;
         let last = ask(connection, Authentication::SaslContinue, exchange.challenge()).await?;
-        let Some(signature) = exchange.finish(&last.0)? else {
-            let user = &user[..user.floor_char_boundary(LONGEST_NAME)];
+        let user = shortened(user);
+        if !self.brake.allows(account).await {
+            let message = format!("too many wrong passwords for user \"{user}\" from this address");
+            return Err(
+                SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message).into()
+            );
+        }
+        let signature = exchange.finish(&last.0)?;
+        self.brake.note(account, signature.is_some());
+        let Some(signature) = signature else {
             let error = format!("password authentication failed for user \"{user}\"");
             return Err(SqlError::new(SqlState::INVALID_PASSWORD, error).into());
         };
         encode::authentication(&mut connection.output, Authentication::SaslFinal, &signature);
-        Ok(verifier)
+        Ok(())
     }
 
     /// A verifier that no password matches, and whose salt is the same each time.
@@ -145,6 +198,36 @@ impl Login {
         let salt = hmac::sign(&key, user.as_bytes()).as_ref()[..16].to_vec();
         Ok(ScramVerifier { iterations: 4096, salt, stored_key: [0; 32], server_key: [0; 32] })
     }
+}
+
+/// `behind` is the client of a caller that says that it is a proxy.
+fn applicant(
+    startup: &mut Startup,
+    peer: SocketAddr,
+    behind: Option<SocketAddr>,
+) -> Result<Applicant, SqlError> {
+    let (address, tls) = match (behind, startup.take_word_on_tls()) {
+        (Some(client), word) if startup.is_listed_proxy => (client.ip(), word),
+        // The certificate of a proxy is none of its clients'.
+        (Some(_), word) => (peer.ip(), startup.certificate.as_ref().and(word).map(|_| None)),
+        (None, _) => (peer.ip(), startup.certificate.as_ref().map(|_| startup.certified.clone())),
+    };
+    // The session is for this very user and database, which no other parameter can replace.
+    let mut take = |wanted: &str| {
+        let given = startup.parameters.extract_if(.., |(name, _)| name == wanted);
+        given.last().map(|(_, value)| value).filter(|value| !value.is_empty())
+    };
+    let Some(user) = take("user") else {
+        let message = "no PostgreSQL user name specified in startup packet";
+        return Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{message}"));
+    };
+    let database = take("database").unwrap_or_else(|| user.clone());
+    startup.parameters.push(("database".into(), database.clone()));
+    Ok(Applicant { user, database, address, uses_tls: tls.is_some(), certified: tls.flatten() })
+}
+
+fn shortened(name: &str) -> &str {
+    &name[..name.floor_char_boundary(LONGEST_NAME)]
 }
 
 fn read_hello(value: &str) -> Result<Hello, SqlError> {

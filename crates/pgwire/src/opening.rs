@@ -13,6 +13,9 @@ use crate::{Certificate, Config, encode};
 /// The prefix of startup parameters that ask for extensions of the protocol.
 const PROTOCOL_OPTION: &str = "_pq_.";
 
+/// By this one a proxy says that its client uses TLS. The value is empty, or else `=` and the certified name.
+const CLIENT_OPTION: &str = "_pq_.baton_tls";
+
 pub struct Reception {
     config: Config,
     handshakes: Handshakes,
@@ -29,6 +32,10 @@ pub struct Startup {
     pub parameters: Vec<(String, String)>,
     /// The one that the caller was shown, if it uses TLS.
     pub certificate: Option<Certificate>,
+    /// See [`Applicant::certified`](crate::rules::Applicant::certified).
+    pub(crate) certified: Option<String>,
+    /// Whether the caller has the key of a proxy that the operator has listed.
+    pub(crate) is_listed_proxy: bool,
 }
 
 /// Why a connection gets no session.
@@ -57,6 +64,10 @@ impl From<SqlError> for NoSession {
 impl Reception {
     pub fn new(config: Config) -> Self {
         Self { config, handshakes: Handshakes::new() }
+    }
+
+    pub fn tls(&self) -> Option<&crate::Tls> {
+        self.config.tls.as_ref()
     }
 
     /// Finds what the caller has come for, and has `log_in` see to it, all within the time for a
@@ -89,6 +100,8 @@ impl Reception {
         socket: &TcpStream,
     ) -> Result<Arrival, NoSession> {
         let (mut asked_for_gss, mut asked_for_tls, mut tls) = (false, false, None);
+        let Config { authorities, rules, proxies, .. } = &self.config;
+        let mut shown = Vec::new();
         let (minor_version, parameters) = loop {
             match connection.receive(decode::opening).await?? {
                 Opening::Goodbye => return Err(NoSession::Over),
@@ -105,8 +118,12 @@ impl Reception {
                         (true, self.config.tls.as_ref().map(|tls| tls.current()));
                     answer(connection, if tls.is_some() { b'S' } else { b'N' }).await?;
                     if let Some(tls) = &tls {
-                        let stream = self.handshakes.accept(tls.config.clone(), socket.clone());
-                        *connection = Connection::new(stream.await.map_err(|_| Disconnected)?);
+                        let asks = authorities.are_set() || rules.are_set();
+                        let config = if asks { &tls.asking } else { &tls.config };
+                        let stream = self.handshakes.accept(config.clone(), socket.clone());
+                        let stream = stream.await.map_err(|_| Disconnected)?;
+                        shown = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+                        *connection = Connection::new(stream);
                     }
                 }
                 Opening::Gss | Opening::Tls => Err(violation("encryption was asked for twice"))?,
@@ -116,7 +133,14 @@ impl Reception {
             let error = sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
             Err(error.with_hint("Connect with sslmode=require."))?;
         }
-        Ok(Arrival::Startup(Startup { minor_version, parameters, certificate: tls }))
+        let end_point = shown.first().and_then(|own| crate::end_point_of(own));
+        Ok(Arrival::Startup(Startup {
+            minor_version,
+            parameters,
+            certificate: tls,
+            certified: authorities.certified(&shown),
+            is_listed_proxy: end_point.is_some_and(|it| proxies.has(it.as_ref())),
+        }))
     }
 }
 
@@ -129,6 +153,19 @@ impl Startup {
         if self.minor_version > 0 || !options.is_empty() {
             encode::negotiate_version(&mut connection.output, &options);
         }
+    }
+
+    /// For a proxy that has [negotiated](Self::negotiate): adds what it knows of its client's TLS.
+    pub fn vouch_for_tls(&mut self) {
+        let name = self.certified.as_ref().map(|name| format!("={name}")).unwrap_or_default();
+        self.parameters.extend(self.certificate.as_ref().map(|_| (CLIENT_OPTION.into(), name)));
+    }
+
+    /// Takes out what a proxy has added. `None` if its client uses no TLS.
+    pub(crate) fn take_word_on_tls(&mut self) -> Option<Option<String>> {
+        let (_, value) =
+            self.parameters.extract_if(.., |(name, _)| name == CLIENT_OPTION).last()?;
+        Some(value.strip_prefix('=').map(str::to_owned))
     }
 
     /// What the caller may bind its password to.

@@ -16,6 +16,8 @@ use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio_rustls::rustls::{self, ServerConfig};
 use tokio_rustls::server::TlsStream;
 
+use crate::authorities::AnyCaller;
+
 /// The certificate that a node shows. Clones share it, and so see it renewed.
 #[derive(Clone, Debug)]
 pub struct Tls(Arc<RwLock<Certificate>>);
@@ -24,10 +26,14 @@ pub struct Tls(Arc<RwLock<Certificate>>);
 #[derive(Clone, Debug)]
 pub struct Certificate {
     pub(crate) config: Arc<ServerConfig>,
+    /// The same, but it asks the caller for a certificate too.
+    pub(crate) asking: Arc<ServerConfig>,
+    certified: Arc<SingleCertAndKey>,
     end_point: Option<digest::Digest>,
 }
 
-/// The certificates of the proxies to which clients may bind their passwords. Clones share them.
+/// The certificates of the proxies to which clients may bind their passwords, and whose word the log-in
+/// rules take. Clones share them.
 #[derive(Clone, Debug, Default)]
 pub struct ProxyCertificates(Arc<RwLock<Vec<digest::Digest>>>);
 
@@ -41,6 +47,8 @@ pub enum TlsError {
     Key(pem::Error),
     #[error("the TLS certificate and key can't be used: {0}")]
     Unusable(#[from] rustls::Error),
+    #[error("the authorities or their revocation lists can't be used: {0}")]
+    Authorities(#[from] rustls::server::VerifierBuilderError),
     #[error("cannot make a TLS certificate: {0}")]
     Generation(#[from] rcgen::Error),
 }
@@ -70,20 +78,25 @@ impl Tls {
         let provider = tls_provider();
         // rustls would compare the keys itself, but reads only certificates of version 3.
         let key = provider.key_provider.load_private_key(key)?;
-        let certified = public_key_in(own).ok_or(TlsError::NotX509)?;
+        let certified = field_of(own, Field::PublicKey).ok_or(TlsError::NotX509)?;
         if key.public_key().is_some_and(|public| *public != certified) {
             return Err(rustls::Error::from(rustls::InconsistentKeys::KeyMismatch).into());
         }
-        let only = SingleCertAndKey::from(CertifiedKey::new(chain, key));
-        let mut config = ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_cert_resolver(Arc::new(only));
-        config.alpn_protocols = vec![b"postgresql".to_vec()];
-        // PostgreSQL's clients never resume a session.
-        config.session_storage = Arc::new(NoServerSessionStorage {});
-        config.send_tls13_tickets = 0;
-        Ok(Self(Arc::new(RwLock::new(Certificate { config: Arc::new(config), end_point }))))
+        let certified = Arc::new(SingleCertAndKey::from(CertifiedKey::new(chain, key)));
+        let any_caller = Arc::new(AnyCaller(provider.signature_verification_algorithms));
+        let builder =
+            ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        let builders =
+            [builder.clone().with_no_client_auth(), builder.with_client_cert_verifier(any_caller)];
+        let [config, asking] = builders.map(|builder| {
+            let mut config = builder.with_cert_resolver(certified.clone());
+            config.alpn_protocols = vec![b"postgresql".to_vec()];
+            // PostgreSQL's clients never resume a session.
+            config.session_storage = Arc::new(NoServerSessionStorage {});
+            config.send_tls13_tickets = 0;
+            Arc::new(config)
+        });
+        Ok(Self(Arc::new(RwLock::new(Certificate { config, asking, certified, end_point }))))
     }
 
     /// Shows the certificate of `renewed` to those who connect from now on.
@@ -121,6 +134,11 @@ impl Certificate {
         self
     }
 
+    /// Has a client show it to a server that asks.
+    pub fn show_in(&self, client: &mut rustls::ClientConfig) {
+        client.client_auth_cert_resolver = self.certified.clone();
+    }
+
     /// It signs on this thread, and so is for a port that has a thread of its own.
     pub async fn accept<S>(&self, socket: S) -> io::Result<TlsStream<S>>
     where
@@ -145,15 +163,20 @@ pub fn end_point_of(certificate: &[u8]) -> Option<digest::Digest> {
     signature_hash(certificate).map(|hash| digest::digest(hash, certificate))
 }
 
-/// The `SubjectPublicKeyInfo` of a certificate of any version.
-fn public_key_in(certificate: &[u8]) -> Option<Vec<u8>> {
-    const VERSION_TAG: u8 = 0xA0;
-    let signed_part = fields_of(fields_of(certificate)?.first()?)?;
-    // The serial number, the algorithm, the issuer, the validity and the subject come before it.
-    signed_part.into_iter().skip_while(|field| field.starts_with(&[VERSION_TAG])).nth(5)
+/// The serial number, the algorithm, the issuer and the validity come before these.
+pub(crate) enum Field {
+    Subject = 4,
+    PublicKey = 5,
 }
 
-fn fields_of(sequence: &[u8]) -> Option<Vec<Vec<u8>>> {
+/// For a certificate of any version.
+pub(crate) fn field_of(certificate: &[u8], field: Field) -> Option<Vec<u8>> {
+    const VERSION_TAG: u8 = 0xA0;
+    let signed_part = fields_of(fields_of(certificate)?.first()?)?;
+    signed_part.into_iter().skip_while(|it| it.starts_with(&[VERSION_TAG])).nth(field as usize)
+}
+
+pub(crate) fn fields_of(sequence: &[u8]) -> Option<Vec<Vec<u8>>> {
     yasna::parse_der(sequence, |it| it.collect_sequence_of(|field| field.read_der())).ok()
 }
 

@@ -62,6 +62,7 @@ pub async fn relay(
     mut startup: Startup,
 ) -> Result<(LoggedIn, Place), NoSession> {
     startup.negotiate(client);
+    startup.vouch_for_tls();
     let mut login = Login { shared, client, address, startup, voucher: None, answered: Vec::new() };
     let deadline = now() + shared.hold_time;
     let mut refusal =
@@ -88,7 +89,8 @@ pub async fn relay(
 impl Login<'_> {
     async fn try_node(&mut self, node: &Node) -> Result<LoggedIn, Failure> {
         let shared = self.shared;
-        let mut link = shared.unless_lost(node, Link::dial(&node.address, &shared.trust)).await?;
+        let trust = shared.trust.showing(shared.reception.tls());
+        let mut link = shared.unless_lost(node, Link::dial(&node.address, &trust)).await?;
         // Binding would promise the client that nobody is in the middle, on the whole way.
         let end_point = self.startup.end_point().filter(|_| link.is_verified).map(Vec::from);
         let (key, client) = (shared.key.public(), Some(self.address));
@@ -107,6 +109,8 @@ impl Login<'_> {
             let is = |step: Authentication| body.starts_with(&(step as u32).to_be_bytes());
             match kind {
                 b'E' => return Err(refusal(&body)),
+                // A node of 0.8.0 declines the word on the client's TLS.
+                b'v' => {}
                 KIND if let Some(FromNode::Voucher(it)) = baton_continuity::decode(&body) => {
                     self.voucher = Some(it.0.into());
                 }

@@ -5,14 +5,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use baton_host::TcpStream;
-use baton_pgwire::TlsError;
+use baton_pgwire::{Tls, TlsError};
 use parking_lot::RwLock;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use tokio_rustls::rustls::RootCertStore;
 use tokio_rustls::rustls::client::Resumption;
-use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 /// Clones share their authorities, and so see them renewed.
 #[derive(Clone)]
@@ -37,14 +36,7 @@ pub(crate) fn is_local(node: SocketAddr) -> bool {
 impl Trust {
     /// A node must show a certificate for its address from one of these authorities, in PEM.
     pub fn in_authorities(pem: &[u8]) -> Result<Self, TlsError> {
-        let mut roots = RootCertStore::empty();
-        for certificate in CertificateDer::pem_slice_iter(pem) {
-            roots.add(certificate.map_err(TlsError::Certificate)?)?;
-        }
-        if roots.is_empty() {
-            return Err(TlsError::Certificate(pem::Error::NoItemsFound));
-        }
-        Ok(Self::new(Some(roots), Level::Verified))
+        Ok(Self::new(Some(baton_pgwire::authorities(pem)?), Level::Verified))
     }
 
     /// A node must be on this machine, where nobody can stand between it and the proxy.
@@ -72,6 +64,15 @@ impl Trust {
     pub fn renew(&self, renewed: &Self) {
         let connector = renewed.connector.read().clone();
         *self.connector.write() = connector;
+    }
+
+    /// The same for one connection, on which the proxy shows its certificate if the node asks. That costs
+    /// a signature, so it is only for log-ins, and not for the sessions that a lost node leaves.
+    pub(crate) fn showing(&self, own: Option<&Tls>) -> Self {
+        let Some(own) = own else { return self.clone() };
+        let mut config = ClientConfig::clone(self.connector.read().config());
+        own.current().show_in(&mut config);
+        Self { connector: Arc::new(RwLock::new(Arc::new(config).into())), level: self.level }
     }
 
     /// Fails if a node at this address could not be told from a false one, and must be.

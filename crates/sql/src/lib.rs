@@ -6,6 +6,7 @@
 //! statements, DDL, `COPY` and the system tables are here. `docs/sql.md` says what works.
 
 mod analyze;
+mod audit;
 mod check;
 mod client;
 mod code;
@@ -22,6 +23,7 @@ mod session;
 mod settings;
 mod system;
 
+pub use audit::{Attempt, AuditEntry, AuditLog};
 pub use baton_catalog::{ScramVerifier, Tally};
 pub use baton_spill::Config as SpillConfig;
 pub use baton_values::SqlError;
@@ -31,7 +33,7 @@ pub use client::{
     TransactionStatus,
 };
 pub use drain::Drain;
-pub use engine::{Attached, Config, Engine, SLOW_STATEMENT_MS, Statistics, Waits};
+pub use engine::{Attached, Config, Credentials, Engine, SLOW_STATEMENT_MS, Statistics, Waits};
 pub use requests::Requests;
 pub use session::{Identity, Reminders, Resumption, Session, is_reset_text, kept_text};
 pub use system::{Recovery, rows_as_json};

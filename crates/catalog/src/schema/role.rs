@@ -140,6 +140,11 @@ impl Role {
         }
     }
 
+    /// Its password, unless that has expired by this `timestamptz`.
+    pub fn password_at(&self, time: i64) -> Option<&ScramVerifier> {
+        self.password.as_ref().filter(|_| self.valid_until.is_none_or(|end| time <= end))
+    }
+
     pub fn membership(&self, group: Oid) -> Option<Membership> {
         self.member_of.contains(&group).then(|| Membership {
             grantor: self.granted_by.get(&group).copied().unwrap_or(SUPERUSER),

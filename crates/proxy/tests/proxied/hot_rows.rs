@@ -22,12 +22,12 @@ async fn nodes_of(clients: &mut [Raw]) -> Vec<usize> {
     nodes
 }
 
-fn payment() -> Vec<u8> {
+pub fn payment() -> Vec<u8> {
     synced(&[extended("BEGIN"), call("add"), extended(ENTER), extended("END")])
 }
 
 /// A client whose payments go as errands, and how many payments there have been.
-async fn sender_of_errands(stage: &Stage) -> (Raw, usize) {
+pub async fn sender_of_errands(stage: &Stage) -> (Raw, usize) {
     let mut clients = open_accounts(stage, 3).await;
     for client in &mut clients {
         client.ask(&synced(&[parse("add", ADD)])).await;

@@ -105,3 +105,59 @@ fn a_goodbye_before_the_startup_packet_gets_no_error() {
         assert_eq!(stage.call().await.ask(&crate::raw::message(b'X', b"")).await, "closed");
     });
 }
+
+async fn try_as(stage: &Stage, user: &str, password: &str) -> (Raw, String) {
+    let mut client = stage.call().await;
+    let replies = client.log_in(user, password, None).await;
+    let error = replies.split(' ').find(|reply| reply.starts_with("E("));
+    (client, error.unwrap_or("in").to_owned())
+}
+
+#[test]
+fn a_password_expires_but_its_sessions_go_on() {
+    tell(async |stage| {
+        let create = "DO $$ BEGIN EXECUTE format('CREATE USER temp PASSWORD ''x'' VALID UNTIL %L',
+            now() + interval '5 s'); END $$";
+        stage.direct().await.say(create).await;
+        let (mut client, outcome) = try_as(stage, "temp", "x").await;
+        assert_eq!(outcome, "in");
+        millis(6000).await;
+        assert_eq!(try_as(stage, "temp", "x").await.1, "E(28P01)");
+        stage.lose_requests(&mut client, &query("SELECT user")).await;
+        assert_eq!(client.replies().await, "T D(temp) C Z(I)");
+        stage.direct().await.say("ALTER ROLE temp VALID UNTIL 'infinity'").await;
+        assert_eq!(try_as(stage, "temp", "x").await.1, "in");
+    });
+}
+
+#[test]
+fn a_roles_limit_counts_its_sessions_on_all_nodes_and_lets_them_move() {
+    tell(async |stage| {
+        stage.direct().await.say("CREATE USER few PASSWORD 'x' CONNECTION LIMIT 3").await;
+        let mut clients = Vec::new();
+        for expected in ["in", "in", "in", "E(53300)"] {
+            let (client, outcome) = try_as(stage, "few", "x").await;
+            assert_eq!(outcome, expected);
+            clients.push(client);
+        }
+        stage.lose_requests(&mut clients[0], &query("SELECT user")).await;
+        assert_eq!(clients[0].replies().await, "T D(few) C Z(I)");
+        assert_eq!(try_as(stage, "few", "x").await.1, "E(53300)");
+        clients[0].ask(&message(b'X', b"")).await;
+        millis(100).await;
+        assert_eq!(try_as(stage, "few", "x").await.1, "in");
+    });
+}
+
+#[test]
+fn a_crowd_of_wrong_passwords_is_cut_short_and_locks_no_account() {
+    tell(async |stage| {
+        let guesses = (0..200).map(|_| async { try_as(stage, "baton", "?").await.1 });
+        let outcomes = futures::future::join_all(guesses).await;
+        let count = |code| outcomes.iter().filter(|it| *it == code).count();
+        let (judged, refused) = (count("E(28P01)"), count("E(28000)"));
+        // Each of three nodes looks at ten at once, and then at one a second.
+        assert!(judged + refused == 200 && (10..50).contains(&judged), "{judged}, {refused}");
+        assert_eq!(try_as(stage, "baton", PASSWORD).await.1, "in");
+    });
+}

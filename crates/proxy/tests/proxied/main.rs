@@ -1,5 +1,6 @@
 //! What a client of the proxy sees, byte for byte, while simulated nodes fail at chosen moments.
 
+mod audit;
 mod belongings;
 mod between;
 mod copies;

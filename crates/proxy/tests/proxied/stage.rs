@@ -2,12 +2,15 @@
 
 use std::panic::catch_unwind;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{listen, sleep, timeout};
 use baton_model::NodeId;
+use baton_node::{AuditEntry, AuditLog};
 use baton_proxy::{Config, Proxy, Trust};
 use baton_simhost::Machine;
+use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
 
@@ -24,6 +27,8 @@ pub struct Stage {
     pub cluster: baton_testbed::Cluster,
     pub nodes: [Process; 3],
     pub proxy: Process,
+    /// The entries of all nodes' audit logs, as `Debug` spells them.
+    pub audit: Arc<Mutex<Vec<String>>>,
 }
 
 pub struct Process {
@@ -84,6 +89,7 @@ fn tell_in_release(
                 cluster: baton_testbed::Cluster::new(8192, Default::default()),
                 nodes: ["node1", "node2", "node3"].map(Process::new),
                 proxy: Process::new("proxy"),
+                audit: Arc::default(),
             };
             (0..3).for_each(|node| stage.start_node(node));
             stage.start_proxy();
@@ -130,6 +136,9 @@ impl Stage {
             ..baton_membership::Config::new(id, &storage, &peer, secret)
         });
         config.first_password = Some(PASSWORD.into());
+        let audit = self.audit.clone();
+        let write = move |entry: &AuditEntry<'_>| audit.lock().push(format!("{entry:?}"));
+        config.audit_log = Some(AuditLog(Arc::new(write)));
         machine.start(2, async move {
             let node = baton_node::Node::start(config).await.unwrap();
             stop.notified().await;

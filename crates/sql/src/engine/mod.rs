@@ -79,6 +79,7 @@ pub struct Engine {
     pub(crate) statements: Arc<StatementTable>,
     pub(crate) usage: Arc<UsageTable>,
     slow_ms: AtomicU64,
+    pub(crate) audit_log: OnceLock<crate::AuditLog>,
     workers: Box<[Worker]>,
 }
 
@@ -119,6 +120,7 @@ impl Engine {
             config,
             service: Mutex::default(),
             draining: OnceLock::new(),
+            audit_log: OnceLock::new(),
             converters: Converters::new(),
             waits: Arc::default(),
             statements: Arc::default(),
@@ -192,9 +194,11 @@ impl Engine {
     }
 
     /// What to check a login against. `None` if there is no such role or it has no password.
-    pub async fn verifier(&self, user: &str) -> Result<Option<ScramVerifier>> {
-        let (_, directory) = self.admit().await?;
-        Ok(directory.role_named(user).and_then(|role| role.password.clone()))
+    pub async fn credentials(&self, user: &str) -> Result<Credentials> {
+        let (service, directory) = self.admit().await?;
+        let role = directory.role_named(user);
+        let verifier = role.and_then(|role| role.password_at(service.time())).cloned();
+        Ok(Credentials { verifier, role: role.map(|role| role.oid), directory })
     }
 
     /// The database's key for making up salts. If it has none yet, it gets `first`.
@@ -225,6 +229,7 @@ impl Engine {
             let superuser = directory.roles.iter_mut().find(|role| role.oid == SUPERUSER);
             let superuser = superuser.expect("the first superuser can't be dropped");
             (superuser.password, superuser.login) = (Some(verifier), true);
+            superuser.valid_until = None;
             name.clone_from(&superuser.name);
             Ok(())
         };
@@ -249,7 +254,7 @@ impl Engine {
     ) -> Result<Session> {
         let (service, directory) = self.admit().await?;
         // During the log-in the password may have changed, or the name passed to another role.
-        let current = directory.role_named(user).and_then(|role| role.password.as_ref());
+        let current = directory.role_named(user).and_then(|role| role.password_at(service.time()));
         if proved.is_some() && proved != current {
             return Err(sql_error!(
                 INVALID_PASSWORD,
@@ -322,6 +327,23 @@ impl Engine {
         drop(ended);
 
         self.sessions.wake_all();
+    }
+}
+
+/// What a log-in needs to know of a user, who may not exist.
+pub struct Credentials {
+    /// `None` if no password will do.
+    pub verifier: Option<ScramVerifier>,
+    role: Option<baton_values::Oid>,
+    directory: Arc<Directory>,
+}
+
+impl Credentials {
+    pub fn is_member(&self, group: &str) -> bool {
+        // It is about no database yet, and so has no owner of one.
+        let group = self.directory.role_named(group).map(|it| it.oid);
+        let group = group.filter(|it| *it != baton_catalog::Predefined::DatabaseOwner.oid());
+        self.role.zip(group).is_some_and(|(role, group)| self.directory.is_member(role, group))
     }
 }
 

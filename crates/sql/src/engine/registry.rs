@@ -41,6 +41,8 @@ pub(crate) enum Which {
     /// By [`Activity::origin`].
     Origin(u64),
     Database(Oid),
+    /// From level 3 on.
+    Role(Oid),
 }
 
 impl Which {
@@ -52,6 +54,7 @@ impl Which {
             Self::Connection(_) => false,
             Self::Origin(origin) => origin == session.origin,
             Self::Database(oid) => oid == session.database,
+            Self::Role(oid) => oid == session.role,
         }
     }
 }

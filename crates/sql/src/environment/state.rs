@@ -54,6 +54,7 @@ pub(crate) struct Local {
     pub rerun: Cell<Option<Duration>>,
     /// Several statements may have shared that time, so none has it taken off its own timeout.
     pub is_rerun_shared: Cell<bool>,
+    pub auditing: crate::audit::Auditing,
 }
 
 impl SessionState {
@@ -132,6 +133,7 @@ impl Local {
             shown_start: Cell::new(None),
             stopwatch,
             rerun,
+            auditing: Default::default(),
             is_rerun_shared: Cell::default(),
         }
     }

@@ -107,6 +107,9 @@ impl Runner {
         call: Call<'_>,
     ) -> Outcome<Ran> {
         let stint = call.outline.map(|outline| Stint::first(outline, caller));
+        if let Some(outline) = call.outline.filter(|_| !matches!(statement, Statement::Query(_))) {
+            self.env.audit_statement(statement, outline, None, false);
+        }
         let ran = self.dispatch(caller, statement, call).await;
         stint.into_iter().for_each(|stint| stint.end(&self.env, &ran));
         ran
@@ -128,7 +131,7 @@ impl Runner {
                 let is_begin = matches!(control, Control::Begin { .. });
                 Ran::from(self.block.control(caller, control).await?).bare_if(is_begin)
             }
-            Statement::Query(query) => {
+            whole @ Statement::Query(query) => {
                 let (plan, statement) = match call.prepared.and_then(|it| self.follow_last_read(it))
                 {
                     Some(following) => {
@@ -141,6 +144,7 @@ impl Runner {
                     }
                 };
                 caller.note_plan();
+                call.outline.inspect(|it| env.audit_statement(whole, it, Some(&plan), false));
                 if !plan.prepared.may_write() {
                     env.last_read.replace(Some(statement.clone()));
                 }
@@ -189,6 +193,7 @@ impl Runner {
         if !plan.prepared.is_plain_select() {
             return Ok(Progress::Bound(params));
         }
+        prepared.audit(&self.env, Some(&plan), false);
         statement.snapshot().await.or_sql()?;
         stint.end_with(&self.env, Ok(0));
         Ok(Progress::Suspended(Box::new(plan.start(&self.env, params, statement).await?), plan))

@@ -244,6 +244,7 @@ impl Conversation<'_> {
             false => Vec::new(),
         };
         let Some(order) = self.order(batch, &heading) else { return Ok(()) };
+        batch.statements.iter().for_each(|it| it.prepared.audit(env, it.plan.as_deref(), true));
         let (sent, promises) = (baton_host::now(), self.link.notes.as_ref().map(|it| &it.promises));
         let delivery = env.connection.send_errand(home, order, writes, promises).await;
         if let Ok(Delivery::Read(_)) = delivery {

@@ -276,6 +276,7 @@ impl Conversation<'_> {
     /// Rolls back what the error spoils, and reports it.
     async fn fail(&mut self, mut error: SqlError) -> Outcome {
         let Runner { env, block } = self.runner;
+        env.audit_failure(&error);
         env.check_eviction(&error)?;
         check_signal(env)?;
         let is_before_data = self.link.serving.take() == Some(Stage::BeforeData);

@@ -62,6 +62,11 @@ impl Session {
         Ok(Self::direct(env))
     }
 
+    /// For one that has just logged in, or that has been resumed and so needed no method.
+    pub fn audit_entry(&self, attempt: &crate::Attempt) {
+        self.env.audit_entry(attempt);
+    }
+
     pub(super) fn direct(env: Rc<Environment>) -> Self {
         Self { env, notes: None, forerunner: None }
     }
@@ -159,6 +164,7 @@ impl Session {
             Some(now) if now.oid == database.oid => require_right_to_connect(&env, role)?,
             _ => return Err(no_database(&database.name)),
         }
+        env.begin_audit(role.oid);
         Ok(env)
     }
 }
@@ -189,14 +195,17 @@ async fn require_room(env: &Environment, role: &Role) -> Result<()> {
     let directory = env.access.directory();
     let Database { oid, name, connection_limit, .. } =
         directory.own_database().expect("the session is in it");
-    if let Some(limit) = connection_limit.filter(|_| !role.superuser)
-        && env.local.engine.for_login(env.sessions_nearby(Which::Database(*oid))).await?.len()
-            > limit as usize
-    {
-        return Err(sql_error!(
-            TOO_MANY_CONNECTIONS,
-            "too many connections for database \"{name}\""
-        ));
+    let limits = [
+        (role.connection_limit, Which::Role(role.oid), "role", &role.name),
+        (*connection_limit, Which::Database(*oid), "database", name),
+    ];
+    for (limit, which, kind, name) in limits {
+        if let Some(limit) = limit.filter(|_| !role.superuser)
+            && env.local.engine.for_login(env.sessions_nearby(which)).await?.len() > limit as usize
+        {
+            let message = format!("too many connections for {kind} \"{name}\"");
+            return Err(sql_error!(TOO_MANY_CONNECTIONS, "{message}"));
+        }
     }
     Ok(())
 }

@@ -114,6 +114,7 @@ pub(crate) static KNOWN: &[Known] = &[
     quiet("lc_numeric", "C", Form::Fixed(&["posix"])),
     quiet("lc_time", "C", Form::Fixed(&["posix"])),
     quiet("lock_timeout", "0", Form::Milliseconds),
+    quiet("log_statement", "none", Form::Choice(&["none", "ddl", "mod", "all"])),
     quiet("maintenance_work_mem", "64MB", Form::Text),
     quiet("max_identifier_length", "63", Form::ReadOnly),
     quiet("max_index_keys", "32", Form::ReadOnly),

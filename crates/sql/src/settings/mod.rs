@@ -22,6 +22,8 @@ use baton_transactions::{Isolation, Timeouts};
 use baton_values::{IntervalStyle, Oid, Result, SqlError, TimeZone, sql_error};
 use serde::{Deserialize, Serialize};
 
+use crate::audit::Audited;
+
 pub(crate) use known::{Form, KNOWN, Known, SERVER_VERSION, duration, join_values};
 pub(crate) use routines::{is_role, refuse_change_of_role};
 
@@ -48,6 +50,7 @@ pub(crate) struct Values {
     pub idle_in_transaction_timeout: Option<Duration>,
     pub transaction_timeout: Option<Duration>,
     pub keepalive: Keepalive,
+    pub audited: Audited,
     default_modes: Modes,
     /// As [`Self::for_errands`] gives them.
     encoded: OnceCell<Rc<[u8]>>,
@@ -129,6 +132,7 @@ impl Values {
             idle_in_transaction_timeout: None,
             transaction_timeout: None,
             keepalive: known::KEEPALIVE,
+            audited: Audited::Nothing,
             default_modes: Modes::default(),
             encoded: OnceCell::new(),
         }
@@ -227,6 +231,7 @@ impl Values {
                 let path = read_name_list(value, ',').unwrap_or_default();
                 Arc::make_mut(&mut self.viewpoint).search_path = path;
             }
+            Audited::SETTING => self.audited = Audited::named(value),
             "row_security" => Arc::make_mut(&mut self.viewpoint).row_security = value == "on",
             "session_replication_role" => {
                 Arc::make_mut(&mut self.viewpoint).is_replica = value == "replica";
@@ -297,9 +302,14 @@ impl Settings {
 
     /// Fails unless the role may choose this setting's value.
     pub fn require_right(role: Oid, name: &str, directory: &Directory) -> Result<()> {
-        if ["deadlock_timeout", "plpgsql.variable_conflict", "session_replication_role"]
-            .iter()
-            .any(|it| it.eq_ignore_ascii_case(name))
+        if [
+            "deadlock_timeout",
+            Audited::SETTING,
+            "plpgsql.variable_conflict",
+            "session_replication_role",
+        ]
+        .iter()
+        .any(|it| it.eq_ignore_ascii_case(name))
             && !directory.is_superuser(role)
         {
             let denied = format!("permission denied to set parameter \"{name}\"");
@@ -316,9 +326,10 @@ impl Settings {
         {
             level.allow(Level::THIRD, "session_replication_role")?;
         }
-        let names_role =
-            ["role", "session_authorization"].iter().any(|it| it.eq_ignore_ascii_case(name));
-        if names_role && baton_catalog::Predefined::is_new(value) {
+        if name.eq_ignore_ascii_case(Audited::SETTING) {
+            level.allow(Level::THIRD, Audited::SETTING)?;
+        }
+        if is_role(name) && baton_catalog::Predefined::is_new(value) {
             level.allow(Level::THIRD, "a predefined role")?;
         }
         Ok(())

@@ -25,7 +25,8 @@ fn with_roles(story: impl AsyncFnOnce(&Node, Connection, Connection) + 'static) 
 
 async fn has_password(node: &Node, role: &str) -> bool {
     let (engine, role) = (node.engine.clone(), role.to_owned());
-    let verifier = node.machine.call(async move { engine.verifier(&role).await });
+    let verifier =
+        node.machine.call(async move { engine.credentials(&role).await.map(|it| it.verifier) });
     verifier.await.expect("the node is running").unwrap().is_some()
 }
 

@@ -79,7 +79,9 @@ pub(crate) struct Forerunner {
     directory: Arc<Directory>,
 }
 
-fn digest_of(verifier: &ScramVerifier) -> [u8; 32] {
+/// A role that logs in by certificate may have none.
+fn digest_of(verifier: Option<&ScramVerifier>) -> [u8; 32] {
+    let Some(verifier) = verifier else { return [0; 32] };
     digest(&SHA256, &verifier.stored_key).as_ref().try_into().expect("it has 32 bytes")
 }
 
@@ -147,9 +149,9 @@ impl Engine {
             }
             Err(sql_error!(INVALID_AUTHORIZATION_SPECIFICATION, "{why}"))
         };
-        let role = directory.role(identity.role).filter(|role| {
-            role.login && role.password.as_ref().map(digest_of) == Some(identity.password)
-        });
+        let role = directory
+            .role(identity.role)
+            .filter(|role| role.login && digest_of(role.password.as_ref()) == identity.password);
         let Some(role) = role else {
             let why = "Its role has been dropped, has a new password, or may no longer log in.";
             return refuse(why).await;
@@ -180,14 +182,20 @@ impl Engine {
 }
 
 impl Session {
-    /// For a client that has matched `proved` through a proxy. `seal` makes its ticket.
+    /// For a client that has logged in through a proxy, and has matched `proved` if it had to.
+    /// `seal` makes its ticket.
     #[must_use]
     pub fn behind_proxy(
         self,
-        proved: &ScramVerifier,
+        proved: Option<&ScramVerifier>,
         seal: impl Fn(&Identity) -> Vec<u8> + 'static,
     ) -> Self {
-        self.with_ticket(digest_of(proved), seal)
+        let (directory, role) =
+            (self.env.access.directory(), self.env.local.handle.activity.lock().role);
+        self.with_ticket(
+            digest_of(proved.or(directory.role(role).and_then(|it| it.password.as_ref()))),
+            seal,
+        )
     }
 
     fn with_ticket(
@@ -319,7 +327,8 @@ impl Conversation<'_> {
             let access = env.service.begin();
             access.refresh().await.ok()?;
             let Ticket { identity, is_sent, .. } = &mut link.notes().ticket;
-            let password = digest_of(access.directory().role(identity.role)?.password.as_ref()?);
+            let password =
+                digest_of(Some(access.directory().role(identity.role)?.password.as_ref()?));
             if password != identity.password {
                 (identity.password, *is_sent) = (password, false);
                 link.append_note();

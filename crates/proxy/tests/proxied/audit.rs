@@ -1,0 +1,114 @@
+//! What the audit log has of sessions that are proxied, forwarded and moved.
+
+use crate::hot_rows::{payment, sender_of_errands};
+use crate::raw::{Raw, extended, query, sync};
+use crate::stage::{Stage, tell, tell_at_the_level_before};
+
+/// Takes the entries so far, and keeps those that have each of these parts.
+fn take(stage: &Stage, parts: &[&str]) -> Vec<String> {
+    let mut entries = std::mem::take(&mut *stage.audit.lock());
+    assert!(!entries.concat().contains("sesame"), "{entries:#?}");
+    entries.retain(|entry| parts.iter().all(|part| entry.contains(part)));
+    entries
+}
+
+/// How an entry names the session's client, and its proxy.
+async fn whose(stage: &Stage, client: &mut Raw) -> String {
+    let address =
+        client.value("SELECT host(inet_client_addr()) || ':' || inet_client_port()").await;
+    let proxy = stage.proxy.machine.address(0).ip();
+    assert!(!address.starts_with(&format!("{proxy}:")));
+    format!("database: Some(\"baton\"), client: Some({address}), via: Some({proxy}:")
+}
+
+async fn clerk(stage: &Stage, audited: &str) -> Raw {
+    let setup = format!(
+        "CREATE USER clerk PASSWORD 'sesame'; GRANT SELECT (invoice), INSERT ON paid TO clerk;
+        ALTER ROLE clerk SET log_statement = '{audited}'"
+    );
+    assert_eq!(stage.direct().await.say(&setup).await, "C C C Z(I)");
+    assert_eq!(take(stage, &["CREATE USER clerk PASSWORD $1"]).len(), 1);
+    let mut client = stage.call().await;
+    assert!(client.log_in("clerk", "sesame", None).await.ends_with("Z(I)"));
+    client
+}
+
+#[test]
+fn log_ins_and_denials_name_the_client_behind_the_proxy() {
+    tell(async |stage| {
+        let mut client = clerk(stage, "none").await;
+        let who = whose(stage, &mut client).await;
+        assert_eq!(take(stage, &["\"login\"", "user: Some(\"clerk\")", &who, "password"]).len(), 1);
+        assert_eq!(stage.call().await.log_in("clerk", "sesame?", None).await, "E(28P01)");
+        assert_eq!(take(stage, &["\"refused\"", "\"clerk\"", "28P01", "via: Some"]).len(), 1);
+        let peek = "SELECT 1 FROM paid WHERE memo = 'sesame'";
+        let raise = "DO $$ BEGIN RAISE insufficient_privilege USING message = 'sesame'; END $$";
+        for (request, shown) in [
+            (query(peek), "WHERE memo = $2"),
+            ([extended(peek), sync()].concat(), "WHERE memo = $2"),
+            (query("SET log_statement = none"), "SET log_statement"),
+            (query(raise), "DO $1"),
+        ] {
+            assert!(client.ask(&request).await.contains("E(42501)"), "{shown}");
+            assert_eq!(take(stage, &["\"denied\"", &who, shown]).len(), 1, "{shown}");
+        }
+        client.say("INSERT INTO paid VALUES (1, 'sesame'); SELECT invoice FROM paid").await;
+        assert_eq!(take(stage, &[]), [""; 0]);
+    });
+}
+
+#[test]
+fn writes_are_entered_however_they_are_sent_and_on_every_later_node() {
+    tell(async |stage| {
+        let pay =
+            "CREATE FUNCTION pay() RETURNS void LANGUAGE sql AS 'INSERT INTO paid VALUES (1)'";
+        stage.direct().await.say(pay).await;
+        let mut client = clerk(stage, "mod").await;
+        let who = whose(stage, &mut client).await;
+        client.say("PREPARE it AS INSERT INTO paid VALUES (2, 'sesame'); RESET ALL").await;
+        for _ in 0..2 {
+            for (sql, entries) in [
+                ("SELECT invoice FROM paid", 0),
+                ("INSERT INTO paid VALUES (1, 'sesame')", 1),
+                ("WITH w AS (INSERT INTO paid VALUES (1)) SELECT 1", 1),
+                ("SELECT pay()", 1),
+                ("EXECUTE it", 1),
+                ("EXPLAIN ANALYZE INSERT INTO paid VALUES (1)", 1),
+                ("DO 'BEGIN PERFORM pay(); END'", 1),
+            ] {
+                for request in [query(sql), [extended(sql), sync()].concat()] {
+                    assert!(!client.ask(&request).await.contains("E("), "{sql}");
+                    assert_eq!(take(stage, &["\"statement\"", &who]).len(), entries, "{sql}");
+                }
+            }
+            if stage.nodes.iter().all(|node| node.machine.is_running()) {
+                stage.lose_requests(&mut client, &query("SELECT 1")).await;
+                client.replies().await;
+                assert_eq!(take(stage, &["\"resumed\"", &who]).len(), 1);
+            }
+        }
+    });
+}
+
+#[test]
+fn forwarded_work_is_entered_by_the_node_that_knows_its_client() {
+    tell(async |stage| {
+        stage.direct().await.say("ALTER ROLE baton SET log_statement = 'all'").await;
+        let (mut client, _) = sender_of_errands(stage).await;
+        let who = whose(stage, &mut client).await;
+        let forwarded = [&who, "UPDATE account", "public.account", "forwarded: Some(true)"];
+        assert!(!take(stage, &forwarded).is_empty());
+        client.say("SET log_statement = none").await;
+        client.ask(&payment()).await;
+        assert_eq!(take(stage, &["INSERT INTO entry"]).len(), 1);
+    });
+}
+
+#[test]
+fn the_setting_waits_for_nodes_that_know_it() {
+    tell_at_the_level_before(async |stage| {
+        for sql in ["SET log_statement = 'all'", "ALTER ROLE baton SET log_statement = 'mod'"] {
+            assert_eq!(stage.client().await.say(sql).await, "E(55000) Z(I)");
+        }
+    });
+}

@@ -1,0 +1,262 @@
+//! The audit log: who has logged in, what was denied, and the statements that `log_statement` asks for.
+//!
+//! A session's own node writes its entries, also for work that it forwards, since only that knows the client.
+//! A statement is entered before it runs, so nothing that its client does later can keep it out. It is
+//! entered as its [`Outline`], which has no constants.
+
+use std::cell::Cell;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use baton_syntax::{Command, CopySource, Outline, Statement};
+use baton_values::{Oid, SqlError, SqlState};
+use serde::Serialize;
+
+use crate::Engine;
+use crate::environment::Environment;
+use crate::runner::{Plan, Prepared};
+
+/// Takes each entry. It must not wait.
+#[derive(Clone)]
+pub struct AuditLog(pub Arc<dyn Fn(&AuditEntry<'_>) + Send + Sync>);
+
+impl std::fmt::Debug for AuditLog {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("AuditLog")
+    }
+}
+
+/// `docs/security.md` describes the fields.
+#[derive(Debug, Default, Serialize)]
+pub struct AuditEntry<'a> {
+    pub event: &'static str,
+    pub user: Option<&'a str>,
+    pub role: Option<&'a str>,
+    pub database: Option<&'a str>,
+    pub client: Option<SocketAddr>,
+    pub via: Option<SocketAddr>,
+    pub pid: Option<i32>,
+    pub method: Option<&'static str>,
+    pub statement: Option<&'a str>,
+    pub relations: Option<Vec<String>>,
+    pub forwarded: Option<bool>,
+    pub code: Option<&'a str>,
+    pub reason: Option<&'a str>,
+}
+
+/// What is known of a log-in so far.
+#[derive(Default)]
+pub struct Attempt {
+    pub user: Option<String>,
+    pub database: Option<String>,
+    pub client: Option<SocketAddr>,
+    /// The caller, if it says that it is a proxy. `client` is then its word.
+    pub via: Option<SocketAddr>,
+    pub method: Option<&'static str>,
+}
+
+/// The values of `log_statement`. Each takes in those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Audited {
+    #[default]
+    Nothing,
+    Definitions,
+    Changes,
+    Everything,
+}
+
+impl Audited {
+    pub const SETTING: &str = "log_statement";
+
+    pub fn named(value: &str) -> Self {
+        match value {
+            "ddl" => Self::Definitions,
+            "mod" => Self::Changes,
+            "all" => Self::Everything,
+            _ => Self::Nothing,
+        }
+    }
+
+    /// The least that takes in a statement. One that has a query within it counts as a change.
+    fn needed_for(statement: &Statement, plan: Option<&Plan>) -> Self {
+        let may_change = match statement {
+            Statement::Ddl(_) => return Self::Definitions,
+            Statement::Query(_) => plan.is_none_or(|it| it.prepared.may_write()),
+            Statement::Copy(copy) => {
+                copy.from_client || matches!(copy.source, CopySource::Query(_))
+            }
+            Statement::Command(command) => {
+                matches!(
+                    **command,
+                    Command::Execute { .. } | Command::Declare(_) | Command::Do { .. }
+                )
+            }
+            Statement::Control(_) => false,
+        };
+        if may_change { Self::Changes } else { Self::Everything }
+    }
+}
+
+/// One session's part.
+#[derive(Default)]
+pub(crate) struct Auditing {
+    /// What the operator has asked for. No setting lowers it, since a resumed session's come from its client.
+    /// It is `None` in a guest, and in the node's own work.
+    least: Cell<Option<Audited>>,
+    via: Cell<Option<SocketAddr>>,
+}
+
+impl Engine {
+    /// Call this before any client comes.
+    pub fn audit_to(&self, log: AuditLog) {
+        let _first_counts = self.audit_log.set(log);
+    }
+
+    pub fn audit_refusal(&self, attempt: &Attempt, error: &SqlError) {
+        // The client only goes on to another node.
+        let log = self.audit_log.get().filter(|_| error.state != SqlState::CANNOT_CONNECT_NOW);
+        let Some(AuditLog(write)) = log else { return };
+        // Any other message may quote a setting's value.
+        let is_plain = ["28", "3D", "53"].contains(&&error.state.code()[..2]);
+        write(&AuditEntry {
+            event: "refused",
+            user: attempt.user.as_deref(),
+            database: attempt.database.as_deref(),
+            client: attempt.client,
+            via: attempt.via,
+            method: attempt.method,
+            code: Some(error.state.code()),
+            reason: is_plain.then_some(&error.message),
+            ..AuditEntry::default()
+        });
+    }
+}
+
+impl Prepared {
+    /// See [`Environment::audit_statement`].
+    #[inline]
+    pub fn audit(&self, env: &Environment, plan: Option<&Plan>, is_forwarded: bool) {
+        if let Some(statement) = self.source.statement.as_deref() {
+            env.audit_statement(statement, &self.source.outline, plan, is_forwarded);
+        }
+    }
+}
+
+impl Environment {
+    /// For a client's session that has entered its database.
+    pub fn begin_audit(&self, user: Oid) {
+        let directory = self.access.directory();
+        let default = directory.settings_of(user).filter(|it| it.0 == Audited::SETTING).last();
+        let asked = default.map(|(_, value)| Audited::named(&value.to_ascii_lowercase()));
+        let always = self.local.engine.audit_log.get().map(|_| Audited::Definitions);
+        self.local.auditing.least.set(Some(asked.max(always).unwrap_or_default()));
+    }
+
+    /// See [`crate::Session::audit_entry`].
+    pub fn audit_entry(&self, &Attempt { via, method, .. }: &Attempt) {
+        self.local.auditing.via.set(via);
+        if self.local.engine.audit_log.get().is_some() {
+            let event = if method.is_some() { "login" } else { "resumed" };
+            self.audit(AuditEntry { event, method, ..AuditEntry::default() });
+        }
+    }
+
+    #[inline]
+    fn audited(&self) -> Audited {
+        let chosen = |least: Audited| least.max(self.session.settings.borrow().current.audited);
+        self.local.auditing.least.get().map_or(Audited::Nothing, chosen)
+    }
+
+    /// Call this before a client's statement runs, here or elsewhere. A query comes with its plan.
+    #[inline]
+    pub fn audit_statement(
+        &self,
+        statement: &Statement,
+        outline: &Outline,
+        plan: Option<&Plan>,
+        is_forwarded: bool,
+    ) {
+        let audited = self.audited();
+        if audited != Audited::Nothing && audited >= Audited::needed_for(statement, plan) {
+            self.enter_statement(statement, outline, plan, is_forwarded);
+        }
+    }
+
+    #[cold]
+    fn enter_statement(
+        &self,
+        statement: &Statement,
+        outline: &Outline,
+        plan: Option<&Plan>,
+        is_forwarded: bool,
+    ) {
+        let mut text = outline.text.to_string();
+        if let Statement::Command(command) = statement
+            && let Command::Execute { name, .. } = &**command
+            && let Ok(prepared) = self.session.statements.get(name.as_bytes())
+        {
+            text = format!("{text}: {}", prepared.source.outline.text);
+        }
+        let directory = self.access.directory();
+        let relations = plan.map(|it| it.prepared.relations()).filter(|it| !it.is_empty());
+        let name = |it: &baton_catalog::Relation| {
+            format!("{}.{}", directory.schema_name(it.schema), it.name)
+        };
+        self.audit(AuditEntry {
+            event: "statement",
+            statement: Some(&text),
+            relations: relations.map(|all| all.iter().map(name).collect()),
+            forwarded: is_forwarded.then_some(true),
+            ..AuditEntry::default()
+        });
+    }
+
+    /// Call this with each error that ends a client's statement.
+    pub fn audit_failure(&self, error: &SqlError) {
+        if error.state != SqlState::INSUFFICIENT_PRIVILEGE
+            || self.local.engine.audit_log.get().is_none()
+        {
+            return;
+        }
+        let shown = self.local.handle.activity.lock().query.clone();
+        let outline = shown.and_then(|text| Outline::of(&text).ok());
+        self.audit(AuditEntry {
+            event: "denied",
+            statement: outline.as_ref().map(|it| &*it.text),
+            code: Some(error.state.code()),
+            // A routine may put any data in its own message.
+            reason: (!error.is_raised()).then_some(&error.message),
+            ..AuditEntry::default()
+        });
+    }
+
+    /// Adds who the session is.
+    fn audit(&self, entry: AuditEntry<'_>) {
+        let (user, client) = {
+            let activity = self.local.handle.activity.lock();
+            (activity.role, activity.client)
+        };
+        let (directory, role) =
+            (self.access.directory(), self.session.settings.borrow().current.viewpoint.role);
+        // A role that has been dropped keeps its sessions.
+        let name = |oid| directory.role(oid).map_or_else(|| oid.to_string(), |it| it.name.clone());
+        let (user, role) = (name(user), name(role));
+        let entry = AuditEntry {
+            user: Some(&user),
+            role: Some(&role),
+            database: Some(&self.database.name),
+            client,
+            via: self.local.auditing.via.get(),
+            pid: Some(self.local.handle.key.pid),
+            ..entry
+        };
+        match self.local.engine.audit_log.get() {
+            Some(AuditLog(write)) => write(&entry),
+            None => {
+                let AuditEntry { database, pid, statement, .. } = entry;
+                let client = client.map(tracing::field::display);
+                tracing::info!(user, role, database, client, pid, statement, "runs a statement");
+            }
+        }
+    }
+}

@@ -1,0 +1,34 @@
+# Log-in rules and the audit log
+
+0.8.0 let anybody try any password from anywhere, as fast as it could, and logged no log-in, denial, read or write.
+
+## Whose word counts
+
+A node could not tell a proxy from a client that says it is one, so a client's address and certificate behind a proxy were only claims.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Rules on the proxy as well | Nodes trust nobody | Two files to keep alike. The proxy knows no groups, and can't log anybody in by certificate. |
+| Give the proxy the cluster's secret | Simple | An application's machine could read all storage. |
+| **The proxy shows its certificate, which `--proxy-certs` lists already** | One file of rules, and no new secret | That key now opens every role that a `cert` rule admits. |
+
+The proxy shows it only on connections for log-ins. An RSA signature for each resumed session would lengthen a failover. The rules are a file and not a table,
+so an operator who has locked everybody out can mend them, and nothing waits for a level.
+
+## The brake
+
+A sleep after a wrong password stops nobody: a guesser hangs up when no quick success comes, or opens more connections. A lock on the account lets anybody lock it.
+So a wrong password adds a debt, and no password is looked at while that is too high. In the simulated test, 200 guessers together get about 70 tries in the first minute.
+A right password forgives nothing, or a busy application would clear the debt of a guesser beside it. Debts are kept in 65,536 places by a keyed hash, so a flood of names can't push one out.
+
+All clients of an unlisted proxy share its address, and a guesser among them would slow the rest. Their claimed addresses can't be the key, since those can be made up. So a claimed address gets a debt of its own only once it has logged in.
+
+## The audit log
+
+The ordinary log drops lines without a word, and the log-ins after a failover would crowd out its recovery. So the audit log has its own file and thread, and counts what it loses.
+To make each statement wait for the file would put a second disk into every commit.
+
+A session's own node writes the entry, also for forwarded work. The guest knows no client, and to send that along would cost every errand.
+
+A resumed session's settings come from its client, who could leave `log_statement` out. So the level that the operator has set is read from the directory whenever a session enters a node, and no setting lowers it.
+PostgreSQL's `mod` passes over `SELECT pay(...)`, which is a common form of payment. Here the plan says whether a query may write.

@@ -1,0 +1,167 @@
+//! Writes a node's audit log, as one JSON object a line.
+//!
+//! A thread of its own writes, so a slow disk holds up no payment. Entries that find no room, or that can't
+//! be written, are counted, and the next line that is written says how many were lost.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use baton_node::{AuditEntry, AuditLog};
+use serde_json::{Value, json};
+use tracing_subscriber::fmt::format::Writer;
+use tracing_subscriber::fmt::time::{FormatTime, SystemTime};
+
+/// How much may wait for the disk.
+const MOST_BYTES: usize = 16 << 20;
+/// Between two writes, so that a busy node makes few of them.
+const PAUSE: Duration = Duration::from_millis(10);
+/// How long a node that stops waits for its last entries.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Dropping it writes out what is waiting.
+pub struct AuditFile(Arc<Queue>);
+
+#[derive(Default)]
+struct Queue {
+    node: u16,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    lines: Vec<u8>,
+    lost: usize,
+    is_writing: bool,
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    OpenOptions::new().append(true).create(true).mode(0o600).open(path)
+}
+
+impl AuditFile {
+    pub fn open(path: PathBuf, node: u16) -> Result<Self> {
+        let file = open(&path).with_context(|| format!("cannot write {}", path.display()))?;
+        let queue = Arc::new(Queue { node, ..Queue::default() });
+        let own = queue.clone();
+        std::thread::Builder::new().name("audit".into()).spawn(move || own.write(&path, file))?;
+        Ok(Self(queue))
+    }
+
+    pub fn log(&self) -> AuditLog {
+        let queue = self.0.clone();
+        AuditLog(Arc::new(move |entry: &AuditEntry<'_>| queue.add(&queue.line(json!(entry)))))
+    }
+}
+
+impl Drop for AuditFile {
+    fn drop(&mut self) {
+        let is_busy = |state: &mut State| state.is_writing || !state.lines.is_empty();
+        drop(self.0.changed.wait_timeout_while(self.0.lock(), PATIENCE, is_busy));
+    }
+}
+
+impl Queue {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics under it")
+    }
+
+    fn line(&self, mut entry: Value) -> Vec<u8> {
+        let (fields, mut time) = (entry.as_object_mut().expect("it is an object"), String::new());
+        SystemTime.format_time(&mut Writer::new(&mut time)).expect("a string takes any text");
+        fields.retain(|_, value| !value.is_null());
+        fields.extend([("time".into(), time.into()), ("node".into(), self.node.into())]);
+        format!("{entry}\n").into_bytes()
+    }
+
+    fn add(&self, line: &[u8]) {
+        let mut state = self.lock();
+        if state.lines.len() > MOST_BYTES {
+            state.lost += 1;
+            return;
+        } else if state.lines.is_empty() {
+            self.changed.notify_all();
+        }
+        state.lines.extend(line);
+    }
+
+    fn write(&self, path: &Path, mut file: File) {
+        let mut has_failed = false;
+        loop {
+            let waited =
+                self.changed.wait_while(self.lock(), |it| it.lines.is_empty() && it.lost == 0);
+            let mut state = waited.expect("nothing panics under it");
+            let State { mut lines, lost, .. } =
+                std::mem::replace(&mut *state, State { is_writing: true, ..State::default() });
+            drop(state);
+            let count = lines.iter().filter(|byte| **byte == b'\n').count();
+            if lost > 0 {
+                lines.extend(self.line(json!({ "event": "lost", "count": lost })));
+            }
+            let written = append(path, &mut file, &lines);
+            if let Err(error) = &written
+                && !has_failed
+            {
+                tracing::error!(%error, path = %path.display(), "cannot write the audit log");
+            }
+            has_failed = written.is_err();
+            let mut state = self.lock();
+            state.lost += if has_failed { lost + count } else { 0 };
+            state.is_writing = false;
+            drop(state);
+            self.changed.notify_all();
+            std::thread::sleep(PAUSE);
+        }
+    }
+}
+
+/// Opens the path anew if the file has been rotated away. A failure leaves no part of a line in a file.
+fn append(path: &Path, file: &mut File, lines: &[u8]) -> io::Result<()> {
+    let identity = |it: &std::fs::Metadata| (it.dev(), it.ino());
+    if path.metadata().ok().as_ref().map(identity) != Some(identity(&file.metadata()?)) {
+        *file = open(path)?;
+    }
+    let before = file.metadata()?;
+    if !before.is_file() {
+        return file.write_all(lines);
+    }
+    file.write_all(lines).inspect_err(|_| _ = file.set_len(before.len()))?;
+    file.sync_data()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn entries(path: &Path) -> Vec<Value> {
+        let text = std::fs::read_to_string(path).unwrap();
+        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    #[test]
+    fn it_follows_a_rotation_and_counts_what_it_could_not_write() {
+        let top = tempfile::tempdir().unwrap();
+        let [folder, moved] = ["logs", "moved"].map(|name| top.path().join(name));
+        std::fs::create_dir(&folder).unwrap();
+        let audit = AuditFile::open(folder.join("audit"), 7).unwrap();
+        let write = |user| {
+            audit.log().0(&AuditEntry { event: "login", user: Some(user), ..Default::default() });
+            drop(AuditFile(audit.0.clone()));
+        };
+        write("line\nbreak");
+        std::fs::rename(&folder, &moved).unwrap();
+        write("unseen");
+        std::fs::create_dir(&folder).unwrap();
+        write("later");
+        let [first] = &entries(&moved.join("audit"))[..] else { panic!("not just one entry") };
+        assert_eq!((&first["user"], &first["node"]), (&json!("line\nbreak"), &json!(7)));
+        let later = entries(&folder.join("audit"));
+        assert!(later.iter().any(|it| it["event"] == "lost" && it["count"] == 1), "{later:?}");
+        assert!(later.iter().any(|it| it["user"] == "later"), "{later:?}");
+    }
+}
