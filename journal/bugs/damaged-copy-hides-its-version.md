@@ -1,4 +1,4 @@
-# Open: a damaged copy hides its version while another server is away
+# A damaged copy hides its version while another server is away
 
 **Found by:** running storage's tests with other random streams.
 
@@ -8,6 +8,6 @@
 
 **Cause:** A read asks one server for the page, and another for its version. If the first has the damaged copy, it answers with an error and is never asked for its version, so no majority of versions comes together. A backup's reads do ask.
 
-**Fix:** `find`, in `crates/storage/src/client/reading.rs`, should ask each server that has failed for its version. With that, the test passed in all six orders of the servers, and so did the rest of storage's tests. The simulator's stories of damage have not been run with it.
+**Fix:** `find`, in `crates/storage/src/client/reading.rs`, asks each server that has failed for its version. The test now tries all six orders of the servers.
 
-**Test:** None yet.
+**Test:** That one.

@@ -197,6 +197,9 @@ pub enum Refusal {
     /// With the ID that the database took then.
     #[error("the server has grown to a mirror set")]
     Grown(u64),
+    /// For a block server that supports level 3.
+    #[error("the server has gone on without this folder, and lacks writes that it has seen")]
+    LeftBehind,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -56,9 +56,9 @@ impl ConnectError {
             Self::TimedOut
             | Self::Empty
             | Self::Refused(Refusal::NotSeated | Refusal::Grown(_)) => false,
-            Self::Refused(Refusal::WrongFolder(_)) | Self::Mixture(..) | Self::WrongLevel(_) => {
-                true
-            }
+            Self::Refused(Refusal::WrongFolder(_) | Refusal::LeftBehind)
+            | Self::Mixture(..)
+            | Self::WrongLevel(_) => true,
         }
     }
 }
@@ -131,6 +131,19 @@ impl Known {
         self.lives.last().copied()
     }
 
+    /// Whether a majority of the root has gone on without this block server's folder.
+    pub fn is_left_behind(&self) -> bool {
+        self.mirrors.iter().filter(|it| it.has_left_us).count() >= quorum(self.seats.len())
+    }
+
+    /// If both others agree with this folder, it is that mirror which is older, and must be told so.
+    fn is_alone_in_leaving_us(&self, seat: usize) -> bool {
+        let agrees =
+            |it: &&KnownMirror| it.met.is_some() && it.trouble.is_none() && !it.has_left_us;
+        self.mirrors[seat].has_left_us
+            && self.mirrors.iter().filter(agrees).count() == MAX_MIRRORS - 1
+    }
+
     pub fn voucher(&self) -> Voucher {
         Voucher { lives: self.lives.clone(), decree: self.decree.number }
     }
@@ -151,6 +164,8 @@ pub struct KnownMirror {
     pub trouble: Option<String>,
     /// Whether `trouble` is one that an operator must see to.
     is_refused: bool,
+    /// Whether its last greeting was [`Refusal::LeftBehind`].
+    has_left_us: bool,
     /// Set while it refuses this program as too old.
     pub outdated: Option<WrongLevel>,
 }
@@ -377,13 +392,20 @@ impl Link {
                     epochs,
                     seat,
                     witness: mirror.witness,
-                    folder: known.folder,
+                    folder: known.folder.filter(|_| !known.is_alone_in_leaving_us(seat)),
                 }
             };
             sender.send(&Hello::Open(opening));
             let greeting = receiver.recv::<Greeting>().await?;
             if let Err(Refusal::Grown(database)) = greeting {
                 self.known().database = database;
+            }
+            let has_left_us = matches!(greeting, Err(Refusal::LeftBehind));
+            if has_left_us || greeting.is_ok() {
+                self.known().mirrors[seat].has_left_us = has_left_us;
+            }
+            if has_left_us {
+                self.roster_changed.notify_waiters();
             }
             let witness = greeting?;
             self.greeted(opening, &witness)?;

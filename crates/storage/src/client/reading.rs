@@ -141,6 +141,13 @@ fn find(round: &mut Round, id: BlockId, block_size: usize) -> Option<(Found, Hel
         if round.has_failure() {
             // With a mirror away, only a second failure can end the wait for a damaged block.
             fetch(round, id, held.map(|version| version.is_some()));
+            // A server that can't read the block still knows its version.
+            for seat in Vec::from_iter(round.failed_seats()) {
+                let is_asked = |(of, it): (usize, &Request)| of == seat && !is_read(it);
+                if !round.requests().any(is_asked) {
+                    round.ask(seat, Request::StoredVersions(vec![id]));
+                }
+            }
         }
         return None;
     };

@@ -298,6 +298,10 @@ impl Round {
         self.failure(1).is_some()
     }
 
+    pub fn failed_seats(&self) -> impl Iterator<Item = usize> {
+        self.questions.iter().filter(|it| it.error.is_some()).map(|it| it.seat)
+    }
+
     /// Calls `decide` whenever there may be new answers, until it has a result. It may ask more.
     pub async fn until<T>(
         &mut self,

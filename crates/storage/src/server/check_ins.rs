@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use baton_host::disk::ALIGNMENT;
 use baton_host::{Instant, blocking, now, planted, until, until_true};
+use baton_model::LifeId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -22,6 +23,7 @@ use super::file::{File, sync_folder};
 use super::frame::{self, Stamp};
 use super::health::Health;
 use super::service::Service;
+use crate::agreement::Decree;
 use crate::check_in::{CheckIn, CheckedIn, FolderRecord, FolderRecords};
 use crate::map::{Map, ServerId};
 use crate::seats::Incarnation;
@@ -39,6 +41,10 @@ pub struct Folders(pub FolderRecords);
 
 pub struct CheckIns {
     folder: Arc<Path>,
+    /// The last life that this run found, if every node had left.
+    stopped_after: Option<LifeId>,
+    /// As this run found it.
+    left_behind: Vec<u64>,
     state: Mutex<State>,
     changed: Notify,
     saved: Notify,
@@ -73,7 +79,11 @@ impl CheckIns {
     /// Blocks.
     pub fn open(folder: &Path, control: &Record) -> Result<Self, ServerError> {
         let (state, changed, saved) = Default::default();
-        let check_ins = Self { folder: folder.into(), state, changed, saved };
+        let (view, left_behind) = (&control.acceptor.newest().view, control.left_behind.clone());
+        let is_stopped = view.members.is_empty() || planted!("root-goes-on-from-any-snapshot");
+        let stopped_after = is_stopped.then_some(view.last_life);
+        let check_ins =
+            Self { folder: folder.into(), stopped_after, left_behind, state, changed, saved };
         let (mut known, mut is_any_sound) = (control.folders.clone(), false);
         let names = baton_host::disk::list(folder).map_err(ServerError::io(folder))?;
         for name in names.iter().filter(|name| NAMES.contains(&name.as_str())) {
@@ -115,6 +125,19 @@ impl CheckIns {
 
     pub fn greeted_by(&self, folder: u64) {
         self.state.lock().greeted_by.insert(folder);
+    }
+
+    /// The folders that have not met this root since a run that began with no member, and admitted one.
+    ///
+    /// Any other run from that start also needed the trust of half of all seats before it could commit.
+    /// So if such a folder has seen another run, those seats were put back along with the root.
+    pub fn left_behind(&self, decree: &Decree) -> Vec<u64> {
+        let has_gone_on = self.stopped_after.is_some_and(|last| decree.view.last_life > last);
+        let state = self.state.lock();
+        let folders =
+            decree.map.iter().flat_map(|map| map.present().map(|id| map.server(id).folder));
+        let unmet = folders.filter(|folder| !state.greeted_by.contains(folder));
+        unmet.filter(|folder| has_gone_on || self.left_behind.contains(folder)).collect()
     }
 
     pub fn has_met_all_of(&self, map: &Map) -> bool {

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{TcpStream, until_true};
-use baton_model::Levels;
+use baton_model::{Level, Levels};
 use baton_wire::{Receiver, Secret, Sender, Stranger, WireError};
 
 use super::clients::Client;
 use super::connection::Connection;
 use super::service::Service;
-use crate::history::WrongFolder;
+use crate::history::{Witness, WrongFolder};
 use crate::protocol::{BEAT, Greeting, Hello, Opening, Purpose, Refusal, ToServer, protocol};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,7 +68,13 @@ pub async fn accept(service: Arc<Service>, secret: Secret, caller: (TcpStream, S
         }
         Hello::OpenSlices(..) => Err(Some(Refusal::NotSeated)),
         Hello::Open(opening) => {
-            check(&service, opening).await.map(|()| opening.purpose).map_err(Some)
+            let tell = |refusal| match refusal {
+                Refusal::LeftBehind if receiver.levels.newest < Level::THIRD => {
+                    Some(WrongFolder::Older.into())
+                }
+                refusal => Some(refusal),
+            };
+            check(&service, opening).await.map(|()| opening.purpose).map_err(tell)
         }
     };
     let purpose = match verdict {
@@ -119,6 +125,16 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
     // Sets that grew from one server under 0.2.0 have no origin, and share their ID.
     let is_in_another_set = service.record.lock().origin.is_none()
         && opening.expected_at.is_some_and(|digest| !service.mirroring.is_at(digest));
+    let is_left_behind = opening.folder.is_some_and(|folder| {
+        service.check_ins.left_behind(&service.decree()).contains(&folder)
+            && !baton_host::planted!("root-believes-a-server-that-it-left-behind")
+    });
+    // Servers can lag behind a run that they trust, so its rollback may be an accident that they missed.
+    let is_of_another_run = |witness: &Witness| {
+        !service.holds_all_of(witness)
+            && (!service.history.has_run(witness)
+                || baton_host::planted!("root-goes-on-from-any-snapshot"))
+    };
     if let Some(ours) = place.database.filter(|&ours| ours != database) {
         return Err(refuse_other_id(service, &opening, ours));
     } else if is_apart
@@ -129,11 +145,17 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
         return Err(Refusal::NotSeated);
     } else if !place.needs_others() && witness.is_some_and(|it| service.history.is_ahead_of(&it)) {
         return Err(WrongFolder::SawOlder.into());
+    } else if is_left_behind && witness.is_some_and(|it| is_of_another_run(&it)) {
+        baton_host::rare!("storage-has-left-a-block-server-behind");
+        return Err(Refusal::LeftBehind);
     } else if witness.is_some_and(|witness| !service.check_witness(&witness)) {
         baton_host::rare!("storage-wrong-folder");
         return Err(WrongFolder::Older.into());
     }
     opening.folder.inspect(|&folder| service.check_ins.greeted_by(folder));
+    if is_left_behind {
+        service.save_soon();
+    }
     // A node can hear of its admission before this mirror has made its log.
     // A member from before an epoch may have seen what was given up, so it waits to be fenced.
     let is_known = |life| {

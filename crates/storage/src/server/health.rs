@@ -39,6 +39,11 @@ pub enum ServerError {
     )]
     Older,
     #[error(
+        "this folder lacks writes that storage has confirmed, so it is an older copy, and block servers \
+         may hold later changes: start on the right folder, or restore a backup"
+    )]
+    OlderThanBlocks,
+    #[error(
         "this is not a lone server's folder that was found to be older: leave out --accept-older"
     )]
     NotOlder,
@@ -112,6 +117,11 @@ pub enum ServerError {
 }
 
 impl ServerError {
+    /// For a lone server's folder that is doubted, and has this decree.
+    pub(crate) fn older(decree: &crate::agreement::Decree) -> Self {
+        decree.map.as_ref().map_or(Self::Older, |_| Self::OlderThanBlocks)
+    }
+
     pub(super) fn io(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self::Io { path: path.to_owned(), cause }
     }

@@ -282,6 +282,10 @@ impl Service {
         record.acceptor = self.fence.read().clone();
         record.ceiling = self.clock.lock().ceiling_to_save();
         record.folders = self.check_ins.records();
+        record.left_behind = self.check_ins.left_behind(&record.acceptor.decree);
+        if record.acceptor.decree.view.level < baton_model::Level::THIRD {
+            record.left_behind.clear();
+        }
         record.holds = holds;
         record.holds.finals.extend(self.holds.lock().finals.clone());
         let retention = self.logs.retention(&record.acceptor.decree.view, &record.holds);
@@ -366,7 +370,7 @@ fn check_options(config: &ServerConfig, record: &Record) -> Result<(), ServerErr
     } else if let Some(has) = has.filter(|&has| wanted.is_some_and(|wanted| wanted != has)) {
         Err(ServerError::Copies(has))
     } else if is_older && !config.accept_older && !config.is_mirrored() {
-        Err(ServerError::Older)
+        Err(ServerError::older(&record.acceptor.decree))
     } else if config.accept_older && !is_older {
         Err(ServerError::NotOlder)
     } else if config.sole_survivor && !is_mirror {

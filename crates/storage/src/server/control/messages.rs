@@ -150,6 +150,7 @@ message! {
         #[prost(uint64, repeated, tag = 23)] awaited_blocks: Vec<u64>,
         #[prost(message, repeated, tag = 24)] folders: Vec<StoredFolder>,
         #[prost(message, optional, tag = 25)] backlog: Option<StoredLogStarts>,
+        #[prost(uint64, repeated, tag = 26)] left_behind: Vec<u64>,
     }
 
     StoredHistory for History {

@@ -85,6 +85,8 @@ pub struct Record {
     pub awaited_blocks: BTreeSet<BlockId>,
     /// How far each block server's folder had got.
     pub folders: FolderRecords,
+    /// The block servers' folders that it has gone on without, and has not met since.
+    pub left_behind: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -124,6 +126,7 @@ impl Record {
             moved_from: Vec::new(),
             awaited_blocks: BTreeSet::new(),
             folders: FolderRecords::new(),
+            left_behind: Vec::new(),
         }
     }
 

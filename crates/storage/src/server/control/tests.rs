@@ -108,6 +108,7 @@ fn full_record() -> Record {
         moved_from: vec!["before:1".into()],
         awaited_blocks: [BlockId(900)].into(),
         folders: FolderRecords::new(),
+        left_behind: Vec::new(),
     }
 }
 
@@ -135,7 +136,7 @@ fn a_map_in_the_midst_of_a_replacement_is_read_as_it_was_stored() {
         let mut record = full_record();
         Arc::make_mut(&mut record.acceptor.decree).map = Some(Arc::new(map));
         let folder = FolderRecord { claimed: Incarnation(9), reached: record.witnesses[0] };
-        Record { folders: [(ServerId(4), folder)].into(), ..record }
+        Record { folders: [(ServerId(4), folder)].into(), left_behind: vec![9], ..record }
     }
     assert_reads_as(|| frame::unseal(&spread().seal(1)).unwrap().1, spread);
 }

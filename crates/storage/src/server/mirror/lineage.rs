@@ -62,10 +62,15 @@ impl Lineage {
 }
 
 impl Service {
-    /// Whether the folder holds, or is getting back, all that `witness` saw. If not, it is doubted.
-    pub fn check_witness(self: &Arc<Self>, witness: &Witness) -> bool {
+    /// Whether the folder holds, or is getting back, all that `witness` saw.
+    pub fn holds_all_of(&self, witness: &Witness) -> bool {
         let is_restored = witness.incarnation < self.record.lock().place.restored_in;
-        let is_sound = is_restored || self.has_been(witness);
+        is_restored || self.has_been(witness)
+    }
+
+    /// The same, but if not, it is doubted.
+    pub fn check_witness(self: &Arc<Self>, witness: &Witness) -> bool {
+        let is_sound = self.holds_all_of(witness);
         if !is_sound {
             self.doubt();
         }

@@ -96,7 +96,7 @@ impl Service {
             self.mirroring.is_growing.store(false, SeqCst);
             if self.is_alone() && !self.is_whole() {
                 // There is nothing to rebuild it from, and nodes that saw less would accept it.
-                return self.health.fail(ServerError::Older);
+                return self.health.fail(ServerError::older(&self.decree()));
             }
         }
     }

@@ -66,7 +66,8 @@ pub enum NotAdmitted {
     Superseded,
     #[error(
         "the root's folders are older than this one: stop the nodes and start the root on its latest \
-         folders, or restore a backup"
+         folders, or restore a backup; if they were put back on purpose, start this server on its \
+         folder of that time, or with three copies on an empty one"
     )]
     OlderRoot,
     #[error(

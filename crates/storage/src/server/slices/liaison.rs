@@ -4,11 +4,13 @@
 //! and the record of every batch that was staged by then.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_host::{Instant, planted, rare, until_true};
 use baton_model::{BlockId, Level, LifeId, Page, ViewNumber};
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -234,9 +236,21 @@ impl Root {
         Self { liaison: liaison.clone(), fan: Fan::open(None, &liaison.link, Purpose::CheckIn) }
     }
 
+    async fn unless_left_behind<T>(&self, work: impl Future<Output = T>) -> Result<T, NotAdmitted> {
+        let link = &self.liaison.link;
+        let left = until_true(&link.roster_changed, || link.known().is_left_behind());
+        match select(pin!(work), pin!(left)).await {
+            Either::Left((done, _)) => Ok(done),
+            Either::Right(_) => Err(NotAdmitted::OlderRoot),
+        }
+    }
+
     /// At least as new as any that was decided before this call. None if no majority answers.
     pub async fn newest_map(&self) -> Result<Option<Arc<Map>>, NotAdmitted> {
-        let settled = baton_host::timeout(PATIENCE, self.fan.settle_map()).await.ok();
+        let settled = self
+            .unless_left_behind(baton_host::timeout(PATIENCE, self.fan.settle_map()))
+            .await?
+            .ok();
         Ok(settled.transpose().map_err(NotAdmitted::Refused)?.map(|()| self.liaison.map()))
     }
 
@@ -310,7 +324,10 @@ impl Root {
 
     async fn ask(&self, check_in: CheckIn) -> Result<Vec<CheckedIn>, ServerError> {
         let request = Request::CheckIn(Box::new(check_in));
-        let round = self.fan.on_majority(request).await.map_err(ServerError::Log)?;
+        let round = self
+            .unless_left_behind(self.fan.on_majority(request))
+            .await?
+            .map_err(ServerError::Log)?;
         let answers = round.answers().map(|(_, answer)| {
             let Answer::CheckedIn(answer) = answer else { answer.mismatched() };
             self.liaison.link.levels.require(answer.level, "the cluster")?;

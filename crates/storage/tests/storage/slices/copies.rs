@@ -86,9 +86,16 @@ fn a_block_that_is_lost_moves_as_damaged_and_one_that_may_yet_be_read_is_awaited
 
 #[test]
 fn a_backup_reads_a_block_that_is_damaged_on_one_server_while_another_is_away() {
-    tell(&[], async || {
+    // It matters which of them a reader asks first.
+    for parts in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        read_beside_damage(parts);
+    }
+}
+
+fn read_beside_damage(parts: [usize; 3]) {
+    tell(&[], || async move {
         let stage = Stage::start(3, 3).await;
-        let [damaged, sound, absent] = &stage.holders[..] else { unreachable!() };
+        let [damaged, sound, absent] = parts.map(|at| &stage.holders[at]);
         fill(&stage).await;
         let (path, offset) = place(damaged, 1);
         damaged.machine.link_to(sound.machine).cut_both_ways();

@@ -2,12 +2,12 @@
 
 use std::path::Path;
 
-use baton_model::Lsn;
+use baton_model::{Level, Lsn};
 use baton_simhost::{DiskImage, Machine};
 
 use super::stage::{EXTENT, Holder, Stage, member, read, soon, within};
 use super::tell;
-use crate::rig::{FOLDER, pause};
+use crate::rig::{FOLDER, Rig, admit, evict, install, pause};
 
 const BUGS: [&str; 2] = ["slices-trust-an-older-root", "root-admits-nodes-untrusted"];
 
@@ -27,7 +27,7 @@ fn restart_root_on(stage: &Stage, images: Vec<DiskImage>) {
 async fn assert_nobody_is_admitted(stage: &Stage, let_in: impl Fn(&Holder)) {
     let (node, root) = (Machine::new("node"), stage.roots[0].clone());
     node.start(1, std::future::pending());
-    let joins = async move { drop(crate::rig::admit(&root.connect().await).await) };
+    let joins = async move { drop(admit(&root.connect().await).await) };
     let mut joined = std::pin::pin!(node.call(joins));
     assert!(within(3000, &mut joined).await.is_none());
     stage.holders.iter().for_each(let_in);
@@ -130,6 +130,94 @@ fn a_lone_root_whose_check_ins_are_damaged_is_not_taken_for_older() {
             stage.assert_reads(4).await;
             server.restart_on(older);
             server.exits_with("is an older copy").await;
+        });
+    }
+}
+
+/// When the snapshots are taken.
+#[derive(Clone, Copy, PartialEq)]
+enum Snapshot {
+    Stopped,
+    WithoutNodes,
+    WithANode,
+}
+
+/// Puts all folders back, but for the last server's, and lets the database go on.
+async fn go_on_without_the_last(mirrors: usize, taken: Snapshot, leave: fn(Machine)) -> Stage {
+    let mut stage =
+        if mirrors == 1 { Stage::start(3, 3).await } else { Stage::mirrored(3, 3).await };
+    install(&stage.storage, |view| view.level = Level::THIRD).await;
+    stage.write(1..2).await;
+    if taken != Snapshot::WithANode {
+        evict(&stage.storage, stage.storage.roster().view.last_life).await;
+    }
+    pause(6000).await;
+    let snapshots = Vec::from_iter(stage.holders.iter().map(|it| it.machine.disk().image()));
+    let older = images(&stage);
+    if taken != Snapshot::WithoutNodes {
+        stage.roots.iter().for_each(Rig::restart);
+    }
+    if taken != Snapshot::WithANode {
+        stage.session = admit(&stage.storage).await;
+    }
+    stage.session.append(Lsn(0), "a change".into()).await.unwrap();
+    stage.write(2..9).await;
+    pause(6000).await;
+    let Stage { roots, holders, storage, session } = stage;
+    drop((storage, session));
+    leave(holders[2].machine);
+    holders[..2].iter().for_each(Holder::stop);
+    roots.iter().for_each(|root| root.machine.kill());
+    pause(1000).await;
+    roots.iter().zip(older).for_each(|(root, image)| root.restart_on(image));
+    holders[..2].iter().zip(snapshots).for_each(|(server, image)| server.restart_on(image));
+    let storage = roots[0].connect().await;
+    let stage = Stage { session: admit(&storage).await, storage, roots, holders };
+    stage.write(2..4).await;
+    stage
+}
+
+#[test]
+fn a_server_that_missed_a_wanted_rollback_only_exits() {
+    let crash_first = |stage: &Stage| {
+        stage.holders.iter().for_each(Holder::stop);
+        stage.roots.iter().for_each(Rig::restart);
+        stage.holders[2].restart();
+    };
+    type Absence = (fn(Machine), fn(&Stage));
+    let absences: [Absence; 3] = [
+        (Machine::kill, |stage| stage.holders[2].restart()),
+        (Machine::pause, |stage| stage.holders[2].machine.resume()),
+        (Machine::kill, crash_first),
+    ];
+    for mirrors in [1, 3] {
+        for (leave, come_back) in absences {
+            // Three mirrors that have all restarted may take each other's word in any case.
+            let bugs = ["root-believes-a-server-that-it-left-behind"];
+            tell(&bugs[..usize::from(mirrors == 1)], move || async move {
+                let stage = go_on_without_the_last(mirrors, Snapshot::Stopped, leave).await;
+                come_back(&stage);
+                stage.holders[2].exits_with("put back on purpose").await;
+                stage.holders[..2].iter().for_each(Holder::restart);
+                stage.assert_reads(3).await;
+                stage.holders[2].restart_on(DiskImage::default());
+                stage.settle().await;
+                stage.write(4..5).await;
+                assert_eq!(baton_simhost::times_reached("storage-mirror-is-older"), 0);
+            });
+        }
+    }
+}
+
+/// The two servers that were put back are just like two that had heard nothing of the later commits.
+#[test]
+fn a_server_stops_a_root_whose_rollback_may_have_been_an_accident() {
+    for taken in [Snapshot::WithoutNodes, Snapshot::WithANode] {
+        tell(&["root-goes-on-from-any-snapshot"], move || async move {
+            let stage = go_on_without_the_last(1, taken, Machine::kill).await;
+            stage.holders[2].restart();
+            pause(5000).await;
+            assert!(stage.roots[0].stopped_by().is_some_and(|it| it.contains("an older copy")));
         });
     }
 }
