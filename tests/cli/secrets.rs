@@ -1,7 +1,7 @@
 //! Secrets come from files, and one that is given otherwise doesn't stay where others can read it.
 
 use std::fs;
-use std::io::{self, BufRead, BufReader};
+use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use postgres::{Client, NoTls};
@@ -16,13 +16,8 @@ use crate::up::children;
 
 /// What `ps e` shows of a process, and what a handler of core dumps logs.
 fn shown(pid: Pid) -> String {
-    try_shown(pid).unwrap()
-}
-
-/// Reading fails while a process is replacing its program.
-fn try_shown(pid: Pid) -> io::Result<String> {
-    let read = |name| fs::read(format!("/proc/{}/{name}", pid.as_raw_nonzero()));
-    Ok(String::from_utf8_lossy(&[read("cmdline")?, read("environ")?].concat()).into())
+    let read = |name| fs::read(format!("/proc/{}/{name}", pid.as_raw_nonzero())).unwrap();
+    String::from_utf8_lossy(&[read("cmdline"), read("environ")].concat()).into()
 }
 
 /// Moves these variables of the command into files, as an editor on Windows would save them.
@@ -72,12 +67,14 @@ fn no_process_shows_a_secret_that_it_was_given() {
     assert_eq!([storage, node, proxy].map(secret_files), [1, 2, 0]);
     assert!(["secret", "password"].iter().all(|name| !dir.path().join("data").join(name).exists()));
 
+    // One that is killed amid its load would leave tables at which the next exits at once.
+    output(&mut baton(&format!("bench --url {url} --accounts 100 --connections 2 --duration 1")));
     for option in [format!("--url {url}"), format!("--url={url}")] {
         let words = format!("bench {option} --accounts 100 --connections 2 --duration 600");
         let bench = Process::start(baton(&words).stdout(Stdio::null()));
         let pid = Pid::from_child(&bench.0);
         eventually("the URL to be hidden", || {
-            try_shown(pid).ok()?.contains("***\0--accounts\0").then_some(())
+            shown(pid).contains("***\0--accounts\0").then_some(())
         });
         assert!(!shown(pid).contains(hidden) && !shown(pid).contains(SECRET));
     }
