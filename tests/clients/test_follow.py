@@ -255,6 +255,48 @@ def test_the_cut_over_finds_what_the_stream_does_not_show(move: Move) -> None:
     assert contents(move.target) == contents(move.source)
 
 
+def test_the_cut_over_compares_swapped_and_unlogged_tables(move: Move) -> None:
+    ask(move.source, SMALL, "CREATE TABLE spare (LIKE t INCLUDING ALL)")
+    move.start()
+    swap = "ALTER TABLE t RENAME TO x; ALTER TABLE spare RENAME TO t; ALTER TABLE x RENAME TO spare"
+    ask(move.source, swap)
+    assert "public.spare has 100 rows on the source, and 0" in move.run("--finish", status=1)
+    ask(move.source, swap, "ALTER TABLE spare SET UNLOGGED")
+    move.run("--compare")
+    ask(move.source, "INSERT INTO spare VALUES (1, 1)")
+    assert "public.spare has 1 rows on the source, and 0" in move.run("--finish", status=1)
+    ask(move.source, "DELETE FROM spare", "SELECT lo_from_bytea(0, 'a receipt')")
+    assert "only the source has large objects" in move.run("--finish", status=1)
+    ask(move.source, "SELECT lo_unlink(oid) FROM pg_largeobject_metadata")
+    move.run("--finish")
+
+
+def test_the_cut_over_compares_generated_values(move: Move) -> None:
+    fee = "CREATE OR REPLACE FUNCTION fee(int) RETURNS int IMMUTABLE RETURN $1 * "
+    table = "CREATE TABLE t (id int PRIMARY KEY, fee int GENERATED ALWAYS AS (fee(id)) STORED)"
+    ask(move.source, fee + "1", table, "INSERT INTO t VALUES (1)", fee + "2")
+    move.start()
+    assert "(1) has other values" in move.run("--finish", status=1)
+    ask(move.source, "UPDATE t SET id = id, fee = DEFAULT")
+    move.run("--finish")
+
+
+def test_the_database_keeps_its_owner_and_its_privileges(move: Move) -> None:
+    name = move.source.database
+    roles = [f"{name}_{role}" for role in ("owner", "clerk", "intern")]
+    ask(move.source, SMALL, *(f"CREATE ROLE {role}" for role in roles))
+    ask(move.target, f"CREATE ROLE {roles[2]}")
+    ask(move.source, f"ALTER DATABASE {name} OWNER TO {roles[0]}")
+    ask(move.source, f"REVOKE ALL ON DATABASE {name} FROM PUBLIC")
+    ask(move.source, f"GRANT CONNECT ON DATABASE {name} TO {roles[1]}")
+    move.start()
+    move.run("--finish")
+    rights = f"""SELECT has_database_privilege(role, '{name}', kind)
+        FROM unnest(ARRAY{roles}) role, unnest(ARRAY['CONNECT', 'CREATE']) kind
+        ORDER BY role, kind"""
+    assert ask(move.target, rights) == ask(move.source, rights)
+
+
 def test_ddl_on_the_source_is_noted_while_it_follows(move: Move) -> None:
     ask(move.source, SMALL, "CREATE TABLE old (n int PRIMARY KEY)")
     move.start()

@@ -18,8 +18,10 @@ pub struct Listed {
     pub name: Name,
     /// It differs once the table has been rewritten, which moves its rows.
     pub file: String,
-    /// It differs after any DDL that could have changed rows without a word in the stream.
+    /// It differs after any DDL that could have changed its rows, or their table's name, without a word in the stream.
     pub storage: String,
+    /// The stream may not give the target its rows: it is unlogged, or the target computes a column anew.
+    pub escapes_stream: bool,
 }
 
 /// A domain counts as its base type.
@@ -57,15 +59,16 @@ pub struct Shape {
 /// The smallest come first, so that DDL has less time to come between a snapshot and their reading.
 pub async fn tables(source: &mut Connection) -> Result<Vec<Listed>> {
     let sql = format!(
-        "SELECT c.oid, n.nspname, c.relname, c.relfilenode, (
-             SELECT md5(string_agg(a.xmin::text, ' ' ORDER BY a.attnum))
+        "SELECT c.oid, n.nspname, c.relname, c.relfilenode, c.relpersistence = 'u'
+             OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated = 's'), (
+             SELECT md5(n.xmin || ' ' || c.xmin || ' ' || string_agg(a.xmin::text, ' ' ORDER BY a.attnum))
              FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attnum > 0)
          FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
          WHERE c.relkind = 'r' AND {IS_USERS} ORDER BY c.relpages, c.oid"
     );
-    let listed = |[oid, schema, name, file, columns]: [String; 5]| {
-        let storage = format!("{file} {columns}");
-        Ok(Listed { oid: parse(&oid)?, name: Name { schema, name }, file, storage })
+    let listed = |[oid, schema, name, file, escapes, definition]: [String; 6]| {
+        let (storage, escapes_stream) = (format!("{file} {definition}"), escapes == "t");
+        Ok(Listed { oid: parse(&oid)?, name: Name { schema, name }, file, storage, escapes_stream })
     };
     source.rows(&sql).await?.into_iter().map(listed).collect()
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::apply::{Standing, apply};
-use crate::catalog::Listed;
+use crate::catalog::{self, Listed};
 use crate::client::{Connection, Purpose};
 use crate::compare::Moment;
 use crate::failure::stop;
@@ -52,13 +52,17 @@ async fn differences(follower: &Follower, source: &mut Connection) -> Result<Vec
             );
         }
     }
-    let altered = schema::altered_tables(source, &mut target).await?;
+    let mut altered = schema::altered_tables(source, &mut target).await?;
+    altered.retain(|it| !it.escapes_stream);
+    altered.extend(catalog::tables(source).await?.into_iter().filter(|it| it.escapes_stream));
     let is_doubtful = |table: &Listed| compares || altered.iter().any(|it| it.oid == table.oid);
     if !compares && altered.is_empty() {
         return Ok(Vec::new());
     } else if !compares {
         let names = list(altered.iter().map(|it| &it.name), ", ");
-        follower.say(format_args!("comparing what is new, altered or rewritten: {names}"));
+        follower.say(format_args!(
+            "comparing what is new, altered, rewritten, unlogged or generated: {names}"
+        ));
     }
     let snapshot = Snapshot::take(follower.source.connect(Purpose::Reading).await?).await?;
     Ok(Moment::new(follower, snapshot).await?.rows(follower, is_doubtful).await?.differences)

@@ -81,19 +81,46 @@ pub async fn remarks(source: &mut Connection, target: &mut Connection) -> Result
     sentences(source, &queries).await
 }
 
+/// The statements that give the target's database the owner and the privileges of the source's.
+pub async fn database_rights(
+    source: &mut Connection,
+    target: &mut Connection,
+) -> Result<Vec<String>> {
+    let name = literal(quote(&target.one::<1>("SELECT current_database()").await?[0]));
+    let own = "WHERE datname = current_database()";
+    // A superuser of the target's stands for PostgreSQL's first role.
+    let queries = [
+        format!(
+            "SELECT format('ALTER DATABASE %s OWNER TO %s', {name}, datdba::regrole) FROM pg_database {own} AND datdba <> 10"
+        ),
+        format!(
+            "SELECT format('REVOKE ALL ON DATABASE %s FROM PUBLIC', {name}) FROM pg_database {own} AND datacl IS NOT NULL"
+        ),
+        format!(
+            "SELECT format('GRANT %s ON DATABASE %s TO %s', privilege_type, {name},
+                 CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+                 || CASE WHEN is_grantable THEN ' WITH GRANT OPTION' ELSE '' END
+             FROM pg_database, aclexplode(datacl) {own} AND grantee NOT IN (datdba, 10)"
+        ),
+    ];
+    sentences(source, &queries).await
+}
+
 /// The roles that own something or have rights in the source's database, with their members, unless the target
 /// has them. Returns their names, and the statements that make them, with no passwords.
 pub async fn missing_roles(
     source: &mut Connection,
     target: &mut Connection,
     script: &str,
+    obstacles: &mut Vec<String>,
 ) -> Result<(Vec<String>, Vec<String>)> {
     // PostgreSQL keeps no record of what its first role has.
     let [first] = source.one("SELECT quote_ident(pg_get_userbyid(10))").await?;
     let has_something = [" ", ";"].iter().any(|end| script.contains(&format!(" {first}{end}")));
     let sql = format!("WITH RECURSIVE used(oid) AS (
             SELECT refobjid FROM pg_shdepend
-            WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())
+            WHERE (SELECT oid FROM pg_database WHERE datname = current_database())
+                = CASE WHEN classid = 'pg_database'::regclass THEN objid ELSE dbid END
             UNION SELECT 10::oid WHERE {has_something} UNION SELECT m.member FROM used JOIN pg_auth_members m ON m.roleid = used.oid)
         SELECT rolname, concat_ws(' ', CASE WHEN rolsuper THEN 'SUPERUSER' END, CASE WHEN rolcanlogin THEN 'LOGIN' END,
             CASE WHEN rolcreatedb THEN 'CREATEDB' END, CASE WHEN rolbypassrls THEN 'BYPASSRLS' END,
@@ -106,12 +133,28 @@ pub async fn missing_roles(
         statements.push(format!("CREATE ROLE {} {attributes}", quote(name)));
         names.push(name.clone());
     }
-    let sql =
-        "SELECT DISTINCT pg_get_userbyid(roleid), pg_get_userbyid(member) FROM pg_auth_members";
-    for [group, member] in source.rows(sql).await? {
+    // In the target, as in PostgreSQL 15, a member may always set the role, and inherits by its own attribute.
+    let (inherits, sets) = match source::version(source).await? {
+        ..16 => ("rolinherit", "true"),
+        _ => ("bool_or(inherit_option)", "bool_or(set_option)"),
+    };
+    let sql = format!(
+        "SELECT pg_get_userbyid(roleid), rolname, {sets} AND {inherits} = rolinherit
+         FROM pg_auth_members JOIN pg_roles r ON r.oid = member
+         GROUP BY roleid, rolname, rolinherit HAVING {inherits} OR {sets}"
+    );
+    for [group, member, is_plain] in source.rows(&sql).await? {
         // A role that the target has already may be someone else, and so gains no members.
-        if names.contains(&group) && used.iter().any(|[name, _]| *name == member) {
-            statements.push(format!("GRANT {} TO {}", quote(&group), quote(&member)));
+        if !names.contains(&group) || used.iter().all(|[name, _]| *name != member) {
+            continue;
+        }
+        let (group, member) = (quote(&group), quote(&member));
+        match &*is_plain {
+            "t" => statements.push(format!("GRANT {group} TO {member}")),
+            _ => obstacles.push(format!(
+                "{member} is in {group} with INHERIT or SET options that the target can't express. \
+                 Make {group} on the target first, and give it the members that you want"
+            )),
         }
     }
     Ok((names, statements))

@@ -157,8 +157,9 @@ pub async fn set_up(
     }
     let (mut roles, mut steps) = (Vec::new(), script::steps(&script));
     if !steps.is_empty() {
-        let statements;
-        (roles, statements) = check::missing_roles(source, target, &script).await?;
+        let mut statements;
+        (roles, statements) = check::missing_roles(source, target, &script, &mut obstacles).await?;
+        statements.extend(check::database_rights(source, target).await?);
         steps.splice(..0, statements.into_iter().map(|sql| Step { stage: Stage::First, sql }));
     }
 

@@ -81,6 +81,9 @@ pub async fn new_differences(
     let accepted = target.rows::<1>("SELECT difference FROM baton_follow.accepted").await?.concat();
     let (mut differences, accepted) = (ours.differences(&theirs), BTreeSet::from_iter(accepted));
     differences.retain(|difference| !accepted.contains(difference));
+    let large_objects =
+        "SELECT 'only the source has large objects' FROM pg_largeobject_metadata LIMIT 1";
+    differences.extend(source.rows::<1>(large_objects).await?.concat());
     Ok(differences)
 }
 
