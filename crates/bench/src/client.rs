@@ -267,7 +267,7 @@ impl Client {
             let host =
                 self.displaced.filter(|&(_, until)| due < until).map_or(host, |(lost, _)| lost);
             let sample = Sample::new(due - start, due.elapsed(), host);
-            shared.record(Entry { sample, transaction, outcome });
+            shared.record(Entry { sample, transaction, outcome, machine: shared.machine });
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ mod cluster;
 mod failover;
 mod load;
 mod options;
+mod parts;
 pub mod postgres;
 pub mod rows;
 mod schedule;

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use crate::books::Books;
 use crate::client::{Client, Session};
 use crate::options::{DEFAULT_TIMEOUT_MS, Payment, Workload};
+use crate::parts::Parts;
 use crate::postgres::{Failure, Servers};
 use crate::schedule::Schedule;
 use crate::team::Team;
@@ -59,6 +60,7 @@ pub struct Entry {
     pub sample: Sample,
     pub transaction: Transaction,
     pub outcome: Outcome,
+    pub machine: u32,
 }
 
 /// What one machine's clients have done since its last report.
@@ -71,6 +73,8 @@ pub struct Report {
 /// What the clients share.
 pub struct Shared {
     pub servers: Servers,
+    /// Its number among the client machines.
+    pub machine: u32,
     pub statements: Vec<(&'static str, &'static str)>,
     pub payment: Payment,
     pub stepwise: bool,
@@ -195,6 +199,7 @@ async fn start_clients(
     };
     let shared = Arc::new(Shared {
         servers,
+        machine: workload.share.number,
         statements: statements(workload.payment),
         payment: workload.payment,
         stepwise: workload.stepwise,
@@ -261,6 +266,8 @@ impl Load {
             refused: 0,
             discard: Duration::from_secs_f64(workload.discard),
             waits: Histogram::new_with_max(u32::MAX.into(), 3).expect("the bounds are valid"),
+            parts: Parts::default(),
+            longest_discarded: Duration::ZERO,
             samples: keeps_samples.then(Vec::new),
         };
         let (shared, mut clients, start, seed) =
@@ -311,6 +318,13 @@ impl Load {
             looked_up: shared.looked_up.load(Relaxed),
             unsettled: tally.books.unsettled(),
         };
+        print!("{}", tally.parts);
+        if !tally.discard.is_zero() {
+            println!(
+                "the discarded seconds had waits of up to {:.1} ms",
+                millis(tally.longest_discarded)
+            );
+        }
         println!("{summary}");
         if summary.transactions == 0 && seconds >= 1.0 {
             return Err(anyhow!("no transaction committed"));
@@ -346,6 +360,8 @@ struct Tally {
     waits: Histogram<u64>,
     /// How many of `waits` ended in a refusal.
     refused: u64,
+    parts: Parts,
+    longest_discarded: Duration,
     samples: Option<Vec<Sample>>,
 }
 
@@ -355,7 +371,7 @@ impl Tally {
         let entries = std::mem::take(&mut *shared.entries.lock());
         let mut waits = Histogram::new_from(&self.waits);
         let mut committed = 0;
-        for Entry { sample, transaction, outcome } in entries {
+        for Entry { sample, transaction, outcome, machine } in entries {
             self.books.enter(transaction, outcome);
             let is_refused = matches!(outcome, Outcome::Refused { .. });
             committed += u64::from(!is_refused);
@@ -363,6 +379,9 @@ impl Tally {
             if sample.finished() >= self.discard {
                 self.waits.saturating_record(sample.wait_micros.into());
                 self.refused += u64::from(is_refused);
+                self.parts.record(u32::from(sample.host) + 1, machine, sample.wait_micros);
+            } else {
+                self.longest_discarded = self.longest_discarded.max(sample.wait());
             }
             self.samples.iter_mut().for_each(|kept| kept.push(sample));
         }
@@ -370,7 +389,7 @@ impl Tally {
     }
 }
 
-fn quantile(waits: &Histogram<u64>, share: f64) -> f64 {
+pub fn quantile(waits: &Histogram<u64>, share: f64) -> f64 {
     millis(Duration::from_micros(waits.value_at_quantile(share)))
 }
 
