@@ -6,6 +6,7 @@ use baton_values::meter::metered;
 use baton_values::{Oid, Result, SqlError, SqlState, Text, Type, Typmod, Value, Volatility};
 
 use crate::bind::{self, Binder, Lookups};
+use crate::exec::early::EarlyReads;
 use crate::exec::holds;
 use crate::plan::{Operator, Plan};
 use crate::variants::Variants;
@@ -59,6 +60,7 @@ pub struct Prepared {
     /// Whether it reads rows at a snapshot, or a stable routine does in its name. A plain `INSERT`
     /// and a change by key don't.
     pub(crate) reads_rows: bool,
+    pub(crate) early: Option<EarlyReads>,
     /// Whether it leaves all reading and writing to volatile routines, which have their own points of view.
     pub(crate) only_calls: bool,
     /// See [`holds::is_for_one_row`].
@@ -173,6 +175,7 @@ pub(crate) async fn prepare_with(
     let bare_count = holds::bare_count(&plan).filter(|_| columns.is_none() && !runs_code);
     let is_blind = explain.is_none() && failure.is_none() && !runs_code && plan.find_addition();
     let constants = if runs_code && parameters.is_empty() { plan.constants() } else { Vec::new() };
+    let early = (reads_rows && explain.is_none()).then(|| EarlyReads::of(&mut plan)).flatten();
     Ok(Prepared {
         constants,
         command,
@@ -192,6 +195,7 @@ pub(crate) async fn prepare_with(
         acts_on_session,
         output_arguments,
         reads_rows,
+        early,
         only_calls,
         is_for_one_row,
         bare_count,

@@ -67,14 +67,16 @@ pub struct ClusterTime {
     unguided: AtomicI64,
     /// The latest that a majority of the mirrors has been told.
     kept: AtomicI64,
+    /// The latest that this process has made durable.
+    stored: AtomicI64,
     /// Whether it is past the commits from before the last cold start.
     has_past: AtomicBool,
 }
 
 impl Default for ClusterTime {
     fn default() -> Self {
-        let (unguided, kept, has_past) = Default::default();
-        Self { offset: UNSET.into(), floor: UNSET.into(), unguided, kept, has_past }
+        let (unguided, kept, stored, has_past) = Default::default();
+        Self { offset: UNSET.into(), floor: UNSET.into(), unguided, kept, stored, has_past }
     }
 }
 
@@ -137,6 +139,15 @@ impl ClusterTime {
 
     pub(crate) fn note_kept(&self, time: Time) {
         self.kept.fetch_max(time.0, SeqCst);
+    }
+
+    /// Whether a cold start will go on from a later time.
+    pub fn is_stored(&self, time: Time) -> bool {
+        time.0 <= self.stored.load(SeqCst) || planted!("rule-27-only-commits-store-their-time")
+    }
+
+    pub fn note_stored(&self, time: Time) {
+        self.stored.fetch_max(time.0, SeqCst);
     }
 
     pub fn has_past(&self) -> bool {

@@ -17,6 +17,7 @@
 mod commit;
 mod connection;
 mod database;
+mod early;
 mod endings;
 mod errands;
 mod error;
@@ -58,6 +59,7 @@ pub use baton_tree::{Direction, KeySpan, Need, Tree, TreeId};
 pub use commit::status::Status;
 pub use connection::{Connection, Timeouts};
 pub use database::{Config, Database};
+pub use early::Early;
 pub use errands::Delivery;
 pub use errands::cipher::ReceiptKey;
 pub use errands::home::Errand;

@@ -10,6 +10,7 @@ use baton_tree::Tree;
 
 use crate::commit::pipeline::Snapshot;
 use crate::database::system;
+use crate::early::Attempt;
 use crate::errands::routing::Stopwatch;
 use crate::marks::{Aim, Seeker};
 use crate::nested::NestedSteps;
@@ -53,6 +54,7 @@ struct State {
     transaction: Transaction,
     step: Step,
     snapshot: OnceCell<Arc<Snapshot>>,
+    early: Attempt,
     seeker: Seeker,
     /// Its snapshot is its own, and above read committed may be newer than the transaction's.
     is_fresh: bool,
@@ -115,6 +117,7 @@ impl Transaction {
             transaction,
             step,
             snapshot,
+            early: Attempt::default(),
             seeker,
             is_fresh,
             has_met_newer,
@@ -217,6 +220,8 @@ impl Statement {
     pub async fn snapshot(&self) -> Result<Timestamp> {
         if let Some(snapshot) = self.reads_at().filter(|_| self.has_snapshot()) {
             return Ok(snapshot);
+        } else if self.0.early.at.get().is_some() {
+            return Err(Error::SnapshotTooOld);
         }
         let snapshot = self.transaction().take_snapshot().await?;
         Ok(self.0.snapshot.get_or_init(|| snapshot).0)
@@ -247,6 +252,10 @@ impl Statement {
         let viewpoint = match sight {
             Sight::Latest => Viewpoint::LATEST,
             Sight::MovedAt(at) => Viewpoint::others_as_of(at),
+            _ if let Some(as_of) = self.0.early.at.get() => {
+                let viewpoint = Viewpoint { as_of, before: self.0.step };
+                return Ok(Reader::early(self.transaction(), viewpoint));
+            }
             _ => Viewpoint { as_of: self.snapshot().await?, before: self.0.step },
         };
         let mut reader = Reader::new(self.transaction(), viewpoint);
@@ -257,6 +266,7 @@ impl Statement {
     pub async fn get(&self, tree: Tree, key: &[u8], sight: Sight) -> Result<Option<Row>> {
         self.transaction().connection().pace().await?;
         self.transaction().settle_posts(Some(tree), Some(key)).await?;
+        self.0.early.count_leaf()?;
         let mut reader = self.reader(sight).await?;
         self.note_read(sight, || Span::point(tree, key));
         if let Some(value) = self.transaction().posted_row(tree, key, reader.viewpoint.before)? {
@@ -350,6 +360,10 @@ impl Statement {
         }
         self.note_read(Sight::Snapshot, || Span::point(tree, key));
         Ok(Inserted::Duplicate(duplicate))
+    }
+
+    pub(crate) fn attempt(&self) -> &Attempt {
+        &self.0.early
     }
 
     pub(crate) fn step(&self) -> Step {

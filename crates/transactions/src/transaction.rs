@@ -42,7 +42,7 @@ pub struct State {
     writer: OnceCell<Arc<Writer>>,
     /// Above read committed, the one snapshot of all its statements.
     pub(crate) snapshot: RefCell<Option<Arc<Snapshot>>>,
-    has_read: Cell<bool>,
+    pub has_read: Cell<bool>,
     /// It has locked a row that was there before, and that others may want.
     pub has_locked: Cell<bool>,
     rank: Cell<Option<Timestamp>>,

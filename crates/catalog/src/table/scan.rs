@@ -234,7 +234,7 @@ impl Lookups {
         let index = &table.indexes[self.index];
         if let Some(since) = index.complete_since
             && self.sight != Sight::Latest
-            && self.statement.snapshot().await.or_sql()? < since
+            && !self.statement.has_reached(since).await.or_sql()?
         {
             return Err(to_sql_error(Error::SnapshotTooOld));
         }

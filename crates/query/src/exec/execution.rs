@@ -16,6 +16,7 @@ use futures::future::LocalBoxFuture;
 
 use super::Cx;
 use super::Run;
+use super::early::few_rows;
 use super::relay::Relay;
 use super::search::Searches;
 use crate::explain::{self, Measurements};
@@ -60,6 +61,7 @@ struct Outlet {
     row: Cell<Vec<Value>>,
     count: Cell<u64>,
     is_in_block: Cell<bool>,
+    is_in_routine: Cell<bool>,
     is_bare: Cell<bool>,
 }
 
@@ -107,6 +109,14 @@ impl Execution {
                 connection.start_confirming();
             }
             let plan = shared.plan(&prepared);
+            if let Some(early) = &prepared.early
+                && plan.search_depth == 0
+                && shared.is_in_routine.get()
+                && let work = few_rows(&*env, plan, &parameters, &statement)
+                && let Some(rows) = Box::pin(early.attempt(&statement, work)).await
+            {
+                return shared.send_all(&*env, &rows, 1).await;
+            }
             let mut run = Run::new(&*env, plan, parameters, statement);
             (run.is_for_one_row, run.may_be_bare) = (is_for_one_row, may_be_bare);
             run.ends_with_its_write = !prepared.runs_code
@@ -142,6 +152,11 @@ impl Execution {
     /// Says that the statement is in a transaction block, so that its reply may go before the commit.
     pub fn run_in_block(&self) {
         self.outlet.is_in_block.set(true);
+    }
+
+    /// Says that its rows go to a routine, and so wait for no call to storage.
+    pub fn run_in_routine(&self) {
+        self.outlet.is_in_routine.set(true);
     }
 
     /// Whether it has ended with a tag that tells only of its block's own write (rule 17).
@@ -222,10 +237,16 @@ impl Outlet {
             let is_whole = prepared.bare_count == Some(self.count.get()) && !run.has_run_code.get();
             self.is_bare.set(is_whole);
         }
+        self.send_all(run.env, &held, 0).await
+    }
+
+    /// Each row adds `weight` to the count.
+    async fn send_all(&self, env: &dyn Environment, held: &Spool, weight: u64) -> Result<()> {
         let mut mark = Bookmark::default();
         for at in 0..held.len() {
             let mut row = self.row.take();
-            row.extend_from_slice(held.get(run.env, &mut mark, at).await?);
+            row.extend_from_slice(held.get(env, &mut mark, at).await?);
+            self.count.update(|count| count + weight);
             self.send(row).await;
         }
         Ok(())

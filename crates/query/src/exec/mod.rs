@@ -17,6 +17,7 @@ mod decision;
 mod deferred;
 mod distinct;
 mod domains;
+pub(crate) mod early;
 mod eval;
 mod execution;
 mod foreign;

@@ -83,7 +83,7 @@ fn is_built_in(expr: &Expr) -> bool {
 }
 
 /// The same for one step of an expression.
-fn is_plain(part: &Expr) -> bool {
+pub fn is_plain(part: &Expr) -> bool {
     use Op::*;
     match &part.kind {
         Kind::Const(_) | Kind::Param(_) | Kind::Slot(_) | Kind::Subject | Kind::Element => true,
@@ -101,7 +101,7 @@ fn is_plain(part: &Expr) -> bool {
 }
 
 /// Whether it tells only of its session, and so reads no table.
-fn is_session_fact(part: &Expr) -> bool {
+pub fn is_session_fact(part: &Expr) -> bool {
     let Kind::Apply(Op::Session(function), _) = &part.kind else { return false };
     matches!(
         function.name,

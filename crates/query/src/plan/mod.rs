@@ -17,8 +17,8 @@ use std::sync::Arc;
 
 use baton_catalog::Routine;
 
-pub use addition::Additive;
 pub(crate) use addition::stays_in_its_row;
+pub use addition::{Additive, is_plain, is_session_fact};
 pub use catalog::Lookup;
 pub use collation::Collated;
 pub use expr::*;

@@ -191,7 +191,8 @@ impl Host for Frame {
             .borrow_mut()
             .iter_mut()
             .for_each(|it| it.note(plan, &parameters));
-        plan.start(&self.runner.env, parameters, self.statement_for(plan)?).await
+        let execution = plan.start(&self.runner.env, parameters, self.statement_for(plan)?).await;
+        execution.inspect(Execution::run_in_routine)
     }
 
     async fn evaluate(&self, plan: &Arc<Plan>, variables: &[Value]) -> Result<Value> {

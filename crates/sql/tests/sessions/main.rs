@@ -14,6 +14,7 @@ mod deadlocks;
 mod declared_types;
 mod defaults;
 mod departures;
+mod early_reads;
 mod endings;
 mod erasing;
 mod errands;

@@ -97,11 +97,13 @@ pub struct Knowledge {
     known: HashMap<Xid, Standing>,
     /// How many of the answers were commits.
     commits: u64,
+    /// It serves an [early](crate::early) read, and so knows only what no later snapshot would change.
+    pub is_early: bool,
 }
 
 impl Knowledge {
     pub fn new(as_of: Timestamp) -> Self {
-        Self { as_of, known: HashMap::default(), commits: 0 }
+        Self { as_of, known: HashMap::default(), commits: 0, is_early: false }
     }
 
     pub fn look(&mut self, node: &NodeState, own: Option<Xid>, xid: Xid) -> Standing {
@@ -111,7 +113,10 @@ impl Knowledge {
         if let Some(&standing) = self.known.get(&xid) {
             return standing;
         }
-        let standing = node.standing(xid, self.as_of);
+        let standing = match self.is_early {
+            true => node.lasting_standing(xid, self.as_of),
+            false => node.standing(xid, self.as_of),
+        };
         self.note(xid, standing);
         standing
     }

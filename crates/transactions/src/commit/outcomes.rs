@@ -144,7 +144,7 @@ pub struct Recorder<'n> {
     open: BTreeMap<Xid, (BlockId, Timestamp)>,
     /// The outcome blocks below this number have been asked for.
     asked: u64,
-    ceiling: Ceiling<'n>,
+    pub ceiling: Ceiling<'n>,
 }
 
 impl<'n> Recorder<'n> {

@@ -13,9 +13,10 @@ use baton_model::{BlockId, Level, LifeId, MAX_MEMBERS, Slot};
 use baton_storage::Time;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::Result;
 use crate::commit::outcomes;
+use crate::errands::receipts::commit;
 use crate::scratch::{get_u64, patiently, put_u64, unless_damaged};
+use crate::{Database, Result};
 
 /// The block is laid out as an outcome block in which nothing has committed, since it can be asked for as one.
 const TIME: usize = 8;
@@ -76,11 +77,20 @@ async fn store(cache: &Cache, slot: Slot, time: Time) -> Result<bool> {
     Ok(block.map(|mut block| put_u64(&mut block, TIME, time.0 as u64)).is_some())
 }
 
+impl Database {
+    /// Stores the present time, by a commit that changes nothing else.
+    pub async fn store_time(&self) -> Result<()> {
+        let statement = self.0.own_statement();
+        statement.transaction().xid()?;
+        commit(&statement).await
+    }
+}
+
 /// The time in this life's block.
 pub struct Ceiling<'a> {
     life: &'a Life,
     cache: &'a Cache,
-    stored: Time,
+    pub stored: Time,
 }
 
 impl<'a> Ceiling<'a> {

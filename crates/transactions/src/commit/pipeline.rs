@@ -14,7 +14,7 @@ use baton_host::{Instant, planted};
 use baton_membership::Life;
 use baton_model::waits::Cause;
 use baton_model::{Lsn, Timestamp};
-use baton_storage::Ticks;
+use baton_storage::{Ticks, Time};
 use futures::future::{Fuse, FutureExt};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -79,7 +79,7 @@ pub struct Pipeline {
     started: AtomicU64,
     answered: AtomicU64,
     work: Notify,
-    flushes: Watched<VecDeque<(Lsn, Vec<Commit>)>>,
+    flushes: Watched<VecDeque<(Lsn, Time, Vec<Commit>)>>,
 }
 
 impl Pipeline {
@@ -121,7 +121,12 @@ impl Pipeline {
         Cause::Tick.during(snapshot).await.map_err(|_| Error::Evicted)
     }
 
-    /// The highest timestamp that this node has heard of, which the horizon won't pass while the
+    /// The highest timestamp that this node has heard of.
+    pub fn latest(&self) -> Timestamp {
+        self.state.lock().queue.latest
+    }
+
+    /// The same, which the horizon won't pass while the
     /// result lives. It costs no tick, and so is too stale to read at.
     pub fn hold_horizon(&self) -> Arc<Snapshot> {
         let state = &mut *self.state.lock();
@@ -312,17 +317,18 @@ impl Pipeline {
         }
         // This starts the flush, even while the second task waits for an earlier one.
         let _ = self.cache.durable(end).now_or_never();
-        self.flushes.update(|flushes| flushes.push_back((end, commits)));
+        self.flushes.update(|flushes| flushes.push_back((end, recorder.ceiling.stored, commits)));
         Ok(())
     }
 
     /// Ends logged transactions as the log becomes durable, until the life ends.
     pub async fn finish_commits(&self, writers: &Writers) -> Result<()> {
         loop {
-            let (end, commits) = self.flushes.until(VecDeque::pop_front).await;
+            let (end, time, commits) = self.flushes.until(VecDeque::pop_front).await;
             if !planted!("rule-19-acknowledge-before-durable") {
                 self.cache.durable(end).await?;
             }
+            self.life.storage().time().note_stored(time);
             for commit in &commits {
                 let verdict = Verdict::Committed(commit.at.expect("it was logged"));
                 commit.writer.enter(Phase::Ended(verdict));

@@ -109,11 +109,23 @@ impl Reader {
         }
     }
 
+    pub fn early(transaction: &Transaction, viewpoint: Viewpoint) -> Self {
+        let mut reader = Self::new(transaction, viewpoint);
+        reader.knowledge.is_early = true;
+        reader
+    }
+
+    /// Call it where a later snapshot might show something else.
+    fn require_tick(&self) -> Result<()> {
+        if self.knowledge.is_early { Err(Error::SnapshotTooOld) } else { Ok(()) }
+    }
+
     pub fn look(&mut self, xid: Xid) -> Standing {
         self.knowledge.look(self.transaction.node(), self.transaction.xid_if_assigned(), xid)
     }
 
     async fn learn(&mut self) -> Result<()> {
+        self.require_tick()?;
         let learning = Box::pin(self.knowledge.learn(self.transaction.node()));
         self.transaction.connection().interruptible(learning).await?
     }
@@ -362,19 +374,25 @@ impl Reader {
                 return Ok(Some(Picked::of(cell, index, at)));
             } else if matches!(standing, Standing::CommittedBy(_)) {
                 return Err(Error::SnapshotTooOld);
+            } else if !baton_host::planted!("rule-20-early-read-passes-a-later-commit") {
+                self.require_tick()?;
             }
         }
-        let mut picked = None;
+        let (mut picked, mut has_passed) = (None, false);
         let node = self.transaction.node();
         let walk = node.walk_history(cell.spill, as_of, |chunk, index| {
             if index == 0 && !baton_host::planted!("rule-26-spilled-slips-are-lost") {
                 arrears.collect(chunk, as_of);
             }
             let is_seen = chunk.versions[index].stamp().is_some_and(|at| at <= as_of);
+            has_passed |= !is_seen;
             picked = is_seen.then(|| Picked::copy_of(chunk, index));
             is_seen
         });
         self.transaction.connection().interruptible(Box::pin(walk)).await??;
+        if has_passed {
+            self.require_tick()?;
+        }
         let at = picked.as_ref().and_then(|picked| picked.at).unwrap_or_default();
         self.depend_on(Dependency { at, ..Dependency::default() });
         Ok(picked)

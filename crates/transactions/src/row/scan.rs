@@ -216,6 +216,7 @@ impl Scan {
             let Some((leaf, entries)) = self.leaves.next(connection).await? else {
                 return Ok(false);
             };
+            self.statement.attempt().count_leaf()?;
             if !reader.accept(self.rest.tree, &leaf, entries.clone()).await? {
                 baton_host::rare!("latest-scan-reads-leaf-again");
                 self.leaves = Walk::new(connection, &self.rest, self.direction);
