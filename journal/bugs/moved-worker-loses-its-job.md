@@ -26,4 +26,9 @@ The new messages changed the luck of `the_sessions_of_a_stopped_proxy_are_not_li
 
 **Cost:** A proxied log-in and its end each wait for one flush of the log, and any log-in reads one leaf. A session that lapses leaves a key of 13 bytes. Connection limits and `DROP DATABASE` still count an absent session for only 4 s. A session that logs in on a full disk has no entry until it moves.
 
-**Leads,** which were only read: a direct session that a node with an ID of 2,147 or more began before `baton finalize` can share its process ID with a later one of another node. After an unnoticed return to an older folder, a new session can have both the process ID and the origin of a lost one.
+**Two more ways,** which a tester found around `baton finalize`:
+
+- A session that was on no node then had no entry, so listings left it out, and it came back. One without an entry now goes on only while the keepers list it (`session-without-an-entry-always-comes-back`).
+- A direct session of a node with an ID above 1,072 kept a process ID from a range that had become another's. Whoever is about to issue an ID from such a range now asks that node first. A test covers which ranges those are, and the whole was tried by hand, since it takes thousands of log-ins.
+
+**A lead,** which was only read: after an unnoticed return to an older folder, a new session can have both the process ID and the origin of a lost one.

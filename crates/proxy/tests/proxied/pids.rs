@@ -24,6 +24,27 @@ impl Stage {
         millis(50).await;
         (client, pid)
     }
+
+    async fn roll(&self) {
+        self.proxy.machine.set_releases_ahead(0);
+        baton_simhost::Machine::current().set_releases_ahead(0);
+        self.cluster.storage.kill();
+        self.cluster.storage.set_releases_ahead(0);
+        baton_testbed::Cluster::on(self.cluster.storage, 8192, Default::default(), |it| it);
+        millis(3000).await;
+        for node in &self.nodes {
+            node.stop().await;
+            node.machine.set_releases_ahead(0);
+            self.restart_the_dead().await;
+        }
+    }
+
+    async fn finalize(&self) {
+        let (address, secret) = (self.cluster.storage_address(), baton_testbed::secret());
+        let storage = baton_storage::Storage::connect(&address, &secret).await.unwrap();
+        baton_membership::finalize(&storage).await.unwrap();
+        millis(1000).await;
+    }
 }
 
 #[test]
@@ -215,26 +236,28 @@ fn no_life_issues_an_id_again() {
 fn a_session_from_before_finalize_keeps_its_id_and_is_listed_from_then_on() {
     tell_at_the_level_before(async |stage| {
         let (mut client, _) = stage.worker().await;
-        stage.proxy.machine.set_releases_ahead(0);
-        baton_simhost::Machine::current().set_releases_ahead(0);
-        stage.cluster.storage.kill();
-        stage.cluster.storage.set_releases_ahead(0);
-        baton_testbed::Cluster::on(stage.cluster.storage, 8192, Default::default(), |it| it);
-        millis(3000).await;
-        for node in &stage.nodes {
-            node.stop().await;
-            node.machine.set_releases_ahead(0);
-            stage.restart_the_dead().await;
-        }
+        stage.roll().await;
         let pid = client.value(PID).await;
-        let (address, secret) = (stage.cluster.storage_address(), baton_testbed::secret());
-        let storage = baton_storage::Storage::connect(&address, &secret).await.unwrap();
-        baton_membership::finalize(&storage).await.unwrap();
-        millis(1000).await;
+        stage.finalize().await;
         stage.proxy.machine.pause();
         stage.lose_all_nodes().await;
         assert_eq!(stage.direct().await.names_of(&pid).await, "worker");
         stage.proxy.machine.resume();
         assert_eq!(client.value(PID).await, pid);
+    });
+}
+
+#[test]
+fn one_that_is_on_no_node_during_finalize_does_not_come_back_unlisted() {
+    tell_at_the_level_before(async |stage| {
+        let (mut client, _) = stage.worker().await;
+        stage.roll().await;
+        let pid = client.value(PID).await;
+        stage.proxy.machine.pause();
+        stage.lose_all_nodes().await;
+        stage.finalize().await;
+        assert_eq!(stage.direct().await.names_of(&pid).await, "none");
+        stage.proxy.machine.resume();
+        assert_eq!(client.say(PID).await, "E(57P01) closed");
     });
 }

@@ -73,3 +73,32 @@ fn so_is_that_of_a_node_that_leaves() {
         assert!(now(&mut client).await >= seen);
     });
 }
+
+/// Restarts everything but the proxy, with storage's clock half a minute behind.
+async fn start_cold_and_behind(stage: &Stage) {
+    stage.nodes.iter().for_each(|node| node.machine.kill());
+    stage.cluster.storage.kill();
+    stage.cluster.storage.skew_wall_clock(Duration::ZERO);
+    baton_testbed::Cluster::on(stage.cluster.storage, 8192, Default::default(), |it| it);
+    stage.restart_the_dead().await;
+}
+
+#[test]
+fn a_cold_start_takes_no_time_back_that_only_a_reader_has_seen() {
+    for lists_sessions in [true, false] {
+        tell_against(&["rule-27-only-commits-store-their-time"], async move |stage| {
+            let mut client = stage.client().await;
+            stage.cluster.storage.skew_wall_clock(Duration::from_secs(30));
+            millis(1000).await;
+            let read = "(SELECT min(xact_start) FROM pg_stat_activity)";
+            let seen = ask(&mut client, if lists_sessions { read } else { "now()" }).await;
+            start_cold_and_behind(stage).await;
+            if lists_sessions {
+                assert!(now(&mut stage.direct().await).await > seen);
+                assert!(now(&mut client).await > seen);
+            } else {
+                assert_eq!(client.say("SELECT now()").await, "E(57P01) closed");
+            }
+        });
+    }
+}

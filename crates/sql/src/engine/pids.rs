@@ -28,14 +28,22 @@ fn first_of_node(node: NodeId) -> i32 {
     i32::from(node.0) % (i32::MAX / NODE_LANE) * NODE_LANE + 1
 }
 
+fn has_own_lane(node: NodeId) -> bool {
+    i32::from(node.0) < FIRST_OF_SLOTS / NODE_LANE
+}
+
 impl Lane {
     pub fn of(member: &Member, level: Level) -> Self {
-        let has_own_lane = i32::from(member.node.0) < FIRST_OF_SLOTS / NODE_LANE;
-        let (first, len) = match has_own_lane || level < Level::THIRD {
+        let (first, len) = match has_own_lane(member.node) || level < Level::THIRD {
             true => (first_of_node(member.node), NODE_LANE - 1),
             false => (FIRST_OF_SLOTS + i32::from(member.slot.0) * SLOT_LANE, SLOT_LANE),
         };
         Self { first, len, life: member.life }
+    }
+
+    /// Whether a node may still have a direct session with this ID, from when it shared another's lane.
+    pub fn may_have_issued(node: NodeId, pid: i32) -> bool {
+        !has_own_lane(node) && (0..NODE_LANE - 1).contains(&(pid - first_of_node(node)))
     }
 
     pub fn has(self, pid: i32) -> bool {
@@ -71,6 +79,13 @@ mod tests {
         let mut starts = Vec::from_iter((1..=100).map(|life| Pids::default().next(lane(0, life))));
         starts.sort_unstable();
         assert!(starts.windows(2).all(|pair| pair[1] - pair[0] > 50_000));
+    }
+
+    #[test]
+    fn only_a_node_with_a_high_id_may_have_issued_another_lanes() {
+        let may = |node, pid| Lane::may_have_issued(NodeId(node), pid);
+        assert!(may(2148, 1_000_005) && may(1100, 1_100_000_005));
+        assert!(!may(2148, 2_000_005) && !may(1, 1_000_005));
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! A move changes nothing here. The rule is that **a session which a listing has left out never goes on:**
 //!
 //! - One that ends is struck off before its node stops listing it, and is not resumed without its entry.
+//! - One that has no entry, as after a log-in on a full disk, is resumed only while the keepers list it.
 //! - One that is [overdue](super::roster) *lapses*: whoever would leave it out first stores its ending. Until
 //!   somebody does, it may still come back. So time decides only how long it is waited for.
 
@@ -21,6 +22,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::peers::Question;
 use super::pids::Lane;
 use super::{Activity, Handle, Peers, Whereabouts, Which};
 
@@ -104,22 +106,38 @@ impl Peers {
     }
 
     /// One that no session has, on this node or any other.
-    pub async fn new_pid(&self) -> i32 {
+    pub async fn new_pid(self: &Arc<Self>) -> i32 {
         loop {
             let pid = self.sessions.next_pid(Lane::of(self.life.member(), self.life.view().level));
             // An operator must get in though the roll is damaged.
-            if self.enrolled(Which::Pid(pid)).await.unwrap_or_default().is_empty() {
+            if self.enrolled(Which::Pid(pid)).await.unwrap_or_default().is_empty()
+                && !Box::pin(self.was_issued_elsewhere(pid)).await
+            {
                 return pid;
             }
         }
     }
 
+    async fn was_issued_elsewhere(self: &Arc<Self>, pid: i32) -> bool {
+        let view = self.life.view();
+        let is_asked = self.has_roll();
+        for member in
+            view.members.iter().filter(|it| is_asked && Lane::may_have_issued(it.node, pid))
+        {
+            let answer = self.ask(member.life, Question::Sessions(Which::Pid(pid))).await;
+            if answer.is_some_and(|it| !it.into_sessions().is_empty()) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Runs `work` to its end, but waits only so long for it.
-    async fn soon(self: &Arc<Self>, work: impl AsyncFnOnce(&Self) -> Result<()> + 'static) {
+    pub async fn soon(self: &Arc<Self>, work: impl AsyncFnOnce(&Self) -> Result<()> + 'static) {
         let (peers, (done, ended)) = (self.clone(), oneshot::channel::<()>());
         self.life.spawn(async move {
             if let Err(error) = work(&peers).await {
-                tracing::debug!(%error, "the roll of sessions could not be changed");
+                tracing::debug!(%error, "a write for a session has failed");
             }
             drop(done);
         });
@@ -154,10 +172,15 @@ impl Peers {
 
     /// For a session that is being resumed, and that may or may not have been told that it `was_enrolled`.
     /// Says whether it may go on.
-    pub async fn answer_roll(&self, session: &Handle, was_enrolled: bool) -> Result<bool> {
+    pub async fn answer_roll(
+        self: &Arc<Self>,
+        session: &Handle,
+        was_enrolled: bool,
+    ) -> Result<bool> {
         let origin = session.activity.lock().origin;
         let Some(entry) = self.enrolled(Which::Pid(session.key.pid)).await?.pop() else {
-            return Ok(!was_enrolled || planted!("roll-is-not-read"));
+            return Ok(planted!("roll-is-not-read")
+                || !was_enrolled && self.has_stayed_listed(session.key.pid, origin).await?);
         };
         let is_own = entry.origin == origin;
         if is_own {
@@ -165,6 +188,21 @@ impl Peers {
             session.activity.lock().application = entry.application;
         }
         Ok(is_own)
+    }
+
+    /// For a session with no entry, which only the keepers have listed since it lost its node.
+    async fn has_stayed_listed(self: &Arc<Self>, pid: i32, origin: u64) -> Result<bool> {
+        if !self.has_roll() || planted!("session-without-an-entry-always-comes-back") {
+            return Ok(true);
+        }
+        // They may have yet to hear that it has left its last node.
+        for _ in 0..10 {
+            if self.absent(Which::Pid(pid)).await?.iter().any(|it| it.origin == origin) {
+                return Ok(true);
+            }
+            sleep(PATIENCE / 10).await;
+        }
+        Ok(false)
     }
 
     /// Enrols the sessions that began before the cluster had a roll.

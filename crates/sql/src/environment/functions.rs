@@ -32,6 +32,7 @@ declare_functions! {
     pg_blocking_pids(Int4) -> Array(Int4.oid()), Volatile;
     pg_cancel_backend(Int4) -> Bool, Volatile;
     pg_terminate_backend(Int4) -> Bool, Volatile;
+    pg_stat_clear_snapshot() -> Void, Volatile;
     pg_stat_force_next_flush() -> Void, Volatile;
     pg_stat_reset() -> Void, Volatile;
     pg_stat_statements_reset() -> Void, Volatile;
@@ -186,6 +187,10 @@ impl Environment {
                 self.ask_all(Question::ForgetStatements(which)).await.map(|_| Value::VOID)?
             }
             // A statement adds to its node's counts as it runs, so nothing is left to flush.
+            "pg_stat_clear_snapshot" => {
+                self.listed_sessions.take();
+                Value::VOID
+            }
             "pg_stat_force_next_flush" => Value::VOID,
             "pg_stat_reset" => {
                 self.require_superuser("reset statistics")?;

@@ -80,6 +80,8 @@ pub(crate) struct Environment {
     listings: listings::Listings,
     /// Whether a routine has run a statement for which the outermost one's `listing` was dropped.
     owes_listing: Cell<bool>,
+    /// What the transaction has read of `pg_stat_activity`.
+    listed_sessions: RefCell<Option<Vec<crate::engine::Activity>>>,
     /// The running statement's last survey.
     blockers: Cell<Option<Box<crate::system::Blockers>>>,
     /// As of the transaction's one snapshot. `pg_dump` sends thousands of queries so.
@@ -147,6 +149,7 @@ impl Environment {
             last_read,
             applied,
             listing,
+            listed_sessions: RefCell::default(),
             snapshots_listing: RefCell::default(),
             snapshots_directory: RefCell::default(),
             new_labels: RefCell::default(),
@@ -173,6 +176,7 @@ impl Environment {
     /// Lets go of the transaction, which has committed or rolled back.
     pub fn end(&self) {
         self.access.set_transaction(None);
+        self.listed_sessions.take();
         self.deferred.clear();
         self.frames.end_transaction();
         self.notifications.end_transaction(false);

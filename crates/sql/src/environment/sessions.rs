@@ -90,6 +90,17 @@ impl Environment {
         Ok(merge(rows))
     }
 
+    /// The rows of `pg_stat_activity`. As in PostgreSQL, a transaction keeps the first that it has read.
+    pub async fn listed_sessions(&self) -> Result<Vec<Activity>> {
+        if self.listed_sessions.borrow().is_none() || planted!("each-statement-lists-sessions-anew")
+        {
+            self.store_transaction_time().await;
+            let sessions = self.sessions_anywhere(Which::All).await?;
+            self.listed_sessions.replace(Some(sessions));
+        }
+        Ok(self.listed_sessions.borrow().clone().unwrap_or_default())
+    }
+
     /// Ends those that are overdue, and returns the rest.
     async fn without_the_lapsed(&self, mut missing: Vec<Activity>) -> Result<Vec<Activity>> {
         if missing.is_empty() {

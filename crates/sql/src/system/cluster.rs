@@ -6,7 +6,7 @@ use baton_values::{Result, Value, timestamp_from_unix_micros};
 
 use super::Recovery;
 use super::table::{Output, row, set};
-use crate::engine::{Activity, Answer, Phase, Presence, Question, Which, add_costs};
+use crate::engine::{Activity, Answer, Phase, Presence, Question, add_costs};
 use crate::environment::Environment;
 
 const HIDDEN: &str = "<insufficient privilege>";
@@ -119,7 +119,7 @@ async fn estimate_details(env: &Environment, sessions: &mut [Activity]) -> Resul
 /// The sessions of all nodes. What one is doing is shown only to those with its role's rights.
 pub async fn activity(env: &Environment, out: &mut Output) -> Result<()> {
     let (directory, sees_all) = (env.access.directory(), env.has_power(Predefined::ReadAllStats));
-    let mut sessions = env.sessions_anywhere(Which::All).await?;
+    let mut sessions = env.listed_sessions().await?;
     if !env.service.peers.has_roll() {
         estimate_details(env, &mut sessions).await?;
     }

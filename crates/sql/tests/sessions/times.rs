@@ -166,3 +166,21 @@ fn a_clock_that_was_wild_before_the_level_rose_drags_nobody_along() {
         }
     });
 }
+
+async fn marks_agree() -> [bool; 2] {
+    const MARK: &str = "SELECT min(xact_start) FROM pg_stat_activity";
+    let (_cluster, _nodes, [mut reader, mut writer]) = two_nodes().await;
+    writer.run("BEGIN; DELETE FROM visit").await;
+    reader.run("BEGIN").await;
+    let first = reader.ask(MARK).await;
+    writer.run("COMMIT").await;
+    let second = reader.ask(MARK).await;
+    reader.run("SELECT pg_stat_clear_snapshot()").await;
+    [second == first, reader.ask(MARK).await == first]
+}
+
+#[test]
+fn a_transaction_reads_the_sessions_once_until_it_clears_them() {
+    assert_eq!(with_bug(None, marks_agree()), [true, false]);
+    assert_eq!(with_bug(Some("each-statement-lists-sessions-anew"), marks_agree()), [false, false]);
+}

@@ -209,10 +209,12 @@ pub(super) struct Belongings {
 }
 
 impl Belongings {
-    /// Says whether the session still has its temporary objects, if it had any.
+    /// Says whether the session still has its temporary objects, if it had any, and a time that is no earlier.
     pub async fn claim(self, env: &Environment) -> Outcome<bool> {
-        if let Some(shown) = self.time {
-            env.await_time(shown).await;
+        if let Some(shown) = self.time
+            && !env.await_time(shown).await
+        {
+            return Ok(false);
         }
         if let Some(subscription) = self.subscription {
             env.listener().resume(subscription).await.map_err(|_| Stop::Evicted)?;
