@@ -8,18 +8,19 @@
 
 **Cause:** The server had seen what the root lacked, and the root believed any such witness for good. It did not weigh that half of all seats had trusted it since, and that it had served.
 
-**Fix:** A mirror that started with no member and admits a node notes the block servers' folders that have not greeted its run. It saves that list from level 3 on, and strikes a folder off when it greets. A folder on the list that has seen a run which the mirror lacks is refused, and raises no doubt, so only that server exits. That run committed nothing before half of the seats trusted it, and half trust this one, so they were put back with the root. If both other mirrors agree with the server, it is the one mirror that is older, and the server tells it so as before. The root's error no longer names an option that it refuses.
+**Fix:** A mirror that admits a node notes the block servers' folders that have not greeted its run. It saves that list from level 3 on, and strikes a folder off when it greets. A folder on the list that has seen a run which the mirror lacks is refused, and raises no doubt, so only that server exits. That run admitted no node before half of the seats trusted it, and half trust this one, so they were put back with the root. If both other mirrors agree with the server, it is the one mirror that is older, and the server tells it so as before. The root's error no longer names an option that it refuses.
 
 | Other design | Why not |
 | --- | --- |
 | Go on after any rollback, once a node has been admitted (`1fd6094e`). | Seats learn of a run's commits seconds late, or not at all while they are away. So an accident could pass for a wanted rollback, and the database went on without confirmed commits where 0.8.0 stopped. |
+| Also require that the snapshot had no member. | The last node to stop stays in the view, so no real snapshot passed. |
 | No block server may accuse a root. | After an accidental rollback of a few seconds, half of the seats may not know, and nodes would be admitted. |
 | The root asks whether half of the seats trust its present run. | After a cold start the forgotten server may be the first to come. |
 | The server compares the two histories. | It keeps only the last run that it saw, so it can't tell where they parted. |
 | The operator lifts the doubt. | The database would still stop first. |
 
-**Test:** `a_server_that_missed_a_wanted_rollback_only_exits`, on one mirror and on three, with a server that was down, was frozen, or comes first after a cold start. On one mirror it catches the planted `root-believes-a-server-that-it-left-behind`. `a_server_stops_a_root_whose_rollback_may_have_been_an_accident` catches `root-goes-on-from-any-snapshot`, which is the first design. The rule for one older mirror has no test of its own.
+**Test:** `a_server_that_missed_a_wanted_rollback_only_exits`, on one mirror and on three, with a server that was down, was frozen, or comes first after a cold start. On one mirror it catches the planted `root-believes-a-server-that-it-left-behind`. `a_server_stops_a_root_whose_rollback_may_have_been_an_accident` catches `root-goes-on-from-amid-a-run`, which is the first design. The rule for one older mirror has no test of its own.
 
 **Still open:** A snapshot of a running database leaves the same folders as an accident that half of the seats missed, so the root still stops for it. Only the operator's word could tell them apart.
 
-**Cost:** Seats save what they know up to 5 s late. If everything crashes that soon after a stopped database's first commits, and the root alone is then put back to the stopped state, only a server that knows better exits. Before `baton finalize`, the list lasts only until the root restarts. A root that an earlier release has condemned stays so.
+**Cost:** Half of the seats may know nothing of a whole run, if they were away throughout while the old nodes went on, or if it lasted under 5 s. An accidental return to before that run leaves exactly the folders of the case above. No release notices it at the time. 0.8.0 stopped once a server that knew better came back, and now only that server exits. Before `baton finalize`, the list lasts only until the root restarts. A root that an earlier release has condemned stays so.

@@ -41,9 +41,8 @@ pub struct Folders(pub FolderRecords);
 
 pub struct CheckIns {
     folder: Arc<Path>,
-    /// The last life that this run found, if every node had left.
-    stopped_after: Option<LifeId>,
-    /// As this run found it.
+    /// These two are as this run found them.
+    last_life: LifeId,
     left_behind: Vec<u64>,
     state: Mutex<State>,
     changed: Notify,
@@ -79,11 +78,10 @@ impl CheckIns {
     /// Blocks.
     pub fn open(folder: &Path, control: &Record) -> Result<Self, ServerError> {
         let (state, changed, saved) = Default::default();
-        let (view, left_behind) = (&control.acceptor.newest().view, control.left_behind.clone());
-        let is_stopped = view.members.is_empty() || planted!("root-goes-on-from-any-snapshot");
-        let stopped_after = is_stopped.then_some(view.last_life);
+        let (last_life, left_behind) =
+            (control.acceptor.newest().view.last_life, control.left_behind.clone());
         let check_ins =
-            Self { folder: folder.into(), stopped_after, left_behind, state, changed, saved };
+            Self { folder: folder.into(), last_life, left_behind, state, changed, saved };
         let (mut known, mut is_any_sound) = (control.folders.clone(), false);
         let names = baton_host::disk::list(folder).map_err(ServerError::io(folder))?;
         for name in names.iter().filter(|name| NAMES.contains(&name.as_str())) {
@@ -127,13 +125,11 @@ impl CheckIns {
         self.state.lock().greeted_by.insert(folder);
     }
 
-    /// The folders that have not met this root since a run that began with no member, and admitted one.
-    ///
-    /// Any other run from that start also needed the trust of half of all seats before it could commit.
-    /// So if such a folder has seen another run, those seats were put back along with the root.
+    /// The folders that have not met this root since a run in which it admitted a node. Half of all seats
+    /// trusted it then, as half had to trust any other run that admitted one. So if such a folder has seen a
+    /// run that the root lacks, those seats were put back along with the root.
     pub fn left_behind(&self, decree: &Decree) -> Vec<u64> {
-        let has_gone_on = self.stopped_after.is_some_and(|last| decree.view.last_life > last);
-        let state = self.state.lock();
+        let (has_gone_on, state) = (decree.view.last_life > self.last_life, self.state.lock());
         let folders =
             decree.map.iter().flat_map(|map| map.present().map(|id| map.server(id).folder));
         let unmet = folders.filter(|folder| !state.greeted_by.contains(folder));

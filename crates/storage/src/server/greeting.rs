@@ -133,7 +133,7 @@ async fn check(service: &Arc<Service>, opening: Opening) -> Result<(), Refusal> 
     let is_of_another_run = |witness: &Witness| {
         !service.holds_all_of(witness)
             && (!service.history.has_run(witness)
-                || baton_host::planted!("root-goes-on-from-any-snapshot"))
+                || baton_host::planted!("root-goes-on-from-amid-a-run"))
     };
     if let Some(ours) = place.database.filter(|&ours| ours != database) {
         return Err(refuse_other_id(service, &opening, ours));

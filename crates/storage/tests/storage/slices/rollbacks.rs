@@ -7,7 +7,7 @@ use baton_simhost::{DiskImage, Machine};
 
 use super::stage::{EXTENT, Holder, Stage, member, read, soon, within};
 use super::tell;
-use crate::rig::{FOLDER, Rig, admit, evict, install, pause};
+use crate::rig::{FOLDER, Rig, admit, install, pause};
 
 const BUGS: [&str; 2] = ["slices-trust-an-older-root", "root-admits-nodes-untrusted"];
 
@@ -134,31 +134,20 @@ fn a_lone_root_whose_check_ins_are_damaged_is_not_taken_for_older() {
     }
 }
 
-/// When the snapshots are taken.
-#[derive(Clone, Copy, PartialEq)]
-enum Snapshot {
-    Stopped,
-    WithoutNodes,
-    WithANode,
-}
-
 /// Puts all folders back, but for the last server's, and lets the database go on.
-async fn go_on_without_the_last(mirrors: usize, taken: Snapshot, leave: fn(Machine)) -> Stage {
-    let mut stage =
-        if mirrors == 1 { Stage::start(3, 3).await } else { Stage::mirrored(3, 3).await };
+async fn go_on_without_the_last(
+    mirrors: usize,
+    is_between_runs: bool,
+    leave: fn(Machine),
+) -> Stage {
+    let stage = if mirrors == 1 { Stage::start(3, 3).await } else { Stage::mirrored(3, 3).await };
     install(&stage.storage, |view| view.level = Level::THIRD).await;
     stage.write(1..2).await;
-    if taken != Snapshot::WithANode {
-        evict(&stage.storage, stage.storage.roster().view.last_life).await;
-    }
     pause(6000).await;
     let snapshots = Vec::from_iter(stage.holders.iter().map(|it| it.machine.disk().image()));
     let older = images(&stage);
-    if taken != Snapshot::WithoutNodes {
+    if is_between_runs {
         stage.roots.iter().for_each(Rig::restart);
-    }
-    if taken != Snapshot::WithANode {
-        stage.session = admit(&stage.storage).await;
     }
     stage.session.append(Lsn(0), "a change".into()).await.unwrap();
     stage.write(2..9).await;
@@ -195,7 +184,7 @@ fn a_server_that_missed_a_wanted_rollback_only_exits() {
             // Three mirrors that have all restarted may take each other's word in any case.
             let bugs = ["root-believes-a-server-that-it-left-behind"];
             tell(&bugs[..usize::from(mirrors == 1)], move || async move {
-                let stage = go_on_without_the_last(mirrors, Snapshot::Stopped, leave).await;
+                let stage = go_on_without_the_last(mirrors, true, leave).await;
                 come_back(&stage);
                 stage.holders[2].exits_with("put back on purpose").await;
                 stage.holders[..2].iter().for_each(Holder::restart);
@@ -212,12 +201,10 @@ fn a_server_that_missed_a_wanted_rollback_only_exits() {
 /// The two servers that were put back are just like two that had heard nothing of the later commits.
 #[test]
 fn a_server_stops_a_root_whose_rollback_may_have_been_an_accident() {
-    for taken in [Snapshot::WithoutNodes, Snapshot::WithANode] {
-        tell(&["root-goes-on-from-any-snapshot"], move || async move {
-            let stage = go_on_without_the_last(1, taken, Machine::kill).await;
-            stage.holders[2].restart();
-            pause(5000).await;
-            assert!(stage.roots[0].stopped_by().is_some_and(|it| it.contains("an older copy")));
-        });
-    }
+    tell(&["root-goes-on-from-amid-a-run"], async || {
+        let stage = go_on_without_the_last(1, false, Machine::kill).await;
+        stage.holders[2].restart();
+        pause(5000).await;
+        assert!(stage.roots[0].stopped_by().is_some_and(|it| it.contains("an older copy")));
+    });
 }
