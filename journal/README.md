@@ -85,6 +85,7 @@ Each entry records one design decision or one measurement: the problem, what was
 - [Foreign keys that write nothing](blankets.md)
 - [One line for each lock](lines.md)
 - [Short holds](short-holds.md)
+- [Reading at the last tick](early-reads.md)
 - [Pipelines that queue behind each other for good](convoys.md)
 - [A worker that never reached the head of its queue](skip-locked.md)
 - [Moving sessions to their hot rows](moving-sessions.md)

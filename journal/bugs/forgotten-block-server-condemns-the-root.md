@@ -8,7 +8,7 @@
 
 **Cause:** The server had seen what the root lacked, and the root believed any such witness for good. It did not weigh that half of all seats had trusted it since, and that it had served.
 
-**Fix:** A mirror that admits a node notes the block servers' folders that have not greeted its run. It saves that list from level 3 on, and strikes a folder off when it greets. A folder on the list that has seen a run which the mirror lacks is refused, and raises no doubt, so only that server exits. That run admitted no node before half of the seats trusted it, and half trust this one, so they were put back with the root. If both other mirrors agree with the server, it is the one mirror that is older, and the server tells it so as before. The root's error no longer names an option that it refuses.
+**Fix:** A mirror that admits a node notes the block servers' folders that have not greeted its run. It saves that list from level 3 on, and strikes a folder off when it greets. A folder on the list that has seen a run which the mirror lacks is refused, and raises no doubt, so only that server exits. That run admitted no node before half of the seats trusted it, and half trust this one, so they were put back with the root. If both other mirrors agree with the server, and have its record, it is the one mirror that is older, and the server tells it so as before. The root's error no longer names an option that it refuses.
 
 | Other design | Why not |
 | --- | --- |

@@ -90,22 +90,13 @@ impl Prepared {
         variables: &[Value],
         statement: Statement,
     ) -> Result<Value> {
-        let compute = async |statement| {
-            let run = Run::new(env, &self.plan, self.parameters_from(variables), statement);
-            run.context().eval_on(&self.plan.outputs[0], &[]).await
-        };
-        if let Some(early) = &self.early {
-            let work = async { compute(statement.clone()).await.map(Some) };
-            if let Some(value) = Box::pin(early.attempt(&statement, work)).await {
-                return Ok(value);
-            }
-        }
         if self.reads_rows {
             statement.snapshot().await.or_sql()?;
         } else if self.only_calls {
             statement.forgo_rows();
         }
-        compute(statement).await
+        let run = Run::new(env, &self.plan, self.parameters_from(variables), statement);
+        run.context().eval_on(&self.plan.outputs[0], &[]).await
     }
 }
 

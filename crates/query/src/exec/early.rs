@@ -26,7 +26,9 @@ impl EarlyReads {
         let mut suits = !plan.has(|operator| {
             !matches!(
                 operator,
-                Scan(_)
+                Current(_)
+                    | Combine(_)
+                    | Scan(_)
                     | Race(_)
                     | Values { .. }
                     | Filter(_)

@@ -2,6 +2,7 @@
 
 mod activity;
 mod clock;
+mod declaring;
 mod functions;
 mod guests;
 mod listings;
@@ -30,6 +31,7 @@ use futures::future::{LocalBoxFuture, ready};
 use futures::stream::{LocalBoxStream, once};
 use futures::{FutureExt, StreamExt};
 
+pub(crate) use declaring::declare_functions;
 pub(crate) use notifications::{ChannelChange, NotificationMark, Notifications};
 pub(crate) use snapshots::Exported;
 pub(crate) use state::{Drawn, Local, SessionState};
@@ -575,21 +577,3 @@ impl baton_query::Environment for Environment {
         ]
     }
 }
-
-/// Lists functions for the binder: `name(parameter types) -> result, volatility;`. They are
-/// strict unless `, strict: false` follows.
-macro_rules! declare_functions {
-    ($($name:ident($($param:ident),*) -> $result:expr, $volatility:ident $(, strict: $strict:literal)?;)+) => {
-        pub(crate) static FUNCTIONS: &[baton_query::SessionFunction] = {
-            use baton_values::Type::*;
-            &[$(baton_query::SessionFunction {
-                name: stringify!($name),
-                params: &[$($param),*],
-                result: $result,
-                volatility: baton_values::Volatility::$volatility,
-                strict: true $(&& $strict)?,
-            }),+]
-        };
-    };
-}
-pub(crate) use declare_functions;

@@ -14,7 +14,7 @@ const SET_UP: &str = "CREATE TABLE price (id int PRIMARY KEY, amount int, kind i
     BEGIN
         FOR n IN 1..10 LOOP
             SELECT amount INTO one FROM price WHERE id = n;
-            sum = sum + coalesce(one, 0);
+            sum = sum + coalesce(one, 0) + (SELECT count(*) FROM price WHERE kind = 2);
         END LOOP;
         RETURN sum + (SELECT count(*) FROM price WHERE kind = 1);
     END $$";
@@ -29,7 +29,7 @@ async fn two_nodes() -> (Cluster, [Node; 2], [Connection; 2]) {
 }
 
 #[test]
-fn eleven_queries_of_a_routine_take_the_one_tick_of_its_reply() {
+fn the_queries_of_a_routine_take_the_one_tick_of_its_reply() {
     with_bug(None, async {
         let (_cluster, [node, _], [mut reader, mut writer]) = two_nodes().await;
         writer.run("BEGIN; INSERT INTO price VALUES (11, 1, 0); ROLLBACK").await;

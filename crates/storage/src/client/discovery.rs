@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// The runs of the servers that a client has last met. A copy of the database has the same secret,
 /// the same view and perhaps the same ID, but never a server in the same run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fingerprint([Option<Run>; MAX_MIRRORS]);
+pub struct Fingerprint(pub(crate) [Option<Run>; MAX_MIRRORS]);
 
 impl Fingerprint {
     pub(crate) fn has(&self, run: Run) -> bool {

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use super::chart::{Chart, KnownServer, KnownTeam};
 use super::hedging::Hedging;
+use crate::Fingerprint;
 use crate::agreement::Decree;
 use crate::epoch::Epoch;
 use crate::history::{Run, Witness, Witnesses};
@@ -108,6 +109,8 @@ pub struct Known {
     pub sources: Option<Vec<(Run, Incarnation)>>,
     /// On a block server, its folder, once the witnesses cover what that has seen.
     pub folder: Option<u64>,
+    /// On a block server, the mirrors' runs that it has found not to have gone back.
+    pub trusted: Fingerprint,
     /// On a backup's client, when a lone server last said that its folder was made.
     pub made_at: Option<SystemTime>,
     pub block_size: usize,
@@ -140,7 +143,9 @@ impl Known {
     fn is_alone_in_leaving_us(&self, seat: usize) -> bool {
         let agrees =
             |it: &&KnownMirror| it.met.is_some() && it.trouble.is_none() && !it.has_left_us;
+        // Mirrors that have all restarted take each other's word, so their greetings alone prove nothing.
         self.mirrors[seat].has_left_us
+            && self.trusted == Fingerprint(self.mirrors.each_ref().map(|it| Some(it.met?.run)))
             && self.mirrors.iter().filter(agrees).count() == MAX_MIRRORS - 1
     }
 

@@ -318,6 +318,8 @@ impl Root {
                 return Err(NotAdmitted::OlderRoot.into());
             }
             state.trusted = met;
+            drop(state);
+            self.liaison.link.known().trusted = met;
         }
         Ok(met)
     }
