@@ -8,6 +8,7 @@ Each entry records one design decision or one measurement: the problem, what was
 
 - [Ten month-end reports](month-end-reports.md)
 - [The baseline](baseline.md)
+- [60,000 a second on sixteen machines](sixteen-machines.md)
 - [Throughput, as measured before 0.7.0](measured-throughput.md)
 - [Pauses, as measured before 0.7.0](measured-pauses.md)
 - [What mirrors, encryption, the proxy and block servers cost](measured-costs.md)
