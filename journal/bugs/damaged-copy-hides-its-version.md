@@ -10,4 +10,6 @@
 
 **Fix:** `find`, in `crates/storage/src/client/reading.rs`, asks each server that has failed for its version. The test now tries all six orders of the servers.
 
-**Test:** That one.
+At first a read from one complete server then took that answer for the page, and its node stopped. It now looks only at the answers to reads.
+
+**Test:** That one, and `a_damaged_copys_version_is_not_taken_for_its_page`.

@@ -53,8 +53,8 @@ pub async fn current(fan: &Fan, id: BlockId, block_size: usize) -> Result<Page, 
         round.ask_after(fan.hedging().patience() * turn, seat, Request::ReadBlock(id));
     }
     let decide = |round: &mut Round| {
-        let alone = round.answers().find(|&(seat, _)| is_enough(seat));
-        let page = alone.map(|(_, answer)| match answer {
+        let alone = round.exchanges().find(|&(seat, it, _)| is_read(it) && is_enough(seat));
+        let page = alone.map(|(.., answer)| match answer {
             Answer::Block(page) if page.id == id => page.clone(),
             Answer::Blank => Page::blank(id, block_size),
             other => other.mismatched(),

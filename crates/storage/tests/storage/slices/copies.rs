@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use baton_model::BlockId;
-use baton_simhost::times_reached;
+use baton_simhost::{Machine, times_reached};
 use baton_storage::Error;
 
 use super::stage::{EXTENT, Holder, Stage, blocks, read, soon};
@@ -105,4 +105,29 @@ fn read_beside_damage(parts: [usize; 3]) {
         let found = stage.storage.follow().read_blocks(BlockId(EXTENT)..BlockId(EXTENT + 1)).await;
         assert_eq!(found, Ok(vec![page(EXTENT, 1)]));
     });
+}
+
+#[test]
+fn a_damaged_copys_version_is_not_taken_for_its_page() {
+    for at in 0..3 {
+        tell(&[], || async move {
+            let stage = Stage::start(3, 3).await;
+            for holder in &stage.holders {
+                stage.until_complete(holder).await;
+            }
+            fill(&stage).await;
+            let mut others = Vec::from_iter(stage.holders.iter().map(|it| it.machine));
+            let (damaged, (path, offset)) = (others.remove(at), place(&stage.holders[at], 1));
+            others.iter().for_each(|other| other.link_to(damaged).cut_both_ways());
+            damaged.disk().flip_bit(&path, offset, 3);
+            let late = Vec::from_iter(others.iter().map(|it| it.link_to(Machine::current())));
+            late.iter().for_each(|link| link.hold());
+            let heal = async {
+                pause(200).await;
+                late.iter().for_each(|link| link.heal());
+            };
+            let (found, ()) = futures::join!(stage.session.read_current(BlockId(EXTENT)), heal);
+            assert_eq!(found, Ok(page(EXTENT, 1)));
+        });
+    }
 }

@@ -26,7 +26,7 @@ impl Stage {
         self.map().server(self.id(holder)).is_complete
     }
 
-    async fn until_complete(&self, holder: &Holder) {
+    pub async fn until_complete(&self, holder: &Holder) {
         soon("it is complete", || self.is_complete(holder)).await;
     }
 
