@@ -2,7 +2,7 @@
 // A machine sends one packet at a time from one queue. So a cap on packets a second shows as a longer
 // round trip, as it does on virtual machines.
 //
-//   network DELAY_US NAMESPACE...    Machine i, counted from 0, has the address 10.77.0.(i+1).
+//   network DELAY_US NAMESPACE...    Machine i, counted from 0, has the address 192.0.2.(i+1).
 //
 // It reads one command a line, and answers each with one line:
 //   cap I N       I sends at most N packets a second. 0 is no limit.
