@@ -15,3 +15,14 @@ Five realistic applications made a quarter to a half as much on three nodes behi
 | Add nodes one at a time | Not built. Two nodes already trade half of their blocks, so a search could stop at one where all would be best. |
 | Spread whenever the node is full | Not built. Clients that never pause fill any node, and two of the five applications are still faster on one. |
 | Each node decides alone | Not built. A trial needs one memory, and one clock for its start and end. |
+| Keep the successor's cache warm | Not built. A copy of a block needs a lock, which each of the host's writes would have to take back. |
+
+## What went wrong on the way
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| A gathered ledger still spent most of its time on errands | Leaves keep their homes for some seconds, so the host sent its work to idle nodes. | Homes are forgotten when the host changes. |
+| A trial was undone, and the load then stayed spread at half of the rate | What it had to beat was the load's first 300 ms, before any queue had formed. | A trial goes on while the host is still fetching, and a verdict lapses if its winner then does worse than the loser did. |
+| The host made half as many ticks a second as a lone node | Ticks are served behind commits, and a commit waits for another member's answer. That was read by a worker that was busy with clients. | A host reads its links on its first worker. |
+| The same | The first guess was the 600 µs for which a busy worker holds its messages. | A host holds none. By itself that gained nothing that one run could show. |
+| Sixteen nodes with links of 4,000 packets a second fell to 5 to 70 transactions a second, for 4 s in every 10 | Probably 900 sessions that moved to one node at once. No trial ever ended, as happens when its host is evicted. | A host takes 128 sessions for each worker, and 512 a second. One that is on trial has no successor. |

@@ -9,6 +9,7 @@
 use std::fmt::Display;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
@@ -65,6 +66,7 @@ pub struct Life {
     adopted: watch::Sender<ViewNumber>,
     handlers: Mutex<Option<Handlers>>,
     log_test_wanted: Notify,
+    has_all_work: AtomicBool,
     end: OnceLock<EndReason>,
     /// One for each worker, so that waiters on different workers share no mutex.
     on_end: Vec<Notify>,
@@ -88,6 +90,7 @@ impl Life {
             adopted: watch::Sender::default(),
             handlers: Mutex::new(Some(Handlers::default())),
             log_test_wanted: Notify::new(),
+            has_all_work: false.into(),
             end: OnceLock::new(),
             on_end: (0..baton_host::workers()).map(|_| Notify::new()).collect(),
         })
@@ -218,6 +221,16 @@ impl Life {
         if result.is_err() {
             self.end(format!("life {to} fell too far behind with its messages"));
         }
+    }
+
+    /// Whether no other member is likely to want its blocks, or to have much to say to it.
+    pub fn is_alone(&self) -> bool {
+        self.has_all_work.load(Ordering::Relaxed) || self.circle.read().view.members.len() == 1
+    }
+
+    /// Says whether the other members only stand by.
+    pub fn set_has_all_work(&self, has_all_work: bool) {
+        self.has_all_work.store(has_all_work, Ordering::Relaxed);
     }
 
     /// Waits until little that was sent to `to` is still on its way. For senders of bulk.
@@ -397,11 +410,7 @@ impl Life {
         self.revise_pace(|congestion| congestion.retain(|life| view.has(life)));
         for peer in view.members.iter().filter(|m| m.life > known && m.life != self.id()) {
             let link = self.link(peer.life).expect("a member is not fenced");
-            let (life, peer, handlers) = (self.clone(), peer.clone(), on_message.clone());
-            // Slots are dense, so links fill the workers in turn. The first, which adopts views, last.
-            let place = peer.slot.0 - u8::from(peer.slot > self.member.slot);
-            let worker = usize::from(place + 1) % baton_host::workers();
-            self.spawn_on(worker, move || Keeper::run(life, link, peer, handlers));
+            Keeper::start(self.clone(), link, peer.clone(), on_message.clone());
         }
         on_view.iter().for_each(|handler| handler(&view));
         self.adopted.send_replace(view.number);

@@ -16,12 +16,13 @@ use std::cell::Cell;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use baton_host::{Instant, planted, rare};
 use baton_model::{Level, Levels, Member, View, ViewNumber, rehearsal};
 use baton_storage::{Session, Time};
 use baton_wire::{HANDSHAKE_TIME, Receiver, Sender, WireError};
-use futures::future::{Either, select};
+use futures::future::{Either, FutureExt, select};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Notify;
@@ -47,8 +48,8 @@ const BACKLOG_LIMIT: usize = 1 << 30;
 pub(crate) struct Connection {
     pub sender: Sender,
     pub receiver: Receiver,
-    /// How many messages the other side has delivered so far.
-    pub received: u64,
+    /// How many messages the other side has delivered so far, until the rest have been sent again.
+    pub received: Option<u64>,
 }
 
 #[derive(Default)]
@@ -151,30 +152,61 @@ pub(crate) struct Keeper {
     /// Timer periods since the last frame, or `None` while the wait is this side's own.
     mute_periods: Cell<Option<u32>>,
     awaits_echo: Cell<bool>,
+    must_move: Cell<bool>,
 }
 
 impl Keeper {
-    pub async fn run(life: Arc<Life>, link: Arc<Link>, peer: Member, on: Arc<MessageHandlers>) {
-        let (delivered, mute_periods, awaits_echo) = Default::default();
-        let keeper = Self { life, link, peer, handlers: on, delivered, mute_periods, awaits_echo };
-        let cut = pin!(keeper.link.was_cut.notified());
-        if keeper.life.id() > keeper.peer.life {
-            select(pin!(keeper.keep_dialing()), cut).await;
-        } else {
-            select(pin!(keeper.keep_answering()), cut).await;
-        }
+    pub fn start(life: Arc<Life>, link: Arc<Link>, peer: Member, on: Arc<MessageHandlers>) {
+        let (delivered, mute_periods, awaits_echo, must_move) = Default::default();
+        Self { life, link, peer, handlers: on, delivered, mute_periods, awaits_echo, must_move }
+            .spawn(None);
     }
 
-    async fn keep_dialing(&self) {
-        let (timing, mut was_open) = (self.life.shared().config.timing, false);
+    /// Slots are dense, so links fill the workers in turn. The first, which adopts views, comes last. But if the
+    /// others only stand by, their answers to commits must not wait behind clients (journal/gathering.md).
+    fn worker(&self) -> usize {
+        let (own, peer) = (self.life.member().slot, self.peer.slot);
+        let place = peer.0 - u8::from(peer > own);
+        if self.life.is_alone() { 0 } else { usize::from(place + 1) % baton_host::workers() }
+    }
+
+    /// Goes on at the worker where it belongs, with the connection that is `open`.
+    fn spawn(self, open: Option<Connection>) {
+        self.life.clone().spawn_on(self.worker(), move || async move {
+            let keep = async {
+                match self.life.id() > self.peer.life {
+                    true => self.keep_dialing(open).await,
+                    false => self.keep_answering(open).await,
+                }
+            };
+            let moving = match select(pin!(keep), pin!(self.link.was_cut.notified())).await {
+                Either::Left((connection, _)) => connection,
+                Either::Right(_) => return,
+            };
+            rare!("membership-link-changes-its-worker");
+            self.must_move.set(false);
+            self.spawn(Some(moving));
+        });
+    }
+
+    /// Returns only to change its worker.
+    async fn keep_dialing(&self, mut open: Option<Connection>) -> Connection {
+        let timing = self.life.shared().config.timing;
         loop {
+            let was_open = open.is_some();
+            if let Some(connection) = open
+                && let Some(moving) = self.converse(connection).await
+            {
+                return moving;
+            }
             let dial = baton_host::timeout(HANDSHAKE_TIME, self.dial());
             let patience = if was_open { timing.silence } else { HANDSHAKE_TIME };
-            let result = self.closed_after(baton_host::sleep(patience), dial).await;
-            was_open = matches!(result, Ok(Ok(_)));
-            if let Ok(Ok(connection)) = result {
-                self.converse(connection).await;
-            } else {
+            open = self
+                .closed_after(baton_host::sleep(patience), dial)
+                .await
+                .ok()
+                .and_then(Result::ok);
+            if open.is_none() {
                 self.report(LinkState::Closed);
                 baton_host::sleep(timing.turn()).await;
             }
@@ -201,16 +233,23 @@ impl Keeper {
         let purpose = Purpose::Link { from, to, received: self.delivered.get() };
         let secret = &self.life.shared().config.secret;
         let (sender, mut receiver) = call(&self.peer.peer, secret, purpose).await?;
-        Ok(Connection { received: receiver.recv().await?, sender, receiver })
+        Ok(Connection { received: Some(receiver.recv().await?), sender, receiver })
     }
 
-    async fn keep_answering(&self) {
-        let mut connection = self.link.next_offer().await;
+    /// The same.
+    async fn keep_answering(&self, open: Option<Connection>) -> Connection {
+        let mut connection = match open {
+            Some(connection) => connection,
+            None => self.link.next_offer().await,
+        };
         loop {
-            connection.sender.send(&self.delivered.get());
+            if connection.received.is_some() {
+                connection.sender.send(&self.delivered.get());
+            }
             let (conversation, next) = (self.converse(connection), self.link.next_offer());
             connection = match select(pin!(conversation), pin!(next)).await {
-                Either::Left(((), next)) => self.closed_after(self.allow_redial(), next).await,
+                Either::Left((Some(moving), _)) => return moving,
+                Either::Left((None, next)) => self.closed_after(self.allow_redial(), next).await,
                 Either::Right((next, _)) => next,
             };
         }
@@ -226,31 +265,34 @@ impl Keeper {
         }
     }
 
-    /// Runs until the connection fails.
-    async fn converse(&self, Connection { sender, mut receiver, received }: Connection) {
-        sender.set_busy_pace(BUSY_PACE);
-        sender.set_pace(self.life.storage().pace().clone());
-        if self.link.resume(&sender, received) {
+    /// Runs until the connection fails, or gives it back between two frames if it must move.
+    async fn converse(&self, mut connection: Connection) -> Option<Connection> {
+        let Connection { sender, receiver, received } = &mut connection;
+        if let Some(received) = received.take() {
+            sender.set_pace(self.life.storage().pace().clone());
+            self.link.resume(sender, received).then_some(())?;
             if received > 0 {
                 rare!("membership-link-resumed");
             }
             self.report(LinkState::Open);
-            let (receiving, timer) = (self.receive(&mut receiver, &sender), self.tick(&sender));
-            let (error, _) = select(pin!(receiving), pin!(timer)).await.factor_first();
-            tracing::debug!(node = %self.peer.node, %error, "lost the connection to a member");
-            if matches!(error, WireError::Timeout) {
-                self.report(LinkState::Closed);
-            }
         }
+        let (receiving, timer) = (self.receive(receiver, sender), self.tick(sender).map(Some));
+        let error = select(pin!(receiving), pin!(timer)).await.factor_first().0;
+        let Some(error) = error else { return Some(connection) };
+        tracing::debug!(node = %self.peer.node, %error, "lost the connection to a member");
+        if matches!(error, WireError::Timeout) {
+            self.report(LinkState::Closed);
+        }
+        None
     }
 
-    async fn receive(&self, receiver: &mut Receiver, sender: &Sender) -> WireError {
+    async fn receive(&self, receiver: &mut Receiver, sender: &Sender) -> Option<WireError> {
         let (mut adopted, mut unacknowledged) = (ViewNumber(0), 0);
-        loop {
+        while !self.must_move.get() {
             self.mute_periods.set(Some(0));
             let frame = match receiver.recv_encoded().await {
                 Ok(frame) => frame,
-                Err(error) => return error,
+                Err(error) => return Some(error),
             };
             if let &[kind @ ECHO..=ACKNOWLEDGEMENT, ref number @ ..] = frame
                 && let Ok(number) = number.try_into().map(u64::from_le_bytes)
@@ -270,18 +312,18 @@ impl Keeper {
                 continue;
             }
             let Some((&header, mut body)) = frame.split_first_chunk() else {
-                return WireError::Damaged("it is shorter than its header".into());
+                return Some(WireError::Damaged("it is shorter than its header".into()));
             };
             let [channel, view @ ..] = rehearsal::read_header::<5>(header);
             if channel & TIMED != 0 {
                 let Some((&time, rest)) = body.split_first_chunk() else {
-                    return WireError::Damaged("it lacks its time".into());
+                    return Some(WireError::Damaged("it lacks its time".into()));
                 };
                 self.life.storage().time().hear(Time(i64::from_le_bytes(time)));
                 body = rest;
             }
             let Some(body) = self.life.storage().vector_clock().read_news(body) else {
-                return WireError::Damaged("its vector clock is malformed".into());
+                return Some(WireError::Damaged("its vector clock is malformed".into()));
             };
             let view = ViewNumber(u32::from_le_bytes(view));
             if view > adopted && !planted!("rule-6-no-catch-up") {
@@ -296,6 +338,7 @@ impl Keeper {
                 self.acknowledge(sender);
             }
         }
+        None
     }
 
     fn deliver(&self, channel: u8, body: &[u8]) {
@@ -318,6 +361,9 @@ impl Keeper {
     async fn tick(&self, sender: &Sender) -> WireError {
         let timing = self.life.shared().config.timing;
         loop {
+            // Alone, it sends little but the question that each commit waits for (journal/gathering.md).
+            sender.set_busy_pace(if self.life.is_alone() { Duration::ZERO } else { BUSY_PACE });
+            self.must_move.set(self.worker() != baton_host::worker());
             self.acknowledge(sender);
             sender.send_at_once(&(PROBE, baton_host::now().as_nanos().to_le_bytes()));
             self.awaits_echo.set(true);

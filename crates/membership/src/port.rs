@@ -113,7 +113,7 @@ async fn greet(stream: TcpStream, shared: Arc<Shared>, storage: Storage) -> Resu
             let life = lives.wait_for(|life| life.as_ref().is_some_and(is_meant)).await;
             let life = life.ok().and_then(|life| life.clone());
             if let Some(link) = life.and_then(|life| life.link(from)) {
-                link.offer(Connection { sender, receiver, received });
+                link.offer(Connection { sender, receiver, received: Some(received) });
             }
         }
     }

@@ -272,10 +272,14 @@ impl Known {
         let is_host = |node: &Node| self.shares.hosts.contains(&node.life) && node.is_heard();
         let willing = Vec::from_iter(self.nodes.iter().filter(|it| it.is_willing() || is_host(it)));
         let loads = Vec::from_iter(willing.iter().map(|node| node.load(&self.shares)));
-        for (node, surplus) in willing.iter().zip(shares::surpluses(&self.shares, &loads)) {
+        let surpluses = shares::surpluses(&self.shares, &loads);
+        // A host takes in no more than one node may send.
+        let senders = surpluses.iter().filter(|&&it| it > 0 && !self.shares.hosts.is_empty());
+        let most = MOVES_A_ROUND.div_ceil(senders.count().max(1));
+        for (node, surplus) in willing.iter().zip(surpluses) {
             if surplus > 0 {
                 rare!("proxy: shares are evened out");
-                node.surplus.store(surplus.min(MOVES_A_ROUND), Relaxed);
+                node.surplus.store(surplus.min(most), Relaxed);
                 node.sessions.wake();
             }
         }

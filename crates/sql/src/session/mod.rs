@@ -409,7 +409,7 @@ impl Conversation<'_> {
         }
         if block.is_idle() {
             env.local.stopwatch.take();
-            let is_alone = env.service.peers.is_alone();
+            let is_alone = env.service.life.is_alone();
             env.local.engine.worker().turnstile.pass(is_alone).await;
         }
         Ok(())

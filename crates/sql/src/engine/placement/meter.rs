@@ -76,7 +76,13 @@ impl Meter {
         let workers = if is_serving { workers.len() as u32 } else { 0 };
         // A mean over a long pause says nothing of the present.
         let flow = if elapsed > MEMORY { Flow::default() } else { flow };
-        let report = Report { crowd, sessions: peers.sessions.len() as u32, workers, flow };
+        let report = Report {
+            crowd,
+            sessions: peers.sessions.len() as u32,
+            workers,
+            is_congested: peers.life.is_congested(),
+            flow,
+        };
         *self = Self { at: baton_host::now(), contests, worked, waits, traffic, report };
         report
     }

@@ -7,8 +7,8 @@ mod meter;
 mod policy;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use baton_continuity::Shares;
@@ -42,8 +42,7 @@ pub(crate) struct Placement {
     heard: Mutex<Heard>,
     /// When advice was last wanted, while a task is planning.
     wanted: Mutex<Option<Instant>>,
-    /// What each transaction needs of the advice. A detour's percentage is in its lowest byte.
-    is_host: AtomicBool,
+    /// That of the advice, with its percentage in the lowest byte.
     detour: AtomicU64,
 }
 
@@ -82,11 +81,6 @@ impl Peers {
         ((suffers || has_formed) && !(is_move && heard.moves == MOVES_A_PERIOD)).then_some(())?;
         heard.moves += u32::from(is_move);
         Some(place)
-    }
-
-    /// Whether this node has all sessions, so that no other is likely to wait for its blocks.
-    pub fn is_alone(&self) -> bool {
-        self.placement.is_host.load(Relaxed) || self.life.view().members.len() == 1
     }
 
     /// The node to which a direct session's next whole transaction should go, unless it has a better home.
@@ -152,10 +146,9 @@ impl Peers {
     }
 
     fn follow(&self, heard: &mut Heard, advice: Advice) {
-        let Placement { is_host, detour, .. } = &self.placement;
-        is_host.store(advice.shares.hosts.first() == Some(&self.life.id()), Relaxed);
+        self.life.set_has_all_work(advice.has_all_work);
         let packed = |(life, percent): (LifeId, u8)| u64::from(life.0) << 8 | u64::from(percent);
-        detour.store(advice.detour.map_or(0, packed), Relaxed);
+        self.placement.detour.store(advice.detour.map_or(0, packed), Relaxed);
         heard.advice = advice;
     }
 

@@ -14,8 +14,9 @@ use super::{Flow, LEAST_WAITING, Report, Reports, oldest_that_is_close};
 
 /// How many reports make one measurement.
 const WINDOW: usize = 3;
-/// All of them must be resumed if their node dies, so more would lengthen the pause.
-const MOST_SESSIONS: u32 = 1024;
+/// A node hosts no more sessions than this, in all and for each of its workers. All of them must move there
+/// through its one link, and must be resumed if it dies.
+const MOST_SESSIONS: (u32, u32) = (1024, 128);
 /// Gathering is worth a trial if this share of all waits is for other nodes.
 const SHARING: f32 = 0.15;
 /// But not if the rest of the work would fill so many nodes, or if so many blocks are read from storage for
@@ -28,14 +29,14 @@ const TOO_MANY_MISSES: f32 = 0.5;
 const BUSY: f32 = 0.92;
 /// Its cache is, if it has no spare room and reads this many blocks for each transaction.
 const MISSES: f32 = 0.05;
-/// Its link is, if a transaction waits so many times as long for storage as at best, and so many seconds longer.
+/// Its link is if it says so, or if a transaction waits so many times as long for storage as at best, and so many seconds longer.
 const CONGESTED: (f32, f32) = (3.0, 0.008);
 /// A reason to doubt a verdict counts once it has lasted for so many reports, so that a stall starts no trial.
 const LASTING: u32 = 7;
 
 /// A trial is measured from this long after it began, and the time for which the proxies move each session.
 const SETTLING: Duration = Duration::from_millis(200);
-const A_MOVE: Duration = Duration::from_millis(1);
+const A_MOVE: Duration = Duration::from_millis(2);
 /// It goes on for up to this long while its rate rises by this factor in each measurement, as caches fill.
 const LONGEST_TRIAL: Duration = Duration::from_secs(5);
 const RISING: f32 = 1.08;
@@ -54,11 +55,14 @@ const LONGEST_REST: Duration = Duration::from_secs(900);
 const CHANGED: (f32, f32) = (2.5, 1.5);
 /// No trial follows a change of members for this long, while the backlog drains.
 const RECOVERY: Duration = Duration::from_secs(8);
+/// Or for this long, if a host is lost that may have failed of its load.
+const AFTER_A_COLLAPSE: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(super) struct Gathering {
     host: Option<LifeId>,
-    /// The proxies keep connections ready for it, and turn to it unasked when the host is lost.
+    /// The proxies keep connections ready for it, and turn to it unasked when the host is lost. A host that is on
+    /// trial or congested has none, or a load that gets one node evicted would go on to each in turn.
     successor: Option<LifeId>,
     /// The whole cluster's flow and the host's, in the last reports.
     window: VecDeque<[Flow; 2]>,
@@ -96,7 +100,7 @@ impl Flow {
         self.each(self.waits) < other.each(other.waits)
     }
 
-    fn is_congested(&self, least: f32) -> bool {
+    fn is_far_from_storage(&self, least: f32) -> bool {
         self.each(self.for_storage) > (CONGESTED.0 * least).max(least + CONGESTED.1)
     }
 }
@@ -133,7 +137,7 @@ fn best_host(reports: &Reports, but: Option<LifeId>) -> Option<LifeId> {
     let others = reports.iter().filter(|it| Some(it.0) != but && it.1.workers > 0);
     let active = others.clone().map(|it| it.1.flow).filter(|it| it.transactions > 0.0);
     let least = active.map(|it| it.each(it.for_storage)).reduce(f32::min).unwrap_or_default();
-    let near = others.filter(|it| !it.1.flow.is_congested(least));
+    let near = others.filter(|it| !it.1.flow.is_far_from_storage(least));
     let workers = near.clone().map(|it| it.1.workers).max()?;
     let largest = near.filter(|it| it.1.workers == workers);
     oldest_that_is_close(largest.map(|(life, it)| (*life, it.crowd.cached_blocks as f32)))
@@ -145,20 +149,30 @@ impl Gathering {
     }
 
     /// What was measured on other nodes says little.
-    pub fn note_new_members(&mut self, now: Instant) {
+    fn note_new_members(&mut self, now: Instant) {
         let (host, successor) = (self.host, self.successor);
-        *self = Self { host, successor, no_trial_until: now + RECOVERY, ..Self::default() };
+        let no_trial_until = self.no_trial_until.max(now + RECOVERY);
+        // A trial that is cut short proves nothing.
+        let host = host.filter(|_| self.trial.is_none());
+        let verdict = self.verdict.take().filter(|_| host.is_none() && self.host.is_none());
+        *self = Self { host, successor, verdict, no_trial_until, ..Self::default() };
     }
 
     /// Returns the host and its successor, or nobody.
-    pub fn step(&mut self, now: Instant, reports: &Reports) -> Vec<LifeId> {
+    pub fn step(&mut self, now: Instant, reports: &Reports, has_new_members: bool) -> Vec<LifeId> {
         if self.host.is_some() && report_of(reports, self.host).is_none() {
             self.host = self.successor.take().filter(|&it| report_of(reports, Some(it)).is_some());
+            if self.host.is_none() {
+                self.no_trial_until = now + AFTER_A_COLLAPSE;
+            }
+            self.note_new_members(now);
+        } else if has_new_members {
             self.note_new_members(now);
         }
         let sessions = reports.iter().map(|it| it.1.sessions).sum::<u32>();
-        if sessions > MOST_SESSIONS {
-            *self = Self::default();
+        let workers = reports.iter().map(|it| it.1.workers).max().unwrap_or(0);
+        if sessions > MOST_SESSIONS.0.min(MOST_SESSIONS.1 * workers) {
+            *self = Self { no_trial_until: self.no_trial_until, ..Self::default() };
         } else if let Some([all, own]) = self.measure(now, reports) {
             let host = report_of(reports, self.host);
             let is_full = host.is_some_and(|it| self.is_full(own, it));
@@ -172,7 +186,9 @@ impl Gathering {
         let is_fit =
             |it: &LifeId| Some(*it) != self.host && report_of(reports, Some(*it)).is_some();
         self.successor = self.successor.filter(is_fit).or_else(|| best_host(reports, self.host));
-        self.successor.take_if(|_| self.host.is_none());
+        let is_proven = self.trial.is_none()
+            && report_of(reports, self.host).is_some_and(|it| !it.is_congested);
+        self.successor.take_if(|_| !is_proven);
         self.host.into_iter().chain(self.successor).collect()
     }
 
@@ -198,7 +214,8 @@ impl Gathering {
             *self.least_for_storage.insert(self.least_for_storage.unwrap_or(latest).min(latest));
         flow.work > BUSY * host.workers as f32
             || flow.each(flow.misses) > MISSES
-            || flow.is_congested(least)
+            || host.is_congested
+            || flow.is_far_from_storage(least)
     }
 
     fn consider(

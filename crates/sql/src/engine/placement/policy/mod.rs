@@ -23,6 +23,8 @@ use self::relief::Relief;
 pub(super) const PERIOD: Duration = Duration::from_millis(100);
 /// A node comes close if it draws this share of what the best does.
 const CLOSE: f32 = 0.5;
+/// The share of all transactions beyond which the other nodes only stand by.
+const NEARLY_ALL: f32 = 0.8;
 /// Unless so many transactions are waiting, on average, a load is too light to be worth any moves.
 const LEAST_WAITING: f32 = 1.0;
 
@@ -45,6 +47,8 @@ pub(crate) struct Report {
     pub sessions: u32,
     /// Those that serve clients, which are none unless the node takes sessions.
     pub workers: u32,
+    /// Its packets stand in a queue.
+    pub is_congested: bool,
     pub flow: Flow,
 }
 
@@ -74,6 +78,8 @@ pub(crate) struct Advice {
     pub meeting: Option<(LifeId, bool)>,
     /// Where this percentage of its direct sessions' whole transactions should run.
     pub detour: Option<(LifeId, u8)>,
+    /// It is the host, and the others have hardly any direct clients.
+    pub has_all_work: bool,
 }
 
 type Reports = [(LifeId, Report)];
@@ -141,19 +147,31 @@ impl Planner {
     /// Takes one period's reports, and gives each of those members its advice.
     pub fn step(&mut self, now: Instant, reports: &Reports) -> Vec<(LifeId, Advice)> {
         let (members, all) = (Vec::from_iter(reports.iter().map(|it| it.0)), Flow::of_all(reports));
-        if !self.members.is_empty() && self.members != members {
-            self.gathering.note_new_members(now);
+        let has_changed = !self.members.is_empty() && self.members != members;
+        if has_changed {
             let newcomers = members.iter().filter(|it| !self.members.contains(it));
             newcomers.filter(|_| all.waits >= LEAST_WAITING).for_each(|&it| self.relief.admit(it));
         }
         self.members = members;
-        let hosts = self.gathering.step(now, reports);
-        let shares = Shares { reduced: self.relief.step(now, reports, hosts.first()), hosts };
+        let hosts = self.gathering.step(now, reports, has_changed);
+        let has_all_work = |it: &&(LifeId, Report)| {
+            Some(&it.0) == hosts.first() && it.1.flow.transactions >= NEARLY_ALL * all.transactions
+        };
+        let alone = reports.iter().find(has_all_work).map(|it| it.0);
+        let shares = Shares { reduced: self.relief.step(now, reports, alone.is_some()), hosts };
         self.turn = self.turn.wrapping_add(1);
         let advice = |(life, turn)| {
             let (meeting, detour) =
                 (meeting::place(reports, life), detour(&shares, reports, life, turn));
-            (life, Advice { shares: shares.clone(), meeting, detour })
+            (
+                life,
+                Advice {
+                    shares: shares.clone(),
+                    meeting,
+                    detour,
+                    has_all_work: alone == Some(life),
+                },
+            )
         };
         self.members.iter().copied().zip(usize::from(self.turn)..).map(advice).collect()
     }

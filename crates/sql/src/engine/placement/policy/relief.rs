@@ -95,17 +95,14 @@ impl Relief {
         self.0.insert(newcomer, Weight::new(LEAST));
     }
 
-    /// Returns the percentages that are below 100.
+    /// Returns the percentages that are below 100. While the load `is_gathered`, any other node is slow, which
+    /// says nothing of that node.
     pub fn step(
         &mut self,
         now: Instant,
         reports: &Reports,
-        host: Option<&LifeId>,
+        is_gathered: bool,
     ) -> Vec<(LifeId, u8)> {
-        // Any other node is slow while one has all the blocks, which says nothing of that node.
-        let most = 0.7 * Flow::of_all(reports).transactions;
-        let is_gathered =
-            reports.iter().any(|it| Some(&it.0) == host && it.1.flow.transactions > most);
         let delay = |it: Flow| (it.transactions > 0.0 && !is_gathered).then(|| it.each(it.delays));
         let mut delays = Vec::from_iter(reports.iter().filter_map(|it| delay(it.1.flow)));
         delays.sort_by(f32::total_cmp);

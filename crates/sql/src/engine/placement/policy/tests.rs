@@ -32,7 +32,7 @@ fn with_room() -> Flow {
 
 fn report(sessions: u32, flow: Flow) -> Report {
     let crowd = Crowd { cached_blocks: 100, ..Crowd::default() };
-    Report { crowd, sessions, workers: WORKERS, flow }
+    Report { crowd, sessions, workers: WORKERS, is_congested: false, flow }
 }
 
 impl Cluster {
@@ -70,6 +70,8 @@ impl Cluster {
 fn a_load_that_waits_for_other_nodes_gathers_on_the_oldest_and_stays() {
     let mut cluster = Cluster::new(sharing(), with_room());
     cluster.run(300);
+    assert_eq!(cluster.hosts(), [1]);
+    cluster.run(700);
     assert_eq!((cluster.hosts(), cluster.run(600_000)), (vec![1, 2], 1.0));
 }
 
@@ -80,7 +82,7 @@ fn a_load_stays_spread_if_it_shares_little_is_light_or_is_too_large_for_one_node
         (flow(50.0, 0.1, 20.0, 0.5), 72),
         (flow(3000.0, 2.9, 20.0, 0.2), 72),
         (Flow { misses: 3000.0, ..sharing() }, 72),
-        (sharing(), 9000),
+        (sharing(), 600),
     ] {
         assert_eq!(Cluster { sessions, ..Cluster::new(spread, with_room()) }.run(60_000), 0.0);
     }
@@ -142,6 +144,17 @@ fn the_next_planner_keeps_a_dead_hosts_sessions_on_its_successor_though_their_ba
 }
 
 #[test]
+fn a_load_that_may_have_ended_its_host_in_the_trial_is_spread_and_stays_so() {
+    let mut cluster = Cluster::new(sharing(), with_room());
+    cluster.run(400);
+    assert_eq!(cluster.hosts(), [1]);
+    cluster.members.remove(0);
+    cluster.planner = Planner::new(cluster.shares.clone());
+    assert_eq!(cluster.run(100_000), 0.0);
+    assert!(cluster.run(30_000) > 0.0);
+}
+
+#[test]
 fn a_node_that_is_leaving_or_far_from_storage_is_no_host() {
     let sound = report(24, flow(1000.0, 0.5, 20.0, 0.5));
     let far = Report { flow: Flow { for_storage: 15.0, ..sound.flow }, ..sound };
@@ -149,7 +162,7 @@ fn a_node_that_is_leaving_or_far_from_storage_is_no_host() {
         let reports = [(LifeId(1), unfit), (LifeId(2), sound), (LifeId(3), sound)];
         let mut planner = Planner::new(Shares::default());
         let [.., last] = [(); 3].map(|()| planner.step(Instant::default(), &reports));
-        assert_eq!(last[0].1.shares.hosts, [2, 3].map(LifeId));
+        assert_eq!(last[0].1.shares.hosts, [LifeId(2)]);
     }
 }
 
